@@ -1,0 +1,1 @@
+//! Workload player and promise checker.

@@ -1,0 +1,1 @@
+//! Builders, provers and verifiers: from a cut to a commit.

@@ -1,0 +1,1 @@
+//! Deriving blocks from the log, and following the chain.

@@ -1,0 +1,3 @@
+//! A block builder and EVM chain that settles atomically on Harrowgate.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! Harrowgate, the settlement ledger.

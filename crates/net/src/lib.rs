@@ -1,0 +1,1 @@
+//! Authenticated calls between nodes, and what every node serves.

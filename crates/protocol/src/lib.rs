@@ -1,0 +1,1 @@
+//! The types, signatures and calls that pass between roles.

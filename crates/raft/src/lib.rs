@@ -1,0 +1,1 @@
+//! One replication layer for the log and the ledger.

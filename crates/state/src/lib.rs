@@ -1,0 +1,1 @@
+//! Ethereum world state on a copy-on-write Merkle-Patricia trie.
