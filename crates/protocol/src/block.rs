@@ -1,0 +1,109 @@
+//! A block as it travels: header, manifest, and the submission that commits it.
+
+use std::sync::Arc;
+
+use alloy_consensus::{Header, Sealable, Sealed};
+use alloy_primitives::{B256, Bytes, Keccak256};
+use serde::{Deserialize, Serialize};
+
+use crate::{Confirmation, Denial, Leg, Position, Proof};
+
+pub type BlockHash = B256;
+
+/// An Ethereum header with its hash. It is serialized as its RLP, so the hash is never taken on trust.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Bytes", into = "Bytes")]
+pub struct BlockHeader(Arc<Sealed<Header>>);
+
+impl BlockHeader {
+    pub fn hash(&self) -> BlockHash {
+        self.0.hash()
+    }
+}
+
+impl std::ops::Deref for BlockHeader {
+    type Target = Header;
+
+    fn deref(&self) -> &Header {
+        self.0.inner()
+    }
+}
+
+impl From<Header> for BlockHeader {
+    fn from(header: Header) -> Self {
+        Self(Arc::new(header.seal_slow()))
+    }
+}
+
+impl TryFrom<Bytes> for BlockHeader {
+    type Error = alloy_rlp::Error;
+
+    fn try_from(rlp: Bytes) -> alloy_rlp::Result<Self> {
+        alloy_rlp::decode_exact::<Header>(rlp).map(Self::from)
+    }
+}
+
+impl From<BlockHeader> for Bytes {
+    fn from(header: BlockHeader) -> Self {
+        alloy_rlp::encode(&*header).into()
+    }
+}
+
+/// What a node needs, besides the log and the parent, to derive a block.
+/// The header's `extraData` is [`Manifest::hash`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Manifest {
+    /// The first log position that the block does not cover; its child starts here.
+    pub end: Position,
+    /// One for each transaction dropped for its legs, in the order of execution.
+    pub denials: Vec<Denial>,
+    /// Digest of the state carried to the child: parked transactions, blocked senders, budgets.
+    pub carried: B256,
+}
+
+impl Manifest {
+    pub fn hash(&self) -> B256 {
+        let mut hasher = Keccak256::new();
+        hasher.update(self.end.0.to_be_bytes());
+        hasher.update(self.carried);
+        for denial in &self.denials {
+            let reason = denial.reason.code();
+            hasher.update(denial.tx);
+            hasher.update(denial.legs);
+            hasher.update([reason.len() as u8]);
+            hasher.update(reason);
+            hasher.update(denial.signature);
+        }
+        hasher.finalize()
+    }
+}
+
+/// A block named by its header and manifest. Builders append these to the log, and Harrowgate
+/// keeps one for each commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub header: BlockHeader,
+    pub manifest: Manifest,
+}
+
+/// Merkle proof of the gateway's running hash under a state root, as in `eth_getProof`:
+/// RLP nodes from the root down.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct GatewayProof {
+    pub account_proof: Vec<Bytes>,
+    pub storage_proof: Vec<Bytes>,
+}
+
+/// Everything that Harrowgate needs to commit a block and settle its legs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Submission {
+    pub header: BlockHeader,
+    pub manifest: Manifest,
+    pub proof: Proof,
+    pub confirmations: Vec<Confirmation>,
+    pub gateway_proof: GatewayProof,
+    pub legs: Vec<Leg>,
+}

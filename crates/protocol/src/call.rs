@@ -1,0 +1,59 @@
+//! Roles, and the shape of a call from one node to another.
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// What a node does. Its certificate names its role, and the role limits what it may send.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumString,
+    strum::VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case", ascii_case_insensitive)]
+pub enum Role {
+    Ledger,
+    Log,
+    Builder,
+    Prover,
+    Verifier,
+    Rpc,
+    /// A person's command-line tool. No node has this role.
+    Operator,
+}
+
+impl Role {
+    /// The roles that read the log and the commit feed.
+    pub const FOLLOWERS: &[Role] = &[Role::Builder, Role::Verifier, Role::Rpc, Role::Operator];
+}
+
+/// A request between nodes. Every call is idempotent, so a caller in doubt sends it again.
+pub trait Call: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
+    /// The gRPC path, `/service/Method`.
+    const PATH: &'static str;
+    /// The roles that may make this call.
+    const CALLERS: &'static [Role];
+    /// The reply, or each item of a streamed reply.
+    type Reply: Serialize + DeserializeOwned + Send + Sync + 'static;
+}
+
+/// Declares a [`Call`]: `call!(Request => Reply, "/service/Method", callers)`.
+#[macro_export]
+macro_rules! call {
+    ($request:ty => $reply:ty, $path:literal, $callers:expr) => {
+        impl $crate::Call for $request {
+            const PATH: &'static str = $path;
+            const CALLERS: &'static [$crate::Role] = $callers;
+            type Reply = $reply;
+        }
+    };
+}

@@ -1,0 +1,158 @@
+//! What every node of one chain agrees on before it starts.
+
+use std::collections::BTreeMap;
+
+use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
+use serde::{Deserialize, Serialize};
+
+use crate::{Amount, BlockHash, PublicKey};
+
+/// The version of `genesis.json`.
+pub const FORMAT_VERSION: u32 = 1;
+
+/// One coin, in base units.
+pub const COIN: Amount = 1_000_000_000_000_000_000;
+
+/// The gateway's balance plus every other balance on Kestrel, for ever. What is outside the gateway
+/// is in circulation, and equals Harrowgate's backing account.
+pub const TOTAL_SUPPLY: Amount = 1 << 126;
+
+/// The contents of `genesis.json`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Genesis {
+    pub version: u32,
+    /// The hash of block 0, which commits to [`Params`] and the opening state. It names this chain
+    /// in every data folder.
+    pub hash: BlockHash,
+    pub params: Params,
+    /// The confirming participants at block 0.
+    pub confirmers: BTreeMap<String, PublicKey>,
+    /// Each bank's opening cash on Harrowgate.
+    pub banks: BTreeMap<String, U256>,
+    /// Opening accounts on Kestrel, besides the gateway and `wallets`.
+    pub accounts: BTreeMap<Address, GenesisAccount>,
+    pub wallets: Option<BulkWallets>,
+}
+
+impl Genesis {
+    /// The cash in circulation at block 0, which is the backing account's opening balance.
+    pub fn circulation(&self) -> U256 {
+        let listed = self.accounts.values().map(|account| account.balance);
+        let bulk = self.wallets.iter().map(|w| w.balance.saturating_mul(U256::from(w.count)));
+        listed.chain(bulk).fold(U256::ZERO, U256::saturating_add)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct GenesisAccount {
+    pub balance: U256,
+    pub code: Bytes,
+    pub storage: BTreeMap<B256, B256>,
+}
+
+/// Many equally funded wallets. Their addresses lie in [`BulkWallets::FILE`] beside the genesis
+/// file, 20 bytes each.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct BulkWallets {
+    pub count: u64,
+    pub balance: U256,
+    /// Each wallet's balance in the ERC-20 at [`BulkWallets::TOKEN`].
+    pub token_balance: U256,
+}
+
+impl BulkWallets {
+    pub const FILE: &str = "wallets.bin";
+    pub const TOKEN: Address =
+        alloy_primitives::address!("0x0000000000000000000000000000000000007020");
+
+    /// The well-known private key of development wallet `index`.
+    pub fn dev_key(index: u64) -> B256 {
+        keccak256([b"kestrel-dev-wallet".as_slice(), &index.to_be_bytes()].concat())
+    }
+}
+
+/// The chain's rules.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Params {
+    pub chain_id: u64,
+    /// Block 0's time, in Unix milliseconds.
+    pub created_ms: u64,
+    /// Receives every fee.
+    pub operator: Address,
+    /// Signs denials.
+    pub ledger_key: PublicKey,
+    /// Signs the stand-in's proofs.
+    pub prover_key: PublicKey,
+    pub block_interval_ms: u64,
+    /// The stand-in's latency is drawn from this range, ends included, by the block's hash.
+    pub proof_ms: (u64, u64),
+    /// The least that a transaction pays for a unit of gas. The base fee is 0.
+    pub min_gas_price: u64,
+    /// How long a hold lasts unless it is renewed: the longest that a bank's edit waits.
+    pub hold_ms: u64,
+    /// How long an early nonce is parked, and a sender blocked after a drop.
+    pub carry_ms: u64,
+    pub limits: Limits,
+}
+
+impl Params {
+    /// The usual rules for a chain with these keys.
+    pub fn new(operator: Address, ledger_key: PublicKey, prover_key: PublicKey) -> Self {
+        Self {
+            chain_id: 7447,
+            created_ms: 0,
+            operator,
+            ledger_key,
+            prover_key,
+            block_interval_ms: 2_000,
+            proof_ms: (15_000, 15_000),
+            min_gas_price: 1_000_000_000,
+            hold_ms: 60_000,
+            carry_ms: 30_000,
+            limits: Limits::default(),
+        }
+    }
+
+    /// The least time from send to final that holds for every transaction.
+    pub fn floor_ms(&self) -> u64 {
+        self.block_interval_ms + self.proof_ms.1
+    }
+}
+
+/// Caps on what one transaction, block or sender may ask of the chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Limits {
+    pub tx_bytes: u32,
+    pub tx_gas: u64,
+    pub tx_legs: u32,
+    pub block_bytes: u64,
+    pub block_gas: u64,
+    pub block_legs: u32,
+    /// Accepted transactions with no final outcome, for one sender.
+    pub sender_open: u32,
+    /// Records past the committed head at which the log answers `busy`.
+    pub backlog_records: u64,
+    /// The same, in bytes of transactions.
+    pub backlog_bytes: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            tx_bytes: 128 << 10,
+            tx_gas: 1 << 24,
+            tx_legs: 64,
+            block_bytes: 64 << 20,
+            block_gas: 12_000_000_000,
+            block_legs: 32_768,
+            sender_open: 65_536,
+            backlog_records: 2_500_000,
+            backlog_bytes: 1 << 30,
+        }
+    }
+}

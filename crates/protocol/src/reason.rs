@@ -1,0 +1,80 @@
+//! Why a transaction was refused.
+
+use serde::{Deserialize, Serialize};
+
+/// Why an accepted transaction is in no block. Harrowgate gives the first group in its denials;
+/// executing the log gives the rest.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumString,
+    strum::IntoStaticStr,
+    strum::VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Reason {
+    AllocationMissing,
+    AllocationRevoked,
+    AllocationExpired,
+    AllocationNotAccepted,
+    AllocationInsufficient,
+    WrongRecipient,
+    WrongDrawer,
+    BankFrozen,
+    AlreadySettled,
+    DepositMissing,
+    DepositMismatch,
+
+    EarlierTransactionRefused,
+    NonceGap,
+    NonceUsed,
+    InsufficientFunds,
+    TooManyLegs,
+    DropBudgetSpent,
+    InvalidTransaction,
+}
+
+impl Reason {
+    /// The name that APIs use, such as `allocation_revoked`.
+    pub fn code(self) -> &'static str {
+        self.into()
+    }
+
+    /// One sentence for a person.
+    pub fn message(self) -> &'static str {
+        match self {
+            Self::AllocationMissing => "Harrowgate has no allocation with this ID.",
+            Self::AllocationRevoked => "The allocation's owner revoked it.",
+            Self::AllocationExpired => "The allocation has expired.",
+            Self::AllocationNotAccepted => "The recipient has not accepted the allocation.",
+            Self::AllocationInsufficient => "The allocation has too little left to pay this.",
+            Self::WrongRecipient => "The allocation pays a different recipient.",
+            Self::WrongDrawer => "The allocation may be drawn only by a different address.",
+            Self::BankFrozen => "Harrowgate's operator has frozen a bank that this leg needs.",
+            Self::AlreadySettled => "A leg with this ID has already settled.",
+            Self::DepositMissing => "Harrowgate has no open deposit with this ID.",
+            Self::DepositMismatch => "The deposit is for a different wallet or amount.",
+            Self::EarlierTransactionRefused => {
+                "An earlier transaction from this sender was refused; sign again from its nonce."
+            }
+            Self::NonceGap => "An earlier nonce from this sender did not arrive in time.",
+            Self::NonceUsed => "Another transaction from this sender took this nonce.",
+            Self::InsufficientFunds => "The sender cannot pay the value and the gas.",
+            Self::TooManyLegs => "The transaction makes more legs than one transaction may.",
+            Self::DropBudgetSpent => {
+                "Too many of this sender's legs were denied lately; wait, then sign again."
+            }
+            Self::InvalidTransaction => "The transaction breaks an Ethereum validity rule.",
+        }
+    }
+}
