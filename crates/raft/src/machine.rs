@@ -1,0 +1,39 @@
+//! What a role hands to the replication layer.
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{ReadTables, Table, Tables};
+
+/// A deterministic state machine: the same commands and times give the same replies and tables on
+/// every replica. It reads no clock, socket or random number, and never panics on a command.
+///
+/// Table writes reach the disk at checkpoints, atomically with the applied index. After a crash
+/// the machine is loaded from the last checkpoint, and later commands are applied again.
+pub trait Machine: Sized + Send + Sync + 'static {
+    /// What every replica is started with, such as the genesis.
+    type Config: Send + Sync + 'static;
+    type Command: Serialize + DeserializeOwned + Send + 'static;
+    type Reply: Serialize + DeserializeOwned + Send + Sync + 'static;
+
+    /// The version of the commands' and tables' encoding. A folder with another is refused.
+    const FORMAT: u32;
+    /// Every table that the machine uses.
+    const TABLES: &'static [Table];
+
+    /// Rebuilds the machine from a checkpoint, at start and after a snapshot arrives. The tables
+    /// are empty if nothing was ever applied.
+    fn load(config: &Self::Config, tables: &dyn ReadTables) -> Self;
+
+    /// Applies one command. `now_ms` is the leader's Unix time, and never goes back.
+    fn apply(
+        &mut self,
+        now_ms: u64,
+        command: Self::Command,
+        tables: &mut dyn Tables,
+    ) -> Self::Reply;
+
+    /// Writes whatever lives only in memory, so that [`Machine::load`] would rebuild this state.
+    /// Each replica calls it a few times a second at moments of its own, so it must not change
+    /// any later reply.
+    fn checkpoint(&mut self, _tables: &mut dyn Tables) {}
+}
