@@ -96,6 +96,7 @@ pub struct Params {
     pub hold_ms: u64,
     /// How long an early nonce is parked, and a sender blocked after a drop.
     pub carry_ms: u64,
+    pub leg_policy: LegPolicy,
     pub limits: Limits,
 }
 
@@ -113,6 +114,7 @@ impl Params {
             min_gas_price: 1_000_000_000,
             hold_ms: 60_000,
             carry_ms: 30_000,
+            leg_policy: LegPolicy::Hold,
             limits: Limits::default(),
         }
     }
@@ -121,6 +123,35 @@ impl Params {
     pub fn floor_ms(&self) -> u64 {
         self.block_interval_ms + self.proof_ms.1
     }
+}
+
+/// How Harrowgate treats a leg between the builder's question and the commit.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumString,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case", ascii_case_insensitive)]
+pub enum LegPolicy {
+    /// An edit that would break a hold waits for it.
+    #[default]
+    Hold,
+    /// Edits never wait. They break holds silently, and the builder rebuilds when its block is rejected.
+    Rebuild,
+    /// As `Rebuild`, but legs beyond [`LegPolicy::BUDGET_LEGS`] in flight are denied.
+    Budget,
+}
+
+impl LegPolicy {
+    pub const BUDGET_LEGS: usize = 8;
 }
 
 /// Caps on what one transaction, block or sender may ask of the chain.

@@ -27,7 +27,7 @@ mod reason;
 pub use attest::{Confirmation, Denial, Proof};
 pub use block::{BlockHash, BlockHeader, GatewayProof, Manifest, Proposal, Submission};
 pub use call::{Call, Role};
-pub use genesis::{Genesis, Params};
+pub use genesis::{Genesis, LegPolicy, Params};
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use leg::{Amount, Leg, LegKind, TxLegs};
 pub use log::{Position, TxHash};

@@ -39,11 +39,11 @@ pub struct SignedTx {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note {
     Denial(Denial),
-    /// `builder` sealed this block, and found its legs held until `held_until_ms` of ledger time.
+    /// `builder` sealed this block, and found its legs held.
     Proposal {
         proposal: Proposal,
         builder: String,
-        held_until_ms: u64,
+        cover: Cover,
     },
     /// `prover` has started on `block`.
     Order {
@@ -54,6 +54,15 @@ pub enum Note {
         block: BlockHash,
         proof: Proof,
     },
+}
+
+/// How long every leg of a block is held, as far as a builder knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cover {
+    /// The earliest deadline, in ledger time.
+    pub until_ms: u64,
+    /// It says nothing once Harrowgate's `holds_epoch` is past this.
+    pub epoch: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

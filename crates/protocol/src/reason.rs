@@ -34,6 +34,7 @@ pub enum Reason {
     AlreadySettled,
     DepositMissing,
     DepositMismatch,
+    LegBudget,
 
     EarlierTransactionRefused,
     NonceGap,
@@ -64,6 +65,7 @@ impl Reason {
             Self::AlreadySettled => "A leg with this ID has already settled.",
             Self::DepositMissing => "Harrowgate has no open deposit with this ID.",
             Self::DepositMismatch => "The deposit is for a different wallet or amount.",
+            Self::LegBudget => "Too many unprotected legs are in flight.",
             Self::EarlierTransactionRefused => {
                 "An earlier transaction from this sender was refused; sign again from its nonce."
             }
