@@ -1,1 +1,3 @@
-//! Workload player and promise checker.
+//! Plays a workload against a cluster, and checks the promises on what its clients saw.
+
+pub mod workload;

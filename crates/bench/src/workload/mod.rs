@@ -1,0 +1,12 @@
+//! The workload format: what wallets and banks do, and what fails when. See `docs/workloads.md`.
+
+mod fault;
+mod load;
+mod plan;
+mod section;
+#[cfg(test)]
+mod tests;
+
+pub use fault::{Action, Fault, Pick};
+pub use load::{BadLeg, EditKind, Load, Weights};
+pub use plan::{Phase, Population, System, Workload, WorkloadError};

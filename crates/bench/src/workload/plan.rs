@@ -1,0 +1,166 @@
+//! A whole workload file.
+
+use std::{
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use toml::Value;
+
+use super::{
+    Fault, Load,
+    section::{ANY_TIME, Flag, Integer, KeyError, Kind, Parsed, Range, SOME_TIME, Section, ZIPF},
+};
+
+#[derive(Debug, thiserror::Error)]
+pub enum WorkloadError {
+    #[error("{file}: {cause}")]
+    Unreadable { file: PathBuf, cause: std::io::Error },
+    #[error("{file}: {cause}")]
+    Syntax { file: PathBuf, cause: Box<toml::de::Error> },
+    #[error("{file}: `{key}` {problem}")]
+    Key { file: PathBuf, key: String, problem: String },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Workload {
+    pub seed: u64,
+    /// The longest wait for open outcomes after the last phase.
+    pub drain: Duration,
+    pub system: System,
+    pub population: Population,
+    /// At least one.
+    pub phases: Vec<Phase>,
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct System {
+    pub block_interval: Duration,
+    pub proof: RangeInclusive<Duration>,
+    pub confirmers: u32,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Population {
+    pub wallets: u32,
+    pub banks: u32,
+    pub bank_zipf: f64,
+    pub allocations: u32,
+    pub allocation_units: u32,
+    pub lifetime: RangeInclusive<Duration>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Phase {
+    pub duration: Duration,
+    pub ramp: bool,
+    pub burst_tx: u32,
+    /// `[load]`, with this phase's overrides.
+    pub load: Load,
+}
+
+impl Workload {
+    pub fn load(file: &Path) -> Result<Self, WorkloadError> {
+        let text = std::fs::read_to_string(file)
+            .map_err(|cause| WorkloadError::Unreadable { file: file.into(), cause })?;
+        Self::parse(&text, file)
+    }
+
+    /// Parses `text`. Errors name `file`.
+    pub fn parse(text: &str, file: &Path) -> Result<Self, WorkloadError> {
+        let table = text
+            .parse()
+            .map_err(|cause| WorkloadError::Syntax { file: file.into(), cause: Box::new(cause) })?;
+        Self::read(Section::root(table)).map_err(|KeyError { key, problem }| WorkloadError::Key {
+            file: file.into(),
+            key,
+            problem,
+        })
+    }
+
+    /// The least time from send to final that holds for every transaction.
+    pub fn floor(&self) -> Duration {
+        *self.system.proof.end() + self.system.block_interval
+    }
+
+    /// The length of all phases.
+    pub fn duration(&self) -> Duration {
+        self.phases.iter().map(|phase| phase.duration).sum()
+    }
+
+    fn read(mut keys: Section) -> Parsed<Self> {
+        let population = Population::read(keys.table("population")?)?;
+        let mut load_keys = keys.table("load")?;
+        let load = Load::default().overridden(&mut load_keys, population.banks)?;
+        let load = load_keys.finish(load)?;
+        let mut phases = keys.tables("phase")?;
+        if phases.is_empty() {
+            phases.push(Section::root(toml::Table::new()));
+        }
+        let phases = phases.into_iter().map(|keys| Phase::read(keys, &load, population.banks));
+        let workload = Self {
+            seed: keys.get("seed", Seed, 1)?,
+            drain: keys.get("drain_s", ANY_TIME, Duration::from_secs(60))?,
+            system: System::read(keys.table("system")?)?,
+            phases: phases.collect::<Parsed<_>>()?,
+            faults: keys.tables("fault")?.into_iter().map(Fault::read).collect::<Parsed<_>>()?,
+            population,
+        };
+        keys.finish(workload)
+    }
+}
+
+struct Seed;
+
+impl Kind for Seed {
+    type Value = u64;
+
+    fn read(&self, value: &Value) -> Option<u64> {
+        value.as_integer().map(i64::cast_unsigned)
+    }
+
+    fn expected(&self) -> String {
+        "a whole number".into()
+    }
+}
+
+impl System {
+    fn read(mut keys: Section) -> Parsed<Self> {
+        let proof = Duration::from_secs(15);
+        let system = Self {
+            block_interval: keys.get("block_interval_s", SOME_TIME, Duration::from_secs(2))?,
+            proof: keys.get("proof_s", Range(ANY_TIME), proof..=proof)?,
+            confirmers: keys.get("confirmers", Integer(1..=1000), 40)?,
+        };
+        keys.finish(system)
+    }
+}
+
+impl Population {
+    fn read(mut keys: Section) -> Parsed<Self> {
+        let lifetime = Duration::from_secs(600)..=Duration::from_secs(3600);
+        let population = Self {
+            wallets: keys.get("wallets", Integer(1..=100_000_000), 400_000)?,
+            banks: keys.get("banks", Integer(1..=1000), 40)?,
+            bank_zipf: keys.get("bank_zipf", ZIPF, 1.0)?,
+            allocations: keys.get("allocations", Integer(0..=100_000_000), 200_000)?,
+            allocation_units: keys.get("allocation_units", Integer(1..=1_000_000_000), 10)?,
+            lifetime: keys.get("lifetime_s", Range(SOME_TIME), lifetime)?,
+        };
+        keys.finish(population)
+    }
+}
+
+impl Phase {
+    fn read(mut keys: Section, load: &Load, banks: u32) -> Parsed<Self> {
+        let phase = Self {
+            duration: keys.get("duration_s", SOME_TIME, Duration::from_secs(120))?,
+            ramp: keys.get("ramp", Flag, false)?,
+            burst_tx: keys.get("burst_tx", Integer(0..=10_000_000), 0)?,
+            load: load.overridden(&mut keys, banks)?,
+        };
+        keys.finish(phase)
+    }
+}
