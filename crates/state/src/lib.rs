@@ -1,1 +1,27 @@
 //! Ethereum world state on a copy-on-write Merkle-Patricia trie.
+//!
+//! # Invariants
+//!
+//! - A [`State`] never changes. [`State::apply`] makes a new one that shares every untouched node,
+//!   so forking and rewinding cost nothing.
+//! - Every node is hashed when it is made, so [`State::root`] is a read.
+//! - A root depends only on contents, never on the order of changes or the number of threads.
+//!
+//! # Crash recovery
+//!
+//! Nothing here touches a disk. [`State::write_delta`] streams leaves and no inner hashes, and
+//! [`State::read_delta`] recomputes the root, so a damaged stream cannot yield a state.
+
+mod account;
+mod delta;
+mod encoding;
+mod node;
+mod ordered;
+mod reaper;
+mod state;
+mod trie;
+
+pub use account::{Account, AccountChange, Changes, Storage};
+pub use delta::ReadError;
+pub use ordered::{ordered_root, sorted_root};
+pub use state::State;

@@ -1,0 +1,125 @@
+//! The world state.
+
+use std::sync::Arc;
+
+use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256, keccak256};
+use rayon::prelude::*;
+
+use crate::account::{Account, AccountChange, AccountLeaf, Changes, Storage, slot_key, storage_of};
+use crate::reaper;
+use crate::trie::{PARALLEL_CHANGES, Trie};
+
+/// Every account, slot and piece of code at one moment. Cloning copies a pointer, and dropping
+/// the last clone frees its memory in the background. The default is the empty state.
+#[derive(Clone, Default)]
+pub struct State(pub(crate) Arc<Version>);
+
+#[derive(Default)]
+pub(crate) struct Version {
+    pub accounts: Trie<AccountLeaf>,
+    /// By hash. This trie's root means nothing to Ethereum.
+    pub code: Trie<Bytes>,
+}
+
+impl Drop for Version {
+    fn drop(&mut self) {
+        reaper::free(std::mem::take(&mut self.accounts));
+    }
+}
+
+impl State {
+    pub fn root(&self) -> B256 {
+        self.0.accounts.root()
+    }
+
+    pub fn account(&self, address: &Address) -> Option<Account> {
+        self.leaf(address).map(AccountLeaf::account)
+    }
+
+    /// A slot's value, which is zero if the slot or the account does not exist.
+    pub fn storage(&self, address: &Address, slot: &U256) -> U256 {
+        let storage = self.leaf(address).and_then(AccountLeaf::storage);
+        storage.map_or(U256::ZERO, |storage| storage.get(slot))
+    }
+
+    /// An account's whole storage, for many reads or a proof. It is empty if there is no account.
+    pub fn storage_of(&self, address: &Address) -> Storage {
+        storage_of(self.leaf(address))
+    }
+
+    /// The code with this hash. The hash of no code gives empty bytes.
+    pub fn code(&self, hash: &B256) -> Option<Bytes> {
+        if *hash == KECCAK256_EMPTY { Some(Bytes::new()) } else { self.0.code.get(hash).cloned() }
+    }
+
+    /// The RLP nodes from the root toward `address`, which prove its account or its absence.
+    pub fn account_proof(&self, address: &Address) -> Vec<Bytes> {
+        self.0.accounts.proof(&keccak256(address))
+    }
+
+    /// The state after `changes`. A large batch is spread over rayon's threads.
+    ///
+    /// An account exists until it is deleted, however empty: EIP-161 is the caller's rule.
+    #[must_use]
+    pub fn apply(&self, changes: &Changes) -> Self {
+        let accounts = by_key(&changes.accounts, |(address, change)| (keccak256(address), change));
+        let accounts = self.0.accounts.update(&accounts, |old, change| {
+            change.as_ref().map(|change| changed_account(old, change))
+        });
+        Self(Arc::new(Version { accounts, code: self.code_with(&changes.code) }))
+    }
+
+    /// The state in which each of `wallets` is a new account holding `balance`. This builds a
+    /// large genesis in a fraction of the memory that [`Changes`] would take.
+    #[must_use]
+    pub fn with_wallets(&self, wallets: &[Address], balance: U256) -> Self {
+        let wallet = AccountLeaf::new(0, balance, KECCAK256_EMPTY, Storage::default());
+        let keys = by_key(wallets, |address| (keccak256(address), ()));
+        let accounts = self.0.accounts.update(&keys, |_, ()| Some(wallet.clone()));
+        Self(Arc::new(Version { accounts, code: self.0.code.clone() }))
+    }
+
+    pub(crate) fn code_with(&self, code: &[Bytes]) -> Trie<Bytes> {
+        let code = by_key(code, |code| (keccak256(code), code));
+        // A copy, because a slice of some larger buffer would keep all of it alive.
+        self.0.code.update(&code, |_, code| Some(Bytes::copy_from_slice(code)))
+    }
+
+    fn leaf(&self, address: &Address) -> Option<&AccountLeaf> {
+        self.0.accounts.get(&keccak256(address))
+    }
+}
+
+impl std::fmt::Debug for State {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("State").field(&self.root()).finish()
+    }
+}
+
+fn changed_account(old: Option<&AccountLeaf>, change: &AccountChange) -> AccountLeaf {
+    let slots = by_key(&change.storage, |(slot, value)| (slot_key(slot), *value));
+    let storage = storage_of(old.filter(|_| !change.wipe_storage)).write(&slots);
+    AccountLeaf::new(change.nonce, change.balance, change.code_hash, storage)
+}
+
+/// Keys `items` and sorts them, keeping the last of each key.
+fn by_key<'a, T: Sync, C: Send>(
+    items: &'a [T],
+    keyed: impl Fn(&'a T) -> (B256, C) + Sync + Send,
+) -> Vec<(B256, C)> {
+    // Comparing as two integers is faster than comparing as bytes, and gives the same order.
+    let order = |(key, _): &(B256, C)| {
+        let halves = key.0.as_chunks::<16>().0;
+        (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+    };
+    let mut sorted: Vec<_>;
+    if items.len() >= PARALLEL_CHANGES {
+        sorted = items.par_iter().rev().map(keyed).collect();
+        sorted.par_sort_by_key(order);
+    } else {
+        sorted = items.iter().rev().map(keyed).collect();
+        sorted.sort_by_key(order);
+    }
+    sorted.dedup_by_key(|(key, _)| *key);
+    sorted
+}
