@@ -20,6 +20,8 @@ mod ordered;
 mod reaper;
 mod state;
 mod trie;
+#[cfg(test)]
+mod vectors;
 
 pub use account::{Account, AccountChange, Changes, Storage};
 pub use delta::ReadError;

@@ -1,0 +1,84 @@
+//! Times the state at a given size: `cargo run --release -p kestrel-state --example measure --
+//! WALLETS CHANGED_LEAVES`. Each wallet has an account and a slot in one token. Linux only.
+
+use std::hint::black_box;
+use std::time::Instant;
+
+use alloy_primitives::{Address, U256, keccak256};
+use kestrel_state::{AccountChange, Changes, State, ordered_root};
+use rand::prelude::*;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const TOKEN: Address = Address::ZERO;
+const VERSIONS: usize = 12;
+
+/// Runs `work`, which repeats something `times` times, and prints what one repeat cost.
+fn measure<T>(name: &str, times: usize, work: impl FnOnce() -> T) -> T {
+    let (start, (cpu_before, _)) = (Instant::now(), usage());
+    let result = work();
+    let (cpu_ms, rss_mib) = usage();
+    let wall_ms = start.elapsed().as_secs_f64() * 1e3 / times as f64;
+    let cpu_ms = (cpu_ms - cpu_before) / times as f64;
+    println!("{name:<28} {wall_ms:>9.1} ms {cpu_ms:>9.1} ms CPU {rss_mib:>7.0} MiB resident");
+    result
+}
+
+/// CPU milliseconds and resident MiB.
+fn usage() -> (f64, f64) {
+    let stat = std::fs::read_to_string("/proc/self/stat").expect("Linux has /proc");
+    let field = |n: usize| stat.split(' ').nth(n - 1).and_then(|f| f.parse::<f64>().ok()).unwrap();
+    ((field(14) + field(15)) * 10.0, field(24) / 256.0)
+}
+
+fn token(slots: impl Iterator<Item = usize>, value: U256) -> (Address, Option<AccountChange>) {
+    let storage = slots.map(|slot| (U256::from(slot), value)).collect();
+    (TOKEN, Some(AccountChange { storage, ..Default::default() }))
+}
+
+fn random_block(wallets: &[Address], leaves: usize, rng: &mut StdRng) -> Changes {
+    let balance = U256::from(rng.random::<u64>());
+    let change = Some(AccountChange { nonce: 1, balance, ..Default::default() });
+    let mut accounts: Vec<_> =
+        wallets.choose_multiple(rng, leaves / 2).map(|&wallet| (wallet, change.clone())).collect();
+    accounts
+        .push(token(rand::seq::index::sample(rng, wallets.len(), leaves / 2).into_iter(), balance));
+    Changes { accounts, code: vec![] }
+}
+
+fn main() {
+    let number = |n| std::env::args().nth(n).and_then(|arg| arg.parse::<usize>().ok());
+    let (count, leaves) = (number(1).unwrap_or(400_000), number(2).unwrap_or(6_000));
+    let (rng, empty, rich) =
+        (&mut StdRng::seed_from_u64(1), State::default(), U256::from(u128::MAX >> 48));
+    let wallets: Vec<_> =
+        (0..count).map(|i| Address::from_word(keccak256(i.to_be_bytes()))).collect();
+
+    let mut versions = vec![measure("genesis", 1, || {
+        let token = Changes { accounts: vec![token(0..count, rich)], code: vec![] };
+        empty.apply(&token).with_wallets(&wallets, rich)
+    })];
+    let blocks: Vec<_> = (0..VERSIONS).map(|_| random_block(&wallets, leaves, rng)).collect();
+    for name in ["apply, keeping 12 versions", "apply, keeping 24 versions"] {
+        measure(name, VERSIONS, || {
+            blocks.iter().for_each(|block| versions.push(versions.last().unwrap().apply(block)));
+        });
+    }
+    let (state, parent) = (&versions[VERSIONS], &versions[VERSIONS - 1]);
+    let picks: Vec<_> = (0..1_000_000).map(|_| *wallets.choose(rng).unwrap()).collect();
+    measure("1,000,000 account reads", 1, || {
+        picks.iter().filter_map(|w| black_box(state.account(w))).count()
+    });
+
+    for (name, base) in [("delta", parent), ("image", &empty)] {
+        let mut bytes = Vec::new();
+        measure(&format!("write {name}"), 1, || state.write_delta(base, &mut bytes).unwrap());
+        let name = format!("read {name} ({} KiB)", bytes.len() >> 10);
+        std::mem::forget(measure(&name, 1, || base.read_delta(bytes.as_slice()).unwrap()));
+    }
+    let txs = vec![[7u8; 150]; 100_000];
+    measure("root of 100,000 transactions", 1, || {
+        ordered_root(&txs, |tx, out| out.extend_from_slice(tx))
+    });
+}
