@@ -1,0 +1,175 @@
+//! Following the log or the commits from whichever replica is healthy.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use kestrel_protocol::{
+    Call, Role,
+    ledger::{CommitBatch, FollowCommits},
+    log::{FollowLog, LogBatch},
+};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{CallError, Net, Topology, codec};
+
+/// A source sends something at least this often, if only an empty batch.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A source that is silent this long is left. After a round in which every source was, the limit
+/// doubles, so that a slow link or a busy machine still makes progress.
+const SILENCE: Duration = Duration::from_millis(500);
+const LONGEST_SILENCE: Duration = Duration::from_secs(4);
+const ROUND_PAUSE: Duration = Duration::from_millis(50);
+/// How long a follower stays on a source that it took as a last resort.
+const LAST_RESORT_STAY: Duration = Duration::from_secs(5);
+/// Batches read ahead of the consumer. When they are full the source waits.
+const READ_AHEAD: usize = 8;
+
+/// A streaming call that can resume where it stopped.
+pub trait Followed: Call {
+    /// The role whose replicas serve it.
+    const SOURCE: Role;
+
+    /// Moves the request past `batch`. False, changing nothing, if the batch does not start here.
+    fn advance(&mut self, batch: &Self::Reply) -> bool;
+}
+
+impl Followed for FollowLog {
+    const SOURCE: Role = Role::Log;
+
+    fn advance(&mut self, batch: &LogBatch) -> bool {
+        let follows = batch.first == self.from;
+        if follows {
+            self.from.0 += batch.records.len() as u64;
+        }
+        follows
+    }
+}
+
+impl Followed for FollowCommits {
+    const SOURCE: Role = Role::Ledger;
+
+    fn advance(&mut self, batch: &CommitBatch) -> bool {
+        let follows = batch.commits.iter().zip(self.from..).all(|(c, n)| c.header.number == n);
+        if follows {
+            self.from += batch.commits.len() as u64;
+        }
+        follows
+    }
+}
+
+/// Batches in order, with no gap or repeat, heartbeats included. After a change of source, a
+/// heartbeat may be a little older than the one before it.
+pub struct Feed<C: Followed> {
+    batches: mpsc::Receiver<C::Reply>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl<C: Followed> Feed<C> {
+    pub(crate) fn spawn(net: Net, request: C) -> Self {
+        let (sender, batches) = mpsc::channel(READ_AHEAD);
+        let reader = Reader { net, request, sender, silence: SILENCE };
+        Self { batches, _task: AbortOnDropHandle::new(tokio::spawn(reader.run())) }
+    }
+
+    /// Waits for as long as no source serves. Safe to cancel.
+    pub async fn next(&mut self) -> C::Reply {
+        match self.batches.recv().await {
+            Some(batch) => batch,
+            // The reader ends only when the runtime does.
+            None => std::future::pending().await,
+        }
+    }
+
+    /// A batch that has already arrived.
+    pub fn try_next(&mut self) -> Option<C::Reply> {
+        self.batches.try_recv().ok()
+    }
+}
+
+struct Reader<C: Followed> {
+    net: Net,
+    request: C,
+    sender: mpsc::Sender<C::Reply>,
+    silence: Duration,
+}
+
+impl<C: Followed> Reader<C> {
+    async fn run(mut self) {
+        let mut last_resort = false;
+        loop {
+            let sources = sources(&self.net.topology(), self.net.name(), C::SOURCE);
+            let (mut served, mut all_silent) = (false, true);
+            for source in &sources {
+                let mut batches = 0;
+                let insist = last_resort || sources.len() == 1;
+                let ended = self.read(source, insist, &mut batches).await;
+                all_silent &= ended.as_ref().is_err_and(CallError::may_have_applied);
+                if batches > 0 {
+                    if let Err(error) = ended {
+                        tracing::info!(feed = C::PATH, source, %error, "changing source");
+                        metrics::counter!("kestrel_feed_changes_total", "feed" => C::PATH)
+                            .increment(1);
+                    }
+                    (served, last_resort) = (true, false);
+                }
+            }
+            if !served {
+                if all_silent {
+                    self.silence = LONGEST_SILENCE.min(self.silence * 2);
+                }
+                if last_resort {
+                    sleep(ROUND_PAUSE).await;
+                }
+                last_resort = !last_resort;
+            }
+        }
+    }
+
+    /// Reads from one source until it fails, or a last resort's stay is over.
+    async fn read(
+        &mut self,
+        source: &str,
+        last_resort: bool,
+        batches: &mut u64,
+    ) -> Result<(), CallError> {
+        let (peer, start) = (self.net.peer(source), Instant::now());
+        let request = codec::encode(&self.request)?;
+        let mut replies = peer.open::<C>(request, last_resort, start + self.silence).await?;
+        while !last_resort || start.elapsed() < LAST_RESORT_STAY {
+            let asked = Instant::now();
+            let batch = timeout(self.silence, replies.next())
+                .await
+                .map_err(|_| CallError::InDoubt("the source is silent".into()))?
+                .ok_or_else(|| CallError::Unavailable("the source ended the stream".into()))??;
+            if !self.request.advance(&batch) {
+                return Err(CallError::Invalid("the source sent a batch out of order".into()));
+            }
+            if asked.elapsed() < SILENCE / 2 {
+                self.silence = SILENCE;
+            }
+            *batches += 1;
+            // The feed aborts this task when it drops the receiver.
+            let _ = self.sender.send(batch).await;
+        }
+        Ok(())
+    }
+}
+
+/// The replicas in the order that `follower` tries them: its own site's first, and each follower
+/// of a role starting one further on.
+fn sources(topology: &Topology, follower: &str, role: Role) -> Vec<String> {
+    let me = topology.node(follower);
+    let offset = topology.rank(follower).unwrap_or(0) + me.map_or(0, |me| me.role as usize);
+    let (mut near, mut far): (Vec<_>, Vec<_>) =
+        topology.of_role(role).partition(|node| me.is_some_and(|me| me.site == node.site));
+    for replicas in [&mut near, &mut far] {
+        let turn = offset.checked_rem(replicas.len()).unwrap_or(0);
+        replicas.rotate_left(turn);
+    }
+    near.into_iter().chain(far).map(|node| node.name.clone()).collect()
+}

@@ -1,0 +1,73 @@
+//! Reading and writing the small files that describe a deployment. Errors name the file and key.
+
+use std::{fs, io::Write, os::unix::fs::OpenOptionsExt, path::Path};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::SetupError;
+
+/// Who may read a file.
+#[derive(Clone, Copy)]
+pub enum Access {
+    Everyone = 0o644,
+    Owner = 0o600,
+}
+
+/// Reads text, without the byte order mark that some editors add.
+pub fn read_text(path: &Path) -> Result<String, SetupError> {
+    let bytes = fs::read(path).map_err(SetupError::io(path))?;
+    let text = String::from_utf8(bytes)
+        .map_err(|_| SetupError::file(path, "is not UTF-8 text; save it as UTF-8"))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, SetupError> {
+    toml::from_str(&read_text(path)?).map_err(|error| SetupError::file(path, error))
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, SetupError> {
+    let text = read_text(path)?;
+    serde_path_to_error::deserialize(&mut serde_json::Deserializer::from_str(&text))
+        .map_err(|error| SetupError::file(path, error))
+}
+
+/// Reads JSON whose `version` must be `known`. The version is checked before anything else.
+pub fn read_versioned<T: DeserializeOwned>(path: &Path, known: u32) -> Result<T, SetupError> {
+    #[derive(Deserialize)]
+    struct Versioned {
+        version: u32,
+    }
+    check_version(path, read_json::<Versioned>(path)?.version, known)?;
+    read_json(path)
+}
+
+pub(crate) fn check_version(path: &Path, found: u32, known: u32) -> Result<(), SetupError> {
+    if found == known {
+        Ok(())
+    } else {
+        Err(SetupError::Version { path: path.into(), found, known })
+    }
+}
+
+pub fn write_json(path: &Path, value: &impl Serialize, access: Access) -> Result<(), SetupError> {
+    let text = serde_json::to_string_pretty(value).map_err(|e| SetupError::file(path, e))?;
+    write(path, (text + "\n").as_bytes(), access)
+}
+
+/// Replaces a file in one step, making its folder if need be. A crash leaves the old or the new.
+pub fn write(path: &Path, contents: &[u8], access: Access) -> Result<(), SetupError> {
+    let replace = || {
+        let path = std::path::absolute(path)?;
+        let folder = path.parent().unwrap_or(&path);
+        fs::create_dir_all(folder)?;
+        let draft = path.with_added_extension("tmp");
+        let mut options = fs::File::options();
+        options.write(true).create(true).truncate(true).mode(access as u32);
+        let mut file = options.open(&draft)?;
+        file.write_all(contents)?;
+        file.sync_all()?;
+        fs::rename(draft, &path)?;
+        fs::File::open(folder)?.sync_all()
+    };
+    replace().map_err(SetupError::io(path))
+}

@@ -1,0 +1,153 @@
+//! Calls to whichever replica leads a Raft group.
+//!
+//! A slow leader and a paused one look alike. So an attempt that has had no answer is left open,
+//! while the other replicas are tried beside it. They answer `NotLeader` until one of them wins an
+//! election, and then that one takes the call: a failover costs the election and one probe, and a
+//! leader that is merely slow is not sent the call again.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use kestrel_protocol::{Call, Role};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use crate::{CallError, Net, codec};
+
+/// How long an attempt is alone before another replica is tried beside it.
+const PROBE_AFTER: Duration = Duration::from_millis(100);
+/// The pause after a replica that could not help.
+const RETRY_AFTER: Duration = Duration::from_millis(25);
+/// How long an attempt stays open before its reply is taken for lost. It doubles each time.
+const FIRST_ATTEMPT: Duration = Duration::from_secs(1);
+const LONGEST_ATTEMPT: Duration = Duration::from_secs(8);
+
+/// The log or the ledger, as one callee.
+#[derive(Clone, Debug)]
+pub struct Group {
+    pub(crate) net: Net,
+    pub(crate) role: Role,
+    pub(crate) leaders: Arc<Mutex<HashMap<Role, String>>>,
+}
+
+impl Group {
+    /// The replica that last answered.
+    pub fn leader(&self) -> Option<String> {
+        self.leaders.lock().get(&self.role).cloned()
+    }
+
+    /// Tries until a leader answers or `limit` passes. The call may be applied more than once.
+    ///
+    /// The error is [`CallError::InDoubt`] if any attempt may have been applied, and never `NotLeader`.
+    pub async fn call<C: Call>(&self, request: &C, limit: Duration) -> Result<C::Reply, CallError> {
+        let request = codec::encode(request)?;
+        let deadline = Instant::now() + limit;
+        let mut search = Search::new(self);
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            let now = Instant::now();
+            if now < deadline && search.launch_at.is_none_or(|at| at <= now) {
+                search.launch_at = Some(now + PROBE_AFTER);
+                if let Some(name) = search.pick() {
+                    let (peer, request) = (self.net.peer(&name), request.clone());
+                    let until = deadline.min(now + search.patience);
+                    attempts
+                        .push(async move { (name, peer.call_encoded::<C>(request, until).await) });
+                }
+            }
+            // Every attempt ends by the deadline, and says for itself whether it was sent.
+            let wake = search.launch_at.unwrap_or(now).min(deadline);
+            tokio::select! {
+                Some((name, result)) = attempts.next() => match result {
+                    Ok(reply) => {
+                        self.leaders.lock().insert(self.role, name);
+                        return Ok(reply);
+                    }
+                    Err(error @ (CallError::Denied(_) | CallError::Invalid(_))) => {
+                        let in_doubt = search.in_doubt || !attempts.is_empty();
+                        return Err(if in_doubt { CallError::InDoubt(error.to_string()) } else { error });
+                    }
+                    Err(error) => search.failed(name, error),
+                },
+                () = sleep_until(wake), if now < deadline => {}
+                else => return Err(search.give_up(self.role)),
+            }
+        }
+    }
+}
+
+/// One call's search for the leader.
+struct Search {
+    topology: Arc<crate::Topology>,
+    role: Role,
+    /// Where the round of the replicas has got to.
+    turn: usize,
+    hint: Option<String>,
+    open: HashSet<String>,
+    /// Hints are followed at once only the first time, so stale ones cannot make a busy loop.
+    tried: HashSet<String>,
+    launch_at: Option<Instant>,
+    patience: Duration,
+    in_doubt: bool,
+    last_error: Option<CallError>,
+}
+
+impl Search {
+    fn new(group: &Group) -> Self {
+        Self {
+            topology: group.net.topology(),
+            role: group.role,
+            turn: rand::random::<u16>().into(),
+            hint: group.leader(),
+            open: HashSet::new(),
+            tried: HashSet::new(),
+            launch_at: None,
+            patience: FIRST_ATTEMPT,
+            in_doubt: false,
+            last_error: None,
+        }
+    }
+
+    fn pick(&mut self) -> Option<String> {
+        let name = self.hint.take().filter(|hint| !self.open.contains(hint)).or_else(|| {
+            let replicas: Vec<_> = self.topology.of_role(self.role).collect();
+            (0..replicas.len()).find_map(|_| {
+                self.turn += 1;
+                let name = &replicas[self.turn % replicas.len()].name;
+                (!self.open.contains(name)).then(|| name.clone())
+            })
+        })?;
+        self.open.insert(name.clone());
+        self.tried.insert(name.clone());
+        Some(name)
+    }
+
+    fn failed(&mut self, name: String, error: CallError) {
+        self.open.remove(&name);
+        self.launch_at = Some(Instant::now() + RETRY_AFTER);
+        match &error {
+            CallError::NotLeader { hint: Some(hint) } => {
+                if !self.tried.contains(hint) {
+                    self.launch_at = None;
+                }
+                self.hint = Some(hint.clone());
+            }
+            CallError::InDoubt(_) => {
+                self.in_doubt = true;
+                self.patience = LONGEST_ATTEMPT.min(self.patience * 2);
+            }
+            _ => {}
+        }
+        self.last_error = Some(error);
+    }
+
+    fn give_up(self, role: Role) -> CallError {
+        let last = self.last_error.map_or("no replica was tried".to_owned(), |e| e.to_string());
+        let message = format!("no {role} leader answered ({last})");
+        if self.in_doubt { CallError::InDoubt(message) } else { CallError::Unavailable(message) }
+    }
+}

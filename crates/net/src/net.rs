@@ -1,0 +1,149 @@
+//! One node's end of the network.
+
+use std::{collections::HashMap, sync::Arc};
+
+use futures::{Stream, StreamExt, TryFutureExt};
+use kestrel_protocol::{Call, Role};
+use parking_lot::Mutex;
+use tokio::{net::TcpListener, sync::watch};
+use tokio_rustls::TlsConnector;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    CallError, Caller, Encoded, Feed, Followed, Group, Peer, SetupError, Tap, Topology,
+    server::Routes, tls::Identity,
+};
+
+/// Serves and makes calls under one identity. Clones share connections and handlers.
+#[derive(Clone)]
+pub struct Net {
+    pub(crate) link: Arc<Link>,
+    pub(crate) routes: Routes,
+    peers: Arc<Mutex<HashMap<String, Peer>>>,
+    leaders: Arc<Mutex<HashMap<Role, String>>>,
+}
+
+/// What both ends of every connection need.
+pub(crate) struct Link {
+    pub name: String,
+    pub topology: watch::Receiver<Arc<Topology>>,
+    pub connector: TlsConnector,
+    pub tap: Option<Arc<dyn Tap>>,
+    pub closed: CancellationToken,
+}
+
+impl Net {
+    /// An end that only makes calls, as a command-line tool does.
+    pub fn client(identity: &Identity, topology: Topology) -> Result<Self, SetupError> {
+        Self::new(identity, watch::channel(Arc::new(topology)).1, None)
+    }
+
+    pub(crate) fn new(
+        identity: &Identity,
+        topology: watch::Receiver<Arc<Topology>>,
+        tap: Option<Arc<dyn Tap>>,
+    ) -> Result<Self, SetupError> {
+        let (name, _) = identity.subject()?;
+        let connector = identity.connector()?;
+        let link =
+            Arc::new(Link { name, topology, connector, tap, closed: CancellationToken::new() });
+        Ok(Self { link, routes: Routes::default(), peers: Arc::default(), leaders: Arc::default() })
+    }
+
+    pub(crate) fn listen(
+        &self,
+        identity: &Identity,
+        listener: TcpListener,
+    ) -> Result<(), SetupError> {
+        let server = crate::server::serve(self.clone(), listener, identity.acceptor()?);
+        tokio::spawn(self.link.closed.clone().run_until_cancelled_owned(server));
+        Ok(())
+    }
+
+    /// This node's name.
+    pub fn name(&self) -> &str {
+        &self.link.name
+    }
+
+    /// The nodes as of now.
+    pub fn topology(&self) -> Arc<Topology> {
+        self.link.topology.borrow().clone()
+    }
+
+    /// Changes when nodes join or leave.
+    pub fn watch_topology(&self) -> watch::Receiver<Arc<Topology>> {
+        self.link.topology.clone()
+    }
+
+    /// Serves `C` from now on; until then callers get [`CallError::Unavailable`]. Calls run
+    /// concurrently, and a handler's future is dropped if its caller gives up.
+    pub fn handle<C, F>(&self, handler: impl Fn(Caller, C) -> F + Send + Sync + 'static)
+    where
+        C: Call,
+        F: Future<Output = Result<C::Reply, CallError>> + Send + 'static,
+    {
+        self.routes.unary(self.link.tap.clone(), handler);
+    }
+
+    /// Serves `C` with a stream of replies, which is polled only as fast as the caller reads.
+    pub fn handle_stream<C, F, S>(&self, handler: impl Fn(Caller, C) -> F + Send + Sync + 'static)
+    where
+        C: Call,
+        F: Future<Output = Result<S, CallError>> + Send + 'static,
+        S: Stream<Item = Result<C::Reply, CallError>> + Send + 'static,
+    {
+        self.handle_encoded_stream(move |caller, request: C| {
+            handler(caller, request).map_ok(|replies| replies.map(|reply| Encoded::new(&reply?)))
+        });
+    }
+
+    /// As [`Net::handle_stream`], for items that many callers share.
+    pub fn handle_encoded_stream<C, F, S>(
+        &self,
+        handler: impl Fn(Caller, C) -> F + Send + Sync + 'static,
+    ) where
+        C: Call,
+        F: Future<Output = Result<S, CallError>> + Send + 'static,
+        S: Stream<Item = Result<Encoded<C::Reply>, CallError>> + Send + 'static,
+    {
+        self.routes.streaming(self.link.tap.clone(), handler);
+    }
+
+    /// The node of this name. Nothing is dialled until the first call.
+    pub fn peer(&self, name: &str) -> Peer {
+        let mut peers = self.peers.lock();
+        if let Some(peer) = peers.get(name) {
+            return peer.clone();
+        }
+        let peer = Peer::new(name, self.link.clone());
+        peers.insert(name.to_owned(), peer.clone());
+        peer
+    }
+
+    /// The leader of the log or the ledger, whichever replica that is.
+    pub fn group(&self, role: Role) -> Group {
+        Group { net: self.clone(), role, leaders: self.leaders.clone() }
+    }
+
+    /// Follows the log or the commits from where `start` says, until the feed is dropped.
+    pub fn feed<C: Followed>(&self, start: C) -> Feed<C> {
+        Feed::spawn(self.clone(), start)
+    }
+
+    /// Whether a [`Tap`] wants this reply lost, for replies that leave by a public endpoint.
+    pub fn drops_reply(&self, path: &str) -> bool {
+        self.link.tap.as_ref().is_some_and(|tap| tap.drops_reply(path))
+    }
+
+    /// Drops every connection, handler and listener, as the end of the process would.
+    pub fn close(&self) {
+        self.link.closed.cancel();
+        self.routes.clear();
+    }
+}
+
+impl std::fmt::Debug for Net {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Net({})", self.name())
+    }
+}

@@ -1,0 +1,131 @@
+//! What every role's `run` is given.
+
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use axum::Router;
+use kestrel_protocol::{Genesis, Role, genesis};
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+
+use crate::{
+    Health, Net, Secrets, SetupError, Tap,
+    config::{Config, Keys},
+    data_dir, files, listen, tls, topology, web,
+};
+
+/// A node whose files are checked, whose data folder is locked and whose ports are open.
+#[derive(Clone)]
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    /// The role's own, apart from the file `stamp.json`.
+    pub data_dir: PathBuf,
+    pub genesis: Arc<Genesis>,
+    /// The folder of `genesis.json`, where the bulk wallets' file lies.
+    pub genesis_dir: PathBuf,
+    pub secrets: Secrets,
+    /// 1 or 2.
+    pub provers_per_block: u8,
+    pub net: Net,
+    pub health: Health,
+    public: Arc<Mutex<Option<PublicListener>>>,
+}
+
+struct PublicListener {
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+}
+
+impl Node {
+    /// Opens the node and starts its ops endpoints and its server for calls. The data folder stays
+    /// locked until the process ends or [`Net::close`] is called.
+    pub fn open(config: &Config, tap: Option<Arc<dyn Tap>>) -> Result<Self, SetupError> {
+        let (name, role) = (config.name.clone(), config.role);
+        let genesis = read_genesis(&config.genesis)?;
+        let keys = Keys::read(&config.keys)?;
+        check_keys(&keys, config, &genesis)
+            .map_err(|problem| SetupError::file(&config.keys, problem))?;
+        let topology = topology::watch(config.topology.clone())?;
+        if topology.borrow().node(&name).is_none_or(|node| node.role != role) {
+            return Err(SetupError::file(
+                &config.topology,
+                format!("nodes: lists no {role} named {name}"),
+            ));
+        }
+        let lock: File = data_dir::claim(&config.data_dir, &name, role, genesis.hash)?;
+
+        let calls = listen::bind(config.listen, "listen")?;
+        let ops = listen::bind(config.ops_listen, "ops_listen")?;
+        let public = config.public.as_ref().map(|public| {
+            let tls = public.tls.as_ref().map(tls::public_acceptor).transpose()?;
+            Ok::<_, SetupError>(PublicListener {
+                listener: listen::bind(public.listen, "public.listen")?,
+                tls,
+            })
+        });
+        let public = Arc::new(Mutex::new(public.transpose()?));
+
+        let health = Health::new(&name, role);
+        let ops = web::serve(ops, None, web::ops(&health));
+        let net = Net::new(&keys.identity, topology, tap)?;
+        net.listen(&keys.identity, calls)?;
+        tokio::spawn(net.link.closed.clone().run_until_cancelled_owned(async move {
+            let _lock = lock;
+            ops.await
+        }));
+        Ok(Self {
+            name,
+            role,
+            data_dir: config.data_dir.clone(),
+            genesis: Arc::new(genesis),
+            genesis_dir: config.genesis.parent().unwrap_or(Path::new("")).to_owned(),
+            secrets: keys.secrets,
+            provers_per_block: config.provers_per_block.unwrap_or(2),
+            net,
+            health,
+            public,
+        })
+    }
+
+    /// Starts serving `router` on the public port, with TLS if configured, and with `/ready` and
+    /// `/metrics` added. Requests carry `ConnectInfo<SocketAddr>`. It can be called once.
+    pub fn serve_public(&self, router: Router) -> Result<(), SetupError> {
+        let public = self.public.lock().take().ok_or(SetupError::NoPublicListener)?;
+        let server =
+            web::serve(public.listener, public.tls, router.merge(web::probes(&self.health)));
+        tokio::spawn(self.net.link.closed.clone().run_until_cancelled_owned(server));
+        Ok(())
+    }
+}
+
+fn read_genesis(path: &Path) -> Result<Genesis, SetupError> {
+    files::read_versioned(path, genesis::FORMAT_VERSION)
+}
+
+fn check_keys(keys: &Keys, config: &Config, genesis: &Genesis) -> Result<(), String> {
+    let (name, role) = keys.identity.subject().map_err(|error| format!("identity: {error}"))?;
+    if (&name, role) != (&config.name, config.role) {
+        return Err(format!(
+            "identity: is for the {role} {name}, not the {} {}",
+            config.role, config.name
+        ));
+    }
+    let Secrets { ledger_key, tokens, prover_key, participant } = &keys.secrets;
+    let (ledger_key, prover_key) = (ledger_key.as_ref(), prover_key.as_ref());
+    match role {
+        Role::Ledger if ledger_key.is_none_or(|key| key.public() != genesis.params.ledger_key) => {
+            Err("secrets.ledgerKey: missing, or not the key that genesis names".into())
+        }
+        Role::Ledger if tokens.is_none() => Err("secrets.tokens: missing".into()),
+        Role::Prover if prover_key.is_none_or(|key| key.public() != genesis.params.prover_key) => {
+            Err("secrets.proverKey: missing, or not the key that genesis names".into())
+        }
+        Role::Verifier if participant.is_none() => Err("secrets.participant: missing".into()),
+        _ => Ok(()),
+    }
+}

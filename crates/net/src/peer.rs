@@ -1,0 +1,186 @@
+//! Calls to one node, over one connection that is made when needed.
+
+use std::{error::Error, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, Shared},
+    stream::BoxStream,
+};
+use http::uri::{PathAndQuery, Uri};
+use hyper::client::conn::http2::{self, SendRequest};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use kestrel_protocol::Call;
+use parking_lot::Mutex;
+use tokio::{
+    net::TcpStream,
+    time::{Instant, timeout, timeout_at},
+};
+use tokio_rustls::rustls::pki_types::ServerName;
+use tonic::{body::Body, client::Grpc, metadata::MetadataValue};
+
+use crate::{
+    CallError, MAX_MESSAGE_BYTES,
+    codec::{self, Postcard},
+    listen::HANDSHAKE_TIMEOUT,
+    net::Link,
+    tap,
+};
+
+/// A stream's window covers 100 ms at 80 MB/s. A connection's is far larger, so that a stream that
+/// is not being read never holds up the others.
+pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
+pub(crate) const FRAME_BYTES: u32 = 256 << 10;
+pub(crate) const LAST_RESORT: &str = "kestrel-last-resort";
+
+/// After a failed dial, calls fail at once for this long.
+const REDIAL_AFTER: Duration = Duration::from_millis(100);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A silent connection with calls open is replaced, not left to TCP's ever longer retransmissions.
+const PING_AFTER: Duration = Duration::from_secs(1);
+const PING_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The items of a streamed reply. It ends after an error.
+pub type Replies<T> = BoxStream<'static, Result<T, CallError>>;
+
+type Dial = Shared<BoxFuture<'static, Result<SendRequest<Body>, (Instant, String)>>>;
+
+/// One node, by name. Clones share the connection.
+#[derive(Clone)]
+pub struct Peer {
+    name: Arc<str>,
+    link: Arc<Link>,
+    dial: Arc<Mutex<Option<Dial>>>,
+}
+
+impl Peer {
+    pub(crate) fn new(name: &str, link: Arc<Link>) -> Self {
+        Self { name: name.into(), link, dial: Arc::default() }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Makes one attempt. While the node is down this fails at once, so a loop around it must pause.
+    pub async fn call<C: Call>(&self, request: &C, limit: Duration) -> Result<C::Reply, CallError> {
+        self.call_encoded::<C>(codec::encode(request)?, Instant::now() + limit).await
+    }
+
+    /// Opens a streamed reply within `limit`. The items themselves have no time limit.
+    pub async fn stream<C: Call>(
+        &self,
+        request: &C,
+        limit: Duration,
+    ) -> Result<Replies<C::Reply>, CallError> {
+        self.open::<C>(codec::encode(request)?, false, Instant::now() + limit).await
+    }
+
+    pub(crate) async fn call_encoded<C: Call>(
+        &self,
+        request: Bytes,
+        deadline: Instant,
+    ) -> Result<C::Reply, CallError> {
+        let mut replies = self.open::<C>(request, false, deadline).await?;
+        let reply = timeout_at(deadline, replies.next()).await.ok().flatten();
+        // Reading on to the trailers closes the stream; dropping it before them would reset it.
+        let _ = timeout_at(deadline, replies.next()).await;
+        reply.unwrap_or_else(|| Err(self.silent()))
+    }
+
+    pub(crate) async fn open<C: Call>(
+        &self,
+        request: Bytes,
+        last_resort: bool,
+        deadline: Instant,
+    ) -> Result<Replies<C::Reply>, CallError> {
+        let mut sender = timeout_at(deadline, self.connection())
+            .await
+            .unwrap_or_else(|_| Err("no connection in time".to_owned()))
+            .map_err(|cause| CallError::Unavailable(format!("{}: {cause}", self.name)))?;
+        let transport = tower::service_fn(move |request| sender.send_request(request));
+        let mut grpc = Grpc::with_origin(transport, Uri::from_static("https://kestrel"))
+            .max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let mut request = tonic::Request::new(request);
+        if last_resort {
+            request.metadata_mut().insert(LAST_RESORT, MetadataValue::from_static("1"));
+        }
+        let path = PathAndQuery::from_static(C::PATH);
+        let exchange = async {
+            let response =
+                grpc.server_streaming(request, path, Postcard::<C::Reply>::default()).await;
+            tap::pass(&self.link.tap, &self.name).await;
+            response
+        };
+        let replies =
+            timeout_at(deadline, exchange).await.map_err(|_| self.silent())??.into_inner();
+        let peer = self.clone();
+        let receive = move |reply: Result<_, tonic::Status>| {
+            let peer = peer.clone();
+            async move {
+                tap::pass(&peer.link.tap, &peer.name).await;
+                Ok(reply?)
+            }
+        };
+        Ok(replies.then(receive).boxed())
+    }
+
+    fn silent(&self) -> CallError {
+        CallError::InDoubt(format!("{} did not answer in time", self.name))
+    }
+
+    async fn connection(&self) -> Result<SendRequest<Body>, String> {
+        tap::pass(&self.link.tap, &self.name).await;
+        let dial = {
+            let mut slot = self.dial.lock();
+            slot.take_if(|dial| match dial.peek() {
+                None => false,
+                Some(Ok(sender)) => sender.is_closed(),
+                Some(Err((failed_at, _))) => failed_at.elapsed() >= REDIAL_AFTER,
+            });
+            slot.get_or_insert_with(|| {
+                let dial = dial(self.link.clone(), self.name.clone());
+                let dial = dial.map(|result| result.map_err(|e| (Instant::now(), e.to_string())));
+                let dial = dial.boxed().shared();
+                // It carries on when its callers give up, so short calls still get a connection.
+                tokio::spawn(dial.clone());
+                dial
+            })
+            .clone()
+        };
+        dial.await.map_err(|(_, cause)| cause)
+    }
+}
+
+async fn dial(
+    link: Arc<Link>,
+    name: Arc<str>,
+) -> Result<SendRequest<Body>, Box<dyn Error + Send + Sync>> {
+    if link.closed.is_cancelled() {
+        return Err("this node has stopped".into());
+    }
+    let address = link.topology.borrow().node(&name).ok_or("not in the topology")?.address.clone();
+    let stream = timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await??;
+    stream.set_nodelay(true)?;
+    let server_name = ServerName::try_from(name.to_string())?;
+    let stream = timeout(HANDSHAKE_TIMEOUT, link.connector.connect(server_name, stream)).await??;
+    let (sender, connection) = http2::Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(FRAME_BYTES)
+        .keep_alive_interval(PING_AFTER)
+        .keep_alive_timeout(PING_TIMEOUT)
+        .handshake(TokioIo::new(stream))
+        .await?;
+    tokio::spawn(link.closed.clone().run_until_cancelled_owned(connection));
+    Ok(sender)
+}
+
+impl std::fmt::Debug for Peer {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Peer({})", self.name)
+    }
+}

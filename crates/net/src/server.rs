@@ -1,0 +1,184 @@
+//! The serving end: who is calling, whether they may, and which handler answers.
+
+use std::{collections::HashMap, convert::Infallible, error::Error, sync::Arc, time::Duration};
+
+use futures::{FutureExt, Stream, StreamExt, future::BoxFuture};
+use hyper::body::Incoming;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use kestrel_protocol::{Call, Role};
+use parking_lot::RwLock;
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsAcceptor;
+use tonic::{Status, body::Body, server::Grpc};
+
+use crate::{
+    CallError, MAX_MESSAGE_BYTES, Net, Tap,
+    codec::{Encoded, Postcard},
+    listen,
+    peer::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, LAST_RESORT, STREAM_WINDOW_BYTES},
+    tap, tls,
+};
+
+/// Calls in progress on one connection. Further ones wait at the caller.
+const MAX_CALLS: u32 = 8192;
+/// A caller that is silent for twice this long is dropped, with all that was queued for it.
+const KEEPALIVE: Duration = Duration::from_secs(15);
+
+/// Who made a call, as its certificate says.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Caller {
+    pub name: Arc<str>,
+    pub role: Role,
+    /// Set by a [`Feed`](crate::Feed) that no other replica would serve. A leader turns a follower
+    /// away, with any error, unless this is set.
+    pub last_resort: bool,
+}
+
+type Request = http::Request<Incoming>;
+type Response = http::Response<Body>;
+
+struct Route {
+    callers: &'static [Role],
+    serve: Box<dyn Fn(Caller, Request) -> BoxFuture<'static, Response> + Send + Sync>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Routes(Arc<RwLock<HashMap<&'static str, Arc<Route>>>>);
+
+impl Routes {
+    /// To gRPC, a single reply is a stream of one.
+    pub fn unary<C, F>(
+        &self,
+        tap: Option<Arc<dyn Tap>>,
+        handler: impl Fn(Caller, C) -> F + Send + Sync + 'static,
+    ) where
+        C: Call,
+        F: Future<Output = Result<C::Reply, CallError>> + Send + 'static,
+    {
+        self.streaming(tap.clone(), move |caller, request| {
+            let (reply, tap) = (handler(caller, request), tap.clone());
+            async move {
+                let reply = reply.await?;
+                if tap.is_some_and(|tap| tap.drops_reply(C::PATH)) {
+                    std::future::pending::<()>().await;
+                }
+                Ok(futures::stream::iter([Encoded::new(&reply)]))
+            }
+        });
+    }
+
+    pub fn streaming<C, F, S>(
+        &self,
+        tap: Option<Arc<dyn Tap>>,
+        handler: impl Fn(Caller, C) -> F + Send + Sync + 'static,
+    ) where
+        C: Call,
+        F: Future<Output = Result<S, CallError>> + Send + 'static,
+        S: Stream<Item = Result<Encoded<C::Reply>, CallError>> + Send + 'static,
+    {
+        let handler = Arc::new(handler);
+        let serve = move |caller: Caller, request| {
+            let (handler, tap) = (handler.clone(), tap.clone());
+            let service = tower::service_fn(move |request: tonic::Request<C>| {
+                let (handler, tap, caller) = (handler.clone(), tap.clone(), caller.clone());
+                async move {
+                    let name = caller.name.clone();
+                    tap::pass(&tap, &name).await;
+                    let replies = handler(caller, request.into_inner()).await;
+                    tap::pass(&tap, &name).await;
+                    let send = move |reply| send(reply, tap.clone(), name.clone());
+                    Ok::<_, Status>(tonic::Response::new(replies?.then(send)))
+                }
+            });
+            let mut grpc =
+                Grpc::new(Postcard::<C>::default()).max_decoding_message_size(MAX_MESSAGE_BYTES);
+            async move { grpc.server_streaming(service, request).await }.boxed()
+        };
+        self.0
+            .write()
+            .insert(C::PATH, Arc::new(Route { callers: C::CALLERS, serve: Box::new(serve) }));
+    }
+
+    pub fn clear(&self) {
+        self.0.write().clear();
+    }
+
+    fn find(&self, path: &str, role: Role) -> Result<Arc<Route>, CallError> {
+        match self.0.read().get(path) {
+            None => Err(CallError::Unavailable(format!("{path} is not served here, or not yet"))),
+            Some(route) if route.callers.contains(&role) => Ok(route.clone()),
+            Some(_) => Err(CallError::Denied(format!("the role {role} may not call {path}"))),
+        }
+    }
+}
+
+async fn send<T>(
+    reply: Result<Encoded<T>, CallError>,
+    tap: Option<Arc<dyn Tap>>,
+    caller: Arc<str>,
+) -> Result<bytes::Bytes, Status> {
+    tap::pass(&tap, &caller).await;
+    Ok(reply?.0)
+}
+
+pub(crate) async fn serve(net: Net, listener: TcpListener, acceptor: TlsAcceptor) {
+    listen::accept(listener, |stream, remote| {
+        let connection = serve_connection(net.clone(), acceptor.clone(), stream);
+        net.link.closed.clone().run_until_cancelled_owned(async move {
+            if let Err(error) = connection.await {
+                tracing::debug!(%remote, %error, "connection ended");
+            }
+        })
+    })
+    .await
+}
+
+async fn serve_connection(
+    net: Net,
+    acceptor: TlsAcceptor,
+    stream: TcpStream,
+) -> Result<(), Box<dyn Error + Send + Sync>> {
+    let stream = listen::handshake(&acceptor, stream).await?;
+    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    let (name, role) = certificate.and_then(tls::subject).ok_or("the certificate has no role")?;
+
+    // Taking a node out of the topology shuts it out, though its certificate is still good.
+    let mut topology = net.watch_topology();
+    let is_member = |topology: &Arc<crate::Topology>| {
+        role == Role::Operator || topology.node(&name).is_some_and(|node| node.role == role)
+    };
+    let admitted = is_member(&topology.borrow());
+    let caller = Caller { name: name.as_str().into(), role, last_resort: false };
+    let service = hyper::service::service_fn(move |request: Request| {
+        let route = match admitted {
+            true => net.routes.find(request.uri().path(), role),
+            false => Err(CallError::Unavailable(format!(
+                "{} is not in {}'s topology",
+                caller.name,
+                net.name()
+            ))),
+        };
+        let caller =
+            Caller { last_resort: request.headers().contains_key(LAST_RESORT), ..caller.clone() };
+        async move {
+            Ok::<_, Infallible>(match route {
+                Ok(route) => (route.serve)(caller, request).await,
+                Err(error) => Status::from(error).into_http(),
+            })
+        }
+    });
+    let connection = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(FRAME_BYTES)
+        .max_concurrent_streams(MAX_CALLS)
+        .max_pending_accept_reset_streams(MAX_CALLS as usize)
+        .keep_alive_interval(KEEPALIVE)
+        .keep_alive_timeout(KEEPALIVE)
+        .serve_connection(TokioIo::new(stream), service);
+    tokio::select! {
+        ended = connection => Ok(ended?),
+        true = async { topology.wait_for(|now| is_member(now) != admitted).await.is_ok() } => Ok(()),
+    }
+}

@@ -1,0 +1,23 @@
+//! The one place where a test can interfere with a node's traffic.
+
+use std::{sync::Arc, time::Duration};
+
+/// Decides which traffic is lost. It is handed over in-process: `kestrel node` never has one, and
+/// no file, flag or request can give it one.
+pub trait Tap: Send + Sync + 'static {
+    /// Whether nothing passes to or from this peer now. As on a broken link under TCP, a message
+    /// waits, and still arrives if the link heals before its sender gives up.
+    fn cuts(&self, peer: &str) -> bool;
+
+    /// Whether to lose the reply to this call, which has taken effect. Asked once for each reply.
+    fn drops_reply(&self, path: &str) -> bool;
+}
+
+const RECHECK: Duration = Duration::from_millis(20);
+
+/// Returns once traffic may pass to or from `peer`.
+pub(crate) async fn pass(tap: &Option<Arc<dyn Tap>>, peer: &str) {
+    while tap.as_ref().is_some_and(|tap| tap.cuts(peer)) {
+        tokio::time::sleep(RECHECK).await;
+    }
+}

@@ -1,0 +1,105 @@
+//! Which nodes exist and where they are.
+
+use std::{
+    collections::HashSet,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use kestrel_protocol::Role;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::{SetupError, files};
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The contents of `topology.json`. It holds no secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Topology {
+    pub version: u32,
+    pub nodes: Vec<NodeInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeInfo {
+    pub name: String,
+    pub role: Role,
+    /// The machine. Nodes on one host are expected to fail together.
+    pub host: String,
+    pub site: String,
+    /// `host:port` for calls between nodes.
+    pub address: String,
+    /// The base URL of `/ready`, `/metrics` and `/status`.
+    pub ops: String,
+    /// The public JSON-RPC endpoint of an rpc or ledger node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub url: Option<String>,
+    /// The confirming participant that a verifier signs for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub participant: Option<String>,
+}
+
+impl Topology {
+    pub const VERSION: u32 = 1;
+
+    pub fn read(path: &Path) -> Result<Self, SetupError> {
+        let topology: Self = files::read_versioned(path, Self::VERSION)?;
+        let mut names = HashSet::new();
+        for (index, node) in topology.nodes.iter().enumerate() {
+            let port = node.address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
+            let problem = if !names.insert(&node.name) {
+                format!("name: {} is listed twice", node.name)
+            } else if port.is_none() {
+                format!("address: {:?} is not host:port", node.address)
+            } else if (node.role == Role::Verifier) != node.participant.is_some() {
+                "participant: every verifier has one, and no other node".to_owned()
+            } else {
+                continue;
+            };
+            return Err(SetupError::file(path, format!("nodes[{index}].{problem}")));
+        }
+        Ok(topology)
+    }
+
+    pub fn node(&self, name: &str) -> Option<&NodeInfo> {
+        self.nodes.iter().find(|node| node.name == name)
+    }
+
+    /// The nodes of one role, in the file's order.
+    pub fn of_role(&self, role: Role) -> impl Iterator<Item = &NodeInfo> {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    /// A node's place among those of its role, from 0.
+    pub fn rank(&self, name: &str) -> Option<usize> {
+        self.of_role(self.node(name)?.role).position(|node| node.name == name)
+    }
+}
+
+/// Reads the file, and again whenever it changes. A bad edit is logged and leaves the last good one.
+pub(crate) fn watch(path: PathBuf) -> Result<watch::Receiver<Arc<Topology>>, SetupError> {
+    let modified = |path: &Path| path.metadata().and_then(|m| Ok((m.modified()?, m.len()))).ok();
+    let mut seen = modified(&path);
+    let (sender, receiver) = watch::channel(Arc::new(Topology::read(&path)?));
+    tokio::spawn(async move {
+        while !sender.is_closed() {
+            tokio::time::sleep(RELOAD_INTERVAL).await;
+            let now = modified(&path);
+            if std::mem::replace(&mut seen, now) == now {
+                continue;
+            }
+            match Topology::read(&path) {
+                Ok(topology) => {
+                    tracing::info!(nodes = topology.nodes.len(), "topology reloaded");
+                    sender.send_replace(Arc::new(topology));
+                }
+                Err(error) => tracing::error!(%error, "keeping the previous topology"),
+            }
+        }
+    });
+    Ok(receiver)
+}

@@ -1,0 +1,94 @@
+//! Plain HTTP: the ops endpoints, and the listener behind a public JSON-RPC endpoint.
+
+use std::{sync::LazyLock, time::Duration};
+
+use axum::{
+    Extension, Json, Router,
+    extract::{ConnectInfo, State},
+    http::StatusCode,
+    routing::get,
+};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    server::conn::auto,
+    service::TowerToHyperService,
+};
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::either::Either;
+use tower::Layer;
+
+use crate::{Health, listen};
+
+/// Buckets for every histogram whose name ends in `_seconds`.
+const SECONDS: &[f64] = &[
+    0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 15.0, 17.0, 17.5,
+    18.0, 20.0, 25.0, 30.0, 60.0, 120.0,
+];
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
+/// A connection that sends no request for this long is closed. It is longer than the time for which
+/// common clients keep an idle connection, so that they close first.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The process's metrics recorder, installed on first use.
+static METRICS: LazyLock<PrometheusHandle> = LazyLock::new(|| {
+    let handle = PrometheusBuilder::new()
+        .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), SECONDS)
+        .and_then(PrometheusBuilder::install_recorder)
+        .expect("the buckets are not empty, and nothing else installs a recorder");
+    let histograms = handle.clone();
+    tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(UPKEEP_INTERVAL).await;
+            histograms.run_upkeep();
+        }
+    });
+    handle
+});
+
+/// `/ready` and `/metrics`.
+pub(crate) fn probes(health: &Health) -> Router {
+    LazyLock::force(&METRICS);
+    Router::new()
+        .route("/ready", get(ready))
+        .route("/metrics", get(render))
+        .with_state(health.clone())
+}
+
+/// The probes and `/status`.
+pub(crate) fn ops(health: &Health) -> Router {
+    let status = |State(health): State<Health>| async move { Json(health.status()) };
+    probes(health).route("/status", get(status).with_state(health.clone()))
+}
+
+async fn ready(State(health): State<Health>) -> (StatusCode, &'static str) {
+    match health.is_ready() {
+        true => (StatusCode::OK, "ready\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+    }
+}
+
+async fn render(State(health): State<Health>) -> String {
+    metrics::gauge!("kestrel_ready").set(u8::from(health.is_ready()));
+    METRICS.render()
+}
+
+/// Serves HTTP/1.1, HTTP/2 and upgrades to WebSocket, for ever.
+pub(crate) async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) {
+    listen::accept(listener, |stream, remote| {
+        let service =
+            TowerToHyperService::new(Extension(ConnectInfo(remote)).layer(router.clone()));
+        let tls = tls.clone();
+        async move {
+            let stream = match tls {
+                Some(tls) => Either::Left(listen::handshake(&tls, stream).await?),
+                None => Either::Right(stream),
+            };
+            let mut http = auto::Builder::new(TokioExecutor::new());
+            http.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+            http.serve_connection_with_upgrades(TokioIo::new(stream), service).await
+        }
+    })
+    .await
+}
