@@ -1,0 +1,96 @@
+//! Where allocations are kept: open ones in memory, ended ones on disk.
+
+use std::collections::BTreeSet;
+
+use alloy_primitives::{
+    B256,
+    map::{B256Map, B256Set},
+};
+use kestrel_raft::{ReadTables, Tables, decode, encode};
+
+use super::{
+    Allocation,
+    tables::{ENDED, FIRST_KEY, OPEN},
+};
+
+/// One map of a million allocations would stall every edit while it grew.
+const SHARDS: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Book {
+    open: Vec<B256Map<Allocation>>,
+    /// Open allocations that nothing is closing yet, by when they expire.
+    expiries: BTreeSet<(u64, B256)>,
+    /// Open allocations that changed since the last checkpoint.
+    unsaved: B256Set,
+}
+
+impl Book {
+    pub fn load(tables: &dyn ReadTables) -> Self {
+        let mut book = Self {
+            open: vec![B256Map::default(); SHARDS],
+            expiries: BTreeSet::new(),
+            unsaved: B256Set::default(),
+        };
+        for (id, row) in tables.range(OPEN, FIRST_KEY, None) {
+            book.keep(B256::from_slice(&id), Some(decode(&row)));
+        }
+        book
+    }
+
+    pub fn checkpoint(&mut self, tables: &mut dyn Tables) {
+        for id in std::mem::take(&mut self.unsaved) {
+            match self.open(id) {
+                Some(allocation) => tables.put(OPEN, id.as_slice(), encode(allocation)),
+                None => tables.delete(OPEN, id.as_slice()),
+            }
+        }
+    }
+
+    pub fn open(&self, id: B256) -> Option<&Allocation> {
+        self.open[shard(id)].get(&id)
+    }
+
+    pub fn find(&self, id: B256, tables: &dyn ReadTables) -> Option<Allocation> {
+        self.open(id).copied().or_else(|| tables.get(ENDED, id.as_slice()).map(|row| decode(&row)))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&B256, &Allocation)> {
+        self.open.iter().flatten()
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.iter().map(B256Map::len).sum()
+    }
+
+    /// The allocation that has been due to expire for longest.
+    pub fn first_overdue(&self, now_ms: u64) -> Option<B256> {
+        self.expiries.first().filter(|(at_ms, _)| *at_ms <= now_ms).map(|(_, id)| *id)
+    }
+
+    pub fn store(&mut self, id: B256, allocation: Allocation, tables: &mut dyn Tables) {
+        if allocation.ended {
+            tables.put(ENDED, id.as_slice(), encode(&allocation));
+        }
+        self.keep(id, (!allocation.ended).then_some(allocation));
+        self.unsaved.insert(id);
+    }
+
+    fn keep(&mut self, id: B256, new: Option<Allocation>) {
+        let shard = &mut self.open[shard(id)];
+        let old = match new {
+            Some(allocation) => shard.insert(id, allocation),
+            None => shard.remove(&id),
+        };
+        let expiry = |a: Option<Allocation>| a.filter(|a| a.closure.is_none())?.expires_at_ms;
+        match (expiry(old), expiry(new)) {
+            (None, Some(at_ms)) => self.expiries.insert((at_ms, id)),
+            (Some(at_ms), None) => self.expiries.remove(&(at_ms, id)),
+            _ => false,
+        };
+    }
+}
+
+fn shard(id: B256) -> usize {
+    usize::from(id[0]) % SHARDS
+}

@@ -1,0 +1,165 @@
+//! What a bank can do to allocations and deposits.
+
+use alloy_primitives::{B256, keccak256};
+use kestrel_protocol::Amount;
+use kestrel_raft::{Bytes, Tables, encode};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Allocation, BankId, Closure, Done, Kind, Ledger, Party, Payee, Refusal, State, tables::LISTINGS,
+};
+
+/// A change to an existing allocation or deposit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    Accept,
+    WithdrawAcceptance,
+    TopUp(Amount),
+    Reduce(Amount),
+    Revoke,
+    CancelDeposit,
+}
+
+impl Ledger {
+    pub(super) fn create(
+        &mut self,
+        allocation: Allocation,
+        tables: &mut dyn Tables,
+    ) -> Result<Done, Refusal> {
+        if allocation.amount == 0 {
+            return Err(Refusal::ZeroAmount);
+        }
+        if allocation.is_overdue(self.root.now_ms) {
+            return Err(Refusal::ExpiryInPast);
+        }
+        self.set_aside(allocation.owner, allocation.amount)?;
+        let serial = self.next_serial();
+        let id = keccak256(encode(&(self.charter.genesis_hash, serial, self.root.now_ms)));
+        self.book.store(id, allocation, tables);
+        self.tell_parties(id, &allocation, (Kind::Created, allocation.amount), None, tables);
+        if let Some(recipient) = allocation.recipient() {
+            for party in [allocation.owner, recipient].map(Party::Bank) {
+                let key = party.key(&self.feeds[party.index()].last().to_be_bytes());
+                tables.put(LISTINGS, &key, Bytes::copy_from_slice(id.as_slice()));
+            }
+        }
+        Ok(Done::Allocation(id, allocation))
+    }
+
+    pub(super) fn edit(
+        &mut self,
+        bank: BankId,
+        id: B256,
+        edit: Edit,
+        tables: &mut dyn Tables,
+    ) -> Result<Done, Refusal> {
+        let mut allocation = self.editable(bank, id, edit, tables)?;
+        let before = allocation;
+        match edit {
+            Edit::TopUp(0) | Edit::Reduce(0) => return Err(Refusal::ZeroAmount),
+            Edit::Revoke | Edit::CancelDeposit => allocation.close(Closure::Revoke),
+            _ if allocation.closure.is_some() => return Err(Refusal::AllocationClosing),
+            Edit::Accept => {
+                (allocation.accepted, allocation.withdrawing_acceptance) = (true, false);
+                if allocation != before {
+                    self.tell_parties(id, &allocation, (Kind::Accepted, 0), None, tables);
+                }
+            }
+            Edit::WithdrawAcceptance => allocation.withdrawing_acceptance = allocation.accepted,
+            Edit::TopUp(amount) => {
+                self.set_aside(bank, amount)?;
+                allocation.amount += amount;
+                self.tell_parties(id, &allocation, (Kind::ToppedUp, amount), None, tables);
+            }
+            Edit::Reduce(amount) => {
+                let reducible = allocation.amount - allocation.reducing;
+                if amount > reducible {
+                    return Err(Refusal::AllocationInsufficient { reducible });
+                }
+                allocation.reducing += amount;
+            }
+        }
+        if allocation != before {
+            let may_wait = !matches!(edit, Edit::Accept | Edit::TopUp(_));
+            allocation = self.resolve(id, allocation, may_wait, tables);
+        }
+        Ok(Done::Allocation(id, allocation))
+    }
+
+    /// The allocation, if it is open and this edit is `bank`'s to make.
+    fn editable(
+        &mut self,
+        bank: BankId,
+        id: B256,
+        edit: Edit,
+        tables: &mut dyn Tables,
+    ) -> Result<Allocation, Refusal> {
+        let of_deposit = edit == Edit::CancelDeposit;
+        // Another bank's allocation is reported just like one that does not exist.
+        let mut allocation = (self.book.find(id, tables))
+            .filter(|found| found.involves(bank) && (found.payee == Payee::Backing) == of_deposit)
+            .ok_or(if of_deposit { Refusal::DepositMissing } else { Refusal::AllocationMissing })?;
+        let editor = match edit {
+            Edit::Accept | Edit::WithdrawAcceptance => allocation.recipient(),
+            _ => Some(allocation.owner),
+        };
+        if editor != Some(bank) {
+            return Err(Refusal::Forbidden);
+        }
+        if !allocation.ended && allocation.is_overdue(self.root.now_ms) {
+            allocation = self.expire(id, tables);
+        }
+        match allocation.state() {
+            State::Offered | State::Live | State::Closing => Ok(allocation),
+            _ if of_deposit => Err(Refusal::DepositClosed),
+            State::Revoked => Err(Refusal::AllocationRevoked),
+            State::Expired => Err(Refusal::AllocationExpired),
+            State::Spent => Err(Refusal::AllocationSpent),
+        }
+    }
+
+    fn set_aside(&mut self, bank: BankId, amount: Amount) -> Result<(), Refusal> {
+        let account = self.account_mut(bank);
+        let free = account.free;
+        account.free = free.checked_sub(amount).ok_or(Refusal::InsufficientFunds { free })?;
+        account.allocated += amount;
+        Ok(())
+    }
+
+    pub(super) fn expire(&mut self, id: B256, tables: &mut dyn Tables) -> Allocation {
+        let mut allocation = *self.book.open(id).expect("only open allocations fall due");
+        allocation.close(Closure::Expire);
+        self.resolve(id, allocation, true, tables)
+    }
+
+    /// Completes what pending edits it can, pays the owner, tells the parties and stores the result.
+    /// `just_asked` says that the latest change was an edit that may have to wait.
+    pub(super) fn resolve(
+        &mut self,
+        id: B256,
+        mut allocation: Allocation,
+        just_asked: bool,
+        tables: &mut dyn Tables,
+    ) -> Allocation {
+        let resolution = allocation.resolve();
+        let owner = self.account_mut(allocation.owner);
+        owner.allocated -= resolution.returned;
+        owner.free += resolution.returned;
+
+        let cash_kind = match resolution.completed {
+            None if just_asked && allocation.state() == State::Closing => Some(Kind::Closing),
+            None if resolution.returned > 0 => Some(Kind::Released),
+            completed => completed,
+        };
+        let events = [
+            cash_kind.map(|kind| (kind, resolution.returned)),
+            resolution.acceptance_withdrawn.then_some((Kind::AcceptanceWithdrawn, 0)),
+            (resolution.spent && allocation.payee != Payee::Backing).then_some((Kind::Spent, 0)),
+        ];
+        for event in events.into_iter().flatten() {
+            self.tell_parties(id, &allocation, event, None, tables);
+        }
+        self.book.store(id, allocation, tables);
+        allocation
+    }
+}

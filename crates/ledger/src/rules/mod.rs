@@ -1,0 +1,26 @@
+//! Harrowgate's rules: a deterministic state machine with no clock, socket or disk of its own.
+
+mod allocation;
+mod book;
+mod charter;
+mod commit;
+mod edits;
+mod examine;
+mod holding;
+mod holds;
+mod ledger;
+mod queries;
+mod tables;
+mod updates;
+mod writes;
+
+pub use allocation::{Allocation, Closure, Payee, State};
+pub use charter::{BankId, Charter, CharterError, Party, token_hash};
+pub use commit::Settlement;
+pub use edits::Edit;
+pub use examine::{Basis, ChainRecord, Examined};
+pub use holding::{Decision, sign_denials};
+pub use ledger::{Account, Command, Ledger, Reply};
+pub use queries::{Page, read_listing, read_proposal, read_settlement, read_submission};
+pub use updates::{About, Kind, Recent, Update};
+pub use writes::{Action, Done, Refusal, Write};

@@ -1,0 +1,98 @@
+//! Reads. Those of history take only tables, so they never hold up the machine.
+
+use std::collections::BTreeMap;
+
+use alloy_primitives::B256;
+use kestrel_protocol::{Amount, Proposal, PublicKey, Submission, ledger::Heartbeat};
+use kestrel_raft::{ReadTables, decode};
+
+use super::{
+    Account, Allocation, BankId, ChainRecord, Ledger, Party, Recent, Settlement,
+    tables::{LISTINGS, PROPOSALS, SETTLED, SUBMISSIONS},
+};
+
+impl Ledger {
+    pub fn heartbeat(&self) -> Heartbeat {
+        let ChainRecord { number, hash, end, .. } = self.root.record;
+        Heartbeat {
+            time_ms: self.root.now_ms,
+            number,
+            hash,
+            end,
+            holds_epoch: self.root.holds_epoch,
+            confirmers_epoch: self.root.confirmers_epoch,
+        }
+    }
+
+    pub fn record(&self) -> ChainRecord {
+        self.root.record
+    }
+
+    pub fn confirmers(&self) -> &BTreeMap<String, PublicKey> {
+        &self.root.confirmers
+    }
+
+    /// The cash that backs what circulates on Kestrel.
+    pub fn backing(&self) -> Amount {
+        self.root.backing
+    }
+
+    pub fn account(&self, bank: BankId) -> Account {
+        self.root.accounts[bank.index()]
+    }
+
+    pub fn authenticate(&self, token_hash: B256) -> Option<Party> {
+        self.root.tokens.get(&token_hash).copied()
+    }
+
+    /// An allocation or deposit, open or ended.
+    pub fn allocation(&self, id: B256, tables: &dyn ReadTables) -> Option<Allocation> {
+        self.book.find(id, tables)
+    }
+
+    /// Every open allocation and deposit, in no fixed order.
+    pub fn open_allocations(&self) -> impl Iterator<Item = (&B256, &Allocation)> {
+        self.book.iter()
+    }
+
+    pub fn open_count(&self) -> usize {
+        self.book.len()
+    }
+
+    pub fn held_count(&self) -> usize {
+        self.holds.len()
+    }
+
+    /// Whether allocations are due to expire that the next command will close.
+    pub fn has_overdue(&self) -> bool {
+        self.book.first_overdue(self.root.now_ms).is_some()
+    }
+
+    /// Starts a read of a party's updates past number `after`.
+    pub fn updates(&self, party: Party, after: u64) -> Recent {
+        self.feeds[party.index()].recent(after)
+    }
+}
+
+pub fn read_proposal(number: u64, tables: &dyn ReadTables) -> Option<Proposal> {
+    tables.get(PROPOSALS, &number.to_be_bytes()).map(|row| decode(&row))
+}
+
+pub fn read_submission(number: u64, tables: &dyn ReadTables) -> Option<Submission> {
+    tables.get(SUBMISSIONS, &number.to_be_bytes()).map(|row| decode(&row))
+}
+
+pub fn read_settlement(id: B256, tables: &dyn ReadTables) -> Option<Settlement> {
+    tables.get(SETTLED, id.as_slice()).map(|row| decode(&row))
+}
+
+/// Allocation IDs, each with the cursor that continues after it.
+pub type Page = Vec<(u64, B256)>;
+
+/// Up to `limit` of the allocations that `bank` owns or receives, oldest first, past `cursor`.
+pub fn read_listing(bank: BankId, cursor: u64, limit: usize, tables: &dyn ReadTables) -> Page {
+    let key = |number: u64| Party::Bank(bank).key(&number.to_be_bytes());
+    let rows = tables.range(LISTINGS, &key(cursor.saturating_add(1)), Some(&key(u64::MAX)));
+    let number = |key: &[u8]| u64::from_be_bytes(*key.last_chunk().expect("keys end in a number"));
+    rows.take(limit).map(|(key, id)| (number(&key), B256::from_slice(&id))).collect()
+}

@@ -1,0 +1,135 @@
+//! Each party's gap-free record of what happened to it.
+//!
+//! Updates are numbered from 1 and stored in chunks of a fixed size. Only the last, unfinished
+//! chunk is in memory, so an edit costs no row of its own and a subscriber that keeps up reads no disk.
+
+use alloy_primitives::B256;
+use kestrel_protocol::Amount;
+use kestrel_raft::{ReadTables, Tables, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use super::{BankId, Party, Payee, State, tables::UPDATES};
+
+const CHUNK: u64 = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Kind {
+    Created,
+    Accepted,
+    AcceptanceWithdrawn,
+    ToppedUp,
+    Reduced,
+    Revoked,
+    Expired,
+    Spent,
+    /// A leg settled.
+    Settled,
+    /// An edit or an expiry has to wait for holds.
+    Closing,
+    /// A hold ended unspent, and its cash went to an edit that is still waiting.
+    Released,
+    Frozen,
+    Unfrozen,
+    TokenRotated,
+    Committed,
+    ConfirmersChanged,
+}
+
+/// What an update concerns, as it was just afterwards.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum About {
+    Allocation {
+        id: B256,
+        owner: BankId,
+        payee: Payee,
+        state: State,
+        remaining: Amount,
+        /// The leg that settled, and its block's number.
+        leg: Option<(B256, u64)>,
+    },
+    Party(Party),
+    Confirmer(String),
+    Block(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Update {
+    pub time_ms: u64,
+    pub kind: Kind,
+    /// The cash that moved.
+    pub amount: Amount,
+    /// The bank's free cash afterwards. For the operator, the backing account.
+    pub free: Amount,
+    pub allocated: Amount,
+    pub about: About,
+}
+
+/// One party's updates.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Feed {
+    party: Party,
+    last: u64,
+    unfinished: Vec<Update>,
+    unsaved: bool,
+}
+
+impl Feed {
+    pub fn load(party: Party, last: u64, tables: &dyn ReadTables) -> Self {
+        Self { party, last, unfinished: read_chunk(party, last / CHUNK, tables), unsaved: false }
+    }
+
+    pub fn checkpoint(&mut self, tables: &mut dyn Tables) {
+        if std::mem::take(&mut self.unsaved) {
+            let key = chunk_key(self.party, (self.last - 1) / CHUNK);
+            tables.put(UPDATES, &key, encode(&self.unfinished));
+        }
+    }
+
+    pub fn last(&self) -> u64 {
+        self.last
+    }
+
+    pub fn push(&mut self, update: Update, tables: &mut dyn Tables) {
+        self.unfinished.push(update);
+        self.last += 1;
+        self.unsaved = true;
+        if self.last.is_multiple_of(CHUNK) {
+            self.checkpoint(tables);
+            self.unfinished.clear();
+        }
+    }
+
+    pub fn recent(&self, after: u64) -> Recent {
+        let wanted = self.last.saturating_sub(after).min(self.unfinished.len() as u64) as usize;
+        let newest = self.unfinished[self.unfinished.len() - wanted..].to_vec();
+        Recent { party: self.party, after, last: self.last, newest }
+    }
+}
+
+/// The part of a read of updates that needs the machine. The rest needs only its tables.
+#[derive(Debug)]
+pub struct Recent {
+    party: Party,
+    after: u64,
+    /// The number of the party's latest update.
+    pub last: u64,
+    newest: Vec<Update>,
+}
+
+impl Recent {
+    /// Up to `limit` consecutive updates. `tables` must be no older than this value.
+    pub fn read(self, limit: usize, tables: &dyn ReadTables) -> Vec<Update> {
+        let finished = self.after / CHUNK..self.last / CHUNK;
+        let older = finished.flat_map(|chunk| read_chunk(self.party, chunk, tables));
+        older.skip((self.after % CHUNK) as usize).chain(self.newest).take(limit).collect()
+    }
+}
+
+fn chunk_key(party: Party, chunk: u64) -> Vec<u8> {
+    party.key(&chunk.to_be_bytes())
+}
+
+fn read_chunk(party: Party, chunk: u64, tables: &dyn ReadTables) -> Vec<Update> {
+    tables.get(UPDATES, &chunk_key(party, chunk)).map(|row| decode(&row)).unwrap_or_default()
+}

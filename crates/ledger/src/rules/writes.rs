@@ -1,0 +1,210 @@
+//! A party's commands: who may give them, and applying each exactly once.
+
+use alloy_primitives::{Address, B256};
+use kestrel_protocol::{Amount, PublicKey};
+use kestrel_raft::{Tables, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    About, Allocation, BankId, Edit, Kind, Ledger, Party, Payee, holding::source, tables::COMMANDS,
+};
+
+const MAX_CONFIRMERS: usize = 1024;
+
+/// One command from one party.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    pub party: Party,
+    /// Checked again when the write applies, so a replica that lags cannot honour an old token.
+    pub token_hash: B256,
+    pub command_id: String,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    CreateAllocation {
+        recipient: BankId,
+        amount: Amount,
+        drawer: Option<Address>,
+        expires_at_ms: Option<u64>,
+    },
+    CreateDeposit {
+        wallet: Address,
+        amount: Amount,
+    },
+    Edit(B256, Edit),
+    SetFrozen(BankId, bool),
+    /// Adds a confirming participant or changes its key; with no key, removes it.
+    SetConfirmer(String, Option<Box<PublicKey>>),
+    RotateToken(Party, B256),
+}
+
+/// The result of a command that took effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Done {
+    Allocation(B256, Allocation),
+    Frozen(BankId, bool),
+    /// The confirming participants' new epoch.
+    Confirmers(u64),
+    TokenRotated(Party),
+}
+
+/// Why a command changed nothing.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    thiserror::Error,
+    strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum Refusal {
+    #[error("send a valid token in the header `Authorization: Bearer TOKEN`")]
+    Unauthenticated,
+    #[error("this token's party may not do that")]
+    Forbidden,
+    #[error("this commandId was used before with other parameters")]
+    CommandIdReused,
+    #[error("the operator has frozen this bank")]
+    BankFrozen,
+    #[error("the amount must be more than zero")]
+    ZeroAmount,
+    #[error("the bank has only {free} base units free")]
+    InsufficientFunds { free: Amount },
+    #[error("expiresAt has already passed")]
+    ExpiryInPast,
+    #[error("this party has no allocation with this ID")]
+    AllocationMissing,
+    #[error("the allocation was revoked")]
+    AllocationRevoked,
+    #[error("the allocation has expired")]
+    AllocationExpired,
+    #[error("the allocation is empty, and so has ended")]
+    AllocationSpent,
+    #[error("the allocation will end as soon as its holds do")]
+    AllocationClosing,
+    #[error("the allocation can be reduced by at most {reducible} base units")]
+    AllocationInsufficient { reducible: Amount },
+    #[error("this party has no deposit with this ID")]
+    DepositMissing,
+    #[error("the deposit was claimed or cancelled")]
+    DepositClosed,
+    #[error("no confirming participant has this name")]
+    UnknownConfirmer,
+    #[error("the last confirming participant cannot be removed")]
+    LastConfirmer,
+    #[error("there are already {MAX_CONFIRMERS} confirming participants")]
+    TooManyConfirmers,
+    #[error("this token is in use")]
+    TokenInUse,
+}
+
+type Outcome = Result<Done, Refusal>;
+
+impl Ledger {
+    pub(super) fn write(&mut self, write: &Write, tables: &mut dyn Tables) -> Outcome {
+        let key = write.party.key(write.command_id.as_bytes());
+        // Before the token, because a forwarded write may arrive twice with a rotation between.
+        if let Some(row) = tables.get(COMMANDS, &key) {
+            let (action, outcome): (Action, Outcome) = decode(&row);
+            return if action == write.action { outcome } else { Err(Refusal::CommandIdReused) };
+        }
+        if self.authenticate(write.token_hash) != Some(write.party) {
+            return Err(Refusal::Unauthenticated);
+        }
+        let outcome = match write.party {
+            Party::Bank(bank) => self.act_for_bank(bank, &write.action, tables),
+            Party::Operator => self.act_for_operator(&write.action, tables),
+            Party::Builder => Err(Refusal::Forbidden),
+        };
+        tables.put(COMMANDS, &key, encode(&(&write.action, &outcome)));
+        outcome
+    }
+
+    fn act_for_bank(&mut self, bank: BankId, action: &Action, tables: &mut dyn Tables) -> Outcome {
+        match *action {
+            Action::SetFrozen(..) | Action::SetConfirmer(..) | Action::RotateToken(..) => {
+                Err(Refusal::Forbidden)
+            }
+            _ if self.account(bank).frozen => Err(Refusal::BankFrozen),
+            Action::CreateAllocation { recipient, amount, drawer, expires_at_ms } => {
+                let payee = Payee::Bank(recipient);
+                self.create(Allocation::new(bank, payee, drawer, amount, expires_at_ms), tables)
+            }
+            Action::CreateDeposit { wallet, amount } => {
+                let deposit = Allocation::new(bank, Payee::Backing, Some(wallet), amount, None);
+                self.create(deposit, tables)
+            }
+            Action::Edit(id, edit) => self.edit(bank, id, edit, tables),
+        }
+    }
+
+    fn act_for_operator(&mut self, action: &Action, tables: &mut dyn Tables) -> Outcome {
+        match action {
+            Action::SetFrozen(bank, frozen) => Ok(self.set_frozen(*bank, *frozen, tables)),
+            Action::SetConfirmer(name, key) => self.set_confirmer(name, key.as_deref(), tables),
+            Action::RotateToken(party, hash) => self.rotate_token(*party, *hash, tables),
+            Action::CreateAllocation { .. } | Action::CreateDeposit { .. } | Action::Edit(..) => {
+                Err(Refusal::Forbidden)
+            }
+        }
+    }
+
+    fn set_frozen(&mut self, bank: BankId, frozen: bool, tables: &mut dyn Tables) -> Done {
+        if std::mem::replace(&mut self.account_mut(bank).frozen, frozen) != frozen {
+            let kind = if frozen { Kind::Frozen } else { Kind::Unfrozen };
+            self.tell_with_operator(Party::Bank(bank), kind, tables);
+            // A frozen bank has no holds, so unfreezing finds none.
+            let needs_bank = |id| self.book.open(id).is_some_and(|found| found.involves(bank));
+            let broken = self.holds.take(|hold| needs_bank(source(&hold.leg)), tables);
+            self.break_holds(broken, tables);
+        }
+        Done::Frozen(bank, frozen)
+    }
+
+    fn set_confirmer(
+        &mut self,
+        name: &str,
+        key: Option<&PublicKey>,
+        tables: &mut dyn Tables,
+    ) -> Outcome {
+        let confirmers = &mut self.root.confirmers;
+        let old = match (key, confirmers.contains_key(name)) {
+            (None, false) => return Err(Refusal::UnknownConfirmer),
+            (None, true) if confirmers.len() == 1 => return Err(Refusal::LastConfirmer),
+            (None, true) => confirmers.remove(name),
+            (Some(_), false) if confirmers.len() >= MAX_CONFIRMERS => {
+                return Err(Refusal::TooManyConfirmers);
+            }
+            (Some(key), _) => confirmers.insert(name.to_owned(), *key),
+        };
+        if old.as_ref() != key {
+            self.root.confirmers_epoch += 1;
+            let about = About::Confirmer(name.to_owned());
+            self.tell(Party::Operator, Kind::ConfirmersChanged, 0, about, tables);
+        }
+        Ok(Done::Confirmers(self.root.confirmers_epoch))
+    }
+
+    fn rotate_token(&mut self, party: Party, hash: B256, tables: &mut dyn Tables) -> Outcome {
+        if self.root.tokens.contains_key(&hash) {
+            return Err(Refusal::TokenInUse);
+        }
+        self.root.tokens.retain(|_, holder| *holder != party);
+        self.root.tokens.insert(hash, party);
+        self.tell_with_operator(party, Kind::TokenRotated, tables);
+        Ok(Done::TokenRotated(party))
+    }
+
+    fn tell_with_operator(&mut self, party: Party, kind: Kind, tables: &mut dyn Tables) {
+        self.tell(Party::Operator, kind, 0, About::Party(party), tables);
+        if let Party::Bank(_) = party {
+            self.tell(party, kind, 0, About::Party(party), tables);
+        }
+    }
+}
