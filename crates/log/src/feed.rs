@@ -1,0 +1,166 @@
+//! Streams the log to followers.
+//!
+//! Each follower pulls its next batch when its connection has room, so a slow one costs the others
+//! nothing: it falls out of the tail and reads the disk. Followers wait in one of two lanes, whose
+//! pace decides how many small appends share a message.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{Stream, stream};
+use kestrel_protocol::{Position, Role};
+use kestrel_raft::Status;
+use tokio::{
+    sync::{Semaphore, watch},
+    time::{Instant, sleep, timeout, timeout_at},
+};
+
+use crate::{
+    history::{Chunk, Frame},
+    tail::Tail,
+};
+
+const HEARTBEAT: Duration = Duration::from_millis(100);
+
+/// Verifiers have a whole proof's time to execute a block.
+const RELAXED_GAP: Duration = Duration::from_millis(50);
+
+/// Keeps the prompt lane to about 4,000 messages a second, until [`LONGEST_PROMPT_GAP`].
+const PROMPT_GAP_PER_FOLLOWER: Duration = Duration::from_micros(250);
+const LONGEST_PROMPT_GAP: Duration = Duration::from_millis(20);
+
+/// Followers that catch up take turns, which leaves the disk and the cores to replication.
+const DISK_READERS: usize = 2;
+
+/// Reads one batch of stored chunks, from the one that holds a position. It may block.
+pub(crate) type ReadDisk = Arc<dyn Fn(Position) -> Vec<Chunk> + Send + Sync>;
+
+pub(crate) struct Feed {
+    tail: Arc<Tail>,
+    read_disk: ReadDisk,
+    disk_readers: Arc<Semaphore>,
+    status: watch::Receiver<Status>,
+    /// The position up to which each lane's followers have been told to read.
+    prompt: watch::Sender<Position>,
+    relaxed: watch::Sender<Position>,
+}
+
+impl Feed {
+    pub fn new(tail: Arc<Tail>, read_disk: ReadDisk, status: watch::Receiver<Status>) -> Self {
+        let (prompt, relaxed) = Default::default();
+        let disk_readers = Arc::new(Semaphore::new(DISK_READERS));
+        Self { tail, read_disk, disk_readers, status, prompt, relaxed }
+    }
+
+    pub fn in_touch(&self) -> bool {
+        self.status.borrow().in_touch
+    }
+
+    pub fn leading(&self) -> bool {
+        self.status.borrow().leading
+    }
+
+    pub fn followers(&self) -> usize {
+        self.prompt.receiver_count() + self.relaxed.receiver_count()
+    }
+
+    /// Wakes followers as the log grows. Never returns.
+    pub async fn pace(&self) {
+        tokio::join!(self.pace_prompt(), self.pace_relaxed());
+    }
+
+    async fn pace_prompt(&self) {
+        let mut progress = self.tail.progress();
+        loop {
+            let end = self.release(&self.prompt).await;
+            let followers = self.prompt.receiver_count() as u32;
+            let gap = (PROMPT_GAP_PER_FOLLOWER * followers).min(LONGEST_PROMPT_GAP);
+            let _cut_short = timeout(gap, progress.wait_for(|now| now.urgent_end > end)).await;
+        }
+    }
+
+    async fn pace_relaxed(&self) {
+        loop {
+            self.release(&self.relaxed).await;
+            sleep(RELAXED_GAP).await;
+        }
+    }
+
+    /// Waits for records that the lane has not been told of, and tells it.
+    async fn release(&self, lane: &watch::Sender<Position>) -> Position {
+        let released = *lane.borrow();
+        let mut progress = self.tail.progress();
+        let end = progress.wait_for(|now| now.end != released).await.expect("the tail lives").end;
+        lane.send_replace(end);
+        end
+    }
+
+    /// Encoded batches from `from` on, without end.
+    pub fn follow(
+        self: Arc<Self>,
+        role: Role,
+        from: Position,
+    ) -> impl Stream<Item = Bytes> + Send + use<> {
+        let lane = if role == Role::Verifier { &self.relaxed } else { &self.prompt }.subscribe();
+        let follower = Follower { feed: self, lane, next: from, heartbeat_at: Instant::now() };
+        stream::unfold(follower, |mut follower| async {
+            Some((follower.next_batch().await, follower))
+        })
+    }
+
+    async fn frame_from_disk(&self, from: Position) -> Option<Frame> {
+        let turn = self.disk_readers.clone().acquire_owned().await.ok()?;
+        let (read_disk, end) = (self.read_disk.clone(), self.tail.end());
+        let read = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            Frame::join(from, read_disk(from), end)
+        });
+        metrics::counter!("kestrel_log_disk_batches_total").increment(1);
+        read.await.ok().filter(|frame| frame.next > from)
+    }
+}
+
+struct Follower {
+    feed: Arc<Feed>,
+    lane: watch::Receiver<Position>,
+    next: Position,
+    heartbeat_at: Instant,
+}
+
+impl Follower {
+    async fn next_batch(&mut self) -> Bytes {
+        loop {
+            let next = self.next;
+            let _idle =
+                timeout_at(self.heartbeat_at, self.lane.wait_for(|end| *end > next)).await.is_err();
+            let frame = self.frame().await;
+            self.heartbeat_at = Instant::now() + HEARTBEAT;
+            match frame {
+                Some(frame) => {
+                    self.next = frame.next;
+                    return frame.bytes;
+                }
+                // The tail can be a moment ahead of the tables.
+                None if next < *self.lane.borrow() => sleep(Duration::from_millis(5)).await,
+                None => {}
+            }
+        }
+    }
+
+    /// Records are committed, so they are always safe to send. A heartbeat also says that there
+    /// are no more, which a replica cannot know if it is out of touch or behind its follower.
+    async fn frame(&self) -> Option<Frame> {
+        let end = self.feed.tail.end();
+        if self.next >= end {
+            let current = self.next == end && self.feed.in_touch();
+            return current.then(|| Frame::join(end, Vec::new(), end));
+        }
+        match self.feed.tail.frame(self.next) {
+            Some(frame) => Some(frame),
+            None => self.feed.frame_from_disk(self.next).await,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;
