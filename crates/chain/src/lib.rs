@@ -1,1 +1,48 @@
 //! Deriving blocks from the log, and following the chain.
+//!
+//! A block is a range of the log. A [`Draft`] executes that range one [`Step`] at a time, and
+//! [`derive`] is the same draft run to a manifest's end, so building, replaying and verifying share
+//! one path. Execution reads no clock, socket or disk.
+//!
+//! # Invariants
+//!
+//! - A block is a function of its parent, its range of the log and its denials. Notes change nothing.
+//! - Each transaction in the range is included, refused or parked. A parked one is included or
+//!   refused by the first step stamped `carry_ms` after it.
+//! - A refused transaction leaves no trace in the state or the receipts, so the included ones alone
+//!   are a valid Ethereum block.
+//! - Balances always sum to `TOTAL_SUPPLY`, and the gateway's moves only by legs.
+//! - A rewound draft is the draft that never went further.
+//!
+//! # Crash recovery
+//!
+//! Nothing here is irreplaceable. A node reads its last checkpoint, which is checked against its
+//! header, and derives every later block from the log and Harrowgate's commits.
+
+mod block;
+mod call;
+mod carried;
+mod checkpoint;
+mod denials;
+mod derive;
+mod door;
+mod draft;
+mod evm;
+mod genesis;
+mod legs;
+mod overlay;
+#[cfg(feature = "test-utils")]
+pub mod testing;
+mod tx;
+mod view;
+
+pub use block::{Block, Receipt, Refusal};
+pub use call::{CallError, CallOutput, CallRequest, call, estimate_gas};
+pub use checkpoint::{Checkpoint, CheckpointError};
+pub use denials::Denials;
+pub use derive::{DeriveError, derive};
+pub use door::{Admitted, DoorError, admit};
+pub use draft::{Draft, Full};
+pub use genesis::{GenesisError, genesis_block, token_balance_slot};
+pub use tx::{Step, Tx};
+pub use view::{AccountView, Pending, StateView};

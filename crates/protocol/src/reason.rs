@@ -43,6 +43,7 @@ pub enum Reason {
     TooManyLegs,
     DropBudgetSpent,
     InvalidTransaction,
+    CashBurnt,
 }
 
 impl Reason {
@@ -77,6 +78,7 @@ impl Reason {
                 "Too many of this sender's legs were denied lately; wait, then sign again."
             }
             Self::InvalidTransaction => "The transaction breaks an Ethereum validity rule.",
+            Self::CashBurnt => "A SELFDESTRUCT would burn cash, or force it on the gateway.",
         }
     }
 }

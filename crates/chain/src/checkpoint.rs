@@ -1,0 +1,75 @@
+//! What a node stores of a block, beside its state, to build on it after a restart.
+
+use alloy_primitives::{B256, keccak256};
+use kestrel_protocol::{BlockHash, Position, Proposal};
+use kestrel_state::State;
+use serde::{Deserialize, Serialize};
+
+use crate::Block;
+use crate::carried::{Carried, Edit};
+
+/// Everything but the state that a block's child needs. Whoever stores it adds a format version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub proposal: Proposal,
+    start: Position,
+    carried: Vec<Edit>,
+    ancestors: Vec<BlockHash>,
+}
+
+/// The part of a checkpoint that its header does not vouch for.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CheckpointError {
+    #[error("the checkpoint's state has root {found}, and its header names {expected}")]
+    StateRoot { found: B256, expected: B256 },
+    #[error("the checkpoint's manifest is not the one that its header names")]
+    Manifest,
+    #[error("the checkpoint's parked transactions, blocked senders or block hashes are damaged")]
+    Carried,
+}
+
+impl Block {
+    pub fn checkpoint(&self) -> Checkpoint {
+        Checkpoint {
+            proposal: self.proposal(),
+            start: self.start,
+            carried: self.carried.edits().collect(),
+            ancestors: self.ancestors.clone(),
+        }
+    }
+
+    /// Checks all that a child depends on against the header; the caller checks that Harrowgate
+    /// committed that header. The block has no transactions, receipts, legs or refusals.
+    pub fn from_checkpoint(checkpoint: Checkpoint, state: State) -> Result<Self, CheckpointError> {
+        let Checkpoint { proposal: Proposal { header, manifest }, start, carried, ancestors } =
+            checkpoint;
+        if state.root() != header.state_root {
+            return Err(CheckpointError::StateRoot {
+                found: state.root(),
+                expected: header.state_root,
+            });
+        }
+        if header.extra_data[..] != manifest.hash()[..] || start > manifest.end {
+            return Err(CheckpointError::Manifest);
+        }
+        let carried = rebuild(carried)
+            .filter(|carried| carried.digest(&ancestors) == manifest.carried)
+            .ok_or(CheckpointError::Carried)?;
+        Ok(Self::without_body(header, manifest, start, state, carried, ancestors))
+    }
+}
+
+fn rebuild(edits: Vec<Edit>) -> Option<Carried> {
+    let mut carried = Carried::default();
+    for edit in edits {
+        let sound = match &edit {
+            Edit::Park { tx, .. } => {
+                keccak256(&tx.raw) == tx.hash && !carried.is_parked(tx.position)
+            }
+            Edit::Unpark(_) => false,
+            Edit::Setback(..) => true,
+        };
+        sound.then(|| carried.apply(edit))?;
+    }
+    Some(carried)
+}

@@ -1,0 +1,216 @@
+//! A block being executed as the log arrives, and rewound when a denial does.
+
+mod rules;
+mod seal;
+
+use std::sync::Arc;
+
+use alloy_primitives::Address;
+use kestrel_protocol::{Denial, Params, Position, TxLegs};
+
+use crate::carried::{Carried, Edit};
+use crate::overlay::Overlay;
+use crate::{AccountView, Block, Denials, Pending, Receipt, Refusal, Step, Tx};
+
+/// The draft took nothing more. Its block must end at [`Draft::end`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the block is full")]
+pub struct Full;
+
+/// The child of one block, executed up to [`Draft::end`].
+pub struct Draft {
+    params: Arc<Params>,
+    parent: Arc<Block>,
+    state: Overlay,
+    carried: Carried,
+    carried_undo: Vec<Edit>,
+    txs: Vec<Arc<Tx>>,
+    receipts: Vec<Receipt>,
+    legs: Vec<TxLegs>,
+    refusals: Vec<Refusal>,
+    denials: Vec<Denial>,
+    tally: Tally,
+    /// One for each transaction and cut pushed.
+    marks: Vec<Mark>,
+}
+
+/// A draft's scalars, which a rewind restores by copying.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    end: Position,
+    /// The latest stamp.
+    now_ms: u64,
+    /// Fixed by the first included transaction.
+    timestamp: Option<u64>,
+    first_work: Option<Position>,
+    /// Counts towards the block's limits, whether the transaction was included or refused.
+    gas: u64,
+    bytes: u64,
+    legs: u32,
+}
+
+/// The draft as it was before one step.
+struct Mark {
+    tally: Tally,
+    state_undo: usize,
+    carried_undo: usize,
+    txs: usize,
+    legs: usize,
+    refusals: usize,
+    denials: usize,
+}
+
+impl Draft {
+    pub fn new(params: Arc<Params>, parent: Arc<Block>) -> Self {
+        Self {
+            state: Overlay::new(parent.clone()),
+            carried: parent.carried.clone(),
+            carried_undo: Vec::new(),
+            txs: Vec::new(),
+            receipts: Vec::new(),
+            legs: Vec::new(),
+            refusals: Vec::new(),
+            denials: Vec::new(),
+            tally: Tally { end: parent.manifest.end, ..Tally::default() },
+            marks: Vec::new(),
+            params,
+            parent,
+        }
+    }
+
+    /// Executes the record at [`Draft::end`]. Legs are assumed held unless `denials` says otherwise.
+    pub fn push(&mut self, step: &Step, denials: &Denials) -> Result<(), Full> {
+        if self.is_full() {
+            return Err(Full);
+        }
+        match step {
+            Step::Tx(tx) => {
+                assert_eq!(tx.position, self.end(), "steps are pushed in log order");
+                self.mark();
+                self.advance(tx.stamp_ms, Some(tx), denials);
+            }
+            Step::Cut { stamp_ms } => {
+                self.mark();
+                self.advance(*stamp_ms, None, denials);
+            }
+            Step::Note => {}
+        }
+        self.tally.end = self.tally.end.next();
+        Ok(())
+    }
+
+    /// Whether the largest transaction allowed might not fit. It does not depend on what comes next
+    /// in the log, so a block can be checked from its own range.
+    pub fn is_full(&self) -> bool {
+        let (used, limits) = (&self.tally, &self.params.limits);
+        used.gas + limits.tx_gas > limits.block_gas
+            || used.bytes + u64::from(limits.tx_bytes) > limits.block_bytes
+            || used.legs + limits.tx_legs > limits.block_legs
+    }
+
+    fn mark(&mut self) {
+        self.marks.push(Mark {
+            tally: self.tally,
+            state_undo: self.state.undo_len(),
+            carried_undo: self.carried_undo.len(),
+            txs: self.txs.len(),
+            legs: self.legs.len(),
+            refusals: self.refusals.len(),
+            denials: self.denials.len(),
+        });
+    }
+
+    /// Undoes every step from `to` on. A position outside the draft counts as its nearer end.
+    pub fn rewind(&mut self, to: Position) {
+        let to = to.clamp(self.parent.manifest.end, self.end());
+        let kept = self.marks.partition_point(|mark| mark.tally.end < to);
+        if let Some(mark) = self.marks.drain(kept..).next() {
+            self.tally = mark.tally;
+            self.state.rewind(mark.state_undo);
+            for edit in self.carried_undo.drain(mark.carried_undo..).rev() {
+                self.carried.apply(edit);
+            }
+            self.txs.truncate(mark.txs);
+            self.receipts.truncate(mark.txs);
+            self.legs.truncate(mark.legs);
+            self.refusals.truncate(mark.refusals);
+            self.denials.truncate(mark.denials);
+        }
+        self.tally.end = to;
+    }
+
+    pub fn parent(&self) -> &Arc<Block> {
+        &self.parent
+    }
+
+    /// The position of the next step to push.
+    pub fn end(&self) -> Position {
+        self.tally.end
+    }
+
+    /// Whether a block that ended at `end` would include, refuse or park anything.
+    pub fn has_work_before(&self, end: Position) -> bool {
+        self.tally.first_work.is_some_and(|first| first < end)
+    }
+
+    /// The included transactions, in order of execution.
+    pub fn txs(&self) -> &[Arc<Tx>] {
+        &self.txs
+    }
+
+    /// The legs of the included transactions, in order of execution. Positions never fall, and
+    /// several may share one.
+    pub fn legs(&self) -> &[TxLegs] {
+        &self.legs
+    }
+
+    /// In order of execution.
+    pub fn refusals(&self) -> &[Refusal] {
+        &self.refusals
+    }
+
+    /// The denials used, in order of execution.
+    pub fn denials(&self) -> &[Denial] {
+        &self.denials
+    }
+
+    /// The nonce that `sender`'s next transaction needs.
+    pub fn nonce(&self, sender: Address) -> u64 {
+        self.account(sender).nonce
+    }
+
+    /// Every parked transaction, in log order.
+    pub fn parked(&self) -> impl Iterator<Item = &Arc<Tx>> {
+        self.carried.parked()
+    }
+
+    /// One sender's parked transactions, by nonce.
+    pub fn parked_by(&self, sender: Address) -> impl Iterator<Item = &Arc<Tx>> {
+        self.carried.parked_from(sender, 0)
+    }
+
+    /// Whether the transaction accepted at `position` is parked.
+    pub fn is_parked(&self, position: Position) -> bool {
+        self.carried.is_parked(position)
+    }
+
+    /// Whether `sender`'s nonces above its next are being refused, because its next one was.
+    pub fn is_blocked(&self, sender: Address) -> bool {
+        self.carried.is_blocked(sender, self.nonce(sender))
+    }
+
+    pub fn account(&self, address: Address) -> AccountView {
+        self.state.peek_account(address)
+    }
+
+    /// A copy of the state so far. It costs a `memcpy` of what the draft has touched.
+    pub fn pending(&self) -> Pending {
+        Pending { state: self.state.snapshot(), timestamp: self.timestamp() }
+    }
+
+    /// The time of the first included transaction, or until there is one, of the latest step.
+    fn timestamp(&self) -> u64 {
+        let latest = (self.tally.now_ms / 1000).max(self.parent.header.timestamp);
+        self.tally.timestamp.unwrap_or(latest)
+    }
+}

@@ -1,0 +1,161 @@
+//! Block 0.
+
+use std::collections::BTreeMap;
+
+use alloy_consensus::Header;
+use alloy_eips::eip7002::WITHDRAWAL_REQUEST_PREDEPLOY_ADDRESS;
+use alloy_eips::eip7251::CONSOLIDATION_REQUEST_PREDEPLOY_ADDRESS;
+use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
+use kestrel_protocol::genesis::{BulkWallets, GenesisAccount, Limits, TOTAL_SUPPLY};
+use kestrel_protocol::{Genesis, Manifest, Params, Position, gateway};
+use kestrel_state::{AccountChange, Changes, State};
+use rayon::prelude::*;
+use revm::primitives::eip7825::TX_GAS_LIMIT_CAP;
+
+use crate::Block;
+use crate::block::blank_header;
+use crate::carried::Carried;
+
+const GATEWAY_CODE: &str = include_str!("../../../contracts/compiled/Gateway.hex");
+const TOKEN_CODE: &str = include_str!("../../../contracts/compiled/DevToken.hex");
+const TOKEN_SUPPLY_SLOT: U256 = U256::ONE;
+
+/// Ethereum calls these after every block, and rejects the block if they have no code. Kestrel has
+/// no validators, so each is a lone `STOP`, and other implementations can run its blocks unchanged.
+const REQUEST_CONTRACTS: [Address; 2] =
+    [WITHDRAWAL_REQUEST_PREDEPLOY_ADDRESS, CONSOLIDATION_REQUEST_PREDEPLOY_ADDRESS];
+
+/// What is wrong with a genesis file.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    #[error("wallets.count is {expected}, and {} lists {found}", BulkWallets::FILE)]
+    WalletCount { expected: u64, found: usize },
+    #[error("{0} is listed twice, or is the address of a built-in contract")]
+    Duplicate(Address),
+    #[error("accounts.{0} has storage and no code")]
+    StorageWithoutCode(Address),
+    #[error("the opening balances add up to more than the total supply, {TOTAL_SUPPLY}")]
+    OverSupply,
+    #[error("wallets.tokenBalance times wallets.count does not fit in 256 bits")]
+    TokenOverflow,
+    #[error("params.{0}")]
+    Params(&'static str),
+}
+
+/// The slot of `owner`'s balance in the development token.
+pub fn token_balance_slot(owner: Address) -> U256 {
+    keccak256([owner.into_word().0, [0; 32]].as_flattened()).into()
+}
+
+/// Builds block 0, whose `mixHash` commits to the chain's rules. It ignores `genesis.hash`.
+pub fn genesis_block(genesis: &Genesis, wallets: &[Address]) -> Result<Block, GenesisError> {
+    let params = &genesis.params;
+    check_params(params).map_err(GenesisError::Params)?;
+    let state = opening_state(genesis, wallets)?;
+    let carried = Carried::default();
+    let manifest = Manifest { carried: carried.digest(&[]), ..Manifest::default() };
+    let header = Header {
+        timestamp: params.created_ms / 1000,
+        mix_hash: keccak256(postcard::to_stdvec(params).expect("params serialize")),
+        ..blank_header(params, state.root(), &manifest)
+    };
+    Ok(Block::without_body(header.into(), manifest, Position(0), state, carried, Vec::new()))
+}
+
+fn check_params(params: &Params) -> Result<(), &'static str> {
+    let Limits { tx_gas, tx_bytes, tx_legs, block_gas, block_bytes, block_legs, .. } =
+        params.limits;
+    let rules = [
+        (params.operator != gateway::ADDRESS, "operator is the gateway"),
+        (tx_gas <= TX_GAS_LIMIT_CAP, "limits.txGas is above Ethereum's cap of 16777216"),
+        (tx_gas <= block_gas, "limits.txGas is above limits.blockGas"),
+        (u64::from(tx_bytes) <= block_bytes, "limits.txBytes is above limits.blockBytes"),
+        (tx_legs <= block_legs, "limits.txLegs is above limits.blockLegs"),
+    ];
+    rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, broken)| Err(broken))
+}
+
+fn opening_state(genesis: &Genesis, wallets: &[Address]) -> Result<State, GenesisError> {
+    let expected = genesis.wallets.as_ref().map_or(0, |bulk| bulk.count);
+    if wallets.len() as u64 != expected {
+        return Err(GenesisError::WalletCount { expected, found: wallets.len() });
+    }
+    let mut changes = Changes::default();
+    for (&address, account) in genesis.accounts.iter() {
+        add_listed(&mut changes, address, account)?;
+    }
+    for (address, account) in built_in(genesis)? {
+        add_listed(&mut changes, address, &account)?;
+    }
+    if let Some(bulk) = &genesis.wallets {
+        add_token(&mut changes, bulk, wallets)?;
+    }
+
+    let mut addresses: Vec<_> =
+        changes.accounts.iter().map(|(address, _)| address).chain(wallets).collect();
+    addresses.par_sort_unstable();
+    if let Some(pair) = addresses.windows(2).find(|pair| pair[0] == pair[1]) {
+        return Err(GenesisError::Duplicate(*pair[0]));
+    }
+    let state = State::default().apply(&changes);
+    let funded = genesis.wallets.iter().filter(|bulk| !bulk.balance.is_zero());
+    Ok(funded.fold(state, |state, bulk| state.with_wallets(wallets, bulk.balance)))
+}
+
+fn built_in(genesis: &Genesis) -> Result<Vec<(Address, GenesisAccount)>, GenesisError> {
+    let reserve = U256::from(TOTAL_SUPPLY).checked_sub(genesis.circulation());
+    let gateway = GenesisAccount {
+        balance: reserve.ok_or(GenesisError::OverSupply)?,
+        code: compiled(GATEWAY_CODE),
+        storage: BTreeMap::from([(
+            B256::from(gateway::RUNNING_HASH_SLOT),
+            gateway::GENESIS_RUNNING_HASH,
+        )]),
+    };
+    let stop = GenesisAccount { code: Bytes::from_static(&[0]), ..GenesisAccount::default() };
+    let requests = REQUEST_CONTRACTS.map(|address| (address, stop.clone()));
+    Ok([(gateway::ADDRESS, gateway)].into_iter().chain(requests).collect())
+}
+
+fn add_listed(
+    changes: &mut Changes,
+    address: Address,
+    account: &GenesisAccount,
+) -> Result<(), GenesisError> {
+    if account.code.is_empty() && !account.storage.is_empty() {
+        return Err(GenesisError::StorageWithoutCode(address));
+    }
+    let storage = account.storage.iter().map(|(&slot, &value)| (slot.into(), value.into()));
+    add(changes, address, account.balance, account.code.clone(), storage.collect());
+    Ok(())
+}
+
+fn add_token(
+    changes: &mut Changes,
+    bulk: &BulkWallets,
+    wallets: &[Address],
+) -> Result<(), GenesisError> {
+    let supply = bulk.token_balance.checked_mul(U256::from(bulk.count));
+    let balances = wallets.par_iter().map(|&owner| (token_balance_slot(owner), bulk.token_balance));
+    let storage = balances.chain([(TOKEN_SUPPLY_SLOT, supply.ok_or(GenesisError::TokenOverflow)?)]);
+    add(changes, BulkWallets::TOKEN, U256::ZERO, compiled(TOKEN_CODE), storage.collect());
+    Ok(())
+}
+
+/// Adds an account unless it is empty. A contract starts at nonce 1, as a created one does.
+fn add(
+    changes: &mut Changes,
+    address: Address,
+    balance: U256,
+    code: Bytes,
+    storage: Vec<(U256, U256)>,
+) {
+    let (nonce, code_hash) = (u64::from(!code.is_empty()), keccak256(&code));
+    let change = AccountChange { nonce, balance, code_hash, wipe_storage: false, storage };
+    changes.accounts.push((address, (nonce > 0 || !balance.is_zero()).then_some(change)));
+    changes.code.extend((nonce > 0).then_some(code));
+}
+
+fn compiled(hex: &str) -> Bytes {
+    hex.parse().expect("solc's output is hex")
+}

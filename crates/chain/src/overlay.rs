@@ -1,0 +1,204 @@
+//! A draft's state: its parent's, with the writes since and the means to undo them.
+
+use std::sync::Arc;
+
+use alloy_primitives::map::{AddressMap, B256Map, HashMap};
+use alloy_primitives::{Address, B256, Bytes, U256};
+use kestrel_state::{AccountChange, Changes, State};
+use revm::state::Bytecode;
+
+use crate::{AccountView, Block, StateView, evm};
+
+/// A value, and how many writes that have not been undone it has had. With none, it only caches the
+/// parent's value, which makes executing again after a rewind cheap and shows in no block.
+#[derive(Clone, Copy)]
+struct Cached<T> {
+    value: T,
+    writes: u32,
+}
+
+impl<T> Cached<T> {
+    fn read(value: T) -> Self {
+        Self { value, writes: 0 }
+    }
+
+    fn write(&mut self, value: T) -> T {
+        self.writes += 1;
+        std::mem::replace(&mut self.value, value)
+    }
+
+    fn restore(&mut self, value: T) {
+        self.writes -= 1;
+        self.value = value;
+    }
+}
+
+enum Undo {
+    Account(Address, AccountView),
+    Slot(Address, U256, U256),
+    Code,
+}
+
+/// The default has no parent, and only keeps a thread's EVM company between transactions.
+#[derive(Default)]
+pub(crate) struct Overlay {
+    parent: Option<Arc<Block>>,
+    accounts: AddressMap<Cached<AccountView>>,
+    slots: HashMap<(Address, U256), Cached<U256>>,
+    /// Analysed code. Its key is its hash, so an entry cannot go stale.
+    code: B256Map<Bytecode>,
+    new_code: Vec<Bytes>,
+    undo: Vec<Undo>,
+}
+
+impl Overlay {
+    pub fn new(parent: Arc<Block>) -> Self {
+        // Blocks resemble their parents, and growing a large map stalls execution.
+        let expected = parent.txs.len();
+        Self {
+            accounts: HashMap::with_capacity_and_hasher(expected, Default::default()),
+            slots: HashMap::with_capacity_and_hasher(expected, Default::default()),
+            parent: Some(parent),
+            ..Self::default()
+        }
+    }
+
+    /// A copy to read from, which cannot be rewound or sealed.
+    pub fn snapshot(&self) -> Self {
+        Self {
+            parent: self.parent.clone(),
+            accounts: self.accounts.clone(),
+            slots: self.slots.clone(),
+            code: self.code.clone(),
+            ..Self::default()
+        }
+    }
+
+    pub fn parent(&self) -> &Block {
+        self.parent.as_ref().expect("only a draft's overlay is read")
+    }
+
+    pub fn peek_account(&self, address: Address) -> AccountView {
+        self.accounts.get(&address).map_or_else(|| self.parent().account(address), |c| c.value)
+    }
+
+    pub fn peek_storage(&self, address: Address, slot: U256) -> U256 {
+        let cached = self.slots.get(&(address, slot));
+        cached.map_or_else(|| self.parent().storage(address, slot), |cached| cached.value)
+    }
+
+    pub fn peek_code(&self, hash: B256) -> Bytes {
+        let cached = self.code.get(&hash);
+        cached.map_or_else(|| self.parent().code_by_hash(hash), Bytecode::original_bytes)
+    }
+
+    pub fn account(&mut self, address: Address) -> AccountView {
+        self.cached_account(address).value
+    }
+
+    pub fn storage(&mut self, address: Address, slot: U256) -> U256 {
+        self.cached_slot(address, slot).value
+    }
+
+    pub fn code(&mut self, hash: B256) -> Bytecode {
+        if !self.code.contains_key(&hash) {
+            self.code.insert(hash, evm::analyse(self.parent().code_by_hash(hash)));
+        }
+        self.code[&hash].clone()
+    }
+
+    fn cached_account(&mut self, address: Address) -> &mut Cached<AccountView> {
+        let parent = self.parent.as_ref().expect("only a draft's overlay is read");
+        self.accounts.entry(address).or_insert_with(|| Cached::read(parent.account(address)))
+    }
+
+    fn cached_slot(&mut self, address: Address, slot: U256) -> &mut Cached<U256> {
+        let parent = self.parent.as_ref().expect("only a draft's overlay is read");
+        let entry = self.slots.entry((address, slot));
+        entry.or_insert_with(|| Cached::read(parent.storage(address, slot)))
+    }
+
+    /// Changes one account, and returns what it was.
+    pub fn update(
+        &mut self,
+        address: Address,
+        change: impl FnOnce(&mut AccountView),
+    ) -> AccountView {
+        let cached = self.cached_account(address);
+        let mut account = cached.value;
+        change(&mut account);
+        let before = cached.write(account);
+        self.undo.push(Undo::Account(address, before));
+        before
+    }
+
+    /// Writes what a transaction did to one account, and returns the account before and after.
+    ///
+    /// Since Cancun only an account made in the same transaction can be destroyed, so there is
+    /// never storage to wipe.
+    pub fn commit(
+        &mut self,
+        address: Address,
+        account: revm::state::Account,
+    ) -> (AccountView, AccountView) {
+        if account.is_selfdestructed() {
+            let gone = AccountView::default();
+            return (self.update(address, |account| *account = gone), gone);
+        }
+        let info = account.info;
+        let after =
+            AccountView { nonce: info.nonce, balance: info.balance, code_hash: info.code_hash };
+        let before = self.update(address, |account| *account = after);
+        if let Some(code) =
+            info.code.filter(|_| after.code_hash != before.code_hash && after.has_code())
+        {
+            self.new_code.push(code.original_bytes());
+            self.code.insert(after.code_hash, code);
+            self.undo.push(Undo::Code);
+        }
+        for (slot, value) in account.storage.into_iter().filter(|(_, value)| value.is_changed()) {
+            let entry = self.slots.entry((address, slot));
+            let old =
+                entry.or_insert(Cached::read(value.original_value)).write(value.present_value);
+            self.undo.push(Undo::Slot(address, slot, old));
+        }
+        (before, after)
+    }
+
+    pub fn undo_len(&self) -> usize {
+        self.undo.len()
+    }
+
+    /// Goes back to when [`Overlay::undo_len`] was `len`.
+    pub fn rewind(&mut self, len: usize) {
+        for undo in self.undo.drain(len..).rev() {
+            match undo {
+                Undo::Account(address, old) => {
+                    self.accounts.entry(address).and_modify(|cached| cached.restore(old));
+                }
+                Undo::Slot(address, slot, old) => {
+                    self.slots.entry((address, slot)).and_modify(|cached| cached.restore(old));
+                }
+                Undo::Code => drop(self.new_code.pop()),
+            }
+        }
+    }
+
+    pub fn into_state(self) -> State {
+        let mut storage = AddressMap::<Vec<(U256, U256)>>::default();
+        for (&(address, slot), cached) in self.slots.iter().filter(|(_, cached)| cached.writes > 0)
+        {
+            storage.entry(address).or_default().push((slot, cached.value));
+        }
+        let written = self.accounts.iter().filter(|(_, cached)| cached.writes > 0);
+        let accounts = written.map(|(&address, cached)| {
+            let AccountView { nonce, balance, code_hash } = cached.value;
+            let storage = storage.remove(&address).unwrap_or_default();
+            let change = AccountChange { nonce, balance, code_hash, wipe_storage: false, storage };
+            // EIP-161: an empty account is deleted.
+            (address, (cached.value != AccountView::default()).then_some(change))
+        });
+        let changes = Changes { accounts: accounts.collect(), code: self.new_code.clone() };
+        self.parent().state.apply(&changes)
+    }
+}

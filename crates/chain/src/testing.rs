@@ -1,0 +1,169 @@
+//! Wallets, a small genesis and a log in memory, for tests and simulations.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use alloy_consensus::crypto::secp256k1::sign_message;
+use alloy_consensus::{SignableTransaction, Signed, TxEip1559, TxEnvelope};
+use alloy_eips::Encodable2718;
+use alloy_primitives::{Address, B256, Bytes, Signature, TxKind, U256, keccak256};
+use alloy_sol_types::{SolCall, sol};
+use kestrel_protocol::genesis::{BulkWallets, COIN, FORMAT_VERSION};
+use kestrel_protocol::log::SignedTx;
+use kestrel_protocol::{Amount, Genesis, Params, Position, SecretKey, gateway};
+
+use crate::{Block, Step, Tx, genesis_block};
+
+/// Each wallet's opening balance, in coin and in the development token.
+pub const BALANCE: Amount = 1000 * COIN;
+/// The time of block 0.
+pub const CREATED_MS: u64 = 1_800_000_000_000;
+pub const OPERATOR: Address = Address::repeat_byte(0xfe);
+
+sol! {
+    function transfer(address to, uint256 value) returns (bool);
+}
+
+pub fn ledger_key() -> SecretKey {
+    keccak256("ledger").into()
+}
+
+pub fn prover_key() -> SecretKey {
+    keccak256("prover").into()
+}
+
+/// The usual rules, with [`ledger_key`], [`prover_key`] and [`OPERATOR`].
+pub fn params() -> Params {
+    Params {
+        created_ms: CREATED_MS,
+        ..Params::new(OPERATOR, ledger_key().public(), prover_key().public())
+    }
+}
+
+/// A chain that funds `wallets`, with no banks or confirmers, and its block 0.
+pub fn genesis(params: Params, wallets: &[Address]) -> (Genesis, Arc<Block>) {
+    let balance = U256::from(BALANCE);
+    let mut genesis = Genesis {
+        version: FORMAT_VERSION,
+        hash: B256::ZERO,
+        params,
+        confirmers: BTreeMap::new(),
+        banks: BTreeMap::new(),
+        accounts: BTreeMap::new(),
+        wallets: Some(BulkWallets { count: wallets.len() as u64, balance, token_balance: balance }),
+    };
+    let block = genesis_block(&genesis, wallets).expect("a valid genesis");
+    genesis.hash = block.hash();
+    (genesis, Arc::new(block))
+}
+
+/// Signs for the chain of [`params`], at its minimum price.
+#[derive(Clone, Copy, Debug)]
+pub struct Wallet {
+    key: B256,
+    pub address: Address,
+}
+
+impl Wallet {
+    /// Development wallet `index`.
+    pub fn new(index: u64) -> Self {
+        let key = BulkWallets::dev_key(index);
+        let signature = sign_message(key, key).expect("a valid key");
+        let address = alloy_consensus::crypto::secp256k1::recover_signer(&signature, key);
+        Self { key, address: address.expect("its own signature") }
+    }
+
+    pub fn sign_hash(&self, hash: B256) -> Signature {
+        sign_message(self.key, hash).expect("a valid key")
+    }
+
+    pub fn sign<T: SignableTransaction<Signature>>(&self, tx: T) -> SignedTx
+    where
+        TxEnvelope: From<Signed<T>>,
+    {
+        let signature = self.sign_hash(tx.signature_hash());
+        let raw = Bytes::from(TxEnvelope::from(tx.into_signed(signature)).encoded_2718());
+        SignedTx { hash: keccak256(&raw), sender: self.address, raw }
+    }
+
+    pub fn pay(&self, nonce: u64, to: Address, amount: Amount) -> SignedTx {
+        self.sign(unsigned(nonce, to.into(), amount, Vec::new()))
+    }
+
+    pub fn pay_token(&self, nonce: u64, to: Address, amount: Amount) -> SignedTx {
+        let input = transferCall { to, value: U256::from(amount) }.abi_encode();
+        self.sign(unsigned(nonce, BulkWallets::TOKEN.into(), 0, input))
+    }
+
+    pub fn withdraw(
+        &self,
+        nonce: u64,
+        reference: B256,
+        allocation: B256,
+        recipient: &str,
+        amount: Amount,
+    ) -> SignedTx {
+        let input = withdraw_input(reference, allocation, recipient);
+        self.sign(unsigned(nonce, gateway::ADDRESS.into(), amount, input))
+    }
+
+    pub fn claim(&self, nonce: u64, deposit: B256, amount: Amount) -> SignedTx {
+        let input = gateway::claimCall { deposit, amount: U256::from(amount) }.abi_encode();
+        self.sign(unsigned(nonce, gateway::ADDRESS.into(), 0, input))
+    }
+}
+
+/// A transaction with gas for anything small.
+pub fn unsigned(nonce: u64, to: TxKind, value: Amount, input: Vec<u8>) -> TxEip1559 {
+    TxEip1559 {
+        chain_id: 7447,
+        nonce,
+        gas_limit: 500_000,
+        max_fee_per_gas: 1_000_000_000,
+        max_priority_fee_per_gas: 1_000_000_000,
+        to,
+        value: U256::from(value),
+        access_list: Default::default(),
+        input: input.into(),
+    }
+}
+
+pub fn withdraw_input(reference: B256, allocation: B256, recipient: &str) -> Vec<u8> {
+    gateway::withdrawCall { reference_: reference, allocation, recipient: recipient.into() }
+        .abi_encode()
+}
+
+/// A log whose clock the test moves.
+#[derive(Clone, Debug)]
+pub struct Log {
+    pub steps: Vec<Step>,
+    pub now_ms: u64,
+}
+
+impl Default for Log {
+    fn default() -> Self {
+        Self { steps: Vec::new(), now_ms: CREATED_MS + 1000 }
+    }
+}
+
+impl Log {
+    pub fn end(&self) -> Position {
+        Position(self.steps.len() as u64)
+    }
+
+    pub fn append(&mut self, signed: SignedTx) -> Arc<Tx> {
+        let tx = Arc::new(Tx::new(self.end(), self.now_ms, signed));
+        self.steps.push(Step::Tx(tx.clone()));
+        tx
+    }
+
+    /// Waits `after_ms`, then cuts.
+    pub fn cut(&mut self, after_ms: u64) {
+        self.now_ms += after_ms;
+        self.steps.push(Step::Cut { stamp_ms: self.now_ms });
+    }
+
+    pub fn from(&self, position: Position) -> &[Step] {
+        &self.steps[position.0 as usize..]
+    }
+}

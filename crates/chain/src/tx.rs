@@ -1,0 +1,76 @@
+//! The log's records, as execution sees them.
+
+use std::sync::Arc;
+
+use alloy_consensus::{Transaction, TxEnvelope, transaction::SignerRecoverable};
+use alloy_eips::Decodable2718;
+use alloy_primitives::{Address, Bytes, keccak256};
+use kestrel_protocol::log::{Entry, Record, SignedTx};
+use kestrel_protocol::{Position, TxHash};
+use serde::{Deserialize, Serialize};
+
+/// An accepted transaction. Millions are in flight, so it keeps its bytes and is decoded on demand.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tx {
+    pub hash: TxHash,
+    pub sender: Address,
+    /// Zero if `raw` does not decode.
+    pub nonce: u64,
+    /// Where the log accepted it.
+    pub position: Position,
+    pub stamp_ms: u64,
+    /// The EIP-2718 encoding.
+    pub raw: Bytes,
+}
+
+impl Tx {
+    pub(crate) fn new(position: Position, stamp_ms: u64, signed: SignedTx) -> Self {
+        let SignedTx { hash, sender, raw } = signed;
+        let nonce = decode(&raw).map_or(0, |envelope| envelope.nonce());
+        Self { hash, sender, nonce, position, stamp_ms, raw }
+    }
+
+    /// The decoded transaction. Every included transaction has one.
+    pub fn envelope(&self) -> Option<TxEnvelope> {
+        decode(&self.raw).ok()
+    }
+
+    /// Whether the hash and the sender that the log carries are those of the bytes.
+    /// Bytes that do not decode are refused whoever sent them, so only their hash counts.
+    pub fn is_authentic(&self) -> bool {
+        let signed = |tx: TxEnvelope| tx.recover_signer().is_ok_and(|found| found == self.sender);
+        keccak256(&self.raw) == self.hash && self.envelope().is_none_or(signed)
+    }
+}
+
+/// Decodes the one canonical encoding of a transaction, so that it cannot have two hashes.
+pub(crate) fn decode(raw: &[u8]) -> Result<TxEnvelope, alloy_eips::eip2718::Eip2718Error> {
+    if raw.first() == Some(&0) {
+        return Err(alloy_eips::eip2718::Eip2718Error::UnexpectedType(0));
+    }
+    TxEnvelope::decode_2718_exact(raw)
+}
+
+/// One record of the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    Tx(Arc<Tx>),
+    Cut {
+        stamp_ms: u64,
+    },
+    /// Takes up a position and does nothing.
+    Note,
+}
+
+impl Step {
+    /// Trusts the logged hash and sender; see [`Tx::is_authentic`].
+    pub fn decode(position: Position, record: &Record) -> Self {
+        match &record.entry {
+            Entry::Transaction(signed) => {
+                Self::Tx(Arc::new(Tx::new(position, record.stamp_ms, signed.clone())))
+            }
+            Entry::Cut => Self::Cut { stamp_ms: record.stamp_ms },
+            Entry::Note(_) => Self::Note,
+        }
+    }
+}
