@@ -33,6 +33,7 @@ mod legs;
 mod overlay;
 #[cfg(feature = "test-utils")]
 pub mod testing;
+mod tree;
 mod tx;
 mod view;
 
@@ -44,5 +45,6 @@ pub use derive::{DeriveError, derive};
 pub use door::{Admitted, DoorError, admit};
 pub use draft::{Draft, Full};
 pub use genesis::{GenesisError, genesis_block, token_balance_slot};
+pub use tree::{Chain, Decoded, Diverged, Event, Fork, Invalid, MAX_DEPTH, Mode};
 pub use tx::{Step, Tx};
 pub use view::{AccountView, Pending, StateView};

@@ -1,0 +1,468 @@
+//! The chain as one follower sees it: the committed head, a bounded tree of uncommitted blocks, and
+//! a draft that runs to the end of the log.
+//!
+//! [`Chain`] is deterministic. It is fed the log and Harrowgate's commits, and reports [`Event`]s.
+//!
+//! - Only a commit moves the head, and the head only moves by one.
+//! - The preferred branch takes, for each parent, the valid proposal that came first in the log.
+//! - A denial removes every uncommitted block that holds the denied legs, with its descendants, and
+//!   rewinds the draft. Their transactions are still in the log, so they flow back in order.
+//! - A committed block that is not in the tree is derived from its manifest.
+
+mod event;
+mod forks;
+mod refusals;
+mod window;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use alloy_primitives::B256;
+use alloy_primitives::map::{B256Set, HashMap};
+use kestrel_protocol::ledger::{CommitBatch, Heartbeat};
+use kestrel_protocol::log::{Cover, Note};
+use kestrel_protocol::{BlockHash, Denial, Params, Position, Proof, Proposal, TxHash, TxLegs};
+
+pub use event::{Diverged, Event, Invalid};
+pub use forks::{Fork, MAX_DEPTH};
+pub use window::{Decoded, Mode};
+
+use crate::{Block, Denials, Draft, Step, derive};
+use forks::Forks;
+use refusals::Refusals;
+use window::Window;
+
+/// The most steps that one [`Chain::advance`] executes into the draft, so that a commit or a
+/// denial never waits long behind a backlog.
+const STEPS_PER_ADVANCE: usize = 2048;
+/// The most commits that wait for their range of the log.
+const MAX_WAITING_COMMITS: usize = 4096;
+/// How many invalid blocks are remembered.
+const MAX_INVALID: usize = 64;
+
+pub struct Chain {
+    params: Arc<Params>,
+    mode: Mode,
+    head: Arc<Block>,
+    window: Window,
+    /// Notes not yet acted on, with their positions.
+    notes: VecDeque<(Position, Note)>,
+    /// Commits not yet applied, from the head's child on.
+    commits: VecDeque<Proposal>,
+    ledger: Heartbeat,
+    denials: Denials,
+    /// Where each denial was last seen. It is forgotten when the head passes that position.
+    denied_at: HashMap<(TxHash, B256), Position>,
+    forks: Forks,
+    /// The preferred branch, from the head's child to the tip.
+    branch: Vec<Arc<Block>>,
+    own_blocks_only: bool,
+    /// The child of the tip.
+    draft: Draft,
+    /// How many of the draft's legs [`Chain::fresh_legs`] has handed out.
+    legs_taken: usize,
+    refusals: Refusals,
+    invalid: VecDeque<(BlockHash, Invalid)>,
+    events: Vec<Event>,
+}
+
+impl Chain {
+    pub fn new(params: Arc<Params>, head: Arc<Block>, mode: Mode) -> Self {
+        Self {
+            mode,
+            window: Window::new(head.manifest.end),
+            notes: VecDeque::new(),
+            commits: VecDeque::new(),
+            ledger: Heartbeat::default(),
+            denials: Denials::default(),
+            denied_at: HashMap::default(),
+            forks: Forks::default(),
+            branch: Vec::new(),
+            own_blocks_only: false,
+            draft: Draft::new(params.clone(), head.clone()),
+            legs_taken: 0,
+            refusals: Refusals::default(),
+            invalid: VecDeque::new(),
+            events: Vec::new(),
+            params,
+            head,
+        }
+    }
+
+    /// Takes records that start at `first`. Those that it already has are skipped.
+    ///
+    /// # Panics
+    /// If `first` is past [`Chain::log_end`]: a feed resumes by position and leaves no gap.
+    pub fn on_log(&mut self, first: Position, records: Vec<Decoded>) {
+        assert!(first <= self.log_end(), "gap in the log: got {first}, at {}", self.log_end());
+        let known = (self.log_end().0 - first.0) as usize;
+        for mut record in records.into_iter().skip(known) {
+            if let Some(note) = record.note.take() {
+                self.notes.push_back((self.log_end(), *note));
+            }
+            if let (Mode::Speculate, Step::Tx(tx)) = (self.mode, &record.step) {
+                self.events.push(Event::Accepted(tx.clone()));
+            }
+            self.window.push(record);
+        }
+    }
+
+    /// Takes commits and a heartbeat. Commits that it already has are skipped.
+    pub fn on_commits(&mut self, batch: CommitBatch) {
+        for commit in batch.commits {
+            if commit.header.number == self.next_commit() {
+                self.commits.push_back(commit);
+            }
+        }
+        let (new, old) = (batch.heartbeat, self.ledger);
+        if (new.time_ms, new.number) >= (old.time_ms, old.number) {
+            self.ledger = new;
+        }
+    }
+
+    /// Does a bounded amount of work, and reports what changed since the last call.
+    /// Call it again at once while [`Chain::has_work`].
+    pub fn advance(&mut self) -> Result<Vec<Event>, Diverged> {
+        if self.commit_is_ready() {
+            let commit = self.commits.pop_front().expect("a commit is ready");
+            self.finalize(&commit)?;
+        } else if !self.is_behind_ledger() {
+            while let Some((position, note)) = self.notes.pop_front() {
+                self.take_note(position, note);
+            }
+            if self.mode == Mode::Speculate {
+                self.extend_draft(self.log_end(), STEPS_PER_ADVANCE);
+                if !self.draft_is_behind() {
+                    self.refusals.settle(&mut self.events);
+                }
+            }
+        }
+        Ok(std::mem::take(&mut self.events))
+    }
+
+    /// Whether [`Chain::advance`] has more to do without new input.
+    pub fn has_work(&self) -> bool {
+        let live_work = !self.notes.is_empty() || self.draft_is_behind();
+        !self.events.is_empty() || self.commit_is_ready() || (live_work && !self.is_behind_ledger())
+    }
+
+    /// Whether to read more of the log. While replaying, the log waits for execution.
+    pub fn has_room(&self) -> bool {
+        // The log may hold a full backlog past a head that this node has yet to hear of.
+        !self.commit_is_ready() && self.window.len() < 3 * self.params.limits.backlog_records
+    }
+
+    /// Whether to read more commits.
+    pub fn has_room_for_commits(&self) -> bool {
+        self.commits.len() < MAX_WAITING_COMMITS
+    }
+
+    pub fn params(&self) -> &Arc<Params> {
+        &self.params
+    }
+
+    /// The last committed block that this node has derived.
+    pub fn head(&self) -> &Arc<Block> {
+        &self.head
+    }
+
+    /// The uncommitted blocks of the preferred branch, oldest first.
+    pub fn branch(&self) -> &[Arc<Block>] {
+        &self.branch
+    }
+
+    /// The end of the preferred branch, which is the draft's parent.
+    pub fn tip(&self) -> &Arc<Block> {
+        self.branch.last().unwrap_or(&self.head)
+    }
+
+    /// The block being executed. It stays empty in [`Mode::Verify`].
+    pub fn draft(&self) -> &Draft {
+        &self.draft
+    }
+
+    /// The head or an uncommitted block.
+    pub fn block(&self, hash: BlockHash) -> Option<&Arc<Block>> {
+        let uncommitted = self.forks.get(hash).map(|fork| &fork.block);
+        uncommitted.or((hash == self.head.header.hash()).then_some(&self.head))
+    }
+
+    /// An uncommitted block, with what the log says about it.
+    pub fn fork(&self, hash: BlockHash) -> Option<&Fork> {
+        self.forks.get(hash)
+    }
+
+    /// Every valid uncommitted block, on the preferred branch or not.
+    pub fn forks(&self) -> impl Iterator<Item = &Fork> {
+        self.forks.iter()
+    }
+
+    /// The latest proposals that could not be derived.
+    pub fn invalid(&self) -> impl Iterator<Item = &(BlockHash, Invalid)> {
+        self.invalid.iter()
+    }
+
+    /// The next log position that this node needs.
+    pub fn log_end(&self) -> Position {
+        self.window.end()
+    }
+
+    /// The next commit that this node needs.
+    pub fn next_commit(&self) -> u64 {
+        self.head.header.number + 1 + self.commits.len() as u64
+    }
+
+    /// Harrowgate's latest heartbeat; all zero before the first.
+    pub fn ledger(&self) -> &Heartbeat {
+        &self.ledger
+    }
+
+    /// Whether Harrowgate is known to have committed a block past [`Chain::head`].
+    pub fn is_behind_ledger(&self) -> bool {
+        self.ledger.number > self.head.header.number
+    }
+
+    /// The position after each cut past the tip, in order: where the tip's child may end.
+    pub fn cut_ends(&self) -> impl DoubleEndedIterator<Item = Position> {
+        self.window.cut_ends_after(self.tip().manifest.end)
+    }
+
+    /// The log from `from`, which is not before the head's end, as far as this node has it.
+    pub fn steps_from(&self, from: Position) -> impl Iterator<Item = &Step> {
+        self.window.steps_from(from)
+    }
+
+    /// The legs that the draft has executed since the last call, including any executed again.
+    pub fn fresh_legs(&mut self) -> &[TxLegs] {
+        let from = std::mem::replace(&mut self.legs_taken, self.draft.legs().len());
+        &self.draft.legs()[from..]
+    }
+
+    /// Acts on a denial without waiting to see it in the log. Returns whether it was new and signed.
+    pub fn deny(&mut self, denial: Denial) -> bool {
+        self.take_denial(self.log_end(), denial)
+    }
+
+    /// Seals the draft at `end`, a cut or the place where it is full, and makes it the tip.
+    pub fn seal(&mut self, end: Position, builder: &str, cover: Cover) -> Arc<Block> {
+        let block = self.seal_draft(end);
+        self.forks.insert(block.clone(), builder, cover).is_own = true;
+        self.choose_branch();
+        block
+    }
+
+    /// Records a proof of an uncommitted block. Returns whether the block has a good proof now.
+    pub fn prove(&mut self, hash: BlockHash, proof: Proof) -> bool {
+        let Some(fork) = self.forks.get_mut(hash) else { return false };
+        let Params { chain_id, prover_key, .. } = &*self.params;
+        if fork.proof.is_none()
+            && proof.proves(*chain_id, fork.block.header.parent_hash, hash, prover_key)
+        {
+            fork.proof = Some(proof);
+            self.events.push(Event::Proved(hash));
+        }
+        fork.proof.is_some()
+    }
+
+    /// Makes the preferred branch hold only blocks that this node sealed, or lifts that.
+    pub fn prefer_own_blocks(&mut self, only: bool) {
+        if std::mem::replace(&mut self.own_blocks_only, only) != only {
+            self.choose_branch();
+        }
+    }
+
+    fn commit_is_ready(&self) -> bool {
+        self.commits.front().is_some_and(|commit| commit.manifest.end <= self.log_end())
+    }
+
+    fn draft_is_behind(&self) -> bool {
+        self.mode == Mode::Speculate && self.draft.end() < self.log_end() && !self.draft.is_full()
+    }
+
+    fn finalize(&mut self, commit: &Proposal) -> Result<(), Diverged> {
+        let hash = commit.header.hash();
+        let diverged = |cause| Diverged { number: commit.header.number, hash, cause };
+        if commit.header.parent_hash != self.head.header.hash() {
+            return Err(diverged(Invalid::WrongParent));
+        }
+        let block = match self.forks.get(hash) {
+            Some(fork) => fork.block.clone(),
+            None => self.derive(self.head.clone(), commit).map_err(diverged)?,
+        };
+        if self.branch.first().is_none_or(|first| first.header.hash() != hash) {
+            self.switch_branch(vec![block.clone()]);
+        }
+        self.branch.remove(0);
+        self.forks.keep_descendants_of(hash);
+        self.forget_before(block.manifest.end);
+        self.head = block.clone();
+        self.events.push(Event::Finalized(block));
+        self.choose_branch();
+        Ok(())
+    }
+
+    fn forget_before(&mut self, end: Position) {
+        self.window.forget_before(end);
+        self.notes.retain(|(position, _)| *position >= end);
+        self.denied_at.retain(|_, position| *position >= end);
+        self.denials.retain(|denial| self.denied_at.contains_key(&(denial.tx, denial.legs)));
+    }
+
+    fn take_note(&mut self, position: Position, note: Note) {
+        match note {
+            Note::Denial(denial) => {
+                self.take_denial(position, denial);
+            }
+            Note::Proposal { proposal, builder, cover } => {
+                self.take_proposal(position, &proposal, &builder, cover);
+            }
+            Note::Order { block, prover } => self.events.push(Event::Ordered { block, prover }),
+            Note::Proof { block, proof } => {
+                self.prove(block, proof);
+            }
+        }
+    }
+
+    fn take_denial(&mut self, position: Position, denial: Denial) -> bool {
+        let key = (denial.tx, denial.legs);
+        if let Some(at) = self.denied_at.get_mut(&key) {
+            *at = position.max(*at);
+            return false;
+        }
+        if !denial.is_signed_by(self.params.chain_id, &self.params.ledger_key) {
+            return false;
+        }
+        self.denied_at.insert(key, position);
+        self.denials.insert(denial);
+        if self.forks.remove_holders_of(key.0, key.1) {
+            self.choose_branch();
+        }
+        // Denials nearly always concern the newest legs.
+        let denied = self.draft.legs().iter().rfind(|legs| legs.tx == key.0);
+        if let Some(legs) = denied.filter(|legs| legs.digest() == key.1) {
+            self.rewind_draft(legs.position);
+        }
+        true
+    }
+
+    fn take_proposal(&mut self, at: Position, proposal: &Proposal, builder: &str, cover: Cover) {
+        let hash = proposal.header.hash();
+        if self.forks.get(hash).is_none() {
+            let Some(block) = self.check_proposal(at, proposal) else { return };
+            self.forks.insert(block, builder, cover);
+        }
+        self.forks.get_mut(hash).expect("it was just found or added").logged(at, builder, cover);
+        self.choose_branch();
+    }
+
+    /// Derives a proposed block, unless it is stale, doomed, invalid or past the tree's bounds.
+    fn check_proposal(&mut self, at: Position, proposal: &Proposal) -> Option<Arc<Block>> {
+        let Proposal { header, manifest } = proposal;
+        let parent = self.block(header.parent_hash)?.clone();
+        let is_well_formed = header.extra_data[..] == manifest.hash()[..]
+            && (parent.manifest.end..=at).contains(&manifest.end);
+        let is_known_invalid = self.invalid.iter().any(|(hash, _)| *hash == header.hash());
+        if !is_well_formed || is_known_invalid || !self.forks.has_room_under(&parent, &self.head) {
+            return None;
+        }
+        let derived = match self.window.first_forged(parent.manifest.end..manifest.end) {
+            Some(position) => Err(Invalid::ForgedTransaction(position)),
+            None => self.seal_as(proposal).map_or_else(|| self.derive(parent, proposal), Ok),
+        };
+        match derived {
+            Ok(block) if self.is_doomed(&block) => None,
+            Ok(block) => Some(block),
+            Err(cause) => {
+                self.invalid.truncate(MAX_INVALID - 1);
+                self.invalid.push_front((header.hash(), cause));
+                None
+            }
+        }
+    }
+
+    fn is_doomed(&self, block: &Block) -> bool {
+        let denied: B256Set = self.denied_at.keys().map(|(tx, _)| *tx).collect();
+        let mut suspects = block.legs.iter().filter(|legs| denied.contains(&legs.tx));
+        suspects.any(|legs| self.denied_at.contains_key(&(legs.tx, legs.digest())))
+    }
+
+    /// The usual, cheap way to derive a proposal: the draft has already executed its range.
+    fn seal_as(&mut self, proposal: &Proposal) -> Option<Arc<Block>> {
+        let end = proposal.manifest.end;
+        if self.mode != Mode::Speculate || proposal.header.parent_hash != self.tip().header.hash() {
+            return None;
+        }
+        self.extend_draft(end, usize::MAX);
+        let ends_full = self.draft.is_full() && self.draft.end() == end;
+        let may_end =
+            ends_full || (self.draft.end() >= end && self.cut_ends().any(|cut| cut == end));
+        if !may_end || !self.draft.has_work_before(end) {
+            return None;
+        }
+        Some(self.seal_draft(end)).filter(|block| block.header.hash() == proposal.header.hash())
+    }
+
+    fn derive(&self, parent: Arc<Block>, proposal: &Proposal) -> Result<Arc<Block>, Invalid> {
+        let steps = self.window.steps_from(parent.manifest.end);
+        let block = derive(self.params.clone(), parent, steps, &proposal.manifest)?;
+        if block.header.hash() != proposal.header.hash() {
+            return Err(Invalid::WrongHeader { derived: block.header.hash() });
+        }
+        Ok(Arc::new(block))
+    }
+
+    fn choose_branch(&mut self) {
+        let branch = self.forks.preferred(self.head.header.hash(), self.own_blocks_only);
+        self.switch_branch(branch);
+    }
+
+    fn switch_branch(&mut self, branch: Vec<Arc<Block>>) {
+        let same = |(old, new): &(&Arc<Block>, &Arc<Block>)| old.header.hash() == new.header.hash();
+        let shared = self.branch.iter().zip(&branch).take_while(same).count();
+        let old = std::mem::replace(&mut self.branch, branch);
+        if self.draft.parent().header.hash() != self.tip().header.hash() {
+            self.replace_draft();
+        }
+        for block in old[shared..].iter().rev() {
+            self.refusals.undo(&block.refusals);
+            self.events.push(Event::Superseded(block.clone()));
+        }
+        for block in &self.branch[shared..] {
+            self.refusals.adopt(block, &mut self.events);
+            self.events.push(Event::Proposed(block.clone()));
+        }
+    }
+
+    fn extend_draft(&mut self, to: Position, most_steps: usize) {
+        let (from, refused) = (self.draft.end(), self.draft.refusals().len());
+        let count = (to.0.saturating_sub(from.0) as usize).min(most_steps);
+        for step in self.window.steps_from(from).take(count) {
+            if self.draft.push(step, &self.denials).is_err() {
+                break;
+            }
+        }
+        self.refusals.raise(&self.draft.refusals()[refused..], &mut self.events);
+    }
+
+    fn rewind_draft(&mut self, to: Position) {
+        let refusals = self.draft.refusals();
+        self.refusals.undo(&refusals[refusals.partition_point(|r| r.position < to)..]);
+        self.draft.rewind(to);
+        self.legs_taken = self.legs_taken.min(self.draft.legs().len());
+    }
+
+    fn seal_draft(&mut self, end: Position) -> Arc<Block> {
+        if end < self.draft.end() {
+            self.rewind_draft(end);
+        }
+        Arc::new(self.replace_draft().seal())
+    }
+
+    /// Starts an empty draft on the tip, and returns the old one.
+    fn replace_draft(&mut self) -> Draft {
+        let empty = Draft::new(self.params.clone(), self.tip().clone());
+        self.refusals.undo(self.draft.refusals());
+        self.legs_taken = 0;
+        std::mem::replace(&mut self.draft, empty)
+    }
+}

@@ -1,0 +1,89 @@
+//! The part of the log that lies past the committed head.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use kestrel_protocol::Position;
+use kestrel_protocol::log::{Entry, Note, Record};
+
+use crate::Step;
+
+/// How a node follows the chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// Executes the log as it arrives, and trusts the senders that the door recovered.
+    Speculate,
+    /// Executes only what is proposed, and checks every signature.
+    Verify,
+}
+
+/// A record made ready for a [`Chain`](super::Chain). Making one needs no state, so it can be done
+/// on arrival and in parallel.
+pub struct Decoded {
+    pub(super) step: Step,
+    pub(super) note: Option<Box<Note>>,
+    is_forged: bool,
+}
+
+impl Decoded {
+    pub fn new(position: Position, record: Record, mode: Mode) -> Self {
+        let step = Step::decode(position, &record);
+        let is_forged = mode == Mode::Verify && matches!(&step, Step::Tx(tx) if !tx.is_authentic());
+        let note = match record.entry {
+            Entry::Note(note) => Some(note),
+            Entry::Transaction(_) | Entry::Cut => None,
+        };
+        Self { step, note, is_forged }
+    }
+}
+
+pub(super) struct Window {
+    start: Position,
+    steps: VecDeque<Step>,
+    /// The position after each cut.
+    cut_ends: VecDeque<Position>,
+    forged: VecDeque<Position>,
+}
+
+impl Window {
+    pub fn new(start: Position) -> Self {
+        Self { start, steps: VecDeque::new(), cut_ends: VecDeque::new(), forged: VecDeque::new() }
+    }
+
+    pub fn len(&self) -> u64 {
+        self.steps.len() as u64
+    }
+
+    pub fn end(&self) -> Position {
+        Position(self.start.0 + self.len())
+    }
+
+    pub fn push(&mut self, record: Decoded) {
+        if record.is_forged {
+            self.forged.push_back(self.end());
+        }
+        if matches!(record.step, Step::Cut { .. }) {
+            self.cut_ends.push_back(self.end().next());
+        }
+        self.steps.push_back(record.step);
+    }
+
+    pub fn steps_from(&self, from: Position) -> impl Iterator<Item = &Step> {
+        self.steps.range((from.0 - self.start.0) as usize..)
+    }
+
+    pub fn cut_ends_after(&self, start: Position) -> impl DoubleEndedIterator<Item = Position> {
+        self.cut_ends.range(self.cut_ends.partition_point(|end| *end <= start)..).copied()
+    }
+
+    pub fn first_forged(&self, range: Range<Position>) -> Option<Position> {
+        self.forged.iter().copied().find(|position| range.contains(position))
+    }
+
+    pub fn forget_before(&mut self, start: Position) {
+        self.steps.drain(..(start.0 - self.start.0) as usize);
+        self.cut_ends.retain(|end| *end > start);
+        self.forged.retain(|position| *position >= start);
+        self.start = start;
+    }
+}
