@@ -28,6 +28,7 @@ mod derive;
 mod door;
 mod draft;
 mod evm;
+pub mod follower;
 mod genesis;
 mod legs;
 mod overlay;
