@@ -1,0 +1,245 @@
+//! The builder: a pipeline from the log to Harrowgate, in which every builder may take any step.
+
+mod commit;
+mod holds;
+mod io;
+mod outbox;
+mod provers;
+mod seal;
+mod turn;
+
+use std::sync::Arc;
+
+use kestrel_chain::{Block, Chain, Decoded, Diverged, Event, Mode};
+use kestrel_protocol::ledger::{CommitBatch, Rejection, Verdict};
+use kestrel_protocol::log::Note;
+use kestrel_protocol::{Params, Position};
+
+pub use io::{Conduct, Peers, Reply, Request, Settings, WaitingFor};
+
+use commit::Committer;
+use holds::Holds;
+use outbox::Outbox;
+use provers::Provers;
+use turn::{Task, Turn};
+
+pub struct Builder {
+    settings: Settings,
+    conduct: Conduct,
+    chain: Chain,
+    /// Where the log was last heard to end.
+    log_target: Position,
+    turn: Turn,
+    holds: Holds,
+    provers: Provers,
+    committer: Committer,
+    outbox: Outbox,
+    waiting_for: WaitingFor,
+    requests: Vec<Request>,
+}
+
+impl Builder {
+    pub fn new(params: Arc<Params>, head: Arc<Block>, settings: Settings, peers: &Peers) -> Self {
+        let mut builder = Self {
+            conduct: Conduct::Cooperate,
+            log_target: head.manifest.end,
+            turn: Turn::new(&settings.name),
+            holds: Holds::new(&params),
+            provers: Provers::new(&params),
+            committer: Committer::new(params.chain_id),
+            outbox: Outbox::default(),
+            waiting_for: WaitingFor::Transactions,
+            requests: Vec::new(),
+            chain: Chain::new(params, head, Mode::Speculate),
+            settings,
+        };
+        builder.set_peers(peers);
+        builder
+    }
+
+    /// Moves every block in flight as far as it can go. Call it after each input, again at once
+    /// while the chain has work, and at least every few tens of milliseconds.
+    ///
+    /// `now_ms` is any clock that does not go back; only the order of steps depends on it.
+    pub fn step(&mut self, now_ms: u64) -> Result<(Vec<Request>, Vec<Event>), Diverged> {
+        // Execute the log. A denial or a rival's commit shows up here as blocks superseded.
+        let events = self.chain.advance()?;
+        events.iter().for_each(|event| self.observe(now_ms, event));
+        if !self.chain.is_behind_ledger() {
+            self.turn.update(now_ms, &self.chain, self.conduct);
+            self.hold_legs(now_ms);
+            self.seal_block(now_ms);
+            self.order_proofs(now_ms);
+            self.commit_blocks(now_ms);
+        }
+        self.holds.send(now_ms, &mut self.requests);
+        self.outbox.send(now_ms, &mut self.requests);
+        Ok((std::mem::take(&mut self.requests), events))
+    }
+
+    /// `end` is where the log ended when the batch was sent.
+    pub fn on_log(&mut self, first: Position, records: Vec<Decoded>, end: Position) {
+        self.log_target = self.log_target.max(end);
+        self.chain.on_log(first, records);
+    }
+
+    pub fn on_commits(&mut self, batch: CommitBatch) {
+        self.chain.on_commits(batch);
+        self.holds.on_heartbeat(self.chain.ledger());
+    }
+
+    /// Every request must get exactly one reply.
+    pub fn on_reply(&mut self, now_ms: u64, reply: Reply) {
+        match reply {
+            Reply::Held(answers) => {
+                for denial in self.holds.on_answers(now_ms, answers) {
+                    if self.chain.deny(denial.clone()) {
+                        self.outbox.push(Note::Denial(denial));
+                    }
+                }
+            }
+            Reply::Published(done) => self.outbox.on_reply(now_ms, done),
+            Reply::Proving { prover, block, answer } => {
+                if let Some(proof) = self.provers.on_answer(now_ms, &prover, block, answer) {
+                    let is_good = self.chain.prove(block, proof);
+                    if !is_good && self.chain.fork(block).is_some() {
+                        self.provers.distrust(now_ms, &prover);
+                    }
+                }
+            }
+            Reply::Cancelled => {}
+            Reply::Confirmers { epoch, confirmers } => {
+                self.committer.on_confirmers(now_ms, epoch, confirmers);
+            }
+            Reply::Confirmed { verifier, block, answer } => {
+                self.committer.on_confirmation(now_ms, &verifier, block, answer);
+            }
+            Reply::Submitted { block, verdict } => {
+                if let Some(Verdict::Rejected(Rejection::LegFailed { .. })) = verdict {
+                    self.holds.doubt_all(&self.chain);
+                }
+                self.committer.on_verdict(now_ms, block, verdict.as_ref());
+            }
+        }
+    }
+
+    pub fn set_peers(&mut self, peers: &Peers) {
+        self.turn.set_builders(&peers.builders);
+        self.provers.set_provers(&peers.provers);
+        self.committer.set_verifiers(&peers.verifiers);
+    }
+
+    pub fn set_conduct(&mut self, conduct: Conduct) {
+        self.conduct = conduct;
+        self.chain.prefer_own_blocks(conduct == Conduct::Compete);
+    }
+
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// How many builders get to take a step before this one does.
+    pub fn rank(&self) -> u64 {
+        self.turn.rank()
+    }
+
+    /// What the oldest unfinished work waits for.
+    pub fn waiting_for(&self) -> WaitingFor {
+        let Some(first) = self.chain.branch().first() else { return self.waiting_for.clone() };
+        let hash = first.header.hash();
+        match self.chain.fork(hash).and_then(|fork| fork.proof) {
+            Some(_) => self.committer.waiting_for(hash),
+            None if self.provers.is_proving(hash) => WaitingFor::Proof,
+            None if self.holds.is_asking() && !first.legs.is_empty() => WaitingFor::Holds,
+            None => WaitingFor::FreeProver,
+        }
+    }
+
+    fn observe(&mut self, now_ms: u64, event: &Event) {
+        match event {
+            Event::Ordered { block, prover } => self.provers.on_order(now_ms, prover, *block),
+            Event::Proposed(block) => self.provers.want(block.header.hash()),
+            Event::Proved(block) => self.provers.finish(*block),
+            Event::Superseded(block) => {
+                // A rival may still be working on a block that is valid but not preferred here.
+                let hash = block.header.hash();
+                if self.chain.fork(hash).is_none_or(|fork| fork.is_own) {
+                    self.provers.abandon(hash);
+                }
+            }
+            Event::Finalized(block) => {
+                self.provers.finish(block.header.hash());
+                self.holds.forget_settled(&self.chain);
+            }
+            Event::Accepted(_) | Event::Refusing(_) | Event::Reopened(_) => {}
+        }
+    }
+
+    /// Asks for holds on new legs, and keeps the holds of blocks in flight alive.
+    fn hold_legs(&mut self, now_ms: u64) {
+        for block in self.chain.branch() {
+            let hash = block.header.hash();
+            let fork = self.chain.fork(hash).expect("the branch is part of the tree");
+            let is_started = fork.proof.is_some() || self.provers.is_proving(hash);
+            if !self.holds.is_covered(now_ms, fork, is_started)
+                && self.turn.is_due(Task::Cover(hash))
+            {
+                self.holds.cover(now_ms, block, is_started);
+            }
+        }
+        let fresh = self.chain.fresh_legs();
+        if self.turn.rank() == 0 {
+            self.holds.secure(now_ms, fresh, false);
+        }
+    }
+
+    /// Finds a prover for each block that has none, oldest first, and watches those at work.
+    fn order_proofs(&mut self, now_ms: u64) {
+        let copies = match self.conduct {
+            Conduct::Cooperate => self.settings.provers_per_block,
+            Conduct::Compete => 1,
+        };
+        for block in self.chain.branch() {
+            let hash = block.header.hash();
+            let fork = self.chain.fork(hash).expect("the branch is part of the tree");
+            if fork.proof.is_some() {
+                continue;
+            }
+            if self.provers.is_proving(hash) {
+                self.provers.watch(now_ms, &block.header, self.turn.rank(), &mut self.requests);
+            } else if !self.holds.is_covered(now_ms, fork, false) {
+                break;
+            } else if fork.is_own || self.turn.is_due(Task::Prove(hash)) {
+                self.provers.order(now_ms, &block.header, copies, &mut self.requests);
+            }
+        }
+        self.provers.tidy(now_ms, &mut self.requests);
+    }
+
+    /// Gathers confirmations for proved blocks, and submits the first when it has them all.
+    fn commit_blocks(&mut self, now_ms: u64) {
+        self.committer.refresh(now_ms, &self.chain, &mut self.requests);
+        for (depth, block) in self.chain.branch().iter().enumerate() {
+            let hash = block.header.hash();
+            let Some(proof) = self.chain.fork(hash).and_then(|fork| fork.proof) else { continue };
+            let is_next = depth == 0;
+            if (is_next || self.turn.rank() == 0) && self.turn.is_due(Task::Commit(hash)) {
+                self.committer.gather(now_ms, hash, proof, &mut self.requests);
+                if is_next {
+                    self.committer.submit(now_ms, block, &mut self.requests);
+                }
+            }
+        }
+        if self.committer.should_propose_again(now_ms) && self.outbox.is_empty() {
+            let forks = self.chain.branch().iter().filter_map(|b| self.chain.fork(b.header.hash()));
+            for fork in forks {
+                let (builder, cover) = (self.settings.name.clone(), fork.cover);
+                self.outbox.push(Note::Proposal {
+                    proposal: fork.block.proposal(),
+                    builder,
+                    cover,
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Gathering a proved block's confirmations, and submitting it.
+
+use std::collections::BTreeMap;
+
+use kestrel_chain::{Block, Chain};
+use kestrel_protocol::ledger::{Rejection, Verdict};
+use kestrel_protocol::proving::{Confirm, Unconfirmed};
+use kestrel_protocol::{BlockHash, Confirmation, Proof, PublicKey, Submission};
+
+use super::{Request, WaitingFor};
+
+const RETRY_MS: u64 = 100;
+/// How long to wait for the feed to show a commit, or for holds to be checked, before submitting again.
+const RESUBMIT_MS: u64 = 500;
+/// How long a verifier may not know a block before the branch is proposed again.
+const PROPOSE_AGAIN_MS: u64 = 2_000;
+
+/// A request that is repeated, one at a time, until it is no longer needed.
+#[derive(Clone, Copy, Default)]
+struct Retry {
+    is_in_flight: bool,
+    at_ms: u64,
+}
+
+impl Retry {
+    fn start(&mut self, now_ms: u64) -> bool {
+        let is_due = !self.is_in_flight && now_ms >= self.at_ms;
+        self.is_in_flight |= is_due;
+        is_due
+    }
+
+    fn after(now_ms: u64, delay_ms: u64) -> Self {
+        Self { is_in_flight: false, at_ms: now_ms + delay_ms }
+    }
+}
+
+struct Gathering {
+    proof: Proof,
+    /// Checked, by participant.
+    confirmations: BTreeMap<String, Confirmation>,
+    /// By verifier.
+    asks: BTreeMap<String, Retry>,
+    submit: Retry,
+    unknown_since_ms: Option<u64>,
+}
+
+pub struct Committer {
+    chain_id: u64,
+    /// Each verifier's participant.
+    verifiers: BTreeMap<String, String>,
+    confirmers: BTreeMap<String, PublicKey>,
+    /// The epoch that `confirmers` is at least as new as; `None` until they are read.
+    confirmers_epoch: Option<u64>,
+    read_confirmers: Retry,
+    /// At most one for each uncommitted block.
+    blocks: BTreeMap<BlockHash, Gathering>,
+}
+
+impl Committer {
+    pub fn new(chain_id: u64) -> Self {
+        Self {
+            chain_id,
+            verifiers: BTreeMap::new(),
+            confirmers: BTreeMap::new(),
+            confirmers_epoch: None,
+            read_confirmers: Retry::default(),
+            blocks: BTreeMap::new(),
+        }
+    }
+
+    pub fn set_verifiers(&mut self, verifiers: &BTreeMap<String, String>) {
+        self.verifiers.clone_from(verifiers);
+    }
+
+    /// Forgets blocks that are committed or dead, and keeps the list of confirmers current.
+    pub fn refresh(&mut self, now_ms: u64, chain: &Chain, out: &mut Vec<Request>) {
+        self.blocks.retain(|hash, _| chain.fork(*hash).is_some());
+        let epoch = chain.ledger().confirmers_epoch;
+        if self.confirmers_epoch < Some(epoch) && self.read_confirmers.start(now_ms) {
+            out.push(Request::Confirmers { epoch });
+        }
+    }
+
+    /// Asks every verifier of each participant that has not confirmed; the first answer counts.
+    pub fn gather(&mut self, now_ms: u64, block: BlockHash, proof: Proof, out: &mut Vec<Request>) {
+        let gathering = self.blocks.entry(block).or_insert_with(|| Gathering {
+            proof,
+            confirmations: BTreeMap::new(),
+            asks: BTreeMap::new(),
+            submit: Retry::default(),
+            unknown_since_ms: None,
+        });
+        for (verifier, participant) in &self.verifiers {
+            let is_needed = self.confirmers.contains_key(participant)
+                && !gathering.confirmations.contains_key(participant);
+            if is_needed && gathering.asks.entry(verifier.clone()).or_default().start(now_ms) {
+                let call = Confirm { block, proof: gathering.proof };
+                out.push(Request::Confirm { verifier: verifier.clone(), call });
+            }
+        }
+    }
+
+    /// Submits the head's child once every participant has confirmed it.
+    pub fn submit(&mut self, now_ms: u64, block: &Block, out: &mut Vec<Request>) {
+        let Some(gathering) = self.blocks.get_mut(&block.header.hash()) else { return };
+        let is_confirmed = self.confirmers_epoch.is_some()
+            && gathering.confirmations.len() == self.confirmers.len();
+        if is_confirmed && gathering.submit.start(now_ms) {
+            out.push(Request::Submit(Box::new(Submission {
+                header: block.header.clone(),
+                manifest: block.manifest.clone(),
+                proof: gathering.proof,
+                confirmations: gathering.confirmations.values().cloned().collect(),
+                gateway_proof: block.gateway_proof(),
+                legs: block.legs.iter().flat_map(|tx| tx.legs.iter().cloned()).collect(),
+            })));
+        }
+    }
+
+    /// Whether a verifier that is needed has not known a block for a while. It may have dropped the
+    /// proposal, as doomed or past its bounds, before the head moved.
+    pub fn should_propose_again(&mut self, now_ms: u64) -> bool {
+        let needed = self.confirmers.len();
+        let unconfirmed = self.blocks.values_mut().filter(|g| g.confirmations.len() < needed);
+        let is_overdue = |since_ms: &mut u64| now_ms >= *since_ms + PROPOSE_AGAIN_MS;
+        unconfirmed.filter_map(|g| g.unknown_since_ms.take_if(is_overdue)).count() > 0
+    }
+
+    pub fn waiting_for(&self, block: BlockHash) -> WaitingFor {
+        let Some(gathering) = self.blocks.get(&block) else { return WaitingFor::Commit };
+        let missing = self.confirmers.keys().filter(|p| !gathering.confirmations.contains_key(*p));
+        let missing: Vec<_> = missing.cloned().collect();
+        if missing.is_empty() { WaitingFor::Commit } else { WaitingFor::Confirmations(missing) }
+    }
+
+    pub fn on_confirmers(
+        &mut self,
+        now_ms: u64,
+        epoch: u64,
+        confirmers: Option<BTreeMap<String, PublicKey>>,
+    ) {
+        self.read_confirmers = Retry::after(now_ms, RETRY_MS);
+        let Some(confirmers) = confirmers else { return };
+        for gathering in self.blocks.values_mut() {
+            let has_same_key = |name: &String| confirmers.get(name) == self.confirmers.get(name);
+            gathering.confirmations.retain(|name, _| has_same_key(name));
+        }
+        self.confirmers = confirmers;
+        self.confirmers_epoch = Some(epoch);
+    }
+
+    pub fn on_confirmation(
+        &mut self,
+        now_ms: u64,
+        verifier: &str,
+        block: BlockHash,
+        answer: Option<Result<Confirmation, Unconfirmed>>,
+    ) {
+        let Some(gathering) = self.blocks.get_mut(&block) else { return };
+        gathering.asks.insert(verifier.to_owned(), Retry::after(now_ms, RETRY_MS));
+        match answer {
+            Some(Ok(confirmation)) => {
+                let participant = &confirmation.participant;
+                let is_good =
+                    |key| confirmation.confirms(self.chain_id, block, &gathering.proof, key);
+                if !gathering.confirmations.contains_key(participant)
+                    && self.confirmers.get(participant).is_some_and(is_good)
+                {
+                    gathering.confirmations.insert(participant.clone(), confirmation);
+                }
+            }
+            Some(Err(Unconfirmed::Unknown)) => {
+                gathering.unknown_since_ms.get_or_insert(now_ms);
+            }
+            Some(Err(Unconfirmed::BadProof | Unconfirmed::Invalid(_))) | None => {}
+        }
+    }
+
+    pub fn on_verdict(&mut self, now_ms: u64, block: BlockHash, verdict: Option<&Verdict>) {
+        if let Some(Verdict::Rejected(
+            Rejection::MissingConfirmation { .. } | Rejection::ForeignConfirmation { .. },
+        )) = verdict
+        {
+            self.confirmers_epoch = None;
+        }
+        if let Some(gathering) = self.blocks.get_mut(&block) {
+            let delay_ms = if verdict.is_some() { RESUBMIT_MS } else { RETRY_MS };
+            gathering.submit = Retry::after(now_ms, delay_ms);
+        }
+    }
+}

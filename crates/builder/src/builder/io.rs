@@ -1,0 +1,132 @@
+//! What a builder is told, and what it asks of other nodes.
+
+use std::collections::BTreeMap;
+
+use kestrel_protocol::ledger::{Hold, HoldAnswer, Verdict};
+use kestrel_protocol::log::Publish;
+use kestrel_protocol::proving::{Cancel, Confirm, Prove, Proving, Unconfirmed};
+use kestrel_protocol::{BlockHash, Confirmation, PublicKey, Submission};
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub name: String,
+    /// How many provers work on one block while there are provers to spare.
+    pub provers_per_block: usize,
+}
+
+/// The nodes that a builder works with, by name.
+#[derive(Clone, Debug, Default)]
+pub struct Peers {
+    pub builders: Vec<String>,
+    /// Each prover's machine.
+    pub provers: BTreeMap<String, String>,
+    /// Each verifier's participant.
+    pub verifiers: BTreeMap<String, String>,
+}
+
+/// Whether a builder works with the others. Only tests and benchmarks make one compete.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Conduct {
+    #[default]
+    Cooperate,
+    /// Ignores others' proposals, and makes different valid blocks for the same heads.
+    Compete,
+}
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    Hold(Hold),
+    Publish(Publish),
+    Prove {
+        prover: String,
+        call: Prove,
+    },
+    Cancel {
+        prover: String,
+        call: Cancel,
+    },
+    /// Reads the confirming participants, as of this epoch or later.
+    Confirmers {
+        epoch: u64,
+    },
+    Confirm {
+        verifier: String,
+        call: Confirm,
+    },
+    Submit(Box<Submission>),
+}
+
+/// The reply to the [`Request`] in the same place. `None` or `false` means that no answer came; the
+/// request may still have taken effect.
+#[derive(Clone, Debug)]
+pub enum Reply {
+    Held(Option<Vec<HoldAnswer>>),
+    Published(bool),
+    Proving {
+        prover: String,
+        block: BlockHash,
+        answer: Option<Proving>,
+    },
+    Cancelled,
+    Confirmers {
+        epoch: u64,
+        confirmers: Option<BTreeMap<String, PublicKey>>,
+    },
+    Confirmed {
+        verifier: String,
+        block: BlockHash,
+        answer: Option<Result<Confirmation, Unconfirmed>>,
+    },
+    Submitted {
+        block: BlockHash,
+        verdict: Option<Verdict>,
+    },
+}
+
+impl Request {
+    /// The reply to give when no answer came.
+    pub fn unanswered(&self) -> Reply {
+        match self {
+            Self::Hold(_) => Reply::Held(None),
+            Self::Publish(_) => Reply::Published(false),
+            Self::Prove { prover, call } => {
+                Reply::Proving { prover: prover.clone(), block: call.header.hash(), answer: None }
+            }
+            Self::Cancel { .. } => Reply::Cancelled,
+            Self::Confirmers { epoch } => Reply::Confirmers { epoch: *epoch, confirmers: None },
+            Self::Confirm { verifier, call } => {
+                Reply::Confirmed { verifier: verifier.clone(), block: call.block, answer: None }
+            }
+            Self::Submit(submission) => {
+                Reply::Submitted { block: submission.header.hash(), verdict: None }
+            }
+        }
+    }
+}
+
+/// What the oldest unfinished work waits for, as an operator is told.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum WaitingFor {
+    Transactions,
+    /// This builder is executing a backlog, or another builder is about to seal.
+    Execution,
+    Holds,
+    FreeProver,
+    Proof,
+    Confirmations(Vec<String>),
+    Commit,
+}
+
+impl std::fmt::Display for WaitingFor {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Transactions => f.write_str("transactions, or the next cut"),
+            Self::Execution => f.write_str("a block to be executed"),
+            Self::Holds => f.write_str("Harrowgate to hold legs"),
+            Self::FreeProver => f.write_str("a free prover"),
+            Self::Proof => f.write_str("a proof"),
+            Self::Confirmations(from) => write!(f, "confirmation by {}", from.join(", ")),
+            Self::Commit => f.write_str("Harrowgate to commit"),
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! Which prover is working on which block, and which to ask next.
+//!
+//! Provers announce their work in the log, so every builder has the same table and picks the same
+//! provers for a block. A builder talks only to the provers of blocks in flight.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kestrel_protocol::proving::{Cancel, Prove, Proving};
+use kestrel_protocol::{BlockHash, BlockHeader, Params, Proof};
+
+use super::Request;
+
+/// How often the first-ranked builder asks a working prover whether it is alive, or done.
+const WATCH_MS: u64 = 250;
+const STANDBY_WATCH_MS: u64 = 1_000;
+/// How long a prover is left alone after saying that it is busy, not answering, or returning garbage.
+const BUSY_REST_MS: u64 = 100;
+const SILENT_REST_MS: u64 = 500;
+const GARBAGE_REST_MS: u64 = 60_000;
+/// How long after failing a prover is picked last, and not counted on.
+const SUSPECT_MS: u64 = 20_000;
+/// How many blocks that need no proof are remembered, against orders that are announced late.
+const MAX_CLOSED: usize = 512;
+
+#[derive(Default)]
+struct Slot {
+    machine: String,
+    job: Option<Job>,
+    is_asked: bool,
+    rests_until_ms: u64,
+    suspect_until_ms: u64,
+}
+
+struct Job {
+    block: BlockHash,
+    heard_ms: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Closed {
+    Proved,
+    Abandoned,
+}
+
+pub struct Provers {
+    slots: BTreeMap<String, Slot>,
+    /// The most blocks that are being proved at once when every cut makes one.
+    steady_blocks: usize,
+    longest_proof_ms: u64,
+    closed: VecDeque<(BlockHash, Closed)>,
+}
+
+impl Slot {
+    fn works_on(&self, block: BlockHash) -> bool {
+        self.job.as_ref().is_some_and(|job| job.block == block)
+    }
+
+    fn is_free(&self, now_ms: u64) -> bool {
+        self.job.is_none() && !self.is_asked && now_ms >= self.rests_until_ms
+    }
+
+    fn ask(&mut self, name: &str, now_ms: u64, header: &BlockHeader) -> Request {
+        self.job = Some(Job { block: header.hash(), heard_ms: now_ms });
+        self.is_asked = true;
+        Request::Prove { prover: name.to_owned(), call: Prove { header: header.clone() } }
+    }
+
+    fn fail(&mut self, now_ms: u64, rest_ms: u64) {
+        self.rests_until_ms = now_ms + rest_ms;
+        self.suspect_until_ms = self.rests_until_ms + SUSPECT_MS;
+    }
+}
+
+impl Provers {
+    pub fn new(params: &Params) -> Self {
+        let longest_proof_ms = params.proof_ms.1;
+        Self {
+            slots: BTreeMap::new(),
+            steady_blocks: (longest_proof_ms / params.block_interval_ms) as usize + 1,
+            longest_proof_ms,
+            closed: VecDeque::new(),
+        }
+    }
+
+    pub fn set_provers(&mut self, machines: &BTreeMap<String, String>) {
+        self.slots.retain(|name, _| machines.contains_key(name));
+        for (name, machine) in machines {
+            self.slots.entry(name.clone()).or_default().machine.clone_from(machine);
+        }
+    }
+
+    pub fn is_proving(&self, block: BlockHash) -> bool {
+        self.slots.values().any(|slot| slot.works_on(block))
+    }
+
+    pub fn free(&self, now_ms: u64) -> usize {
+        self.slots.values().filter(|slot| slot.is_free(now_ms)).count()
+    }
+
+    /// Whether `free` provers are more than the cuts of one proof time will need.
+    pub fn are_spare(&self, free: usize) -> bool {
+        free > self.steady_blocks
+    }
+
+    /// Gives a block to up to `copies` provers on different machines. A copy beyond the first is
+    /// ordered only while every later block would still find a prover free.
+    pub fn order(
+        &mut self,
+        now_ms: u64,
+        header: &BlockHeader,
+        copies: usize,
+        out: &mut Vec<Request>,
+    ) {
+        let mut machines = Vec::new();
+        for copy in 0..copies {
+            if copy > 0 && !self.can_spare_a_copy(now_ms) {
+                break;
+            }
+            let Some(name) = self.pick(now_ms, header.hash(), &machines) else { break };
+            let slot = self.slots.get_mut(&name).expect("it was just picked");
+            machines.push(slot.machine.clone());
+            out.push(slot.ask(&name, now_ms, header));
+        }
+    }
+
+    /// The best free prover: one that has not failed lately, on another machine than `avoid`, and
+    /// then the first from a place in the ring that the block's hash sets.
+    fn pick(&self, now_ms: u64, block: BlockHash, avoid: &[String]) -> Option<String> {
+        let count = self.slots.len();
+        let turn = usize::from(u16::from_be_bytes([block[0], block[1]]));
+        let free = self.slots.iter().enumerate().filter(|(_, (_, slot))| slot.is_free(now_ms));
+        let best = free.min_by_key(|(place, (_, slot))| {
+            let suspicion = slot.suspect_until_ms.saturating_sub(now_ms);
+            (suspicion, avoid.contains(&slot.machine), (place + turn) % count)
+        });
+        best.map(|(_, (name, _))| name.clone())
+    }
+
+    fn can_spare_a_copy(&self, now_ms: u64) -> bool {
+        let trusted = self.slots.values().filter(|slot| now_ms >= slot.suspect_until_ms);
+        let mut blocks: Vec<_> =
+            trusted.clone().filter_map(|s| Some(s.job.as_ref()?.block)).collect();
+        let free = trusted.count() - blocks.len();
+        blocks.sort();
+        blocks.dedup();
+        free > self.steady_blocks.saturating_sub(blocks.len())
+    }
+
+    /// Asks a block's provers how it is going. Asking also restarts a job that a prover has lost.
+    pub fn watch(&mut self, now_ms: u64, header: &BlockHeader, rank: u64, out: &mut Vec<Request>) {
+        let period_ms = if rank == 0 { WATCH_MS } else { STANDBY_WATCH_MS };
+        for (name, slot) in &mut self.slots {
+            let Some(job) = slot.job.as_ref().filter(|job| job.block == header.hash()) else {
+                continue;
+            };
+            if !slot.is_asked && now_ms >= job.heard_ms + period_ms {
+                out.push(slot.ask(name, now_ms, header));
+            }
+        }
+    }
+
+    /// Cancels work on abandoned blocks, and frees provers whose work is over.
+    pub fn tidy(&mut self, now_ms: u64, out: &mut Vec<Request>) {
+        for (name, slot) in &mut self.slots {
+            let Some(Job { block, heard_ms }) = slot.job else { continue };
+            let closed = self.closed.iter().find(|(hash, _)| *hash == block).map(|(_, why)| *why);
+            if closed == Some(Closed::Abandoned) {
+                if slot.is_asked {
+                    continue; // The cancellation must not overtake the order.
+                }
+                out.push(Request::Cancel { prover: name.clone(), call: Cancel { block } });
+            }
+            if closed.is_some() || now_ms > heard_ms + self.longest_proof_ms + STANDBY_WATCH_MS {
+                slot.job = None;
+            }
+        }
+    }
+
+    pub fn on_order(&mut self, now_ms: u64, prover: &str, block: BlockHash) {
+        if let Some(slot) = self.slots.get_mut(prover) {
+            slot.job = Some(Job { block, heard_ms: now_ms });
+        }
+    }
+
+    /// Returns the proof, if the answer has one.
+    pub fn on_answer(
+        &mut self,
+        now_ms: u64,
+        prover: &str,
+        block: BlockHash,
+        answer: Option<Proving>,
+    ) -> Option<Proof> {
+        let slot = self.slots.get_mut(prover)?;
+        slot.is_asked = false;
+        if answer != Some(Proving::Started) {
+            slot.job.take_if(|job| job.block == block);
+        }
+        match answer {
+            Some(Proving::Started) => slot.suspect_until_ms = 0,
+            Some(Proving::Done(proof)) => return Some(proof),
+            Some(Proving::Busy) => slot.rests_until_ms = now_ms + BUSY_REST_MS,
+            None => slot.fail(now_ms, SILENT_REST_MS),
+        }
+        None
+    }
+
+    /// The prover returned a proof that does not verify.
+    pub fn distrust(&mut self, now_ms: u64, prover: &str) {
+        if let Some(slot) = self.slots.get_mut(prover) {
+            slot.fail(now_ms, GARBAGE_REST_MS);
+        }
+    }
+
+    /// The block needs no more proving.
+    pub fn finish(&mut self, block: BlockHash) {
+        self.close(block, Closed::Proved);
+    }
+
+    pub fn abandon(&mut self, block: BlockHash) {
+        self.close(block, Closed::Abandoned);
+    }
+
+    /// The block is on the preferred branch, perhaps again.
+    pub fn want(&mut self, block: BlockHash) {
+        self.closed.retain(|(hash, _)| *hash != block);
+    }
+
+    fn close(&mut self, block: BlockHash, why: Closed) {
+        self.closed.truncate(MAX_CLOSED - 1);
+        self.closed.push_front((block, why));
+    }
+}

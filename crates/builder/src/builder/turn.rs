@@ -1,0 +1,92 @@
+//! Whose turn it is. Builders have no leader: each waits one stagger for every builder ranked
+//! ahead of it, and then takes any step that is still not done.
+//!
+//! Rank counts round the ring of builders from the one that proposed the tip. So a builder's death
+//! costs one stagger once, not once a block.
+
+use std::collections::BTreeMap;
+
+use kestrel_chain::Chain;
+use kestrel_protocol::BlockHash;
+
+use super::Conduct;
+
+/// Longer than a healthy builder needs for any step on a full block.
+const STAGGER_MS: u64 = 300;
+
+/// A step that some builder must take.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Task {
+    SealChildOf(BlockHash),
+    Cover(BlockHash),
+    Prove(BlockHash),
+    Commit(BlockHash),
+}
+
+pub struct Turn {
+    name: String,
+    /// Sorted, and including this one.
+    builders: Vec<String>,
+    last_proposer: Option<String>,
+    rank: u64,
+    now_ms: u64,
+    /// When each task was first found undone: those asked about in this step, and in the last.
+    undone: BTreeMap<Task, u64>,
+    undone_before: BTreeMap<Task, u64>,
+}
+
+impl Turn {
+    pub fn new(name: &str) -> Self {
+        Self {
+            name: name.to_owned(),
+            builders: vec![name.to_owned()],
+            last_proposer: None,
+            rank: 0,
+            now_ms: 0,
+            undone: BTreeMap::new(),
+            undone_before: BTreeMap::new(),
+        }
+    }
+
+    pub fn set_builders(&mut self, builders: &[String]) {
+        self.builders = builders.iter().chain([&self.name]).cloned().collect();
+        self.builders.sort();
+        self.builders.dedup();
+    }
+
+    /// Starts a step. A task that the last step did not ask about is done.
+    pub fn update(&mut self, now_ms: u64, chain: &Chain, conduct: Conduct) {
+        self.now_ms = now_ms;
+        self.undone_before = std::mem::take(&mut self.undone);
+        if let Some(tip) = chain.fork(chain.tip().header.hash()) {
+            self.last_proposer = Some(tip.builder.clone());
+        }
+        let first = self.last_proposer.as_ref().map_or(0, |name| self.place_of(name));
+        let count = self.builders.len();
+        self.rank = match conduct {
+            Conduct::Cooperate => ((self.place() + count - first % count) % count) as u64,
+            Conduct::Compete => 0,
+        };
+    }
+
+    /// Notes that `task` is undone, and says whether this builder should do it.
+    pub fn is_due(&mut self, task: Task) -> bool {
+        let first_seen_ms = self.undone_before.get(&task).copied().unwrap_or(self.now_ms);
+        self.undone.insert(task, first_seen_ms);
+        self.now_ms >= first_seen_ms + self.rank * STAGGER_MS
+    }
+
+    pub fn rank(&self) -> u64 {
+        self.rank
+    }
+
+    /// This builder's fixed place in the ring.
+    pub fn place(&self) -> usize {
+        self.place_of(&self.name)
+    }
+
+    /// A builder that has left counts as the next one in the ring.
+    fn place_of(&self, name: &String) -> usize {
+        self.builders.partition_point(|builder| builder < name)
+    }
+}

@@ -1,0 +1,64 @@
+//! Carries a builder's requests over the network.
+
+use std::time::Duration;
+
+use kestrel_net::{CallError, Net};
+use kestrel_protocol::Role;
+use kestrel_protocol::ledger::{GetConfirmers, Verdict};
+use kestrel_protocol::proving::Unconfirmed;
+
+use crate::{Reply, Request};
+
+/// Long enough for the log or the ledger to elect a leader. The builder asks again after it.
+const GROUP_LIMIT: Duration = Duration::from_secs(3);
+/// Provers and verifiers answer from memory, so silence means that they are gone.
+const PEER_LIMIT: Duration = Duration::from_millis(750);
+
+pub async fn perform(net: &Net, request: Request) -> Reply {
+    let unanswered = request.unanswered();
+    call(net, request).await.unwrap_or_else(|error| {
+        tracing::debug!(%error, ?unanswered, "no answer");
+        unanswered
+    })
+}
+
+async fn call(net: &Net, request: Request) -> Result<Reply, CallError> {
+    let (log, ledger) = (net.group(Role::Log), net.group(Role::Ledger));
+    Ok(match request {
+        Request::Hold(call) => Reply::Held(Some(ledger.call(&call, GROUP_LIMIT).await?)),
+        Request::Publish(call) => {
+            log.call(&call, GROUP_LIMIT).await?;
+            Reply::Published(true)
+        }
+        Request::Prove { prover, call } => {
+            let answer = Some(net.peer(&prover).call(&call, PEER_LIMIT).await?);
+            Reply::Proving { prover, block: call.header.hash(), answer }
+        }
+        Request::Cancel { prover, call } => {
+            net.peer(&prover).call(&call, PEER_LIMIT).await?;
+            Reply::Cancelled
+        }
+        Request::Confirmers { epoch } => {
+            let confirmers = Some(ledger.call(&GetConfirmers, GROUP_LIMIT).await?);
+            Reply::Confirmers { epoch, confirmers }
+        }
+        Request::Confirm { verifier, call } => {
+            let answer = net.peer(&verifier).call(&call, PEER_LIMIT).await?;
+            if let Err(Unconfirmed::Invalid(cause)) = &answer {
+                tracing::error!(verifier, block = %call.block, cause, "a verifier refuses a block");
+            }
+            Reply::Confirmed { verifier, block: call.block, answer: Some(answer) }
+        }
+        Request::Submit(submission) => {
+            let block = submission.header.hash();
+            let verdict = ledger.call(&*submission, GROUP_LIMIT).await?;
+            if let Verdict::Rejected(rejection) = &verdict {
+                let reason: &'static str = rejection.into();
+                metrics::counter!("kestrel_submissions_rejected_total", "reason" => reason)
+                    .increment(1);
+                tracing::warn!(number = submission.header.number, %block, %rejection, "rejected");
+            }
+            Reply::Submitted { block, verdict: Some(verdict) }
+        }
+    })
+}

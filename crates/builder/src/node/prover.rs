@@ -1,0 +1,87 @@
+//! The prover's process.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use kestrel_net::{Health, Net, Node};
+use kestrel_protocol::log::{Note, Publish};
+use kestrel_protocol::proving::{Cancel, Prove};
+use kestrel_protocol::{BlockHeader, Role};
+use parking_lot::Mutex;
+use tokio::task::AbortHandle;
+
+use crate::{ProofSystem, Prover, StandIn};
+
+/// How long a note is tried for. Builders also ask provers directly, so a lost note costs little.
+const PUBLISH_LIMIT: Duration = Duration::from_secs(30);
+
+struct Workshop<P> {
+    net: Net,
+    health: Health,
+    system: P,
+    /// The prover, and the task working on its job.
+    state: Mutex<(Prover, Option<AbortHandle>)>,
+}
+
+pub async fn run_prover(node: Node) -> anyhow::Result<()> {
+    let key = node.secrets.prover_key.clone().context("a prover needs the prover key")?;
+    let system = StandIn::new(&node.genesis.params, key);
+    let workshop = Arc::new(Workshop {
+        net: node.net.clone(),
+        health: node.health.clone(),
+        system,
+        state: Mutex::default(),
+    });
+
+    let shop = workshop.clone();
+    node.net.handle(move |_, Prove { header }| {
+        let (prover, task) = &mut *shop.state.lock();
+        let (answer, is_new) = prover.order(header.hash());
+        if is_new {
+            *task = Some(tokio::spawn(shop.clone().work(header)).abort_handle());
+        }
+        std::future::ready(Ok(answer))
+    });
+    node.net.handle(move |_, Cancel { block }| {
+        let (prover, task) = &mut *workshop.state.lock();
+        if prover.cancel(block) {
+            task.take().inspect(AbortHandle::abort);
+            workshop.report(None);
+            metrics::counter!("kestrel_proofs_cancelled_total").increment(1);
+            tracing::info!(%block, "proof cancelled");
+        }
+        std::future::ready(Ok(()))
+    });
+    node.health.set_ready(true);
+    std::future::pending().await
+}
+
+impl<P: ProofSystem> Workshop<P> {
+    async fn work(self: Arc<Self>, header: BlockHeader) {
+        let block = header.hash();
+        metrics::counter!("kestrel_proofs_started_total").increment(1);
+        tracing::info!(number = header.number, %block, "proof started");
+        self.publish(Note::Order { block, prover: self.net.name().to_owned() });
+        self.report(Some(&header));
+        let proof = self.system.prove(&header).await;
+        self.report(None);
+        self.state.lock().0.finish(block, proof);
+        self.publish(Note::Proof { block, proof });
+        metrics::counter!("kestrel_proofs_finished_total").increment(1);
+    }
+
+    fn report(&self, job: Option<&BlockHeader>) {
+        self.health.set("proving", job.map(|header| header.number));
+        self.health.set("oldestOpenMs", job.map(|header| header.timestamp * 1000));
+    }
+
+    fn publish(&self, note: Note) {
+        let log = self.net.group(Role::Log);
+        tokio::spawn(async move {
+            if let Err(error) = log.call(&Publish(vec![note]), PUBLISH_LIMIT).await {
+                tracing::warn!(%error, "cannot publish to the log");
+            }
+        });
+    }
+}
