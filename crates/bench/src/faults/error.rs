@@ -1,0 +1,29 @@
+//! Why a fault could not be applied, which makes the run invalid.
+
+use std::{io, path::PathBuf};
+
+use kestrel_net::SetupError;
+use kestrel_protocol::Role;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FaultError {
+    #[error("faults need every node's files on this machine: {0}")]
+    Files(#[from] SetupError),
+    #[error("faults reach only nodes that listen on loopback, and {0} does not")]
+    NotLocal(String),
+    #[error("{0} is not running, or does not answer on its ops port")]
+    NotRunning(String),
+    #[error("{0} stopped, though no fault stopped it: see its log")]
+    Crashed(String),
+    #[error(
+        "cut_off, drop_replies and compete need a cluster that `kestrel bench` starts itself: \
+         there is no {}", .0.display()
+    )]
+    NotTapped(PathBuf),
+    #[error("the fault at {at_s} s needs {wanted} {role} under no other fault, and found {found}")]
+    TooFew { at_s: f64, role: Role, wanted: usize, found: usize },
+    #[error("the fault at {at_s} s found no {role} leader under no other fault")]
+    NoLeader { at_s: f64, role: Role },
+    #[error("cannot {doing} {node}: {cause}")]
+    Io { doing: &'static str, node: String, cause: io::Error },
+}

@@ -1,0 +1,144 @@
+//! Which processes a fault hits.
+
+use std::time::Duration;
+
+use kestrel_net::Status;
+use kestrel_protocol::Role;
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
+
+use super::FaultError;
+use crate::workload::{Action, Fault, Pick};
+
+/// When a fault's processes are chosen.
+pub fn pick_time(fault: &Fault) -> Duration {
+    if fault.action == Action::RestartOld { fault.at - fault.disk_age } else { fault.at }
+}
+
+pub fn needs_leader(fault: &Fault) -> bool {
+    fault.pick == Pick::Leader || fault.action == Action::Compete
+}
+
+/// The leader among processes of one role, given with their statuses. In a role that elects none it
+/// is the one with the oldest unfinished work; builders all have the same, and the first in rank acts.
+pub fn leader(role: Role, statuses: &[(usize, Status)]) -> Option<usize> {
+    let mut statuses = statuses.iter().map(|(process, status)| (*process, &status.details));
+    let found = match role {
+        Role::Ledger | Role::Log => {
+            statuses.find(|(_, details)| details.get("leader").is_some_and(|leads| leads == true))
+        }
+        _ => {
+            let key = if role == Role::Builder { "rank" } else { "oldestOpenMs" };
+            statuses.min_by_key(|(_, details)| {
+                details.get(key).and_then(|value| value.as_u64()).unwrap_or(u64::MAX)
+            })
+        }
+    };
+    found.map(|(process, _)| process)
+}
+
+/// Every process, by index, and how long faults have a claim on it.
+pub struct Roster {
+    members: Vec<Member>,
+    rng: StdRng,
+}
+
+struct Member {
+    role: Role,
+    claimed_until: Duration,
+}
+
+impl Roster {
+    pub fn new(roles: impl Iterator<Item = Role>, seed: u64) -> Self {
+        let members = roles.map(|role| Member { role, claimed_until: Duration::ZERO }).collect();
+        Self { members, rng: StdRng::seed_from_u64(seed) }
+    }
+
+    /// The processes of the fault's role that no other fault has.
+    pub fn free(&self, fault: &Fault) -> Vec<usize> {
+        let free = |&index: &usize| self.members[index].claimed_until <= pick_time(fault);
+        self.of_role(fault.role).filter(free).collect()
+    }
+
+    /// Chooses and claims the fault's processes. `leader` is given if the fault [`needs_leader`].
+    pub fn pick(&mut self, fault: &Fault, leader: Option<usize>) -> Result<Vec<usize>, FaultError> {
+        let (at_s, role) = (fault.at.as_secs_f64(), fault.role);
+        let mut picked = match fault.pick {
+            Pick::Leader => vec![leader.ok_or(FaultError::NoLeader { at_s, role })?],
+            Pick::All => self.of_role(role).collect(),
+            Pick::Any | Pick::Count(_) => self.free(fault),
+        };
+        if fault.action == Action::Compete {
+            picked.retain(|&index| Some(index) != leader);
+        }
+        let wanted = match fault.pick {
+            Pick::Leader | Pick::Any => 1,
+            Pick::Count(count) => count as usize,
+            Pick::All => picked.len().max(1),
+        };
+        if picked.len() < wanted {
+            return Err(FaultError::TooFew { at_s, role, wanted, found: picked.len() });
+        }
+        picked.shuffle(&mut self.rng);
+        picked.truncate(wanted);
+        picked.sort_unstable();
+        let until = fault.lasts.map_or(Duration::MAX, |lasts| fault.at + lasts);
+        for &index in &picked {
+            self.members[index].claimed_until = self.members[index].claimed_until.max(until);
+        }
+        Ok(picked)
+    }
+
+    fn of_role(&self, role: Role) -> impl Iterator<Item = usize> {
+        (0..self.members.len()).filter(move |&index| self.members[index].role == role)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fault(at_s: u64, action: Action, pick: Pick) -> Fault {
+        let (at, lasts) = (Duration::from_secs(at_s), Some(Duration::from_secs(10)));
+        let disk_age = Duration::from_secs(5);
+        Fault { at, action, role: Role::Builder, pick, lasts, disk_age, drop_share: 1.0 }
+    }
+
+    fn roster() -> Roster {
+        Roster::new([Role::Log, Role::Builder, Role::Builder, Role::Builder].into_iter(), 1)
+    }
+
+    #[test]
+    fn a_process_is_not_picked_again_until_its_fault_is_undone() {
+        let mut roster = roster();
+        let first = roster.pick(&fault(0, Action::Kill, Pick::Count(2)), None).unwrap();
+        let second = roster.pick(&fault(1, Action::Pause, Pick::Any), None).unwrap();
+        assert!(!first.contains(&second[0]));
+        let copied_too_early = roster.pick(&fault(14, Action::RestartOld, Pick::Any), None);
+        assert!(matches!(copied_too_early, Err(FaultError::TooFew { wanted: 1, found: 0, .. })));
+        assert_eq!(roster.free(&fault(10, Action::Kill, Pick::Any)), first);
+        assert_eq!(roster.pick(&fault(2, Action::Kill, Pick::All), None).unwrap(), [1, 2, 3]);
+    }
+
+    #[test]
+    fn the_leader_never_competes() {
+        assert_eq!(roster().pick(&fault(0, Action::Compete, Pick::All), Some(2)).unwrap(), [1, 3]);
+    }
+
+    #[test]
+    fn without_elections_the_oldest_work_leads() {
+        let status = |index, key: &str, value: serde_json::Value| {
+            let health = kestrel_net::Health::new("node", Role::Prover);
+            health.set(key, value);
+            (index, health.status())
+        };
+        let statuses = [
+            status(4, "leader", false.into()),
+            status(5, "oldestOpenMs", 900.into()),
+            status(6, "oldestOpenMs", 700.into()),
+            status(7, "leader", true.into()),
+        ];
+        assert_eq!(leader(Role::Prover, &statuses), Some(6));
+        assert_eq!(leader(Role::Log, &statuses), Some(7));
+        assert_eq!(leader(Role::Log, &statuses[..3]), None);
+    }
+}

@@ -1,0 +1,242 @@
+//! One node's process: stopping it, freezing it, and starting it again.
+
+use std::{
+    io,
+    path::PathBuf,
+    time::{Duration, SystemTime},
+};
+
+use kestrel_net::{Status, config::Config};
+use kestrel_protocol::Role;
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use tokio::{
+    io::AsyncReadExt,
+    process::{Child, Command},
+    sync::Mutex,
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+
+use super::{
+    FaultError, disk,
+    switchboard::{self, Interference},
+};
+
+const STATUS_LIMIT: Duration = Duration::from_secs(2);
+/// How long a killed process may take to let go of its data folder.
+const EXIT_LIMIT: Duration = Duration::from_secs(30);
+/// Covers the time that a signal takes to reach every thread.
+const MOMENT: Duration = Duration::from_millis(5);
+/// Covers the coarseness of file times.
+const FILE_TIME_SLACK: Duration = Duration::from_secs(2);
+
+/// How a node is started again.
+#[derive(Clone, Debug)]
+pub struct Launcher {
+    pub kestrel_exe: PathBuf,
+    /// Whether it ends with the bench. In someone else's cluster it stays.
+    pub owned: bool,
+}
+
+/// What a stopped node finds in its data folder when it starts again.
+pub enum Disk {
+    Own,
+    Empty,
+    Copy(PathBuf),
+}
+
+pub struct Process {
+    pub name: String,
+    pub role: Role,
+    config: PathBuf,
+    data_dir: PathBuf,
+    status_url: String,
+    tapped: bool,
+    launcher: Launcher,
+    http: reqwest::Client,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    running: Option<Running>,
+    /// The faults that keep it dead, and frozen.
+    kills: u32,
+    pauses: u32,
+}
+
+enum Running {
+    /// Started by whatever started the cluster.
+    Found(Pid),
+    Restarted(Child),
+}
+
+impl Process {
+    /// Finds the running node of this config. Its process ID comes from the node itself, so a stale
+    /// cluster file cannot aim a signal at a stranger.
+    pub async fn find(
+        config: PathBuf,
+        launcher: Launcher,
+        http: reqwest::Client,
+    ) -> Result<Self, FaultError> {
+        let Config { name, role, data_dir, ops_listen, .. } = Config::read(&config)?;
+        if !ops_listen.ip().is_loopback() {
+            return Err(FaultError::NotLocal(name));
+        }
+        let status_url = format!("http://{ops_listen}/status");
+        let tapped = tokio::net::UnixStream::connect(switchboard::socket_of(&config)).await.is_ok();
+        let state = Mutex::default();
+        let mut process =
+            Self { name, role, config, data_dir, status_url, tapped, launcher, http, state };
+        let status = process.status().await.filter(|_| disk::in_use(&process.data_dir));
+        let status = status.ok_or_else(|| FaultError::NotRunning(process.name.clone()))?;
+        process.state.get_mut().running = Some(Running::Found(Pid::from_raw(status.pid as i32)));
+        Ok(process)
+    }
+
+    pub async fn status(&self) -> Option<Status> {
+        let response = self.http.get(&self.status_url).timeout(STATUS_LIMIT).send().await.ok()?;
+        let status: Status = serde_json::from_slice(&response.bytes().await.ok()?).ok()?;
+        (status.name == self.name).then_some(status)
+    }
+
+    pub fn require_tap(&self) -> Result<(), FaultError> {
+        let missing = || FaultError::NotTapped(switchboard::socket_of(&self.config));
+        self.tapped.then_some(()).ok_or_else(missing)
+    }
+
+    pub async fn kill(&self) -> Result<(), FaultError> {
+        let mut state = self.state.lock().await;
+        state.kills += 1;
+        self.end(&mut state).await
+    }
+
+    /// Undoes one [`Process::kill`].
+    pub async fn restart(&self, disk: Disk) -> Result<(), FaultError> {
+        let mut state = self.state.lock().await;
+        let data_dir = self.data_dir.clone();
+        let swap = move || match disk {
+            Disk::Own => Ok(()),
+            Disk::Empty => disk::remove(&data_dir),
+            Disk::Copy(copy) => disk::remove(&data_dir).and(std::fs::rename(copy, &data_dir)),
+        };
+        self.blocking("replace the disk of", swap).await?;
+        state.kills -= 1;
+        if state.kills == 0 { self.start(&mut state) } else { Ok(()) }
+    }
+
+    pub async fn pause(&self) -> Result<(), FaultError> {
+        let mut state = self.state.lock().await;
+        state.pauses += 1;
+        self.signal(&mut state, Signal::SIGSTOP)
+    }
+
+    /// Undoes one [`Process::pause`].
+    pub async fn resume(&self) -> Result<(), FaultError> {
+        let mut state = self.state.lock().await;
+        state.pauses -= 1;
+        if state.pauses == 0 { self.signal(&mut state, Signal::SIGCONT) } else { Ok(()) }
+    }
+
+    /// Copies the data folder as a crash at this moment would leave it.
+    pub async fn copy_disk(&self, fault: usize) -> Result<Disk, FaultError> {
+        let copy = self.data_dir.with_added_extension(format!("old-{fault}"));
+        let pass = |since| {
+            let (from, to) = (self.data_dir.clone(), copy.clone());
+            self.blocking("copy the disk of", move || disk::mirror(&from, &to, since))
+        };
+        let started = SystemTime::now() - FILE_TIME_SLACK;
+        pass(SystemTime::UNIX_EPOCH).await?;
+        self.pause().await?;
+        sleep(MOMENT).await;
+        let copied = pass(started).await;
+        self.resume().await?;
+        copied.map(|()| Disk::Copy(copy))
+    }
+
+    /// Keeps `interference` on the node, through its restarts, until this is dropped.
+    pub async fn interfere(&self, interference: &Interference) -> ! {
+        loop {
+            if let Ok(mut stream) = switchboard::apply(&self.config, interference).await {
+                let _node_ended = stream.read_u8().await;
+            }
+            sleep(MOMENT).await;
+        }
+    }
+
+    /// Ends a process that the bench owns, and leaves any other running.
+    pub async fn release(&self) -> Result<(), FaultError> {
+        let mut state = self.state.lock().await;
+        state.pauses = 0;
+        match (&state.running, self.launcher.owned) {
+            (Some(Running::Restarted(_)), true) => self.end(&mut state).await,
+            (Some(_), _) => self.signal(&mut state, Signal::SIGCONT),
+            (None, true) => Ok(()),
+            (None, false) => self.start(&mut state),
+        }
+    }
+
+    fn start(&self, state: &mut State) -> Result<(), FaultError> {
+        let child = self.spawn().map_err(self.failed("restart"))?;
+        state.running = Some(Running::Restarted(child));
+        if state.pauses > 0 { self.signal(state, Signal::SIGSTOP) } else { Ok(()) }
+    }
+
+    fn spawn(&self) -> io::Result<Child> {
+        let log = std::fs::File::options()
+            .create(true)
+            .append(true)
+            .open(self.config.with_file_name("node.log"))?;
+        Command::new(&self.launcher.kestrel_exe)
+            .args([if self.tapped { "tapped-node" } else { "node" }, "--config"])
+            .arg(&self.config)
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .kill_on_drop(self.launcher.owned)
+            .spawn()
+    }
+
+    async fn end(&self, state: &mut State) -> Result<(), FaultError> {
+        self.signal(state, Signal::SIGKILL)?;
+        let running = state.running.take();
+        let ended = async {
+            if let Some(Running::Restarted(mut child)) = running {
+                child.wait().await?;
+            }
+            while disk::in_use(&self.data_dir) {
+                sleep(MOMENT).await;
+            }
+            Ok(())
+        };
+        timeout(EXIT_LIMIT, ended).await.map_err(Into::into).flatten().map_err(self.failed("kill"))
+    }
+
+    /// Does nothing if a fault has it dead.
+    fn signal(&self, state: &mut State, signal: Signal) -> Result<(), FaultError> {
+        let pid = match &mut state.running {
+            None => return Ok(()),
+            Some(Running::Found(pid)) => disk::in_use(&self.data_dir).then_some(*pid),
+            Some(Running::Restarted(child)) => {
+                child.try_wait().map_err(self.failed("watch"))?;
+                child.id().map(|pid| Pid::from_raw(pid as i32))
+            }
+        };
+        let pid = pid.ok_or_else(|| FaultError::Crashed(self.name.clone()))?;
+        kill(pid, signal).map_err(Into::into).map_err(self.failed("signal"))
+    }
+
+    async fn blocking(
+        &self,
+        doing: &'static str,
+        work: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> Result<(), FaultError> {
+        spawn_blocking(work).await.map_err(Into::into).flatten().map_err(self.failed(doing))
+    }
+
+    fn failed(&self, doing: &'static str) -> impl FnOnce(io::Error) -> FaultError {
+        move |cause| FaultError::Io { doing, node: self.name.clone(), cause }
+    }
+}

@@ -1,0 +1,259 @@
+//! Plays a schedule of faults.
+
+use std::{fmt, future::pending, path::PathBuf, sync::Arc, time::Duration};
+
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
+use kestrel_net::files;
+use kestrel_protocol::Role;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until},
+};
+
+use super::{
+    FaultError, RandomFaults,
+    pick::{self, Roster, needs_leader, pick_time},
+    process::{Disk, Launcher, Process},
+    switchboard::Interference,
+};
+use crate::workload::{Action, Fault, Pick};
+
+/// How long a fault waits for an election to produce the leader that it is to hit.
+const ELECTION_LIMIT: Duration = Duration::from_secs(5);
+
+pub struct Setup {
+    pub cluster_file: PathBuf,
+    pub faults: Vec<Fault>,
+    /// Played besides `faults`. It needs the tap.
+    pub random: Option<RandomFaults>,
+    pub seed: u64,
+    pub kestrel_exe: PathBuf,
+    /// Whether the bench started the cluster, so that restarted nodes must end with it.
+    pub owned: bool,
+}
+
+/// Whether the nodes must be started with a [`Switchboard`](super::Switchboard).
+pub fn needs_tap(faults: &[Fault]) -> bool {
+    let inside = [Action::CutOff, Action::DropReplies, Action::Compete];
+    faults.iter().any(|fault| inside.contains(&fault.action))
+}
+
+/// A fault struck, or was undone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Event {
+    /// From time 0, as it happened.
+    pub at_s: f64,
+    pub action: String,
+    pub nodes: Vec<String>,
+    pub undone: bool,
+}
+
+impl fmt::Display for Event {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { at_s, action, nodes, undone } = self;
+        let (shown, more) = nodes.split_at(nodes.len().min(6));
+        let verb = if *undone { "ends" } else { "strikes" };
+        write!(f, "{at_s:.1} s: {action} {verb}: {}", shown.join(", "))?;
+        if more.is_empty() { Ok(()) } else { write!(f, " and {} more", more.len()) }
+    }
+}
+
+pub struct Runner {
+    processes: Vec<Arc<Process>>,
+    /// In the order in which they pick.
+    faults: Vec<Fault>,
+    seed: u64,
+}
+
+impl Runner {
+    /// Finds the cluster's processes, and checks that it has enough for every fault.
+    pub async fn new(setup: Setup) -> Result<Self, FaultError> {
+        let wanted = !setup.faults.is_empty() || setup.random.is_some();
+        let processes = if wanted { find_processes(&setup).await? } else { Vec::new() };
+        let roles: Vec<_> = processes.iter().map(|process| process.role).collect();
+        let mut faults = setup.faults;
+        faults.extend(setup.random.iter().flat_map(|random| random.schedule(&roles)));
+        // Among faults that strike together, `any` must not take the leader from the one that names it.
+        faults.sort_by_key(|fault| (pick_time(fault), fault.pick != Pick::Leader));
+        if needs_tap(&faults) {
+            processes.iter().try_for_each(|process| process.require_tap())?;
+        }
+        let mut rehearsal = Roster::new(roles.into_iter(), setup.seed);
+        for fault in &faults {
+            rehearsal.pick(fault, rehearsal.free(fault).first().copied())?;
+        }
+        Ok(Self { processes, faults, seed: setup.seed })
+    }
+
+    /// Plays every fault, and returns when the last is undone. Dropping it stops them where they are.
+    pub async fn run(
+        &self,
+        start: Instant,
+        mut report: impl FnMut(Event),
+    ) -> Result<(), FaultError> {
+        let (events, mut reported) = mpsc::unbounded_channel();
+        let (strikes, mut due) = mpsc::unbounded_channel::<Strike>();
+        let play = async {
+            let mut playing = JoinSet::new();
+            loop {
+                tokio::select! {
+                    Some(strike) = due.recv() => drop(playing.spawn(strike.play())),
+                    Some(played) = playing.join_next() => played.expect("a fault does not panic")?,
+                    Some(event) = reported.recv() => report(event),
+                    else => return Ok(()),
+                }
+            }
+        };
+        tokio::try_join!(self.schedule(start, strikes, events), play).map(drop)
+    }
+
+    /// Ends the nodes that were restarted, or in someone else's cluster leaves every node running.
+    /// Fails if one has ended by itself.
+    pub async fn finish(&self) -> Result<(), FaultError> {
+        join_all(self.processes.iter().map(|process| process.release())).await.into_iter().collect()
+    }
+
+    async fn schedule(
+        &self,
+        start: Instant,
+        strikes: mpsc::UnboundedSender<Strike>,
+        events: mpsc::UnboundedSender<Event>,
+    ) -> Result<(), FaultError> {
+        let mut roster = Roster::new(self.processes.iter().map(|process| process.role), self.seed);
+        let mut numbers = 0..;
+        for together in self.faults.chunk_by(|a, b| pick_time(a) == pick_time(b)) {
+            sleep_until(start + pick_time(&together[0])).await;
+            let mut picks = Vec::new();
+            for fault in together {
+                let leader = match needs_leader(fault) {
+                    true => self.leader(fault.role, &roster.free(fault)).await,
+                    false => None,
+                };
+                picks.push((fault.clone(), roster.pick(fault, leader)?));
+            }
+            for ((fault, picked), number) in picks.into_iter().zip(&mut numbers) {
+                let interference = self.interference(&fault, &picked, number);
+                let targets = picked.iter().map(|&index| self.processes[index].clone()).collect();
+                let events = events.clone();
+                let _ =
+                    strikes.send(Strike { number, fault, targets, interference, start, events });
+            }
+        }
+        Ok(())
+    }
+
+    async fn leader(&self, role: Role, candidates: &[usize]) -> Option<usize> {
+        let deadline = Instant::now() + ELECTION_LIMIT;
+        loop {
+            let ask = |&index: &usize| async move {
+                Some((index, self.processes[index].status().await?))
+            };
+            let statuses: Vec<_> =
+                join_all(candidates.iter().map(ask)).await.into_iter().flatten().collect();
+            let leader = pick::leader(role, &statuses);
+            if leader.is_some() || candidates.is_empty() || Instant::now() >= deadline {
+                return leader;
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    fn interference(&self, fault: &Fault, picked: &[usize], number: usize) -> Option<Interference> {
+        let others = self.processes.iter().enumerate().filter(|(index, _)| !picked.contains(index));
+        let seed = self.seed.wrapping_add(number as u64);
+        match fault.action {
+            Action::CutOff => {
+                Some(Interference::CutFrom(others.map(|(_, other)| other.name.clone()).collect()))
+            }
+            Action::DropReplies => {
+                Some(Interference::DropReplies { share: fault.drop_share, seed })
+            }
+            Action::Compete => Some(Interference::Compete),
+            Action::Kill | Action::Pause | Action::RestartEmpty | Action::RestartOld => None,
+        }
+    }
+}
+
+async fn find_processes(setup: &Setup) -> Result<Vec<Arc<Process>>, FaultError> {
+    #[derive(Deserialize)]
+    struct Cluster {
+        nodes: Vec<Node>,
+    }
+    #[derive(Deserialize)]
+    struct Node {
+        config: PathBuf,
+    }
+    let cluster: Cluster = files::read_json(&setup.cluster_file)?;
+    let launcher = Launcher { kestrel_exe: setup.kestrel_exe.clone(), owned: setup.owned };
+    let http = reqwest::Client::builder().no_proxy().build().expect("a plain HTTP client");
+    let find = |node: Node| Process::find(node.config, launcher.clone(), http.clone());
+    stream::iter(cluster.nodes).map(find).buffered(32).map_ok(Arc::new).try_collect().await
+}
+
+/// One fault, with the processes that it has picked.
+struct Strike {
+    number: usize,
+    fault: Fault,
+    targets: Vec<Arc<Process>>,
+    interference: Option<Interference>,
+    start: Instant,
+    events: mpsc::UnboundedSender<Event>,
+}
+
+impl Strike {
+    async fn play(self) -> Result<(), FaultError> {
+        let targets = || self.targets.iter();
+        match (&self.interference, self.fault.action) {
+            (Some(interference), _) => tokio::select! {
+                _ = join_all(targets().map(|target| target.interfere(interference))) => {}
+                () = self.last() => {}
+            },
+            (None, Action::Pause) => {
+                try_join_all(targets().map(|target| target.pause())).await?;
+                self.last().await;
+                try_join_all(targets().map(|target| target.resume())).await?;
+            }
+            (None, _) => {
+                let disks = try_join_all(targets().map(|target| self.next_disk(target))).await?;
+                sleep_until(self.start + self.fault.at).await;
+                try_join_all(targets().map(|target| target.kill())).await?;
+                self.last().await;
+                try_join_all(targets().zip(disks).map(|(target, disk)| target.restart(disk)))
+                    .await?;
+            }
+        }
+        self.announce(true);
+        Ok(())
+    }
+
+    async fn next_disk(&self, target: &Process) -> Result<Disk, FaultError> {
+        match self.fault.action {
+            Action::RestartOld => target.copy_disk(self.number).await,
+            Action::RestartEmpty => Ok(Disk::Empty),
+            _ => Ok(Disk::Own),
+        }
+    }
+
+    /// Announces the fault, and waits until it is to be undone.
+    async fn last(&self) {
+        self.announce(false);
+        match self.fault.lasts {
+            Some(lasts) => sleep_until(self.start + self.fault.at + lasts).await,
+            None => pending().await,
+        }
+    }
+
+    fn announce(&self, undone: bool) {
+        let at_s = self.start.elapsed().as_secs_f64();
+        let nodes = self.targets.iter().map(|target| target.name.clone()).collect();
+        let _ =
+            self.events.send(Event { at_s, action: self.fault.action.to_string(), nodes, undone });
+    }
+}
