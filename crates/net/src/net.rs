@@ -109,6 +109,20 @@ impl Net {
         self.routes.streaming(self.link.tap.clone(), handler);
     }
 
+    /// Serves [`Peer::duplex`]: a stream of `C` in, and a stream of replies out.
+    pub fn handle_duplex<C, F, S>(
+        &self,
+        handler: impl Fn(Caller, crate::Replies<C>) -> F + Send + Sync + 'static,
+    ) where
+        C: Call,
+        F: Future<Output = Result<S, CallError>> + Send + 'static,
+        S: Stream<Item = Result<C::Reply, CallError>> + Send + 'static,
+    {
+        self.routes.duplex(self.link.tap.clone(), move |caller, requests| {
+            handler(caller, requests).map_ok(|replies| replies.map(|reply| Encoded::new(&reply?)))
+        });
+    }
+
     /// The node of this name. Nothing is dialled until the first call.
     pub fn peer(&self, name: &str) -> Peer {
         let mut peers = self.peers.lock();

@@ -4,7 +4,7 @@ use std::{error::Error, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
-    FutureExt, StreamExt,
+    FutureExt, Stream, StreamExt,
     future::{BoxFuture, Shared},
     stream::BoxStream,
 };
@@ -78,6 +78,17 @@ impl Peer {
         self.open::<C>(codec::encode(request)?, false, Instant::now() + limit).await
     }
 
+    /// Sends `requests` in order on one stream, without waiting for replies. An oversized request
+    /// ends the stream. Only opening has a time limit.
+    pub async fn duplex<C: Call>(
+        &self,
+        requests: impl Stream<Item = C> + Send + 'static,
+        limit: Duration,
+    ) -> Result<Replies<C::Reply>, CallError> {
+        let encode = |_: &mut (), request| std::future::ready(codec::encode(&request).ok());
+        self.exchange::<C>(requests.scan((), encode).boxed(), false, Instant::now() + limit).await
+    }
+
     pub(crate) async fn call_encoded<C: Call>(
         &self,
         request: Bytes,
@@ -96,6 +107,15 @@ impl Peer {
         last_resort: bool,
         deadline: Instant,
     ) -> Result<Replies<C::Reply>, CallError> {
+        self.exchange::<C>(futures::stream::iter([request]).boxed(), last_resort, deadline).await
+    }
+
+    async fn exchange<C: Call>(
+        &self,
+        requests: BoxStream<'static, Bytes>,
+        last_resort: bool,
+        deadline: Instant,
+    ) -> Result<Replies<C::Reply>, CallError> {
         let mut sender = timeout_at(deadline, self.connection())
             .await
             .unwrap_or_else(|_| Err("no connection in time".to_owned()))
@@ -103,28 +123,24 @@ impl Peer {
         let transport = tower::service_fn(move |request| sender.send_request(request));
         let mut grpc = Grpc::with_origin(transport, Uri::from_static("https://kestrel"))
             .max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let mut request = tonic::Request::new(request);
+        let mut request = tonic::Request::new(self.tapped(requests));
         if last_resort {
             request.metadata_mut().insert(LAST_RESORT, MetadataValue::from_static("1"));
         }
         let path = PathAndQuery::from_static(C::PATH);
         let exchange = async {
-            let response =
-                grpc.server_streaming(request, path, Postcard::<C::Reply>::default()).await;
+            let response = grpc.streaming(request, path, Postcard::<C::Reply>::default()).await;
             tap::pass(&self.link.tap, &self.name).await;
             response
         };
         let replies =
             timeout_at(deadline, exchange).await.map_err(|_| self.silent())??.into_inner();
-        let peer = self.clone();
-        let receive = move |reply: Result<_, tonic::Status>| {
-            let peer = peer.clone();
-            async move {
-                tap::pass(&peer.link.tap, &peer.name).await;
-                Ok(reply?)
-            }
-        };
-        Ok(replies.then(receive).boxed())
+        Ok(self.tapped(replies.map(|reply| Ok(reply?)).boxed()))
+    }
+
+    /// Holds each item back for as long as a tap cuts this peer off.
+    fn tapped<T: Send + 'static>(&self, items: BoxStream<'static, T>) -> BoxStream<'static, T> {
+        tap::hold(items, self.link.tap.clone(), self.name.clone())
     }
 
     fn silent(&self) -> CallError {

@@ -12,7 +12,7 @@ use tokio_rustls::TlsAcceptor;
 use tonic::{Status, body::Body, server::Grpc};
 
 use crate::{
-    CallError, MAX_MESSAGE_BYTES, Net, Tap,
+    CallError, MAX_MESSAGE_BYTES, Net, Replies, Tap,
     codec::{Encoded, Postcard},
     listen,
     peer::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, LAST_RESORT, STREAM_WINDOW_BYTES},
@@ -67,6 +67,7 @@ impl Routes {
         });
     }
 
+    /// A single request is a stream of one, too.
     pub fn streaming<C, F, S>(
         &self,
         tap: Option<Arc<dyn Tap>>,
@@ -77,14 +78,37 @@ impl Routes {
         S: Stream<Item = Result<Encoded<C::Reply>, CallError>> + Send + 'static,
     {
         let handler = Arc::new(handler);
+        self.duplex(tap, move |caller, mut requests: Replies<C>| {
+            let handler = handler.clone();
+            async move {
+                let request = requests.next().await;
+                let request = request.ok_or_else(|| CallError::Invalid("no request".into()))??;
+                // Reading on to the end closes the stream; dropping it sooner would reset it.
+                requests.next().await;
+                handler(caller, request).await
+            }
+        });
+    }
+
+    pub fn duplex<C, F, S>(
+        &self,
+        tap: Option<Arc<dyn Tap>>,
+        handler: impl Fn(Caller, Replies<C>) -> F + Send + Sync + 'static,
+    ) where
+        C: Call,
+        F: Future<Output = Result<S, CallError>> + Send + 'static,
+        S: Stream<Item = Result<Encoded<C::Reply>, CallError>> + Send + 'static,
+    {
+        let handler = Arc::new(handler);
         let serve = move |caller: Caller, request| {
             let (handler, tap) = (handler.clone(), tap.clone());
-            let service = tower::service_fn(move |request: tonic::Request<C>| {
+            let service = tower::service_fn(move |request: tonic::Request<tonic::Streaming<C>>| {
                 let (handler, tap, caller) = (handler.clone(), tap.clone(), caller.clone());
                 async move {
                     let name = caller.name.clone();
-                    tap::pass(&tap, &name).await;
-                    let replies = handler(caller, request.into_inner()).await;
+                    let requests = request.into_inner().map(|request| Ok(request?)).boxed();
+                    let requests = tap::hold(requests, tap.clone(), name.clone());
+                    let replies = handler(caller, requests).await;
                     tap::pass(&tap, &name).await;
                     let send = move |reply| send(reply, tap.clone(), name.clone());
                     Ok::<_, Status>(tonic::Response::new(replies?.then(send)))
@@ -92,7 +116,7 @@ impl Routes {
             });
             let mut grpc =
                 Grpc::new(Postcard::<C>::default()).max_decoding_message_size(MAX_MESSAGE_BYTES);
-            async move { grpc.server_streaming(service, request).await }.boxed()
+            async move { grpc.streaming(service, request).await }.boxed()
         };
         self.0
             .write()

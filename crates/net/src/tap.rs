@@ -2,6 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream::BoxStream};
+
 /// Decides which traffic is lost. It is handed over in-process: `kestrel node` never has one, and
 /// no file, flag or request can give it one.
 pub trait Tap: Send + Sync + 'static {
@@ -20,4 +22,20 @@ pub(crate) async fn pass(tap: &Option<Arc<dyn Tap>>, peer: &str) {
     while tap.as_ref().is_some_and(|tap| tap.cuts(peer)) {
         tokio::time::sleep(RECHECK).await;
     }
+}
+
+/// Holds each item back until traffic may pass to or from `peer`.
+pub(crate) fn hold<T: Send + 'static>(
+    items: BoxStream<'static, T>,
+    tap: Option<Arc<dyn Tap>>,
+    peer: Arc<str>,
+) -> BoxStream<'static, T> {
+    let held = items.then(move |item| {
+        let (tap, peer) = (tap.clone(), peer.clone());
+        async move {
+            pass(&tap, &peer).await;
+            item
+        }
+    });
+    held.boxed()
 }
