@@ -1,5 +1,11 @@
 //! Why a replica could not answer.
 
+use std::{
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+};
+
+use kestrel_net::CallError;
 use serde::{Deserialize, Serialize};
 
 /// Every variant but [`Error::InDoubt`] means that the command was not applied and never will be.
@@ -22,9 +28,61 @@ pub enum Error {
     InDoubt,
 }
 
+impl From<Error> for CallError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::NotLeader { hint } => Self::NotLeader { hint },
+            Error::InDoubt => Self::InDoubt(error.to_string()),
+            Error::TooLarge { .. } => Self::Invalid(error.to_string()),
+            Error::Recovering | Error::NoQuorum | Error::Busy => {
+                Self::Unavailable(error.to_string())
+            }
+        }
+    }
+}
+
 /// Why a replica could not start, or had to stop.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Fatal {
+    #[error("the disk that holds {path} is full: free some space and start the node again")]
+    DiskFull { path: PathBuf },
+    #[error("cannot use {path}: {cause}")]
+    Disk { path: PathBuf, cause: String },
+    #[error(
+        "{path} is damaged ({cause}): move this node's data folder aside and start it again, \
+         and it will copy everything from the other replicas"
+    )]
+    Damaged { path: PathBuf, cause: String },
+    #[error("{path} has {what} format {found}, but this version reads only format {known}")]
+    Format { path: PathBuf, what: &'static str, found: u32, known: u32 },
     #[error("replication stopped: {0}")]
     Raft(String),
+}
+
+impl Fatal {
+    pub(crate) fn io(path: &Path, error: &io::Error) -> Self {
+        let (path, cause) = (path.to_owned(), error.to_string());
+        match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
+                Self::DiskFull { path }
+            }
+            ErrorKind::InvalidData | ErrorKind::UnexpectedEof => Self::Damaged { path, cause },
+            _ => Self::Disk { path, cause },
+        }
+    }
+
+    pub(crate) fn damaged(path: &Path, cause: impl ToString) -> Self {
+        Self::Damaged { path: path.to_owned(), cause: cause.to_string() }
+    }
+
+    pub(crate) fn raft(cause: impl ToString) -> Self {
+        Self::Raft(cause.to_string())
+    }
+
+    /// Ends the process. A replica whose disk has failed may not take one more step, and the
+    /// machine that was reading it has no way to back out of half a command.
+    pub(crate) fn stop(self) -> ! {
+        tracing::error!("{self}");
+        std::process::exit(1)
+    }
 }

@@ -1,12 +1,53 @@
 //! One replication layer for the log and the ledger.
+//!
+//! A role writes a deterministic [`Machine`] and starts a [`Replica`] of it on each node. A command
+//! goes through these modules in order:
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `propose`, `queue` | route it to the leader, and batch it into one entry with others |
+//! | `store::log`, `wire` | sync the entry on the leader and stream it to the followers |
+//! | `tally`, `rejoin` | count the acknowledgements under the old-disk rule |
+//! | `apply`, `store::view` | run the machine on tables in memory |
+//! | `store::disk`, `compact` | checkpoint the tables, then drop the old end of the log |
+//!
+//! # Invariants
+//!
+//! - A command is answered only once a quorum has synced it.
+//! - A quorum survives one disk that is old or empty: see `rejoin`. No safety depends on a clock.
+//! - The tables on disk are exactly the result of the log up to the index stored with them.
+//! - Bytes that fail a checksum are never applied, served or sent. The process stops instead.
+//!
+//! # Crash recovery
+//!
+//! A replica loads its machine from the last checkpoint, drops a torn last record from its log,
+//! and applies the rest as the leader confirms it. If the leader no longer has the entries that it
+//! needs, it copies the leader's tables. It answers no client until it has rejoined.
 
+mod apply;
+mod clock;
+mod compact;
+mod copy;
 mod error;
 mod machine;
+mod propose;
+mod queue;
+mod rejoin;
 mod replica;
+mod start;
+mod status;
+mod store;
 mod tables;
+mod tally;
+mod types;
+mod wire;
 
+pub use apply::Applied;
 pub use bytes::Bytes;
 pub use error::{Error, Fatal};
 pub use machine::Machine;
-pub use replica::{Applied, Replica, Status, View};
+pub use queue::MAX_COMMAND_BYTES;
+pub use replica::Replica;
+pub use status::Status;
+pub use store::view::View;
 pub use tables::{MemoryTables, ReadTables, Rows, Table, Tables, decode, encode};

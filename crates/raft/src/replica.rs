@@ -1,94 +1,133 @@
 //! The handle through which a role uses its group.
-#![allow(clippy::todo, unused_variables)]
+
+use std::sync::Arc;
 
 use bytes::Bytes;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::timeout};
 
-use crate::{Error, Fatal, Machine, ReadTables, Rows, Table};
+use crate::{
+    Applied, Error, Fatal, Machine, ReadTables, Status, View,
+    apply::{Applier, StateMachine},
+    encode,
+    propose::{PATIENCE, Proposer},
+    queue::{Done, MAX_COMMAND_BYTES},
+    tally::Tally,
+    types::Types,
+};
 
-/// How far this replica has applied.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Applied {
-    /// The index of the last Raft entry.
-    pub index: u64,
-    /// The time that the last command was applied at.
-    pub now_ms: u64,
-}
+pub type Raft<M> = openraft::Raft<Types, StateMachine<M>>;
 
-/// What a replica may do right now.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Status {
-    /// It leads, and a quorum has just confirmed that.
-    pub leading: bool,
-    /// It has started and not yet rejoined, so it must not answer clients.
-    pub recovering: bool,
-    /// It has rejoined, and is or has just heard from a leader that has a quorum.
-    pub in_touch: bool,
-    /// The name of the node that seems to lead.
-    pub leader: Option<String>,
-}
-
-/// The tables as they were at one moment.
-pub struct View;
-
-impl ReadTables for View {
-    fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
-        todo!()
-    }
-    fn range(&self, table: Table, from: &[u8], to: Option<&[u8]>) -> Rows<'_> {
-        todo!()
-    }
+pub struct Parts<M: Machine> {
+    pub raft: Raft<M>,
+    pub applier: Arc<Applier<M>>,
+    pub proposer: Proposer<M>,
+    pub tally: Tally,
+    pub status: watch::Receiver<Status>,
+    pub failure: watch::Receiver<Option<Fatal>>,
 }
 
 /// One member of a group. Clones share it.
-pub struct Replica<M: Machine>(std::marker::PhantomData<fn() -> M>);
+pub struct Replica<M: Machine>(pub(crate) Arc<Parts<M>>);
 
 impl<M: Machine> Clone for Replica<M> {
     fn clone(&self) -> Self {
-        Self(self.0)
+        Self(self.0.clone())
     }
 }
 
 impl<M: Machine> Replica<M> {
     /// Replicates a command and returns its reply. Only the leader takes it.
     pub async fn propose(&self, command: M::Command) -> Result<M::Reply, Error> {
-        todo!()
+        self.0.proposer.lead(vec![checked(command)?]).await.map(only_reply)
     }
 
     /// Like [`Replica::propose`], on any replica: forwards to the leader and retries through
     /// elections for a few seconds. The command may be applied twice, so it must be idempotent.
     pub async fn submit(&self, command: M::Command) -> Result<M::Reply, Error> {
-        todo!()
+        self.0.proposer.anywhere(vec![checked(command)?]).await.map(only_reply)
     }
 
     /// Returns once this replica has applied everything acknowledged before the call, so that the
-    /// next read is linearizable. Concurrent callers share one round trip.
+    /// next read is linearizable. Concurrent callers and commands share one entry.
     pub async fn barrier(&self) -> Result<(), Error> {
-        todo!()
+        let entry = self.0.proposer.anywhere(Vec::new()).await.map_err(|error| match error {
+            Error::InDoubt => Error::NoQuorum,
+            other => other,
+        })?;
+        self.until(|applied| applied.index >= entry.index).await
     }
 
-    /// Reads the machine and its tables between two commands. Applying waits for `reader`, so
-    /// keep it short and use [`Replica::view`] for history.
+    /// A barrier that also waits for the next checkpoint to reach the disk.
+    pub(crate) async fn durable_barrier(&self) -> Result<(), Error> {
+        self.barrier().await?;
+        let index = self.0.applier.applied.borrow().index;
+        self.until(|_| Applied::from(&self.0.applier.durable()).index >= index).await
+    }
+
+    async fn until(&self, reached: impl Fn(Applied) -> bool) -> Result<(), Error> {
+        let mut applied = self.applied();
+        let wait = async {
+            loop {
+                let now = *applied.borrow_and_update();
+                if reached(now) || applied.changed().await.is_err() {
+                    break;
+                }
+            }
+        };
+        timeout(PATIENCE, wait).await.map_err(|_| Error::NoQuorum)
+    }
+
+    /// Reads the machine and its tables between two entries. Applying waits for `reader`, so keep
+    /// it short and use [`Replica::view`] for history.
     pub fn read<T>(&self, reader: impl FnOnce(&M, &dyn ReadTables) -> T) -> T {
-        todo!()
+        let state = self.0.applier.state.read();
+        reader(&state.machine, &state.tables)
     }
 
     /// The tables as of now, for reads that take long. Applying does not wait for it.
     pub fn view(&self) -> View {
-        todo!()
+        self.0.applier.state.read().tables.view().clone()
     }
 
-    /// Changes after each batch of commands.
+    /// The time that this replica would stamp on a command now, in Unix milliseconds.
+    pub fn now_ms(&self) -> u64 {
+        self.0.applier.clock.now_ms()
+    }
+
+    /// Changes after each entry.
     pub fn applied(&self) -> watch::Receiver<Applied> {
-        todo!()
+        self.0.applier.applied.subscribe()
     }
 
     pub fn status(&self) -> watch::Receiver<Status> {
-        todo!()
+        self.0.status.clone()
     }
 
     /// Waits until the replica has to stop, which must end the node.
     pub async fn failed(&self) -> Fatal {
-        todo!()
+        let mut failure = self.0.failure.clone();
+        let fatal = failure.wait_for(Option::is_some).await.ok().and_then(|fatal| fatal.clone());
+        fatal.unwrap_or_else(|| Fatal::raft("a task panicked"))
     }
+
+    /// Stops replicating. The folder is free again once the node's network is closed and every
+    /// handle is dropped. A process need not call this, since any moment is safe to exit at.
+    pub async fn stop(&self) {
+        self.0.raft.shutdown().await.ok();
+        self.failed().await;
+    }
+}
+
+fn checked<C: serde::Serialize>(command: C) -> Result<Bytes, Error> {
+    let command = encode(&command);
+    match command.len() {
+        bytes if bytes > MAX_COMMAND_BYTES => {
+            Err(Error::TooLarge { bytes, limit: MAX_COMMAND_BYTES })
+        }
+        _ => Ok(command),
+    }
+}
+
+fn only_reply<R>(mut done: Done<R>) -> R {
+    done.replies.pop().expect("each command has a reply")
 }

@@ -5,7 +5,7 @@
 
 use std::{
     collections::BTreeMap,
-    ops::Bound::{Excluded, Included, Unbounded},
+    ops::Bound::{self, Excluded, Included, Unbounded},
 };
 
 use bytes::Bytes;
@@ -32,6 +32,14 @@ pub trait Tables: ReadTables {
     fn delete(&mut self, table: Table, key: &[u8]);
 }
 
+/// The bounds of [`ReadTables::range`], empty if they are reversed.
+pub(crate) fn bounds<'a>(
+    from: &'a [u8],
+    to: Option<&'a [u8]>,
+) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
+    (Included(from), to.map_or(Unbounded, |to| Excluded(to.max(from))))
+}
+
 /// Encodes a value for a table.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     postcard::to_stdvec(value).expect("stored types encode as postcard").into()
@@ -53,8 +61,7 @@ impl ReadTables for MemoryTables {
     }
 
     fn range(&self, table: Table, from: &[u8], to: Option<&[u8]>) -> Rows<'_> {
-        let bounds = (Included(from), to.map_or(Unbounded, |to| Excluded(to.max(from))));
-        let rows = self.0.get(&table).map(|rows| rows.range::<[u8], _>(bounds));
+        let rows = self.0.get(&table).map(|rows| rows.range::<[u8], _>(bounds(from, to)));
         Box::new(rows.into_iter().flatten().map(|(key, value)| (key.clone(), value.clone())))
     }
 }

@@ -1,0 +1,251 @@
+//! Applies committed entries to the machine, and checkpoints its tables.
+
+use std::{
+    io,
+    sync::Arc,
+    thread::JoinHandle,
+    time::{Duration, Instant},
+};
+
+use futures::{Stream, TryStreamExt};
+use openraft::{
+    EntryPayload, RaftSnapshotBuilder, Snapshot, SnapshotMeta,
+    storage::{EntryResponder, RaftStateMachine},
+    type_config::alias::{SnapshotMetaOf, SnapshotOf},
+};
+use parking_lot::{Mutex, RwLock};
+use tokio::{sync::watch, task::spawn_blocking};
+
+use crate::{
+    Fatal, Machine,
+    clock::Clock,
+    decode,
+    store::{
+        disk::{Checkpoint, Disk},
+        folder::Folder,
+        log::Log,
+        view::LiveTables,
+    },
+    tally::Tally,
+    types::{Entry, LogId, Replies, StoredMembership, Types},
+};
+
+const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(250);
+/// With this much unwritten, applying waits for the disk.
+const MAX_OPEN_BYTES: usize = 128 << 20;
+
+/// How far this replica has applied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Applied {
+    /// The index of the last Raft entry.
+    pub index: u64,
+    /// The group's time at that entry. It moves about ten times a second, even with no commands.
+    pub now_ms: u64,
+}
+
+impl From<&Checkpoint> for Applied {
+    fn from(at: &Checkpoint) -> Self {
+        Self { index: at.applied.map_or(0, |id| id.index), now_ms: at.now_ms }
+    }
+}
+
+/// The machine and its tables, between two entries.
+pub struct State<M> {
+    pub machine: M,
+    pub tables: LiveTables,
+    at: Checkpoint,
+}
+
+impl<M: Machine> State<M> {
+    fn load(config: &M::Config, disk: Disk) -> Self {
+        let at = disk.checkpoint(&disk.snapshot());
+        let tables = LiveTables::new(Arc::new(disk), M::TABLES);
+        Self { machine: M::load(config, &tables), tables, at }
+    }
+}
+
+/// The checkpoint that was started last.
+struct Writer {
+    started: Instant,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Writer {
+    fn finish(&mut self) {
+        if let Some(thread) = self.thread.take() {
+            thread.join().expect("writing a checkpoint stops the process or succeeds");
+        }
+    }
+}
+
+pub struct Applier<M: Machine> {
+    pub state: RwLock<State<M>>,
+    pub applied: watch::Sender<Applied>,
+    pub folder: Folder,
+    pub clock: Clock,
+    config: M::Config,
+    writer: Mutex<Writer>,
+    log: Log,
+    tally: Tally,
+}
+
+impl<M: Machine> Applier<M> {
+    pub fn new(
+        config: M::Config,
+        folder: Folder,
+        disk: Disk,
+        log: Log,
+        tally: Tally,
+    ) -> Result<Self, Fatal> {
+        let index = disk.checkpoint(&disk.snapshot()).applied.map(|id| id.index);
+        if index < log.vouched_for() {
+            return Err(Fatal::damaged(disk.path(), "it has lost a checkpoint that it had synced"));
+        }
+        let state = State::load(&config, disk);
+        let applied = watch::Sender::new(Applied::from(&state.at));
+        let writer = Mutex::new(Writer { started: Instant::now(), thread: None });
+        let clock = Clock::default();
+        clock.observe(state.at.now_ms);
+        Ok(Self { state: RwLock::new(state), applied, folder, clock, config, writer, log, tally })
+    }
+
+    pub fn disk(&self) -> Arc<Disk> {
+        self.state.read().tables.disk().clone()
+    }
+
+    /// The last checkpoint that the disk has synced.
+    pub fn durable(&self) -> Checkpoint {
+        let disk = self.disk();
+        disk.checkpoint(&disk.snapshot())
+    }
+
+    fn apply(&self, entry: Entry) -> Replies {
+        let commands: Vec<M::Command> = match &entry.payload {
+            EntryPayload::Normal(batch) => batch.commands.iter().map(|raw| decode(raw)).collect(),
+            _ => Vec::new(),
+        };
+        let mut state = self.state.write();
+        let State { machine, tables, at } = &mut *state;
+        at.applied = Some(entry.log_id);
+        match entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Membership(membership) => {
+                at.membership = StoredMembership::new(at.applied, membership);
+            }
+            EntryPayload::Normal(batch) => {
+                at.now_ms = at.now_ms.max(batch.clock_ms);
+                self.tally.applied(&batch.rejoining);
+            }
+        }
+        let replies = commands.into_iter().map(|command| machine.apply(at.now_ms, command, tables));
+        let replies = Replies::new(replies.collect());
+        let applied = Applied::from(&*at);
+        drop(state);
+        self.publish(applied);
+        replies
+    }
+
+    fn publish(&self, applied: Applied) {
+        self.clock.observe(applied.now_ms);
+        self.applied.send_replace(applied);
+    }
+
+    fn checkpoint_if_due(&self) {
+        let mut writer = self.writer.lock();
+        let idle = writer.thread.as_ref().is_none_or(JoinHandle::is_finished);
+        let due = idle && writer.started.elapsed() >= CHECKPOINT_INTERVAL;
+        if !due && self.state.read().tables.open_bytes() < MAX_OPEN_BYTES {
+            return;
+        }
+        writer.finish();
+        let mut state = self.state.write();
+        let State { machine, tables, at } = &mut *state;
+        machine.checkpoint(tables);
+        let (layer, disk, at, log) =
+            (tables.seal(), tables.disk().clone(), at.clone(), self.log.clone());
+        drop(state);
+        let thread = std::thread::spawn(move || {
+            disk.write(&layer, &at).unwrap_or_else(|fatal| fatal.stop());
+            log.vouch_for(Applied::from(&at).index);
+        });
+        *writer = Writer { started: Instant::now(), thread: Some(thread) };
+    }
+
+    fn install(&self, disk: Disk) {
+        self.writer.lock().finish();
+        self.folder.select(&disk).unwrap_or_else(|fatal| fatal.stop());
+        let state = State::load(&self.config, disk);
+        let applied = Applied::from(&state.at);
+        let replaced = std::mem::replace(&mut *self.state.write(), state);
+        replaced.tables.disk().keep(false);
+        self.publish(applied);
+    }
+}
+
+/// Tables that have arrived from a leader. A leader's own snapshot is only a position, since a
+/// follower fetches the rows for itself.
+pub type Arrived = Option<Disk>;
+
+pub fn snapshot(at: Checkpoint, tables: Arrived) -> SnapshotOf<Types, Arrived> {
+    let meta = SnapshotMeta { last_log_id: at.applied, last_membership: at.membership };
+    Snapshot { meta, snapshot: tables }
+}
+
+/// The applier as openraft sees it.
+pub struct StateMachine<M: Machine>(pub Arc<Applier<M>>);
+
+impl<M: Machine> RaftStateMachine<Types> for StateMachine<M> {
+    type SnapshotData = Arrived;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        let at = self.0.state.read().at.clone();
+        Ok((at.applied, at.membership))
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let entries: Vec<_> = entries.try_collect().await?;
+        let applier = self.0.clone();
+        let apply_all = move || {
+            for (entry, responder) in entries {
+                let replies = applier.apply(entry);
+                if let Some(responder) = responder {
+                    responder.send(replies);
+                }
+                applier.checkpoint_if_due();
+            }
+        };
+        Ok(spawn_blocking(apply_all).await?)
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        Self(self.0.clone())
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        _: &SnapshotMetaOf<Types>,
+        disk: Arrived,
+    ) -> io::Result<()> {
+        let disk = disk.ok_or_else(|| io::Error::other("a snapshot came without tables"))?;
+        let applier = self.0.clone();
+        Ok(spawn_blocking(move || applier.install(disk)).await?)
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Arrived>>> {
+        let at = self.0.durable();
+        Ok(at.applied.is_some().then(|| snapshot(at, None)))
+    }
+}
+
+impl<M: Machine> RaftSnapshotBuilder<Types> for StateMachine<M> {
+    type SnapshotData = Arrived;
+
+    /// Every checkpoint is a snapshot already.
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Arrived>> {
+        Ok(snapshot(self.0.durable(), None))
+    }
+}

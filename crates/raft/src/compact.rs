@@ -1,0 +1,72 @@
+//! Drops the old end of the Raft log.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use crate::{Fatal, Machine, Replica, store::log::Log};
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// A start reads the whole log back, which this bounds.
+const MAX_KEPT_BYTES: u64 = 1 << 30;
+/// Each entry has a place in an index in memory, which this bounds.
+const MAX_KEPT_ENTRIES: u64 = 1 << 20;
+/// The bound while a follower copies the tables. It needs every entry since the copy began.
+const MAX_KEPT_FOR_COPY_BYTES: u64 = 16 << 30;
+
+/// Counts the followers that are copying this leader's tables.
+#[derive(Clone, Default)]
+pub struct CatchUps(Arc<AtomicUsize>);
+
+pub struct CatchUp(CatchUps);
+
+impl CatchUps {
+    pub fn begin(&self) -> CatchUp {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        CatchUp(self.clone())
+    }
+
+    fn any(&self) -> bool {
+        self.0.load(Ordering::Relaxed) > 0
+    }
+}
+
+impl Drop for CatchUp {
+    fn drop(&mut self) {
+        self.0.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+/// Keeps a log a quarter the size of the tables: the dearer a copy, the longer an absence that
+/// the log alone can make up for.
+pub async fn run<M: Machine>(
+    replica: &Replica<M>,
+    log: &Log,
+    catch_ups: &CatchUps,
+    min_kept_bytes: u64,
+) -> Result<(), Fatal> {
+    loop {
+        tokio::time::sleep(INTERVAL).await;
+        let (span, bytes) = (log.span(), log.size_bytes());
+        let entries = span.end - span.start;
+        let tables_bytes = replica.0.applier.disk().size_bytes();
+        metrics::gauge!("kestrel_raft_log_bytes").set(bytes as f64);
+        metrics::gauge!("kestrel_raft_tables_bytes").set(tables_bytes as f64);
+        if catch_ups.any() && bytes < MAX_KEPT_FOR_COPY_BYTES {
+            continue;
+        }
+        let kept_bytes = (tables_bytes / 4).min(MAX_KEPT_BYTES).max(min_kept_bytes);
+        let excess = (entries * bytes.saturating_sub(kept_bytes) / bytes.max(1))
+            .max(entries.saturating_sub(MAX_KEPT_ENTRIES));
+        if excess > 0 {
+            // Raft purges no further than its last snapshot, which is a synced checkpoint.
+            let trigger = replica.0.raft.trigger();
+            trigger.snapshot().await.map_err(Fatal::raft)?;
+            trigger.purge_log(span.start + excess - 1).await.map_err(Fatal::raft)?;
+        }
+    }
+}

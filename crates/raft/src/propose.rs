@@ -1,0 +1,152 @@
+//! Gets commands into the Raft log, from the leader or from a follower.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use kestrel_net::Net;
+use openraft::errors::{ClientWriteError, RaftError};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use crate::{
+    Error, Machine, Status,
+    apply::Applier,
+    decode,
+    queue::{Done, Queue},
+    replica::Raft,
+    status::TICK,
+    tally::Tally,
+    types::Batch,
+    wire::calls::Forward,
+};
+
+/// How long a command is retried. Several elections fit.
+pub const PATIENCE: Duration = Duration::from_secs(3);
+const RETRY_AFTER: Duration = Duration::from_millis(10);
+
+type Outcome<M> = Result<Done<<M as Machine>::Reply>, Error>;
+
+pub struct Proposer<M: Machine> {
+    to_raft: Queue<M::Reply>,
+    to_leader: Queue<M::Reply>,
+    status: watch::Receiver<Status>,
+}
+
+impl<M: Machine> Proposer<M> {
+    pub fn start(
+        raft: Raft<M>,
+        applier: Arc<Applier<M>>,
+        tally: Tally,
+        net: Net,
+        status: watch::Receiver<Status>,
+    ) -> Self {
+        let leading = status.clone();
+        let to_raft = Queue::start(move |commands| {
+            let (clock_ms, rejoining) = (applier.clock.now_ms(), tally.take_rejoining());
+            replicate(raft.clone(), Batch { clock_ms, rejoining, commands }, leading.clone())
+        });
+        let leader = status.clone();
+        let to_leader =
+            Queue::start(move |commands| forward::<M>(net.clone(), commands, leader.clone()));
+        Self { to_raft, to_leader, status }
+    }
+
+    /// One attempt, as the leader.
+    pub async fn lead(&self, commands: Vec<Bytes>) -> Outcome<M> {
+        match &*self.status.borrow() {
+            Status { leading: true, .. } => {}
+            Status { recovering: true, .. } => return Err(Error::Recovering),
+            Status { in_touch: false, .. } => return Err(Error::NoQuorum),
+            Status { leader, .. } => return Err(Error::NotLeader { hint: leader.clone() }),
+        }
+        self.to_raft.push(commands).await
+    }
+
+    /// Attempts through whoever leads, until one succeeds or [`PATIENCE`] runs out.
+    pub async fn anywhere(&self, commands: Vec<Bytes>) -> Outcome<M> {
+        let (deadline, mut in_doubt) = (Instant::now() + PATIENCE, false);
+        loop {
+            let Status { leading, recovering, .. } = *self.status.borrow();
+            let queue = match (recovering, leading) {
+                (true, _) => return Err(if in_doubt { Error::InDoubt } else { Error::Recovering }),
+                (false, true) => &self.to_raft,
+                (false, false) => &self.to_leader,
+            };
+            match queue.push(commands.clone()).await {
+                Ok(done) => return Ok(done),
+                Err(Error::InDoubt) => in_doubt = true,
+                Err(Error::Busy) if !in_doubt => return Err(Error::Busy),
+                Err(_) => {}
+            }
+            if Instant::now() >= deadline {
+                return Err(if in_doubt { Error::InDoubt } else { Error::NoQuorum });
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    /// Commits an empty batch whenever the leader has been idle for a [`TICK`]. It proves the
+    /// quorum to every replica, moves the time, and lets recovering replicas rejoin.
+    pub async fn tick(&self, raft: &Raft<M>, applier: &Applier<M>) -> ! {
+        let mut applied = applier.applied.subscribe();
+        loop {
+            applied.mark_unchanged();
+            sleep(TICK / 2).await;
+            if raft.is_leader() && !applied.has_changed().unwrap_or(false) {
+                // A tick that fails shows in the status, and the next one tries again.
+                self.to_raft.push(Vec::new()).await.ok();
+                sleep(TICK / 2).await;
+            }
+        }
+    }
+}
+
+async fn replicate<M: Machine>(
+    raft: Raft<M>,
+    batch: Batch,
+    status: watch::Receiver<Status>,
+) -> Outcome<M> {
+    let started = Instant::now();
+    // A leader that is cut off is never told so, and its callers must be free to go elsewhere.
+    let deposed = async {
+        sleep(TICK).await;
+        while status.borrow().leading {
+            sleep(TICK).await;
+        }
+    };
+    let written = tokio::select! {
+        written = raft.client_write(batch) => written,
+        () = deposed => return Err(Error::InDoubt),
+    };
+    match written {
+        Ok(written) => {
+            metrics::histogram!("kestrel_raft_commit_seconds").record(started.elapsed());
+            Ok(Done { index: written.log_id.index, replies: written.data.into_vec() })
+        }
+        Err(RaftError::APIError(ClientWriteError::ForwardToLeader(to))) => {
+            Err(Error::NotLeader { hint: to.leader_node.map(|member| member.name) })
+        }
+        Err(_) => Err(Error::InDoubt),
+    }
+}
+
+async fn forward<M: Machine>(
+    net: Net,
+    commands: Vec<Bytes>,
+    mut status: watch::Receiver<Status>,
+) -> Outcome<M> {
+    let leader = status.borrow().leader.clone().filter(|leader| leader != net.name());
+    let leader = leader.ok_or(Error::NoQuorum)?;
+    let (peer, forward) = (net.peer(&leader), Forward(commands));
+    let replaced = status.wait_for(|status| status.leader.as_ref() != Some(&leader));
+    tokio::select! {
+        reply = peer.call(&forward, PATIENCE) => match reply {
+            Ok(outcome) => Ok(outcome?.map(|reply| decode(&reply))),
+            Err(error) if error.may_have_applied() => Err(Error::InDoubt),
+            Err(_) => Err(Error::NoQuorum),
+        },
+        () = async { drop(replaced.await) } => Err(Error::InDoubt),
+    }
+}

@@ -1,0 +1,99 @@
+//! What a replica may do right now, judged by whether entries keep committing.
+//!
+//! A leader commits an entry at least every [`TICK`], so progress proves a quorum under the
+//! old-disk rule, which openraft's own leases know nothing of. No safety depends on these timers.
+
+use std::time::{Duration, Instant};
+
+use kestrel_net::Health;
+use openraft::{RaftMetrics, async_runtime::WatchReceiver};
+use tokio::sync::watch;
+
+use crate::{Fatal, Machine, Replica, rejoin::Standing, types::Types};
+
+pub const TICK: Duration = Duration::from_millis(100);
+/// Longer than an election, so that a change of leader does not put every replica out of touch.
+const IN_TOUCH_FOR: Duration = Duration::from_millis(900);
+/// About a second's worth at the highest rate of batches.
+const MAX_LAG_ENTRIES: u64 = 1024;
+const POLL: Duration = Duration::from_millis(10);
+
+/// What a replica may do right now.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// It leads, and a quorum has just confirmed that.
+    pub leading: bool,
+    /// It has started and not yet rejoined, so it must not answer clients.
+    pub recovering: bool,
+    /// It has rejoined, is nearly up to date, and has just applied an entry.
+    pub in_touch: bool,
+    /// The name of the node that seems to lead.
+    pub leader: Option<String>,
+}
+
+impl Default for Status {
+    fn default() -> Self {
+        Self { leading: false, recovering: true, in_touch: false, leader: None }
+    }
+}
+
+impl Status {
+    fn judge(raft: &RaftMetrics<Types>, standing: Standing, moving: bool) -> Self {
+        let recovering = standing != Standing::Rejoined;
+        let [applied, committed] =
+            [raft.last_applied, raft.cluster_committed].map(|id| id.map_or(0, |id| id.index));
+        let in_touch = !recovering && moving && applied + MAX_LAG_ENTRIES >= committed;
+        let own_term = raft.last_applied.is_some_and(|id| id.leader_id == raft.vote.leader_id);
+        let leader = raft.current_leader.and_then(|id| raft.membership_config.get_node(&id));
+        Self {
+            leading: in_touch && own_term && raft.state.is_leader(),
+            recovering,
+            in_touch,
+            leader: leader.map(|member| member.name.clone()),
+        }
+    }
+
+    fn report(&self, health: &Health) {
+        let Self { leading, recovering, in_touch, leader } = self;
+        tracing::info!(leading, recovering, in_touch, leader, "replica status changed");
+        health.set_ready(*in_touch);
+        health.set("leader", leading);
+        health.set("recovering", recovering);
+        metrics::gauge!("kestrel_raft_leading").set(u8::from(*leading));
+        metrics::gauge!("kestrel_raft_recovering").set(u8::from(*recovering));
+        metrics::gauge!("kestrel_raft_in_touch").set(u8::from(*in_touch));
+    }
+}
+
+/// Keeps `status` current until Raft stops.
+pub async fn run<M: Machine>(
+    replica: &Replica<M>,
+    status: &watch::Sender<Status>,
+    health: &Health,
+) -> Result<(), Fatal> {
+    let (all, mut roles) = (replica.0.raft.metrics(), replica.0.raft.server_metrics());
+    let (mut applied, mut moved) = (None, Instant::now());
+    status.borrow().report(health);
+    loop {
+        {
+            let raft = all.borrow_watched();
+            raft.running_state.as_ref().map_err(Fatal::raft)?;
+            if std::mem::replace(&mut applied, raft.last_applied) != applied {
+                moved = Instant::now();
+                metrics::gauge!("kestrel_raft_applied_index")
+                    .set(applied.map_or(0, |id| id.index) as f64);
+                metrics::gauge!("kestrel_raft_term").set(raft.current_term as f64);
+            }
+            let moving = moved.elapsed() < IN_TOUCH_FOR;
+            let now = Status::judge(&raft, replica.0.tally.standing(), moving);
+            if *status.borrow() != now {
+                now.report(health);
+                status.send_replace(now);
+            }
+        }
+        replica.0.tally.set_membership(roles.borrow_and_update().membership_config.membership());
+        if let Ok(changed) = tokio::time::timeout(POLL, roles.changed()).await {
+            changed.map_err(|_| Fatal::raft("Raft has shut down"))?;
+        }
+    }
+}

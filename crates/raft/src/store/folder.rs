@@ -1,0 +1,152 @@
+//! The layout of a replica's folder.
+//!
+//! ```text
+//! manifest.json   formats, and which tables are current
+//! wal/            the Raft log and the vote
+//! tables-N/       the machine's tables; a snapshot arrives as another N
+//! ```
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+
+use super::disk::Disk;
+use crate::{Fatal, Machine, Table};
+
+/// The version of the layout, the Raft entries and the checkpoint record.
+pub const FORMAT: u32 = 1;
+
+const MANIFEST: &str = "manifest.json";
+const TABLES_PREFIX: &str = "tables-";
+
+/// What the store needs to know of a machine.
+#[derive(Clone, Copy, Debug)]
+pub struct Schema {
+    pub format: u32,
+    pub tables: &'static [Table],
+}
+
+impl Schema {
+    pub fn of<M: Machine>() -> Self {
+        Self { format: M::FORMAT, tables: M::TABLES }
+    }
+
+    /// Refuses data at `path` that was written in other formats.
+    pub fn check(&self, path: &Path, replication: u32, machine: u32) -> Result<(), Fatal> {
+        let formats = [("replication", replication, FORMAT), ("table", machine, self.format)];
+        match formats.into_iter().find(|(_, found, known)| found != known) {
+            Some((what, found, known)) => {
+                Err(Fatal::Format { path: path.to_owned(), what, found, known })
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    replication_format: u32,
+    table_format: u32,
+    tables: String,
+}
+
+#[derive(Clone, Debug)]
+pub struct Folder {
+    pub path: PathBuf,
+    pub schema: Schema,
+}
+
+impl Folder {
+    pub fn wal(&self) -> PathBuf {
+        self.path.join("wal")
+    }
+
+    /// Whether a replica has ever started here.
+    pub fn is_used(&self) -> bool {
+        self.path.join(MANIFEST).exists()
+    }
+
+    /// Opens the current tables, or empty ones in a new folder, and deletes any others.
+    pub fn open(&self) -> Result<Disk, Fatal> {
+        fs::create_dir_all(self.wal()).map_err(|error| Fatal::io(&self.path, &error))?;
+        let disk = match self.read_manifest()? {
+            Some(manifest) => {
+                self.schema.check(
+                    &self.path,
+                    manifest.replication_format,
+                    manifest.table_format,
+                )?;
+                let path = self.path.join(manifest.tables);
+                if !path.is_dir() {
+                    return Err(Fatal::damaged(&path, "the folder is missing"));
+                }
+                Disk::open(path, self.schema)?
+            }
+            None => {
+                let disk = self.stage()?;
+                self.select(&disk)?;
+                disk
+            }
+        };
+        self.sweep(disk.path()).map_err(|error| Fatal::io(&self.path, &error))?;
+        disk.keep(true);
+        Ok(disk)
+    }
+
+    /// Empty tables, which are deleted when dropped unless they have been selected.
+    pub fn stage(&self) -> Result<Disk, Fatal> {
+        let name = format!("{TABLES_PREFIX}{:016x}", rand::random::<u64>());
+        let disk = Disk::open(self.path.join(name), self.schema)?;
+        disk.keep(false);
+        Ok(disk)
+    }
+
+    /// Makes `disk` the tables that the next start opens, in one step.
+    pub fn select(&self, disk: &Disk) -> Result<(), Fatal> {
+        let manifest = Manifest {
+            replication_format: FORMAT,
+            table_format: self.schema.format,
+            tables: disk.path().file_name().unwrap_or_default().to_string_lossy().into_owned(),
+        };
+        disk.keep(true);
+        self.write_manifest(&manifest).map_err(|error| Fatal::io(&self.path, &error))
+    }
+
+    fn read_manifest(&self) -> Result<Option<Manifest>, Fatal> {
+        let path = self.path.join(MANIFEST);
+        match fs::read(&path) {
+            Ok(json) => serde_json::from_slice(&json).map_err(|error| Fatal::damaged(&path, error)),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(Fatal::io(&path, &error)),
+        }
+    }
+
+    fn write_manifest(&self, manifest: &Manifest) -> io::Result<()> {
+        let draft = self.path.join("manifest.draft");
+        let mut file = File::create(&draft)?;
+        file.write_all(&serde_json::to_vec_pretty(manifest)?)?;
+        file.sync_all()?;
+        fs::rename(draft, self.path.join(MANIFEST))?;
+        // The folder itself may be new, so its own entry is synced too.
+        self.path.ancestors().take(2).filter(|dir| dir.is_dir()).try_for_each(sync_dir)
+    }
+
+    fn sweep(&self, current: &Path) -> io::Result<()> {
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            let is_tables = entry.file_name().to_string_lossy().starts_with(TABLES_PREFIX);
+            if is_tables && entry.path() != current {
+                fs::remove_dir_all(entry.path())?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn sync_dir(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}

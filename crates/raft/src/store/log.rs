@@ -1,0 +1,254 @@
+//! The Raft log and the vote, in `raft-log`'s checksummed files.
+
+use std::{
+    fmt::Debug,
+    io::{self, Read, Write},
+    ops::{Bound, RangeBounds},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use openraft::{
+    LogState, RaftLogReader,
+    storage::{IOFlushed, RaftLogStorage},
+};
+use parking_lot::RwLock;
+use raft_log::{RaftLog, api::raft_log_writer::RaftLogWriter, codeq};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::sync::oneshot;
+
+use crate::{
+    Fatal, decode, encode,
+    tally::Tally,
+    types::{Entry, LogId, Types, Vote},
+};
+
+const FILE_BYTES: usize = 8 << 20;
+const CACHE_BYTES: usize = 32 << 20;
+/// The size at which an append to a follower is closed.
+const APPEND_BYTES: usize = 2 << 20;
+
+/// A field of a log record: its length, then its postcard encoding.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Field<T>(T);
+
+impl<T: Serialize> codeq::Encode for Field<T> {
+    fn encode<W: Write>(&self, mut writer: W) -> io::Result<usize> {
+        let bytes = encode(&self.0);
+        writer.write_all(&u32::try_from(bytes.len()).map_err(io::Error::other)?.to_be_bytes())?;
+        writer.write_all(&bytes)?;
+        Ok(size_of::<u32>() + bytes.len())
+    }
+}
+
+impl<T: DeserializeOwned> codeq::Decode for Field<T> {
+    fn decode<R: Read>(mut reader: R) -> io::Result<Self> {
+        let length = u64::from(<u32 as codeq::Decode>::decode(&mut reader)?);
+        let mut bytes = Vec::new();
+        if (reader.take(length).read_to_end(&mut bytes)? as u64) < length {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let value = postcard::from_bytes(&bytes);
+        value.map(Self).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    }
+}
+
+/// Runs on the writer's thread after a sync.
+struct Synced(Box<dyn FnOnce(io::Result<()>) + Send>);
+
+impl raft_log::Callback for Synced {
+    fn send(self, result: io::Result<()>) {
+        (self.0)(result);
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Records;
+
+impl raft_log::Types for Records {
+    type LogId = Field<LogId>;
+    type LogPayload = Field<Bytes>;
+    type Vote = Field<Vote>;
+    type Callback = Synced;
+    /// The index of a checkpoint that the tables are known to have synced.
+    type UserData = u64;
+
+    fn log_index(log_id: &Field<LogId>) -> u64 {
+        log_id.0.index
+    }
+
+    fn payload_size(payload: &Field<Bytes>) -> u64 {
+        payload.0.len() as u64
+    }
+}
+
+#[derive(Clone)]
+pub struct Log {
+    files: Arc<RwLock<RaftLog<Records>>>,
+    path: Arc<Path>,
+    tally: Tally,
+}
+
+impl Log {
+    /// Reads the log back, dropping a torn last record and refusing a damaged one.
+    pub fn open(path: PathBuf, tally: Tally) -> Result<Self, Fatal> {
+        let mut config = raft_log::Config::new(path.display());
+        config.wal.chunk_max_size = Some(FILE_BYTES);
+        config.wal.read_buffer_size = Some(1 << 20);
+        // Batches are formed before they get here, so waiting for more would only add latency.
+        config.wal.flush_batch_wait = Some(Duration::ZERO);
+        config.log_cache_capacity = Some(CACHE_BYTES);
+        let files = RaftLog::open(Arc::new(config)).map_err(|error| Fatal::io(&path, &error))?;
+        Ok(Self { files: Arc::new(RwLock::new(files)), path: path.into(), tally })
+    }
+
+    fn or_stop<T>(&self, result: io::Result<T>) -> T {
+        result.unwrap_or_else(|error| Fatal::io(&self.path, &error).stop())
+    }
+
+    /// Writes records, and calls `then` once they are synced.
+    fn write<T>(
+        &self,
+        records: impl FnOnce(&mut RaftLog<Records>) -> io::Result<T>,
+        then: impl FnOnce() + Send + 'static,
+    ) {
+        let path = self.path.clone();
+        let synced = Synced(Box::new(move |result| match result {
+            Ok(()) => then(),
+            Err(error) => Fatal::io(&path, &error).stop(),
+        }));
+        let mut files = self.files.write();
+        self.or_stop(records(&mut files).and_then(|_| files.flush(true, Some(synced))));
+    }
+
+    async fn write_and_wait<T>(
+        &self,
+        records: impl FnOnce(&mut RaftLog<Records>) -> io::Result<T>,
+    ) -> io::Result<()> {
+        let (synced, wait) = oneshot::channel();
+        self.write(records, move || synced.send(()).unwrap_or(()));
+        wait.await.map_err(io::Error::other)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.files.read().log_state().last().is_none()
+    }
+
+    /// Writes the entry that every member of a new group starts from.
+    pub async fn seed(&self, first: &Entry) -> io::Result<()> {
+        self.write_and_wait(|files| files.append([record(first)])).await
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.files.read().on_disk_size()
+    }
+
+    /// The indexes of the entries held.
+    pub fn span(&self) -> std::ops::Range<u64> {
+        let files = self.files.read();
+        let next = <Records as raft_log::Types>::next_log_index;
+        next(files.log_state().purged())..next(files.log_state().last())
+    }
+
+    /// Records that the tables have synced a checkpoint. The tables' own journal drops everything
+    /// after a damaged record without a word, and this is how the next start notices.
+    pub fn vouch_for(&self, checkpoint_index: u64) {
+        let mut files = self.files.write();
+        self.or_stop(files.save_user_data(Some(checkpoint_index)));
+    }
+
+    pub fn vouched_for(&self) -> Option<u64> {
+        self.files.read().log_state().user_data
+    }
+
+    fn read(&self, start: u64, end: u64, limit_bytes: usize) -> Vec<Entry> {
+        let files = self.files.read();
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for record in files.read(start, end.max(start)) {
+            let (Field(log_id), Field(payload)) = self.or_stop(record);
+            entries.push(Entry { log_id, payload: decode(&payload) });
+            bytes += payload.len();
+            if bytes >= limit_bytes {
+                break;
+            }
+        }
+        entries
+    }
+}
+
+fn record(entry: &Entry) -> (Field<LogId>, Field<Bytes>) {
+    (Field(entry.log_id), Field(encode(&entry.payload)))
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let start = match range.start_bound() {
+            Bound::Included(index) => *index,
+            Bound::Excluded(index) => index + 1,
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(index) => index + 1,
+            Bound::Excluded(index) => *index,
+            Bound::Unbounded => u64::MAX,
+        };
+        Ok(self.read(start, end, usize::MAX))
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        Ok(self.read(start, end, APPEND_BYTES))
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.files.read().log_state().vote().map(|vote| vote.0))
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let files = self.files.read();
+        let state = files.log_state();
+        let last_purged_log_id = state.purged().map(|id| id.0);
+        Ok(LogState { last_purged_log_id, last_log_id: state.last().map(|id| id.0) })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.write_and_wait(|files| files.save_vote(Field(*vote))).await
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+        I::IntoIter: Send,
+    {
+        let records: Vec<_> = entries.into_iter().map(|entry| record(&entry)).collect();
+        let (last, tally) = (records.last().map(|(id, _)| id.0), self.tally.clone());
+        let acknowledge = move || {
+            last.inspect(|last| tally.synced_locally(*last));
+            callback.io_completed(Ok(()));
+        };
+        self.write(|files| files.append(records), acknowledge);
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        // Synced, so that no checkpoint can outrun the removal of entries that it contradicts.
+        self.write_and_wait(|files| files.truncate(last.map_or(0, |last| last.index + 1))).await
+    }
+
+    async fn purge(&mut self, upto: LogId) -> io::Result<()> {
+        self.write(|files| files.purge(Field(upto)), || ());
+        Ok(())
+    }
+}

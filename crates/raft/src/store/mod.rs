@@ -1,0 +1,6 @@
+//! A replica's folder: the Raft log, the tables, and the manifest that names their formats.
+
+pub mod disk;
+pub mod folder;
+pub mod log;
+pub mod view;

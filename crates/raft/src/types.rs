@@ -1,0 +1,68 @@
+//! What the Raft log holds.
+
+use std::{any::Any, fmt};
+
+use bytes::Bytes;
+use openraft::type_config::alias;
+use serde::{Deserialize, Serialize};
+
+use crate::rejoin::Nonce;
+
+openraft::declare_raft_types!(
+    pub Types: D = Batch, R = Replies, NodeId = MemberId, Node = Member,
+);
+
+pub type LogId = alias::LogIdOf<Types>;
+pub type LeaderId = alias::LeaderIdOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+pub type Entry = alias::EntryOf<Types>;
+pub type Membership = alias::MembershipOf<Types>;
+pub type StoredMembership = alias::StoredMembershipOf<Types>;
+
+/// A member's name, hashed to the size that every log ID can afford to carry.
+pub type MemberId = u64;
+
+pub fn member_id(name: &str) -> MemberId {
+    // Zero is kept for the author of the first entry.
+    u64::from(crc32fast::hash(name.as_bytes())) + 1
+}
+
+/// One replica of a group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+}
+
+/// One Raft entry: many commands behind one sync.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    /// The leader's clock, which may lag an earlier leader's.
+    pub clock_ms: u64,
+    /// The boots that this entry comes after. Their replicas rejoin when they apply it.
+    pub rejoining: Vec<Nonce>,
+    pub commands: Vec<Bytes>,
+}
+
+impl fmt::Display for Batch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} commands", self.commands.len())
+    }
+}
+
+/// A batch's replies, with their type erased so that Raft is compiled once for every machine.
+/// They never leave the process this way.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Replies {
+    #[serde(skip)]
+    erased: Option<Box<dyn Any + Send + Sync>>,
+}
+
+impl Replies {
+    pub fn new<R: Send + Sync + 'static>(replies: Vec<R>) -> Self {
+        Self { erased: Some(Box::new(replies)) }
+    }
+
+    pub fn into_vec<R: 'static>(self) -> Vec<R> {
+        *self.erased.and_then(|any| any.downcast().ok()).expect("a group has one machine")
+    }
+}

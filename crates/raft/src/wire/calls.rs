@@ -1,0 +1,96 @@
+//! The calls between the replicas of one group.
+
+use bytes::Bytes;
+use kestrel_protocol::{Role, call};
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error,
+    queue::Done,
+    rejoin::Standing,
+    store::disk::Chunk,
+    types::{LogId, Types, Vote},
+};
+
+/// The server also checks that the caller is of its own group.
+const REPLICAS: &[Role] = &[Role::Log, Role::Ledger];
+const REPLICAS_AND_OPERATOR: &[Role] = &[Role::Log, Role::Ledger, Role::Operator];
+
+/// A reply, with the standing that its sender had before it acted on the request.
+#[derive(Serialize, Deserialize)]
+pub struct Answer<T> {
+    pub standing: Standing,
+    pub reply: T,
+}
+
+/// Entries or a commit index. They flow in order on one stream, without waiting for replies.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Append(pub AppendEntriesRequest<Types>);
+call!(Append => Answer<Appended>, "/raft/Append", REPLICAS);
+
+/// Sent beside the stream of appends, so that it never waits behind them.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Heartbeat(pub AppendEntriesRequest<Types>);
+call!(Heartbeat => Appended, "/raft/Heartbeat", REPLICAS);
+
+#[derive(Serialize, Deserialize)]
+pub enum Appended {
+    Synced(Option<LogId>),
+    Conflict { log_id: LogId, hint: Option<Vec<LogId>> },
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<Types>> for Appended {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(last) => Self::Synced(last),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) }
+            }
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<Appended> for AppendResult<Types> {
+    fn from(appended: Appended) -> Self {
+        match appended {
+            Appended::Synced(last) => Ok(last),
+            Appended::Conflict { log_id, hint } => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AskVote {
+    pub request: VoteRequest<Types>,
+    pub pre_vote: bool,
+}
+call!(AskVote => Answer<VoteResponse<Types>>, "/raft/Vote", REPLICAS);
+
+/// Tells a follower that is behind the leader's log to fetch the leader's tables. The reply, which
+/// is the follower's vote, comes once they are installed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OfferTables(pub Vote);
+call!(OfferTables => Vote, "/raft/OfferTables", REPLICAS);
+
+/// Streams a copy of the tables that holds everything acknowledged before the call.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FetchTables {
+    /// The caller's formats, which the server's must equal.
+    pub formats: (u32, u32),
+    /// Whether to wait for a barrier first. Without it, the copy is the last checkpoint.
+    pub fresh: bool,
+}
+call!(FetchTables => Chunk, "/raft/FetchTables", REPLICAS_AND_OPERATOR);
+
+/// Commands that a follower took, for the leader to put in one entry.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Forward(pub Vec<Bytes>);
+call!(Forward => Result<Done<Bytes>, Error>, "/raft/Forward", REPLICAS);

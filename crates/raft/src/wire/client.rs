@@ -1,0 +1,184 @@
+//! openraft's network: what a leader or candidate sends, and which answers it gets to see.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use futures::{FutureExt, Stream, StreamExt, future::BoxFuture, stream::BoxStream};
+use kestrel_net::{CallError, Net, Peer};
+use openraft::{
+    RaftNetworkFactory, RaftNetworkV2,
+    errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
+    network::RPCOption,
+    raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse},
+    type_config::alias::SnapshotOf,
+};
+use tokio::time::timeout;
+
+use super::calls::{Answer, Append, Appended, AskVote, Heartbeat, OfferTables};
+use crate::{
+    apply::Arrived,
+    compact::CatchUps,
+    tally::{Round, Tally},
+    types::{LeaderId, Member, MemberId, Types, Vote},
+};
+
+/// For a vote or a heartbeat, and for the quorum that an answer is held back for.
+const ANSWER_LIMIT: Duration = Duration::from_secs(1);
+/// A leader appends ten times a second, so a stream that is silent for this long is broken.
+const STREAM_SILENCE: Duration = Duration::from_secs(5);
+/// The follower gives up much sooner on a copy that has stopped moving.
+const COPY_LIMIT: Duration = Duration::from_secs(24 * 60 * 60);
+
+type Sent<T> = Result<T, RPCError<Types>>;
+
+fn unreachable(error: CallError) -> Unreachable<Types> {
+    Unreachable::new(&error)
+}
+
+fn gave_up(waiting_for: &str) -> RPCError<Types> {
+    unreachable(CallError::Unavailable(format!("gave up waiting for {waiting_for}"))).into()
+}
+
+pub struct Network {
+    pub net: Net,
+    pub tally: Tally,
+    pub catch_ups: CatchUps,
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Link;
+
+    async fn new_client(&mut self, id: MemberId, member: &Member) -> Link {
+        let (tally, catch_ups) = (self.tally.clone(), self.catch_ups.clone());
+        Link { id, peer: self.net.peer(&member.name), tally, catch_ups, heartbeats: false }
+    }
+
+    async fn new_heartbeat_client(&mut self, id: MemberId, member: &Member) -> Link {
+        Link { heartbeats: true, ..self.new_client(id, member).await }
+    }
+}
+
+/// The way to one other member.
+pub struct Link {
+    id: MemberId,
+    peer: Peer,
+    tally: Tally,
+    catch_ups: CatchUps,
+    heartbeats: bool,
+}
+
+impl Link {
+    async fn ask(&self, request: VoteRequest<Types>, pre_vote: bool) -> Sent<VoteResponse<Types>> {
+        let round = Round { vote: request.vote, pre_vote };
+        self.tally.open_round(round);
+        let asked = AskVote { request, pre_vote };
+        let Answer { standing, reply } =
+            self.peer.call(&asked, ANSWER_LIMIT).await.map_err(unreachable)?;
+        if reply.vote_granted {
+            let won = timeout(ANSWER_LIMIT, self.tally.granted(round, self.id, standing)).await;
+            if won != Ok(true) {
+                return Err(gave_up("a quorum of votes"));
+            }
+        }
+        Ok(reply)
+    }
+
+    async fn count(&self, leader: LeaderId, answer: Answer<Appended>) -> Sent<AppendResult<Types>> {
+        if let Appended::Synced(Some(last)) = answer.reply {
+            self.tally.acknowledged(self.id, last, answer.standing);
+            let countable = self.tally.may_count(leader, last, answer.standing);
+            timeout(ANSWER_LIMIT, countable).await.map_err(|_| gave_up("a quorum of syncs"))?;
+        }
+        Ok(answer.reply.into())
+    }
+
+    async fn pipeline(
+        &self,
+        requests: impl Stream<Item = AppendEntriesRequest<Types>> + Send + 'static,
+    ) -> Sent<BoxStream<'_, Sent<AppendResult<Types>>>> {
+        let leader = Arc::new(OnceLock::new());
+        let first = leader.clone();
+        let appends = requests.map(move |request| {
+            first.get_or_init(|| request.vote.leader_id);
+            Append(request)
+        });
+        let answers = self.peer.duplex(appends, ANSWER_LIMIT).await.map_err(unreachable)?;
+        let answers = tokio_stream::StreamExt::timeout(answers, STREAM_SILENCE);
+        let counted = answers.then(move |answer| {
+            let leader = leader.get().copied();
+            async move {
+                let answer = answer.map_err(|_| gave_up("a sync"))?.map_err(unreachable)?;
+                self.count(leader.ok_or_else(|| gave_up("a request"))?, answer).await
+            }
+        });
+        // openraft drains the stream of a former leader, so it has to end at the first error.
+        let mut failed = false;
+        let until_error = move |result: &Sent<_>| {
+            std::future::ready(!std::mem::replace(&mut failed, result.is_err()))
+        };
+        Ok(counted.take_while(until_error).boxed())
+    }
+}
+
+impl RaftNetworkV2<Types> for Link {
+    type SnapshotData = Arrived;
+
+    /// Only heartbeats come this way. They commit nothing, so they need no holding back.
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<AppendResult<Types>> {
+        assert!(self.heartbeats, "entries must pass the tally");
+        Ok(self.peer.call(&Heartbeat(request), ANSWER_LIMIT).await.map_err(unreachable)?.into())
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Sent<BoxStream<'s, Sent<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        match self.heartbeats {
+            true => openraft::network::stream_append_sequential(self, requests, option),
+            false => self.pipeline(requests).boxed(),
+        }
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<VoteResponse<Types>> {
+        self.ask(request, false).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<VoteResponse<Types>> {
+        self.ask(request, true).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        _: SnapshotOf<Types, Arrived>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let _keep_the_log = self.catch_ups.begin();
+        let offer = OfferTables(vote);
+        tokio::select! {
+            closed = cancel => Err(closed.into()),
+            vote = self.peer.call(&offer, COPY_LIMIT) => {
+                Ok(SnapshotResponse::new(vote.map_err(unreachable)?))
+            }
+        }
+    }
+}
