@@ -1,6 +1,6 @@
-//! Following the log or the commits from whichever replica is healthy.
+//! Following the log or the commits from whichever replica or relay is healthy.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use futures::StreamExt;
 use kestrel_protocol::{
@@ -10,11 +10,12 @@ use kestrel_protocol::{
 };
 use tokio::{
     sync::mpsc,
+    task::JoinSet,
     time::{Instant, sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{CallError, Net, Topology, codec};
+use crate::{CallError, Net, codec, fanout::Sources};
 
 /// A source sends something at least this often, if only an empty batch.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -26,6 +27,8 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(4);
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
 /// How long a follower stays on a source that it took as a last resort.
 const LAST_RESORT_STAY: Duration = Duration::from_secs(5);
+/// How often a follower looks for a relay that it would rather read from.
+const REVIEW: Duration = Duration::from_secs(4);
 /// Batches read ahead of the consumer. When they are full the source waits.
 const READ_AHEAD: usize = 8;
 
@@ -98,24 +101,38 @@ struct Reader<C: Followed> {
     silence: Duration,
 }
 
+/// Why a reader left a source that had not failed.
+enum Left {
+    /// A last resort's stay is over, or the topology no longer lists the source for this node.
+    Done,
+    /// This relay comes earlier in the node's list, and serves.
+    For(String),
+}
+
 impl<C: Followed> Reader<C> {
     async fn run(mut self) {
         let mut last_resort = false;
         loop {
-            let sources = sources(&self.net.topology(), self.net.name(), C::SOURCE);
+            let sources = self.sources();
+            let mut untried: VecDeque<_> = sources.all().cloned().collect();
             let (mut served, mut all_silent) = (false, true);
-            for source in &sources {
+            while let Some(source) = untried.pop_front() {
                 let mut batches = 0;
-                let insist = last_resort || sources.len() == 1;
-                let ended = self.read(source, insist, &mut batches).await;
-                all_silent &= ended.as_ref().is_err_and(CallError::may_have_applied);
+                let is_replica = sources.replicas.contains(&source);
+                let insist = is_replica && (last_resort || sources.replicas.len() == 1);
+                let ended = self.read(&source, insist, &mut batches).await;
+                all_silent &= !is_replica || ended.as_ref().is_err_and(CallError::may_have_applied);
                 if batches > 0 {
-                    if let Err(error) = ended {
+                    (served, last_resort) = (true, false);
+                }
+                match ended {
+                    Ok(Left::For(relay)) => untried = [relay].into(),
+                    Err(error) if batches > 0 => {
                         tracing::info!(feed = C::PATH, source, %error, "changing source");
                         metrics::counter!("kestrel_feed_changes_total", "feed" => C::PATH)
                             .increment(1);
                     }
-                    (served, last_resort) = (true, false);
+                    Ok(Left::Done) | Err(_) => {}
                 }
             }
             if !served {
@@ -130,16 +147,22 @@ impl<C: Followed> Reader<C> {
         }
     }
 
-    /// Reads from one source until it fails, or a last resort's stay is over.
+    fn sources(&self) -> Sources {
+        Sources::new(&self.net.topology(), self.net.name(), C::SOURCE)
+    }
+
+    /// Reads from one source until it fails or there is a reason to leave.
     async fn read(
         &mut self,
         source: &str,
         last_resort: bool,
         batches: &mut u64,
-    ) -> Result<(), CallError> {
+    ) -> Result<Left, CallError> {
         let (peer, start) = (self.net.peer(source), Instant::now());
         let request = codec::encode(&self.request)?;
         let mut replies = peer.open::<C>(request, last_resort, start + self.silence).await?;
+        let mut review_at = start + REVIEW.mul_f64(rand::random_range(0.5..1.0));
+        let mut probes = JoinSet::new();
         while !last_resort || start.elapsed() < LAST_RESORT_STAY {
             let asked = Instant::now();
             let batch = timeout(self.silence, replies.next())
@@ -155,21 +178,36 @@ impl<C: Followed> Reader<C> {
             *batches += 1;
             // The feed aborts this task when it drops the receiver.
             let _ = self.sender.send(batch).await;
+
+            if let Some(Ok(Some(relay))) = probes.try_join_next() {
+                return Ok(Left::For(relay));
+            }
+            if asked >= review_at {
+                review_at = asked + REVIEW;
+                let sources = self.sources();
+                if !sources.all().any(|listed| listed == source) {
+                    break;
+                }
+                let better = sources.relays.into_iter().take_while(|relay| relay != source);
+                probes.spawn(first_serving(
+                    self.net.clone(),
+                    better.collect(),
+                    self.request.clone(),
+                ));
+            }
         }
-        Ok(())
+        Ok(Left::Done)
     }
 }
 
-/// The replicas in the order that `follower` tries them: its own site's first, and each follower
-/// of a role starting one further on.
-fn sources(topology: &Topology, follower: &str, role: Role) -> Vec<String> {
-    let me = topology.node(follower);
-    let offset = topology.rank(follower).unwrap_or(0) + me.map_or(0, |me| me.role as usize);
-    let (mut near, mut far): (Vec<_>, Vec<_>) =
-        topology.of_role(role).partition(|node| me.is_some_and(|me| me.site == node.site));
-    for replicas in [&mut near, &mut far] {
-        let turn = offset.checked_rem(replicas.len()).unwrap_or(0);
-        replicas.rotate_left(turn);
+/// Tries relays beside the stream in use, so that a dead one costs the follower no time.
+async fn first_serving<C: Followed>(net: Net, relays: Vec<String>, request: C) -> Option<String> {
+    for relay in relays {
+        let first_batch =
+            async { net.peer(&relay).stream(&request, SILENCE).await.ok()?.next().await?.ok() };
+        if let Ok(Some(_)) = timeout(SILENCE, first_batch).await {
+            return Some(relay);
+        }
     }
-    near.into_iter().chain(far).map(|node| node.name.clone()).collect()
+    None
 }

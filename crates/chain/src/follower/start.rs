@@ -51,6 +51,7 @@ pub enum StartError {
 ///
 /// A node with no checkpoint waits here until Harrowgate answers.
 pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError> {
+    node.net.relay_when_chosen();
     let mut catch_up = CatchUp::ask(&node.net);
     let latest = options.latest_start.unwrap_or(u64::MAX);
 
