@@ -30,6 +30,8 @@ mod inputs;
 mod snapshot;
 mod start;
 mod store;
+#[cfg(all(test, feature = "test-utils"))]
+mod tests;
 
 pub use checkpoints::Checkpoints;
 pub use inputs::{Input, Inputs, LogInput};

@@ -103,9 +103,13 @@ impl<V: Value> Node<V> {
         }
     }
 
-    /// Whether both point at the same memory.
+    /// Whether both point at the same memory, which this does not touch.
     pub fn is(&self, other: &Self) -> bool {
-        std::ptr::eq(self.reference(), other.reference())
+        match (self, other) {
+            (Self::Leaf { leaf: a, .. }, Self::Leaf { leaf: b, .. }) => Arc::ptr_eq(a, b),
+            (Self::Branch { branch: a, .. }, Self::Branch { branch: b, .. }) => a.ptr() == b.ptr(),
+            _ => false,
+        }
     }
 
     /// A key below this node, which therefore spells the path to it.

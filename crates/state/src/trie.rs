@@ -104,6 +104,7 @@ fn update<V: Value, C: Sync>(
     }
 
     let slots = slots_at(old, depth);
+    prefetch(slots.into_iter().flatten());
     let groups = by_nibble(changes, |(key, _)| nibble(&key.0, depth));
     let mut children = [const { None }; 16];
     let fill =
@@ -136,14 +137,18 @@ fn diff<V: Value, E>(
             [old, new].map(|node| node.and_then(Node::as_leaf).map(|leaf| &leaf.value));
         return visit(node.any_key(), old, new);
     }
-    let mut pairs = slots_at(old, depth).into_iter().zip(slots_at(new, depth));
+    let pairs = slots_at(old, depth).into_iter().zip(slots_at(new, depth));
+    let mut pairs = pairs.filter(|pair| !matches!(pair, (Some(old), Some(new)) if old.is(new)));
+    prefetch(pairs.clone().flat_map(|(old, new)| old.into_iter().chain(new)));
     pairs.try_for_each(|(old, new)| diff(old, new, depth + 1, visit))
 }
 
-/// A node's slots, with the children's memory on its way. These plain reads overlap, whereas the
-/// atomic increments that copy the pointers would wait for one cache miss after another.
 fn slots_at<V: Value>(node: Option<&Node<V>>, depth: usize) -> Slots<'_, V> {
-    let slots = node.map_or([None; 16], |node| node.slots_at(depth));
-    std::hint::black_box(slots.iter().flatten().filter(|n| n.reference().is_hash()).count());
-    slots
+    node.map_or([None; 16], |node| node.slots_at(depth))
+}
+
+/// Reads a byte of each node. These cache misses overlap, whereas the work that follows would
+/// wait for one after another.
+fn prefetch<'a, V: Value + 'a>(nodes: impl Iterator<Item = &'a Node<V>>) {
+    std::hint::black_box(nodes.filter(|node| node.reference().is_hash()).count());
 }

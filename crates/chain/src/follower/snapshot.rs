@@ -31,7 +31,9 @@ const STALL: Duration = Duration::from_secs(10);
 const OPEN_LIMIT: Duration = Duration::from_secs(1);
 const PEERS_PER_ROUND: usize = 16;
 /// While some peer is only busy, the node asks again each second, for this many rounds.
-const ROUNDS: usize = 120;
+const BUSY_ROUNDS: usize = 120;
+/// The same, while some peer is silent or its snapshot fails.
+const FAILED_ROUNDS: usize = 3;
 
 /// Asks for the peer's newest committed block, if it is within these bounds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -123,20 +125,23 @@ impl Write for PacedWriter {
 
 /// A checked snapshot from some peer, or `None` if none of those asked could give one.
 pub(super) async fn fetch(net: &Net, wanted: &GetSnapshot) -> Option<Block> {
-    for _ in 0..ROUNDS {
-        let mut any_busy = false;
+    for round in 1..=BUSY_ROUNDS {
+        let mut ask_again = false;
         for peer in peers(net) {
             match fetch_from(net, &peer, wanted).await {
                 Ok(block) => {
                     tracing::info!(peer, number = block.header.number, "took a snapshot");
                     return Some(block);
                 }
-                Err(FetchError::Busy) => any_busy = true,
-                Err(FetchError::Call(error)) => tracing::debug!(peer, %error, "no snapshot"),
-                Err(error) => tracing::warn!(peer, %error, "discarding a snapshot"),
+                Err(FetchError::Busy) => ask_again = true,
+                Err(FetchError::Call(CallError::Unavailable(_))) => {}
+                Err(error) => {
+                    tracing::warn!(peer, %error, "cannot use this peer's snapshot");
+                    ask_again |= round < FAILED_ROUNDS;
+                }
             }
         }
-        if !any_busy {
+        if !ask_again {
             break;
         }
         sleep(Duration::from_secs(1)).await;
