@@ -4,7 +4,7 @@
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import solc from "solc";
 
-const contracts = ["Gateway", "DevToken"];
+const contracts = ["Gateway", "DevToken", "Probe"];
 /** @param {string} path */
 const here = (path) => new URL(path, import.meta.url);
 

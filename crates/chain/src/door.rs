@@ -93,15 +93,18 @@ pub(crate) fn check(params: &Params, raw: &[u8]) -> Result<TxEnvelope, DoorError
     check_price(params, &tx)?;
     check_gas(params, &tx)?;
     check_shape(&tx)?;
+    // Anyone could replay such a transaction here from another chain.
+    if tx.chain_id().is_none() {
+        return Err(DoorError::Unprotected { expected: params.chain_id });
+    }
     Ok(tx)
 }
 
 fn check_chain(params: &Params, tx: &TxEnvelope) -> Result<(), DoorError> {
     let expected = params.chain_id;
     match tx.chain_id() {
-        None => Err(DoorError::Unprotected { expected }),
         Some(found) if found != expected => Err(DoorError::WrongChain { found, expected }),
-        Some(_) => Ok(()),
+        _ => Ok(()),
     }
 }
 

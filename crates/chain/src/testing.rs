@@ -57,6 +57,11 @@ pub fn genesis(params: Params, wallets: &[Address]) -> (Genesis, Arc<Block>) {
     (genesis, Arc::new(block))
 }
 
+/// `block` with nothing parked and nobody blocked, so that its child executes only what it is given.
+pub fn without_carried(block: &Block) -> Arc<Block> {
+    Arc::new(Block { carried: Default::default(), ..block.clone() })
+}
+
 /// Signs for the chain of [`params`], at its minimum price.
 #[derive(Clone, Copy, Debug)]
 pub struct Wallet {

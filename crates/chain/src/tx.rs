@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use alloy_consensus::{Transaction, TxEnvelope, transaction::SignerRecoverable};
-use alloy_eips::Decodable2718;
+use alloy_consensus::{Signed, Transaction, TxEnvelope, TxLegacy, transaction::SignerRecoverable};
+use alloy_eips::eip2718::{Decodable2718, Eip2718Error};
 use alloy_primitives::{Address, Bytes, keccak256};
 use kestrel_protocol::log::{Entry, Record, SignedTx};
 use kestrel_protocol::{Position, TxHash};
@@ -44,11 +44,14 @@ impl Tx {
 }
 
 /// Decodes the one canonical encoding of a transaction, so that it cannot have two hashes.
-pub(crate) fn decode(raw: &[u8]) -> Result<TxEnvelope, alloy_eips::eip2718::Eip2718Error> {
-    if raw.first() == Some(&0) {
-        return Err(alloy_eips::eip2718::Eip2718Error::UnexpectedType(0));
+pub(crate) fn decode(raw: &[u8]) -> Result<TxEnvelope, Eip2718Error> {
+    match raw.first() {
+        // alloy would take a legacy transaction behind a type byte of 0.
+        Some(0) => Err(Eip2718Error::UnexpectedType(0)),
+        // Directly, because the envelope hides why a legacy transaction does not decode.
+        Some(0x80..) => Ok(Signed::<TxLegacy>::decode_2718_exact(raw)?.into()),
+        _ => TxEnvelope::decode_2718_exact(raw),
     }
-    TxEnvelope::decode_2718_exact(raw)
 }
 
 /// One record of the log.

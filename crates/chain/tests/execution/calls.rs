@@ -1,0 +1,90 @@
+//! Trying transactions without sending them.
+
+use alloy_primitives::{Address, B256, TxKind, U256};
+use alloy_sol_types::SolCall;
+use kestrel_chain::testing::{BALANCE, transferCall, unsigned, withdraw_input};
+use kestrel_chain::{CallError, CallRequest, call, estimate_gas};
+use kestrel_protocol::genesis::BulkWallets;
+use kestrel_protocol::{Amount, gateway};
+
+use crate::harness::*;
+use crate::probe;
+
+fn request(to: TxKind, value: Amount, data: Vec<u8>) -> CallRequest {
+    let (from, value) = (WALLETS[0].address, U256::from(value));
+    CallRequest { from, to: to.into_to(), value, data: data.into(), ..CallRequest::default() }
+}
+
+#[test]
+fn an_estimate_is_enough_and_close_and_names_the_legs() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    let catching =
+        probe::run(0, Address::ZERO, vec![probe::withdrawal(1, LIVE, true)]).input.to_vec();
+    let everything = transferCall { to: bob.address, value: U256::from(BALANCE) }.abi_encode();
+    let cases = [
+        (TxKind::Create, 0, probe::deploy(0).input.to_vec()),
+        (bob.address.into(), 1, Vec::new()),
+        (BulkWallets::TOKEN.into(), 0, everything),
+        (gateway::ADDRESS.into(), 1, withdraw_input(B256::ZERO, LIVE, "bank-02")),
+        (alice.address.create(0).into(), 100, catching),
+    ];
+    for (nonce, (to, value, data)) in (0..).zip(cases) {
+        let estimate =
+            estimate_gas(&chain.params, &*chain.head, &request(to, value, data.clone())).unwrap();
+        let mut tx = unsigned(nonce, to, value, data);
+        tx.gas_limit = estimate.gas;
+        chain.send(alice.sign(tx));
+        let block = chain.block();
+        assert!(block.receipts[0].success);
+        assert!(estimate.gas <= block.receipts[0].gas_used * 5 / 4, "{estimate:?}");
+        assert_eq!(block.legs.first().map_or(&[][..], |tx| &tx.legs), estimate.legs);
+    }
+    let payment = request(bob.address.into(), 1, Vec::new());
+    assert_eq!(estimate_gas(&chain.params, &*chain.head, &payment).unwrap().gas, 21_000);
+}
+
+#[test]
+fn the_gateway_reverts_with_a_reason() {
+    let (mut chain, (alice, _)) = (Harness::new(), alice_and_bob());
+    let used = B256::with_last_byte(1);
+    chain.send(alice.withdraw(0, used, LIVE, "bank-02", 1));
+    let pending = chain.build().pending();
+    let to = |recipient: &str| withdraw_input(B256::ZERO, LIVE, recipient);
+    let claim = |amount| gateway::claimCall { deposit: B256::ZERO, amount }.abi_encode();
+    let cases = [
+        (1, withdraw_input(used, LIVE, "bank-03"), "this ID has been used"),
+        (0, to("bank-02"), "amount must be"),
+        (0, claim(U256::ONE << 128), "amount must be"),
+        (0, claim(U256::from(u128::MAX)), "could not be paid"),
+        (1, to(""), "recipient must be"),
+        (1, to("bänk"), "recipient must be"),
+        (1, to("bank\n"), "recipient must be"),
+        (1, to(&"b".repeat(gateway::MAX_RECIPIENT_BYTES + 1)), "recipient must be"),
+        (1, Vec::new(), "no plain transfers"),
+    ];
+    for (value, data, reason) in cases {
+        let error = call(&chain.params, &pending, &request(gateway::ADDRESS.into(), value, data))
+            .unwrap_err();
+        assert!(
+            matches!(error, CallError::Reverted(_)) && error.to_string().contains(reason),
+            "{error}"
+        );
+    }
+    let longest =
+        request(gateway::ADDRESS.into(), 1, to(&"b".repeat(gateway::MAX_RECIPIENT_BYTES)));
+    assert_eq!(call(&chain.params, &pending, &longest).unwrap().legs.len(), 1);
+}
+
+#[test]
+fn a_call_is_bounded_by_gas_and_funds() {
+    let chain = Harness::new();
+    let run = |request| estimate_gas(&chain.params, &*chain.head, &request).unwrap_err();
+    let endless = request(TxKind::Create, 0, vec![0x5b, 0x5f, 0x56]);
+    assert_eq!(run(endless.clone()), CallError::OutOfGas { gas: chain.params.limits.tx_gas });
+    assert_eq!(run(CallRequest { gas: Some(5), ..endless }), CallError::OutOfGas { gas: 5 });
+    assert!(matches!(run(request(TxKind::Create, 0, vec![0xfe])), CallError::Halted(_)));
+    assert!(matches!(
+        run(request(TxKind::Create, BALANCE + 1, Vec::new())),
+        CallError::InsufficientFunds { .. }
+    ));
+}

@@ -1,0 +1,147 @@
+//! Nonces, timers and full blocks.
+
+use alloy_primitives::{Bytes, keccak256};
+use kestrel_chain::testing::{BALANCE, CREATED_MS, unsigned};
+use kestrel_chain::{Full, Step};
+use kestrel_protocol::Reason;
+use kestrel_protocol::log::SignedTx;
+
+use crate::harness::*;
+use crate::probe;
+
+#[test]
+fn an_early_nonce_waits_across_blocks_for_the_gap_to_close() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    let early = chain.send(withdraw(alice, 1, LIVE));
+    assert_eq!(chain.block().parked().collect::<Vec<_>>(), [&early]);
+
+    let first = chain.send(alice.pay(0, bob.address, 1));
+    let block = chain.block();
+    assert_eq!(included(&block), [first.hash, early.hash]);
+    assert_eq!(block.legs[0].position, first.position);
+    assert_eq!(block.parked().count(), 0);
+}
+
+#[test]
+fn a_gap_that_stays_open_is_refused_by_the_first_stamp_after_the_carry_time() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    let early = chain.send(alice.pay(1, bob.address, 1));
+    chain.block();
+    chain.log.cut(27_999);
+    assert!(!chain.build().has_work_before(chain.log.end()));
+    assert_eq!(refused(&chain.block()), [(early.hash, Reason::NonceGap)]);
+}
+
+#[test]
+fn the_first_of_two_transactions_with_one_nonce_wins() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    let [first, second, zero, late] = [(1, 1), (1, 2), (0, 3), (0, 4)]
+        .map(|(nonce, amount)| chain.send(alice.pay(nonce, bob.address, amount)).hash);
+    let block = chain.block();
+    assert_eq!(included(&block), [zero, first]);
+    assert_eq!(refused(&block), [(second, Reason::NonceUsed), (late, Reason::NonceUsed)]);
+}
+
+#[test]
+fn a_refused_sender_is_blocked_for_the_carry_time() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    let too_much = chain.send(alice.pay(0, bob.address, BALANCE));
+    assert_eq!(refused(&chain.block()), [(too_much.hash, Reason::InsufficientFunds)]);
+    let behind = chain.send(alice.pay(1, bob.address, 1));
+    assert_eq!(refused(&chain.block()), [(behind.hash, Reason::EarlierTransactionRefused)]);
+
+    chain.log.now_ms += 26_000;
+    let early = chain.send(alice.pay(1, bob.address, 2));
+    assert_eq!(chain.block().parked().collect::<Vec<_>>(), [&early]);
+}
+
+#[test]
+fn a_delegation_that_raises_a_nonce_releases_what_waited_for_it() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    let waiting = chain.send(bob.pay(1, alice.address, 1));
+    let delegation = chain.send(alice.sign(probe::delegate(0, bob, 0, WALLETS[2].address)));
+    assert_eq!(included(&chain.block()), [delegation.hash, waiting.hash]);
+}
+
+#[test]
+fn a_cascade_that_overflows_a_block_goes_on_in_the_next_before_anything_newer() {
+    let mut chain =
+        Harness::with(|params| (params.limits.tx_legs, params.limits.block_legs) = (1, 2));
+    let (alice, bob) = alice_and_bob();
+    let mut expected: Vec<_> =
+        (0..5).rev().map(|nonce| chain.send(withdraw(alice, nonce, LIVE)).hash).collect();
+    expected.reverse();
+    expected.push(chain.send(bob.pay(0, alice.address, 1)).hash);
+
+    let blocks = [chain.block(), chain.block(), chain.block()];
+    assert_eq!(blocks.each_ref().map(|block| block.legs.len()), [2, 2, 1]);
+    // Bob's payment came while the second block was full, and older transactions were still ready.
+    let order: Vec<_> = blocks.iter().flat_map(|block| included(block)).collect();
+    assert_eq!(order, expected);
+}
+
+#[test]
+fn a_full_draft_takes_no_step_of_any_kind() {
+    let mut chain = Harness::with(|params| {
+        (params.limits.tx_gas, params.limits.block_gas) = (500_000, 530_000)
+    });
+    let (alice, bob) = alice_and_bob();
+    let txs = [0, 1, 2].map(|nonce| chain.send(alice.pay(nonce, bob.address, 1)));
+    let mut draft = chain.build();
+    assert_eq!(draft.end(), txs[2].position);
+    assert_eq!(draft.push(&Step::Note, &chain.denials), Err(Full));
+    chain.commit(draft.seal());
+    assert_eq!(included(&chain.block()), [txs[2].hash]);
+}
+
+#[test]
+fn a_flood_of_early_nonces_pushes_out_only_itself() {
+    let (mut chain, (alice, mallory)) = (Harness::new(), alice_and_bob());
+    for nonce in (1..3000).rev() {
+        chain.send(alice.pay(nonce, mallory.address, 1));
+    }
+    for nonce in 1..400 {
+        let mut bulky = unsigned(nonce, alice.address.into(), 0, vec![0; 100_000]);
+        bulky.gas_limit = 2_000_000;
+        chain.send(mallory.sign(bulky));
+    }
+    let block = chain.block();
+    assert!(block.parked().map(|tx| tx.raw.len()).sum::<usize>() <= 32 << 20);
+    assert!(!block.refusals.is_empty());
+    assert!(block.refusals.iter().all(|refusal| refusal.tx.sender == mallory.address));
+
+    chain.send(alice.pay(0, mallory.address, 1));
+    assert_eq!(chain.block().txs.len(), 3000);
+}
+
+#[test]
+fn the_timestamp_is_the_stamp_at_the_first_included_transaction() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    chain.send(withdraw(alice, 0, REVOKED));
+    chain.log.now_ms = CREATED_MS + 5999;
+    chain.send(bob.pay(0, alice.address, 1));
+    chain.log.now_ms = CREATED_MS + 7000;
+    chain.send(bob.pay(1, alice.address, 1));
+    assert_eq!(chain.block().header.timestamp, CREATED_MS / 1000 + 5);
+
+    chain.send(bob.pay(0, alice.address, 2));
+    assert_eq!(
+        chain.block().header.timestamp,
+        CREATED_MS / 1000 + 11,
+        "with none, it is the cut's"
+    );
+}
+
+#[test]
+fn what_the_door_should_have_stopped_is_refused_as_invalid() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    let raw = Bytes::from_static(b"not a transaction");
+    let garbage = chain.send(SignedTx { hash: keccak256(&raw), sender: alice.address, raw });
+    let mut free = unsigned(0, bob.address.into(), 1, Vec::new());
+    free.max_priority_fee_per_gas = 0;
+    let free = chain.send(alice.sign(free));
+    assert_eq!(
+        refused(&chain.block()),
+        [garbage.hash, free.hash].map(|tx| (tx, Reason::InvalidTransaction))
+    );
+}

@@ -1,0 +1,14 @@
+//! Execution, as a builder, a verifier and the door use it.
+
+mod calls;
+mod carrying;
+mod checkpoints;
+mod door;
+mod gateway;
+mod harness;
+mod probe;
+mod properties;
+mod sample;
+mod traffic;
+mod vectors;
+mod verifying;

@@ -1,0 +1,65 @@
+//! Writes blocks for `tests/outside-evm`, where Ethereum's executable specification runs them.
+
+use std::collections::BTreeMap;
+
+use alloy_eips::eip7002::WITHDRAWAL_REQUEST_PREDEPLOY_ADDRESS;
+use alloy_eips::eip7251::CONSOLIDATION_REQUEST_PREDEPLOY_ADDRESS;
+use alloy_primitives::{Address, B256, U256};
+use kestrel_chain::{Block, StateView, token_balance_slot};
+use kestrel_protocol::gateway;
+use kestrel_protocol::genesis::BulkWallets;
+use serde_json::{Value, json};
+
+use crate::harness::{Harness, WALLETS};
+use crate::traffic::Traffic;
+
+#[test]
+#[ignore = "writes the file that KESTREL_SAMPLE names; tests/outside-evm/run calls it"]
+fn write() {
+    let mut chain = Harness::new();
+    let genesis = chain.head.clone();
+    let mut traffic = Traffic::new(7, &mut chain);
+    let mut blocks = Vec::new();
+    // The large block takes the transaction trie past its one-byte keys.
+    for count in [40; 30].into_iter().chain([600]) {
+        traffic.play(&mut chain, count);
+        let block = chain.block();
+        blocks.push(json!({
+            "header": block.header,
+            "hash": block.hash(),
+            "transactions": block.txs.iter().map(|tx| &tx.raw).collect::<Vec<_>>(),
+            "legs": block.legs.iter().map(|tx| tx.legs.len()).sum::<usize>(),
+            "drops": block.manifest.denials.len(),
+        }));
+    }
+    let sample = json!({
+        "chainId": chain.params.chain_id,
+        "genesis": genesis.header,
+        "accounts": accounts(&genesis),
+        "blocks": blocks,
+    });
+    std::fs::write(std::env::var("KESTREL_SAMPLE").unwrap(), sample.to_string()).unwrap();
+}
+
+/// The state keeps no preimages, so this names them. The reader checks the list against the root.
+fn accounts(genesis: &Block) -> BTreeMap<Address, Value> {
+    let wallets = WALLETS.map(|wallet| wallet.address);
+    let slots = [[U256::ZERO, U256::ONE].as_slice(), &wallets.map(token_balance_slot)].concat();
+    let contracts = [
+        gateway::ADDRESS,
+        BulkWallets::TOKEN,
+        WITHDRAWAL_REQUEST_PREDEPLOY_ADDRESS,
+        CONSOLIDATION_REQUEST_PREDEPLOY_ADDRESS,
+    ];
+    let describe = |address| {
+        let account = genesis.account(address);
+        let storage = slots.iter().map(|&slot| (B256::from(slot), genesis.storage(address, slot)));
+        let storage: BTreeMap<_, _> = storage.collect();
+        let code = genesis.code(address);
+        (
+            address,
+            json!({ "nonce": account.nonce, "balance": account.balance, "code": code, "storage": storage }),
+        )
+    };
+    wallets.into_iter().chain(contracts).map(describe).collect()
+}

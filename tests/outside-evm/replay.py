@@ -1,0 +1,84 @@
+"""Runs a sample of Kestrel's blocks through the Osaka specification, unmodified.
+
+`state_transition` validates each header against its parent, executes the body, and
+compares the state, transaction and receipt roots, the bloom and the gas used.
+"""
+
+import dataclasses
+import json
+import sys
+from pathlib import Path
+from typing import Any
+
+from ethereum.crypto.hash import keccak256
+from ethereum.exceptions import InvalidBlock
+from ethereum.forks.osaka.blocks import Block, Header
+from ethereum.forks.osaka.fork import BlockChain, state_transition
+from ethereum.forks.osaka.fork_types import Account, Address
+from ethereum.forks.osaka.state import State, set_account, set_storage, state_root
+from ethereum.forks.osaka.transactions import LegacyTransaction
+from ethereum.utils.hexadecimal import hex_to_bytes, hex_to_bytes32, hex_to_u256
+from ethereum_rlp import rlp
+from ethereum_types.numeric import U64, Uint
+
+FIRST_LEGACY_BYTE = 0xC0
+
+
+def read_block(header: str, transactions: list[str]) -> Block:
+    body = tuple(
+        rlp.decode_to(LegacyTransaction, raw) if raw[0] >= FIRST_LEGACY_BYTE else raw
+        for raw in map(hex_to_bytes, transactions)
+    )
+    return Block(rlp.decode_to(Header, hex_to_bytes(header)), body, (), ())
+
+
+def read_genesis(sample: dict[str, Any]) -> BlockChain:
+    state = State()
+    for name, account in sample["accounts"].items():
+        address = Address(hex_to_bytes(name))
+        balance, code = hex_to_u256(account["balance"]), hex_to_bytes(account["code"])
+        set_account(state, address, Account(Uint(account["nonce"]), balance, code))
+        for slot, value in account["storage"].items():
+            set_storage(state, address, hex_to_bytes32(slot), hex_to_u256(value))
+    genesis = read_block(sample["genesis"], [])
+    if state_root(state) != genesis.header.state_root:
+        sys.exit("the genesis state root differs")
+    return BlockChain([genesis], state, U64(sample["chainId"]))
+
+
+def is_rejected(chain: BlockChain, block: Block) -> bool:
+    try:
+        state_transition(chain, block)
+    except InvalidBlock:
+        return True
+    return False
+
+
+def main() -> None:
+    sample = json.loads(Path(sys.argv[1]).read_text())
+    chain = read_genesis(sample)
+    for entry in sample["blocks"]:
+        block = read_block(entry["header"], entry["transactions"])
+        if keccak256(rlp.encode(block.header)) != hex_to_bytes(entry["hash"]):
+            sys.exit(f"the hash of block {block.header.number} differs")
+        if block.header.number == Uint(1):
+            wrong = dataclasses.replace(block.header, state_root=keccak256(b"wrong"))
+            if not is_rejected(
+                read_genesis(sample), dataclasses.replace(block, header=wrong)
+            ):
+                sys.exit("the specification took a wrong state root")
+        state_transition(chain, block)
+
+    transactions = sum(len(entry["transactions"]) for entry in sample["blocks"])
+    legs = sum(entry["legs"] for entry in sample["blocks"])
+    drops = sum(entry["drops"] for entry in sample["blocks"])
+    if not (legs and drops):
+        sys.exit("the sample has no legs or no drops")
+    print(
+        f"the specification agrees on {len(sample['blocks'])} blocks: "
+        f"{transactions} transactions, {legs} legs, {drops} drops"
+    )
+
+
+if __name__ == "__main__":
+    main()
