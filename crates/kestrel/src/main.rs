@@ -1,3 +1,16 @@
-//! A block builder and EVM chain that settles atomically on Harrowgate.
+//! The `kestrel` command.
 
-fn main() {}
+use std::process::ExitCode;
+
+use clap::Parser;
+use kestrel::cli::Cli;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    Cli::parse().run().unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}

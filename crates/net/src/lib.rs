@@ -30,6 +30,7 @@
 //! The only thing stored here is the data folder's stamp, which is written in one step. Connections
 //! are made on first use and again after any failure.
 
+pub mod cluster;
 mod codec;
 pub mod config;
 mod data_dir;
@@ -39,6 +40,7 @@ mod feed;
 pub mod files;
 mod group;
 mod health;
+pub mod lifeline;
 mod listen;
 mod net;
 mod node;

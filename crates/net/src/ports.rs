@@ -4,7 +4,7 @@
 //! and to other clusters. So ports are taken from below its range, in blocks, and a block belongs to
 //! whoever listens on its first port.
 
-use std::{io, net::TcpListener, ops::Range};
+use std::{collections::BTreeSet, io, net::TcpListener, ops::Range};
 
 const POOL: Range<u16> = 10_240..32_768;
 const BLOCK: u16 = 32;
@@ -32,6 +32,14 @@ impl Ports {
                 Err(_) => misses += 1,
             }
         }
+        Ok(Self { ports, _guards: guards })
+    }
+
+    /// Takes back ports from an earlier [`Ports::reserve`], if they are all still free.
+    pub fn reclaim(ports: Vec<u16>) -> io::Result<Self> {
+        let blocks: BTreeSet<u16> = ports.iter().map(|port| port - port % BLOCK).collect();
+        let guards = blocks.into_iter().map(listen).collect::<io::Result<_>>()?;
+        ports.iter().try_for_each(|&port| listen(port).map(drop))?;
         Ok(Self { ports, _guards: guards })
     }
 

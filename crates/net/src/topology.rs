@@ -43,6 +43,17 @@ pub struct NodeInfo {
     pub participant: Option<String>,
 }
 
+impl NodeInfo {
+    /// The ports for calls and for ops, and then the public one if there is one.
+    pub fn ports(&self) -> impl Iterator<Item = u16> {
+        [&self.address, &self.ops].into_iter().chain(&self.url).filter_map(|text| port(text))
+    }
+}
+
+fn port(address: &str) -> Option<u16> {
+    address.rsplit_once(':')?.1.parse().ok()
+}
+
 impl Topology {
     pub const VERSION: u32 = 1;
 
@@ -50,10 +61,9 @@ impl Topology {
         let topology: Self = files::read_versioned(path, Self::VERSION)?;
         let mut names = HashSet::new();
         for (index, node) in topology.nodes.iter().enumerate() {
-            let port = node.address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
             let problem = if !names.insert(&node.name) {
                 format!("name: {} is listed twice", node.name)
-            } else if port.is_none() {
+            } else if port(&node.address).is_none() {
                 format!("address: {:?} is not host:port", node.address)
             } else if (node.role == Role::Verifier) != node.participant.is_some() {
                 "participant: every verifier has one, and no other node".to_owned()

@@ -71,6 +71,16 @@ async fn ready(State(health): State<Health>) -> (StatusCode, &'static str) {
 
 async fn render(State(health): State<Health>) -> String {
     metrics::gauge!("kestrel_ready").set(u8::from(health.is_ready()));
+    let process = metrics_process::collector::collect();
+    metrics::gauge!("process_cpu_seconds_total").set(process.cpu_seconds_total.unwrap_or(0.0));
+    for (name, value) in [
+        ("process_resident_memory_bytes", process.resident_memory_bytes),
+        ("process_start_time_seconds", process.start_time_seconds),
+        ("process_open_fds", process.open_fds),
+        ("process_threads", process.threads),
+    ] {
+        metrics::gauge!(name).set(value.unwrap_or(0) as f64);
+    }
     METRICS.render()
 }
 

@@ -1,0 +1,59 @@
+//! The list of commands.
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use crate::commands::{devnet, init, node, status};
+
+/// Kestrel: an EVM chain whose blocks are final only when the Harrowgate ledger commits them.
+#[derive(Parser)]
+#[command(
+    name = "kestrel",
+    version,
+    after_help = "\
+Start here:
+  kestrel devnet --demo     a whole cluster on this machine, with a withdrawal settling
+  kestrel status            in another terminal: what it is doing, or waiting for
+
+Each command's --help has examples."
+)]
+pub struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Devnet(devnet::Args),
+    Status(status::Args),
+    Init(init::Args),
+    Node(node::Args),
+}
+
+impl Cli {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        raise_file_limit()?;
+        match self.command {
+            Command::Devnet(args) => block_on(devnet::run(args)).map(succeeded),
+            Command::Status(args) => block_on(status::run(args)),
+            Command::Init(args) => init::run(args).map(succeeded),
+            Command::Node(args) => node::run(args, None).map(succeeded),
+        }
+    }
+}
+
+/// Runs a command that mostly waits.
+fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+fn succeeded((): ()) -> ExitCode {
+    ExitCode::SUCCESS
+}
+
+/// The usual soft limit, 256 or 1,024, is less than one socket for each node of a large cluster.
+fn raise_file_limit() -> anyhow::Result<()> {
+    rlimit::increase_nofile_limit(1 << 20)?;
+    Ok(())
+}

@@ -1,0 +1,228 @@
+//! A small client for a cluster's public endpoints, for commands, the demo and tests.
+
+use std::{sync::Arc, time::Duration};
+
+use alloy_consensus::TxEip1559;
+use alloy_primitives::{Address, B256, Bytes, U64, U128, U256};
+use alloy_sol_types::SolCall;
+use futures::{StreamExt, stream};
+use kestrel_net::{
+    Status,
+    cluster::{Cluster, ClusterNode},
+};
+use kestrel_protocol::gateway;
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::{Value, json};
+
+use crate::wallet;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const STATUS_FAN_OUT: usize = 256;
+/// The JSON-RPC error of a node that cannot tell whether the call took effect.
+const IN_DOUBT: i64 = -32010;
+/// Enough for a transfer, or for one call to the gateway.
+const GAS_LIMIT: u64 = 300_000;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error("{}", .0.message)]
+    Refused(RpcError),
+    #[error("no endpoint answered {method}; the last said: {last}")]
+    Unreachable { method: String, last: String },
+    #[error("the reply to {method} is not what this release expects: {cause}")]
+    Unexpected { method: String, cause: serde_json::Error },
+}
+
+#[derive(Debug, Deserialize)]
+pub struct RpcError {
+    pub code: i64,
+    pub message: String,
+    #[serde(default)]
+    pub data: Value,
+}
+
+#[derive(Deserialize)]
+struct Response {
+    #[serde(default)]
+    result: Value,
+    error: Option<RpcError>,
+}
+
+/// What `kestrel_getTransactionStatus` says.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct TxStatus {
+    pub status: String,
+    pub block_number: Option<U64>,
+    pub reason: Option<String>,
+}
+
+impl TxStatus {
+    pub fn is_final(&self) -> bool {
+        matches!(self.status.as_str(), "finalized" | "refused")
+    }
+}
+
+/// Each call tries the endpoints in turn, until one gives a definite answer.
+#[derive(Clone)]
+pub struct Client {
+    pub cluster: Arc<Cluster>,
+    http: reqwest::Client,
+}
+
+impl Client {
+    pub fn new(cluster: Cluster) -> anyhow::Result<Self> {
+        let http = reqwest::Client::builder()
+            .add_root_certificate(reqwest::Certificate::from_pem(cluster.authority.as_bytes())?)
+            .no_proxy()
+            .connect_timeout(CONNECT_TIMEOUT)
+            .timeout(CALL_TIMEOUT)
+            .build()?;
+        Ok(Self { cluster: Arc::new(cluster), http })
+    }
+
+    /// Calls Kestrel's JSON-RPC.
+    pub async fn rpc<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        params: Value,
+    ) -> Result<T, ClientError> {
+        self.call(&self.cluster.rpc, None, method, params).await
+    }
+
+    /// Calls Harrowgate's JSON-RPC as the party with `token`.
+    pub async fn ledger<T: DeserializeOwned>(
+        &self,
+        token: &str,
+        method: &str,
+        params: Value,
+    ) -> Result<T, ClientError> {
+        self.call(&self.cluster.ledger, Some(token), method, json!([params])).await
+    }
+
+    /// As [`Client::ledger`], under a fresh command ID.
+    pub async fn command<T: DeserializeOwned>(
+        &self,
+        token: &str,
+        method: &str,
+        mut params: Value,
+    ) -> Result<T, ClientError> {
+        params["commandId"] = format!("{:032x}", rand::random::<u128>()).into();
+        self.ledger(token, method, params).await
+    }
+
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        urls: &[String],
+        token: Option<&str>,
+        method: &str,
+        params: Value,
+    ) -> Result<T, ClientError> {
+        let body = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
+        let (method, mut last) = (method.to_owned(), "there are none".to_owned());
+        for url in urls {
+            let mut request = self.http.post(url).json(&body);
+            if let Some(token) = token {
+                request = request.bearer_auth(token);
+            }
+            match async { request.send().await?.json().await }.await {
+                Ok(Response { error: Some(error), .. }) if error.code == IN_DOUBT => {
+                    last = error.message
+                }
+                Ok(Response { error: Some(error), .. }) => return Err(ClientError::Refused(error)),
+                Ok(Response { result, .. }) => {
+                    return serde_json::from_value(result)
+                        .map_err(|cause| ClientError::Unexpected { method, cause });
+                }
+                Err(error) => last = format!("{:#}", anyhow::Error::from(error)),
+            }
+        }
+        Err(ClientError::Unreachable { method, last })
+    }
+
+    /// `None` if the node does not answer.
+    pub async fn node_status(&self, node: &ClusterNode) -> Option<Status> {
+        let request = self.http.get(format!("{}/status", node.ops)).timeout(STATUS_TIMEOUT);
+        let status: Status = request.send().await.ok()?.json().await.ok()?;
+        (status.name == node.name).then_some(status)
+    }
+
+    /// The status of each of `nodes`, in order.
+    pub async fn node_statuses(&self, nodes: &[ClusterNode]) -> Vec<Option<Status>> {
+        let asks: Vec<_> = nodes.iter().map(|node| self.node_status(node)).collect();
+        stream::iter(asks).buffered(STATUS_FAN_OUT).collect().await
+    }
+
+    /// Signs with the next nonce, sends, and returns the hash once the transaction is accepted.
+    pub async fn send(
+        &self,
+        key: B256,
+        to: Address,
+        value: U256,
+        input: Bytes,
+    ) -> anyhow::Result<B256> {
+        let sender = wallet::address_of(key)?;
+        let nonce: U64 = self.rpc("eth_getTransactionCount", json!([sender, "pending"])).await?;
+        let price: U128 = self.rpc("eth_gasPrice", json!([])).await?;
+        let tx = TxEip1559 {
+            chain_id: self.cluster.chain_id,
+            nonce: nonce.to(),
+            gas_limit: GAS_LIMIT,
+            max_fee_per_gas: price.to(),
+            max_priority_fee_per_gas: price.to(),
+            to: to.into(),
+            value,
+            input,
+            ..TxEip1559::default()
+        };
+        Ok(self.rpc("eth_sendRawTransaction", json!([wallet::sign(key, tx)?])).await?)
+    }
+
+    /// Sends a withdrawal under a fresh reference. Returns its transaction's hash and its ID.
+    pub async fn withdraw(
+        &self,
+        key: B256,
+        allocation: B256,
+        recipient: &str,
+        amount: U256,
+    ) -> anyhow::Result<(B256, B256)> {
+        let reference = B256::from(rand::random::<[u8; 32]>());
+        let call = gateway::withdrawCall::new((reference, allocation, recipient.to_owned()));
+        let hash = self.send(key, self.cluster.gateway, amount, call.abi_encode().into()).await?;
+        let sender = wallet::address_of(key)?;
+        Ok((hash, gateway::withdrawal_id(self.cluster.chain_id, sender, reference)))
+    }
+
+    /// Makes an allocation from one bank to another, by index, and has it accepted. Returns its ID.
+    pub async fn live_allocation(
+        &self,
+        owner: usize,
+        recipient: usize,
+        amount: U256,
+    ) -> anyhow::Result<B256> {
+        #[derive(Deserialize)]
+        struct Created {
+            id: B256,
+        }
+        let (owner, recipient) = (&self.cluster.banks[owner], &self.cluster.banks[recipient]);
+        let terms = json!({ "recipient": recipient.name, "amount": amount, "drawer": "any" });
+        let Created { id } =
+            self.command(&owner.token, "harrowgate_createAllocation", terms).await?;
+        let accept = json!({ "id": id });
+        self.command::<Value>(&recipient.token, "harrowgate_acceptAllocation", accept).await?;
+        Ok(id)
+    }
+
+    /// Polls until the transaction's status is one that `done` wants, for as long as that takes.
+    pub async fn wait_for(&self, hash: B256, done: impl Fn(&TxStatus) -> bool) -> TxStatus {
+        loop {
+            let status = self.rpc("kestrel_getTransactionStatus", json!([hash])).await;
+            match status {
+                Ok(Some(status)) if done(&status) => return status,
+                _ => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! `kestrel devnet`.
+
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail};
+use kestrel_net::cluster::{Cluster, ClusterNode};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{
+    client::Client,
+    deploy::Folder,
+    devnet::{
+        children::{Children, Exit},
+        demo, layout,
+        settings::{Flags, Settings},
+    },
+    wallet,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Start a whole cluster on this machine, one process per node
+///
+/// It runs until Ctrl-C or SIGTERM, and then stops its nodes. On a folder that already has a chain
+/// it resumes that chain, with the flags it last had. It does not restart a node that dies, so kill
+/// one and watch the rest carry on: the defaults survive the loss of any one.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  kestrel devnet --demo                                     watch a leg settle and a bad leg be refused
+  kestrel devnet --block-time 200ms --proof-latency 300ms   quick finality, for a test suite
+  kestrel devnet --dir /tmp/second --base-port 0            a second cluster beside the first")]
+pub struct Args {
+    /// Where the chain, the nodes' logs and cluster.json go
+    #[arg(long, default_value = ".kestrel")]
+    dir: PathBuf,
+    /// Once it is ready, play a little traffic and explain what happens
+    #[arg(long)]
+    demo: bool,
+    /// Run the nodes with the tap that `kestrel bench` injects faults through
+    #[arg(long, hide = true)]
+    tapped: bool,
+    /// Stop when standard input closes, which it does when the parent process ends
+    #[arg(long, hide = true)]
+    supervised: bool,
+    #[command(flatten)]
+    flags: Flags,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    if args.supervised {
+        kestrel_net::lifeline::when_parent_ends(|| std::process::exit(0));
+    }
+    let folder = Folder::lock(&args.dir)?;
+    let settings = Settings::resolve(&args.flags, &folder, args.demo)?;
+    let (nodes, _ports) = layout::place(&settings, &folder.nodes()?)?;
+    let verb = if folder.has_chain() { "Resuming the" } else { "Making a new" };
+    println!("{verb} chain in {}", folder.path.display());
+    settings.save(&folder)?;
+    let mut cluster = folder.lay_out(&settings.chain, &nodes)?;
+    // The file's presence says that the cluster is ready.
+    if folder.cluster_file().exists() {
+        std::fs::remove_file(folder.cluster_file())?;
+    }
+
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    println!("Starting {}", census(&cluster.nodes));
+    let command = if args.tapped { "tapped-node" } else { "node" };
+    let mut children = Children::start(&mut cluster.nodes, command)?;
+    let ended = tokio::select! {
+        ended = supervise(&args, &folder, cluster, &mut children) => ended,
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+    };
+    children.stop().await;
+    ended
+}
+
+async fn supervise(
+    args: &Args,
+    folder: &Folder,
+    cluster: Cluster,
+    children: &mut Children,
+) -> anyhow::Result<()> {
+    let client = Client::new(cluster)?;
+    tokio::select! {
+        () = until_ready(&client) => {}
+        Exit { node, how } = children.next_exit() => {
+            let log = std::fs::read_to_string(node.log_file()).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let tail = lines[lines.len().saturating_sub(5)..].join("\n");
+            bail!("{} could not start ({how}). The end of {}:\n{tail}", node.name, node.log_file().display());
+        }
+    }
+    folder.publish(&client.cluster)?;
+    welcome(folder, &client.cluster)?;
+
+    let demo = async {
+        if args.demo {
+            demo::play(&client).await.context("the demo failed")?;
+        }
+        std::future::pending().await
+    };
+    let report_exits = async {
+        loop {
+            let Exit { node, how } = children.next_exit().await;
+            println!(
+                "{} has stopped ({how}). To bring it back: kestrel node --config {}",
+                node.name,
+                node.config.display()
+            );
+        }
+    };
+    tokio::select! { ended = demo => ended, ended = report_exits => ended }
+}
+
+async fn until_ready(client: &Client) {
+    let mut waiting = client.cluster.nodes.clone();
+    let mut reported = Instant::now();
+    while !waiting.is_empty() {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let mut statuses = client.node_statuses(&waiting).await.into_iter();
+        waiting.retain(|_| !statuses.next().flatten().is_some_and(|status| status.ready));
+        if reported.elapsed() >= PROGRESS_INTERVAL && !waiting.is_empty() {
+            println!("Waiting for {}", census(&waiting));
+            reported = Instant::now();
+        }
+    }
+}
+
+/// Such as "3 ledgers, 1 rpc".
+fn census(nodes: &[ClusterNode]) -> String {
+    let mut counts = BTreeMap::new();
+    for node in nodes {
+        *counts.entry(node.role).or_insert(0) += 1;
+    }
+    let counts =
+        counts.iter().map(|(role, &n)| format!("{n} {role}{}", if n == 1 { "" } else { "s" }));
+    counts.collect::<Vec<_>>().join(", ")
+}
+
+fn welcome(folder: &Folder, cluster: &Cluster) -> anyhow::Result<()> {
+    let first = |urls: &[String]| urls[..urls.len().min(3)].join("  ");
+    println!(
+        "
+Kestrel is ready.
+  Chain ID      {}
+  Ethereum RPC  {}
+  Harrowgate    {}
+  Gateway       {}
+  Tokens, pids  {}
+  Logs          {}
+
+Accounts, funded with 10,000 coins each. Everybody knows these keys.",
+        cluster.chain_id,
+        first(&cluster.rpc),
+        first(&cluster.ledger),
+        cluster.gateway,
+        folder.cluster_file().display(),
+        folder.node_dir("NAME").join("node.log").display(),
+    );
+    for (index, key) in wallet::DEV_KEYS.into_iter().enumerate() {
+        println!("  {index}  {}  {key}", wallet::address_of(key)?);
+    }
+    println!(
+        "
+Try, in another terminal:
+  {} status --cluster {}
+  cast send {} --value 1ether --rpc-url {} --private-key {}
+",
+        std::env::args().next().unwrap_or_default(),
+        folder.cluster_file().display(),
+        wallet::address_of(wallet::DEV_KEYS[1])?,
+        cluster.rpc[0],
+        wallet::DEV_KEYS[0],
+    );
+    Ok(())
+}

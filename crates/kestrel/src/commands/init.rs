@@ -1,0 +1,104 @@
+//! `kestrel init`.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
+
+use alloy_primitives::B256;
+use anyhow::Context;
+use kestrel_net::files::{self, Access};
+use kestrel_protocol::Role;
+
+use crate::deploy::{Description, Folder, Placement};
+
+const EXAMPLE: &str = include_str!("../deploy/example.toml");
+
+/// Write genesis, keys and one config per node for a cluster on many hosts
+///
+/// To add or remove nodes later, edit the description and run it again on the same folder. The
+/// chain and every other node's name, keys and ports stay as they are, and running nodes pick up
+/// the new topology.json within a second of its reaching their host.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  kestrel init --example > hosts.toml     # then put your hosts in it
+  kestrel init hosts.toml --dir deployment")]
+pub struct Args {
+    /// A TOML description of the hosts and what runs on each
+    #[arg(required_unless_present = "example")]
+    description: Option<PathBuf>,
+    /// The folder to write. It holds the chain's secrets: keep it safe, and off the hosts
+    #[arg(long, default_value = "deployment")]
+    dir: PathBuf,
+    /// Print a description with every key explained
+    #[arg(long, conflicts_with = "description")]
+    example: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let Some(path) = args.description else {
+        print!("{EXAMPLE}");
+        return Ok(());
+    };
+    let description = Description::read(&path)?;
+    let folder = Folder::lock(&args.dir)?;
+    let before = folder.nodes()?;
+    let nodes = description.place(&folder).with_context(|| path.display().to_string())?;
+    folder.publish(&folder.lay_out(&description.chain, &nodes)?)?;
+
+    let mut hosts = BTreeMap::<&str, Vec<&str>>::new();
+    for node in &nodes {
+        hosts.entry(&node.at.host).or_default().push(&node.name);
+    }
+    println!("Wrote {} nodes on {} hosts to {}\n", nodes.len(), hosts.len(), folder.path.display());
+    for (host, names) in &hosts {
+        let own = names.iter().map(|name| format!("nodes/{name}"));
+        let list: String =
+            folder.shared_files().map(str::to_owned).chain(own).map(|file| file + "\n").collect();
+        files::write(
+            &folder.path.join(format!("hosts/{host}.files")),
+            list.as_bytes(),
+            Access::Everyone,
+        )?;
+        println!("  {host}: {}", names.join(" "));
+    }
+    for old in before.iter().filter(|old| nodes.iter().all(|node| node.name != old.name)) {
+        println!("  removed from {}: {}", old.host, old.name);
+    }
+    for (name, key) in folder.later_participants()? {
+        println!("\n{name} confirms nothing until the operator adds its key, {}", B256::from(key));
+    }
+    for weakness in weaknesses(&nodes) {
+        println!("\nwarning: {weakness}");
+    }
+    let dir = args.dir.display();
+    println!(
+        "\nCopy each host its files, start its nodes, and watch:
+  rsync -ar --files-from={dir}/hosts/HOST.files {dir} HOST:kestrel
+  kestrel node --config kestrel/nodes/NAME/config.toml
+  kestrel status --cluster {dir}/cluster.json"
+    );
+    Ok(())
+}
+
+/// What the loss of one host would stop.
+fn weaknesses(nodes: &[Placement]) -> BTreeSet<String> {
+    let mut services = BTreeMap::<(Role, Option<&str>), BTreeMap<&str, usize>>::new();
+    for node in nodes {
+        let hosts = services.entry((node.role, node.participant.as_deref())).or_default();
+        *hosts.entry(&node.at.host).or_default() += 1;
+    }
+    let mut found = BTreeSet::new();
+    for ((role, participant), hosts) in services {
+        let total: usize = hosts.values().sum();
+        let needed = if matches!(role, Role::Ledger | Role::Log) { total / 2 + 1 } else { 1 };
+        for (host, _) in hosts.into_iter().filter(|(_, here)| total - here < needed) {
+            let whose = participant.map(|name| format!(" for {name}")).unwrap_or_default();
+            found.insert(format!(
+                "losing {host} would stop the chain: too few {role}s{whose} are elsewhere"
+            ));
+        }
+    }
+    found
+}

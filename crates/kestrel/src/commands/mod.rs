@@ -1,0 +1,6 @@
+//! One file for each command.
+
+pub mod devnet;
+pub mod init;
+pub mod node;
+pub mod status;

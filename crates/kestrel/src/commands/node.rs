@@ -1,0 +1,116 @@
+//! `kestrel node`.
+
+use std::{
+    io::{self, IsTerminal},
+    num::NonZeroUsize,
+    path::PathBuf,
+    sync::Arc,
+};
+
+use anyhow::Context;
+use kestrel_net::{Node, Tap, config::Config};
+use kestrel_protocol::Role;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+/// Run one node of any role
+///
+/// The config comes from `kestrel init` or `kestrel devnet`. The node logs JSON lines to standard
+/// error, or plain lines to a terminal; KESTREL_LOG=debug shows more. It is safe to kill at any
+/// moment, and to start on an empty data folder.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example, to bring back a devnet node that was killed:
+  kestrel node --config .kestrel/nodes/log-1/config.toml")]
+pub struct Args {
+    /// The node's config.toml
+    #[arg(long, value_name = "FILE")]
+    pub config: PathBuf,
+    /// Exit when standard input closes, which it does when the parent process ends
+    #[arg(long, hide = true)]
+    pub supervised: bool,
+}
+
+pub fn run(args: Args, tap: Option<Arc<dyn Tap>>) -> anyhow::Result<()> {
+    let config = Config::read(&args.config)?;
+    start_logging()?;
+    exit_on_panic();
+    if args.supervised {
+        kestrel_net::lifeline::when_parent_ends(|| std::process::exit(0));
+    }
+
+    let (io_threads, compute_threads) = threads(&config)?;
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(compute_threads)
+        .thread_name(|i| format!("compute-{i}"))
+        .build_global()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(io_threads)
+        .enable_all()
+        .build()?;
+    let ended = runtime.block_on(async {
+        let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        tokio::spawn(async move {
+            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+            tracing::info!("stopping");
+            std::process::exit(0);
+        });
+        let node = Node::open(&config, tap)?;
+        let (role, chain) = (node.role, node.genesis.hash);
+        tracing::info!(name = node.name, %role, %chain, version = env!("CARGO_PKG_VERSION"), "starting");
+        run_role(node).await
+    });
+    // Waiting for the role's other threads could take for ever.
+    runtime.shutdown_background();
+    ended.with_context(|| config.name)
+}
+
+async fn run_role(node: Node) -> anyhow::Result<()> {
+    match node.role {
+        Role::Ledger => anyhow::bail!("the ledger role is not wired in"),
+        Role::Log => anyhow::bail!("the log role is not wired in"),
+        Role::Builder => kestrel_builder::run_builder(node).await,
+        Role::Prover => kestrel_builder::run_prover(node).await,
+        Role::Verifier => kestrel_builder::run_verifier(node).await,
+        Role::Rpc => anyhow::bail!("the rpc role is not wired in"),
+        Role::Operator => anyhow::bail!("no node has the role `operator`"),
+    }
+}
+
+/// The sizes of the pool for sockets and of the pool for signatures and hashing.
+fn threads(config: &Config) -> io::Result<(usize, usize)> {
+    let cores = config
+        .threads
+        .map_or_else(std::thread::available_parallelism, Ok)
+        .map(NonZeroUsize::get)?;
+    let (io, compute) = match config.role {
+        Role::Prover | Role::Operator => (1, 1),
+        Role::Log => (4, 2),
+        Role::Ledger => (8, 4),
+        Role::Builder => (4, cores),
+        Role::Verifier => (2, cores),
+        Role::Rpc => (16, cores),
+    };
+    Ok((io.min(cores), compute.min(cores)))
+}
+
+fn start_logging() -> anyhow::Result<()> {
+    let directives = std::env::var("KESTREL_LOG").unwrap_or_else(|_| "warn,kestrel=info".into());
+    let filter = EnvFilter::try_new(directives).context("KESTREL_LOG")?;
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    if io::stderr().is_terminal() {
+        logger.init();
+    } else {
+        logger.json().flatten_event(true).with_span_list(false).with_current_span(false).init();
+    }
+    Ok(())
+}
+
+/// A node that has broken an invariant must not carry on with one task missing.
+fn exit_on_panic() {
+    let print = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print(panic);
+        std::process::exit(101);
+    }));
+}

@@ -1,0 +1,199 @@
+//! From a few choices to a chain's keys and genesis.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::SystemTime,
+};
+
+use alloy_primitives::{Address, B256, U256, hex, utils::parse_ether};
+use anyhow::{Context, bail, ensure};
+use kestrel_net::{OpeningTokens, tls::Authority};
+use kestrel_protocol::{
+    Genesis, Params, SecretKey,
+    genesis::{self, BulkWallets, COIN, GenesisAccount, LegPolicy},
+};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::{Millis, MillisRange};
+use crate::wallet;
+
+const DEV_ACCOUNT_COINS: u128 = 10_000;
+const DEV_WALLET_COINS: u128 = 1_000_000;
+const MAX_WALLETS: u64 = 100_000_000;
+const MAX_BANKS: u32 = 10_000;
+const SHORTEST_BLOCK: Millis = Millis(10);
+
+/// The choices that go into genesis, and so can never change: the `[chain]` of a description.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ChainSpec {
+    pub id: u64,
+    pub block_time: Millis,
+    pub proof_latency: MillisRange,
+    pub hold_time: Millis,
+    pub leg_policy: LegPolicy,
+    pub banks: u32,
+    /// Each bank's opening cash on Harrowgate, in coins.
+    pub bank_cash: String,
+    /// Opening balances on Kestrel, in coins.
+    pub accounts: BTreeMap<Address, String>,
+    /// Whether to fund the ten accounts of Anvil and Hardhat.
+    pub dev_accounts: bool,
+    pub dev_wallets: u64,
+}
+
+impl Default for ChainSpec {
+    fn default() -> Self {
+        Self {
+            id: 7447,
+            block_time: Millis(2_000),
+            proof_latency: MillisRange(Millis(15_000), Millis(15_000)),
+            hold_time: Millis(60_000),
+            leg_policy: LegPolicy::Hold,
+            banks: 40,
+            bank_cash: "1000000000".into(),
+            accounts: BTreeMap::new(),
+            dev_accounts: false,
+            dev_wallets: 0,
+        }
+    }
+}
+
+/// The contents of `secrets.json`, from which any node's keys can be made. No node gets this file.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct ChainSecrets {
+    pub version: u32,
+    /// What genesis was made from.
+    pub chain: ChainSpec,
+    pub authority: Authority,
+    /// The Ethereum key of the account that receives fees.
+    pub operator_key: B256,
+    pub ledger_key: SecretKey,
+    pub prover_key: SecretKey,
+    pub participants: BTreeMap<String, SecretKey>,
+    pub tokens: OpeningTokens,
+}
+
+impl ChainSpec {
+    pub fn check(&self) -> anyhow::Result<()> {
+        ensure!((1..1 << 52).contains(&self.id), "id: must be from 1 to 2^52, as wallets require");
+        ensure!(self.block_time >= SHORTEST_BLOCK, "block_time: must be at least {SHORTEST_BLOCK}");
+        let floor = Millis(self.block_time.0 + self.proof_latency.1.0);
+        ensure!(
+            self.hold_time.0 >= 2 * floor.0,
+            "hold_time: {} is less than twice block_time plus proof_latency ({floor}), so holds \
+             would lapse under their proofs",
+            self.hold_time
+        );
+        ensure!((1..=MAX_BANKS).contains(&self.banks), "banks: must be from 1 to {MAX_BANKS}");
+        ensure!(self.dev_wallets <= MAX_WALLETS, "dev_wallets: must be at most {MAX_WALLETS}");
+        coins(&self.bank_cash).context("bank_cash")?;
+        for (address, amount) in &self.accounts {
+            coins(amount).with_context(|| format!("accounts.{address}"))?;
+        }
+        Ok(())
+    }
+
+    /// Fails, naming the key, unless `self` asks for the chain that `existing` made.
+    pub fn check_unchanged(&self, existing: &Self) -> anyhow::Result<()> {
+        let (asked, existing) = (toml::Table::try_from(self)?, toml::Table::try_from(existing)?);
+        match existing.iter().find(|(key, value)| asked.get(*key) != Some(value)) {
+            Some((key, value)) => {
+                bail!("{key} is {value} in this chain's genesis, and cannot change")
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+/// At most 10^15 coins, so that the cash of every bank together fits an amount.
+fn coins(text: &str) -> anyhow::Result<U256> {
+    let exact = text.split_once('.').is_none_or(|(_, decimals)| decimals.len() <= 18);
+    let digits = !text.is_empty() && text.chars().all(|c| c.is_ascii_digit() || c == '.');
+    parse_ether(text)
+        .ok()
+        .filter(|amount| exact && digits && *amount <= U256::from(COIN * 10u128.pow(15)))
+        .with_context(|| {
+            format!("{text:?} is not a number of coins up to 10^15, such as \"2500.75\"")
+        })
+}
+
+pub fn random_key() -> B256 {
+    rand::random::<[u8; 32]>().into()
+}
+
+impl ChainSecrets {
+    pub const VERSION: u32 = 1;
+
+    pub fn generate(chain: ChainSpec, participants: &BTreeSet<String>) -> anyhow::Result<Self> {
+        let token = || hex::encode(random_key());
+        let banks = (1..=chain.banks).map(|bank| (format!("bank-{bank:02}"), token())).collect();
+        Ok(Self {
+            version: Self::VERSION,
+            chain,
+            authority: Authority::generate()?,
+            operator_key: random_key(),
+            ledger_key: random_key().into(),
+            prover_key: random_key().into(),
+            participants: participants
+                .iter()
+                .map(|name| (name.clone(), random_key().into()))
+                .collect(),
+            tokens: OpeningTokens { operator: token(), builder: token(), banks },
+        })
+    }
+
+    /// Genesis, and the addresses of its bulk wallets.
+    pub fn genesis(&self) -> anyhow::Result<(Genesis, Vec<Address>)> {
+        let chain = &self.chain;
+        let operator = wallet::address_of(self.operator_key)?;
+        let params = Params {
+            chain_id: chain.id,
+            created_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
+            block_interval_ms: chain.block_time.0,
+            proof_ms: (chain.proof_latency.0.0, chain.proof_latency.1.0),
+            hold_ms: chain.hold_time.0,
+            leg_policy: chain.leg_policy,
+            ..Params::new(operator, self.ledger_key.public(), self.prover_key.public())
+        };
+        let bank_cash = coins(&chain.bank_cash)?;
+        let balance = U256::from(DEV_WALLET_COINS * COIN);
+        let count = chain.dev_wallets;
+        let mut genesis = Genesis {
+            version: genesis::FORMAT_VERSION,
+            hash: B256::ZERO,
+            params,
+            confirmers: self
+                .participants
+                .iter()
+                .map(|(name, key)| (name.clone(), key.public()))
+                .collect(),
+            banks: self.tokens.banks.keys().map(|bank| (bank.clone(), bank_cash)).collect(),
+            accounts: self.accounts()?,
+            wallets: (count > 0).then_some(BulkWallets { count, balance, token_balance: balance }),
+        };
+        let wallets = (0..count)
+            .into_par_iter()
+            .map(|index| wallet::address_of(BulkWallets::dev_key(index)))
+            .collect::<anyhow::Result<Vec<_>>>()?;
+        genesis.hash = kestrel_chain::genesis_block(&genesis, &wallets)?.header.hash();
+        Ok((genesis, wallets))
+    }
+
+    fn accounts(&self) -> anyhow::Result<BTreeMap<Address, GenesisAccount>> {
+        let funded = |balance| GenesisAccount { balance, ..GenesisAccount::default() };
+        let mut accounts = BTreeMap::new();
+        if self.chain.dev_accounts {
+            for key in wallet::DEV_KEYS {
+                accounts
+                    .insert(wallet::address_of(key)?, funded(U256::from(DEV_ACCOUNT_COINS * COIN)));
+            }
+        }
+        for (address, amount) in &self.chain.accounts {
+            accounts.insert(*address, funded(coins(amount)?));
+        }
+        Ok(accounts)
+    }
+}

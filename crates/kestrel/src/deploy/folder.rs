@@ -1,0 +1,321 @@
+//! A deployment's folder.
+//!
+//! ```text
+//! secrets.json, operator.keys.json, cluster.json    the operator's
+//! genesis.json, wallets.bin, topology.json          every host's
+//! authority.pem                                     clients', for https endpoints
+//! nodes/NAME/{config.toml, keys.json, data/}        that node's host's
+//! ```
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    net::{IpAddr, SocketAddr},
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use kestrel_net::{
+    NodeInfo, Participant, Secrets, Topology,
+    cluster::{Bank, Cluster, ClusterNode},
+    config::{Config, Keys, PublicConfig, TlsFiles},
+    files::{self, Access},
+};
+use kestrel_protocol::{
+    Genesis, PublicKey, Role, gateway,
+    genesis::{self, BulkWallets},
+};
+use rayon::prelude::*;
+
+use super::chain::{ChainSecrets, ChainSpec, random_key};
+
+const SECRETS: &str = "secrets.json";
+const GENESIS: &str = "genesis.json";
+const TOPOLOGY: &str = "topology.json";
+const OPERATOR_KEYS: &str = "operator.keys.json";
+
+/// Where a node runs.
+#[derive(Clone, Debug)]
+pub struct Site {
+    pub host: String,
+    pub site: String,
+    /// The IP address or DNS name at which others reach it.
+    pub address: String,
+    pub listen: IpAddr,
+}
+
+impl Site {
+    fn authority(&self, port: u16) -> String {
+        match self.address.parse() {
+            Ok(ip) => SocketAddr::new(ip, port).to_string(),
+            Err(_) => format!("{}:{port}", self.address),
+        }
+    }
+}
+
+/// One node, as `init` or `devnet` has decided it.
+#[derive(Clone, Debug)]
+pub struct Placement {
+    pub name: String,
+    pub role: Role,
+    pub participant: Option<String>,
+    pub at: Site,
+    pub port: u16,
+    pub ops_port: u16,
+    pub public_port: Option<u16>,
+    pub public_tls: bool,
+    pub threads: Option<NonZeroUsize>,
+    pub provers_per_block: Option<u8>,
+}
+
+impl Placement {
+    fn info(&self) -> NodeInfo {
+        let scheme = if self.public_tls { "https" } else { "http" };
+        NodeInfo {
+            name: self.name.clone(),
+            role: self.role,
+            host: self.at.host.clone(),
+            site: self.at.site.clone(),
+            address: self.at.authority(self.port),
+            ops: format!("http://{}", self.at.authority(self.ops_port)),
+            url: self.public_port.map(|port| format!("{scheme}://{}", self.at.authority(port))),
+            participant: self.participant.clone(),
+        }
+    }
+
+    fn config(&self) -> Config {
+        let listen = |port| SocketAddr::new(self.at.listen, port);
+        let tls = self
+            .public_tls
+            .then(|| TlsFiles { certificate: "public.pem".into(), key: "public.key".into() });
+        Config {
+            version: Config::VERSION,
+            name: self.name.clone(),
+            role: self.role,
+            data_dir: "data".into(),
+            genesis: Path::new("../..").join(GENESIS),
+            topology: Path::new("../..").join(TOPOLOGY),
+            keys: "keys.json".into(),
+            listen: listen(self.port),
+            ops_listen: listen(self.ops_port),
+            threads: self.threads,
+            provers_per_block: self.provers_per_block,
+            public: self.public_port.map(|port| PublicConfig { listen: listen(port), tls }),
+        }
+    }
+}
+
+/// A deployment's folder, locked against other commands.
+pub struct Folder {
+    pub path: PathBuf,
+    _lock: File,
+}
+
+impl Folder {
+    pub fn lock(path: &Path) -> anyhow::Result<Self> {
+        let open = || {
+            fs::create_dir_all(path).and_then(|()| Ok((path.canonicalize()?, File::open(path)?)))
+        };
+        let (path, lock) =
+            open().with_context(|| format!("cannot use {} as a folder", path.display()))?;
+        ensure!(
+            lock.try_lock().is_ok(),
+            "{} is in use by another `kestrel devnet` or `kestrel init`",
+            path.display()
+        );
+        Ok(Self { path, _lock: lock })
+    }
+
+    pub fn has_chain(&self) -> bool {
+        self.path.join(GENESIS).exists()
+    }
+
+    /// The nodes as last laid out.
+    pub fn nodes(&self) -> anyhow::Result<Vec<NodeInfo>> {
+        let path = self.path.join(TOPOLOGY);
+        Ok(if path.exists() { Topology::read(&path)?.nodes } else { Vec::new() })
+    }
+
+    pub fn node_dir(&self, name: &str) -> PathBuf {
+        self.path.join("nodes").join(name)
+    }
+
+    /// The files that every host needs.
+    pub fn shared_files(&self) -> impl Iterator<Item = &'static str> {
+        [GENESIS, BulkWallets::FILE, TOPOLOGY]
+            .into_iter()
+            .filter(|name| self.path.join(name).exists())
+    }
+
+    /// The participants that have keys here but were not in genesis.
+    pub fn later_participants(&self) -> anyhow::Result<Vec<(String, PublicKey)>> {
+        let (secrets, genesis) = self.read_chain()?;
+        let later = secrets
+            .participants
+            .into_iter()
+            .filter(|(name, _)| !genesis.confirmers.contains_key(name));
+        Ok(later.map(|(name, key)| (name, key.public())).collect())
+    }
+
+    /// Makes the chain if the folder has none, and gives it exactly these nodes.
+    pub fn lay_out(&self, chain: &ChainSpec, nodes: &[Placement]) -> anyhow::Result<Cluster> {
+        let participants = nodes.iter().filter_map(|node| node.participant.clone()).collect();
+        if !self.has_chain() {
+            self.create_chain(chain, &participants)?;
+        }
+        let (mut secrets, genesis) = self.read_chain()?;
+        chain.check_unchanged(&secrets.chain).with_context(|| self.path.display().to_string())?;
+        for name in participants {
+            secrets.participants.entry(name).or_insert_with(|| random_key().into());
+        }
+        files::write_json(&self.path.join(SECRETS), &secrets, Access::Owner)?;
+
+        nodes.par_iter().try_for_each(|node| self.write_node(&secrets, node))?;
+        let topology = Topology {
+            version: Topology::VERSION,
+            nodes: nodes.iter().map(Placement::info).collect(),
+        };
+        files::write_json(&self.path.join(TOPOLOGY), &topology, Access::Everyone)?;
+        Ok(self.cluster(secrets, genesis, topology))
+    }
+
+    pub fn cluster_file(&self) -> PathBuf {
+        self.path.join("cluster.json")
+    }
+
+    pub fn publish(&self, cluster: &Cluster) -> anyhow::Result<()> {
+        Ok(files::write_json(&self.cluster_file(), cluster, Access::Owner)?)
+    }
+
+    fn read_chain(&self) -> anyhow::Result<(ChainSecrets, Genesis)> {
+        let secrets = files::read_versioned(&self.path.join(SECRETS), ChainSecrets::VERSION)?;
+        Ok((secrets, files::read_versioned(&self.path.join(GENESIS), genesis::FORMAT_VERSION)?))
+    }
+
+    fn create_chain(
+        &self,
+        chain: &ChainSpec,
+        participants: &BTreeSet<String>,
+    ) -> anyhow::Result<()> {
+        let file = |name| self.path.join(name);
+        let folder = self.path.display();
+        ensure!(
+            !file("nodes").exists(),
+            "{folder} has nodes but no {GENESIS}: restore it, or use another folder"
+        );
+        if file(SECRETS).exists() {
+            // Only what an interrupted run left may be replaced.
+            files::read_versioned::<ChainSecrets>(&file(SECRETS), ChainSecrets::VERSION)
+                .with_context(|| {
+                    format!("{folder} has another program's {SECRETS}: use another folder")
+                })?;
+        }
+        let secrets = ChainSecrets::generate(chain.clone(), participants)?;
+        let (genesis, wallets) = secrets.genesis()?;
+        files::write_json(&file(SECRETS), &secrets, Access::Owner)?;
+        let identity = secrets.authority.issue("operator", Role::Operator)?;
+        files::write(&file("authority.pem"), identity.authority.as_bytes(), Access::Everyone)?;
+        let operator = Keys { version: Keys::VERSION, identity, secrets: Secrets::default() };
+        files::write_json(&file(OPERATOR_KEYS), &operator, Access::Owner)?;
+        if !wallets.is_empty() {
+            let bytes: Vec<u8> = wallets.iter().flat_map(|address| address.0).collect();
+            files::write(&file(BulkWallets::FILE), &bytes, Access::Everyone)?;
+        }
+        Ok(files::write_json(&file(GENESIS), &genesis, Access::Everyone)?)
+    }
+
+    fn write_node(&self, chain: &ChainSecrets, node: &Placement) -> anyhow::Result<()> {
+        let dir = self.node_dir(&node.name);
+        let mut config = node.config();
+        if !dir.join(&config.keys).exists() {
+            let only = |role| node.role == role;
+            let secrets = Secrets {
+                ledger_key: only(Role::Ledger).then(|| chain.ledger_key.clone()),
+                tokens: only(Role::Ledger).then(|| chain.tokens.clone()),
+                prover_key: only(Role::Prover).then(|| chain.prover_key.clone()),
+                participant: node
+                    .participant
+                    .clone()
+                    .map(|name| Participant { key: chain.participants[&name].clone(), name }),
+            };
+            let identity = chain.authority.issue(&node.name, node.role)?;
+            let keys = Keys { version: Keys::VERSION, identity, secrets };
+            files::write_json(&dir.join(&config.keys), &keys, Access::Owner)?;
+        }
+        if let Some(tls) = config.public.as_ref().and_then(|public| public.tls.as_ref()) {
+            let identity = chain.authority.issue_public(&node.at.address)?;
+            files::write(&dir.join(&tls.key), identity.key.as_bytes(), Access::Owner)?;
+            files::write(
+                &dir.join(&tls.certificate),
+                identity.certificate.as_bytes(),
+                Access::Everyone,
+            )?;
+        }
+
+        let path = dir.join("config.toml");
+        if path.exists() {
+            let edited: Config = files::read_toml(&path)?;
+            config = keep_edits(config, &edited);
+            if config == edited {
+                return Ok(());
+            }
+        }
+        Ok(files::write(&path, toml::to_string(&config)?.as_bytes(), Access::Everyone)?)
+    }
+
+    fn cluster(&self, secrets: ChainSecrets, genesis: Genesis, topology: Topology) -> Cluster {
+        let urls = |role| topology.of_role(role).filter_map(|node| node.url.clone()).collect();
+        let mut banks: Vec<_> =
+            secrets.tokens.banks.into_iter().map(|(name, token)| Bank { name, token }).collect();
+        banks.sort_by_key(|bank| bank.name.len());
+        let nodes = topology.nodes.iter().cloned().map(|node| ClusterNode {
+            pid: None,
+            data_dir: self.node_dir(&node.name).join("data"),
+            config: self.node_dir(&node.name).join("config.toml"),
+            name: node.name,
+            role: node.role,
+            host: node.host,
+            ops: node.ops,
+            url: node.url,
+            participant: node.participant,
+        });
+        Cluster {
+            version: Cluster::VERSION,
+            chain_id: genesis.params.chain_id,
+            gateway: gateway::ADDRESS,
+            token: genesis.wallets.is_some().then_some(BulkWallets::TOKEN),
+            operator: genesis.params.operator,
+            wallets: genesis.wallets.map_or(0, |wallets| wallets.count),
+            block_interval_ms: genesis.params.block_interval_ms,
+            proof_ms: genesis.params.proof_ms,
+            confirmers: genesis.confirmers.into_keys().collect(),
+            rpc: urls(Role::Rpc),
+            ledger: urls(Role::Ledger),
+            operator_token: secrets.tokens.operator,
+            builder_token: secrets.tokens.builder,
+            banks,
+            nodes: nodes.collect(),
+            authority: secrets.authority.certificate,
+            genesis: self.path.join(GENESIS),
+            topology: self.path.join(TOPOLOGY),
+            operator_keys: self.path.join(OPERATOR_KEYS),
+        }
+    }
+}
+
+/// Addresses come from the layout. Paths are the operator's to change, and stay as they are.
+fn keep_edits(mut fresh: Config, edited: &Config) -> Config {
+    let tls = edited.public.as_ref().and_then(|public| public.tls.clone());
+    if let Some(public) = fresh.public.as_mut().filter(|_| tls.is_some()) {
+        public.tls = tls;
+    }
+    Config {
+        listen: fresh.listen,
+        ops_listen: fresh.ops_listen,
+        public: fresh.public,
+        threads: fresh.threads.or(edited.threads),
+        provers_per_block: fresh.provers_per_block.or(edited.provers_per_block),
+        ..edited.clone()
+    }
+}

@@ -1,0 +1,11 @@
+//! Writing a cluster's files.
+
+mod chain;
+mod description;
+mod folder;
+mod timing;
+
+pub use chain::ChainSpec;
+pub use description::Description;
+pub use folder::{Folder, Placement, Site};
+pub use timing::{Millis, MillisRange};

@@ -1,0 +1,6 @@
+//! The parts of `kestrel devnet`.
+
+pub mod children;
+pub mod demo;
+pub mod layout;
+pub mod settings;

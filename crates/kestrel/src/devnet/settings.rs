@@ -1,0 +1,162 @@
+//! A devnet's shape: its flags, and what its folder remembers of earlier ones.
+
+use anyhow::ensure;
+use clap::value_parser;
+use kestrel_net::files::{self, Access};
+use kestrel_protocol::genesis::LegPolicy;
+use serde::{Deserialize, Serialize};
+
+use crate::deploy::{ChainSpec, Folder, Millis, MillisRange};
+
+const FILE: &str = "devnet.json";
+const VERSION: u32 = 1;
+
+#[derive(clap::Args)]
+pub struct Flags {
+    /// The first rpc node's port; ledgers start 100 above it. 0 picks free ports [default: 8545]
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+
+    /// Replicas of Harrowgate [default: 5, or 3 with --demo]
+    #[arg(long, value_name = "N", help_heading = "Nodes", value_parser = value_parser!(u16).range(1..=9))]
+    ledgers: Option<u16>,
+    /// Replicas of the log of accepted transactions [default: 5, or 3 with --demo]
+    #[arg(long, value_name = "N", help_heading = "Nodes", value_parser = value_parser!(u16).range(1..=9))]
+    logs: Option<u16>,
+    /// Builders; all of them work at once [default: 2]
+    #[arg(long, value_name = "N", help_heading = "Nodes", value_parser = value_parser!(u16).range(1..))]
+    builders: Option<u16>,
+    /// Provers [default: enough to prove every block twice]
+    #[arg(long, value_name = "N", help_heading = "Nodes", value_parser = value_parser!(u16).range(1..))]
+    provers: Option<u16>,
+    /// Verifiers for each confirming participant [default: 2]
+    #[arg(long, value_name = "N", help_heading = "Nodes", value_parser = value_parser!(u16).range(1..))]
+    verifiers: Option<u16>,
+    /// Ethereum JSON-RPC nodes [default: 2]
+    #[arg(long, value_name = "N", help_heading = "Nodes", value_parser = value_parser!(u16).range(1..))]
+    rpcs: Option<u16>,
+    /// With 2, each block is proved twice while provers are spare [default: 2]
+    #[arg(long, value_name = "N", help_heading = "Nodes", value_parser = value_parser!(u8).range(1..=2))]
+    provers_per_block: Option<u8>,
+
+    /// Participants that must confirm every block [default: 3]
+    #[arg(long, value_name = "N", help_heading = GENESIS, value_parser = value_parser!(u16).range(1..))]
+    confirmers: Option<u16>,
+    /// Funded banks [default: 40]
+    #[arg(long, value_name = "N", help_heading = GENESIS)]
+    banks: Option<u32>,
+    /// Funded wallets besides the ten Anvil and Hardhat accounts [default: 1000]
+    #[arg(long, value_name = "N", help_heading = GENESIS)]
+    wallets: Option<u64>,
+    /// Time between blocks [default: 2s]
+    #[arg(long, value_name = "TIME", help_heading = GENESIS)]
+    block_time: Option<Millis>,
+    /// How long the stand-in prover takes, such as 1s or 5s..20s [default: 15s]
+    #[arg(long, value_name = "TIME", help_heading = GENESIS)]
+    proof_latency: Option<MillisRange>,
+    /// The longest that a bank's edit waits for a leg in flight [default: 60s]
+    #[arg(long, value_name = "TIME", help_heading = GENESIS)]
+    hold_time: Option<Millis>,
+    /// hold reserves legs before proving; rebuild and budget are for comparison [default: hold]
+    #[arg(long, value_name = "hold|rebuild|budget", help_heading = GENESIS)]
+    leg_policy: Option<LegPolicy>,
+}
+
+const GENESIS: &str = "Genesis (fixed once the folder has a chain)";
+
+/// The contents of `devnet.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Settings {
+    version: u32,
+    pub chain: ChainSpec,
+    pub base_port: u16,
+    pub ledgers: u16,
+    pub logs: u16,
+    pub builders: u16,
+    pub provers: Option<u16>,
+    pub verifiers: u16,
+    pub rpcs: u16,
+    pub provers_per_block: u8,
+    pub confirmers: u16,
+}
+
+impl Settings {
+    /// The flags, over what the folder last ran with, or over the defaults if it has no chain.
+    pub fn resolve(flags: &Flags, folder: &Folder, demo: bool) -> anyhow::Result<Self> {
+        let (path, dir) = (folder.path.join(FILE), folder.path.display());
+        if !folder.has_chain() {
+            let settings = Self::usual(if demo { 3 } else { 5 }).with(flags);
+            settings.chain.check()?;
+            return Ok(settings);
+        }
+        ensure!(
+            path.exists(),
+            "{dir} has a chain that `kestrel devnet` did not make; use another --dir"
+        );
+        let saved: Self = files::read_versioned(&path, VERSION)?;
+        let settings = saved.clone().with(flags);
+        let advice = "leave the flag out, or use another --dir";
+        if let Err(changed) = settings.chain.check_unchanged(&saved.chain) {
+            anyhow::bail!("{dir}: {changed}; {advice}");
+        }
+        for (flag, was, asked) in [
+            ("ledgers", saved.ledgers, settings.ledgers),
+            ("logs", saved.logs, settings.logs),
+            ("confirmers", saved.confirmers, settings.confirmers),
+        ] {
+            ensure!(was == asked, "{dir} was made with --{flag} {was}; {advice}");
+        }
+        Ok(settings)
+    }
+
+    pub fn save(&self, folder: &Folder) -> anyhow::Result<()> {
+        Ok(files::write_json(&folder.path.join(FILE), self, Access::Everyone)?)
+    }
+
+    /// Enough to prove each block in flight twice, with two blocks' worth to spare.
+    pub fn provers(&self) -> usize {
+        let in_flight = self.chain.proof_latency.1.0.div_ceil(self.chain.block_time.0) as usize;
+        self.provers.map_or(2 * (in_flight + 2), usize::from)
+    }
+
+    fn usual(replicas: u16) -> Self {
+        Self {
+            version: VERSION,
+            chain: ChainSpec { dev_accounts: true, dev_wallets: 1000, ..ChainSpec::default() },
+            base_port: 8545,
+            ledgers: replicas,
+            logs: replicas,
+            builders: 2,
+            provers: None,
+            verifiers: 2,
+            rpcs: 2,
+            provers_per_block: 2,
+            confirmers: 3,
+        }
+    }
+
+    fn with(self, flags: &Flags) -> Self {
+        Self {
+            version: VERSION,
+            chain: ChainSpec {
+                banks: flags.banks.unwrap_or(self.chain.banks),
+                dev_wallets: flags.wallets.unwrap_or(self.chain.dev_wallets),
+                block_time: flags.block_time.unwrap_or(self.chain.block_time),
+                proof_latency: flags.proof_latency.unwrap_or(self.chain.proof_latency),
+                hold_time: flags.hold_time.unwrap_or(self.chain.hold_time),
+                leg_policy: flags.leg_policy.unwrap_or(self.chain.leg_policy),
+                ..self.chain
+            },
+            base_port: flags.base_port.unwrap_or(self.base_port),
+            ledgers: flags.ledgers.unwrap_or(self.ledgers),
+            logs: flags.logs.unwrap_or(self.logs),
+            builders: flags.builders.unwrap_or(self.builders),
+            provers: flags.provers.or(self.provers),
+            verifiers: flags.verifiers.unwrap_or(self.verifiers),
+            rpcs: flags.rpcs.unwrap_or(self.rpcs),
+            provers_per_block: flags.provers_per_block.unwrap_or(self.provers_per_block),
+            confirmers: flags.confirmers.unwrap_or(self.confirmers),
+        }
+    }
+}
