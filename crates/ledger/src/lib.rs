@@ -1,6 +1,7 @@
 //! Harrowgate, the settlement ledger.
 //!
-//! [`rules`] is the deterministic state machine.
+//! [`rules`] is the deterministic state machine. [`run`] replicates it, and serves it to Kestrel's
+//! nodes (`calls`, `feed`) and as JSON-RPC to banks and the operator (`api`).
 //!
 //! # Invariants
 //!
@@ -19,4 +20,10 @@
 //! Nothing is answered before a quorum has synced it. A replica loads its last checkpoint, applies
 //! the Raft log from there, and answers nobody until it has rejoined its group.
 
+mod api;
+mod calls;
+mod feed;
+mod node;
 pub mod rules;
+
+pub use node::run;

@@ -26,7 +26,7 @@ pub enum Closure {
 }
 
 /// An allocation's state as banks see it. The last three are final.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum State {
@@ -47,6 +47,7 @@ pub struct Allocation {
     pub drawer: Option<Address>,
     pub expires_at_ms: Option<u64>,
     pub accepted: bool,
+    pub opening_amount: Amount,
     /// What is left, including `held`.
     pub amount: Amount,
     pub held: Amount,
@@ -87,6 +88,7 @@ impl Allocation {
             drawer,
             expires_at_ms,
             accepted: payee == Payee::Backing,
+            opening_amount: amount,
             amount,
             held: 0,
             holds: 0,

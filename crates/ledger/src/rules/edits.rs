@@ -1,12 +1,12 @@
 //! What a bank can do to allocations and deposits.
 
 use alloy_primitives::{B256, keccak256};
-use kestrel_protocol::Amount;
+use kestrel_protocol::{Amount, LegPolicy};
 use kestrel_raft::{Bytes, Tables, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Allocation, BankId, Closure, Done, Kind, Ledger, Party, Payee, Refusal, State, tables::LISTINGS,
+    Allocation, BankId, Closure, Done, Kind, Ledger, Party, Payee, Refusal, State, holding::source, tables::LISTINGS,
 };
 
 /// A change to an existing allocation or deposit.
@@ -160,6 +160,13 @@ impl Ledger {
             self.tell_parties(id, &allocation, event, None, tables);
         }
         self.book.store(id, allocation, tables);
+
+        let may_wait = self.charter.params.leg_policy == LegPolicy::Hold;
+        if just_asked && !may_wait && allocation.state() == State::Closing {
+            let broken = self.holds.take(|hold| source(&hold.leg) == id, tables);
+            self.release(broken, tables);
+            return self.book.find(id, tables).expect("it was just stored");
+        }
         allocation
     }
 }

@@ -9,7 +9,7 @@ use alloy_primitives::{
     map::{B256Map, B256Set},
 };
 use kestrel_protocol::{
-    Amount, Denial, Leg, LegKind, Position, Reason, SecretKey, TxLegs,
+    Amount, Denial, Leg, LegKind, LegPolicy, Position, Reason, SecretKey, TxLegs,
     ledger::{Hold, HoldAnswer},
 };
 use kestrel_raft::{ReadTables, Tables};
@@ -19,7 +19,7 @@ use super::{Allocation, Ledger, Party, Payee, holds::LegHold, tables::SETTLED};
 
 /// A renewal that would gain less than this share of a hold's length is skipped unless it is
 /// needed, so several builders asking about one leg cost one write.
-const RENEWAL_STEP_DIVISOR: u64 = 16;
+const RENEWAL_STEP_DIVISOR: u64 = 64;
 
 /// A [`HoldAnswer`] before its denial is signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,6 +123,7 @@ impl Ledger {
         }
         let denial = (self.denials.get(tx))
             .or_else(|| self.test_legs(&tx.legs, tables).err().map(|(_, reason)| reason))
+            .or_else(|| self.is_over_budget(tx).then_some(Reason::LegBudget))
             .or_else(|| self.end_short_holds(tx, needed_until_ms, tables));
         if let Some(reason) = denial {
             self.denials.remember(tx, reason, tables);
@@ -131,6 +132,12 @@ impl Ledger {
         let longest_ms = self.full_term_ms();
         let terms = tx.legs.iter().map(|leg| self.grant(leg, tx.position, needed_until_ms, tables));
         Decision::Held { until_ms: terms.min().unwrap_or(longest_ms) }
+    }
+
+    fn is_over_budget(&self, tx: &TxLegs) -> bool {
+        let new = || tx.legs.iter().filter(|leg| self.holds.get(leg).is_none()).count();
+        self.charter.params.leg_policy == LegPolicy::Budget
+            && self.holds.len() + new() > LegPolicy::BUDGET_LEGS
     }
 
     /// Ends those of a transaction's holds that are too short to be of use and cannot be renewed,

@@ -21,6 +21,6 @@ pub use edits::Edit;
 pub use examine::{Basis, ChainRecord, Examined};
 pub use holding::{Decision, sign_denials};
 pub use ledger::{Account, Command, Ledger, Reply};
-pub use queries::{Page, read_listing, read_proposal, read_settlement, read_submission};
+pub use queries::{read_listing, read_proposal, read_settlement, read_submission};
 pub use updates::{About, Kind, Recent, Update};
 pub use writes::{Action, Done, Refusal, Write};

@@ -86,13 +86,15 @@ pub fn read_settlement(id: B256, tables: &dyn ReadTables) -> Option<Settlement> 
     tables.get(SETTLED, id.as_slice()).map(|row| decode(&row))
 }
 
-/// Allocation IDs, each with the cursor that continues after it.
-pub type Page = Vec<(u64, B256)>;
-
-/// Up to `limit` of the allocations that `bank` owns or receives, oldest first, past `cursor`.
-pub fn read_listing(bank: BankId, cursor: u64, limit: usize, tables: &dyn ReadTables) -> Page {
+/// The IDs of the allocations that `bank` owns or receives, oldest first, past `cursor`. Each comes
+/// with the cursor that continues after it.
+pub fn read_listing(
+    bank: BankId,
+    cursor: u64,
+    tables: &dyn ReadTables,
+) -> impl Iterator<Item = (u64, B256)> {
     let key = |number: u64| Party::Bank(bank).key(&number.to_be_bytes());
     let rows = tables.range(LISTINGS, &key(cursor.saturating_add(1)), Some(&key(u64::MAX)));
     let number = |key: &[u8]| u64::from_be_bytes(*key.last_chunk().expect("keys end in a number"));
-    rows.take(limit).map(|(key, id)| (number(&key), B256::from_slice(&id))).collect()
+    rows.map(move |(key, id)| (number(&key), B256::from_slice(&id)))
 }

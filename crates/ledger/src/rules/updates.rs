@@ -118,6 +118,11 @@ pub struct Recent {
 }
 
 impl Recent {
+    /// Whether [`Recent::read`] will leave the tables alone.
+    pub fn is_in_memory(&self) -> bool {
+        self.after / CHUNK >= self.last / CHUNK
+    }
+
     /// Up to `limit` consecutive updates. `tables` must be no older than this value.
     pub fn read(self, limit: usize, tables: &dyn ReadTables) -> Vec<Update> {
         let finished = self.after / CHUNK..self.last / CHUNK;

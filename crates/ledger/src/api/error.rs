@@ -1,0 +1,65 @@
+//! Why a call failed, and how that looks on the wire.
+
+use jsonrpsee::types::ErrorObjectOwned;
+use serde_json::json;
+
+use crate::rules::Refusal;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{field}: {problem}")]
+    InvalidParams { field: String, problem: String },
+    #[error("{field}: no {what} is named {name:?}")]
+    Unknown { field: &'static str, what: &'static str, name: String },
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("this replica has too much waiting; nothing was applied, so try again")]
+    Busy,
+    #[error("{0}; a write may or may not have applied, so send it again unchanged, to any replica")]
+    Unavailable(kestrel_raft::Error),
+    #[error("the replies of one batch are too large; ask again in smaller batches")]
+    ReplyTooLarge,
+}
+
+impl Error {
+    pub fn invalid(field: impl Into<String>, problem: impl ToString) -> Self {
+        Self::InvalidParams { field: field.into(), problem: problem.to_string() }
+    }
+}
+
+impl From<kestrel_raft::Error> for Error {
+    fn from(error: kestrel_raft::Error) -> Self {
+        match error {
+            kestrel_raft::Error::Busy => Self::Busy,
+            kestrel_raft::Error::TooLarge { .. } => Self::invalid("params", error),
+            _ => Self::Unavailable(error),
+        }
+    }
+}
+
+impl From<Error> for ErrorObjectOwned {
+    fn from(error: Error) -> Self {
+        let (code, reason, field) = match &error {
+            Error::InvalidParams { field, .. } => (-32602, "invalid_params", Some(field.as_str())),
+            Error::Unknown { field, .. } => (-32000, "unknown_bank", Some(*field)),
+            Error::Refused(refusal) => {
+                let (code, field) = match refusal {
+                    Refusal::Unauthenticated => (-32001, None),
+                    Refusal::Forbidden => (-32003, None),
+                    Refusal::CommandIdReused => (-32000, Some("commandId")),
+                    Refusal::ExpiryInPast => (-32000, Some("expiresAt")),
+                    _ => (-32000, None),
+                };
+                (code, refusal.into(), field)
+            }
+            Error::Busy => (-32005, "busy", None),
+            Error::Unavailable(_) => (-32010, "unavailable", None),
+            Error::ReplyTooLarge => (-32008, "reply_too_large", None),
+        };
+        let data = match field {
+            Some(field) => json!({ "reason": reason, "field": field }),
+            None => json!({ "reason": reason }),
+        };
+        Self::owned(code, error.to_string(), Some(data))
+    }
+}

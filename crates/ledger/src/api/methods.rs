@@ -1,0 +1,83 @@
+//! Every method, and which parties may call it. What a bank may see is narrowed in `reads`.
+
+use strum::{IntoStaticStr, VariantArray};
+
+use crate::rules::Party;
+
+#[derive(Clone, Copy, Debug, IntoStaticStr, VariantArray)]
+#[strum(prefix = "harrowgate_", serialize_all = "camelCase")]
+pub enum Read {
+    GetHead,
+    GetParty,
+    GetConfirmers,
+    GetCommit,
+    GetBacking,
+    GetAllocation,
+    GetDeposit,
+    GetWithdrawal,
+    GetBalance,
+    GetUpdates,
+    ListAllocations,
+    ListBanks,
+}
+
+impl Read {
+    pub fn allows(self, party: Party) -> bool {
+        match self {
+            Self::GetHead | Self::GetParty => true,
+            Self::GetConfirmers | Self::GetCommit | Self::GetBacking => {
+                !matches!(party, Party::Bank(_))
+            }
+            Self::GetAllocation
+            | Self::GetDeposit
+            | Self::GetWithdrawal
+            | Self::GetBalance
+            | Self::GetUpdates
+            | Self::ListAllocations => party != Party::Builder,
+            Self::ListBanks => party == Party::Operator,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, IntoStaticStr, VariantArray)]
+#[strum(prefix = "harrowgate_", serialize_all = "camelCase")]
+pub enum Change {
+    CreateAllocation,
+    AcceptAllocation,
+    WithdrawAcceptance,
+    TopUpAllocation,
+    ReduceAllocation,
+    RevokeAllocation,
+    CreateDeposit,
+    CancelDeposit,
+    FreezeBank,
+    UnfreezeBank,
+    SetConfirmer,
+    RemoveConfirmer,
+    RotateToken,
+}
+
+impl Change {
+    pub fn allows(self, party: Party) -> bool {
+        match self {
+            Self::CreateAllocation
+            | Self::AcceptAllocation
+            | Self::WithdrawAcceptance
+            | Self::TopUpAllocation
+            | Self::ReduceAllocation
+            | Self::RevokeAllocation
+            | Self::CreateDeposit
+            | Self::CancelDeposit => matches!(party, Party::Bank(_)),
+            Self::FreezeBank
+            | Self::UnfreezeBank
+            | Self::SetConfirmer
+            | Self::RemoveConfirmer
+            | Self::RotateToken => party == Party::Operator,
+        }
+    }
+}
+
+pub const COMMIT: &str = "harrowgate_commit";
+pub const SUBSCRIBE: &str = "harrowgate_subscribeUpdates";
+pub const NOTIFICATION: &str = "harrowgate_updates";
+pub const UNSUBSCRIBE: &str = "harrowgate_unsubscribeUpdates";

@@ -1,0 +1,171 @@
+//! The methods that change nothing. Each is linearizable, and shows a bank only its own business.
+
+use alloy_primitives::B256;
+use jsonrpsee::types::Params;
+use serde::Deserialize;
+use serde_json::json;
+
+use super::{
+    error::Error,
+    fields::Fields,
+    limits,
+    methods::Read,
+    server::{Answer, Api, Credential},
+    views::{self, Quantity, render},
+};
+use crate::{
+    rules::{
+        Allocation, BankId, Ledger, Party, Payee, Refusal, State, read_listing, read_settlement,
+        read_submission,
+    },
+};
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Side {
+    Owner,
+    Recipient,
+}
+
+impl Api {
+    pub async fn read(&self, method: Read, credential: Credential, params: &Params<'_>) -> Answer {
+        let party = self.admit(credential, |party| method.allows(party)).await?;
+        let fields = Fields::new(params)?;
+        match method {
+            Read::GetHead => self.summary(fields, |ledger| {
+                let head = ledger.heartbeat();
+                let (number, time) = (Quantity::from(head.number), Quantity::from(head.time_ms));
+                json!({ "number": number, "hash": head.hash, "time": time })
+            }),
+            Read::GetParty => self.summary(fields, |_| json!({ "party": self.charter.name(party) })),
+            Read::GetConfirmers => self.summary(fields, |ledger| {
+                let epoch = Quantity::from(ledger.heartbeat().confirmers_epoch);
+                json!({ "epoch": epoch, "confirmers": ledger.confirmers() })
+            }),
+            Read::GetBacking => self.summary(fields, |ledger| {
+                let number = Quantity::from(ledger.record().number);
+                json!({ "balance": Quantity(ledger.backing()), "blockNumber": number })
+            }),
+            Read::ListBanks => self.summary(fields, |ledger| {
+                let banks = self.charter.banks();
+                let banks = banks.map(|bank| views::balance(bank, ledger, &self.charter));
+                json!({ "banks": banks.collect::<Vec<_>>() })
+            }),
+            Read::GetBalance => self.get_balance(party, fields),
+            Read::GetAllocation => self.get_allocation(party, false, fields),
+            Read::GetDeposit => self.get_allocation(party, true, fields),
+            Read::GetWithdrawal => self.get_withdrawal(party, fields),
+            Read::GetCommit => self.get_commit(fields).await,
+            Read::GetUpdates => self.get_updates(party, fields).await,
+            Read::ListAllocations => self.list_allocations(party, fields).await,
+        }
+    }
+
+    /// Whose business a call is about: the caller's own, unless the operator names a `bank`.
+    pub fn subject(&self, caller: Party, fields: &mut Fields) -> Result<Party, Error> {
+        let named = fields.optional("bank", |fields, name| fields.bank(name, &self.charter))?;
+        match named.map(Party::Bank) {
+            Some(bank) if caller == bank || caller == Party::Operator => Ok(bank),
+            Some(_) => Err(Refusal::Forbidden.into()),
+            None => Ok(caller),
+        }
+    }
+
+    fn subject_bank(&self, caller: Party, fields: &mut Fields) -> Result<BankId, Error> {
+        match self.subject(caller, fields)? {
+            Party::Bank(bank) => Ok(bank),
+            Party::Operator | Party::Builder => Err(Error::invalid("bank", "is missing")),
+        }
+    }
+
+    fn summary(&self, fields: Fields, view: impl FnOnce(&Ledger) -> serde_json::Value) -> Answer {
+        fields.finish()?;
+        Ok(render(&self.replica.read(|ledger, _| view(ledger))))
+    }
+
+    fn get_balance(&self, party: Party, mut fields: Fields) -> Answer {
+        let bank = self.subject_bank(party, &mut fields)?;
+        self.summary(fields, |ledger| views::balance(bank, ledger, &self.charter))
+    }
+
+    fn get_allocation(&self, party: Party, deposit: bool, mut fields: Fields) -> Answer {
+        let id = fields.hash("id")?;
+        fields.finish()?;
+        let found = (self.replica.read(|ledger, tables| ledger.allocation(id, tables)))
+            .filter(|found| may_see(party, found.owner, found.payee))
+            .filter(|found| (found.payee == Payee::Backing) == deposit)
+            .ok_or(if deposit { Refusal::DepositMissing } else { Refusal::AllocationMissing })?;
+        Ok(views::allocation_or_deposit(id, &found, &self.charter))
+    }
+
+    fn get_withdrawal(&self, party: Party, mut fields: Fields) -> Answer {
+        let id = fields.hash("id")?;
+        fields.finish()?;
+        let found = read_settlement(id, &self.replica.view());
+        let found = found.filter(|found| may_see(party, found.owner, found.payee));
+        Ok(render(&found.and_then(|found| views::withdrawal(id, &found, &self.charter))))
+    }
+
+    async fn get_commit(&self, mut fields: Fields<'_>) -> Answer {
+        let number = fields.number("number")?;
+        fields.finish()?;
+        self.history(move |view, _| render(&read_submission(number, view).as_ref().map(views::commit)))
+            .await
+    }
+
+    async fn get_updates(&self, party: Party, mut fields: Fields<'_>) -> Answer {
+        let party = self.subject(party, &mut fields)?;
+        let after = fields.optional("after", Fields::number)?.unwrap_or(0);
+        let limit = fields.limit(limits::UPDATES_PER_DEFAULT_PAGE, limits::UPDATES_PER_PAGE)?;
+        fields.finish()?;
+        let recent = self.replica.read(|ledger, _| ledger.updates(party, after));
+        self.history(move |view, charter| {
+            let last = recent.last.into();
+            let updates = recent.read(limit, view);
+            render(&views::UpdatePage { updates: views::updates(party, after, &updates, charter), last })
+        })
+        .await
+    }
+
+    async fn list_allocations(&self, party: Party, mut fields: Fields<'_>) -> Answer {
+        let bank = self.subject_bank(party, &mut fields)?;
+        let state: Option<State> = fields.optional("state", Fields::take)?;
+        let side: Option<Side> = fields.optional("role", Fields::take)?;
+        let cursor = fields.optional("cursor", Fields::number)?.unwrap_or(0);
+        let limit = fields.limit(limits::ALLOCATIONS_PER_DEFAULT_PAGE, limits::ALLOCATIONS_PER_PAGE)?;
+        fields.finish()?;
+
+        let wanted = move |allocation: &Allocation| {
+            state.is_none_or(|state| allocation.state() == state)
+                && side.is_none_or(|side| match side {
+                    Side::Owner => allocation.owner == bank,
+                    Side::Recipient => allocation.recipient() == Some(bank),
+                })
+        };
+        let replica = self.replica.clone();
+        self.history(move |view, charter| {
+            let look_up = |id| replica.read(|ledger, tables| ledger.allocation(id, tables));
+            let mut listing = read_listing(bank, cursor, view).peekable();
+            let (mut found, mut cursor) = (Vec::<(B256, Allocation)>::new(), cursor);
+            for (next, id) in listing.by_ref().take(limits::ALLOCATIONS_SCANNED_PER_PAGE) {
+                cursor = next;
+                found.extend(look_up(id).filter(wanted).map(|allocation| (id, allocation)));
+                if found.len() == limit {
+                    break;
+                }
+            }
+            let found = found.iter().map(|(id, found)| views::allocation(*id, found, charter));
+            let cursor = listing.peek().map(|_| Quantity::from(cursor));
+            render(&json!({ "allocations": found.collect::<Vec<_>>(), "cursor": cursor }))
+        })
+        .await
+    }
+}
+
+fn may_see(party: Party, owner: BankId, payee: Payee) -> bool {
+    match party {
+        Party::Operator => true,
+        Party::Builder => false,
+        Party::Bank(bank) => owner == bank || payee == Payee::Bank(bank),
+    }
+}

@@ -1,0 +1,136 @@
+//! Puts the methods behind HTTP and WebSocket, and finds out who is calling.
+
+use std::{sync::Arc, time::Instant};
+
+use alloy_primitives::B256;
+use axum::{
+    Router,
+    extract::Request,
+    http::{Extensions, header::AUTHORIZATION},
+    middleware::map_request,
+};
+use jsonrpsee::{RpcModule, types::Params};
+use kestrel_net::Net;
+use kestrel_raft::{Replica, View};
+use metrics::{Histogram, histogram};
+use serde_json::value::RawValue;
+use strum::VariantArray;
+use tokio::sync::Semaphore;
+
+use super::{
+    error::Error,
+    limits::{HISTORY_READERS, QUEUED_HISTORY_READS},
+    methods::{COMMIT, Change, NOTIFICATION, Read, SUBSCRIBE, UNSUBSCRIBE},
+    subscription, transport,
+    writes::Writer,
+};
+use crate::{
+    calls::off_thread,
+    rules::{Charter, Ledger, Party, Refusal, token_hash},
+};
+
+pub type Answer = Result<Box<RawValue>, Error>;
+
+/// The hash of a request's bearer token. A WebSocket keeps the one that it was opened with.
+#[derive(Clone, Copy)]
+pub struct Credential(pub B256);
+
+/// What every method shares.
+pub struct Api {
+    pub replica: Replica<Ledger>,
+    pub charter: Arc<Charter>,
+    pub net: Net,
+    pub writer: Writer,
+    history_queue: Semaphore,
+    history_readers: Semaphore,
+}
+
+pub fn router(net: &Net, replica: &Replica<Ledger>, charter: &Arc<Charter>) -> Router {
+    let mut module = RpcModule::new(Api {
+        replica: replica.clone(),
+        charter: charter.clone(),
+        net: net.clone(),
+        writer: Writer::spawn(replica),
+        history_queue: Semaphore::new(QUEUED_HISTORY_READS),
+        history_readers: Semaphore::new(HISTORY_READERS),
+    });
+    for &method in Read::VARIANTS {
+        register(&mut module, method.into(), move |api, credential, params| async move {
+            api.read(method, credential, &params).await
+        });
+    }
+    for &method in Change::VARIANTS {
+        register(&mut module, method.into(), move |api, credential, params| async move {
+            api.change(method, credential, &params).await
+        });
+    }
+    register(&mut module, COMMIT, |api, credential, params| async move {
+        api.commit(credential, &params).await
+    });
+    module
+        .register_subscription(SUBSCRIBE, NOTIFICATION, UNSUBSCRIBE, subscription::serve)
+        .expect("method names differ");
+    transport::router(module).layer(map_request(read_token))
+}
+
+fn register<F: Future<Output = Answer> + Send>(
+    module: &mut RpcModule<Api>,
+    name: &'static str,
+    method: impl Fn(Arc<Api>, Credential, Params<'static>) -> F + Copy + Send + Sync + 'static,
+) {
+    let timer: Histogram = histogram!("kestrel_ledger_call_seconds", "method" => name);
+    let timed = move |params, api, extensions: Extensions| {
+        let (timer, start) = (timer.clone(), Instant::now());
+        async move {
+            let answer = method(api, Credential::of(&extensions)?, params).await;
+            timer.record(start.elapsed());
+            answer
+        }
+    };
+    module.register_async_method(name, timed).expect("method names differ");
+}
+
+async fn read_token(mut request: Request) -> Request {
+    let header = request.headers_mut().remove(AUTHORIZATION);
+    let parts = header.as_ref().and_then(|value| value.to_str().ok()?.split_once(' '));
+    if let Some((_, token)) = parts.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) {
+        request.extensions_mut().insert(Credential(token_hash(token.trim())));
+    }
+    request
+}
+
+impl Credential {
+    pub fn of(extensions: &Extensions) -> Result<Self, Error> {
+        extensions.get().copied().ok_or(Refusal::Unauthenticated.into())
+    }
+}
+
+impl Api {
+    /// The token's party as this replica has it, which may be out of date.
+    pub fn party(&self, credential: Credential) -> Result<Party, Error> {
+        let party = self.replica.read(|ledger, _| ledger.authenticate(credential.0));
+        party.ok_or(Refusal::Unauthenticated.into())
+    }
+
+    /// Catches up with every acknowledged write, and then checks the token.
+    pub async fn admit(
+        &self,
+        credential: Credential,
+        allows: impl Fn(Party) -> bool,
+    ) -> Result<Party, Error> {
+        self.replica.barrier().await?;
+        let party = self.party(credential)?;
+        allows(party).then_some(party).ok_or(Refusal::Forbidden.into())
+    }
+
+    /// Runs a read that may take long, a few at a time and without holding up the machine.
+    pub async fn history<T: Send + 'static>(
+        &self,
+        reader: impl FnOnce(&View, &Charter) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let _queued = self.history_queue.try_acquire().map_err(|_| Error::Busy)?;
+        let _reading = self.history_readers.acquire().await.map_err(|_| Error::Busy)?;
+        let (view, charter) = (self.replica.view(), self.charter.clone());
+        Ok(off_thread(move || reader(&view, &charter)).await)
+    }
+}

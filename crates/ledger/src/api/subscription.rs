@@ -1,0 +1,87 @@
+//! Pushes a party's updates. Each subscriber reads at its own pace from the stored feed, so a slow
+//! one misses nothing and holds back nobody.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::http::Extensions;
+use jsonrpsee::{PendingSubscriptionSink, SubscriptionSink, core::SubscriptionResult, types::Params};
+use tokio::time::{sleep, timeout};
+
+use super::{
+    error::Error,
+    fields::Fields,
+    limits::UPDATES_PER_NOTIFICATION,
+    methods::Read,
+    server::{Api, Credential},
+    views::{self, render},
+};
+use crate::{calls::off_thread, rules::Party};
+
+/// Updates that come closer together than this share a notification.
+const GATHER: Duration = Duration::from_millis(20);
+/// Even an idle ledger applies something ten times a second. A replica that has not for this long
+/// is cut off, and ends its subscriptions so that their clients go elsewhere.
+const STALL: Duration = Duration::from_secs(5);
+
+struct Subscription {
+    credential: Credential,
+    party: Party,
+    after: u64,
+}
+
+pub async fn serve(
+    params: Params<'static>,
+    pending: PendingSubscriptionSink,
+    api: Arc<Api>,
+    extensions: Extensions,
+) -> SubscriptionResult {
+    let subscription = match open(&api, &params, &extensions).await {
+        Ok(subscription) => subscription,
+        Err(error) => {
+            pending.reject(error).await;
+            return Ok(());
+        }
+    };
+    let sink = pending.accept().await?;
+    tokio::select! {
+        () = sink.closed() => Ok(()),
+        ended = subscription.push(&api, &sink) => ended,
+    }
+}
+
+async fn open(api: &Api, params: &Params<'_>, extensions: &Extensions) -> Result<Subscription, Error> {
+    let credential = Credential::of(extensions)?;
+    let caller = api.admit(credential, |party| Read::GetUpdates.allows(party)).await?;
+    let mut fields = Fields::new(params)?;
+    let party = api.subject(caller, &mut fields)?;
+    let after = fields.optional("after", Fields::number)?.unwrap_or(0);
+    fields.finish()?;
+    Ok(Subscription { credential, party, after })
+}
+
+impl Subscription {
+    async fn push(mut self, api: &Api, sink: &SubscriptionSink) -> SubscriptionResult {
+        let mut applied = api.replica.applied();
+        loop {
+            applied.mark_unchanged();
+            let recent = api.replica.read(|ledger, _| ledger.updates(self.party, self.after));
+            // After the read, so that a rotated token sees nothing from past its rotation.
+            api.party(self.credential)?;
+            let last = recent.last;
+            if last > self.after {
+                let view = api.replica.view();
+                let updates = match recent.is_in_memory() {
+                    true => recent.read(UPDATES_PER_NOTIFICATION, &view),
+                    false => off_thread(move || recent.read(UPDATES_PER_NOTIFICATION, &view)).await,
+                };
+                sink.send(render(&views::updates(self.party, self.after, &updates, &api.charter))).await?;
+                self.after += updates.len() as u64;
+            }
+            if self.after >= last {
+                sleep(GATHER).await;
+                let stalled = |_| "this replica has lost touch with its leader; subscribe at another";
+                timeout(STALL, applied.changed()).await.map_err(stalled)??;
+            }
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! How the ledger's records look as JSON.
+
+use alloy_primitives::{Address, B256};
+use kestrel_protocol::{Leg, Submission};
+use serde::{Serialize, Serializer};
+use serde_json::{Value, json, value::RawValue};
+
+use crate::rules::{
+    About, Allocation, BankId, Charter, Closure, Kind, Ledger, Party, Payee, Settlement, State,
+    Update,
+};
+
+pub fn render(view: &impl Serialize) -> Box<RawValue> {
+    serde_json::value::to_raw_value(view).expect("views have only string keys")
+}
+
+/// A number as an Ethereum hex quantity.
+#[derive(Clone, Copy, Default)]
+pub struct Quantity(pub u128);
+
+impl From<u64> for Quantity {
+    fn from(number: u64) -> Self {
+        Self(number.into())
+    }
+}
+
+impl Serialize for Quantity {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&format_args!("{:#x}", self.0))
+    }
+}
+
+pub fn balance(bank: BankId, ledger: &Ledger, charter: &Charter) -> Value {
+    let account = ledger.account(bank);
+    json!({
+        "bank": charter.name(Party::Bank(bank)),
+        "free": Quantity(account.free),
+        "allocated": Quantity(account.allocated),
+        "frozen": account.frozen,
+    })
+}
+
+#[serde_with::skip_serializing_none]
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct AllocationView<'a> {
+    id: B256,
+    owner: &'a str,
+    recipient: Option<&'a str>,
+    drawer: Drawer,
+    amount: Quantity,
+    held: Quantity,
+    state: State,
+    expires_at: Option<Quantity>,
+    closes_by: Option<Quantity>,
+    pending: Option<Pending>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Drawer {
+    Any(&'static str),
+    Only(Address),
+}
+
+#[serde_with::skip_serializing_none]
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Pending {
+    reduce: Option<Quantity>,
+    withdraw_acceptance: Option<bool>,
+    close: Option<Closure>,
+}
+
+pub fn allocation<'a>(id: B256, allocation: &Allocation, charter: &'a Charter) -> AllocationView<'a> {
+    let state = allocation.state();
+    AllocationView {
+        id,
+        owner: charter.name(Party::Bank(allocation.owner)),
+        recipient: recipient(allocation.payee, charter),
+        drawer: allocation.drawer.map_or(Drawer::Any("any"), Drawer::Only),
+        amount: Quantity(allocation.amount),
+        held: Quantity(allocation.held),
+        state,
+        expires_at: allocation.expires_at_ms.map(Quantity::from),
+        closes_by: closes_by(allocation),
+        pending: (state == State::Closing).then_some(Pending {
+            reduce: (allocation.reducing > 0).then_some(Quantity(allocation.reducing)),
+            withdraw_acceptance: allocation.withdrawing_acceptance.then_some(true),
+            close: allocation.closure,
+        }),
+    }
+}
+
+#[serde_with::skip_serializing_none]
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct DepositView<'a> {
+    id: B256,
+    bank: &'a str,
+    wallet: Option<Address>,
+    amount: Quantity,
+    state: &'static str,
+    closes_by: Option<Quantity>,
+}
+
+pub fn allocation_or_deposit(id: B256, found: &Allocation, charter: &Charter) -> Box<RawValue> {
+    if found.payee != Payee::Backing {
+        return render(&allocation(id, found, charter));
+    }
+    render(&DepositView {
+        id,
+        bank: charter.name(Party::Bank(found.owner)),
+        wallet: found.drawer,
+        amount: Quantity(found.opening_amount),
+        state: state_name(found.state(), found.payee),
+        closes_by: closes_by(found),
+    })
+}
+
+fn closes_by(allocation: &Allocation) -> Option<Quantity> {
+    (allocation.state() == State::Closing).then_some(allocation.held_until_ms.into())
+}
+
+fn recipient(payee: Payee, charter: &Charter) -> Option<&str> {
+    match payee {
+        Payee::Bank(bank) => Some(charter.name(Party::Bank(bank))),
+        Payee::Backing => None,
+    }
+}
+
+fn state_name(state: State, payee: Payee) -> &'static str {
+    match (payee, state) {
+        (Payee::Backing, State::Live) => "open",
+        (Payee::Backing, State::Spent) => "claimed",
+        (Payee::Backing, State::Revoked) => "cancelled",
+        _ => state.into(),
+    }
+}
+
+fn kind_name(kind: Kind, payee: Payee) -> &'static str {
+    match (payee, kind) {
+        (Payee::Backing, Kind::Created) => "deposit_created",
+        (Payee::Backing, Kind::Closing) => "deposit_closing",
+        (Payee::Backing, Kind::Revoked) => "deposit_cancelled",
+        (Payee::Backing, Kind::Settled) => "deposit_claimed",
+        _ => kind.into(),
+    }
+}
+
+/// `None` for a deposit's claim, which is not a withdrawal.
+pub fn withdrawal(id: B256, settlement: &Settlement, charter: &Charter) -> Option<Value> {
+    Some(json!({
+        "id": id,
+        "blockNumber": Quantity::from(settlement.block_number),
+        "sender": settlement.sender,
+        "allocation": settlement.allocation,
+        "owner": charter.name(Party::Bank(settlement.owner)),
+        "recipient": recipient(settlement.payee, charter)?,
+        "amount": Quantity(settlement.amount),
+        "settledAt": Quantity::from(settlement.settled_at_ms),
+    }))
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct CommitView<'a> {
+    number: Quantity,
+    hash: B256,
+    parent_hash: B256,
+    legs: &'a [Leg],
+    submission: &'a Submission,
+}
+
+pub fn commit(submission: &Submission) -> CommitView<'_> {
+    let Submission { header, legs, .. } = submission;
+    let (number, hash, parent_hash) = (header.number.into(), header.hash(), header.parent_hash);
+    CommitView { number, hash, parent_hash, legs, submission }
+}
+
+#[derive(Serialize)]
+pub struct UpdatePage<'a> {
+    pub updates: Vec<UpdateView<'a>>,
+    pub last: Quantity,
+}
+
+#[serde_with::skip_serializing_none]
+#[derive(Default, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct UpdateView<'a> {
+    seq: Quantity,
+    time: Quantity,
+    kind: &'static str,
+    amount: Quantity,
+    free: Option<Quantity>,
+    allocated: Option<Quantity>,
+    backing: Option<Quantity>,
+    id: Option<B256>,
+    owner: Option<&'a str>,
+    recipient: Option<&'a str>,
+    state: Option<&'static str>,
+    remaining: Option<Quantity>,
+    leg: Option<B256>,
+    block_number: Option<Quantity>,
+    party: Option<&'a str>,
+    participant: Option<&'a str>,
+}
+
+/// `updates` are `party`'s, starting just past number `after`.
+pub fn updates<'a>(
+    party: Party,
+    after: u64,
+    updates: &'a [Update],
+    charter: &'a Charter,
+) -> Vec<UpdateView<'a>> {
+    let numbered = updates.iter().enumerate();
+    numbered.map(|(index, each)| update(party, after + 1 + index as u64, each, charter)).collect()
+}
+
+fn update<'a>(party: Party, seq: u64, update: &'a Update, charter: &'a Charter) -> UpdateView<'a> {
+    let is_bank = matches!(party, Party::Bank(_));
+    let view = UpdateView {
+        seq: seq.into(),
+        time: update.time_ms.into(),
+        kind: update.kind.into(),
+        amount: Quantity(update.amount),
+        free: is_bank.then_some(Quantity(update.free)),
+        allocated: is_bank.then_some(Quantity(update.allocated)),
+        backing: (!is_bank).then_some(Quantity(update.free)),
+        ..UpdateView::default()
+    };
+    match update.about {
+        About::Allocation { id, owner, payee, state, remaining, leg } => UpdateView {
+            kind: kind_name(update.kind, payee),
+            id: Some(id),
+            owner: Some(charter.name(Party::Bank(owner))),
+            recipient: recipient(payee, charter),
+            state: Some(state_name(state, payee)),
+            remaining: Some(Quantity(remaining)),
+            leg: leg.map(|(id, _)| id),
+            block_number: leg.map(|(_, number)| number.into()),
+            ..view
+        },
+        About::Party(party) => UpdateView { party: Some(charter.name(party)), ..view },
+        About::Confirmer(ref name) => UpdateView { participant: Some(name), ..view },
+        About::Block(number) => UpdateView { block_number: Some(number.into()), ..view },
+    }
+}

@@ -1,0 +1,108 @@
+//! The calls that Kestrel's nodes make. Any replica serves them, and forwards writes to the leader.
+
+use std::sync::Arc;
+
+use kestrel_net::{CallError, Caller, Net};
+use kestrel_protocol::{
+    SecretKey, Submission,
+    ledger::{CheckLegs, GetConfirmers, GetHead, Hold, HoldAnswer, MAX_HOLD_BATCH, Verdict},
+};
+use kestrel_raft::{Error, ReadTables, Replica};
+use metrics::counter;
+
+use crate::rules::{Charter, Command, Ledger, Reply, sign_denials};
+
+pub fn serve(net: &Net, replica: &Replica<Ledger>, charter: &Arc<Charter>, key: SecretKey) {
+    let server = Server { replica: replica.clone(), charter: charter.clone(), key: Arc::new(key) };
+    let this = server.clone();
+    net.handle(move |_: Caller, hold: Hold| this.clone().hold(hold));
+    let this = server.clone();
+    net.handle(move |_: Caller, submission: Submission| {
+        let Server { replica, charter, .. } = this.clone();
+        async move { Ok(commit(&replica, charter, submission).await?) }
+    });
+    let this = server.clone();
+    net.handle(move |_: Caller, _: GetHead| this.clone().read(|ledger, _| ledger.heartbeat()));
+    let this = server.clone();
+    net.handle(move |_: Caller, _: GetConfirmers| {
+        this.clone().read(|ledger, _| ledger.confirmers().clone())
+    });
+    net.handle(move |_: Caller, CheckLegs(legs)| {
+        let this = server.clone();
+        async move {
+            check_batch(legs.len())?;
+            this.read(|ledger, tables| Some(ledger.test_legs(&legs, tables).err()?.1)).await
+        }
+    });
+}
+
+#[derive(Clone)]
+struct Server {
+    replica: Replica<Ledger>,
+    charter: Arc<Charter>,
+    key: Arc<SecretKey>,
+}
+
+impl Server {
+    async fn read<T>(
+        self,
+        reader: impl FnOnce(&Ledger, &dyn ReadTables) -> T,
+    ) -> Result<T, CallError> {
+        self.replica.barrier().await?;
+        Ok(self.replica.read(reader))
+    }
+
+    async fn hold(self, hold: Hold) -> Result<Vec<HoldAnswer>, CallError> {
+        check_batch(hold.txs.len())?;
+        let txs = hold.txs.clone();
+        let Reply::Hold(decisions) = self.replica.submit(Command::Hold(hold)).await? else {
+            unreachable!("a command's reply is of its own kind");
+        };
+        let chain_id = self.charter.params().chain_id;
+        Ok(off_thread(move || sign_denials(chain_id, &txs, decisions, &self.key)).await)
+    }
+}
+
+fn check_batch(length: usize) -> Result<(), CallError> {
+    if length > MAX_HOLD_BATCH {
+        return Err(CallError::Invalid(format!("a call may carry {MAX_HOLD_BATCH} items")));
+    }
+    Ok(())
+}
+
+/// Examines a submission beside the machine, and replicates it only if it passes and is new.
+pub async fn commit(
+    replica: &Replica<Ledger>,
+    charter: Arc<Charter>,
+    submission: Submission,
+) -> Result<Verdict, Error> {
+    replica.barrier().await?;
+    let header = submission.header.clone();
+    let basis = replica.read(|ledger, tables| ledger.basis_for(&header, tables));
+    let verdict = match off_thread(move || basis.examine(charter.params(), submission)).await {
+        Err(rejection) => Verdict::Rejected(rejection),
+        Ok(_) if replica.read(|ledger, tables| ledger.has_committed(&header, tables)) => {
+            Verdict::Committed
+        }
+        Ok(examined) => match replica.submit(Command::Commit(Box::new(examined))).await? {
+            Reply::Commit(verdict) => verdict,
+            _ => unreachable!("a command's reply is of its own kind"),
+        },
+    };
+    if let Verdict::Rejected(rejection) = &verdict {
+        let reason: &str = rejection.into();
+        counter!("kestrel_ledger_rejections_total", "reason" => reason).increment(1);
+        tracing::info!(number = header.number, %rejection, "rejected a submission");
+    }
+    Ok(verdict)
+}
+
+/// Runs work that takes milliseconds, or waits for a disk, away from the threads that serve sockets.
+pub async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,77 @@
+//! A ledger node: starts the replica and its servers, and keeps ledger time moving.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Context;
+use kestrel_net::{Health, Node, OpeningTokens};
+use kestrel_raft::Replica;
+use metrics::gauge;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    api, calls, feed,
+    rules::{Charter, Command, Ledger, token_hash},
+};
+
+/// Ledger time moves only with commands, so an idle leader adds one this often. It is how late a
+/// deadline or an expiry can be noticed.
+const IDLE_TICK: Duration = Duration::from_millis(100);
+/// The pause between ticks while a mass expiry is being worked off.
+const BUSY_TICK: Duration = Duration::from_millis(10);
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Runs a replica of Harrowgate until it has to stop.
+pub async fn run(node: Node) -> anyhow::Result<()> {
+    let key = node.secrets.ledger_key.clone().context("a ledger node needs secrets.ledgerKey")?;
+    let tokens = node.secrets.tokens.as_ref().context("a ledger node needs secrets.tokens")?;
+    let charter = Arc::new(charter(&node, tokens)?);
+    let replica = Replica::<Ledger>::start(&node, charter.clone()).await?;
+
+    calls::serve(&node.net, &replica, &charter, key);
+    node.serve_public(api::router(&node.net, &replica, &charter))?;
+    tokio::select! {
+        fatal = replica.failed() => Err(fatal.into()),
+        never = feed::serve(&node.net, &replica) => never,
+        never = keep_time(&replica) => never,
+        never = report(&replica, &node.health) => never,
+    }
+}
+
+fn charter(node: &Node, tokens: &OpeningTokens) -> anyhow::Result<Charter> {
+    let banks = tokens.banks.iter().map(|(name, token)| (name.as_str(), token));
+    let tokens = banks.chain([("operator", &tokens.operator), ("builder", &tokens.builder)]);
+    let issued = tokens.filter(|(_, token)| !token.is_empty());
+    let hashes = issued.map(|(name, token)| (name.to_owned(), token_hash(token))).collect();
+    Charter::new(&node.genesis, &hashes).context("cannot open the ledger")
+}
+
+async fn keep_time(replica: &Replica<Ledger>) -> ! {
+    let (mut applied, status) = (replica.applied(), replica.status());
+    loop {
+        sleep(BUSY_TICK).await;
+        let overdue = status.borrow().leading && replica.read(|ledger, _| ledger.has_overdue());
+        let due = overdue || timeout(IDLE_TICK - BUSY_TICK, applied.changed()).await.is_err();
+        if due && status.borrow().leading {
+            // A tick that is lost with the leadership is made up for by the next leader.
+            let _ = replica.propose(Command::Tick).await;
+            applied.mark_unchanged();
+        }
+    }
+}
+
+async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
+    let watched = replica.status();
+    loop {
+        let status = watched.borrow().clone();
+        let (head, open, held) = replica
+            .read(|ledger, _| (ledger.record().number, ledger.open_count(), ledger.held_count()));
+        health.set_ready(status.in_touch);
+        health.set("leader", status.leading);
+        health.set("head", head);
+        health.set("waitingFor", (!status.in_touch).then_some("a quorum of ledger replicas"));
+        gauge!("kestrel_ledger_head").set(head as f64);
+        gauge!("kestrel_ledger_open_allocations").set(open as f64);
+        gauge!("kestrel_ledger_held_legs").set(held as f64);
+        sleep(REPORT_INTERVAL).await;
+    }
+}
