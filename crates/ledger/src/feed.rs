@@ -81,7 +81,8 @@ impl Follower {
         if from <= heartbeat.number {
             let (view, numbers) = (self.replica.view(), from..=heartbeat.number);
             let read = move |number| read_proposal(number, &view);
-            commits = off_thread(|| numbers.take(MAX_COMMITS_PER_BATCH).map_while(read).collect()).await;
+            commits =
+                off_thread(|| numbers.take(MAX_COMMITS_PER_BATCH).map_while(read).collect()).await;
         }
         self.from = from + commits.len() as u64;
         Ok(CommitBatch { commits, heartbeat })

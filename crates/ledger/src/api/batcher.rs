@@ -63,4 +63,3 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
         }
     }
 }
-

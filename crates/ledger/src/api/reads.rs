@@ -13,11 +13,9 @@ use super::{
     server::{Answer, Api, Credential},
     views::{self, Quantity, render},
 };
-use crate::{
-    rules::{
-        Allocation, BankId, Ledger, Party, Payee, Refusal, State, read_listing, read_settlement,
-        read_submission,
-    },
+use crate::rules::{
+    Allocation, BankId, Ledger, Party, Payee, Refusal, State, read_listing, read_settlement,
+    read_submission,
 };
 
 #[derive(Clone, Copy, Deserialize)]
@@ -37,7 +35,9 @@ impl Api {
                 let (number, time) = (Quantity::from(head.number), Quantity::from(head.time_ms));
                 json!({ "number": number, "hash": head.hash, "time": time })
             }),
-            Read::GetParty => self.summary(fields, |_| json!({ "party": self.charter.name(party) })),
+            Read::GetParty => {
+                self.summary(fields, |_| json!({ "party": self.charter.name(party) }))
+            }
             Read::GetConfirmers => self.summary(fields, |ledger| {
                 let epoch = Quantity::from(ledger.heartbeat().confirmers_epoch);
                 json!({ "epoch": epoch, "confirmers": ledger.confirmers() })
@@ -109,8 +109,10 @@ impl Api {
     async fn get_commit(&self, mut fields: Fields<'_>) -> Answer {
         let number = fields.number("number")?;
         fields.finish()?;
-        self.history(move |view, _| render(&read_submission(number, view).as_ref().map(views::commit)))
-            .await
+        self.history(move |view, _| {
+            render(&read_submission(number, view).as_ref().map(views::commit))
+        })
+        .await
     }
 
     async fn get_updates(&self, party: Party, mut fields: Fields<'_>) -> Answer {
@@ -122,7 +124,10 @@ impl Api {
         self.history(move |view, charter| {
             let last = recent.last.into();
             let updates = recent.read(limit, view);
-            render(&views::UpdatePage { updates: views::updates(party, after, &updates, charter), last })
+            render(&views::UpdatePage {
+                updates: views::updates(party, after, &updates, charter),
+                last,
+            })
         })
         .await
     }
@@ -132,7 +137,8 @@ impl Api {
         let state: Option<State> = fields.optional("state", Fields::take)?;
         let side: Option<Side> = fields.optional("role", Fields::take)?;
         let cursor = fields.optional("cursor", Fields::number)?.unwrap_or(0);
-        let limit = fields.limit(limits::ALLOCATIONS_PER_DEFAULT_PAGE, limits::ALLOCATIONS_PER_PAGE)?;
+        let limit =
+            fields.limit(limits::ALLOCATIONS_PER_DEFAULT_PAGE, limits::ALLOCATIONS_PER_PAGE)?;
         fields.finish()?;
 
         let wanted = move |allocation: &Allocation| {

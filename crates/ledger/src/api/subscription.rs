@@ -4,7 +4,9 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::http::Extensions;
-use jsonrpsee::{PendingSubscriptionSink, SubscriptionSink, core::SubscriptionResult, types::Params};
+use jsonrpsee::{
+    PendingSubscriptionSink, SubscriptionSink, core::SubscriptionResult, types::Params,
+};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -49,7 +51,11 @@ pub async fn serve(
     }
 }
 
-async fn open(api: &Api, params: &Params<'_>, extensions: &Extensions) -> Result<Subscription, Error> {
+async fn open(
+    api: &Api,
+    params: &Params<'_>,
+    extensions: &Extensions,
+) -> Result<Subscription, Error> {
     let credential = Credential::of(extensions)?;
     let caller = api.admit(credential, |party| Read::GetUpdates.allows(party)).await?;
     let mut fields = Fields::new(params)?;
@@ -74,12 +80,14 @@ impl Subscription {
                     true => recent.read(UPDATES_PER_NOTIFICATION, &view),
                     false => off_thread(move || recent.read(UPDATES_PER_NOTIFICATION, &view)).await,
                 };
-                sink.send(render(&views::updates(self.party, self.after, &updates, &api.charter))).await?;
+                sink.send(render(&views::updates(self.party, self.after, &updates, &api.charter)))
+                    .await?;
                 self.after += updates.len() as u64;
             }
             if self.after >= last {
                 sleep(GATHER).await;
-                let stalled = |_| "this replica has lost touch with its leader; subscribe at another";
+                let stalled =
+                    |_| "this replica has lost touch with its leader; subscribe at another";
                 timeout(STALL, applied.changed()).await.map_err(stalled)??;
             }
         }

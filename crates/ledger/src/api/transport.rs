@@ -103,6 +103,7 @@ async fn answer<'a, S: RpcServiceT<MethodResponse = MethodResponse>>(
     let reply = service.call(request).await;
     let bytes = reply.as_json().get().len();
     let fits = bytes <= SMALL_REPLY_BYTES
-        || spent_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= limits::RESPONSE_BYTES as usize;
+        || spent_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes
+            <= limits::RESPONSE_BYTES as usize;
     Some(if fits { reply } else { MethodResponse::error(id, Error::ReplyTooLarge) })
 }

@@ -72,7 +72,11 @@ struct Pending {
     close: Option<Closure>,
 }
 
-pub fn allocation<'a>(id: B256, allocation: &Allocation, charter: &'a Charter) -> AllocationView<'a> {
+pub fn allocation<'a>(
+    id: B256,
+    allocation: &Allocation,
+    charter: &'a Charter,
+) -> AllocationView<'a> {
     let state = allocation.state();
     AllocationView {
         id,

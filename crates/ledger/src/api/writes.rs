@@ -27,7 +27,8 @@ pub struct Writer(Batcher<Write, Result<Done, Error>>);
 
 impl Writer {
     pub fn spawn(replica: &Replica<Ledger>) -> Self {
-        let shape = Shape { queue: QUEUED_WRITES, batch: WRITES_PER_ENTRY, lanes: ENTRIES_IN_FLIGHT };
+        let shape =
+            Shape { queue: QUEUED_WRITES, batch: WRITES_PER_ENTRY, lanes: ENTRIES_IN_FLIGHT };
         let replica = replica.clone();
         Self(Batcher::spawn(shape, move |writes| replicate(replica.clone(), writes)))
     }
@@ -43,7 +44,12 @@ async fn replicate(replica: Replica<Ledger>, writes: Vec<Write>) -> Vec<Result<D
 }
 
 impl Api {
-    pub async fn change(&self, method: Change, credential: Credential, params: &Params<'_>) -> Answer {
+    pub async fn change(
+        &self,
+        method: Change,
+        credential: Credential,
+        params: &Params<'_>,
+    ) -> Answer {
         // The machine checks the token again, so only a refusal needs this replica to be up to date.
         let party = match self.party(credential) {
             Ok(party) if method.allows(party) => party,
@@ -57,7 +63,9 @@ impl Api {
         let write = Write { party, token_hash: credential.0, command_id, action };
         let charter = &self.charter;
         Ok(match self.writer.0.submit(write).await.map_err(|_| Error::Busy)?? {
-            Done::Allocation(id, allocation) => views::allocation_or_deposit(id, &allocation, charter),
+            Done::Allocation(id, allocation) => {
+                views::allocation_or_deposit(id, &allocation, charter)
+            }
             Done::Frozen(bank, frozen) => {
                 render(&json!({ "bank": charter.name(Party::Bank(bank)), "frozen": frozen }))
             }
@@ -87,7 +95,8 @@ impl Api {
             Verdict::Committed => json!({ "outcome": "committed" }),
             Verdict::Rejected(rejection) => {
                 let (reason, message) = (<&str>::from(&rejection), rejection.to_string());
-                let mut reply = json!({ "outcome": "rejected", "reason": reason, "message": message });
+                let mut reply =
+                    json!({ "outcome": "rejected", "reason": reason, "message": message });
                 if let Rejection::LegFailed { index, reason } = rejection {
                     reply["leg"] = json!({ "index": Quantity(index.into()), "reason": reason });
                 }
@@ -130,7 +139,8 @@ fn action(method: Change, fields: &mut Fields, charter: &Charter) -> Result<Acti
         Change::RemoveConfirmer => Action::SetConfirmer(fields.name("participant")?, None),
         Change::RotateToken => {
             let (field, name) = ("party", fields.name("party")?);
-            let party = charter.party(&name).ok_or(Error::Unknown { field, what: "party", name })?;
+            let party =
+                charter.party(&name).ok_or(Error::Unknown { field, what: "party", name })?;
             Action::RotateToken(party, fields.hash("tokenHash")?)
         }
     })

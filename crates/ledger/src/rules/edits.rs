@@ -6,7 +6,8 @@ use kestrel_raft::{Bytes, Tables, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Allocation, BankId, Closure, Done, Kind, Ledger, Party, Payee, Refusal, State, holding::source, tables::LISTINGS,
+    Allocation, BankId, Closure, Done, Kind, Ledger, Party, Payee, Refusal, State, holding::source,
+    tables::LISTINGS,
 };
 
 /// A change to an existing allocation or deposit.

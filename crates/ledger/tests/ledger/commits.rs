@@ -1,0 +1,217 @@
+//! The commit settles everything or changes nothing.
+
+use alloy_primitives::{Address, B256, Bytes};
+use kestrel_ledger::rules::{Action, ChainRecord, Command, Edit, Reply, State, read_settlement};
+use kestrel_protocol::{
+    Confirmation, Leg, LegKind, Position, Proof, Reason, Submission,
+    ledger::{Rejection, Verdict},
+};
+use kestrel_raft::Machine;
+
+use crate::{
+    blocks::{self, CHAIN_ID, CIRCULATION, OPENING_CASH, WALLET, claim, key},
+    world::{World, leg, made},
+};
+
+/// A ledger at block 1, and three good legs of which the first is held.
+fn ready() -> (World, Vec<Leg>) {
+    let mut world = World::new();
+    let id = world.live(100, None);
+    world.commit(5, &[leg(0, id, 1)]);
+    let legs = vec![leg(1, id, 10), leg(2, id, 20), leg(3, id, 30)];
+    world.hold(6, &legs[..1]).unwrap();
+    (world, legs)
+}
+
+#[track_caller]
+fn assert_rejected(world: &mut World, submission: Submission, expected: Rejection) {
+    let before = world.clone();
+    assert_eq!(world.submit(submission), Verdict::Rejected(expected));
+    assert!(world.ledger == before.ledger && world.tables == before.tables, "it changed something");
+}
+
+#[track_caller]
+fn assert_doctored(expected: Rejection, doctor: impl Fn(&mut Submission)) {
+    let (mut world, legs) = ready();
+    let honest = world.next_block(10, &legs);
+    let mut doctored = honest.clone();
+    doctor(&mut doctored);
+    assert_rejected(&mut world, doctored.clone(), expected.clone());
+    assert_eq!(world.submit(honest), Verdict::Committed);
+    assert_rejected(&mut world, doctored, expected);
+}
+
+#[test]
+fn a_withdrawal_pays_the_recipient_and_the_backing_account_repays_the_owner() {
+    let (mut world, legs) = ready();
+    world.commit(10, &legs);
+    let (alder, birch) = (world.account("alder"), world.account("birch"));
+    assert_eq!((alder.free, alder.allocated), (OPENING_CASH - 39, 39));
+    assert_eq!((birch.free, world.ledger.backing()), (OPENING_CASH + 61, CIRCULATION - 61));
+    assert_eq!(read_settlement(legs[2].id, &world.tables).unwrap().block_number, 2);
+    assert_eq!((world.ledger.record().end, world.ledger.held_count()), (Position(10), 0));
+}
+
+#[test]
+fn a_claim_moves_a_whole_deposit_into_the_backing_account_even_while_it_is_being_cancelled() {
+    let mut world = World::new();
+    let deposit = Action::CreateDeposit { wallet: WALLET, amount: 50 };
+    let id = made(world.write("cedar", deposit).unwrap()).0;
+    assert_eq!(world.hold(0, &[claim(id, 49)]), Err(Reason::DepositMismatch));
+    let stranger = Leg { sender: Address::ZERO, ..claim(id, 50) };
+    assert_eq!(world.hold(1, &[stranger]), Err(Reason::DepositMismatch));
+    assert_eq!(world.hold(2, &[leg(0, id, 50)]), Err(Reason::AllocationMissing));
+    world.hold(3, &[claim(id, 50)]).unwrap();
+    assert_eq!(world.edit("cedar", id, Edit::CancelDeposit).unwrap().state(), State::Closing);
+
+    world.commit(4, &[claim(id, 50)]);
+    assert_eq!(world.allocation(id).state(), State::Spent);
+    let cedar = world.account("cedar");
+    assert_eq!((cedar.free, cedar.allocated), (OPENING_CASH - 50, 0));
+    assert_eq!(world.ledger.backing(), CIRCULATION + 50);
+    assert_eq!(world.hold(4, &[claim(id, 50)]), Err(Reason::AlreadySettled));
+}
+
+#[test]
+fn a_second_copy_is_committed_and_changes_nothing() {
+    let (mut world, legs) = ready();
+    let submission = world.next_block(10, &legs);
+    world.commit(10, &legs);
+    world.commit(11, &[]);
+    let before = world.clone();
+    assert_eq!(world.submit(submission), Verdict::Committed);
+    assert!(world.ledger == before.ledger && world.tables == before.tables);
+}
+
+#[test]
+fn a_leg_added_missing_reordered_or_altered_is_rejected() {
+    let doctors: [fn(&mut Vec<Leg>); 10] = [
+        |legs| legs.push(leg(4, legs[0].allocation, 1)),
+        |legs| legs.truncate(2),
+        Vec::clear,
+        |legs| legs.swap(0, 1),
+        |legs| legs[1].kind = LegKind::Deposit,
+        |legs| legs[1].id = B256::ZERO,
+        |legs| legs[1].sender = Address::ZERO,
+        |legs| legs[1].allocation = B256::ZERO,
+        |legs| legs[1].recipient = "cedar".into(),
+        |legs| legs[1].amount += 1,
+    ];
+    for doctor in doctors {
+        assert_doctored(Rejection::LegMismatch, |submission| doctor(&mut submission.legs));
+    }
+}
+
+#[test]
+fn a_wrong_gateway_proof_is_rejected() {
+    let (world, legs) = ready();
+    let running_hash = Leg::fold_all(world.ledger.record().running_hash, &legs);
+    let other_state = blocks::state(world.ledger.record().running_hash).1;
+    let other_account = blocks::state_proving(WALLET, running_hash).1;
+    let bad =
+        |doctor: &dyn Fn(&mut Submission)| assert_doctored(Rejection::BadGatewayProof, doctor);
+    bad(&|s| (s.gateway_proof, s.legs) = (other_state.clone(), Vec::new()));
+    bad(&|s| s.gateway_proof.storage_proof = other_state.storage_proof.clone());
+    bad(&|s| s.gateway_proof = other_account.clone());
+    bad(&|s| s.gateway_proof = Default::default());
+    bad(&|s| drop(s.gateway_proof.account_proof.remove(0)));
+    bad(&|s| drop(s.gateway_proof.storage_proof.pop()));
+    bad(&|s| s.gateway_proof.storage_proof.push(Bytes::from_static(b"\xc2\x20\x01")));
+    bad(&|s| s.gateway_proof.account_proof[0] = Bytes::from_static(b"junk"));
+}
+
+#[test]
+fn a_proof_for_another_block_or_from_another_key_is_rejected() {
+    let sign =
+        |s: &Submission, block, by| Proof::sign(CHAIN_ID, s.header.parent_hash, block, &key(by));
+    assert_doctored(Rejection::BadProof, |s| s.proof = sign(s, B256::ZERO, "prover"));
+    assert_doctored(Rejection::BadProof, |s| s.proof = sign(s, s.header.hash(), "north"));
+}
+
+#[test]
+fn a_missing_or_foreign_confirmation_is_rejected() {
+    let missing = Rejection::MissingConfirmation { participant: "west".into() };
+    let foreign = |name: &str| Rejection::ForeignConfirmation { participant: name.into() };
+    let sign = |s: &Submission, block, name, by| {
+        Confirmation::sign(CHAIN_ID, block, &s.proof, name, &key(by))
+    };
+    assert_doctored(missing.clone(), |s| s.confirmations.truncate(2));
+    assert_doctored(missing.clone(), |s| s.confirmations[2] = sign(s, B256::ZERO, "west", "west"));
+    assert_doctored(missing, |s| s.confirmations[2] = sign(s, s.header.hash(), "west", "north"));
+    assert_doctored(foreign("north"), |s| s.confirmations[2] = s.confirmations[0].clone());
+    assert_doctored(foreign("east"), |s| {
+        s.confirmations.push(sign(s, s.header.hash(), "east", "east"));
+    });
+}
+
+#[test]
+fn a_manifest_that_was_changed_or_goes_back_is_rejected() {
+    assert_doctored(Rejection::WrongManifest, |s| s.manifest.end = Position(11));
+    let (mut world, legs) = ready();
+    let backwards = world.next_block(4, &legs);
+    assert_rejected(&mut world, backwards, Rejection::WrongManifest);
+}
+
+#[test]
+fn a_wrong_parent_a_skipped_height_and_a_rival_that_lost_are_rejected() {
+    let (mut world, legs) = ready();
+    let head = world.ledger.record();
+    let orphan = blocks::submission(ChainRecord { hash: B256::ZERO, ..head }, 10, &legs);
+    assert_rejected(&mut world, orphan, Rejection::WrongParent { head: head.hash });
+    let skipping = blocks::submission(ChainRecord { number: 2, ..head }, 10, &legs);
+    assert_rejected(&mut world, skipping, Rejection::WrongNumber { expected: 2 });
+    let rival = world.next_block(9, &[]);
+    world.commit(10, &legs);
+    assert_rejected(&mut world, rival, Rejection::WrongNumber { expected: 3 });
+}
+
+#[test]
+fn a_failing_last_leg_sinks_the_block_and_settles_none() {
+    let (mut world, legs) = ready();
+    let id = legs[0].allocation;
+    let cases = [
+        (leg(0, id, 1), Reason::AlreadySettled),
+        (legs[0].clone(), Reason::AlreadySettled),
+        (leg(4, id, 40), Reason::AllocationInsufficient),
+        (leg(4, B256::ZERO, 1), Reason::AllocationMissing),
+        (blocks::withdrawal(4, id, "cedar", 1), Reason::WrongRecipient),
+        (Leg { sender: Address::ZERO, ..leg(4, id, 1) }, Reason::WrongDrawer),
+        (claim(id, 1), Reason::DepositMissing),
+    ];
+    for (last, reason) in cases {
+        let submission = world.next_block(10, &[&legs[..], &[last]].concat());
+        assert_rejected(&mut world, submission, Rejection::LegFailed { index: 3, reason });
+    }
+}
+
+#[test]
+fn what_changes_between_examining_and_applying_is_noticed() {
+    let apply_after = |change: &dyn Fn(&mut World)| {
+        let (mut world, legs) = ready();
+        let submission = world.next_block(10, &legs);
+        let basis = world.ledger.basis_for(&submission.header, &world.tables);
+        let examined = Box::new(basis.examine(world.charter.params(), submission).unwrap());
+        change(&mut world);
+        world.ledger.apply(world.now_ms, Command::Commit(examined), &mut world.tables)
+    };
+    let rejected = |rejection| Reply::Commit(Verdict::Rejected(rejection));
+    let add_east = Action::SetConfirmer("east".into(), Some(Box::new(key("east").public())));
+    assert_eq!(
+        apply_after(&|world| drop(world.write("operator", add_east.clone()).unwrap())),
+        rejected(Rejection::MissingConfirmation { participant: "east".into() })
+    );
+    assert_eq!(
+        apply_after(&|world| world.commit(7, &[])),
+        rejected(Rejection::WrongNumber { expected: 3 })
+    );
+}
+
+#[test]
+fn a_removed_participant_need_not_confirm() {
+    let (mut world, legs) = ready();
+    world.write("operator", Action::SetConfirmer("west".into(), None)).unwrap();
+    let mut submission = world.next_block(10, &legs);
+    submission.confirmations.truncate(2);
+    assert_eq!(world.submit(submission), Verdict::Committed);
+    assert_eq!(world.ledger.heartbeat().confirmers_epoch, 1);
+}

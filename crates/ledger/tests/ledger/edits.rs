@@ -1,0 +1,75 @@
+//! Commands: once each, and only by the party that may give them.
+
+use kestrel_ledger::rules::{Action, Edit, Party, Refusal, State, token_hash};
+
+use crate::{
+    blocks::OPENING_CASH,
+    world::{World, made},
+};
+
+#[test]
+fn a_repeated_command_returns_its_first_result_even_if_that_was_a_refusal() {
+    let mut world = World::new();
+    let first = world.write_as("alder", "a", world.offer(OPENING_CASH, None));
+    let refused = world.write_as("alder", "b", world.offer(1, None));
+    assert_eq!(refused, Err(Refusal::InsufficientFunds { free: 0 }));
+    world.edit("alder", made(first.clone().unwrap()).0, Edit::Revoke).unwrap();
+
+    assert_eq!(world.write_as("alder", "a", world.offer(OPENING_CASH, None)), first);
+    assert_eq!(world.write_as("alder", "b", world.offer(1, None)), refused);
+    assert_eq!(world.write_as("alder", "a", world.offer(1, None)), Err(Refusal::CommandIdReused));
+    assert_eq!(world.account("alder").free, OPENING_CASH);
+    assert!(world.write_as("cedar", "a", world.offer(1, None)).is_ok(), "IDs are per party");
+}
+
+#[test]
+fn each_edit_belongs_to_one_side_and_outsiders_see_no_allocation() {
+    let mut world = World::new();
+    let id = world.live(10, None);
+    let owners = [Edit::TopUp(1), Edit::Reduce(1), Edit::Revoke].map(|edit| (edit, "birch"));
+    let recipients = [Edit::Accept, Edit::WithdrawAcceptance].map(|edit| (edit, "alder"));
+    for (edit, other_side) in owners.into_iter().chain(recipients) {
+        for party in [other_side, "operator", "builder"] {
+            assert_eq!(world.edit(party, id, edit), Err(Refusal::Forbidden));
+        }
+        assert_eq!(world.edit("cedar", id, edit), Err(Refusal::AllocationMissing));
+    }
+    assert_eq!(world.edit("alder", id, Edit::CancelDeposit), Err(Refusal::DepositMissing));
+    let freeze = Action::SetFrozen(world.bank("birch"), true);
+    assert_eq!(world.write("alder", freeze), Err(Refusal::Forbidden));
+}
+
+#[test]
+fn an_ended_allocation_takes_no_edit() {
+    let mut world = World::new();
+    let [spent, revoked] = [(); 2].map(|()| world.live(10, None));
+    let expired = world.live(10, Some(2_000));
+    assert_eq!(world.edit("alder", spent, Edit::Reduce(10)).unwrap().state(), State::Spent);
+    world.edit("alder", revoked, Edit::Revoke).unwrap();
+    world.pass(1_000);
+    assert_eq!(world.edit("alder", spent, Edit::TopUp(1)), Err(Refusal::AllocationSpent));
+    assert_eq!(world.edit("birch", revoked, Edit::Accept), Err(Refusal::AllocationRevoked));
+    assert_eq!(world.edit("alder", expired, Edit::Revoke), Err(Refusal::AllocationExpired));
+    assert_eq!(world.write("alder", world.offer(1, Some(2_000))), Err(Refusal::ExpiryInPast));
+    assert_eq!(world.ledger.open_count(), 0);
+}
+
+#[test]
+fn a_rotated_token_stops_working_inside_the_machine() {
+    let mut world = World::new();
+    let alder = Party::Bank(world.bank("alder"));
+    let taken = world.write("operator", Action::RotateToken(alder, token_hash("birch")));
+    assert_eq!(taken, Err(Refusal::TokenInUse));
+    world.write("operator", Action::RotateToken(alder, token_hash("new"))).unwrap();
+    assert_eq!(world.write("alder", world.offer(1, None)), Err(Refusal::Unauthenticated));
+    assert_eq!(world.ledger.authenticate(token_hash("new")), Some(alder));
+}
+
+#[test]
+fn the_last_confirmer_stays() {
+    let mut world = World::new();
+    let mut remove = |name: &str| world.write("operator", Action::SetConfirmer(name.into(), None));
+    assert!(remove("north").is_ok() && remove("south").is_ok());
+    assert_eq!(remove("south"), Err(Refusal::UnknownConfirmer));
+    assert_eq!(remove("west"), Err(Refusal::LastConfirmer));
+}

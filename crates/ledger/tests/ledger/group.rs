@@ -1,0 +1,147 @@
+//! Three real replicas on loopback, and a plain HTTP client for them.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
+};
+
+use alloy_primitives::B256;
+use jsonrpsee::ws_client::{HeaderMap, WsClient, WsClientBuilder};
+use kestrel_ledger::rules::ChainRecord;
+use kestrel_net::{Net, Node, OpeningTokens, Secrets, testing::TestCluster};
+use kestrel_protocol::{Role, Submission};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::{
+    blocks::{self, BANKS, key},
+    world::World,
+};
+
+const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
+/// Only ends a test that has hung.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Group {
+    pub cluster: TestCluster,
+    pub nodes: Vec<Node>,
+    http: reqwest::Client,
+    turn: AtomicU64,
+    _dir: TempDir,
+}
+
+impl Group {
+    /// Each party's token is its name.
+    pub async fn start() -> Self {
+        let dir = TempDir::new().unwrap();
+        let others = [("builder-1", Role::Builder), ("rpc-1", Role::Rpc)];
+        let layout = [&LEDGERS.map(|name| (name, Role::Ledger))[..], &others].concat();
+        let cluster = TestCluster::new(dir.path(), &blocks::genesis(), &layout);
+        let tokens = OpeningTokens {
+            operator: "operator".into(),
+            builder: "builder".into(),
+            banks: BANKS.map(|name| (name.to_owned(), name.to_owned())).into(),
+        };
+        let secrets =
+            Secrets { ledger_key: Some(key("ledger")), tokens: Some(tokens), ..Default::default() };
+        let mut nodes = Vec::new();
+        for name in LEDGERS {
+            let node = cluster.open(name, secrets.clone(), None).await;
+            tokio::spawn(kestrel_ledger::run(node.clone()));
+            nodes.push(node);
+        }
+        until(|| nodes.iter().all(|node| node.health.is_ready())).await;
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        Self { cluster, nodes, http, turn: AtomicU64::new(0), _dir: dir }
+    }
+
+    pub fn builder(&self) -> Net {
+        self.cluster.client("builder-1", Role::Builder)
+    }
+
+    /// Each replica in turn, so that every test also shows that any of them will do.
+    fn url(&self) -> &str {
+        let turn = self.turn.fetch_add(1, Ordering::Relaxed) as usize;
+        self.cluster.topology.nodes[turn % LEDGERS.len()].url.as_ref().unwrap()
+    }
+
+    pub async fn post(&self, token: Option<&str>, body: String) -> reqwest::Response {
+        let mut request = self.http.post(self.url()).header("content-type", "application/json");
+        if let Some(token) = token {
+            request = request.bearer_auth(token);
+        }
+        request.body(body).send().await.unwrap()
+    }
+
+    /// The result, or the error's `data`. Like a real client, it asks again while in doubt.
+    pub async fn send(
+        &self,
+        token: Option<&str>,
+        method: &str,
+        params: Value,
+    ) -> Result<Value, Value> {
+        let body = request(method, params).to_string();
+        let answered = async {
+            loop {
+                let mut reply: Value = self.post(token, body.clone()).await.json().await.unwrap();
+                match reply.get("error") {
+                    None => return Ok(reply["result"].take()),
+                    Some(error) if error["data"]["reason"] == "unavailable" => {}
+                    Some(error) => return Err(error["data"].clone()),
+                }
+            }
+        };
+        tokio::time::timeout(PATIENCE, answered).await.unwrap()
+    }
+
+    pub async fn read(&self, party: &str, method: &str, params: Value) -> Value {
+        self.send(Some(party), method, json!([params])).await.unwrap()
+    }
+
+    pub async fn write(&self, party: &str, method: &str, params: Value) -> Value {
+        self.read(party, method, self.command(params)).await
+    }
+
+    pub fn command(&self, mut params: Value) -> Value {
+        params["commandId"] = json!(self.turn.fetch_add(3, Ordering::Relaxed).to_string());
+        params
+    }
+
+    /// An accepted allocation of 100 from alder to birch.
+    pub async fn live(&self) -> B256 {
+        let id = self.write("alder", "createAllocation", offer()).await["id"].take();
+        self.write("birch", "acceptAllocation", json!({ "id": id })).await;
+        serde_json::from_value(id).unwrap()
+    }
+
+    pub async fn socket(&self, token: Option<&str>) -> WsClient {
+        let mut headers = HeaderMap::new();
+        if let Some(token) = token {
+            headers.insert("authorization", format!("Bearer {token}").parse().unwrap());
+        }
+        let builder = WsClientBuilder::default().set_headers(headers);
+        builder.build(self.url().replace("http", "ws")).await.unwrap()
+    }
+}
+
+pub fn offer() -> Value {
+    json!({ "recipient": "birch", "amount": "0x64", "drawer": "any" })
+}
+
+pub fn request(method: &str, params: Value) -> Value {
+    json!({ "jsonrpc": "2.0", "id": 1, "method": format!("harrowgate_{method}"), "params": params })
+}
+
+pub fn first_block(legs: &[kestrel_protocol::Leg]) -> Submission {
+    let genesis: ChainRecord = World::new().ledger.record();
+    blocks::submission(genesis, 10, legs)
+}
+
+pub async fn until(done: impl Fn() -> bool) {
+    let waiting = async {
+        while !done() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, waiting).await.unwrap();
+}

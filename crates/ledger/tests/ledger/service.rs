@@ -1,0 +1,120 @@
+//! Builders and banks on a real group.
+
+use std::collections::BTreeSet;
+
+use jsonrpsee::{core::client::SubscriptionClientT, rpc_params};
+use kestrel_ledger::rules::token_hash;
+use kestrel_protocol::{
+    Reason, Role,
+    ledger::{CheckLegs, FollowCommits, GetHead, Hold, HoldAnswer, Verdict},
+};
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use crate::{
+    group::{Group, PATIENCE, first_block, offer, request, until},
+    world::{leg, tx},
+};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_held_leg_outlasts_a_revocation_and_everyone_hears_of_its_commit() {
+    let group = Group::start().await;
+    let (id, net) = (group.live().await, group.builder());
+    let (ledger, mut feed) = (net.group(Role::Ledger), net.feed(FollowCommits { from: 1 }));
+    let legs = [leg(0, id, 30)];
+    let hold = Hold { txs: vec![tx(1, &legs), tx(2, &[leg(1, id, 71)])], needed_ms: 1_000 };
+    let answers = ledger.call(&hold, PATIENCE).await.unwrap();
+    let [HoldAnswer::Held { until_ms }, HoldAnswer::Denied(_)] = answers[..] else {
+        panic!("{answers:?}")
+    };
+
+    let closing = json!({
+        "id": id, "owner": "alder", "recipient": "birch", "drawer": "any",
+        "amount": "0x1e", "held": "0x1e", "state": "closing",
+        "closesBy": format!("{until_ms:#x}"), "pending": { "close": "revoke" },
+    });
+    assert_eq!(group.write("alder", "revokeAllocation", json!({ "id": id })).await, closing);
+    let rpc = group.cluster.client("rpc-1", Role::Rpc).group(Role::Ledger);
+    let checked = rpc.call(&CheckLegs(vec![leg(2, id, 1)]), PATIENCE).await;
+    assert_eq!(checked, Ok(Some(Reason::AllocationRevoked)));
+
+    let submission = first_block(&legs);
+    assert_eq!(ledger.call(&submission, PATIENCE).await, Ok(Verdict::Committed));
+    assert_eq!(ledger.call(&GetHead, PATIENCE).await.unwrap().hash, submission.header.hash());
+    let commit = loop {
+        if let Some(commit) = timeout(PATIENCE, feed.next()).await.unwrap().commits.pop() {
+            break commit;
+        }
+    };
+    assert_eq!(commit.header, submission.header);
+    assert_eq!(group.read("birch", "getAllocation", json!({ "id": id })).await["state"], "revoked");
+    assert_eq!(
+        group.read("birch", "getWithdrawal", json!({ "id": legs[0].id })).await["amount"],
+        "0x1e"
+    );
+
+    let mut kept =
+        group.read("operator", "getCommit", json!({ "number": "0x1" })).await["submission"].take();
+    assert_eq!(
+        group.read("builder", "commit", kept.clone()).await,
+        json!({ "outcome": "committed" })
+    );
+    kept["legs"][0]["amount"] = json!("0x1f");
+    assert_eq!(group.read("builder", "commit", kept).await["reason"], "leg_mismatch");
+    assert!(group.read("operator", "getCommit", json!({ "number": "0x2" })).await.is_null());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_is_listed_in_pages_and_pushed_without_gaps_until_the_token_is_rotated() {
+    const COUNT: usize = 1_200;
+    let group = Group::start().await;
+    let calls = (0..COUNT).map(|_| request("createAllocation", json!([group.command(offer())])));
+    let body = json!(calls.collect::<Vec<_>>()).to_string();
+    let replies: Vec<Value> = group.post(Some("alder"), body).await.json().await.unwrap();
+    let created: BTreeSet<_> = replies.iter().map(|r| r["result"]["id"].to_string()).collect();
+    assert_eq!(created.len(), COUNT);
+
+    let (mut listed, mut cursor) = (Vec::new(), json!("0x0"));
+    while !cursor.is_null() {
+        let filter = json!({ "role": "recipient", "state": "offered", "cursor": cursor });
+        let mut page = group.read("birch", "listAllocations", filter).await;
+        listed.extend(page["allocations"].as_array().unwrap().iter().map(|a| a["id"].to_string()));
+        cursor = page["cursor"].take();
+    }
+    assert_eq!((listed.len(), BTreeSet::from_iter(listed)), (COUNT, created));
+    let owned = group.read("birch", "listAllocations", json!({ "role": "owner" })).await;
+    assert_eq!(owned, json!({ "allocations": [], "cursor": null }));
+
+    let socket = group.socket(Some("birch")).await;
+    let params = rpc_params![json!({ "after": "0x5" })];
+    let subscribed =
+        socket.subscribe("harrowgate_subscribeUpdates", params, "harrowgate_unsubscribeUpdates");
+    let mut subscription = subscribed.await.unwrap();
+    group.live().await;
+    let mut pushed = Vec::<Value>::new();
+    while pushed.len() < COUNT + 2 - 5 {
+        let next: Option<Result<Vec<Value>, _>> =
+            timeout(PATIENCE, subscription.next()).await.unwrap();
+        pushed.extend(next.unwrap().unwrap());
+    }
+    assert!(pushed.iter().zip(6..).all(|(update, seq)| update["seq"] == format!("{seq:#x}")));
+    let read =
+        group.read("birch", "getUpdates", json!({ "after": "0x5", "limit": "0x2710" })).await;
+    assert_eq!(read["updates"], json!(pushed));
+
+    let rotation = json!({ "party": "birch", "tokenHash": token_hash("new") });
+    group.write("operator", "rotateToken", rotation).await;
+    assert!(timeout(PATIENCE, subscription.next()).await.unwrap().is_none());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_without_a_quorum_is_not_ready_and_serves_no_read_or_heartbeat() {
+    let group = Group::start().await;
+    group.nodes[1..].iter().for_each(|node| node.net.close());
+    until(|| !group.nodes[0].health.is_ready()).await;
+    let alone = group.builder().peer("ledger-1");
+    assert!(alone.stream(&FollowCommits { from: 1 }, PATIENCE).await.is_err());
+    let body = request("getHead", json!([])).to_string();
+    let reply: Value = group.post(Some("alder"), body).await.json().await.unwrap();
+    assert_eq!(reply["error"]["data"]["reason"], "unavailable");
+}
