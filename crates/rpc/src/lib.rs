@@ -1,1 +1,50 @@
 //! Ethereum JSON-RPC for wallets.
+//!
+//! ```text
+//! wallet -> api -> door ------------------> LOG ----+
+//!            |  \-> locator (asks the leader)       |      HARROWGATE's commits
+//!            |                                      v        v
+//!            +-- reads <- view, open, pending <- tracker <- driver (one thread, owns the Chain)
+//!            +-- reads <- history (disk) <- writer, backfill
+//!            +-- pushes <- watchers, view
+//! ```
+//!
+//! # Invariants
+//!
+//! - Only a commit from Harrowgate's feed makes anything `finalized` or `refused`.
+//! - A block, its receipts and its state appear together, in one published view.
+//! - A transaction is among the open ones or in the history, and is written there before it is
+//!   forgotten here. A status is `null` only on the word of the log's leader.
+//! - Every error from a send, but "in doubt", means that the log did not have the transaction.
+//! - No request executes anything on the driver's thread, and the driver waits for no client.
+//!
+//! # Crash recovery
+//!
+//! Nothing here is irreplaceable. A block is offered as a checkpoint only once the history has
+//! synced it, so a restart replays into the history with no gap. A node that starts from a snapshot
+//! fetches the earlier blocks. The public port opens only when the node has reached the head that
+//! Harrowgate reported after it started, so `finalized` never goes back.
+
+mod api;
+mod archive;
+mod batcher;
+mod door;
+mod driver;
+mod error;
+mod history;
+mod limits;
+mod live_block;
+mod locator;
+mod node;
+mod open;
+mod pending;
+mod progress;
+mod shared;
+mod status;
+mod tracker;
+mod view;
+mod vitals;
+mod watchers;
+mod workers;
+
+pub use node::run;

@@ -1,0 +1,137 @@
+//! The JSON-RPC methods, and the server that carries them over HTTP and WebSocket.
+
+mod batch;
+mod blocks;
+mod fees;
+mod filters;
+mod kestrel;
+mod logs;
+mod params;
+mod render;
+mod server;
+mod state;
+mod subscriptions;
+
+use std::{future::Future, sync::Arc};
+
+use alloy_primitives::{Address, Bytes, U64};
+use jsonrpsee::RpcModule;
+use kestrel_net::{Group, Net};
+use kestrel_protocol::{Role, TxHash};
+use serde::Serialize;
+use serde_json::value::RawValue;
+
+pub use self::server::router;
+use self::{filters::Filters, params::Args, subscriptions::Subscriptions};
+use crate::{
+    door::Door,
+    error::{Error, Result},
+    locator::Locator,
+    shared::Shared,
+    workers::Workers,
+};
+
+const SEND: &str = "eth_sendRawTransaction";
+
+pub struct Api {
+    shared: Arc<Shared>,
+    door: Door,
+    locator: Arc<Locator>,
+    ledger: Group,
+    workers: Workers,
+    filters: Filters,
+    subscriptions: Subscriptions,
+}
+
+type Json = Box<RawValue>;
+type Params = jsonrpsee::types::Params<'static>;
+
+impl Api {
+    pub fn spawn(shared: Arc<Shared>, net: &Net) -> Self {
+        let locator = Arc::new(Locator::spawn(shared.clone(), net.group(Role::Log)));
+        Self {
+            door: Door::spawn(shared.clone(), locator.clone(), net.group(Role::Log)),
+            ledger: net.group(Role::Ledger),
+            workers: Workers::new(),
+            filters: Filters::default(),
+            subscriptions: Subscriptions::default(),
+            locator,
+            shared,
+        }
+    }
+
+    /// Does a read that takes real work, and serializes its result, on a worker's thread.
+    async fn work<T: Serialize>(
+        &self,
+        read: impl FnOnce(&Shared) -> Result<T> + Send + 'static,
+    ) -> Result<Json> {
+        let shared = self.shared.clone();
+        self.workers.run(move || json(&read(&shared)?)).await
+    }
+}
+
+fn json(value: &impl Serialize) -> Result<Json> {
+    serde_json::value::to_raw_value(value).map_err(|error| Error::Unavailable(error.to_string()))
+}
+
+/// The table of methods while it is being filled.
+struct Methods(RpcModule<Api>);
+
+impl Methods {
+    fn all(api: Api) -> RpcModule<Api> {
+        let mut methods = Self(RpcModule::new(api));
+        methods.add(SEND, send);
+        methods.add_plain("eth_chainId", |shared| U64::from(shared.params.chain_id));
+        methods.add_plain("net_version", |shared| shared.params.chain_id.to_string());
+        methods.add_plain("net_listening", |_| true);
+        methods
+            .add_plain("web3_clientVersion", |_| concat!("kestrel/v", env!("CARGO_PKG_VERSION")));
+        methods.add_plain("eth_syncing", |_| false);
+        methods.add_plain("eth_coinbase", |shared| shared.params.operator);
+        methods.add_plain("eth_accounts", |_| Vec::<Address>::new());
+        blocks::register(&mut methods);
+        state::register(&mut methods);
+        fees::register(&mut methods);
+        logs::register(&mut methods);
+        filters::register(&mut methods);
+        kestrel::register(&mut methods);
+        subscriptions::register(&mut methods);
+        methods.0
+    }
+
+    fn add<Reply, Replying>(
+        &mut self,
+        name: &'static str,
+        method: impl Fn(Arc<Api>, Params) -> Replying + Clone + Send + Sync + 'static,
+    ) where
+        Reply: Serialize + Clone + 'static,
+        Replying: Future<Output = Result<Reply>> + Send,
+    {
+        let added = self.0.register_async_method(name, move |params, api, _| method(api, params));
+        added.expect("each method is added once");
+    }
+
+    /// Adds a method that takes no parameters and cannot fail.
+    fn add_plain<Reply>(&mut self, name: &'static str, method: fn(&Shared) -> Reply)
+    where
+        Reply: Serialize + Clone + Send + 'static,
+    {
+        self.add(name, move |api, _| std::future::ready(Ok(method(&api.shared))));
+    }
+}
+
+async fn send(api: Arc<Api>, params: Params) -> Result<TxHash> {
+    let raw: Bytes = Args::new(&params).required("transaction")?;
+    drop(params);
+    let sent = api.door.send(raw).await;
+    if let Err(error) = &sent {
+        let reason = match error {
+            Error::Rejected { reason, .. } => reason,
+            Error::AlreadyRefused { .. } => "refused",
+            Error::InDoubt(_) => "in_doubt",
+            _ => "busy",
+        };
+        metrics::counter!("kestrel_rpc_sends_failed_total", "reason" => reason).increment(1);
+    }
+    sent
+}

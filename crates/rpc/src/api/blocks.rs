@@ -1,0 +1,109 @@
+//! Blocks, transactions and receipts.
+
+use std::sync::Arc;
+
+use alloy_eips::{BlockId, BlockNumberOrTag};
+use alloy_primitives::U64;
+use alloy_rpc_types_eth::{BlockTransactions, Index, Transaction};
+use kestrel_protocol::{BlockHash, TxHash};
+
+use super::{
+    Api, Args, Json, Methods, Params,
+    render::{self, ReceiptReply},
+};
+use crate::{
+    archive::{BlockReader, FoundTx},
+    error::Result,
+    history::Outcome,
+};
+
+pub fn register(methods: &mut Methods) {
+    methods.add_plain("eth_blockNumber", |shared| U64::from(shared.head_number()));
+    methods.add("eth_getBlockByNumber", |api, params| block(api, params, by_number));
+    methods.add("eth_getBlockByHash", |api, params| block(api, params, by_hash));
+    methods
+        .add("eth_getBlockTransactionCountByNumber", |api, params| count(api, params, by_number));
+    methods.add("eth_getBlockTransactionCountByHash", |api, params| count(api, params, by_hash));
+    methods
+        .add("eth_getTransactionByBlockNumberAndIndex", |api, params| at(api, params, by_number));
+    methods.add("eth_getTransactionByBlockHashAndIndex", |api, params| at(api, params, by_hash));
+    methods.add("eth_getBlockReceipts", block_receipts);
+    methods.add("eth_getTransactionByHash", transaction);
+    methods.add("eth_getTransactionReceipt", receipt);
+}
+
+/// Reads a method's first parameter, which names a block.
+type Naming = fn(&mut Args) -> Result<BlockId>;
+
+fn by_number(args: &mut Args) -> Result<BlockId> {
+    args.required::<BlockNumberOrTag>("block").map(BlockId::from)
+}
+
+fn by_hash(args: &mut Args) -> Result<BlockId> {
+    args.required::<BlockHash>("blockHash").map(BlockId::from)
+}
+
+fn placed(block: &BlockReader, index: u32, outcome: &Outcome) -> Result<Transaction> {
+    render::transaction(&outcome.raw, outcome.sender, Some((block.header(), index)))
+}
+
+async fn block(api: Arc<Api>, params: Params, naming: Naming) -> Result<Json> {
+    let mut args = Args::new(&params);
+    let id = naming(&mut args)?;
+    let is_full = args.optional("hydratedTransactions")?.unwrap_or(false);
+    api.work(move |shared| {
+        let Some(block) = shared.block(&shared.view(), id)? else { return Ok(None) };
+        let transactions = match is_full {
+            true => BlockTransactions::Full(block.map(|at, outcome| placed(&block, at, outcome))?),
+            false => BlockTransactions::Hashes(block.tx_hashes()?),
+        };
+        Ok(Some(render::block(&block.summary, transactions)))
+    })
+    .await
+}
+
+async fn count(api: Arc<Api>, params: Params, naming: Naming) -> Result<Option<U64>> {
+    let block = api.shared.block(&api.shared.view(), naming(&mut Args::new(&params))?)?;
+    Ok(block.map(|block| U64::from(block.summary.included)))
+}
+
+async fn at(api: Arc<Api>, params: Params, naming: Naming) -> Result<Option<Transaction>> {
+    let mut args = Args::new(&params);
+    let id = naming(&mut args)?;
+    let Index(index) = args.required("transactionIndex")?;
+    let block = api.shared.block(&api.shared.view(), id)?;
+    let block = block.filter(|block| index < block.summary.included as usize);
+    block.map(|block| placed(&block, index as u32, &block.outcome(index as u32)?)).transpose()
+}
+
+async fn block_receipts(api: Arc<Api>, params: Params) -> Result<Json> {
+    let id: BlockId = Args::new(&params).required("block")?;
+    api.work(move |shared| {
+        let block = shared.block(&shared.view(), id)?.filter(|_| !id.is_pending());
+        let receipts = |block: BlockReader| {
+            block.map(|index, outcome| render::receipt(outcome, (block.header(), index)))
+        };
+        block.map(receipts).transpose()
+    })
+    .await
+}
+
+async fn transaction(api: Arc<Api>, params: Params) -> Result<Option<Transaction>> {
+    let hash: TxHash = Args::new(&params).required("transactionHash")?;
+    let found = api.locator.find_tx(hash, true).await?;
+    let rendered = found.map(|found| match found {
+        FoundTx::Open(tx) => render::transaction(&tx.raw, tx.sender, None),
+        FoundTx::Final(block, index) => placed(&block, index, &block.outcome(index)?),
+    });
+    rendered.transpose()
+}
+
+async fn receipt(api: Arc<Api>, params: Params) -> Result<Option<ReceiptReply>> {
+    let hash: TxHash = Args::new(&params).required("transactionHash")?;
+    match api.locator.find_tx(hash, false).await? {
+        Some(FoundTx::Final(block, index)) => {
+            render::receipt(&block.outcome(index)?, (block.header(), index)).map(Some)
+        }
+        _ => Ok(None),
+    }
+}

@@ -1,0 +1,130 @@
+//! Filters that a client polls. They live in this node's memory and end when left idle.
+
+use std::{sync::Arc, time::Instant};
+
+use alloy_eips::BlockNumberOrTag;
+use alloy_primitives::{U128, map::HashMap};
+use alloy_rpc_types_eth::Filter;
+use parking_lot::Mutex;
+
+use super::{Api, Args, Json, Methods, Params, json, logs};
+use crate::{
+    error::{Error, Result},
+    limits::{FILTER_IDLE_TIME, FILTERS, LOG_RANGE_BLOCKS},
+    shared::Shared,
+    watchers::{Interest, Watch},
+};
+
+pub fn register(methods: &mut Methods) {
+    methods.add("eth_newFilter", new_log_filter);
+    methods.add("eth_newBlockFilter", |api, _| async move {
+        api.filters.install(Cursor::Blocks { next: api.shared.head_number() + 1 })
+    });
+    methods.add("eth_newPendingTransactionFilter", |api, _| async move {
+        api.filters.expire();
+        api.filters.install(Cursor::Transactions(api.shared.watchers.watch(Interest::arrivals())?))
+    });
+    methods.add("eth_uninstallFilter", |api, params| async move {
+        let id = Args::new(&params).required("filterId")?;
+        Ok(api.filters.0.lock().remove(&id).is_some())
+    });
+    methods.add("eth_getFilterChanges", |api, params| async move {
+        let cursor = api.filters.get(&params)?;
+        api.work(move |shared| cursor.lock().advance(shared)).await
+    });
+    methods.add("eth_getFilterLogs", |api, params| async move {
+        let cursor = api.filters.get(&params)?;
+        api.work(move |shared| match &*cursor.lock() {
+            Cursor::Logs { filter, .. } => logs::search_all(shared, filter),
+            _ => Err(Error::param("filterId", "it is not a log filter")),
+        })
+        .await
+    });
+}
+
+/// An ID that another client cannot guess.
+pub fn random_id() -> U128 {
+    U128::from(rand::random::<u128>() | 1 << 127)
+}
+
+#[derive(Default)]
+pub struct Filters(Mutex<HashMap<U128, Installed>>);
+
+struct Installed {
+    cursor: Arc<Mutex<Cursor>>,
+    polled_at: Instant,
+}
+
+enum Cursor {
+    Logs { filter: Box<Filter>, next: u64 },
+    Blocks { next: u64 },
+    Transactions(Watch),
+}
+
+impl Filters {
+    fn install(&self, cursor: Cursor) -> Result<U128> {
+        self.expire();
+        let mut filters = self.0.lock();
+        if filters.len() >= FILTERS {
+            return Err(Error::Limit(format!("this node keeps {FILTERS} filters")));
+        }
+        let (id, cursor) = (random_id(), Arc::new(Mutex::new(cursor)));
+        filters.insert(id, Installed { cursor, polled_at: Instant::now() });
+        Ok(id)
+    }
+
+    fn expire(&self) {
+        let now = Instant::now();
+        self.0.lock().retain(|_, filter| now - filter.polled_at < FILTER_IDLE_TIME);
+    }
+
+    fn get(&self, params: &Params) -> Result<Arc<Mutex<Cursor>>> {
+        let id: U128 = Args::new(params).required("filterId")?;
+        let mut filters = self.0.lock();
+        let filter = filters.get_mut(&id).ok_or_else(not_found)?;
+        filter.polled_at = Instant::now();
+        Ok(filter.cursor.clone())
+    }
+}
+
+/// Clients know this wording, and install the filter again.
+fn not_found() -> Error {
+    Error::NotFound("filter".into())
+}
+
+async fn new_log_filter(api: Arc<Api>, params: Params) -> Result<U128> {
+    let filter = logs::bounded(Args::new(&params).required("filter")?)?;
+    if filter.get_block_hash().is_some() {
+        return Err(Error::param("blockHash", "a filter follows new blocks; use eth_getLogs"));
+    }
+    let next = filter.get_from_block().unwrap_or(0).max(api.shared.head_number() + 1);
+    api.filters.install(Cursor::Logs { filter: Box::new(filter), next })
+}
+
+impl Cursor {
+    /// What is new since the last poll. Whatever does not fit one reply waits for the next.
+    fn advance(&mut self, shared: &Shared) -> Result<Json> {
+        let view = shared.view();
+        let head = view.head_number();
+        match self {
+            Self::Logs { filter, next } => {
+                let to = filter.block_option.get_to_block().and_then(BlockNumberOrTag::as_number);
+                let (found, after) =
+                    logs::search(shared, &view, filter, *next..=to.unwrap_or(head).min(head))?;
+                *next = after;
+                json(&found)
+            }
+            Self::Blocks { next } => {
+                let numbers = (*next..=head).take(LOG_RANGE_BLOCKS as usize);
+                let hash = |number| Ok(shared.finalized(&view, number)?.id().hash);
+                let hashes = numbers.map(hash).collect::<Result<Vec<_>>>()?;
+                *next += hashes.len() as u64;
+                json(&hashes)
+            }
+            Self::Transactions(watch) => {
+                let changes = watch.drain().ok_or_else(not_found)?;
+                json(&changes.iter().map(|change| change.hash).collect::<Vec<_>>())
+            }
+        }
+    }
+}

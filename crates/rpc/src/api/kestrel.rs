@@ -1,0 +1,94 @@
+//! The `kestrel_` queries: a transaction's status, a block's, and the whole pipeline's.
+
+use std::{sync::Arc, time::Instant};
+
+use alloy_primitives::U64;
+use kestrel_protocol::BlockHash;
+use serde_json::{Value, json};
+
+use super::{Api, Args, Methods, Params};
+use crate::{
+    error::Result,
+    live_block::{LiveBlock, Proving},
+    shared::Shared,
+    status::StatusReply,
+};
+
+pub fn register(methods: &mut Methods) {
+    methods.add("kestrel_getTransactionStatus", transaction_status);
+    methods.add("kestrel_getBlockStatus", block_status);
+    methods.add_plain("kestrel_getPipeline", pipeline);
+}
+
+async fn transaction_status(api: Arc<Api>, params: Params) -> Result<Option<StatusReply>> {
+    let hash = Args::new(&params).required("transactionHash")?;
+    Ok(api.locator.status(hash).await?.map(|status| status.reply(None)))
+}
+
+async fn block_status(api: Arc<Api>, params: Params) -> Result<Option<Value>> {
+    let hash = Args::new(&params).required("blockHash")?;
+    let mut status = known_block_status(&api.shared, hash)?;
+    if status.is_none() {
+        // The client may have heard of the block from a node that is a moment ahead.
+        api.locator.catch_up().await?;
+        status = known_block_status(&api.shared, hash)?;
+    }
+    Ok(status.map(|status| json!({ "status": status })))
+}
+
+fn known_block_status(shared: &Shared, hash: BlockHash) -> Result<Option<&'static str>> {
+    let view = shared.view();
+    let open = |status| if shared.harrowgate_reachable() { status } else { "unknown" };
+    if let Some(live) = view.uncommitted(hash) {
+        let is_proved = *live.proving.lock() == Proving::Proved;
+        return Ok(Some(open(if is_proved { "proved" } else { "proposed" })));
+    }
+    let superseded = shared.vitals.lock().superseded().find(|block| block.hash == hash).copied();
+    Ok(match superseded {
+        Some(block) if block.number > view.head_number() => Some(open("superseded")),
+        // A block can return to the branch and be committed after all.
+        Some(block) if shared.finalized(&view, block.number)?.id() != block => Some("superseded"),
+        _ => shared.finalized_number(&view, hash.into())?.map(|_| "finalized"),
+    })
+}
+
+fn pipeline(shared: &Shared) -> Value {
+    let view = shared.view();
+    let (reading, blocks_discarded, proofs_ordered) = {
+        let vitals = shared.vitals.lock();
+        (vitals.reading, vitals.blocks_discarded, vitals.proofs_ordered)
+    };
+    let head = view.head();
+    json!({
+        "head": {
+            "number": U64::from(head.id().number),
+            "hash": head.id().hash,
+            "timestamp": U64::from(head.block.header.timestamp * 1_000),
+            "finalizedAt": head.times.lock().finalized_ms.map(U64::from),
+        },
+        "blocks": view.in_flight.iter().map(|live| in_flight(live)).collect::<Vec<_>>(),
+        "draftTransactions": U64::from(reading.draft_txs),
+        "openTransactions": U64::from(shared.open.count()),
+        "blocksDiscarded": U64::from(blocks_discarded),
+        "proofsOrdered": U64::from(proofs_ordered),
+        "harrowgateReachable": reading.harrowgate_reachable,
+        "logReachable": reading.log_reachable,
+        "busy": shared.overload(Instant::now()).is_some(),
+        "stalled": reading.is_stalled(&shared.params),
+        "waitingFor": reading.waiting_for(),
+    })
+}
+
+fn in_flight(live: &LiveBlock) -> Value {
+    let (block, times) = (&live.block, *live.times.lock());
+    json!({
+        "number": U64::from(block.header.number),
+        "hash": block.header.hash(),
+        "stage": *live.proving.lock(),
+        "transactions": U64::from(block.txs.len()),
+        "legs": U64::from(block.legs.iter().map(|tx| tx.legs.len()).sum::<usize>()),
+        "refusals": U64::from(block.refusals.len()),
+        "proposedAt": times.proposed_ms.map(U64::from),
+        "provedAt": times.proved_ms.map(U64::from),
+    })
+}

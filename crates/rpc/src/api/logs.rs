@@ -1,0 +1,108 @@
+//! Searching the logs of finalized blocks.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use alloy_rpc_types_eth::{Filter, FilterBlockOption, Log};
+
+use super::{Api, Args, Json, Methods, Params, render};
+use crate::{
+    archive::number_of,
+    error::{Error, Result},
+    limits::{FILTER_TERMS, LOG_RANGE_BLOCKS, LOG_RESULTS, LOG_SEARCH_TRANSACTIONS},
+    shared::Shared,
+    view::View,
+};
+
+pub fn register(methods: &mut Methods) {
+    methods.add("eth_getLogs", get_logs);
+}
+
+async fn get_logs(api: Arc<Api>, params: Params) -> Result<Json> {
+    let filter = bounded(Args::new(&params).required("filter")?)?;
+    api.work(move |shared| search_all(shared, &filter)).await
+}
+
+pub fn bounded(filter: Filter) -> Result<Filter> {
+    let mut terms = filter.topics.iter().map(|topic| topic.len()).chain([filter.address.len()]);
+    if terms.any(|count| count > FILTER_TERMS) {
+        let limit =
+            format!("a filter may list {FILTER_TERMS} addresses, and as many of each topic");
+        return Err(Error::Limit(limit));
+    }
+    Ok(filter)
+}
+
+/// Every log in the filter's own range, or an error that names a range which fits the limits.
+pub fn search_all(shared: &Shared, filter: &Filter) -> Result<Vec<Log>> {
+    let view = shared.view();
+    let (from, to) = range(shared, &view, filter)?.into_inner();
+    if to - from >= LOG_RANGE_BLOCKS {
+        return Err(Error::Limit(format!("a log search may span {LOG_RANGE_BLOCKS} blocks")));
+    }
+    match search(shared, &view, filter, from..=to)? {
+        (logs, next) if next > to => Ok(logs),
+        (_, next) => Err(Error::Limit(format!(
+            "a log search may return {LOG_RESULTS} logs and read {LOG_SEARCH_TRANSACTIONS} \
+             transactions; try the block range [{from:#x}, {:#x}]",
+            next - 1
+        ))),
+    }
+}
+
+fn range(shared: &Shared, view: &View, filter: &Filter) -> Result<RangeInclusive<u64>> {
+    let (from, to) = match filter.block_option {
+        FilterBlockOption::AtBlockHash(hash) => {
+            let number = shared.finalized_number(view, hash.into())?;
+            let number = number.ok_or_else(|| Error::NotFound(format!("block {hash}")))?;
+            (number, number)
+        }
+        FilterBlockOption::Range { from_block, to_block } => (
+            number_of(view, from_block.unwrap_or_default()),
+            number_of(view, to_block.unwrap_or_default()),
+        ),
+    };
+    let head = view.head_number();
+    for (field, number) in [("fromBlock", from), ("toBlock", to)] {
+        if number > head {
+            return Err(Error::param(field, format!("block {number} is past the head, {head}")));
+        }
+    }
+    if from > to {
+        return Err(Error::param("fromBlock", "it is after toBlock"));
+    }
+    Ok(from..=to)
+}
+
+/// The logs of as many whole blocks of `range` as fit the limits, and the first block left out.
+/// The first block always fits.
+pub fn search(
+    shared: &Shared,
+    view: &View,
+    filter: &Filter,
+    range: RangeInclusive<u64>,
+) -> Result<(Vec<Log>, u64)> {
+    let (mut logs, mut read_txs, first) = (Vec::new(), 0, *range.start());
+    let mut next = first;
+    for number in range.take(LOG_RANGE_BLOCKS as usize) {
+        let block = shared.finalized(view, number)?;
+        if filter.matches_bloom(block.header().logs_bloom) {
+            read_txs += u64::from(block.summary.included);
+            if read_txs > LOG_SEARCH_TRANSACTIONS && number > first {
+                break;
+            }
+            let before = logs.len();
+            block.scan(|index, outcome| {
+                logs.extend(render::logs(outcome, (block.header(), index), |log| {
+                    filter.matches(log)
+                }));
+                Ok(())
+            })?;
+            if logs.len() > LOG_RESULTS && number > first {
+                logs.truncate(before);
+                break;
+            }
+        }
+        next = number + 1;
+    }
+    Ok((logs, next))
+}

@@ -1,0 +1,29 @@
+//! Positional parameters, read so that an error names the field.
+
+use jsonrpsee::types::{Params, params::ParamsSequence};
+use serde::Deserialize;
+
+use crate::error::{Error, Result};
+
+pub struct Args<'a>(ParamsSequence<'a>);
+
+impl<'a> Args<'a> {
+    pub fn new(params: &'a Params<'a>) -> Self {
+        Self(params.sequence())
+    }
+
+    pub fn required<T: Deserialize<'a>>(&mut self, field: &'static str) -> Result<T> {
+        self.optional(field)?.ok_or_else(|| Error::param(field, "it is required"))
+    }
+
+    /// A parameter that may be left out or `null`.
+    pub fn optional<T: Deserialize<'a>>(&mut self, field: &'static str) -> Result<Option<T>> {
+        self.0.optional_next().map_err(|error| {
+            let detail =
+                error.data().and_then(|data| serde_json::from_str::<String>(data.get()).ok());
+            let detail = detail.as_deref().unwrap_or(error.message());
+            // The detail can quote the input, which may be megabytes long.
+            Error::param(field, detail.chars().take(200).collect::<String>())
+        })
+    }
+}

@@ -1,0 +1,116 @@
+//! Turns blocks and outcomes into the JSON that the execution API specifies.
+
+use alloy_consensus::{
+    Receipt, ReceiptEnvelope, ReceiptWithBloom, Transaction as _, TxEnvelope,
+    transaction::Recovered,
+};
+use alloy_eips::Decodable2718;
+use alloy_primitives::{Address, U256, logs_bloom};
+use alloy_rpc_types_eth::{Block, BlockTransactions, Header, Log, Transaction, TransactionReceipt};
+use kestrel_protocol::{BlockHeader, Reason};
+use serde::Serialize;
+
+use crate::{
+    error::{Error, Result},
+    history::{Ending, Outcome, Summary},
+};
+
+/// Where an outcome lies: its block, and its index among that block's outcomes.
+pub type Place<'a> = (&'a BlockHeader, u32);
+
+pub fn header(summary: &Summary) -> Header {
+    Header {
+        hash: summary.header.hash(),
+        inner: (*summary.header).clone(),
+        total_difficulty: None,
+        size: Some(U256::from(summary.size_bytes)),
+    }
+}
+
+pub fn block(summary: &Summary, transactions: BlockTransactions<Transaction>) -> Block {
+    let withdrawals = summary.header.withdrawals_root.map(|_| Default::default());
+    Block { header: header(summary), uncles: Vec::new(), transactions, withdrawals }
+}
+
+fn decode(raw: &[u8]) -> Result<TxEnvelope> {
+    TxEnvelope::decode_2718_exact(raw)
+        .map_err(|error| Error::Unavailable(format!("the transaction cannot be decoded: {error}")))
+}
+
+/// A transaction, with no block if it is still open.
+pub fn transaction(raw: &[u8], sender: Address, place: Option<Place>) -> Result<Transaction> {
+    let envelope = decode(raw)?;
+    Ok(Transaction {
+        effective_gas_price: Some(envelope.effective_gas_price(Some(0))),
+        inner: Recovered::new_unchecked(envelope, sender),
+        block_hash: place.map(|(header, _)| header.hash()),
+        block_number: place.map(|(header, _)| header.number),
+        block_timestamp: place.map(|(header, _)| header.timestamp),
+        transaction_index: place.map(|(_, index)| index.into()),
+    })
+}
+
+/// The logs of an outcome for which `wanted` holds.
+pub fn logs<'a>(
+    outcome: &'a Outcome,
+    (header, index): Place<'a>,
+    wanted: impl Fn(&alloy_primitives::Log) -> bool + 'a,
+) -> impl Iterator<Item = Log> + 'a {
+    let executed = outcome.ending.executed().into_iter();
+    let numbered = executed.flat_map(|executed| (executed.first_log..).zip(&executed.logs));
+    numbered.filter(move |(_, log)| wanted(log)).map(move |(log_index, log)| Log {
+        inner: log.clone(),
+        block_hash: Some(header.hash()),
+        block_number: Some(header.number),
+        block_timestamp: Some(header.timestamp),
+        transaction_hash: Some(outcome.hash),
+        transaction_index: Some(index.into()),
+        log_index: Some(log_index.into()),
+        removed: false,
+    })
+}
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct ReceiptReply {
+    #[serde(flatten)]
+    receipt: TransactionReceipt,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refusal_reason: Option<Reason>,
+}
+
+/// A refused transaction gets a failed receipt that used no gas, so that wallets stop waiting.
+pub fn receipt(outcome: &Outcome, place: Place) -> Result<ReceiptReply> {
+    let (header, index) = place;
+    let envelope = decode(&outcome.raw)?;
+    let executed = outcome.ending.executed();
+    let receipt = ReceiptWithBloom {
+        logs_bloom: logs_bloom(executed.into_iter().flat_map(|executed| &executed.logs)),
+        receipt: Receipt {
+            status: executed.is_some_and(|executed| executed.success).into(),
+            cumulative_gas_used: executed.map_or(0, |executed| executed.cumulative_gas_used),
+            logs: logs(outcome, place, |_| true).collect(),
+        },
+    };
+    let creates = executed.is_some() && envelope.is_create();
+    Ok(ReceiptReply {
+        receipt: TransactionReceipt {
+            inner: ReceiptEnvelope::from_typed(envelope.tx_type(), receipt),
+            transaction_hash: outcome.hash,
+            transaction_index: Some(index.into()),
+            block_hash: Some(header.hash()),
+            block_number: Some(header.number),
+            gas_used: executed.map_or(0, |executed| executed.gas_used),
+            effective_gas_price: envelope.effective_gas_price(Some(0)),
+            blob_gas_used: None,
+            blob_gas_price: None,
+            from: outcome.sender,
+            to: envelope.to(),
+            contract_address: creates.then(|| outcome.sender.create(envelope.nonce())),
+        },
+        refusal_reason: match outcome.ending {
+            Ending::Refused(grounds) => Some(grounds.reason),
+            Ending::Included(_) => None,
+        },
+    })
+}

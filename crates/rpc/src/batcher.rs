@@ -1,0 +1,114 @@
+//! Gathers single requests into batches, with no timer: whatever arrives while every lane is
+//! occupied forms the next batch. A lone request leaves at once, and batches grow with the load.
+
+use std::{future::Future, sync::Arc};
+
+use futures::{StreamExt, stream};
+use tokio::sync::{mpsc, oneshot};
+
+/// The bounds of one [`Batcher`].
+pub struct Shape {
+    /// Requests that may wait for a lane.
+    pub queue: usize,
+    /// Requests in one batch.
+    pub batch: usize,
+    /// Batches in flight.
+    pub lanes: usize,
+}
+
+/// The request was not started, because too many are waiting.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Full;
+
+pub struct Batcher<Request, Reply> {
+    queue: mpsc::Sender<(Request, oneshot::Sender<Reply>)>,
+}
+
+impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
+    /// `run` gives one reply for each request, in order. Batches start in the order of arrival and
+    /// are answered in that order.
+    pub fn spawn<Run, Running>(shape: Shape, run: Run) -> Self
+    where
+        Run: Fn(Vec<Request>) -> Running + Send + 'static,
+        Running: Future<Output = Vec<Reply>> + Send + 'static,
+    {
+        let (queue, waiting) = mpsc::channel(shape.queue);
+        let batches = stream::unfold(waiting, move |mut waiting| async move {
+            let mut batch = Vec::new();
+            (waiting.recv_many(&mut batch, shape.batch).await > 0).then_some((batch, waiting))
+        });
+        let answered = batches.map(move |batch| {
+            let (requests, callers): (Vec<Request>, Vec<oneshot::Sender<Reply>>) =
+                batch.into_iter().unzip();
+            let running = run(requests);
+            async move { (callers, running.await) }
+        });
+        tokio::spawn(answered.buffered(shape.lanes).for_each(|(callers, replies)| async move {
+            assert_eq!(callers.len(), replies.len(), "a batch has one reply for each request");
+            for (caller, reply) in callers.into_iter().zip(replies) {
+                // The caller may have hung up.
+                let _ = caller.send(reply);
+            }
+        }));
+        Self { queue }
+    }
+
+    /// As [`Batcher::spawn`], for work that computes or blocks. Each lane is a thread.
+    pub fn spawn_blocking(
+        shape: Shape,
+        run: impl Fn(Vec<Request>) -> Vec<Reply> + Send + Sync + 'static,
+    ) -> Self {
+        let run = Arc::new(run);
+        Self::spawn(shape, move |batch| {
+            let run = run.clone();
+            async move {
+                match tokio::task::spawn_blocking(move || run(batch)).await {
+                    Ok(replies) => replies,
+                    Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                    Err(_shutting_down) => std::future::pending().await,
+                }
+            }
+        })
+    }
+
+    pub async fn submit(&self, request: Request) -> Result<Reply, Full> {
+        let (caller, reply) = oneshot::channel();
+        self.queue.try_send((request, caller)).map_err(|_| Full)?;
+        match reply.await {
+            Ok(reply) => Ok(reply),
+            // The runtime is shutting down. The request may have run, so `Full` would be a lie.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn requests_that_wait_together_share_a_batch_and_get_their_own_replies() {
+        let sizes = Arc::new(Mutex::new(Vec::new()));
+        let seen = sizes.clone();
+        let batcher = Batcher::spawn(Shape { queue: 100, batch: 8, lanes: 2 }, move |batch| {
+            seen.lock().push(batch.len());
+            async move { batch.into_iter().map(|n: u32| n * 2).collect() }
+        });
+        let replies = join_all((0..20).map(|n| batcher.submit(n))).await;
+        assert_eq!(replies, (0..20).map(|n| Ok(n * 2)).collect::<Vec<_>>());
+        assert_eq!(*sizes.lock(), [8, 8, 4]);
+    }
+
+    #[tokio::test]
+    async fn a_full_queue_turns_requests_away_without_running_them() {
+        let batcher =
+            Batcher::spawn(Shape { queue: 2, batch: 8, lanes: 1 }, |batch: Vec<u32>| async {
+                batch
+            });
+        let replies = join_all((0..3).map(|n| batcher.submit(n))).await;
+        assert_eq!(replies, [Ok(0), Ok(1), Err(Full)]);
+    }
+}

@@ -1,0 +1,87 @@
+//! The errors that clients see, with their JSON-RPC codes.
+
+use jsonrpsee::types::{ErrorObject, ErrorObjectOwned};
+use kestrel_chain::CallError;
+use kestrel_protocol::{Reason, TxHash};
+use serde_json::json;
+
+use crate::history::HistoryError;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("invalid {field}: {problem}")]
+    Param { field: &'static str, problem: String },
+    /// The door did not accept the transaction. Clients match on Ethereum's usual wording, so
+    /// `message` starts with it where there is one.
+    #[error("{message}")]
+    Rejected { reason: &'static str, message: String },
+    #[error(
+        "this transaction was refused ({reason}) and can never run; sign a different one. {}",
+        reason.message()
+    )]
+    AlreadyRefused { reason: Reason, next_nonce: u64 },
+    #[error(
+        "in doubt: the log did not answer, and may have accepted {0}; send the same bytes again"
+    )]
+    InDoubt(TxHash),
+    #[error("busy: {0}; try again shortly")]
+    Busy(&'static str),
+    #[error("limit exceeded: {0}")]
+    Limit(String),
+    #[error("{0} not found")]
+    NotFound(String),
+    /// This node cannot tell. Another node, or this one later, may.
+    #[error("{0}")]
+    Unavailable(String),
+    #[error(transparent)]
+    Call(#[from] CallError),
+    #[error("a leg cannot settle ({0}): {message}", message = .0.message())]
+    LegDenied(Reason),
+    #[error(transparent)]
+    History(#[from] HistoryError),
+}
+
+impl Error {
+    pub fn param(field: &'static str, problem: impl ToString) -> Self {
+        Self::Param { field, problem: problem.to_string() }
+    }
+
+    pub fn code(&self) -> i32 {
+        match self {
+            Self::Call(CallError::Reverted(_)) => 3,
+            Self::Call(_) | Self::LegDenied(_) => -32000,
+            Self::NotFound(_) => -32001,
+            Self::Unavailable(_) | Self::History(HistoryError::Missing(_)) => -32002,
+            Self::Rejected { .. } | Self::AlreadyRefused { .. } => -32003,
+            Self::Busy(_) | Self::Limit(_) => -32005,
+            Self::InDoubt(_) => -32010,
+            Self::Param { .. } => -32602,
+            Self::History(_) => -32603,
+        }
+    }
+
+    fn data(&self) -> Option<serde_json::Value> {
+        Some(match self {
+            Self::Param { field, .. } => json!({ "field": field }),
+            Self::Rejected { reason, .. } => json!({ "reason": reason }),
+            Self::AlreadyRefused { reason, next_nonce } => json!({
+                "reason": "refused",
+                "refusalReason": reason,
+                "nextNonce": format!("{next_nonce:#x}"),
+            }),
+            Self::InDoubt(hash) => json!(hash),
+            Self::Busy(_) => json!({ "reason": "busy" }),
+            Self::Call(CallError::Reverted(output)) => json!(output),
+            Self::LegDenied(reason) => json!({ "reason": reason }),
+            _ => return None,
+        })
+    }
+}
+
+impl From<Error> for ErrorObjectOwned {
+    fn from(error: Error) -> Self {
+        ErrorObject::owned(error.code(), error.to_string(), error.data())
+    }
+}

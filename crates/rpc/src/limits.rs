@@ -1,0 +1,64 @@
+//! Every bound that a client can meet. `docs/kestrel-api.md` lists the same figures.
+
+use std::time::Duration;
+
+pub const REQUEST_BYTES: u32 = 16 << 20;
+/// For one reply, and for all the replies of a batch together.
+pub const RESPONSE_BYTES: u32 = 128 << 20;
+pub const BATCH_CALLS: u32 = 10_000;
+pub const CONNECTIONS: u32 = 16_384;
+
+/// Sends that wait for their signature check, or for the log. Past this the door is `busy`.
+pub const QUEUED_SENDS: usize = 32_768;
+/// A larger transaction counts as several sends, one for each this many bytes.
+pub const SEND_UNIT_BYTES: usize = 4_096;
+/// How long the node keeps trying a send before it answers "in doubt".
+pub const SEND_TIME: Duration = Duration::from_secs(5);
+/// Questions that wait for the log's leader.
+pub const QUEUED_LOOKUPS: usize = 65_536;
+/// How long a read waits for the log's leader.
+pub const LOOKUP_TIME: Duration = Duration::from_secs(3);
+/// How long an answer that needs the end of the log waits for this node to get there.
+pub const CATCH_UP_TIME: Duration = Duration::from_secs(2);
+/// How long an estimate waits for Harrowgate to check its legs.
+pub const CHECK_LEGS_TIME: Duration = Duration::from_secs(2);
+
+/// Calls, estimates, log searches and block reads that wait for a thread.
+pub const QUEUED_READS: usize = 2_048;
+/// How long one of them waits for a thread.
+pub const READ_QUEUE_TIME: Duration = Duration::from_secs(5);
+
+/// The finalized blocks whose state can still be read: this many, or fewer if they hold more than
+/// [`RECENT_TRANSACTIONS`], but at least [`RECENT_BLOCKS_MIN`].
+pub const RECENT_BLOCKS: usize = 128;
+pub const RECENT_BLOCKS_MIN: usize = 4;
+pub const RECENT_TRANSACTIONS: usize = 400_000;
+
+pub const LOG_RANGE_BLOCKS: u64 = 10_000;
+/// Transactions that one log search may read, counting only blocks whose bloom matches.
+pub const LOG_SEARCH_TRANSACTIONS: u64 = 2_000_000;
+/// Logs in one reply. A single block is never refused for this, so no log is out of reach.
+pub const LOG_RESULTS: usize = 20_000;
+/// Addresses, and topics at each position, in a log filter.
+pub const FILTER_TERMS: usize = 1_000;
+pub const FEE_HISTORY_BLOCKS: u64 = 1_024;
+pub const FEE_HISTORY_PERCENTILES: usize = 100;
+pub const PROOF_SLOTS: usize = 1_024;
+
+pub const FILTERS: usize = 10_000;
+pub const FILTER_IDLE_TIME: Duration = Duration::from_secs(300);
+
+pub const SUBSCRIPTIONS_PER_CONNECTION: u32 = 1_024;
+pub const SUBSCRIPTIONS: usize = 65_536;
+/// Subscriptions and filters that take every transaction's changes.
+pub const UNFILTERED_SUBSCRIPTIONS: usize = 256;
+/// Hashes plus senders in one status subscription.
+pub const SUBSCRIPTION_TERMS: usize = 10_000;
+/// Hashes plus senders in all of a node's status subscriptions.
+pub const SUBSCRIPTION_TERMS_TOTAL: usize = 2_000_000;
+/// Status changes that one subscriber may fall behind by.
+pub const SUBSCRIBER_BACKLOG: usize = 1_000_000;
+/// A subscriber that takes no message for this long is dropped.
+pub const SUBSCRIBER_STALL_TIME: Duration = Duration::from_secs(10);
+/// How far behind the head an `outcomes` subscription may start.
+pub const OUTCOMES_REPLAY_BLOCKS: u64 = 1_024;

@@ -1,0 +1,62 @@
+//! Starts the parts of an rpc node, and stops when one of them fails.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use kestrel_chain::{
+    Mode,
+    follower::{self, Follower, Options},
+};
+use kestrel_net::Node;
+use tokio::sync::oneshot;
+
+use crate::{
+    api::{self, Api},
+    driver::Driver,
+    history::{History, backfill, writer},
+    shared::Shared,
+};
+
+/// Runs an rpc node until it fails.
+pub async fn run(node: Node) -> anyhow::Result<()> {
+    let folder = node.data_dir.join("history");
+    let in_folder = format!("cannot use {}", folder.display());
+    let history = tokio::task::spawn_blocking(move || History::open(&folder)).await?;
+    let history = history.context(in_folder.clone())?;
+
+    let options = Options { mode: Mode::Speculate, latest_start: history.last()? };
+    let Follower { head, inputs, checkpoints } = follower::start(&node, options).await?;
+    let shared = Arc::new(Shared::new(node.genesis.params.clone().into(), head, history)?);
+    backfill::serve(&node.net, shared.clone());
+
+    let (writer, writing) = writer::pair(shared.clone(), checkpoints);
+    let (caught_up, ready) = oneshot::channel();
+    let driver = Driver::new(shared.clone(), inputs, writer, node.health.clone(), caught_up);
+    let driving = spawn_thread("driver", move |is_wanted| driver.run(is_wanted))?;
+    let writing = spawn_thread("history", move |_| writing.run().context(in_folder))?;
+
+    let serving = async {
+        // If the driver stops first, its own error is the one to report.
+        if ready.await.is_ok() {
+            let api = Api::spawn(shared.clone(), &node.net);
+            node.serve_public(api::router(api, node.net.clone()))?;
+            node.health.set_ready(true);
+        }
+        Ok(())
+    };
+    tokio::try_join!(writing, driving, serving, backfill::fill(node.net.clone(), shared.clone()))?;
+    Ok(())
+}
+
+/// Runs `work` on its own thread. Its argument says whether anyone still waits for the result.
+fn spawn_thread(
+    name: &'static str,
+    work: impl FnOnce(&dyn Fn() -> bool) -> anyhow::Result<()> + Send + 'static,
+) -> anyhow::Result<impl Future<Output = anyhow::Result<()>>> {
+    let (done, result) = oneshot::channel();
+    std::thread::Builder::new().name(name.into()).spawn(move || {
+        let result = work(&|| !done.is_closed());
+        let _ = done.send(result);
+    })?;
+    Ok(async move { result.await.with_context(|| format!("the {name} thread panicked"))? })
+}

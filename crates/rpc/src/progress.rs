@@ -1,0 +1,133 @@
+//! How far this node has followed the two stores, and how far behind it is.
+//!
+//! Lag is measured without comparing clocks: whenever the log says where it ends, this node notes
+//! its own time, and the lag is the age of the oldest such end that it has not reached.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use kestrel_protocol::{Position, ledger::Heartbeat};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+/// A feed that has been silent for this long counts as unreachable. It outlasts an election, so
+/// that losing one replica shows no wallet an `unknown`.
+pub const SILENCE: Duration = Duration::from_secs(3);
+
+/// Ends heard closer together than this share a mark.
+const MARK_SPACING: Duration = Duration::from_millis(50);
+/// Past this many marks the lag is over any threshold, and more add nothing.
+const MAX_MARKS: usize = 1_024;
+
+pub struct Progress {
+    /// Every record before this position shows in the published view.
+    applied: watch::Sender<Position>,
+    heard: Mutex<Heard>,
+}
+
+#[derive(Default)]
+struct Heard {
+    marks: VecDeque<(Position, Instant)>,
+    log_at: Option<Instant>,
+    heartbeat: Option<(Heartbeat, Instant)>,
+}
+
+impl Progress {
+    pub fn new(applied: Position) -> Self {
+        Self { applied: watch::Sender::new(applied), heard: Mutex::default() }
+    }
+
+    pub fn applied(&self) -> Position {
+        *self.applied.borrow()
+    }
+
+    pub fn set_applied(&self, end: Position) {
+        self.applied.send_if_modified(|applied| std::mem::replace(applied, end) != end);
+        let mut heard = self.heard.lock();
+        while heard.marks.pop_front_if(|(mark, _)| *mark <= end).is_some() {}
+    }
+
+    /// Waits until every record before `end` is applied. False if that takes longer than `time`.
+    pub async fn reach(&self, end: Position, time: Duration) -> bool {
+        if self.applied() >= end {
+            return true;
+        }
+        let mut applied = self.applied.subscribe();
+        let reached = applied.wait_for(|applied| *applied >= end);
+        tokio::time::timeout(time, reached).await.is_ok()
+    }
+
+    /// The log has records up to `end` at least.
+    pub fn heard_log(&self, end: Position, now: Instant) {
+        let mut heard = self.heard.lock();
+        heard.log_at = Some(now);
+        let spaced = heard.marks.back().is_none_or(|&(last, at)| {
+            end > last && now.saturating_duration_since(at) >= MARK_SPACING
+        });
+        if spaced && end > self.applied() && heard.marks.len() < MAX_MARKS {
+            heard.marks.push_back((end, now));
+        }
+    }
+
+    pub fn heard_harrowgate(&self, heartbeat: Heartbeat, now: Instant) {
+        let mut heard = self.heard.lock();
+        let newest = match heard.heartbeat {
+            Some((earlier, _)) if earlier.number > heartbeat.number => earlier,
+            _ => heartbeat,
+        };
+        heard.heartbeat = Some((newest, now));
+    }
+
+    /// The newest head that Harrowgate has reported.
+    pub fn heartbeat(&self) -> Heartbeat {
+        self.heard.lock().heartbeat.map(|(heartbeat, _)| heartbeat).unwrap_or_default()
+    }
+
+    pub fn lag(&self, now: Instant) -> Duration {
+        let oldest = self.heard.lock().marks.front().map(|(_, at)| *at);
+        oldest.map_or(Duration::ZERO, |at| now.saturating_duration_since(at))
+    }
+
+    pub fn log_reachable(&self, now: Instant) -> bool {
+        recent(self.heard.lock().log_at, now)
+    }
+
+    pub fn harrowgate_reachable(&self, now: Instant) -> bool {
+        recent(self.heard.lock().heartbeat.map(|(_, at)| at), now)
+    }
+}
+
+fn recent(at: Option<Instant>, now: Instant) -> bool {
+    at.is_some_and(|at| now.saturating_duration_since(at) < SILENCE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn lag_is_the_age_of_the_oldest_end_not_reached() {
+        let (progress, start) = (Progress::new(Position(0)), Instant::now());
+        progress.heard_log(Position(10), start);
+        progress.heard_log(Position(20), start + SECOND);
+        assert_eq!(progress.lag(start + 3 * SECOND), 3 * SECOND);
+        progress.set_applied(Position(15));
+        assert_eq!(progress.lag(start + 3 * SECOND), 2 * SECOND);
+        progress.set_applied(Position(20));
+        progress.heard_log(Position(20), start + 2 * SECOND);
+        assert_eq!(progress.lag(start + 3 * SECOND), Duration::ZERO);
+    }
+
+    #[test]
+    fn harrowgate_is_unreachable_once_its_heartbeats_stop() {
+        let (progress, start) = (Progress::new(Position(0)), Instant::now());
+        assert!(!progress.harrowgate_reachable(start));
+        progress.heard_harrowgate(Heartbeat::default(), start);
+        assert!(progress.harrowgate_reachable(start + SECOND));
+        assert!(!progress.harrowgate_reachable(start + SILENCE));
+    }
+}

@@ -1,0 +1,77 @@
+//! What the driver publishes and request handlers read.
+
+use std::{sync::Arc, time::Instant};
+
+use kestrel_chain::{Block, Chain, Mode};
+use kestrel_protocol::Params;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::{
+    history::{History, HistoryError, Times, writer},
+    live_block::{LiveBlock, Proving},
+    open::OpenTxs,
+    pending::Pending,
+    progress::Progress,
+    view::View,
+    vitals::Vitals,
+    watchers::Watchers,
+};
+
+pub struct Shared {
+    pub params: Arc<Params>,
+    /// The number of the block from which this run started. Memory has its state but not its body.
+    pub started_from: u64,
+    pub views: watch::Sender<Arc<View>>,
+    pub open: OpenTxs,
+    pub history: History,
+    pub pending: Pending,
+    pub progress: Progress,
+    pub watchers: Arc<Watchers>,
+    pub vitals: Mutex<Vitals>,
+}
+
+impl Shared {
+    /// The state of a node that starts from the committed block `head`.
+    pub fn new(
+        params: Arc<Params>,
+        head: Arc<Block>,
+        history: History,
+    ) -> Result<Self, HistoryError> {
+        let live = LiveBlock::new(head.clone(), Proving::Proved, Times::default());
+        if head.header.number == 0 {
+            writer::store(&history, &live)?;
+        }
+        let open = OpenTxs::new();
+        head.parked().for_each(|tx| open.accept(tx));
+        Ok(Self {
+            started_from: head.header.number,
+            views: watch::Sender::new(Arc::new(View::new(live))),
+            progress: Progress::new(head.manifest.end),
+            pending: Pending::new(Chain::new(params.clone(), head, Mode::Speculate)),
+            watchers: Arc::default(),
+            vitals: Mutex::default(),
+            params,
+            open,
+            history,
+        })
+    }
+
+    pub fn view(&self) -> Arc<View> {
+        self.views.borrow().clone()
+    }
+
+    pub fn head_number(&self) -> u64 {
+        self.views.borrow().head_number()
+    }
+
+    /// Why the door should answer `busy`, if it should.
+    pub fn overload(&self, now: Instant) -> Option<&'static str> {
+        let reading = self.vitals.lock().reading;
+        reading.overload(&self.params, self.progress.lag(now))
+    }
+
+    pub fn harrowgate_reachable(&self) -> bool {
+        self.progress.harrowgate_reachable(Instant::now())
+    }
+}

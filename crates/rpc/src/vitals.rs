@@ -1,0 +1,142 @@
+//! How the pipeline is doing: what it waits for, and whether the door should shed load.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kestrel_protocol::Params;
+use serde::Serialize;
+
+use crate::{live_block::Proving, status::BlockRef};
+
+/// The door closes when this many transactions are overdue. Below it a late builder or verifier
+/// costs time only: a 90 s outage at 1,500 transactions a second leaves 135,000.
+const OVERDUE_TRANSACTIONS: u64 = 200_000;
+/// However short the block interval, a node that lags by less than this is not overloaded.
+const LEAST_LAG: Duration = Duration::from_secs(2);
+/// How much longer than the floor the head may stand still before the chain counts as stalled.
+const STALL_MARGIN: Duration = Duration::from_secs(5);
+/// How many superseded blocks `kestrel_getBlockStatus` remembers.
+const SUPERSEDED_BLOCKS: usize = 4_096;
+
+#[derive(Default)]
+pub struct Vitals {
+    pub reading: Reading,
+    pub blocks_discarded: u64,
+    pub proofs_ordered: u64,
+    superseded: VecDeque<BlockRef>,
+}
+
+impl Vitals {
+    pub fn supersede(&mut self, block: BlockRef) {
+        self.blocks_discarded += 1;
+        self.superseded.truncate(SUPERSEDED_BLOCKS - 1);
+        self.superseded.push_front(block);
+    }
+
+    pub fn superseded(&self) -> impl Iterator<Item = &BlockRef> {
+        self.superseded.iter()
+    }
+}
+
+/// What the driver saw on its last turn.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reading {
+    pub draft_txs: u64,
+    /// Records past the tip, if they leave a block anything to do.
+    pub unsealed_records: u64,
+    /// Cuts that have passed since the oldest of those records.
+    pub unsealed_cuts: usize,
+    /// How far the oldest block in flight has got.
+    pub oldest: Option<Proving>,
+    /// How long ago that block was proved.
+    pub proved_for: Duration,
+    /// Transactions in proved blocks.
+    pub proved_txs: u64,
+    /// How long there has been work and no commit.
+    pub standing_for: Duration,
+    pub harrowgate_reachable: bool,
+    pub log_reachable: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitingFor {
+    Transactions,
+    Cut,
+    Builders,
+    Provers,
+    Confirmations,
+    Harrowgate,
+    Log,
+}
+
+impl Reading {
+    pub fn waiting_for(&self) -> WaitingFor {
+        match self.oldest {
+            _ if !self.harrowgate_reachable => WaitingFor::Harrowgate,
+            _ if !self.log_reachable => WaitingFor::Log,
+            Some(Proving::Proved) => WaitingFor::Confirmations,
+            Some(_) => WaitingFor::Provers,
+            None if self.unsealed_records == 0 => WaitingFor::Transactions,
+            None if self.unsealed_cuts == 0 => WaitingFor::Cut,
+            None => WaitingFor::Builders,
+        }
+    }
+
+    pub fn is_stalled(&self, params: &Params) -> bool {
+        let patience = Duration::from_millis(params.floor_ms()) + STALL_MARGIN;
+        !self.harrowgate_reachable || !self.log_reachable || self.standing_for > patience
+    }
+
+    /// Why the door should answer `busy`, given how far this node lags behind the log.
+    pub fn overload(&self, params: &Params, lag: Duration) -> Option<&'static str> {
+        let block = Duration::from_millis(params.block_interval_ms).max(LEAST_LAG);
+        let unsealed = if self.unsealed_cuts > 1 { self.unsealed_records } else { 0 };
+        let unconfirmed = if self.proved_for > block { self.proved_txs } else { 0 };
+        if lag > block {
+            Some("this node is behind the log")
+        } else if !self.harrowgate_reachable {
+            // Nothing is overloaded, and the log's own backlog limit bounds the wait.
+            None
+        } else if unsealed + unconfirmed > OVERDUE_TRANSACTIONS {
+            Some("blocks are being finished more slowly than transactions arrive")
+        } else {
+            None
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn healthy() -> Reading {
+        Reading { harrowgate_reachable: true, log_reachable: true, ..Reading::default() }
+    }
+
+    fn is_busy(reading: Reading, lag_s: u64) -> bool {
+        let params = kestrel_net::testing::empty_genesis().0.params;
+        reading.overload(&params, Duration::from_secs(lag_s)).is_some()
+    }
+
+    #[test]
+    fn the_door_closes_for_a_large_overdue_backlog_only() {
+        let large = Reading { unsealed_records: 300_000, unsealed_cuts: 1, ..healthy() };
+        assert!(!is_busy(large, 0), "a large block that is on time");
+        assert!(is_busy(Reading { unsealed_cuts: 2, ..large }, 0));
+        let small = Reading { unsealed_records: 135_000, unsealed_cuts: 45, ..healthy() };
+        assert!(!is_busy(small, 0), "the backlog of a short outage");
+
+        let proved = Reading { proved_txs: 300_000, ..healthy() };
+        assert!(!is_busy(proved, 0));
+        assert!(is_busy(Reading { proved_for: Duration::from_secs(3), ..proved }, 0));
+    }
+
+    #[test]
+    fn an_absent_harrowgate_does_not_close_the_door_but_lag_does() {
+        let away = Reading { harrowgate_reachable: false, ..healthy() };
+        let away = Reading { unsealed_records: 900_000, unsealed_cuts: 9, ..away };
+        assert!(!is_busy(away, 1));
+        assert!(is_busy(away, 3));
+        assert_eq!(away.waiting_for(), WaitingFor::Harrowgate);
+    }
+}

@@ -1,0 +1,254 @@
+//! Hands status changes to subscribers. Publishing never waits: a subscriber that falls too far
+//! behind is cut off.
+
+use std::{
+    hash::Hash,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
+
+use alloy_primitives::{Address, map::HashMap};
+use kestrel_protocol::TxHash;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::mpsc;
+
+use crate::{
+    error::{Error, Result},
+    limits::{SUBSCRIBER_BACKLOG, SUBSCRIPTION_TERMS_TOTAL, UNFILTERED_SUBSCRIPTIONS},
+    status::{Stage, Status},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Change {
+    pub hash: TxHash,
+    pub sender: Address,
+    pub status: Status,
+}
+
+/// What a subscriber wants: changes to one of `stages`, for any of the hashes or senders.
+/// With neither hashes nor senders it wants every transaction.
+#[derive(Clone, Debug)]
+pub struct Interest {
+    pub hashes: Vec<TxHash>,
+    pub senders: Vec<Address>,
+    pub stages: Vec<Stage>,
+}
+
+impl Interest {
+    /// Every transaction that is accepted, or that a lost block gives back.
+    pub fn arrivals() -> Self {
+        Self { hashes: Vec::new(), senders: Vec::new(), stages: vec![Stage::Accepted] }
+    }
+
+    fn terms(&self) -> usize {
+        self.hashes.len() + self.senders.len()
+    }
+}
+
+struct Watcher {
+    interest: Interest,
+    /// `None` once the subscriber has been cut off.
+    queue: Mutex<Option<mpsc::UnboundedSender<Arc<[Change]>>>>,
+    /// Changes in the queue. This is the queue's bound.
+    backlog: AtomicUsize,
+}
+
+impl Watcher {
+    fn wants(&self, stage: Stage) -> bool {
+        self.interest.stages.contains(&stage)
+    }
+
+    fn offer(&self, changes: Arc<[Change]>) {
+        let mut queue = self.queue.lock();
+        if self.backlog.fetch_add(changes.len(), Ordering::Relaxed) > SUBSCRIBER_BACKLOG {
+            *queue = None;
+        }
+        queue.take_if(|queue| queue.send(changes).is_err());
+    }
+}
+
+#[derive(Default)]
+pub struct Watchers(RwLock<Index>);
+
+#[derive(Default)]
+struct Index {
+    by_hash: HashMap<TxHash, Vec<Arc<Watcher>>>,
+    by_sender: HashMap<Address, Vec<Arc<Watcher>>>,
+    unfiltered: Vec<Arc<Watcher>>,
+    terms: usize,
+}
+
+impl Watchers {
+    pub fn watch(self: &Arc<Self>, interest: Interest) -> Result<Watch> {
+        let (queue, changes) = mpsc::unbounded_channel();
+        let (queue, backlog) = (Mutex::new(Some(queue)), AtomicUsize::new(0));
+        let watcher = Arc::new(Watcher { interest, queue, backlog });
+        let interest = &watcher.interest;
+
+        let mut index = self.0.write();
+        if index.terms + interest.terms() > SUBSCRIPTION_TERMS_TOTAL {
+            return Err(Error::Busy("this node watches as many hashes and senders as it can"));
+        }
+        if interest.terms() == 0 {
+            if index.unfiltered.len() >= UNFILTERED_SUBSCRIPTIONS {
+                return Err(Error::Busy("this node has too many subscribers to every transaction"));
+            }
+            index.unfiltered.push(watcher.clone());
+        }
+        index.terms += interest.terms();
+        link(&mut index.by_hash, &interest.hashes, &watcher);
+        link(&mut index.by_sender, &interest.senders, &watcher);
+        drop(index);
+        Ok(Watch { watchers: self.clone(), watcher, changes })
+    }
+
+    /// Publishes changes that are all to `stage`, and does not even read them if nobody listens.
+    /// They must already show in status queries, so that a new subscriber misses none.
+    pub fn publish(&self, stage: Stage, changes: impl Iterator<Item = Change>) {
+        let index = self.0.read();
+        let mut unfiltered = index.unfiltered.iter().filter(|w| w.wants(stage)).peekable();
+        if unfiltered.peek().is_none() {
+            return index.route(stage, changes);
+        }
+        let changes: Arc<[Change]> = changes.collect();
+        if !changes.is_empty() {
+            unfiltered.for_each(|watcher| watcher.offer(changes.clone()));
+            index.route(stage, changes.iter().copied());
+        }
+    }
+}
+
+impl Index {
+    /// Gives each filtered watcher its share of `changes`.
+    fn route(&self, stage: Stage, changes: impl Iterator<Item = Change>) {
+        if self.terms == 0 {
+            return;
+        }
+        let mut shares: HashMap<*const Watcher, (&Watcher, Vec<Change>)> = HashMap::default();
+        for change in changes {
+            let lists = [self.by_hash.get(&change.hash), self.by_sender.get(&change.sender)];
+            for watcher in lists.into_iter().flatten().flatten().filter(|w| w.wants(stage)) {
+                let (_, share) =
+                    shares.entry(Arc::as_ptr(watcher)).or_insert((watcher, Vec::new()));
+                // One watcher can match by both hash and sender.
+                if share.last() != Some(&change) {
+                    share.push(change);
+                }
+            }
+        }
+        shares.into_values().for_each(|(watcher, share)| watcher.offer(share.into()));
+    }
+}
+
+type Lists<Key> = HashMap<Key, Vec<Arc<Watcher>>>;
+
+fn link<Key: Copy + Eq + Hash>(lists: &mut Lists<Key>, keys: &[Key], watcher: &Arc<Watcher>) {
+    for key in keys {
+        let list = lists.entry(*key).or_default();
+        if list.last().is_none_or(|last| !Arc::ptr_eq(last, watcher)) {
+            list.push(watcher.clone());
+        }
+    }
+}
+
+fn unlink<Key: Eq + Hash>(lists: &mut Lists<Key>, keys: &[Key], watcher: &Arc<Watcher>) {
+    for key in keys {
+        let Some(list) = lists.get_mut(key) else { continue };
+        list.retain(|other| !Arc::ptr_eq(other, watcher));
+        if list.is_empty() {
+            lists.remove(key);
+        }
+    }
+}
+
+/// A subscriber's end. Dropping it unsubscribes.
+pub struct Watch {
+    watchers: Arc<Watchers>,
+    watcher: Arc<Watcher>,
+    changes: mpsc::UnboundedReceiver<Arc<[Change]>>,
+}
+
+impl Watch {
+    pub fn interest(&self) -> &Interest {
+        &self.watcher.interest
+    }
+
+    /// The next changes, or `None` once the subscriber has been cut off.
+    pub async fn next(&mut self) -> Option<Arc<[Change]>> {
+        let changes = self.changes.recv().await?;
+        self.watcher.backlog.fetch_sub(changes.len(), Ordering::Relaxed);
+        Some(changes)
+    }
+
+    /// The changes that are waiting, or `None` once the subscriber has been cut off.
+    pub fn drain(&mut self) -> Option<Vec<Change>> {
+        let mut drained = Vec::new();
+        while let Ok(changes) = self.changes.try_recv() {
+            drained.extend_from_slice(&changes);
+        }
+        self.watcher.backlog.fetch_sub(drained.len(), Ordering::Relaxed);
+        (!self.changes.is_closed()).then_some(drained)
+    }
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        let (watcher, mut index) = (&self.watcher, self.watchers.0.write());
+        index.terms -= watcher.interest.terms();
+        index.unfiltered.retain(|other| !Arc::ptr_eq(other, watcher));
+        unlink(&mut index.by_hash, &watcher.interest.hashes, watcher);
+        unlink(&mut index.by_sender, &watcher.interest.senders, watcher);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn accepted(hash: u8, sender: u8) -> Change {
+        let (hash, sender) = (TxHash::with_last_byte(hash), Address::with_last_byte(sender));
+        Change { hash, sender, status: Status::Accepted }
+    }
+
+    fn interest(hashes: &[u8], senders: &[u8], stage: Stage) -> Interest {
+        Interest {
+            hashes: hashes.iter().copied().map(TxHash::with_last_byte).collect(),
+            senders: senders.iter().copied().map(Address::with_last_byte).collect(),
+            stages: vec![stage],
+        }
+    }
+
+    #[test]
+    fn each_subscriber_gets_what_it_asked_for_once() {
+        let watchers = Arc::new(Watchers::default());
+        let mut all = watchers.watch(interest(&[], &[], Stage::Accepted)).unwrap();
+        let mut some = watchers.watch(interest(&[1, 1, 3], &[10], Stage::Accepted)).unwrap();
+        let mut other_stage = watchers.watch(interest(&[1], &[], Stage::Refusing)).unwrap();
+        let changes = [accepted(1, 10), accepted(2, 20), accepted(3, 30), accepted(4, 10)];
+        watchers.publish(Stage::Accepted, changes.into_iter());
+
+        assert_eq!(all.drain().unwrap(), changes);
+        assert_eq!(some.drain().unwrap(), [changes[0], changes[2], changes[3]]);
+        assert_eq!(other_stage.drain().unwrap(), []);
+
+        drop((all, some, other_stage));
+        let index = watchers.0.read();
+        assert!(index.by_hash.is_empty() && index.by_sender.is_empty());
+        assert_eq!((index.terms, index.unfiltered.len()), (0, 0));
+    }
+
+    #[test]
+    fn a_subscriber_that_stops_reading_is_cut_off_and_others_are_not() {
+        let watchers = Arc::new(Watchers::default());
+        let mut stuck = watchers.watch(interest(&[], &[], Stage::Accepted)).unwrap();
+        let mut reading = watchers.watch(interest(&[], &[], Stage::Accepted)).unwrap();
+        for _ in 0..12 {
+            let changes = std::iter::repeat_n(accepted(1, 1), SUBSCRIBER_BACKLOG / 10);
+            watchers.publish(Stage::Accepted, changes);
+            assert_eq!(reading.drain().unwrap().len(), SUBSCRIBER_BACKLOG / 10);
+        }
+        assert_eq!(stuck.drain(), None);
+    }
+}
