@@ -1,0 +1,251 @@
+//! A group of replica processes, the faults done to it, and a record of what it acknowledged.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use futures::{StreamExt, stream};
+use kestrel_net::{
+    CallError, Net, Secrets,
+    config::Config,
+    files::{self, Access},
+    testing::{TestCluster, empty_genesis},
+};
+use kestrel_protocol::Role;
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+use crate::member::{CONFIG_VARIABLE, List, Look, Put, Seen, cut_marker};
+
+/// Only a hang takes this long.
+const PATIENCE: Duration = Duration::from_secs(90);
+const ATTEMPT: Duration = Duration::from_secs(5);
+
+pub fn name(member: usize) -> String {
+    format!("log-{member}")
+}
+
+/// Polls until `check` gives a value.
+pub async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {
+    let poll = async {
+        loop {
+            match check().await {
+                Some(value) => return value,
+                None => sleep(Duration::from_millis(20)).await,
+            }
+        }
+    };
+    timeout(PATIENCE, poll).await.unwrap_or_else(|_| panic!("waited in vain for {what}"))
+}
+
+#[derive(Clone)]
+pub struct Client {
+    pub net: Net,
+    next_id: Arc<AtomicU64>,
+    /// Every acknowledged ID's place.
+    acknowledged: Arc<Mutex<BTreeMap<u64, u64>>>,
+}
+
+impl Client {
+    fn new_put(&self, bytes: usize) -> Put {
+        let mut padding = vec![0; bytes];
+        rand::fill(&mut padding[..]);
+        Put { id: self.next_id.fetch_add(1, Ordering::Relaxed), padding: padding.into() }
+    }
+
+    /// One attempt through one member.
+    pub async fn try_put(&self, member: usize, limit: Duration) -> Result<(), CallError> {
+        let put = self.new_put(100);
+        let place = self.net.peer(&name(member)).call(&put, limit).await?;
+        self.acknowledged.lock().insert(put.id, place);
+        Ok(())
+    }
+
+    /// Has `count` new IDs acknowledged, through whichever members answer.
+    pub async fn put(&self, count: usize, bytes: usize) {
+        let one = async |_| {
+            let (put, group) = (self.new_put(bytes), self.net.group(Role::Log));
+            let place = group.call(&put, PATIENCE).await.expect("the group takes a command");
+            self.acknowledged.lock().insert(put.id, place);
+        };
+        stream::iter(0..count).for_each_concurrent(32, one).await;
+    }
+
+    pub async fn look(&self, member: usize) -> Option<Seen> {
+        self.net.peer(&name(member)).call(&Look, Duration::from_millis(500)).await.ok()
+    }
+
+    /// Reads from one member, and checks that it shows all that was acknowledged before.
+    pub async fn try_read(&self, member: usize) -> Result<Vec<u64>, CallError> {
+        let before = self.acknowledged.lock().clone();
+        let ids = self.net.peer(&name(member)).call(&List, ATTEMPT).await?;
+        for (id, place) in before {
+            assert_eq!(ids.get(place as usize), Some(&id), "log-{member} lost place {place}");
+        }
+        Ok(ids)
+    }
+}
+
+pub struct Group {
+    pub client: Client,
+    pub cluster: TestCluster,
+    processes: BTreeMap<usize, Child>,
+    dir: TempDir,
+}
+
+impl Group {
+    /// Lays out `size` members, and starts none.
+    pub fn lay_out(size: usize) -> Self {
+        let dir = TempDir::new().unwrap();
+        let names: Vec<_> = (0..size).map(name).collect();
+        let nodes: Vec<_> = names.iter().map(|name| (name.as_str(), Role::Log)).collect();
+        let cluster = TestCluster::new(dir.path(), &empty_genesis().0, &nodes);
+        for name in &names {
+            let text = toml::to_string(&cluster.config(name, Secrets::default())).unwrap();
+            files::write(&dir.path().join(format!("{name}.toml")), text.as_bytes(), Access::Owner)
+                .unwrap();
+        }
+        let net = cluster.client("test", Role::Operator);
+        let client = Client { net, next_id: Arc::default(), acknowledged: Arc::default() };
+        Self { client, cluster, processes: BTreeMap::new(), dir }
+    }
+
+    /// Starts `size` members and waits until all have joined.
+    pub async fn of(size: usize) -> Self {
+        let mut group = Self::lay_out(size);
+        (0..size).for_each(|member| group.start(member));
+        group.verify().await;
+        group
+    }
+
+    pub fn file(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    pub fn config(&self, member: usize) -> Config {
+        Config::read(&self.file(&format!("{}.toml", name(member)))).unwrap()
+    }
+
+    pub fn data(&self, member: usize) -> PathBuf {
+        self.config(member).data_dir
+    }
+
+    pub fn start(&mut self, member: usize) {
+        self.start_after(member, ":");
+    }
+
+    /// Starts a member from a shell that first runs `setup`.
+    pub fn start_after(&mut self, member: usize, setup: &str) {
+        let output = self.file(&format!("{}.out", name(member)));
+        let output = File::options().create(true).append(true).open(output).unwrap();
+        let child = Command::new("sh")
+            .args(["-c", &format!("{setup}; exec \"$0\" member::process --ignored --nocapture")])
+            .arg(std::env::current_exe().unwrap())
+            .env(CONFIG_VARIABLE, self.file(&format!("{}.toml", name(member))))
+            .stdin(Stdio::piped())
+            .stdout(output.try_clone().unwrap())
+            .stderr(output)
+            .spawn();
+        assert!(self.processes.insert(member, child.unwrap()).is_none());
+    }
+
+    pub fn kill(&mut self, member: usize) {
+        let mut child = self.processes.remove(&member).unwrap();
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+
+    pub fn signal(&self, member: usize, signal: &str) {
+        let kill = format!("kill -s {signal} {}", self.processes[&member].id());
+        assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+    }
+
+    pub fn cut_off(&self, member: usize) {
+        fs::write(cut_marker(self.dir.path(), &name(member)), "").unwrap();
+    }
+
+    pub fn heal(&self, member: usize) {
+        fs::remove_file(cut_marker(self.dir.path(), &name(member))).unwrap();
+    }
+
+    pub fn wipe(&self, member: usize) {
+        fs::remove_dir_all(self.data(member)).unwrap();
+    }
+
+    pub fn output(&self, member: usize) -> String {
+        fs::read_to_string(self.file(&format!("{}.out", name(member)))).unwrap_or_default()
+    }
+
+    /// Waits for a member to stop by itself, and returns all that it has printed.
+    pub async fn stopped(&mut self, member: usize) -> String {
+        let child = self.processes.get_mut(&member).unwrap();
+        let status = eventually("a member to stop", async || child.try_wait().unwrap()).await;
+        assert_eq!(status.code(), Some(1));
+        self.processes.remove(&member);
+        self.output(member)
+    }
+
+    pub fn running(&self) -> Vec<usize> {
+        self.processes.keys().copied().collect()
+    }
+
+    pub async fn leader(&self) -> usize {
+        let find = async || {
+            for member in self.running() {
+                if self.client.look(member).await.is_some_and(|seen| seen.leading) {
+                    return Some(member);
+                }
+            }
+            None
+        };
+        eventually("a leader", find).await
+    }
+
+    /// The leader, and the other running members.
+    pub async fn roles(&self) -> (usize, Vec<usize>) {
+        let leader = self.leader().await;
+        (leader, self.running().into_iter().filter(|member| *member != leader).collect())
+    }
+
+    /// Checks that every running member comes to serve all that was acknowledged, in one order.
+    pub async fn verify(&self) {
+        let mut previous = Vec::new();
+        for member in self.running() {
+            let read = async || self.client.try_read(member).await.ok();
+            let ids = eventually(&format!("log-{member} to answer"), read).await;
+            assert!(ids.starts_with(&previous), "log-{member} has another history");
+            previous = ids;
+        }
+    }
+}
+
+impl Drop for Group {
+    fn drop(&mut self) {
+        for member in self.running() {
+            self.kill(member);
+        }
+        if std::thread::panicking() {
+            for member in 0..self.cluster.topology.nodes.len() {
+                let output = self.output(member);
+                let lines: Vec<_> = output.lines().collect();
+                println!(
+                    "--- log-{member}\n{}",
+                    lines[lines.len().saturating_sub(40)..].join("\n")
+                );
+            }
+        }
+    }
+}
+
+pub fn copy_folder(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-R").arg(from).arg(to).status().unwrap().success());
+}

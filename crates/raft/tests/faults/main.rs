@@ -1,0 +1,6 @@
+//! Faults done to real replica processes. Each test ends by reading back, from every member, all
+//! that was acknowledged.
+
+mod crashes;
+mod group;
+mod member;

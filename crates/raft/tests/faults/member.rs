@@ -1,0 +1,143 @@
+//! One replica as a process of its own, running a machine that numbers the IDs it is given.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use kestrel_net::{Node, Tap, config::Config};
+use kestrel_protocol::{Role, call};
+use kestrel_raft::{Bytes, Machine, ReadTables, Replica, Table, Tables, decode, encode};
+use serde::{Deserialize, Serialize};
+
+/// Names the config of the replica that this process is to run.
+pub const CONFIG_VARIABLE: &str = "KESTREL_TEST_REPLICA";
+const KEPT_LOG_BYTES: u64 = 1 << 20;
+
+const PLACES: Table = Table("places");
+const HISTORY: Table = Table("history");
+const COUNTERS: Table = Table("counters");
+
+/// Gives `id` the next place, unless it has one.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Put {
+    pub id: u64,
+    pub padding: Bytes,
+}
+call!(Put => u64, "/test/Put", &[Role::Operator]);
+
+/// Every ID by place, linearizably.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct List;
+call!(List => Vec<u64>, "/test/List", &[Role::Operator]);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Look;
+call!(Look => Seen, "/test/Look", &[Role::Operator]);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Seen {
+    pub leading: bool,
+    pub recovering: bool,
+    pub in_touch: bool,
+}
+
+/// The next place lives in memory between checkpoints.
+pub struct Numbering {
+    next: u64,
+    last_ms: u64,
+}
+
+impl Machine for Numbering {
+    type Config = ();
+    type Command = Put;
+    type Reply = u64;
+    const FORMAT: u32 = 1;
+    const TABLES: &[Table] = &[PLACES, HISTORY, COUNTERS];
+
+    fn load((): &(), tables: &dyn ReadTables) -> Self {
+        let (next, last_ms) = tables.get(COUNTERS, b"all").map_or((0, 0), |all| decode(&all));
+        Self { next, last_ms }
+    }
+
+    fn apply(&mut self, now_ms: u64, put: Put, tables: &mut dyn Tables) -> u64 {
+        assert!(now_ms >= std::mem::replace(&mut self.last_ms, now_ms), "time went back");
+        if let Some(place) = tables.get(PLACES, &put.id.to_le_bytes()) {
+            return decode(&place);
+        }
+        tables.put(PLACES, &put.id.to_le_bytes(), encode(&self.next));
+        tables.put(HISTORY, &self.next.to_be_bytes(), encode(&put));
+        self.next += 1;
+        self.next - 1
+    }
+
+    fn checkpoint(&mut self, tables: &mut dyn Tables) {
+        tables.put(COUNTERS, b"all", encode(&(self.next, self.last_ms)));
+    }
+}
+
+/// Cuts a node off from the other replicas for as long as a file with its name exists.
+struct CutOff {
+    dir: PathBuf,
+    name: String,
+}
+
+pub fn cut_marker(dir: &Path, name: &str) -> PathBuf {
+    dir.join(format!("{name}.cut"))
+}
+
+impl Tap for CutOff {
+    fn cuts(&self, peer: &str) -> bool {
+        peer.starts_with("log")
+            && [peer, &self.name].iter().any(|n| cut_marker(&self.dir, n).exists())
+    }
+
+    fn drops_reply(&self, _: &str) -> bool {
+        false
+    }
+}
+
+async fn run(path: &Path) -> Result<(), Box<dyn std::error::Error>> {
+    let config = Config::read(path)?;
+    let tap = CutOff { dir: path.parent().unwrap().into(), name: config.name.clone() };
+    let node = Node::open(&config, Some(Arc::new(tap)))?;
+    let replica = Replica::<Numbering>::start_keeping(&node, (), KEPT_LOG_BYTES).await?;
+    let this = replica.clone();
+    node.net.handle(move |_, put: Put| {
+        let this = this.clone();
+        async move { Ok(this.submit(put).await?) }
+    });
+    let this = replica.clone();
+    node.net.handle(move |_, List| {
+        let this = this.clone();
+        async move {
+            this.barrier().await?;
+            let view = this.view();
+            Ok(view.range(HISTORY, &[], None).map(|(_, put)| decode::<Put>(&put).id).collect())
+        }
+    });
+    let status = replica.status();
+    node.net.handle(move |_, Look| {
+        let kestrel_raft::Status { leading, recovering, in_touch, .. } = *status.borrow();
+        std::future::ready(Ok(Seen { leading, recovering, in_touch }))
+    });
+    Err(replica.failed().await.into())
+}
+
+/// Not a test: the other tests start this binary again with only this selected.
+#[test]
+#[ignore = "run by the other tests, as their replicas"]
+fn process() {
+    let Some(config) = std::env::var_os(CONFIG_VARIABLE) else { return };
+    tracing_subscriber::fmt().with_env_filter("warn,kestrel_raft=info").with_ansi(false).init();
+    // The test holds the other end of stdin, so no replica outlives it.
+    std::thread::spawn(|| {
+        std::io::stdin().lines().for_each(drop);
+        std::process::exit(2);
+    });
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+    let error = runtime.unwrap().block_on(run(config.as_ref())).unwrap_err();
+    eprintln!("{error}");
+    std::process::exit(1);
+}
