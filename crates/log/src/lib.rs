@@ -12,8 +12,8 @@
 //! # Layout
 //!
 //! [`Log`] is the deterministic state machine, and `cuts` its schedule. It writes `history` in
-//! chunks, and hands each to the `tail`, from which `feed` serves followers. [`run`] puts it on
-//! Raft and on the network.
+//! chunks, and hands each to the `tail`, from which `feed` serves followers. The `index` finds
+//! hashes. [`run`] puts it all on Raft and on the network.
 //!
 //! # Recovery
 //!
@@ -25,7 +25,10 @@ mod feed;
 #[cfg(test)]
 mod fixtures;
 mod history;
+mod index;
 mod machine;
+mod node;
 mod tail;
 
 pub use machine::{Command, Config, Log};
+pub use node::run;

@@ -12,11 +12,10 @@ use serde::{Deserialize, Serialize};
 use crate::{
     cuts::Cuts,
     history::{self, CHUNKS, Writer},
+    index::{self, HASHES, Recent},
     tail::{Progress, Tail},
 };
 
-/// Each accepted hash's position.
-const HASHES: Table = Table("hashes");
 /// One row, under [`STATE_KEY`].
 const STATE: Table = Table("state");
 const STATE_KEY: &[u8] = b"state";
@@ -28,6 +27,9 @@ pub enum Command {
     Publish(Vec<Note>),
     /// Brings the time, when nothing else does.
     Tick,
+    /// An append none of whose hashes lies before this position. It does just what
+    /// [`Command::Append`] would, without reading the disk.
+    Screened(Append, Position),
 }
 
 pub struct Config {
@@ -62,6 +64,7 @@ struct State {
 pub struct Log {
     params: Params,
     state: State,
+    recent: Recent,
     tail: Arc<Tail>,
 }
 
@@ -75,8 +78,9 @@ impl Machine for Log {
     const TABLES: &'static [Table] = &[CHUNKS, HASHES, STATE];
 
     fn load(config: &Config, tables: &dyn ReadTables) -> Self {
-        let state = tables.get(STATE, STATE_KEY).map(|row| decode(&row)).unwrap_or_default();
-        let log = Self { params: config.params.clone(), state, tail: config.tail.clone() };
+        let state: State = tables.get(STATE, STATE_KEY).map(|row| decode(&row)).unwrap_or_default();
+        let recent = Recent::new(state.end.position);
+        let log = Self { params: config.params.clone(), state, recent, tail: config.tail.clone() };
         log.tail.reset(log.progress());
         log
     }
@@ -86,17 +90,19 @@ impl Machine for Log {
         if let Some(stamp_ms) = self.state.cuts.take_due(now_ms, &self.params) {
             writer.push(&Record { stamp_ms, entry: Entry::Cut });
         }
-        let mut answers = Vec::new();
-        match command {
-            Command::Append(Append { txs, settled }) => {
-                self.settle(settled, tables);
-                answers.extend(txs.into_iter().map(|tx| self.add(now_ms, tx, &mut writer, tables)));
+        let answers = match command {
+            Command::Append(append) => {
+                self.append(now_ms, append, Position(0), &mut writer, tables)
+            }
+            Command::Screened(append, absent_before) => {
+                self.append(now_ms, append, absent_before, &mut writer, tables)
             }
             Command::Publish(notes) => {
                 notes.into_iter().for_each(|note| self.note(now_ms, note, &mut writer));
+                Vec::new()
             }
-            Command::Tick => {}
-        }
+            Command::Tick => Vec::new(),
+        };
         self.write(writer, tables);
         answers
     }
@@ -118,7 +124,7 @@ impl Log {
     }
 
     pub fn locate(&self, hashes: &[TxHash], tables: &dyn ReadTables) -> Located {
-        let positions = hashes.iter().map(|hash| position_of(hash, tables)).collect();
+        let positions = hashes.iter().map(|hash| index::find(hash, tables)).collect();
         Located { positions, end: self.end() }
     }
 
@@ -137,25 +143,33 @@ impl Log {
         }
     }
 
-    fn add(
+    fn append(
         &mut self,
         now_ms: u64,
-        tx: SignedTx,
+        Append { txs, settled }: Append,
+        absent_before: Position,
         writer: &mut Writer,
         tables: &mut dyn Tables,
-    ) -> Appended {
-        if let Some(position) = position_of(&tx.hash, tables) {
-            return Appended::Known(position);
-        }
+    ) -> Vec<Appended> {
+        self.settle(settled, tables);
+        let add = |tx: SignedTx| match self.recent.find(&tx.hash, absent_before, tables) {
+            Some(position) => Appended::Known(position),
+            None if self.is_full(writer) => Appended::Busy,
+            None => {
+                self.recent.insert(tx.hash, writer.end, tables);
+                self.state.cuts.after_transaction(now_ms, &self.params);
+                Appended::New(
+                    writer.push(&Record { stamp_ms: now_ms, entry: Entry::Transaction(tx) }),
+                )
+            }
+        };
+        txs.into_iter().map(add).collect()
+    }
+
+    fn is_full(&self, writer: &Writer) -> bool {
         let (settled, limits) = (self.state.settled, &self.params.limits);
-        if writer.end.0 - settled.position.0 >= limits.backlog_records
+        writer.end.0 - settled.position.0 >= limits.backlog_records
             || writer.tx_bytes - settled.tx_bytes >= limits.backlog_bytes
-        {
-            return Appended::Busy;
-        }
-        tables.put(HASHES, tx.hash.as_slice(), encode(&writer.end.0));
-        self.state.cuts.after_transaction(now_ms, &self.params);
-        Appended::New(writer.push(&Record { stamp_ms: now_ms, entry: Entry::Transaction(tx) }))
     }
 
     fn note(&mut self, now_ms: u64, note: Note, writer: &mut Writer) {
@@ -185,10 +199,6 @@ impl Log {
             backlog_bytes: end.tx_bytes - settled.tx_bytes,
         }
     }
-}
-
-pub(crate) fn position_of(hash: &TxHash, tables: &dyn ReadTables) -> Option<Position> {
-    tables.get(HASHES, hash.as_slice()).map(|row| Position(decode(&row)))
 }
 
 #[cfg(test)]

@@ -85,6 +85,8 @@ fn a_batch_is_bounded() {
 enum Step {
     /// Transaction ids, and a `settled` that may be stale or past the end.
     Append(Vec<u64>, u64),
+    /// The same, screened when the log was this many records shorter.
+    Screened(Vec<u64>, u64, u64),
     Note,
     Tick,
     Restart,
@@ -93,7 +95,8 @@ enum Step {
 fn steps() -> impl Strategy<Value = Vec<(u64, Step)>> {
     let append = (prop::collection::vec(0..150u64, 0..12), 0..120u64);
     let step = prop_oneof![
-        5 => append.prop_map(|(ids, settled)| Step::Append(ids, settled)),
+        2 => append.clone().prop_map(|(ids, settled)| Step::Append(ids, settled)),
+        4 => (append, 0..30u64).prop_map(|((ids, settled), age)| Step::Screened(ids, settled, age)),
         1 => Just(Step::Note),
         2 => Just(Step::Tick),
         1 => Just(Step::Restart),
@@ -120,10 +123,17 @@ proptest! {
         for (wait_ms, step) in steps {
             now_ms += wait_ms;
             match step {
-                Step::Append(ids, settled) => {
+                Step::Append(ref ids, settled) | Step::Screened(ref ids, settled, _) => {
                     head = settled.min(log.log.end().0).max(head);
-                    let txs: Vec<_> = ids.iter().map(|&id| tx(id, id as usize * 500)).collect();
-                    let answers = log.append(now_ms, txs.clone(), settled);
+                    let mut txs: Vec<_> = ids.iter().map(|&id| tx(id, id as usize * 500)).collect();
+                    let answers = if let Step::Screened(.., age) = step {
+                        let then = Position(log.log.end().0.saturating_sub(age));
+                        txs.retain(|tx| taken.get(&tx.hash).is_none_or(|&at| at >= then));
+                        let append = Append { txs: txs.clone(), settled: Position(settled) };
+                        log.apply(now_ms, Command::Screened(append, then))
+                    } else {
+                        log.append(now_ms, txs.clone(), settled)
+                    };
                     let records = log.records(0);
                     let full = |end: u64| {
                         end - head >= 20 || tx_bytes(&records[head as usize..end as usize]) >= 600_000
@@ -154,7 +164,7 @@ proptest! {
         let cuts = log.cuts();
         prop_assert!(cuts.iter().all(|ms| ms % 2_000 == 0) && cuts.is_sorted_by(|a, b| a < b));
         for (hash, at) in taken {
-            prop_assert_eq!(position_of(&hash, &log.tables), Some(at));
+            prop_assert_eq!(index::find(&hash, &log.tables), Some(at));
             let after = &records[at.0 as usize..];
             let stamp_ms = after[0].stamp_ms;
             prop_assert!(*cuts.last().unwrap() > stamp_ms + 30_000);
