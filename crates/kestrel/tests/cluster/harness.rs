@@ -1,0 +1,273 @@
+//! Starts `kestrel devnet` for a test, and kills and restarts its nodes.
+
+use std::{
+    collections::HashMap,
+    path::{Path, PathBuf},
+    process::Stdio,
+    sync::LazyLock,
+    time::Duration,
+};
+
+use alloy_primitives::{Address, B256, Bytes, U256};
+use kestrel::client::{Client, TxStatus};
+use kestrel_net::{
+    cluster::{Cluster, ClusterNode},
+    lifeline::Lifeline,
+};
+use kestrel_protocol::{Role, genesis::COIN};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::{
+    process::{Child, Command},
+    sync::{Semaphore, SemaphorePermit},
+};
+
+pub const KESTREL: &str = env!("CARGO_BIN_EXE_kestrel");
+
+/// No test measures time. This only ends a test that would otherwise hang.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// The smallest cluster that survives the loss of any one process, with quick blocks.
+const SMALL: &[(&str, &str)] = &[
+    ("--base-port", "0"),
+    ("--ledgers", "3"),
+    ("--logs", "3"),
+    ("--provers", "3"),
+    ("--confirmers", "2"),
+    ("--banks", "3"),
+    ("--wallets", "10"),
+    ("--block-time", "200ms"),
+    ("--proof-latency", "300ms"),
+];
+
+/// One cluster at a time for every four cores.
+static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {
+    Semaphore::new(std::thread::available_parallelism().unwrap().get().div_ceil(4).min(4))
+});
+
+pub async fn room() -> SemaphorePermit<'static> {
+    ROOM.acquire().await.unwrap()
+}
+
+pub fn coins(count: u128) -> U256 {
+    U256::from(count * COIN)
+}
+
+/// Waits until `check` gives a value.
+pub async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {
+    let wait = async {
+        loop {
+            match check().await {
+                Some(value) => return value,
+                None => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        }
+    };
+    tokio::time::timeout(PATIENCE, wait).await.unwrap_or_else(|_| panic!("never saw {what}"))
+}
+
+/// What a finished command said.
+#[derive(Debug)]
+pub struct Ran {
+    pub code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Ran {
+    #[track_caller]
+    pub fn succeeded(self) -> String {
+        assert_eq!(self.code, Some(0), "{self:#?}");
+        self.stdout
+    }
+
+    /// It failed without a panic, and its message has each of `words`.
+    #[track_caller]
+    pub fn failed_naming(self, words: &[&str]) {
+        assert!(matches!(self.code, Some(1 | 2)), "{self:#?}");
+        assert!(words.iter().all(|word| self.stderr.contains(word)), "{words:?} in {self:#?}");
+    }
+}
+
+/// Runs `kestrel ARGS` to its end, in `dir`.
+pub async fn kestrel(dir: &Path, args: &[&str]) -> Ran {
+    let run = Command::new(KESTREL).args(args).current_dir(dir).kill_on_drop(true).output();
+    let output = tokio::time::timeout(PATIENCE, run).await.expect("the command ends").unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    Ran { code: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
+}
+
+/// Sends one coin, and waits until that is finalized.
+pub async fn pay(client: &Client, key: B256, to: Address) -> B256 {
+    let hash = client.send(key, to, coins(1), Bytes::new()).await.unwrap();
+    assert_eq!(outcome(client, hash).await.status, "finalized");
+    hash
+}
+
+/// Waits for a transaction's final status.
+pub async fn outcome(client: &Client, hash: B256) -> TxStatus {
+    let wait = client.wait_for(hash, TxStatus::is_final);
+    tokio::time::timeout(PATIENCE, wait).await.unwrap_or_else(|_| panic!("{hash} has no outcome"))
+}
+
+pub async fn until_ready(client: &Client, node: &ClusterNode) {
+    let ready = async || client.node_status(node).await.filter(|status| status.ready);
+    eventually(&format!("{} ready", node.name), ready).await;
+}
+
+/// A running devnet. Dropping it ends every process, and prints their logs if the test failed.
+pub struct Devnet {
+    pub client: Client,
+    pub process: Child,
+    restarted: HashMap<String, Child>,
+    lifeline: Lifeline,
+    home: TempDir,
+    _room: SemaphorePermit<'static>,
+}
+
+impl Devnet {
+    /// Starts a small cluster. `flags` add to its flags, or replace them.
+    pub async fn start(flags: &[&str]) -> Self {
+        let (_room, home) = (room().await, TempDir::new().unwrap());
+        let usual = SMALL.iter().filter(|(flag, _)| !flags.contains(flag));
+        let flags: Vec<_> =
+            usual.flat_map(|&(flag, value)| [flag, value]).chain(flags.iter().copied()).collect();
+        let (process, client) = launch(home.path(), &flags).await;
+        Self {
+            client,
+            process,
+            restarted: HashMap::new(),
+            lifeline: Lifeline::new().unwrap(),
+            home,
+            _room,
+        }
+    }
+
+    /// The folder that commands run in. The chain is in `.kestrel` there, which is their default.
+    pub fn home(&self) -> &Path {
+        self.home.path()
+    }
+
+    /// All that `kestrel devnet` has printed.
+    pub fn output(&self) -> String {
+        std::fs::read_to_string(output_file(self.home())).unwrap()
+    }
+
+    pub async fn run(&self, args: &[&str]) -> Ran {
+        kestrel(self.home(), args).await
+    }
+
+    pub async fn status(&self) -> Value {
+        let ran = self.run(&["status", "--json"]).await;
+        let status: Value = serde_json::from_str(&ran.stdout).unwrap();
+        assert_eq!(ran.code, Some(i32::from(status["stalled"] == true)), "{ran:#?}");
+        status
+    }
+
+    pub fn node(&self, name: &str) -> &ClusterNode {
+        self.client.cluster.nodes.iter().find(|node| node.name == name).unwrap()
+    }
+
+    pub async fn leader(&self, role: Role) -> String {
+        let replicas: Vec<_> = self.client.cluster.of_role(role).cloned().collect();
+        eventually("a leader", async || {
+            let mut statuses = self.client.node_statuses(&replicas).await.into_iter().flatten();
+            statuses
+                .find(|status| status.details.get("leader") == Some(&true.into()))
+                .map(|s| s.name)
+        })
+        .await
+    }
+
+    pub fn signal(&self, name: &str, signal: Signal) {
+        let pid = self.restarted.get(name).map_or(self.node(name).pid, Child::id);
+        kill(Pid::from_raw(pid.unwrap() as i32), signal).unwrap();
+    }
+
+    /// Kills a node, and returns once its process is gone.
+    pub async fn kill(&mut self, name: &str) {
+        if let Some(mut child) = self.restarted.remove(name) {
+            return child.kill().await.unwrap();
+        }
+        self.signal(name, Signal::SIGKILL);
+        let reaped = async || (!is_running(self.node(name))).then_some(());
+        eventually("the process end", reaped).await;
+    }
+
+    /// Starts a node that was killed, without waiting for it.
+    pub fn restart(&mut self, name: &str) {
+        let child = self.lifeline.spawn(KESTREL.as_ref(), "node", self.node(name)).unwrap();
+        self.restarted.insert(name.to_owned(), child);
+    }
+
+    pub async fn until_ready(&self, name: &str) {
+        until_ready(&self.client, self.node(name)).await;
+    }
+
+    /// Stops the devnet as Ctrl-C would.
+    pub async fn stop(&mut self) {
+        for (_, mut child) in self.restarted.drain() {
+            child.kill().await.unwrap();
+        }
+        // Waiting would close its input, and so end it before the signal does.
+        let _input = self.process.stdin.take();
+        kill(Pid::from_raw(self.process.id().unwrap() as i32), Signal::SIGINT).unwrap();
+        assert!(self.process.wait().await.unwrap().success());
+    }
+
+    /// Starts a stopped devnet again on the same folder.
+    pub async fn resume(&mut self, flags: &[&str]) {
+        std::fs::remove_file(self.home().join(".kestrel/cluster.json")).unwrap();
+        (self.process, self.client) = launch(self.home.path(), flags).await;
+    }
+}
+
+impl Drop for Devnet {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            print_logs(&self.client.cluster.nodes);
+        }
+    }
+}
+
+/// Whether the process that the devnet started for this node still exists.
+pub fn is_running(node: &ClusterNode) -> bool {
+    kill(Pid::from_raw(node.pid.unwrap() as i32), None).is_ok()
+}
+
+fn print_logs(nodes: &[ClusterNode]) {
+    for node in nodes {
+        let log = std::fs::read_to_string(node.log_file()).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        eprintln!("--- {}\n{}", node.name, lines[lines.len().saturating_sub(12)..].join("\n"));
+    }
+}
+
+fn output_file(home: &Path) -> PathBuf {
+    home.join("devnet.log")
+}
+
+async fn launch(home: &Path, flags: &[&str]) -> (Child, Client) {
+    let output = std::fs::File::create(output_file(home)).unwrap();
+    let mut process = Command::new(KESTREL)
+        .args(["devnet", "--supervised"])
+        .args(flags)
+        .current_dir(home)
+        .stdin(Stdio::piped())
+        .stdout(output.try_clone().unwrap())
+        .stderr(output)
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let cluster = eventually("cluster.json", async || {
+        let said = || std::fs::read_to_string(output_file(home)).unwrap();
+        assert!(process.try_wait().unwrap().is_none(), "the devnet ended:\n{}", said());
+        Cluster::read(&home.join(".kestrel/cluster.json")).ok()
+    })
+    .await;
+    (process, Client::new(cluster).unwrap())
+}

@@ -1,0 +1,89 @@
+//! Running a devnet: stopping, resuming and asking how it is.
+
+use alloy_primitives::{Address, U256};
+use kestrel::wallet::DEV_KEYS;
+use nix::sys::signal::Signal;
+use serde_json::json;
+
+use crate::harness::{Devnet, coins, eventually, is_running, outcome, pay};
+
+#[tokio::test]
+async fn a_devnet_stops_its_nodes_and_resumes_its_chain() {
+    let mut net = Devnet::start(&[]).await;
+    let payee = Address::repeat_byte(0xaa);
+    let first = pay(&net.client, DEV_KEYS[0], payee).await;
+    let before = outcome(&net.client, first).await;
+    let open = net.client.send(DEV_KEYS[0], payee, coins(1), Default::default()).await.unwrap();
+    net.signal("prover-1", Signal::SIGSTOP);
+    net.stop().await;
+    assert!(!net.client.cluster.nodes.iter().any(is_running));
+
+    net.run(&["devnet", "--block-time", "3s"]).await.failed_naming(&["block_time", "200ms"]);
+    net.run(&["devnet", "--logs", "5"]).await.failed_naming(&["--logs 3"]);
+    net.resume(&["--rpcs", "3"]).await;
+    assert_eq!(net.client.cluster.rpc.len(), 3);
+    assert_eq!(outcome(&net.client, first).await, before);
+    assert_eq!(outcome(&net.client, open).await.status, "finalized");
+    let balance: U256 = net.client.rpc("eth_getBalance", json!([payee, "latest"])).await.unwrap();
+    assert_eq!(balance, coins(2));
+}
+
+#[tokio::test]
+async fn nodes_do_not_outlive_a_killed_devnet() {
+    let mut net = Devnet::start(&[]).await;
+    net.signal("prover-1", Signal::SIGSTOP);
+    net.process.kill().await.unwrap();
+    for node in &net.client.cluster.nodes {
+        // An orphan may linger as a zombie, but only a live node has its folder locked.
+        let folder = std::fs::File::open(&node.data_dir).unwrap();
+        eventually(&format!("{} end", node.name), async || folder.try_lock().ok()).await;
+    }
+}
+
+#[tokio::test]
+async fn status_says_what_the_chain_is_waiting_for() {
+    let mut net = Devnet::start(&[]).await;
+    pay(&net.client, DEV_KEYS[0], Address::repeat_byte(0xaa)).await;
+    let running = async |net: &Devnet| {
+        let moving = async || Some(net.status().await).filter(|status| status["stalled"] == false);
+        eventually("a running chain", moving).await
+    };
+    assert!(running(&net).await["head"]["number"].as_u64().unwrap() >= 1);
+
+    for (lost, cause) in [
+        (&["verifier-2", "verifier-4"][..], "a verifier of participant-02"),
+        (&["prover-1", "prover-2", "prover-3"], "a prover"),
+        (&["builder-1", "builder-2"], "a builder"),
+        (&["ledger-1", "ledger-2"], "a quorum of Harrowgate"),
+        (&["log-1", "log-2"], "a quorum of the log"),
+    ] {
+        for name in lost {
+            net.kill(name).await;
+        }
+        eventually(cause, async || {
+            let status = net.status().await;
+            (status["stalled"] == true && status["waitingFor"].as_str()?.contains(cause))
+                .then_some(())
+        })
+        .await;
+        for name in lost {
+            net.restart(name);
+        }
+        running(&net).await;
+        pay(&net.client, DEV_KEYS[0], Address::repeat_byte(0xaa)).await;
+    }
+}
+
+#[tokio::test]
+async fn every_node_serves_ready_and_metrics() {
+    let net = Devnet::start(&[]).await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    for node in &net.client.cluster.nodes {
+        for base in std::iter::once(&node.ops).chain(&node.url) {
+            let get = async |path| http.get(format!("{base}/{path}")).send().await.unwrap();
+            eventually("/ready", async || get("ready").await.error_for_status().ok()).await;
+            let metrics = get("metrics").await.text().await.unwrap();
+            assert!(metrics.contains("\nprocess_resident_memory_bytes "), "{metrics}");
+        }
+    }
+}

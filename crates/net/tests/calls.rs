@@ -1,0 +1,240 @@
+//! Calls between real nodes on loopback.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use alloy_primitives::Bytes;
+use futures::{StreamExt, stream};
+use kestrel_net::{
+    CallError, Caller, HEARTBEAT_INTERVAL, MAX_MESSAGE_BYTES, Net, Node, Secrets, Tap,
+    testing::{TestCluster, empty_genesis},
+    tls::Authority,
+};
+use kestrel_protocol::{
+    Position, Role, call,
+    log::{Entry, FollowLog, LogBatch, Record},
+};
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+const LONG: Duration = Duration::from_secs(60);
+const SHORT: Duration = Duration::from_millis(300);
+
+/// The reply says who answered, who called, and how many bytes arrived.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Echo(Bytes);
+call!(Echo => (String, String, usize), "/test/Echo", &[Role::Rpc]);
+
+#[derive(Default)]
+struct Switches {
+    cut: AtomicBool,
+    lose_one_reply: AtomicBool,
+}
+
+impl Tap for Switches {
+    fn cuts(&self, _: &str) -> bool {
+        self.cut.load(SeqCst)
+    }
+
+    fn drops_reply(&self, _: &str) -> bool {
+        self.lose_one_reply.swap(false, SeqCst)
+    }
+}
+
+/// Three replicas that agree on who leads, and a caller.
+struct Rig {
+    cluster: TestCluster,
+    logs: Vec<(Node, Arc<Switches>)>,
+    rpc: Net,
+    leader: Arc<AtomicUsize>,
+    applied: Arc<AtomicUsize>,
+    _dir: TempDir,
+}
+
+impl Rig {
+    async fn start() -> Self {
+        let dir = TempDir::new().unwrap();
+        let nodes = [
+            ("log-0", Role::Log),
+            ("log-1", Role::Log),
+            ("log-2", Role::Log),
+            ("rpc", Role::Rpc),
+            ("prover", Role::Prover),
+        ];
+        let cluster = TestCluster::new(dir.path(), &empty_genesis().0, &nodes);
+        let rpc = cluster.client("rpc", Role::Rpc);
+        let mut rig = Self {
+            cluster,
+            logs: Vec::new(),
+            rpc,
+            leader: Arc::default(),
+            applied: Arc::default(),
+            _dir: dir,
+        };
+        for index in 0..3 {
+            let log = rig.open(index).await;
+            rig.logs.push(log);
+        }
+        rig
+    }
+
+    async fn open(&self, index: usize) -> (Node, Arc<Switches>) {
+        let (name, switches) = (format!("log-{index}"), Arc::new(Switches::default()));
+        let node = self.cluster.open(&name, Secrets::default(), Some(switches.clone())).await;
+        let (leader, applied) = (self.leader.clone(), self.applied.clone());
+        node.net.handle(move |caller: Caller, Echo(bytes)| {
+            let leader = leader.load(SeqCst);
+            std::future::ready(if leader == index {
+                applied.fetch_add(1, SeqCst);
+                Ok((name.clone(), caller.name.to_string(), bytes.len()))
+            } else {
+                Err(CallError::NotLeader { hint: (leader < 3).then(|| format!("log-{leader}")) })
+            })
+        });
+        (node, switches)
+    }
+
+    async fn answerer(&self) -> String {
+        self.rpc.group(Role::Log).call(&Echo::default(), LONG).await.unwrap().0
+    }
+}
+
+#[tokio::test]
+async fn only_the_named_roles_of_this_deployment_get_through() {
+    let rig = Rig::start().await;
+    let call = async |net: Net| net.peer("log-0").call(&Echo::default(), LONG).await;
+    assert_eq!(call(rig.rpc.clone()).await, Ok(("log-0".into(), "rpc".into(), 0)));
+    assert!(matches!(
+        call(rig.cluster.client("prover", Role::Prover)).await,
+        Err(CallError::Denied(_))
+    ));
+    assert!(matches!(
+        call(rig.cluster.client("unlisted", Role::Rpc)).await,
+        Err(CallError::Unavailable(_))
+    ));
+
+    let mut foreign = Authority::generate().unwrap().issue("rpc", Role::Rpc).unwrap();
+    let ours = kestrel_net::config::Keys::read(&rig.cluster.config("rpc", Secrets::default()).keys);
+    foreign.authority = ours.unwrap().identity.authority;
+    assert!(call(Net::client(&foreign, rig.cluster.topology.clone()).unwrap()).await.is_err());
+    assert_eq!(rig.applied.load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn a_node_at_anothers_address_is_not_believed() {
+    let mut rig = Rig::start().await;
+    rig.cluster.topology.nodes[1].address = rig.cluster.topology.nodes[0].address.clone();
+    let misled = rig.cluster.client("rpc", Role::Rpc);
+    assert!(matches!(
+        misled.peer("log-1").call(&Echo::default(), LONG).await,
+        Err(CallError::Unavailable(_))
+    ));
+}
+
+#[tokio::test]
+async fn a_node_taken_out_of_the_topology_is_shut_out() {
+    let mut rig = Rig::start().await;
+    rig.answerer().await;
+    rig.cluster.topology.nodes.retain(|node| node.name != "rpc");
+    rig.cluster.publish_topology();
+    let shut_out = async {
+        while !matches!(
+            rig.rpc.peer("log-0").call(&Echo::default(), LONG).await,
+            Err(CallError::Unavailable(_))
+        ) {
+            sleep(HEARTBEAT_INTERVAL).await;
+        }
+    };
+    timeout(LONG, shut_out).await.unwrap();
+}
+
+#[tokio::test]
+async fn large_messages_pass_and_oversized_ones_are_not_sent() {
+    let rig = Rig::start().await;
+    let send = async |size| rig.rpc.peer("log-0").call(&Echo(vec![1; size].into()), LONG).await;
+    assert_eq!(send(40 << 20).await.unwrap().2, 40 << 20);
+    assert!(matches!(send(MAX_MESSAGE_BYTES).await, Err(CallError::Invalid(_))));
+}
+
+#[tokio::test]
+async fn a_group_finds_each_new_leader() {
+    let mut rig = Rig::start().await;
+    assert_eq!(rig.answerer().await, "log-0");
+    rig.logs[0].1.cut.store(true, SeqCst);
+    rig.leader.store(1, SeqCst);
+    assert_eq!(rig.answerer().await, "log-1");
+    rig.logs[1].0.net.close();
+    rig.leader.store(2, SeqCst);
+    assert_eq!(rig.answerer().await, "log-2");
+    rig.logs[1] = rig.open(1).await;
+    rig.leader.store(1, SeqCst);
+    assert_eq!(rig.answerer().await, "log-1");
+}
+
+#[tokio::test]
+async fn a_lost_reply_is_asked_for_again() {
+    let rig = Rig::start().await;
+    rig.logs[0].1.lose_one_reply.store(true, SeqCst);
+    assert_eq!(rig.answerer().await, "log-0");
+    assert!(rig.applied.load(SeqCst) >= 2);
+}
+
+#[tokio::test]
+async fn doubt_is_told_apart_from_not_applied() {
+    let rig = Rig::start().await;
+    let group = rig.rpc.group(Role::Log);
+    rig.answerer().await;
+    rig.logs[0].1.lose_one_reply.store(true, SeqCst);
+    assert!(matches!(group.call(&Echo::default(), SHORT).await, Err(CallError::InDoubt(_))));
+
+    // Nothing listens for the prover, and no ledger is listed.
+    let down = rig.rpc.peer("prover").call(&Echo::default(), SHORT).await;
+    assert!(matches!(down, Err(CallError::Unavailable(_))));
+    let nobody = rig.rpc.group(Role::Ledger).call(&Echo::default(), SHORT).await;
+    assert!(matches!(nobody, Err(CallError::Unavailable(_))));
+}
+
+#[tokio::test]
+async fn a_feed_has_no_gap_or_repeat_as_its_sources_fail() {
+    let rig = Rig::start().await;
+    let serving = Arc::new(AtomicUsize::new(0));
+    for (index, (node, _)) in rig.logs.iter().enumerate() {
+        let serving = serving.clone();
+        node.net.handle_stream(move |caller: Caller, FollowLog { from }| {
+            let serving = serving.clone();
+            async move {
+                if index == 0 && !caller.last_resort {
+                    return Err(CallError::Unavailable("this replica leads".into()));
+                }
+                serving.store(index, SeqCst);
+                Ok(stream::iter(from.0..).then(|position| async move {
+                    sleep(Duration::from_millis(5)).await;
+                    let records = vec![Record { stamp_ms: position, entry: Entry::Cut }];
+                    Ok(LogBatch { first: Position(position), records, end: Position(position + 1) })
+                }))
+            }
+        });
+    }
+    let mut feed = rig.rpc.feed(FollowLog { from: Position(7) });
+    let mut positions = 7..;
+    let mut read_until = async |done: &dyn Fn(usize) -> bool| {
+        for position in positions.by_ref() {
+            assert_eq!(timeout(LONG, feed.next()).await.unwrap().records[0].stamp_ms, position);
+            if position % 50 == 0 && done(serving.load(SeqCst)) {
+                break;
+            }
+        }
+    };
+    read_until(&|source| source != 0).await;
+    let first = serving.load(SeqCst);
+    rig.logs[first].1.cut.store(true, SeqCst);
+    read_until(&|source| source == 3 - first).await;
+    rig.logs[3 - first].0.net.close();
+    read_until(&|source| source == 0).await;
+}
