@@ -6,7 +6,7 @@ use anyhow::Context;
 use kestrel_net::{Health, Node, OpeningTokens};
 use kestrel_raft::Replica;
 use metrics::gauge;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::{
     api, calls, feed,
@@ -15,9 +15,9 @@ use crate::{
 
 /// Ledger time moves only with commands, so an idle leader adds one this often. It is how late a
 /// deadline or an expiry can be noticed.
-const IDLE_TICK: Duration = Duration::from_millis(100);
-/// The pause between ticks while a mass expiry is being worked off.
-const BUSY_TICK: Duration = Duration::from_millis(10);
+const IDLE_TICK_MS: u64 = 60;
+/// Also the pause between ticks while a mass expiry is being worked off.
+const TICK_CHECK: Duration = Duration::from_millis(20);
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Runs a replica of Harrowgate until it has to stop.
@@ -46,15 +46,15 @@ fn charter(node: &Node, tokens: &OpeningTokens) -> anyhow::Result<Charter> {
 }
 
 async fn keep_time(replica: &Replica<Ledger>) -> ! {
-    let (mut applied, status) = (replica.applied(), replica.status());
+    let status = replica.status();
     loop {
-        sleep(BUSY_TICK).await;
-        let overdue = status.borrow().leading && replica.read(|ledger, _| ledger.has_overdue());
-        let due = overdue || timeout(IDLE_TICK - BUSY_TICK, applied.changed()).await.is_err();
-        if due && status.borrow().leading {
+        sleep(TICK_CHECK).await;
+        let is_due = |ledger: &Ledger| {
+            ledger.has_overdue() || replica.now_ms() >= ledger.heartbeat().time_ms + IDLE_TICK_MS
+        };
+        if status.borrow().leading && replica.read(|ledger, _| is_due(ledger)) {
             // A tick that is lost with the leadership is made up for by the next leader.
             let _ = replica.propose(Command::Tick).await;
-            applied.mark_unchanged();
         }
     }
 }
@@ -62,13 +62,11 @@ async fn keep_time(replica: &Replica<Ledger>) -> ! {
 async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
     let watched = replica.status();
     loop {
-        let status = watched.borrow().clone();
+        let in_touch = watched.borrow().in_touch;
         let (head, open, held) = replica
             .read(|ledger, _| (ledger.record().number, ledger.open_count(), ledger.held_count()));
-        health.set_ready(status.in_touch);
-        health.set("leader", status.leading);
         health.set("head", head);
-        health.set("waitingFor", (!status.in_touch).then_some("a quorum of ledger replicas"));
+        health.set("waitingFor", (!in_touch).then_some("a quorum of ledger replicas"));
         gauge!("kestrel_ledger_head").set(head as f64);
         gauge!("kestrel_ledger_open_allocations").set(open as f64);
         gauge!("kestrel_ledger_held_legs").set(held as f64);

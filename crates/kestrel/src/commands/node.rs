@@ -67,7 +67,7 @@ pub fn run(args: Args, tap: Option<Arc<dyn Tap>>) -> anyhow::Result<()> {
 
 async fn run_role(node: Node) -> anyhow::Result<()> {
     match node.role {
-        Role::Ledger => anyhow::bail!("the ledger role is not wired in"),
+        Role::Ledger => kestrel_ledger::run(node).await,
         Role::Log => anyhow::bail!("the log role is not wired in"),
         Role::Builder => kestrel_builder::run_builder(node).await,
         Role::Prover => kestrel_builder::run_prover(node).await,
