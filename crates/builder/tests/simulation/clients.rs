@@ -1,0 +1,143 @@
+//! Wallets and banks.
+
+use alloy_primitives::{Address, B256, U256};
+use kestrel_chain::Event;
+use kestrel_chain::testing::Wallet;
+use kestrel_ledger::rules::{Action, BankId, Done, Edit, Party};
+use kestrel_protocol::log::SignedTx;
+use rand::Rng;
+
+use crate::world::{BANKS, Message, TICK_MS, World};
+
+const WALLETS: u64 = 8;
+const TX_PER_S: u32 = 4;
+const EDITS_PER_S: u32 = 5;
+/// Legs and edits pick among this many of the newest allocations, so that they often meet.
+const RECENT_ALLOCATIONS: usize = 8;
+
+pub struct Clients {
+    /// Each with its next nonce.
+    wallets: Vec<(Wallet, u64)>,
+    /// ID, owner and recipient.
+    allocations: Vec<(B256, BankId, BankId)>,
+    serial: u64,
+}
+
+impl Clients {
+    pub fn new() -> Self {
+        let wallets = (0..WALLETS).map(|index| (Wallet::new(index), 0)).collect();
+        Self { wallets, allocations: Vec::new(), serial: 0 }
+    }
+
+    pub fn addresses(&self) -> Vec<Address> {
+        self.wallets.iter().map(|(wallet, _)| wallet.address).collect()
+    }
+
+    /// A wallet that hears of a refusal signs again from the nonce that it is told.
+    pub fn hear(&mut self, events: &[Event]) {
+        for event in events {
+            let Event::Refusing(refusal) = event else { continue };
+            let sender = self.wallets.iter_mut().find(|(w, _)| w.address == refusal.tx.sender);
+            sender.expect("only these wallets send").1 = refusal.next_nonce;
+        }
+    }
+}
+
+impl World {
+    pub fn play_clients(&mut self) {
+        if self.rng.random_ratio(EDITS_PER_S * TICK_MS as u32, 1000) {
+            self.edit();
+        }
+        if self.rng.random_ratio(TX_PER_S * TICK_MS as u32, 1000) {
+            let wallet = self.rng.random_range(0..WALLETS as usize);
+            let batch = if self.rng.random_bool(0.1) { self.rng.random_range(2..12) } else { 1 };
+            for _ in 0..batch {
+                let tx = self.sign(wallet);
+                self.post(tx, if batch > 1 { 200 } else { 0 });
+            }
+        }
+    }
+
+    fn post(&mut self, tx: SignedTx, spread_ms: u64) {
+        if self.is_chaotic && self.rng.random_bool(0.02) {
+            return; // Lost before the door, which leaves a gap in the nonces.
+        }
+        if self.is_chaotic && self.rng.random_bool(0.1) {
+            let delay_ms = self.rng.random_range(0..10_000);
+            self.send_after(delay_ms, Message::Transaction(tx.clone()));
+        }
+        let delay_ms = self.rng.random_range(0..=spread_ms);
+        self.send_after(delay_ms, Message::Transaction(tx));
+    }
+
+    fn sign(&mut self, index: usize) -> SignedTx {
+        let (wallet, nonce) = self.clients.wallets[index];
+        self.clients.wallets[index].1 += 1;
+        self.clients.serial += 1;
+        let (serial, to) =
+            (self.clients.serial, Address::with_last_byte(self.rng.random_range(20..30)));
+        match (self.rng.random_range(0..10), self.recent_allocation()) {
+            (0..4, Some((allocation, _, recipient))) => {
+                // Now and then a reference is used again.
+                let number = if self.rng.random_bool(0.1) { 0 } else { serial };
+                let amount = self.rng.random_range(1..=3);
+                let recipient = self.ledger.charter().name(Party::Bank(recipient));
+                wallet.withdraw(nonce, U256::from(number).into(), allocation, recipient, amount)
+            }
+            (4, _) => {
+                let deposit = Action::CreateDeposit { wallet: wallet.address, amount: 5 };
+                let bank = Party::Bank(self.any_bank());
+                let id = self.create(bank, deposit).unwrap_or(U256::from(serial).into());
+                wallet.claim(nonce, id, 5)
+            }
+            (5..7, _) => wallet.pay_token(nonce, to, serial.into()),
+            _ => wallet.pay(nonce, to, serial.into()),
+        }
+    }
+
+    fn edit(&mut self) {
+        let draw = self.rng.random_range(0..10);
+        let Some((id, owner, recipient)) = self.recent_allocation().filter(|_| draw >= 4) else {
+            let (owner, recipient) = (self.any_bank(), self.any_bank());
+            let lifetime_ms = self.rng.random_range(1_000..40_000);
+            let expires_at_ms = Some(self.now_ms + self.ledger.skew_ms + lifetime_ms);
+            let action =
+                Action::CreateAllocation { recipient, amount: 8, drawer: None, expires_at_ms };
+            if let Some(id) = self.create(Party::Bank(owner), action) {
+                self.write(Party::Bank(recipient), Action::Edit(id, Edit::Accept));
+                self.clients.allocations.push((id, owner, recipient));
+            }
+            return;
+        };
+        let (bank, edit) = match draw {
+            4 => (owner, Edit::Revoke),
+            5 => (owner, Edit::Reduce(self.rng.random_range(1..8))),
+            6 => (recipient, Edit::WithdrawAcceptance),
+            7 => (recipient, Edit::Accept),
+            _ => (owner, Edit::TopUp(4)),
+        };
+        self.write(Party::Bank(bank), Action::Edit(id, edit));
+    }
+
+    fn recent_allocation(&mut self) -> Option<(B256, BankId, BankId)> {
+        let back = self.rng.random_range(0..RECENT_ALLOCATIONS);
+        self.clients.allocations.iter().rev().nth(back).copied()
+    }
+
+    fn create(&mut self, party: Party, action: Action) -> Option<B256> {
+        match self.write(party, action)? {
+            Done::Allocation(id, _) => Some(id),
+            done => panic!("a creation was answered with {done:?}"),
+        }
+    }
+
+    pub fn any_bank(&mut self) -> BankId {
+        self.ledger.charter().bank(BANKS[self.rng.random_range(0..BANKS.len())]).unwrap()
+    }
+
+    /// Banks and the operator reach Harrowgate even while Kestrel cannot.
+    pub fn write(&mut self, party: Party, action: Action) -> Option<Done> {
+        self.clients.serial += 1;
+        self.ledger.write(self.now_ms, party, self.clients.serial, action)
+    }
+}

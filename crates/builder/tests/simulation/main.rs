@@ -1,0 +1,60 @@
+//! The real log, ledger, builders, provers, verifiers and a wallet's view of the chain, in one
+//! process, driven from a seed.
+//!
+//! Each Raft group is one linearizable machine here, which can be away, reload itself from its
+//! tables and have its clock jump. Replication has its own model and tests.
+//!
+//! `KESTREL_SEEDS=0..10000 cargo test -p kestrel-builder --test simulation seeds` runs a range.
+
+mod clients;
+mod faults;
+mod nodes;
+mod promises;
+mod rogue;
+mod scenarios;
+mod stores;
+mod world;
+
+use std::panic::catch_unwind;
+
+use rayon::prelude::*;
+
+use world::{Shape, World};
+
+const QUICK_SEEDS: &str = "0..60";
+
+/// Runs load under random faults, heals everything, and waits for every outcome.
+fn run(seed: u64) -> World {
+    let mut world = World::new(seed, Shape::drawn(seed));
+    world.is_chaotic = true;
+    world.run_with_load(30_000);
+    world.heal();
+    world.drain();
+    world
+}
+
+#[test]
+fn seeds_keep_every_promise_and_finish_once_faults_stop() {
+    let seeds = std::env::var("KESTREL_SEEDS").unwrap_or(QUICK_SEEDS.into());
+    let (first, end) = seeds.split_once("..").expect("KESTREL_SEEDS is FIRST..END");
+    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
+    // Execution has rayon's global pool to itself.
+    let pool = rayon::ThreadPoolBuilder::new().build().unwrap();
+    let runs: Vec<_> = pool.install(|| {
+        let run_alone = |seed| std::thread::spawn(move || run(seed).promises.tally).join();
+        seeds.into_par_iter().map(|seed| run_alone(seed).map_err(|_| seed)).collect()
+    });
+    let failed: Vec<_> = runs.iter().filter_map(|run| run.as_ref().err()).collect();
+    assert!(failed.is_empty(), "failing seeds: {failed:?}");
+
+    let total: promises::Tally = runs.into_iter().flatten().sum();
+    println!("{total:?}");
+    assert!(total.legs > 0 && total.refused > 0 && total.discarded > 0 && total.rejected > 0);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let trace = |seed| catch_unwind(|| run(seed).trace.finalize()).unwrap();
+    assert_eq!(trace(7), trace(7));
+    assert_ne!(trace(7), trace(8));
+}

@@ -1,0 +1,164 @@
+//! Particular failures, and what each may cost in simulated time.
+
+use std::sync::Arc;
+
+use kestrel_builder::WaitingFor;
+use kestrel_chain::Tx;
+use kestrel_ledger::rules::{Action, Party};
+use kestrel_protocol::{Leg, LegKind, TxHash};
+
+use crate::nodes::Process;
+use crate::world::{Shape, World};
+
+const PROOF_MS: u64 = 5_500;
+const FLOOR_MS: u64 = PROOF_MS + 1_000;
+/// A hop takes one tick, and there are about a dozen from cut to final.
+const SLACK_MS: u64 = 350;
+
+fn running(provers: usize) -> World {
+    let shape =
+        Shape { builders: 3, provers, proof_ms: (PROOF_MS, PROOF_MS), has_small_blocks: false };
+    let mut world = World::new(1, shape);
+    world.run_with_load(10_500);
+    world
+}
+
+fn kill(world: &mut World, name: &str) {
+    let node = world.node(name);
+    (node.process, node.restarts_at_ms) = (None, u64::MAX);
+}
+
+fn finish(mut world: World) -> World {
+    world.run_with_load(15_000);
+    world.drain();
+    world
+}
+
+fn waiting_for(world: &mut World) -> WaitingFor {
+    let Some(Process::Builder(builder)) = &world.node("builder-0").process else { panic!("dead") };
+    builder.waiting_for()
+}
+
+#[test]
+fn edits_on_legs_in_flight_cost_no_time_and_no_block() {
+    let promises = finish(running(14)).promises;
+    assert!(promises.tally.legs > 20 && promises.tally.refused > 0, "{:?}", promises.tally);
+    assert_eq!((promises.tally.discarded, promises.tally.rejected), (0, 0));
+    assert_eq!(promises.tally.proofs, 2 * promises.tally.blocks);
+    assert!(promises.longest_wait_ms <= FLOOR_MS + SLACK_MS, "{}", promises.longest_wait_ms);
+}
+
+#[test]
+fn copies_never_take_a_prover_that_a_later_block_needs() {
+    for provers in 6..12 {
+        let promises = finish(running(provers)).promises;
+        assert!(
+            promises.longest_wait_ms <= FLOOR_MS + SLACK_MS,
+            "{provers} provers: {}",
+            promises.longest_wait_ms
+        );
+    }
+}
+
+#[test]
+fn with_too_few_provers_blocks_grow_and_the_queue_does_not() {
+    let promises = finish(running(1)).promises;
+    assert_eq!(promises.tally.proofs, promises.tally.blocks);
+    assert!(promises.longest_wait_ms <= FLOOR_MS + PROOF_MS + SLACK_MS);
+}
+
+#[test]
+fn losing_a_machine_costs_one_stagger_and_no_block() {
+    let mut world = running(15);
+    for name in ["builder-0", "prover-0", "prover-3", "verifier-alder-1"] {
+        kill(&mut world, name);
+    }
+    let promises = finish(world).promises;
+    assert_eq!(promises.tally.discarded, 0);
+    assert!(promises.longest_wait_ms <= FLOOR_MS + SLACK_MS + 300, "{}", promises.longest_wait_ms);
+}
+
+#[test]
+fn a_prover_that_returns_garbage_is_masked_by_its_twin() {
+    let mut world = running(15);
+    world.node("prover-2").garbage_until_ms = u64::MAX;
+    assert!(finish(world).promises.longest_wait_ms <= FLOOR_MS + SLACK_MS);
+}
+
+#[test]
+fn a_freeze_under_five_blocks_keeps_untouched_transactions_in_their_first_order() {
+    let mut world = running(14);
+    let chain = world.node("observer").chain().unwrap();
+    assert!(chain.branch().len() >= 5);
+    let in_flight: Vec<_> = chain.branch().iter().flat_map(|block| block.txs.clone()).collect();
+    let legs: Vec<_> = chain.branch().iter().flat_map(|block| block.legs.clone()).collect();
+    let source = |leg: &Leg| {
+        let id = if leg.kind == LegKind::Deposit { leg.id } else { leg.allocation };
+        world.ledger.machine.allocation(id, &world.ledger.tables).unwrap()
+    };
+    let bank = source(&legs[0].legs[0]).owner;
+    let needs_bank = |tx: &&Arc<Tx>| {
+        legs.iter().any(|legs| legs.tx == tx.hash && source(&legs.legs[0]).involves(bank))
+    };
+    let touched: Vec<_> = in_flight.iter().filter(needs_bank).collect();
+    let is_touched = |tx: &&Arc<Tx>| {
+        touched.iter().any(|first| first.sender == tx.sender && first.nonce <= tx.nonce)
+    };
+    world.set_frozen(bank, true);
+    // Until the next heartbeat reaches them, builders cannot know.
+    world.run_idle(200);
+    let rejected_unawares = world.promises.tally.rejected;
+    world.drain();
+
+    let promises = world.promises;
+    let expected: Vec<TxHash> =
+        in_flight.iter().filter(|tx| !is_touched(tx)).map(|tx| tx.hash).collect();
+    let included = promises.committed.iter().flat_map(|block| &block.txs).map(|tx| tx.hash);
+    assert_eq!(included.filter(|hash| expected.contains(hash)).collect::<Vec<_>>(), expected);
+    assert!(!touched.is_empty() && !expected.is_empty() && promises.tally.discarded > 0);
+    assert_eq!(promises.tally.rejected, rejected_unawares, "a doomed block was submitted");
+}
+
+#[test]
+fn a_participant_that_is_wholly_down_stops_the_chain_until_it_is_removed() {
+    let mut world = running(14);
+    kill(&mut world, "verifier-birch-1");
+    kill(&mut world, "verifier-birch-2");
+    world.run_with_load(1_000);
+    let stuck_at = world.promises.tally.blocks;
+    world.run_with_load(20_000);
+    assert_eq!(world.promises.tally.blocks, stuck_at);
+    while waiting_for(&mut world) == WaitingFor::Proof {
+        world.run_idle(100); // A hold lapsed, and the first block is being proved again.
+    }
+    assert_eq!(waiting_for(&mut world), WaitingFor::Confirmations(vec!["birch".into()]));
+    world.write(Party::Operator, Action::SetConfirmer("birch".into(), None)).unwrap();
+    assert!(finish(world).promises.tally.blocks > stuck_at);
+}
+
+#[test]
+fn after_an_outage_longer_than_a_hold_the_head_moves_within_one_proof() {
+    let mut world = running(14);
+    world.weather.ledger_away_until_ms = world.now_ms + 25_000;
+    world.run_with_load(25_000);
+    let stuck_at = world.promises.tally.blocks;
+    world.run_with_load(PROOF_MS + 1_500);
+    assert!(world.promises.tally.blocks > stuck_at);
+    finish(world);
+}
+
+#[test]
+fn the_head_keeps_moving_when_every_builder_competes() {
+    let mut world = running(14);
+    for name in ["builder-0", "builder-1", "builder-2"] {
+        world.node(name).competes_until_ms = u64::MAX;
+    }
+    for _ in 0..4 {
+        let before = world.promises.tally.blocks;
+        world.run_with_load(2 * FLOOR_MS);
+        assert!(world.promises.tally.blocks > before);
+    }
+    assert!(world.promises.tally.proofs > 2 * world.promises.tally.blocks);
+    world.heal();
+    finish(world);
+}

@@ -1,0 +1,468 @@
+//! The cluster, its clock and its network.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use alloy_primitives::{Keccak256, U256, keccak256};
+use kestrel_builder::{
+    Builder, Conduct, Peers, Prover, Reply, Request, Settings, StandIn, Verifier,
+};
+use kestrel_chain::{Chain, Event, Mode, testing};
+use kestrel_ledger::rules::{self, Ledger};
+use kestrel_log::{Command, Log};
+use kestrel_protocol::genesis::COIN;
+use kestrel_protocol::ledger::{CommitBatch, Verdict};
+use kestrel_protocol::log::{Append, LogBatch, Note, SignedTx};
+use kestrel_protocol::{Params, Proof, SecretKey, Submission};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::clients::Clients;
+use crate::faults::Weather;
+use crate::nodes::{Node, Process};
+use crate::promises::Promises;
+use crate::stores::Store;
+
+pub const TICK_MS: u64 = 20;
+pub const BANKS: [&str; 3] = ["alder", "birch", "cedar"];
+const PARTICIPANTS: [&str; 2] = ["alder", "birch"];
+const TIMEOUT_MS: u64 = 750;
+const DRAIN_MS: u64 = 120_000;
+
+pub struct Shape {
+    pub builders: usize,
+    pub provers: usize,
+    pub proof_ms: (u64, u64),
+    /// Small enough that blocks fill up.
+    pub has_small_blocks: bool,
+}
+
+impl Shape {
+    pub fn drawn(seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(!seed);
+        Self {
+            builders: rng.random_range(1..=4),
+            provers: rng.random_range(2..=12),
+            proof_ms: (rng.random_range(500..=3_000), rng.random_range(3_000..=5_000)),
+            has_small_blocks: rng.random_bool(0.3),
+        }
+    }
+
+    fn params(&self) -> Params {
+        let mut params = testing::params();
+        (params.block_interval_ms, params.proof_ms) = (1_000, self.proof_ms);
+        (params.hold_ms, params.carry_ms) = (15_000, 4_000);
+        if self.has_small_blocks {
+            (params.limits.tx_gas, params.limits.block_gas) = (500_000, 800_000);
+        }
+        params
+    }
+}
+
+#[derive(Clone)]
+pub enum Message {
+    /// `life` is `None` for a copy whose sender no longer waits for it.
+    Request {
+        from: usize,
+        life: Option<u32>,
+        request: Request,
+    },
+    Reply {
+        to: usize,
+        life: u32,
+        reply: Reply,
+    },
+    Log {
+        to: usize,
+        life: u32,
+        batch: LogBatch,
+    },
+    Commits {
+        to: usize,
+        life: u32,
+        batch: CommitBatch,
+    },
+    Transaction(SignedTx),
+    Note(Note),
+}
+
+pub struct World {
+    pub now_ms: u64,
+    pub rng: StdRng,
+    pub params: Arc<Params>,
+    pub log: Store<Log>,
+    pub ledger: Store<Ledger>,
+    pub nodes: Vec<Node>,
+    pub clients: Clients,
+    pub promises: Promises,
+    pub weather: Weather,
+    pub is_chaotic: bool,
+    pub stand_in: StandIn,
+    /// Everything that reached a store, with its time.
+    pub trace: Keccak256,
+    peers: Peers,
+    /// By time of arrival, then by order of sending.
+    in_flight: BTreeMap<(u64, u64), Message>,
+    sent: u64,
+}
+
+fn participant_key(name: &str) -> SecretKey {
+    keccak256(name).into()
+}
+
+impl World {
+    pub fn new(seed: u64, shape: Shape) -> Self {
+        let clients = Clients::new();
+        let (mut genesis, block) = testing::genesis(shape.params(), &clients.addresses());
+        genesis.banks = BANKS.map(|name| (name.to_owned(), U256::from(1000 * COIN))).into();
+        genesis.confirmers =
+            PARTICIPANTS.map(|p| (p.to_owned(), participant_key(p).public())).into();
+        let verifiers = PARTICIPANTS.iter().flat_map(|p| [1, 2].map(|copy| (p, copy)));
+        let peers = Peers {
+            builders: (0..shape.builders).map(|n| format!("builder-{n}")).collect(),
+            provers: (0..shape.provers)
+                .map(|n| (format!("prover-{n}"), (n % 3).to_string()))
+                .collect(),
+            verifiers: verifiers
+                .map(|(p, n)| (format!("verifier-{p}-{n}"), p.to_string()))
+                .collect(),
+        };
+        let names = peers.builders.iter().chain(peers.provers.keys()).chain(peers.verifiers.keys());
+        let names = names.cloned().chain(["observer".to_owned()]);
+        let ledger = Store::ledger(&genesis);
+        Self {
+            now_ms: testing::CREATED_MS,
+            rng: StdRng::seed_from_u64(seed),
+            log: Store::log(&genesis),
+            nodes: names.map(|name| Node::new(name, block.clone())).collect(),
+            promises: Promises::new(block, &ledger),
+            weather: Weather::default(),
+            is_chaotic: false,
+            stand_in: StandIn::new(&genesis.params, testing::prover_key()),
+            trace: Keccak256::new(),
+            params: Arc::new(genesis.params),
+            in_flight: BTreeMap::new(),
+            sent: 0,
+            ledger,
+            clients,
+            peers,
+        }
+    }
+
+    pub fn run_with_load(&mut self, for_ms: u64) {
+        for _ in 0..for_ms / TICK_MS {
+            self.play_clients();
+            self.tick();
+        }
+    }
+
+    pub fn run_idle(&mut self, for_ms: u64) {
+        (0..for_ms / TICK_MS).for_each(|_| self.tick());
+    }
+
+    /// Runs until every accepted transaction has its outcome and every follower has the head.
+    pub fn drain(&mut self) {
+        let deadline_ms = self.now_ms + DRAIN_MS;
+        loop {
+            self.run_idle(500);
+            let head = self.ledger.machine.record().number;
+            let mut chains = self.nodes.iter().filter_map(Node::chain);
+            let is_sending = self.in_flight.values().any(|m| matches!(m, Message::Transaction(_)));
+            let open = self.promises.open();
+            if open == 0 && !is_sending && chains.all(|chain| chain.head().header.number == head) {
+                return;
+            }
+            let builders = self.nodes.iter().filter_map(|node| match &node.process {
+                Some(Process::Builder(builder)) => Some(builder.waiting_for()),
+                _ => None,
+            });
+            let waiting: Vec<_> = builders.collect();
+            assert!(self.now_ms < deadline_ms, "P4: {open} transactions stay open; {waiting:?}");
+        }
+    }
+
+    pub fn node(&mut self, name: &str) -> &mut Node {
+        self.nodes.iter_mut().find(|node| node.name == name).expect("a node of this name")
+    }
+
+    pub fn send(&mut self, message: Message) {
+        let delay_ms = self.weather.delay_ms(self.now_ms, &mut self.rng);
+        self.send_after(delay_ms, message);
+    }
+
+    pub fn send_after(&mut self, delay_ms: u64, message: Message) {
+        self.sent += 1;
+        self.in_flight.insert((self.now_ms + delay_ms, self.sent), message);
+    }
+
+    /// Hands a submission to Harrowgate, and checks what that did.
+    pub fn submit(&mut self, submission: Submission) -> Verdict {
+        self.ledger.apply(self.now_ms, rules::Command::Tick);
+        let before = self.ledger.machine.clone();
+        let Store { machine, tables, skew_ms, .. } = &mut self.ledger;
+        let verdict = machine.answer_submission(self.now_ms + *skew_ms, submission.clone(), tables);
+        self.promises.on_submission(&submission, &verdict, &before, &self.ledger, &self.log);
+        verdict
+    }
+
+    fn tick(&mut self) {
+        self.now_ms += TICK_MS;
+        if self.is_chaotic {
+            self.draw_faults();
+        }
+        if self.weather.log_is_up(self.now_ms) {
+            self.log.tick(self.now_ms);
+        }
+        if self.weather.ledger_is_up(self.now_ms) {
+            self.ledger.apply(self.now_ms, rules::Command::Tick);
+        }
+        while let Some(entry) = self.in_flight.first_entry().filter(|e| e.key().0 <= self.now_ms) {
+            let message = entry.remove();
+            self.deliver(message);
+        }
+        for index in 0..self.nodes.len() {
+            if self.nodes[index].process.is_none()
+                && self.now_ms >= self.nodes[index].restarts_at_ms
+            {
+                self.start(index);
+            }
+            if self.now_ms >= self.nodes[index].paused_until_ms {
+                self.step(index);
+                self.feed(index);
+            }
+        }
+        self.promises.check_ledger(&self.ledger);
+    }
+
+    /// Starts a node on a disk of any age.
+    fn start(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        node.heads.truncate(self.rng.random_range(1..=node.heads.len()));
+        let (params, head) = (self.params.clone(), node.heads[node.heads.len() - 1].clone());
+        node.life += 1;
+        node.process = Some(if self.peers.builders.contains(&node.name) {
+            let settings = Settings { name: node.name.clone(), provers_per_block: 2 };
+            Process::Builder(Box::new(Builder::new(params, head, settings, &self.peers)))
+        } else if let Some(participant) = self.peers.verifiers.get(&node.name) {
+            let verifier =
+                Verifier::new(params.clone(), participant.clone(), participant_key(participant));
+            Process::Verifier(Box::new(Chain::new(params, head, Mode::Verify)), Box::new(verifier))
+        } else if self.peers.provers.contains_key(&node.name) {
+            Process::Prover(Prover::default(), None)
+        } else {
+            self.promises.on_observer_start();
+            Process::Observer(Box::new(Chain::new(params, head, Mode::Speculate)))
+        });
+    }
+
+    fn step(&mut self, index: usize) {
+        let (node, now_ms) = (&mut self.nodes[index], self.now_ms);
+        let (mut requests, mut events, mut notes) = (Vec::new(), Vec::new(), Vec::new());
+        match &mut node.process {
+            Some(Process::Builder(builder)) => loop {
+                let competes = now_ms < node.competes_until_ms;
+                builder.set_conduct(if competes { Conduct::Compete } else { Conduct::Cooperate });
+                let (asked, happened) = builder.step(now_ms).expect("P3: a commit is derivable");
+                self.promises.on_requests(builder.chain(), &asked);
+                requests.extend(asked);
+                events.extend(happened);
+                if !builder.chain().has_work() {
+                    break;
+                }
+            },
+            Some(Process::Verifier(chain, verifier)) => {
+                if chain.has_work() {
+                    events = advance_fully(chain);
+                    verifier.learn(chain);
+                }
+            }
+            Some(Process::Observer(chain)) => {
+                events = advance_fully(chain);
+                self.promises.on_observed(now_ms, &events);
+                self.clients.hear(&events);
+            }
+            Some(Process::Prover(prover, job)) => {
+                if let Some((header, _)) = job.take_if(|(_, done_ms)| *done_ms <= now_ms) {
+                    let is_garbage = now_ms < node.garbage_until_ms;
+                    let proof = if is_garbage {
+                        Proof(Default::default())
+                    } else {
+                        self.stand_in.sign(&header)
+                    };
+                    prover.finish(header.hash(), proof);
+                    notes.push(Note::Proof { block: header.hash(), proof });
+                }
+            }
+            None => {}
+        }
+        for event in events {
+            if let Event::Finalized(block) = event {
+                self.promises.on_finalized(&node.name, &block);
+                node.heads.push(block);
+            }
+        }
+        if now_ms >= node.cut_off_until_ms {
+            notes.into_iter().for_each(|note| self.send(Message::Note(note)));
+        }
+        requests.into_iter().for_each(|request| self.request(index, request));
+    }
+
+    /// Sends a follower what it lacks. Batches overlap, and overtake each other.
+    fn feed(&mut self, to: usize) {
+        let node = &self.nodes[to];
+        let Some(chain) = node.chain().filter(|_| node.is_reachable(self.now_ms)) else { return };
+        let (life, from, number) = (node.life, chain.log_end(), chain.next_commit());
+        if self.weather.log_is_up(self.now_ms) && from < self.log.machine.end() {
+            self.send(Message::Log { to, life, batch: self.log.read(from) });
+        }
+        let is_due =
+            number <= self.ledger.machine.record().number || self.now_ms.is_multiple_of(100);
+        if self.weather.ledger_is_up(self.now_ms) && is_due {
+            self.send(Message::Commits { to, life, batch: self.ledger.read(number) });
+        }
+    }
+
+    fn request(&mut self, from: usize, request: Request) {
+        let node = &self.nodes[from];
+        let life = node.life;
+        let is_for_prover = matches!(request, Request::Prove { .. } | Request::Cancel { .. });
+        let is_cut = self.now_ms < node.cut_off_until_ms
+            || (is_for_prover && self.now_ms < node.no_provers_until_ms);
+        if !is_cut && self.weather.strikes(self.now_ms, &mut self.rng) {
+            // A copy that lands long after its sender has moved on, or died.
+            let delay_ms = self.rng.random_range(0..20_000);
+            self.send_after(
+                delay_ms,
+                Message::Request { from, life: None, request: request.clone() },
+            );
+        }
+        if is_cut || self.weather.strikes(self.now_ms, &mut self.rng) {
+            self.send_after(
+                TIMEOUT_MS,
+                Message::Reply { to: from, life, reply: request.unanswered() },
+            );
+        } else {
+            self.send(Message::Request { from, life: Some(life), request });
+        }
+    }
+
+    fn deliver(&mut self, message: Message) {
+        let now_ms = self.now_ms;
+        if let Message::Reply { to, life, .. }
+        | Message::Log { to, life, .. }
+        | Message::Commits { to, life, .. } = message
+        {
+            let node = &self.nodes[to];
+            if node.life != life {
+                return;
+            } else if now_ms < node.paused_until_ms {
+                return self.send_after(node.paused_until_ms - now_ms, message);
+            }
+        }
+        match message {
+            Message::Request { from, life, request } => {
+                let unanswered = request.unanswered();
+                let reply = self.serve(request);
+                let Some(life) = life else { return };
+                match reply.filter(|_| !self.weather.strikes(now_ms, &mut self.rng)) {
+                    Some(reply) => self.send(Message::Reply { to: from, life, reply }),
+                    None => self.send_after(
+                        TIMEOUT_MS,
+                        Message::Reply { to: from, life, reply: unanswered },
+                    ),
+                }
+            }
+            Message::Reply { to, reply, .. } => {
+                if let Some(Process::Builder(builder)) = &mut self.nodes[to].process {
+                    builder.on_reply(now_ms, reply);
+                }
+            }
+            Message::Log { to, batch, .. } => self.nodes[to].feed_log(batch),
+            Message::Commits { to, batch, .. } => self.nodes[to].feed_commits(batch),
+            Message::Transaction(_) | Message::Note(_) if !self.weather.log_is_up(now_ms) => {
+                self.send_after(200, message);
+            }
+            Message::Transaction(tx) => {
+                self.trace.update([tx.hash.as_slice(), &now_ms.to_be_bytes()].concat());
+                let (hash, settled) = (tx.hash, self.ledger.machine.record().end);
+                let answers =
+                    self.log.apply(now_ms, Command::Append(Append { txs: vec![tx], settled }));
+                self.promises.on_appended(hash, answers[0]);
+            }
+            Message::Note(note) => drop(self.log.apply(now_ms, Command::Publish(vec![note]))),
+        }
+    }
+
+    /// `None` if the node that serves the request is away.
+    fn serve(&mut self, request: Request) -> Option<Reply> {
+        let now_ms = self.now_ms;
+        self.trace.update(format!("{now_ms} {:?}", request.unanswered()));
+        let ledger_is_up = self.weather.ledger_is_up(now_ms).then_some(());
+        Some(match request {
+            Request::Publish(call) => {
+                self.weather.log_is_up(now_ms).then_some(())?;
+                self.log.apply(now_ms, Command::Publish(call.0));
+                Reply::Published(true)
+            }
+            Request::Hold(call) => {
+                ledger_is_up?;
+                let Store { machine, tables, skew_ms, .. } = &mut self.ledger;
+                let answers =
+                    machine.answer_hold(now_ms + *skew_ms, &call, &testing::ledger_key(), tables);
+                self.promises.on_held(&call, &answers, &self.ledger);
+                Reply::Held(Some(answers))
+            }
+            Request::Confirmers { epoch } => {
+                ledger_is_up?;
+                Reply::Confirmers {
+                    epoch,
+                    confirmers: Some(self.ledger.machine.confirmers().clone()),
+                }
+            }
+            Request::Submit(submission) => {
+                ledger_is_up?;
+                let block = submission.header.hash();
+                Reply::Submitted { block, verdict: Some(self.submit(*submission)) }
+            }
+            Request::Confirm { verifier, call } => {
+                let Process::Verifier(_, signer) = self.reach(&verifier)? else { return None };
+                Reply::Confirmed {
+                    answer: Some(signer.confirm(&call)),
+                    verifier,
+                    block: call.block,
+                }
+            }
+            Request::Prove { prover, call } => {
+                let block = call.header.hash();
+                let done_ms = now_ms + self.stand_in.latency_ms(block);
+                let Process::Prover(machine, job) = self.reach(&prover)? else { return None };
+                let (answer, is_new) = machine.order(block);
+                if is_new {
+                    *job = Some((call.header, done_ms));
+                    self.promises.tally.proofs += 1;
+                    self.send(Message::Note(Note::Order { block, prover: prover.clone() }));
+                }
+                Reply::Proving { prover, block, answer: Some(answer) }
+            }
+            Request::Cancel { prover, call } => {
+                let Process::Prover(machine, job) = self.reach(&prover)? else { return None };
+                job.take_if(|_| machine.cancel(call.block));
+                Reply::Cancelled
+            }
+        })
+    }
+
+    fn reach(&mut self, name: &str) -> Option<&mut Process> {
+        let now_ms = self.now_ms;
+        let node = self.node(name);
+        node.is_reachable(now_ms).then_some(node.process.as_mut()?)
+    }
+}
+
+fn advance_fully(chain: &mut Chain) -> Vec<Event> {
+    let mut events = Vec::new();
+    while chain.has_work() {
+        events.extend(chain.advance().expect("P3: a commit is derivable"));
+    }
+    events
+}
