@@ -72,7 +72,7 @@ async fn run_role(node: Node) -> anyhow::Result<()> {
         Role::Builder => kestrel_builder::run_builder(node).await,
         Role::Prover => kestrel_builder::run_prover(node).await,
         Role::Verifier => kestrel_builder::run_verifier(node).await,
-        Role::Rpc => anyhow::bail!("the rpc role is not wired in"),
+        Role::Rpc => kestrel_rpc::run(node).await,
         Role::Operator => anyhow::bail!("no node has the role `operator`"),
     }
 }
