@@ -104,6 +104,7 @@ impl<M: Machine> Applier<M> {
         let state = State::load(&config, disk);
         let applied = watch::Sender::new(Applied::from(&state.at));
         let writer = Mutex::new(Writer { started: Instant::now(), thread: None });
+        tally.applied(state.at.applied, &[]);
         let clock = Clock::default();
         clock.observe(state.at.now_ms);
         Ok(Self { state: RwLock::new(state), applied, folder, clock, config, writer, log, tally })
@@ -119,7 +120,7 @@ impl<M: Machine> Applier<M> {
         disk.checkpoint(&disk.snapshot())
     }
 
-    fn apply(&self, entry: Entry) -> Replies {
+    pub fn apply(&self, entry: Entry) -> Replies {
         let commands: Vec<M::Command> = match &entry.payload {
             EntryPayload::Normal(batch) => batch.commands.iter().map(|raw| decode(raw)).collect(),
             _ => Vec::new(),
@@ -127,6 +128,7 @@ impl<M: Machine> Applier<M> {
         let mut state = self.state.write();
         let State { machine, tables, at } = &mut *state;
         at.applied = Some(entry.log_id);
+        let mut nonces = Vec::new();
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Membership(membership) => {
@@ -134,9 +136,10 @@ impl<M: Machine> Applier<M> {
             }
             EntryPayload::Normal(batch) => {
                 at.now_ms = at.now_ms.max(batch.clock_ms);
-                self.tally.applied(&batch.rejoining);
+                nonces = batch.rejoining;
             }
         }
+        self.tally.applied(at.applied, &nonces);
         let replies = commands.into_iter().map(|command| machine.apply(at.now_ms, command, tables));
         let replies = Replies::new(replies.collect());
         let applied = Applied::from(&*at);
@@ -157,6 +160,10 @@ impl<M: Machine> Applier<M> {
         if !due && self.state.read().tables.open_bytes() < MAX_OPEN_BYTES {
             return;
         }
+        self.checkpoint(&mut writer);
+    }
+
+    fn checkpoint(&self, writer: &mut Writer) {
         writer.finish();
         let mut state = self.state.write();
         let State { machine, tables, at } = &mut *state;
@@ -171,10 +178,22 @@ impl<M: Machine> Applier<M> {
         *writer = Writer { started: Instant::now(), thread: Some(thread) };
     }
 
+    /// Gives the present state another place in the log and other members, durably.
+    pub fn jump(&self, to: LogId, membership: StoredMembership) {
+        let mut state = self.state.write();
+        (state.at.applied, state.at.membership) = (Some(to), membership);
+        drop(state);
+        self.tally.applied(Some(to), &[]);
+        let mut writer = self.writer.lock();
+        self.checkpoint(&mut writer);
+        writer.finish();
+    }
+
     fn install(&self, disk: Disk) {
         self.writer.lock().finish();
-        self.folder.select(&disk).unwrap_or_else(|fatal| fatal.stop());
+        self.folder.select(&disk, false).unwrap_or_else(|fatal| fatal.stop());
         let state = State::load(&self.config, disk);
+        self.tally.applied(state.at.applied, &[]);
         let applied = Applied::from(&state.at);
         let replaced = std::mem::replace(&mut *self.state.write(), state);
         replaced.tables.disk().keep(false);

@@ -24,11 +24,13 @@
 //! and applies the rest as the leader confirms it. If the leader no longer has the entries that it
 //! needs, it copies the leader's tables. It answers no client until it has rejoined.
 
+pub mod admin;
 mod apply;
 mod clock;
 mod compact;
 mod copy;
 mod error;
+mod found;
 mod machine;
 mod propose;
 mod queue;

@@ -10,6 +10,8 @@
 //!    appended after the boot and committed under rule 1.
 //! 3. A vote is granted once. A candidate that forgot its term cannot win that term again and
 //!    write different entries under the same log IDs.
+//! 4. An election counts at most one voter with an empty disk, since two are more forgetting than
+//!    rule 1 allows for. Only founding a group is exempt, and that takes every member's vote.
 //!
 //! The running replica and the model check both decide with the functions here.
 
@@ -51,4 +53,58 @@ pub fn is_quorum(voters: usize, answers: impl IntoIterator<Item = Standing>) -> 
 /// Rule 3: whether a replica that last voted for `current` may consider `asked`.
 pub fn is_new_ballot<B: Ord>(current: &B, asked: &B) -> bool {
     asked > current
+}
+
+/// A granted vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Grant {
+    pub standing: Standing,
+    /// The voter holds nothing that any leader wrote.
+    pub empty: bool,
+}
+
+/// Rules 1 and 4: whether `grants` elect a candidate. It is `founding` if it has applied nothing
+/// that any leader wrote.
+pub fn is_elected(voters: usize, founding: bool, grants: impl Iterator<Item = Grant>) -> bool {
+    let (empty, holding): (Vec<_>, Vec<_>) =
+        grants.partition(|grant| grant.empty && grant.standing != Standing::Rejoined);
+    let unanimous = empty.len() + holding.len() == voters;
+    let counted = holding.iter().chain(empty.first()).map(|grant| grant.standing);
+    (founding && unanimous) || is_quorum(voters, counted)
+}
+
+#[cfg(test)]
+mod model;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `J` has rejoined, `r` is recovering with its disk, and `e` is recovering with an empty one.
+    fn elects(voters: usize, founding: bool, grants: &str) -> bool {
+        let grant = |kind| Grant {
+            standing: if kind == 'J' { Standing::Rejoined } else { Standing::Recovering(Nonce(0)) },
+            empty: kind == 'e',
+        };
+        is_elected(voters, founding, grants.chars().map(grant))
+    }
+
+    #[test]
+    fn counting_a_recovering_voter_takes_one_more_vote() {
+        for (voters, enough) in [(1, "r"), (3, "JJ"), (3, "Jre"), (5, "JJJ"), (5, "rrre")] {
+            assert!(elects(voters, false, enough), "{enough} of {voters}");
+        }
+        for (voters, too_few) in [(3, "Jr"), (3, "rr"), (5, "JJ"), (5, "JJr")] {
+            assert!(!elects(voters, false, too_few), "{too_few} of {voters}");
+        }
+    }
+
+    #[test]
+    fn several_empty_disks_only_ever_found_a_group_and_only_unanimously() {
+        assert!(!elects(3, false, "Jee"));
+        assert!(!elects(5, false, "JJee"));
+        assert!(!elects(5, true, "eeee"));
+        assert!(elects(5, true, "eeeee"));
+        assert!(elects(5, false, "rrree"));
+    }
 }

@@ -1,25 +1,23 @@
 //! Puts a replica together from its folder and its node.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::sync::Arc;
 
 use kestrel_net::Node;
-use openraft::{EntryPayload, SnapshotPolicy};
+use openraft::SnapshotPolicy;
 use tokio::{sync::watch, task::spawn_blocking};
 
 use crate::{
     Fatal, Machine, Replica, Status,
     apply::{Applier, StateMachine},
     compact::{self, CatchUps},
+    found,
     propose::Proposer,
     rejoin::Nonce,
     replica::{Parts, Raft},
     status,
-    store::{
-        folder::{Folder, Schema},
-        log::Log,
-    },
+    store::{folder::Folder, log::Log},
     tally::Tally,
-    types::{Entry, LeaderId, LogId, Member, Membership, member_id},
+    types::member_id,
     wire::{client::Network, server},
 };
 
@@ -48,30 +46,6 @@ fn raft_config() -> openraft::Config {
     }
 }
 
-pub fn folder<M: Machine>(data_dir: &Path) -> Folder {
-    Folder { path: data_dir.join("raft"), schema: Schema::of::<M>() }
-}
-
-/// A group with these voters.
-pub fn membership<'a>(names: impl IntoIterator<Item = &'a str>) -> Result<Membership, Fatal> {
-    let mut members = BTreeMap::new();
-    for name in names {
-        if let Some(other) = members.insert(member_id(name), Member { name: name.into() }) {
-            return Err(Fatal::raft(format!("{name} and {} hash alike; rename one", other.name)));
-        }
-    }
-    Membership::new(vec![members.keys().copied().collect()], members).map_err(Fatal::raft)
-}
-
-/// Every member writes the same first entry for itself. openraft's `initialize` would also start
-/// an election with no pre-vote, and so let an emptied replica depose a leader.
-fn first_entry(node: &Node) -> Result<Entry, Fatal> {
-    let topology = node.net.topology();
-    let members = membership(topology.of_role(node.role).map(|peer| peer.name.as_str()))?;
-    let log_id = LogId::new(LeaderId { term: 0, node_id: 0 }, 0);
-    Ok(Entry { log_id, payload: EntryPayload::Membership(members) })
-}
-
 impl<M: Machine> Replica<M> {
     /// Opens the replica in the node's data folder and joins the other nodes of its role. It
     /// returns at once, while the replica is still recovering.
@@ -88,9 +62,11 @@ impl<M: Machine> Replica<M> {
     ) -> Result<Self, Fatal> {
         let id = member_id(&node.name);
         let tally = Tally::new(id, Nonce(rand::random()));
-        let (log, applier) = open(folder::<M>(&node.data_dir), config, tally.clone()).await?;
-        if log.is_empty() && applier.durable().applied.is_none() {
-            log.seed(&first_entry(node)?).await.map_err(Fatal::raft)?;
+        let (log, applier) = open(Folder::of::<M>(&node.data_dir), config, tally.clone()).await?;
+        if applier.folder.is_forced()? {
+            found::by_force(node, log.clone(), &applier).await?;
+        } else if log.last().or(applier.durable().applied).is_none() {
+            found::from_nothing(node, &log).await?;
         }
 
         let (net, catch_ups) = (node.net.clone(), CatchUps::default());

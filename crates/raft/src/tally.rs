@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tokio::sync::watch;
 
 use crate::{
-    rejoin::{Nonce, Standing, is_quorum},
+    found::is_founding,
+    rejoin::{Grant, Nonce, Standing, is_elected, is_quorum},
     types::{LeaderId, LogId, MemberId, Membership, Vote},
 };
 
@@ -24,8 +25,10 @@ struct Counts {
     standing: Standing,
     /// The voters: two sets while the membership changes, and each needs its quorum.
     configs: Vec<BTreeSet<MemberId>>,
+    /// It has applied nothing that a leader wrote.
+    founding: bool,
     round: Option<Round>,
-    grants: BTreeMap<MemberId, Standing>,
+    grants: BTreeMap<MemberId, Grant>,
     /// Each member's last synced entry, this replica's included.
     synced: BTreeMap<MemberId, (LogId, Standing)>,
     /// The last entry that a quorum is known to have synced.
@@ -35,18 +38,25 @@ struct Counts {
 }
 
 impl Counts {
-    fn has_quorum(&self, answer: impl Fn(&MemberId) -> Option<Standing>) -> bool {
-        let in_config = |ids: &BTreeSet<_>| is_quorum(ids.len(), ids.iter().filter_map(&answer));
-        !self.configs.is_empty() && self.configs.iter().all(in_config)
+    fn in_every_config(&self, holds: impl Fn(&BTreeSet<MemberId>) -> bool) -> bool {
+        !self.configs.is_empty() && self.configs.iter().all(holds)
+    }
+
+    fn is_elected(&self) -> bool {
+        self.in_every_config(|ids| {
+            let grants = ids.iter().filter_map(|id| self.grants.get(id).copied());
+            is_elected(ids.len(), self.founding, grants)
+        })
     }
 
     fn record_synced(&mut self, member: MemberId, last: LogId, standing: Standing) {
         self.synced.insert(member, (last, standing));
         let quorum_holds = |entry: &LogId| {
-            self.has_quorum(|id| {
+            let holder = |id: &MemberId| {
                 let (last, standing) = self.synced.get(id)?;
                 (last.leader_id == entry.leader_id && last >= entry).then_some(*standing)
-            })
+            };
+            self.in_every_config(|ids| is_quorum(ids.len(), ids.iter().filter_map(holder)))
         };
         let safe = self.synced.values().map(|(last, _)| *last).filter(quorum_holds).max();
         self.safe = self.safe.max(safe);
@@ -63,6 +73,7 @@ impl Tally {
             me,
             standing: Standing::Recovering(boot),
             configs: Vec::new(),
+            founding: false,
             round: None,
             grants: BTreeMap::new(),
             synced: BTreeMap::new(),
@@ -81,11 +92,22 @@ impl Tally {
         }
     }
 
-    /// Notes a committed entry's nonces, which may let this replica rejoin.
-    pub fn applied(&self, nonces: &[Nonce]) {
-        if !nonces.is_empty() {
-            self.0.send_modify(|counts| counts.standing = counts.standing.after_applying(nonces));
-        }
+    /// Whether `member` had rejoined when it last acknowledged an entry.
+    pub fn has_rejoined(&self, member: MemberId) -> bool {
+        self.0
+            .borrow()
+            .synced
+            .get(&member)
+            .is_some_and(|(_, standing)| *standing == Standing::Rejoined)
+    }
+
+    /// Notes how far this replica has applied, and that entry's nonces, which may let it rejoin.
+    pub fn applied(&self, last: Option<LogId>, nonces: &[Nonce]) {
+        self.0.send_if_modified(|counts| {
+            counts.founding = is_founding(last);
+            counts.standing = counts.standing.after_applying(nonces);
+            !nonces.is_empty()
+        });
     }
 
     /// The nonces for a leader's next batch.
@@ -102,25 +124,24 @@ impl Tally {
     }
 
     /// Starts counting a round, unless it has started.
-    pub fn open_round(&self, round: Round) {
+    pub fn open_round(&self, round: Round, empty: bool) {
         self.0.send_modify(|counts| {
             if counts.round.replace(round) != Some(round) {
-                counts.grants = BTreeMap::from([(counts.me, counts.standing)]);
+                counts.grants =
+                    BTreeMap::from([(counts.me, Grant { standing: counts.standing, empty })]);
             }
         });
     }
 
     /// Counts a granted vote and waits for the round's quorum. False if another round began.
-    pub async fn granted(&self, round: Round, voter: MemberId, standing: Standing) -> bool {
+    pub async fn granted(&self, round: Round, voter: MemberId, grant: Grant) -> bool {
         self.0.send_modify(|counts| {
             if counts.round == Some(round) {
-                counts.grants.insert(voter, standing);
+                counts.grants.insert(voter, grant);
             }
         });
         let mut counts = self.0.subscribe();
-        let over = counts.wait_for(|counts| {
-            counts.round != Some(round) || counts.has_quorum(|id| counts.grants.get(id).copied())
-        });
+        let over = counts.wait_for(|counts| counts.round != Some(round) || counts.is_elected());
         over.await.is_ok_and(|counts| counts.round == Some(round))
     }
 

@@ -23,8 +23,7 @@ pub type StoredMembership = alias::StoredMembershipOf<Types>;
 pub type MemberId = u64;
 
 pub fn member_id(name: &str) -> MemberId {
-    // Zero is kept for the author of the first entry.
-    u64::from(crc32fast::hash(name.as_bytes())) + 1
+    crc32fast::hash(name.as_bytes()).into()
 }
 
 /// One replica of a group.

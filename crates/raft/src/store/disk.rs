@@ -7,7 +7,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot};
+use fjall::{
+    Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot,
+    config::PartitioningPolicy,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{folder::Schema, view::Layer};
@@ -82,6 +85,15 @@ fn fatal(path: &Path, error: fjall::Error) -> Fatal {
     }
 }
 
+/// A whole file's filter outgrows a shard of the cache at a few million keys, and is then read
+/// from the file for every lookup. So filters and indexes are split below the first level.
+fn options() -> KeyspaceCreateOptions {
+    KeyspaceCreateOptions::default()
+        .max_memtable_size(MEMTABLE_BYTES)
+        .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+        .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+}
+
 impl Disk {
     pub fn open(path: PathBuf, schema: Schema) -> Result<Self, Fatal> {
         let open = || {
@@ -90,7 +102,7 @@ impl Disk {
                 .max_journaling_size(JOURNAL_BYTES)
                 .worker_threads(2)
                 .open()?;
-            let options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
+
             let tables = schema.tables.iter().map(|table| db.keyspace(table.0, options));
             let tables = tables.collect::<fjall::Result<_>>()?;
             Ok((tables, db.keyspace(CHECKPOINT, options)?, db))

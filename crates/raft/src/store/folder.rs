@@ -52,6 +52,8 @@ struct Manifest {
     replication_format: u32,
     table_format: u32,
     tables: String,
+    /// An operator has told this replica to found its group anew.
+    forced: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -61,6 +63,10 @@ pub struct Folder {
 }
 
 impl Folder {
+    pub fn of<M: Machine>(data_dir: &Path) -> Self {
+        Self { path: data_dir.join("raft"), schema: Schema::of::<M>() }
+    }
+
     pub fn wal(&self) -> PathBuf {
         self.path.join("wal")
     }
@@ -88,7 +94,7 @@ impl Folder {
             }
             None => {
                 let disk = self.stage()?;
-                self.select(&disk)?;
+                self.select(&disk, false)?;
                 disk
             }
         };
@@ -106,14 +112,26 @@ impl Folder {
     }
 
     /// Makes `disk` the tables that the next start opens, in one step.
-    pub fn select(&self, disk: &Disk) -> Result<(), Fatal> {
+    pub fn select(&self, disk: &Disk, forced: bool) -> Result<(), Fatal> {
         let manifest = Manifest {
             replication_format: FORMAT,
             table_format: self.schema.format,
             tables: disk.path().file_name().unwrap_or_default().to_string_lossy().into_owned(),
+            forced,
         };
         disk.keep(true);
         self.write_manifest(&manifest).map_err(|error| Fatal::io(&self.path, &error))
+    }
+
+    pub fn is_forced(&self) -> Result<bool, Fatal> {
+        Ok(self.read_manifest()?.is_some_and(|manifest| manifest.forced))
+    }
+
+    pub fn set_forced(&self, forced: bool) -> Result<(), Fatal> {
+        let manifest =
+            self.read_manifest()?.ok_or_else(|| Fatal::damaged(&self.path, "no manifest"))?;
+        self.write_manifest(&Manifest { forced, ..manifest })
+            .map_err(|error| Fatal::io(&self.path, &error))
     }
 
     fn read_manifest(&self) -> Result<Option<Manifest>, Fatal> {
@@ -147,6 +165,6 @@ impl Folder {
     }
 }
 
-fn sync_dir(dir: &Path) -> io::Result<()> {
+pub fn sync_dir(dir: &Path) -> io::Result<()> {
     File::open(dir)?.sync_all()
 }

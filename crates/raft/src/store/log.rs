@@ -132,8 +132,8 @@ impl Log {
         wait.await.map_err(io::Error::other)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.files.read().log_state().last().is_none()
+    pub fn last(&self) -> Option<LogId> {
+        self.files.read().log_state().last().map(|id| id.0)
     }
 
     /// Writes the entry that every member of a new group starts from.

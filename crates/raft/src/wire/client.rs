@@ -20,8 +20,9 @@ use super::calls::{Answer, Append, Appended, AskVote, Heartbeat, OfferTables};
 use crate::{
     apply::Arrived,
     compact::CatchUps,
+    rejoin::Grant,
     tally::{Round, Tally},
-    types::{LeaderId, Member, MemberId, Types, Vote},
+    types::{LeaderId, LogId, Member, MemberId, Types, Vote},
 };
 
 /// For a vote or a heartbeat, and for the quorum that an answer is held back for.
@@ -39,6 +40,11 @@ fn unreachable(error: CallError) -> Unreachable<Types> {
 
 fn gave_up(waiting_for: &str) -> RPCError<Types> {
     unreachable(CallError::Unavailable(format!("gave up waiting for {waiting_for}"))).into()
+}
+
+/// Whether a log holds only the first entry, which no leader wrote.
+fn is_empty(last: Option<LogId>) -> bool {
+    last.is_none_or(|last| last.index == 0)
 }
 
 pub struct Network {
@@ -72,12 +78,13 @@ pub struct Link {
 impl Link {
     async fn ask(&self, request: VoteRequest<Types>, pre_vote: bool) -> Sent<VoteResponse<Types>> {
         let round = Round { vote: request.vote, pre_vote };
-        self.tally.open_round(round);
+        self.tally.open_round(round, is_empty(request.last_log_id));
         let asked = AskVote { request, pre_vote };
         let Answer { standing, reply } =
             self.peer.call(&asked, ANSWER_LIMIT).await.map_err(unreachable)?;
         if reply.vote_granted {
-            let won = timeout(ANSWER_LIMIT, self.tally.granted(round, self.id, standing)).await;
+            let grant = Grant { standing, empty: is_empty(reply.last_log_id) };
+            let won = timeout(ANSWER_LIMIT, self.tally.granted(round, self.id, grant)).await;
             if won != Ok(true) {
                 return Err(gave_up("a quorum of votes"));
             }

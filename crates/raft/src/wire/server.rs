@@ -13,7 +13,9 @@ use super::calls::{
     Answer, Append, Appended, AskVote, FetchTables, Forward, Heartbeat, OfferTables,
 };
 use crate::{
-    Machine, Replica, apply, copy, encode,
+    Machine, Replica,
+    admin::{ListMembers, members},
+    apply, copy, encode,
     rejoin::is_new_ballot,
     store::disk::Chunk,
     types::{Types, Vote},
@@ -46,6 +48,10 @@ pub fn serve<M: Machine>(replica: Replica<M>, net: &Net, role: Role) {
     server.handle(|server, _, Forward(commands)| async move {
         let done = server.replica.0.proposer.lead(commands).await;
         Ok(done.map(|done| done.map(|reply| encode(&reply))))
+    });
+    server.handle(|server, _, ListMembers| async move { members::list(&server.replica).await });
+    server.handle(|server, _, replace| async move {
+        members::replace(&server.replica, &server.net, server.role, replace).await
     });
     let appender = server.clone();
     net.handle_duplex(move |caller, appends| {

@@ -52,7 +52,7 @@ pub struct Client {
     pub net: Net,
     next_id: Arc<AtomicU64>,
     /// Every acknowledged ID's place.
-    acknowledged: Arc<Mutex<BTreeMap<u64, u64>>>,
+    pub acknowledged: Arc<Mutex<BTreeMap<u64, u64>>>,
 }
 
 impl Client {

@@ -2,5 +2,7 @@
 //! that was acknowledged.
 
 mod crashes;
+mod disks;
 mod group;
 mod member;
+mod operations;

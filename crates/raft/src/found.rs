@@ -1,0 +1,77 @@
+//! How a group begins: from nothing, or by force from one survivor's data.
+
+use std::{collections::BTreeMap, time::SystemTime};
+
+use kestrel_net::Node;
+use openraft::{EntryPayload, RaftLogReader, storage::RaftLogStorage};
+
+use crate::{
+    Fatal, Machine,
+    apply::Applier,
+    store::log::Log,
+    types::{
+        Entry, LeaderId, LogId, Member, MemberId, Membership, StoredMembership, Vote, member_id,
+    },
+};
+
+/// Marks the author of an entry that founds a group. No member's ID has this bit.
+const FOUNDER: MemberId = 1 << 63;
+const REPLAY_ENTRIES: u64 = 1024;
+
+/// Whether a replica at this entry has nothing that a leader of the present group wrote.
+pub fn is_founding(last: Option<LogId>) -> bool {
+    last.is_none_or(|last| last.leader_id.node_id & FOUNDER != 0)
+}
+
+/// The nodes of this node's role, and an author for an entry that lists them. Another list gets
+/// another author, so Raft replaces the entry if the leader's differs.
+fn founders(node: &Node) -> Result<(MemberId, Membership), Fatal> {
+    let mut members = BTreeMap::new();
+    for name in node.net.topology().of_role(node.role).map(|peer| &peer.name) {
+        if let Some(other) = members.insert(member_id(name), Member { name: name.clone() }) {
+            return Err(Fatal::raft(format!("{name} and {} hash alike; rename one", other.name)));
+        }
+    }
+    let author = FOUNDER | member_id(&format!("{members:?}"));
+    let voters = vec![members.keys().copied().collect()];
+    Ok((author, Membership::new(voters, members).map_err(Fatal::raft)?))
+}
+
+/// Writes the first entry, which every member does for itself. openraft's `initialize` would also
+/// start an election with no pre-vote, and so let an emptied replica depose a leader.
+pub async fn from_nothing(node: &Node, log: &Log) -> Result<(), Fatal> {
+    let (node_id, members) = founders(node)?;
+    let log_id = LogId::new(LeaderId { term: 0, node_id }, 0);
+    log.seed(&Entry { log_id, payload: EntryPayload::Membership(members) })
+        .await
+        .map_err(Fatal::raft)
+}
+
+/// Takes all that this replica holds as committed, and moves it far ahead in term and index. Only
+/// it can then be elected, and every other member has to replace its tables with a copy.
+pub async fn by_force<M: Machine>(
+    node: &Node,
+    mut log: Log,
+    applier: &Applier<M>,
+) -> Result<(), Fatal> {
+    let (from, end) = (applier.durable().applied.map_or(0, |id| id.index + 1), log.span().end);
+    for start in (from..end).step_by(REPLAY_ENTRIES as usize) {
+        let entries = log.try_get_log_entries(start..start + REPLAY_ENTRIES).await;
+        entries.map_err(Fatal::raft)?.into_iter().for_each(|entry| drop(applier.apply(entry)));
+    }
+    // The lost members may have been further on, by an unknown amount. No group has had an
+    // election every second or an entry every microsecond, so the time is beyond them.
+    let now = SystemTime::UNIX_EPOCH.elapsed().map_err(Fatal::raft)?;
+    let vote = log.read_vote().await.map_err(Fatal::raft)?.map(|vote| vote.leader_id);
+    let known = vote.max(applier.durable().applied.map(|id| id.leader_id));
+    let term = now.as_secs().max(known.map_or(0, |leader| leader.term + 1));
+    let index = (now.as_micros() as u64).max(end).max(from);
+
+    let (node_id, members) = founders(node)?;
+    let log_id = LogId::new(LeaderId { term, node_id }, index);
+    log.save_vote(&Vote::new(term, node_id)).await.map_err(Fatal::raft)?;
+    applier.jump(log_id, StoredMembership::new(Some(log_id), members));
+    applier.folder.set_forced(false)?;
+    tracing::warn!(term, index, "founded the group anew from this replica's data");
+    Ok(())
+}

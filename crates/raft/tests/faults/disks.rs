@@ -1,0 +1,202 @@
+//! Disks that are empty, old, torn, damaged or full.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use crate::group::{Group, copy_folder, eventually};
+
+/// Long enough for several elections, if the group were willing to hold one.
+const HALT: Duration = Duration::from_secs(3);
+
+fn files_under(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let mut files: Vec<_> = entries
+        .flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] })
+        .collect();
+    files.sort();
+    files
+}
+
+fn files_named(group: &Group, member: usize, part: &str) -> Vec<PathBuf> {
+    let mut files = files_under(&group.data(member));
+    files.retain(|file| file.to_string_lossy().contains(part));
+    files
+}
+
+fn change_file(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+/// Writes until the leader has dropped the start of its log.
+async fn outrun_the_log(group: &Group) {
+    let leader = group.leader().await;
+    let first = files_named(group, leader, ".wal").remove(0);
+    group.client.put(300, 40_000).await;
+    eventually("the log to be compacted", async || (!first.exists()).then_some(())).await;
+}
+
+/// The entries are on the leader and `forgetful` only. Then that forgets, and the leader dies.
+async fn the_only_copy_is_away(restore_old_disk: bool) {
+    let mut group = Group::of(3).await;
+    let (_, followers) = group.roles().await;
+    let (behind, forgetful) = (followers[0], followers[1]);
+    group.kill(forgetful);
+    copy_folder(&group.data(forgetful), &group.file("old"));
+    group.start(forgetful);
+    group.verify().await;
+
+    group.cut_off(behind);
+    group.client.put(50, 100).await;
+    let holder = 3 - behind - forgetful;
+    group.kill(holder);
+    group.kill(forgetful);
+    group.wipe(forgetful);
+    if restore_old_disk {
+        copy_folder(&group.file("old"), &group.data(forgetful));
+    }
+    group.start(forgetful);
+    group.heal(behind);
+    tokio::time::sleep(HALT).await;
+    for member in [behind, forgetful] {
+        assert!(group.client.try_put(member, Duration::from_secs(1)).await.is_err());
+    }
+    assert!(group.client.look(forgetful).await.is_none_or(|seen| seen.recovering));
+    group.start(holder);
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn an_empty_disk_does_not_outvote_the_only_copy() {
+    the_only_copy_is_away(false).await;
+}
+
+#[tokio::test]
+async fn an_old_disk_does_not_outvote_the_only_copy() {
+    the_only_copy_is_away(true).await;
+}
+
+#[tokio::test]
+async fn a_recovering_replicas_acknowledgement_commits_nothing() {
+    let mut group = Group::of(3).await;
+    let (leader, followers) = group.roles().await;
+    group.cut_off(followers[0]);
+    group.kill(followers[1]);
+    group.start(followers[1]);
+    eventually("it to start", async || group.client.look(followers[1]).await).await;
+    assert!(group.client.try_put(leader, HALT).await.is_err());
+    assert!(group.client.look(followers[1]).await.is_none_or(|seen| seen.recovering));
+    group.heal(followers[0]);
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn an_emptied_leader_copies_the_tables_under_load_and_can_restart_from_them() {
+    let mut group = Group::of(3).await;
+    outrun_the_log(&group).await;
+    let emptied = group.leader().await;
+    group.kill(emptied);
+    group.wipe(emptied);
+    group.start(emptied);
+    tokio::join!(group.client.put(2000, 1000), group.verify());
+    assert!(group.output(emptied).contains("copying the leader's tables"));
+    group.kill(emptied);
+    group.start(emptied);
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn a_torn_last_write_is_dropped_and_fetched_again() {
+    let mut group = Group::of(3).await;
+    group.client.put(200, 1000).await;
+    for zeros in [0, 4096] {
+        let torn = group.leader().await;
+        group.kill(torn);
+        change_file(&files_named(&group, torn, ".wal").pop().unwrap(), |bytes| match zeros {
+            0 => bytes.truncate(bytes.len() - 7),
+            _ => bytes.resize(bytes.len() + zeros, 0),
+        });
+        group.start(torn);
+        group.verify().await;
+    }
+}
+
+/// Flips a bit in the middle of the written part of a member's largest file of one kind.
+async fn a_flipped_bit_stops_the_replica(mut group: Group, member: usize, kind: &str) {
+    group.kill(member);
+    let files = files_named(&group, member, kind).into_iter();
+    change_file(&files.max_by_key(|file| file.metadata().unwrap().len()).unwrap(), |bytes| {
+        let written = bytes.iter().rposition(|byte| *byte != 0).unwrap();
+        bytes[written / 2] ^= 4;
+    });
+    group.start(member);
+    let read = async || match group.client.try_read(member).await {
+        Ok(_) => panic!("a damaged replica answered"),
+        Err(_) => group.output(member).contains("is damaged").then_some(()),
+    };
+    eventually("the damage to be found", read).await;
+    group.stopped(member).await;
+    group.verify().await;
+    group.wipe(member);
+    group.start(member);
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_log_is_found() {
+    let group = Group::of(3).await;
+    group.client.put(100, 10_000).await;
+    group.verify().await;
+    a_flipped_bit_stops_the_replica(group, 0, ".wal").await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_tables_journal_is_found() {
+    let group = Group::of(3).await;
+    outrun_the_log(&group).await;
+    group.verify().await;
+    a_flipped_bit_stops_the_replica(group, 0, ".jnl").await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_a_table_is_found() {
+    let mut group = Group::of(3).await;
+    outrun_the_log(&group).await;
+    // A copy of the tables goes straight into table files.
+    let (_, followers) = group.roles().await;
+    group.kill(followers[0]);
+    group.wipe(followers[0]);
+    group.start(followers[0]);
+    group.verify().await;
+    a_flipped_bit_stops_the_replica(group, followers[0], "/tables/").await;
+}
+
+/// A limit on file size stands in for a full disk, since it needs no root.
+#[tokio::test]
+async fn a_full_disk_stops_the_replica_by_name_and_loses_nothing() {
+    let mut group = Group::of(3).await;
+    group.kill(0);
+    group.start_after(0, "trap '' XFSZ; ulimit -f 2000");
+    group.verify().await;
+    group.client.put(100, 40_000).await;
+    let output = group.stopped(0).await;
+    assert!(output.contains("is full"), "{output}");
+    group.start(0);
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn an_unknown_format_is_refused_by_name() {
+    let mut group = Group::of(1).await;
+    group.kill(0);
+    change_file(&files_named(&group, 0, "manifest.json")[0], |json| {
+        let text = String::from_utf8_lossy(json);
+        *json = text.replace("\"table_format\": 1", "\"table_format\": 9").into();
+    });
+    group.start(0);
+    assert!(group.stopped(0).await.contains("has table format 9"));
+}

@@ -1,0 +1,109 @@
+//! Replacing a member, backing up and restoring, and recovering by force.
+
+use std::time::Duration;
+
+use kestrel_net::CallError;
+use kestrel_protocol::{BlockHash, Role};
+use kestrel_raft::admin::{self, AdminError, ListMembers, Origin, Replace, Replacing};
+
+use crate::{
+    group::{Group, eventually, name},
+    member::Numbering,
+};
+
+const ORIGIN: Origin = Origin { role: Role::Log, genesis: BlockHash::repeat_byte(2) };
+const LIMIT: Duration = Duration::from_secs(30);
+
+#[tokio::test]
+async fn a_leader_is_replaced_under_load() {
+    let mut group = Group::lay_out(4);
+    let newcomer = group.cluster.topology.nodes.pop().unwrap();
+    group.cluster.publish_topology();
+    (0..3).for_each(|member| group.start(member));
+    group.verify().await;
+    let (old, others) = group.roles().await;
+    let log = group.client.net.group(Role::Log);
+    let replace = Replace { old: name(old), new: name(3) };
+    assert!(matches!(log.call(&replace, LIMIT).await, Err(CallError::Invalid(_))));
+
+    group.cluster.topology.nodes.push(newcomer);
+    group.cluster.publish_topology();
+    group.start(3);
+    let done = async || log.call(&replace, LIMIT).await.ok().filter(|at| *at == Replacing::Done);
+    tokio::join!(group.client.put(3000, 100), eventually("the replacement", done));
+    let members = log.call(&ListMembers, LIMIT).await.unwrap();
+    let voters: Vec<_> = members.into_iter().map(|member| (member.name, member.voter)).collect();
+    assert_eq!(voters, [others[0], others[1], 3].map(|member| (name(member), true)));
+
+    // The newcomer's vote counts: the group works with it and one founder.
+    group.kill(old);
+    group.kill(others[0]);
+    group.client.put(10, 100).await;
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn a_backup_restores_a_group_that_lost_every_disk() {
+    let mut group = Group::of(3).await;
+    group.client.put(300, 10_000).await;
+    let file = group.file("log.backup");
+    admin::backup::<Numbering>(&group.client.net, ORIGIN, &file).await.unwrap();
+    (0..3).for_each(|member| group.kill(member));
+    let restore = |origin| admin::restore::<Numbering>(&file, origin, &group.data(1));
+    assert!(matches!(restore(ORIGIN), Err(AdminError::NotEmpty(_))));
+    (0..3).for_each(|member| group.wipe(member));
+
+    let other_chain = Origin { genesis: BlockHash::ZERO, ..ORIGIN };
+    assert!(matches!(restore(other_chain), Err(AdminError::Backup { .. })));
+    let whole = std::fs::read(&file).unwrap();
+    let mut flipped = whole.clone();
+    flipped[whole.len() / 2] ^= 1;
+    for damaged in [&flipped, &whole[..whole.len() - 1]] {
+        std::fs::write(&file, damaged).unwrap();
+        assert!(matches!(restore(ORIGIN), Err(AdminError::Backup { .. })));
+    }
+    std::fs::write(&file, whole).unwrap();
+    restore(ORIGIN).unwrap();
+
+    (0..3).for_each(|member| group.start(member));
+    group.client.put(10, 100).await;
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn a_group_that_lost_two_disks_of_three_waits_to_be_forced() {
+    let mut group = Group::of(3).await;
+    group.client.put(200, 100).await;
+    group.verify().await;
+    (0..3).for_each(|member| group.kill(member));
+    (1..3).for_each(|member| group.wipe(member));
+    (0..3).for_each(|member| group.start(member));
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(group.client.try_read(0).await.is_err());
+
+    group.kill(0);
+    admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
+    group.start(0);
+    group.client.put(10, 100).await;
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn after_forced_recovery_members_that_were_further_on_take_the_survivors_history() {
+    let mut group = Group::of(3).await;
+    group.client.put(50, 100).await;
+    group.verify().await;
+    group.kill(0);
+    let kept = group.client.acknowledged.lock().clone();
+    group.client.put(50, 100).await;
+    (1..3).for_each(|member| group.kill(member));
+    let holding = |member| admin::holding::<Numbering>(&group.data(member)).unwrap();
+    assert!(holding(0) < holding(1).max(holding(2)));
+
+    admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
+    *group.client.acknowledged.lock() = kept;
+    (0..3).for_each(|member| group.start(member));
+    group.client.put(10, 100).await;
+    group.verify().await;
+    assert_eq!(group.client.try_read(2).await.unwrap().len(), 60);
+}
