@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
-use crate::commands::{devnet, init, node, status};
+use crate::commands::{devnet, init, node, status, tapped_node};
 
 /// Kestrel: an EVM chain whose blocks are final only when the Harrowgate ledger commits them.
 #[derive(Parser)]
@@ -29,6 +29,8 @@ enum Command {
     Status(status::Args),
     Init(init::Args),
     Node(node::Args),
+    #[command(hide = true)]
+    TappedNode(node::Args),
 }
 
 impl Cli {
@@ -38,7 +40,8 @@ impl Cli {
             Command::Devnet(args) => block_on(devnet::run(args)).map(succeeded),
             Command::Status(args) => block_on(status::run(args)),
             Command::Init(args) => init::run(args).map(succeeded),
-            Command::Node(args) => node::run(args, None).map(succeeded),
+            Command::Node(args) => node::run(args).map(succeeded),
+            Command::TappedNode(args) => tapped_node::run(args).map(succeeded),
         }
     }
 }

@@ -1,19 +1,22 @@
 //! One node's process: stopping it, freezing it, and starting it again.
 
 use std::{
+    fs::File,
     io,
     path::PathBuf,
+    process::Stdio,
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
-use kestrel_net::{Status, config::Config};
-use kestrel_protocol::Role;
+use kestrel_net::{Status, cluster::ClusterNode, config::Config, lifeline::Lifeline};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
 use tokio::{
     io::AsyncReadExt,
+    net::UnixStream,
     process::{Child, Command},
     sync::Mutex,
     task::spawn_blocking,
@@ -34,11 +37,25 @@ const MOMENT: Duration = Duration::from_millis(5);
 const FILE_TIME_SLACK: Duration = Duration::from_secs(2);
 
 /// How a node is started again.
-#[derive(Clone, Debug)]
 pub struct Launcher {
     pub kestrel_exe: PathBuf,
-    /// Whether it ends with the bench. In someone else's cluster it stays.
-    pub owned: bool,
+    /// Ends it with the bench. In someone else's cluster there is none, and the node stays.
+    pub lifeline: Option<Lifeline>,
+}
+
+impl Launcher {
+    fn spawn(&self, command: &str, node: &ClusterNode) -> io::Result<Child> {
+        if let Some(lifeline) = &self.lifeline {
+            return lifeline.spawn(&self.kestrel_exe, command, node);
+        }
+        Command::new(&self.kestrel_exe)
+            .args([command, "--config"])
+            .arg(&node.config)
+            .stdout(Stdio::null())
+            .stderr(File::options().create(true).append(true).open(node.log_file())?)
+            .process_group(0)
+            .spawn()
+    }
 }
 
 /// What a stopped node finds in its data folder when it starts again.
@@ -49,13 +66,9 @@ pub enum Disk {
 }
 
 pub struct Process {
-    pub name: String,
-    pub role: Role,
-    config: PathBuf,
-    data_dir: PathBuf,
-    status_url: String,
+    pub node: ClusterNode,
     tapped: bool,
-    launcher: Launcher,
+    launcher: Arc<Launcher>,
     http: reqwest::Client,
     state: Mutex<State>,
 }
@@ -75,36 +88,33 @@ enum Running {
 }
 
 impl Process {
-    /// Finds the running node of this config. Its process ID comes from the node itself, so a stale
+    /// Finds the running node. Its process ID comes from the node itself, so a stale
     /// cluster file cannot aim a signal at a stranger.
     pub async fn find(
-        config: PathBuf,
-        launcher: Launcher,
+        node: ClusterNode,
+        launcher: Arc<Launcher>,
         http: reqwest::Client,
     ) -> Result<Self, FaultError> {
-        let Config { name, role, data_dir, ops_listen, .. } = Config::read(&config)?;
-        if !ops_listen.ip().is_loopback() {
-            return Err(FaultError::NotLocal(name));
+        if !Config::read(&node.config)?.ops_listen.ip().is_loopback() {
+            return Err(FaultError::NotLocal(node.name));
         }
-        let status_url = format!("http://{ops_listen}/status");
-        let tapped = tokio::net::UnixStream::connect(switchboard::socket_of(&config)).await.is_ok();
-        let state = Mutex::default();
-        let mut process =
-            Self { name, role, config, data_dir, status_url, tapped, launcher, http, state };
-        let status = process.status().await.filter(|_| disk::in_use(&process.data_dir));
-        let status = status.ok_or_else(|| FaultError::NotRunning(process.name.clone()))?;
+        let tapped = UnixStream::connect(switchboard::socket_of(&node.config)).await.is_ok();
+        let mut process = Self { node, tapped, launcher, http, state: Mutex::default() };
+        let status = process.status().await.filter(|_| disk::in_use(&process.node.data_dir));
+        let status = status.ok_or_else(|| FaultError::NotRunning(process.node.name.clone()))?;
         process.state.get_mut().running = Some(Running::Found(Pid::from_raw(status.pid as i32)));
         Ok(process)
     }
 
     pub async fn status(&self) -> Option<Status> {
-        let response = self.http.get(&self.status_url).timeout(STATUS_LIMIT).send().await.ok()?;
+        let url = format!("{}/status", self.node.ops);
+        let response = self.http.get(url).timeout(STATUS_LIMIT).send().await.ok()?;
         let status: Status = serde_json::from_slice(&response.bytes().await.ok()?).ok()?;
-        (status.name == self.name).then_some(status)
+        (status.name == self.node.name).then_some(status)
     }
 
     pub fn require_tap(&self) -> Result<(), FaultError> {
-        let missing = || FaultError::NotTapped(switchboard::socket_of(&self.config));
+        let missing = || FaultError::NotTapped(switchboard::socket_of(&self.node.config));
         self.tapped.then_some(()).ok_or_else(missing)
     }
 
@@ -117,7 +127,7 @@ impl Process {
     /// Undoes one [`Process::kill`].
     pub async fn restart(&self, disk: Disk) -> Result<(), FaultError> {
         let mut state = self.state.lock().await;
-        let data_dir = self.data_dir.clone();
+        let data_dir = self.node.data_dir.clone();
         let swap = move || match disk {
             Disk::Own => Ok(()),
             Disk::Empty => disk::remove(&data_dir),
@@ -143,9 +153,9 @@ impl Process {
 
     /// Copies the data folder as a crash at this moment would leave it.
     pub async fn copy_disk(&self, fault: usize) -> Result<Disk, FaultError> {
-        let copy = self.data_dir.with_added_extension(format!("old-{fault}"));
+        let copy = self.node.data_dir.with_added_extension(format!("old-{fault}"));
         let pass = |since| {
-            let (from, to) = (self.data_dir.clone(), copy.clone());
+            let (from, to) = (self.node.data_dir.clone(), copy.clone());
             self.blocking("copy the disk of", move || disk::mirror(&from, &to, since))
         };
         let started = SystemTime::now() - FILE_TIME_SLACK;
@@ -160,7 +170,7 @@ impl Process {
     /// Keeps `interference` on the node, through its restarts, until this is dropped.
     pub async fn interfere(&self, interference: &Interference) -> ! {
         loop {
-            if let Ok(mut stream) = switchboard::apply(&self.config, interference).await {
+            if let Ok(mut stream) = switchboard::apply(&self.node.config, interference).await {
                 let _node_ended = stream.read_u8().await;
             }
             sleep(MOMENT).await;
@@ -171,7 +181,7 @@ impl Process {
     pub async fn release(&self) -> Result<(), FaultError> {
         let mut state = self.state.lock().await;
         state.pauses = 0;
-        match (&state.running, self.launcher.owned) {
+        match (&state.running, self.launcher.lifeline.is_some()) {
             (Some(Running::Restarted(_)), true) => self.end(&mut state).await,
             (Some(_), _) => self.signal(&mut state, Signal::SIGCONT),
             (None, true) => Ok(()),
@@ -180,23 +190,10 @@ impl Process {
     }
 
     fn start(&self, state: &mut State) -> Result<(), FaultError> {
-        let child = self.spawn().map_err(self.failed("restart"))?;
+        let command = if self.tapped { "tapped-node" } else { "node" };
+        let child = self.launcher.spawn(command, &self.node).map_err(self.failed("restart"))?;
         state.running = Some(Running::Restarted(child));
         if state.pauses > 0 { self.signal(state, Signal::SIGSTOP) } else { Ok(()) }
-    }
-
-    fn spawn(&self) -> io::Result<Child> {
-        let log = std::fs::File::options()
-            .create(true)
-            .append(true)
-            .open(self.config.with_file_name("node.log"))?;
-        Command::new(&self.launcher.kestrel_exe)
-            .args([if self.tapped { "tapped-node" } else { "node" }, "--config"])
-            .arg(&self.config)
-            .stdout(log.try_clone()?)
-            .stderr(log)
-            .kill_on_drop(self.launcher.owned)
-            .spawn()
     }
 
     async fn end(&self, state: &mut State) -> Result<(), FaultError> {
@@ -206,7 +203,7 @@ impl Process {
             if let Some(Running::Restarted(mut child)) = running {
                 child.wait().await?;
             }
-            while disk::in_use(&self.data_dir) {
+            while disk::in_use(&self.node.data_dir) {
                 sleep(MOMENT).await;
             }
             Ok(())
@@ -218,13 +215,13 @@ impl Process {
     fn signal(&self, state: &mut State, signal: Signal) -> Result<(), FaultError> {
         let pid = match &mut state.running {
             None => return Ok(()),
-            Some(Running::Found(pid)) => disk::in_use(&self.data_dir).then_some(*pid),
+            Some(Running::Found(pid)) => disk::in_use(&self.node.data_dir).then_some(*pid),
             Some(Running::Restarted(child)) => {
                 child.try_wait().map_err(self.failed("watch"))?;
                 child.id().map(|pid| Pid::from_raw(pid as i32))
             }
         };
-        let pid = pid.ok_or_else(|| FaultError::Crashed(self.name.clone()))?;
+        let pid = pid.ok_or_else(|| FaultError::Crashed(self.node.name.clone()))?;
         kill(pid, signal).map_err(Into::into).map_err(self.failed("signal"))
     }
 
@@ -237,6 +234,6 @@ impl Process {
     }
 
     fn failed(&self, doing: &'static str) -> impl FnOnce(io::Error) -> FaultError {
-        move |cause| FaultError::Io { doing, node: self.name.clone(), cause }
+        move |cause| FaultError::Io { doing, node: self.node.name.clone(), cause }
     }
 }

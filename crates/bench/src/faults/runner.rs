@@ -7,7 +7,7 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
-use kestrel_net::files;
+use kestrel_net::{SetupError, cluster::Cluster, lifeline::Lifeline};
 use kestrel_protocol::Role;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -77,7 +77,7 @@ impl Runner {
     pub async fn new(setup: Setup) -> Result<Self, FaultError> {
         let wanted = !setup.faults.is_empty() || setup.random.is_some();
         let processes = if wanted { find_processes(&setup).await? } else { Vec::new() };
-        let roles: Vec<_> = processes.iter().map(|process| process.role).collect();
+        let roles: Vec<_> = processes.iter().map(|process| process.node.role).collect();
         let mut faults = setup.faults;
         faults.extend(setup.random.iter().flat_map(|random| random.schedule(&roles)));
         // Among faults that strike together, `any` must not take the leader from the one that names it.
@@ -126,7 +126,8 @@ impl Runner {
         strikes: mpsc::UnboundedSender<Strike>,
         events: mpsc::UnboundedSender<Event>,
     ) -> Result<(), FaultError> {
-        let mut roster = Roster::new(self.processes.iter().map(|process| process.role), self.seed);
+        let mut roster =
+            Roster::new(self.processes.iter().map(|process| process.node.role), self.seed);
         let mut numbers = 0..;
         for together in self.faults.chunk_by(|a, b| pick_time(a) == pick_time(b)) {
             sleep_until(start + pick_time(&together[0])).await;
@@ -169,9 +170,9 @@ impl Runner {
         let others = self.processes.iter().enumerate().filter(|(index, _)| !picked.contains(index));
         let seed = self.seed.wrapping_add(number as u64);
         match fault.action {
-            Action::CutOff => {
-                Some(Interference::CutFrom(others.map(|(_, other)| other.name.clone()).collect()))
-            }
+            Action::CutOff => Some(Interference::CutFrom(
+                others.map(|(_, other)| other.node.name.clone()).collect(),
+            )),
             Action::DropReplies => {
                 Some(Interference::DropReplies { share: fault.drop_share, seed })
             }
@@ -182,18 +183,12 @@ impl Runner {
 }
 
 async fn find_processes(setup: &Setup) -> Result<Vec<Arc<Process>>, FaultError> {
-    #[derive(Deserialize)]
-    struct Cluster {
-        nodes: Vec<Node>,
-    }
-    #[derive(Deserialize)]
-    struct Node {
-        config: PathBuf,
-    }
-    let cluster: Cluster = files::read_json(&setup.cluster_file)?;
-    let launcher = Launcher { kestrel_exe: setup.kestrel_exe.clone(), owned: setup.owned };
+    let cluster = Cluster::read(&setup.cluster_file)?;
+    let lifeline = setup.owned.then(Lifeline::new).transpose();
+    let lifeline = lifeline.map_err(SetupError::io(&setup.kestrel_exe))?;
+    let launcher = Arc::new(Launcher { kestrel_exe: setup.kestrel_exe.clone(), lifeline });
     let http = reqwest::Client::builder().no_proxy().build().expect("a plain HTTP client");
-    let find = |node: Node| Process::find(node.config, launcher.clone(), http.clone());
+    let find = |node| Process::find(node, launcher.clone(), http.clone());
     stream::iter(cluster.nodes).map(find).buffered(32).map_ok(Arc::new).try_collect().await
 }
 
@@ -252,7 +247,7 @@ impl Strike {
 
     fn announce(&self, undone: bool) {
         let at_s = self.start.elapsed().as_secs_f64();
-        let nodes = self.targets.iter().map(|target| target.name.clone()).collect();
+        let nodes = self.targets.iter().map(|target| target.node.name.clone()).collect();
         let _ =
             self.events.send(Event { at_s, action: self.fault.action.to_string(), nodes, undone });
     }

@@ -4,3 +4,4 @@ pub mod devnet;
 pub mod init;
 pub mod node;
 pub mod status;
+pub mod tapped_node;

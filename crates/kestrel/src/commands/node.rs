@@ -8,9 +8,13 @@ use std::{
 };
 
 use anyhow::Context;
+use kestrel_builder::Conduct;
 use kestrel_net::{Node, Tap, config::Config};
 use kestrel_protocol::Role;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::watch,
+};
 use tracing_subscriber::EnvFilter;
 
 /// Run one node of any role
@@ -31,7 +35,15 @@ pub struct Args {
     pub supervised: bool,
 }
 
-pub fn run(args: Args, tap: Option<Arc<dyn Tap>>) -> anyhow::Result<()> {
+pub fn run(args: Args) -> anyhow::Result<()> {
+    run_with(args, None, watch::channel(Conduct::Cooperate).1)
+}
+
+pub(super) fn run_with(
+    args: Args,
+    tap: Option<Arc<dyn Tap>>,
+    conduct: watch::Receiver<Conduct>,
+) -> anyhow::Result<()> {
     let config = Config::read(&args.config)?;
     start_logging()?;
     exit_on_panic();
@@ -58,18 +70,18 @@ pub fn run(args: Args, tap: Option<Arc<dyn Tap>>) -> anyhow::Result<()> {
         let node = Node::open(&config, tap)?;
         let (role, chain) = (node.role, node.genesis.hash);
         tracing::info!(name = node.name, %role, %chain, version = env!("CARGO_PKG_VERSION"), "starting");
-        run_role(node).await
+        run_role(node, conduct).await
     });
     // Waiting for the role's other threads could take for ever.
     runtime.shutdown_background();
     ended.with_context(|| config.name)
 }
 
-async fn run_role(node: Node) -> anyhow::Result<()> {
+async fn run_role(node: Node, conduct: watch::Receiver<Conduct>) -> anyhow::Result<()> {
     match node.role {
         Role::Ledger => kestrel_ledger::run(node).await,
-        Role::Log => anyhow::bail!("the log role is not wired in"),
-        Role::Builder => kestrel_builder::run_builder(node).await,
+        Role::Log => kestrel_log::run(node).await,
+        Role::Builder => kestrel_builder::run_builder_with(node, conduct).await,
         Role::Prover => kestrel_builder::run_prover(node).await,
         Role::Verifier => kestrel_builder::run_verifier(node).await,
         Role::Rpc => kestrel_rpc::run(node).await,
@@ -85,7 +97,7 @@ fn threads(config: &Config) -> io::Result<(usize, usize)> {
         .map(NonZeroUsize::get)?;
     let (io, compute) = match config.role {
         Role::Prover | Role::Operator => (1, 1),
-        Role::Log => (4, 2),
+        Role::Log => (4, 4),
         Role::Ledger => (8, 4),
         Role::Builder => (4, cores),
         Role::Verifier => (2, cores),
