@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use alloy_primitives::map::{AddressMap, B256Map, HashMap};
 use alloy_primitives::{Address, B256, Bytes, U256};
-use kestrel_state::{AccountChange, Changes, State};
+use kestrel_state::{AccountChange, Changes, State, Storage};
 use revm::state::Bytecode;
 
 use crate::{AccountView, Block, StateView, evm};
@@ -45,6 +45,8 @@ pub(crate) struct Overlay {
     parent: Option<Arc<Block>>,
     accounts: AddressMap<Cached<AccountView>>,
     slots: HashMap<(Address, U256), Cached<U256>>,
+    /// The parent's storage tries, which spares hashing and finding the contract for each slot.
+    parent_storage: AddressMap<Storage>,
     /// Analysed code. Its key is its hash, so an entry cannot go stale.
     code: B256Map<Bytecode>,
     new_code: Vec<Bytes>,
@@ -115,7 +117,10 @@ impl Overlay {
     fn cached_slot(&mut self, address: Address, slot: U256) -> &mut Cached<U256> {
         let parent = self.parent.as_ref().expect("only a draft's overlay is read");
         let entry = self.slots.entry((address, slot));
-        entry.or_insert_with(|| Cached::read(parent.storage(address, slot)))
+        entry.or_insert_with(|| {
+            let storage = self.parent_storage.entry(address);
+            Cached::read(storage.or_insert_with(|| parent.state.storage_of(&address)).get(&slot))
+        })
     }
 
     /// Changes one account, and returns what it was.

@@ -118,7 +118,7 @@ impl Draft {
             return Err(Reason::TooManyLegs);
         }
         self.tally.legs += legs.legs.len() as u32;
-        match denials.get(legs.tx, legs.digest()) {
+        match denials.of(legs) {
             Some(denial) => {
                 self.denials.push(denial.clone());
                 Err(denial.reason)
