@@ -10,11 +10,11 @@ use super::start::blocking;
 use super::store::Store;
 use crate::Block;
 
-/// A checkpoint is due once a restart would replay this many records, or after `LONGEST_GAP`.
+/// A checkpoint is due once a restart would replay this many records, or after this many block intervals.
 const DUE_RECORDS: u64 = 100_000;
-const LONGEST_GAP: Duration = Duration::from_secs(30);
+const DUE_INTERVALS: f64 = 15.0;
 /// The rest after each. Blocks change many of the same nodes, so one delta for three is cheaper.
-const SHORTEST_GAP: Duration = Duration::from_secs(5);
+const REST_INTERVALS: f64 = 2.5;
 
 /// Takes a role's finalized blocks, for its checkpoints and for the snapshots that peers ask for.
 /// Writing stops when the last clone is dropped.
@@ -22,9 +22,9 @@ const SHORTEST_GAP: Duration = Duration::from_secs(5);
 pub struct Checkpoints(watch::Sender<Arc<Block>>);
 
 impl Checkpoints {
-    pub(super) fn spawn(store: Store, head: &Arc<Block>) -> Self {
+    pub(super) fn spawn(store: Store, head: &Arc<Block>, block_interval: Duration) -> Self {
         let (sender, newest) = watch::channel(head.clone());
-        tokio::spawn(keep_saving(store, newest));
+        tokio::spawn(keep_saving(store, newest, block_interval));
         Self(sender)
     }
 
@@ -45,17 +45,14 @@ impl Checkpoints {
     }
 }
 
-/// Between half and one and a half times `gap`, so that nodes drift apart.
-fn about(gap: Duration) -> Duration {
-    gap.mul_f64(rand::random_range(0.5..1.5))
-}
-
-async fn keep_saving(mut store: Store, mut newest: watch::Receiver<Arc<Block>>) {
+async fn keep_saving(mut store: Store, mut newest: watch::Receiver<Arc<Block>>, block_interval: Duration) {
+    // Each wait is drawn afresh, so that nodes drift apart.
+    let about = |intervals: f64| block_interval.mul_f64(intervals * rand::random_range(0.5..1.5));
     let mut saved_end = newest.borrow().manifest.end;
     loop {
         if store.has_base() {
             let is_due = |block: &Arc<Block>| block.manifest.end.0 - saved_end.0 >= DUE_RECORDS;
-            let _ = timeout(about(LONGEST_GAP), newest.wait_for(is_due)).await;
+            let _ = timeout(about(DUE_INTERVALS), newest.wait_for(is_due)).await;
             let _ = newest.wait_for(|block| block.manifest.end > saved_end).await;
         }
         if newest.has_changed().is_err() {
@@ -76,6 +73,6 @@ async fn keep_saving(mut store: Store, mut newest: watch::Receiver<Arc<Block>>) 
                 metrics::counter!("kestrel_checkpoint_failures_total").increment(1);
             }
         }
-        sleep(about(SHORTEST_GAP)).await;
+        sleep(about(REST_INTERVALS)).await;
     }
 }

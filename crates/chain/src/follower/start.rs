@@ -79,8 +79,9 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
     tracing::info!(number = head.header.number, position = %head.manifest.end, "following");
 
     let head = Arc::new(head);
-    let checkpoints =
-        Checkpoints::spawn(if is_stored { store } else { store.without_base() }, &head);
+    let store = if is_stored { store } else { store.without_base() };
+    let block_interval = Duration::from_millis(node.genesis.params.block_interval_ms);
+    let checkpoints = Checkpoints::spawn(store, &head, block_interval);
     snapshot::serve(&node.net, checkpoints.newest());
     let inputs = Inputs::spawn(&node.net, &head, options.mode, catch_up);
     Ok(Follower { head, inputs, checkpoints })
