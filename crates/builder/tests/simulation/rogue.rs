@@ -46,6 +46,14 @@ impl World {
             .collect();
         confirmations.dedup();
         let (proof, gateway_proof) = (call.proof, block.gateway_proof());
-        self.submit(Submission { header, manifest, proof, confirmations, gateway_proof, legs });
+        self.hoard.push(Submission { header, manifest, proof, confirmations, gateway_proof, legs });
+        self.submit(self.hoard[self.hoard.len() - 1].clone());
+
+        // What it kept for a later height, it submits when that height comes, whatever the parent.
+        let next = self.ledger.machine.record().number + 1;
+        let due: Vec<_> = self.hoard.extract_if(.., |kept| kept.header.number <= next).collect();
+        for submission in due {
+            self.submit(submission);
+        }
     }
 }

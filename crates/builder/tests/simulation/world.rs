@@ -100,6 +100,8 @@ pub struct World {
     pub stand_in: StandIn,
     /// Everything that reached a store, with its time.
     pub trace: Keccak256,
+    /// The rogue builder's submissions.
+    pub hoard: Vec<Submission>,
     peers: Peers,
     /// By time of arrival, then by order of sending.
     in_flight: BTreeMap<(u64, u64), Message>,
@@ -143,6 +145,7 @@ impl World {
             params: Arc::new(genesis.params),
             in_flight: BTreeMap::new(),
             sent: 0,
+            hoard: Vec::new(),
             ledger,
             clients,
             peers,
