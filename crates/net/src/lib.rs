@@ -30,6 +30,7 @@
 //! The only thing stored here is the data folder's stamp, which is written in one step. Connections
 //! are made on first use and again after any failure.
 
+pub mod batcher;
 pub mod cluster;
 mod codec;
 pub mod config;
@@ -40,6 +41,7 @@ mod feed;
 pub mod files;
 mod group;
 mod health;
+pub mod jsonrpc;
 pub mod lifeline;
 mod listen;
 mod net;

@@ -1,6 +1,5 @@
 //! The JSON-RPC methods, and the server that carries them over HTTP and WebSocket.
 
-mod batch;
 mod blocks;
 mod fees;
 mod filters;
@@ -8,24 +7,26 @@ mod kestrel;
 mod logs;
 mod params;
 mod render;
-mod server;
+
 mod state;
 mod subscriptions;
 
 use std::{future::Future, sync::Arc};
 
 use alloy_primitives::{Address, Bytes, U64};
+use axum::Router;
 use jsonrpsee::RpcModule;
-use kestrel_net::{Group, Net};
+use kestrel_net::{Group, Net, jsonrpc};
 use kestrel_protocol::{Role, TxHash};
 use serde::Serialize;
 use serde_json::value::RawValue;
+use tower_http::cors::CorsLayer;
 
-pub use self::server::router;
 use self::{filters::Filters, params::Args, subscriptions::Subscriptions};
 use crate::{
     door::Door,
     error::{Error, Result},
+    limits,
     locator::Locator,
     shared::Shared,
     workers::Workers,
@@ -33,7 +34,13 @@ use crate::{
 
 const SEND: &str = "eth_sendRawTransaction";
 
-pub struct Api {
+pub fn router(shared: Arc<Shared>, net: &Net) -> Router {
+    let methods = Methods::all(Api::spawn(shared, net));
+    // The node holds no keys and takes no cookies, so a page from any origin may call it.
+    jsonrpc::router(methods, limits::SERVER, net, SEND).layer(CorsLayer::permissive())
+}
+
+struct Api {
     shared: Arc<Shared>,
     door: Door,
     locator: Arc<Locator>,
@@ -47,7 +54,7 @@ type Json = Box<RawValue>;
 type Params = jsonrpsee::types::Params<'static>;
 
 impl Api {
-    pub fn spawn(shared: Arc<Shared>, net: &Net) -> Self {
+    fn spawn(shared: Arc<Shared>, net: &Net) -> Self {
         let locator = Arc::new(Locator::spawn(shared.clone(), net.group(Role::Log)));
         Self {
             door: Door::spawn(shared.clone(), locator.clone(), net.group(Role::Log)),

@@ -10,13 +10,15 @@ mod check;
 use std::{sync::Arc, time::Instant};
 
 use alloy_primitives::{Bytes, keccak256};
-use kestrel_net::Group;
+use kestrel_net::{
+    Group,
+    batcher::{Batcher, Full, Shape},
+};
 use kestrel_protocol::{Position, TxHash, log::Appended};
 use tokio::sync::Semaphore;
 
 use self::check::Checked;
 use crate::{
-    batcher::{Batcher, Full, Shape},
     error::{Error, Result},
     limits::{QUEUED_SENDS, SEND_TIME, SEND_UNIT_BYTES},
     locator::Locator,

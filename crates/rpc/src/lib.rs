@@ -27,7 +27,7 @@
 
 mod api;
 mod archive;
-mod batcher;
+
 mod door;
 mod driver;
 mod error;

@@ -2,11 +2,16 @@
 
 use std::time::Duration;
 
-pub const REQUEST_BYTES: u32 = 16 << 20;
-/// For one reply, and for all the replies of a batch together.
-pub const RESPONSE_BYTES: u32 = 128 << 20;
-pub const BATCH_CALLS: u32 = 10_000;
-pub const CONNECTIONS: u32 = 16_384;
+use kestrel_net::jsonrpc;
+
+pub const SERVER: jsonrpc::Limits = jsonrpc::Limits {
+    request_bytes: 16 << 20,
+    response_bytes: 128 << 20,
+    batch_calls: 10_000,
+    connections: 16_384,
+    subscriptions_per_connection: 1_024,
+    socket_buffer: 256,
+};
 
 /// Sends that wait for their signature check, or for the log. Past this the door is `busy`.
 pub const QUEUED_SENDS: usize = 32_768;
@@ -48,7 +53,6 @@ pub const PROOF_SLOTS: usize = 1_024;
 pub const FILTERS: usize = 10_000;
 pub const FILTER_IDLE_TIME: Duration = Duration::from_secs(300);
 
-pub const SUBSCRIPTIONS_PER_CONNECTION: u32 = 1_024;
 pub const SUBSCRIPTIONS: usize = 65_536;
 /// Subscriptions and filters that take every transaction's changes.
 pub const UNFILTERED_SUBSCRIPTIONS: usize = 256;

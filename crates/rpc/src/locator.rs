@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use alloy_primitives::Address;
 use kestrel_chain::AccountView;
-use kestrel_net::Group;
+use kestrel_net::{
+    Group,
+    batcher::{Batcher, Full, Shape},
+};
 use kestrel_protocol::{Position, TxHash, log::Locate};
 
 use crate::{
     archive::FoundTx,
-    batcher::{Batcher, Full, Shape},
     error::{Error, Result},
     limits::{CATCH_UP_TIME, LOOKUP_TIME, QUEUED_LOOKUPS},
     shared::Shared,

@@ -11,7 +11,7 @@ use kestrel_net::Node;
 use tokio::sync::oneshot;
 
 use crate::{
-    api::{self, Api},
+    api,
     driver::Driver,
     history::{History, backfill, writer},
     shared::Shared,
@@ -38,13 +38,12 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let serving = async {
         // If the driver stops first, its own error is the one to report.
         if ready.await.is_ok() {
-            let api = Api::spawn(shared.clone(), &node.net);
-            node.serve_public(api::router(api, node.net.clone()))?;
+            node.serve_public(api::router(shared.clone(), &node.net))?;
             node.health.set_ready(true);
         }
         Ok(())
     };
-    tokio::try_join!(writing, driving, serving, backfill::fill(node.net.clone(), shared.clone()))?;
+    tokio::try_join!(writing, driving, serving, backfill::fill(&node, &shared))?;
     Ok(())
 }
 

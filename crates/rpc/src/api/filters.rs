@@ -43,7 +43,7 @@ pub fn register(methods: &mut Methods) {
 }
 
 /// An ID that another client cannot guess.
-pub fn random_id() -> U128 {
+fn random_id() -> U128 {
     U128::from(rand::random::<u128>() | 1 << 127)
 }
 

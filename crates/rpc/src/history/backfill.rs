@@ -5,19 +5,21 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kestrel_net::{CallError, Caller, Net, Peer};
+use kestrel_net::{CallError, Caller, Net, Node, Peer};
 use kestrel_protocol::{Role, call};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use super::{HistoryError, Outcome, Summary, Times, store::CHUNK};
+use super::{HistoryError, Outcome, Summary, Times, replay::replay, store::CHUNK};
 use crate::{error::Result, shared::Shared};
 
 /// A page ends with the chunk that takes it past this size.
 const PAGE_BYTES: usize = 1 << 20;
 const FETCH_TIME: Duration = Duration::from_secs(10);
 /// The pause after a round in which no peer had the next block.
-const RETRY_AFTER: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// After this many such rounds the node derives the blocks itself.
+const ROUNDS: u32 = 5;
 
 /// Asks for a finalized block's outcomes, from index `first` on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,33 +60,43 @@ fn read_page(shared: &Shared, request: &FetchBlock) -> Result<Page> {
 }
 
 /// Returns once the history has every block up to the one that this node started from.
-pub async fn fill(net: Net, shared: Arc<Shared>) -> anyhow::Result<()> {
-    let mut turn = 0;
-    while shared.history.complete_below() <= shared.started_from {
+pub async fn fill(node: &Node, shared: &Arc<Shared>) -> anyhow::Result<()> {
+    let missing = metrics::gauge!("kestrel_rpc_history_missing_blocks");
+    let (mut turn, mut failed_rounds) = (rand::random::<u16>().into(), 0);
+    while shared.history_gap().is_err() {
         let number = shared.history.complete_below();
-        metrics::gauge!("kestrel_rpc_history_missing_blocks")
-            .set((shared.started_from + 1 - number) as f64);
-        let topology = net.topology();
-        let peers: Vec<_> =
-            topology.of_role(Role::Rpc).filter(|node| node.name != net.name()).collect();
-        let mut fetched = None;
-        for _ in 0..peers.len() {
-            fetched = fetch(net.peer(&peers[turn % peers.len()].name), number).await;
-            if fetched.is_some() {
-                break;
+        missing.set((shared.started_from + 1 - number) as f64);
+        match fetch_from_any(&node.net, number, &mut turn).await {
+            Some(Page { summary, outcomes }) => {
+                let (shared, summary) =
+                    (shared.clone(), Summary { times: Times::default(), ..summary });
+                spawn_blocking(move || shared.history.put(&summary, outcomes.into_iter()))
+                    .await??;
+                failed_rounds = 0;
             }
-            turn += 1;
+            None if failed_rounds == ROUNDS => replay(node, shared).await?,
+            None => {
+                failed_rounds += 1;
+                tokio::time::sleep(RETRY_AFTER).await;
+            }
         }
-        let Some(Page { summary, outcomes }) = fetched else {
-            tokio::time::sleep(RETRY_AFTER).await;
-            continue;
-        };
-        let shared = shared.clone();
-        let summary = Summary { times: Times::default(), ..summary };
-        spawn_blocking(move || shared.history.put(&summary, outcomes.into_iter())).await??;
     }
-    metrics::gauge!("kestrel_rpc_history_missing_blocks").set(0);
+    missing.set(0);
     Ok(())
+}
+
+/// Asks each other rpc node once, starting with the one that last helped.
+async fn fetch_from_any(net: &Net, number: u64, turn: &mut usize) -> Option<Page> {
+    let topology = net.topology();
+    let peers: Vec<_> =
+        topology.of_role(Role::Rpc).filter(|node| node.name != net.name()).collect();
+    for _ in 0..peers.len() {
+        if let Some(block) = fetch(net.peer(&peers[*turn % peers.len()].name), number).await {
+            return Some(block);
+        }
+        *turn += 1;
+    }
+    None
 }
 
 async fn fetch(peer: Peer, number: u64) -> Option<Page> {

@@ -2,6 +2,7 @@
 
 pub mod backfill;
 mod record;
+mod replay;
 mod store;
 pub mod writer;
 

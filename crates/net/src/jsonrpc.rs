@@ -1,0 +1,179 @@
+//! jsonrpsee's server as a router for a public port, with the calls of a batch running together.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
+
+use axum::{Router, extract::Request as HttpRequest, http::StatusCode};
+use futures::future::join_all;
+use jsonrpsee::{
+    BatchResponseBuilder, MethodResponse, Methods,
+    core::traits::IdProvider,
+    server::{
+        BatchRequestConfig, Server, ServerConfig,
+        middleware::rpc::{
+            Batch, BatchEntry, BatchEntryErr, Notification, Request, RpcServiceBuilder, RpcServiceT,
+        },
+        stop_channel,
+    },
+    types::{ErrorObject, SubscriptionId},
+};
+use tower::Service;
+
+use crate::Net;
+
+/// A reply this small is never cut, so a write always gets its own answer.
+const SMALL_REPLY_BYTES: usize = 1_024;
+/// EIP-1474's code for "limit exceeded".
+const LIMIT_EXCEEDED: i32 = -32005;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub request_bytes: u32,
+    /// For one reply, and for all the replies of a batch together.
+    pub response_bytes: u32,
+    pub batch_calls: u32,
+    /// HTTP requests in progress and open WebSockets.
+    pub connections: u32,
+    pub subscriptions_per_connection: u32,
+    /// Messages that may wait for one WebSocket, and requests that it may have in progress.
+    pub socket_buffer: u32,
+}
+
+/// Serves `methods` over HTTP and WebSocket. A [`Tap`](crate::Tap) may lose the reply to any request
+/// that holds a call of the method `losable`.
+pub fn router(
+    methods: impl Into<Methods>,
+    limits: Limits,
+    net: &Net,
+    losable: &'static str,
+) -> Router {
+    let config = ServerConfig::builder()
+        .max_request_body_size(limits.request_bytes)
+        .max_response_body_size(limits.response_bytes)
+        .set_batch_request_config(BatchRequestConfig::Limit(limits.batch_calls))
+        .max_connections(limits.connections)
+        .max_subscriptions_per_connection(limits.subscriptions_per_connection)
+        .set_message_buffer_capacity(limits.socket_buffer)
+        .set_id_provider(HexIds)
+        .build();
+    let rules =
+        Arc::new(Rules { net: net.clone(), losable, response_bytes: limits.response_bytes });
+    let middleware = move |inner| ConcurrentBatches { inner, rules: rules.clone() };
+    let builder = Server::builder()
+        .set_config(config)
+        .set_rpc_middleware(RpcServiceBuilder::new().layer_fn(middleware))
+        .to_service_builder();
+    let (methods, (stop, running)) = (methods.into(), stop_channel());
+    Router::new().fallback(move |request: HttpRequest| async move {
+        // WebSockets close when the last copy of this is dropped, with the router.
+        let _running = running;
+        let response = builder.build(methods, stop).call(request).await;
+        response.map_err(|_| StatusCode::BAD_REQUEST)
+    })
+}
+
+/// Subscription IDs as hex strings, which is what Ethereum clients expect.
+#[derive(Debug)]
+struct HexIds;
+
+impl IdProvider for HexIds {
+    fn next_id(&self) -> SubscriptionId<'static> {
+        format!("{:#034x}", rand::random::<u128>()).into()
+    }
+}
+
+struct Rules {
+    net: Net,
+    losable: &'static str,
+    response_bytes: u32,
+}
+
+impl Rules {
+    async fn deliver(&self, reply: MethodResponse, is_losable: bool) -> MethodResponse {
+        if is_losable && self.net.drops_reply(self.losable) {
+            std::future::pending().await
+        }
+        reply
+    }
+}
+
+/// jsonrpsee runs a batch's calls one after another, which would cost each write its own sync.
+#[derive(Clone)]
+struct ConcurrentBatches<S> {
+    inner: S,
+    rules: Arc<Rules>,
+}
+
+impl<S> RpcServiceT for ConcurrentBatches<S>
+where
+    S: RpcServiceT<MethodResponse = MethodResponse, NotificationResponse = MethodResponse>,
+    S: Clone + Send + Sync + 'static,
+{
+    type MethodResponse = MethodResponse;
+    type NotificationResponse = MethodResponse;
+    type BatchResponse = MethodResponse;
+
+    fn call<'a>(&self, request: Request<'a>) -> impl Future<Output = MethodResponse> + Send + 'a {
+        let (rules, is_losable) = (self.rules.clone(), request.method == self.rules.losable);
+        let replying = self.inner.call(request);
+        async move { rules.deliver(replying.await, is_losable).await }
+    }
+
+    fn notification<'a>(
+        &self,
+        notification: Notification<'a>,
+    ) -> impl Future<Output = MethodResponse> + Send + 'a {
+        self.inner.notification(notification)
+    }
+
+    fn batch<'a>(&self, batch: Batch<'a>) -> impl Future<Output = MethodResponse> + Send + 'a {
+        let this = self.clone();
+        let is_losable =
+            batch.iter().flatten().any(|call| call.method_name() == this.rules.losable);
+        async move {
+            let (calls, spent_bytes) = (batch.len(), AtomicUsize::new(0));
+            let answers = batch.into_iter().map(|entry| this.answer(entry, &spent_bytes));
+            let mut replies = BatchResponseBuilder::new_with_limit(usize::MAX);
+            for reply in join_all(answers.collect::<Vec<_>>()).await.into_iter().flatten() {
+                if let Err(too_large) = replies.append(reply) {
+                    return too_large;
+                }
+            }
+            if replies.is_empty() && calls > 0 {
+                return MethodResponse::notification();
+            }
+            this.rules.deliver(MethodResponse::from_batch(replies.finish()), is_losable).await
+        }
+    }
+}
+
+impl<S: RpcServiceT<MethodResponse = MethodResponse>> ConcurrentBatches<S> {
+    /// Makes one call of a batch, and swaps its reply for an error once the batch's are too large.
+    async fn answer<'a>(
+        &self,
+        entry: Result<BatchEntry<'a>, BatchEntryErr<'a>>,
+        spent_bytes: &AtomicUsize,
+    ) -> Option<MethodResponse> {
+        let request = match entry {
+            Ok(BatchEntry::Call(request)) => request,
+            Ok(BatchEntry::Notification(_)) => return None,
+            Err(malformed) => {
+                let (error, id) = malformed.into_parts();
+                return Some(MethodResponse::error(id, error));
+            }
+        };
+        let id = request.id.clone();
+        let reply = self.inner.call(request).await;
+        let (bytes, limit) = (reply.as_json().get().len(), self.rules.response_bytes as usize);
+        if bytes <= SMALL_REPLY_BYTES
+            || spent_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= limit
+        {
+            return Some(reply);
+        }
+        let message =
+            format!("limit exceeded: the replies of one batch may total {} MiB", limit >> 20);
+        Some(MethodResponse::error(id, ErrorObject::owned(LIMIT_EXCEEDED, message, None::<()>)))
+    }
+}

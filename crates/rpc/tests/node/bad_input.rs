@@ -1,0 +1,73 @@
+//! Mistakes get an error that names them, and leave the node serving.
+
+use alloy_consensus::TxEip1559;
+use kestrel_chain::testing::unsigned;
+use serde_json::{Value, json};
+
+use crate::world::{PAYEE, World, alice, hex, request};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bad_parameter_is_named() {
+    let (_world, rpc) = World::start().await;
+    for (method, params, field) in [
+        ("eth_sendRawTransaction", json!([]), "transaction"),
+        ("eth_sendRawTransaction", json!(["0xzz"]), "transaction"),
+        ("eth_getBalance", json!(["0x12"]), "address"),
+        ("eth_getBalance", json!([PAYEE, "soon"]), "block"),
+        ("eth_getBalance", json!({ "address": PAYEE }), "address"),
+        ("eth_getBlockByHash", json!([7, false]), "blockHash"),
+        ("eth_feeHistory", json!(["0x1", "latest", [90, 10]]), "rewardPercentiles"),
+        (
+            "eth_call",
+            json!([{ "to": PAYEE }, "latest", { PAYEE.to_string(): {} }]),
+            "stateOverrides",
+        ),
+        ("kestrel_getTransactionStatus", json!([null]), "transactionHash"),
+    ] {
+        let error = rpc.error(method, params).await;
+        assert_eq!((&error["code"], &error["data"]["field"]), (&json!(-32602), &json!(field)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_invalid_transaction_is_rejected_by_name_and_never_reaches_the_log() {
+    let (world, rpc) = World::start().await;
+    let good = || unsigned(0, PAYEE.into(), 1, Vec::new());
+    for (raw, reason) in [
+        (alice().sign(TxEip1559 { max_priority_fee_per_gas: 1, ..good() }).raw, "underpriced"),
+        (alice().sign(TxEip1559 { chain_id: 1, ..good() }).raw, "wrong_chain"),
+        (vec![3, 0xc0].into(), "blob"),
+        (vec![2; 200_000].into(), "oversized"),
+        (Default::default(), "undecodable"),
+    ] {
+        let error = rpc.error("eth_sendRawTransaction", json!([raw])).await;
+        assert_eq!((&error["code"], &error["data"]["reason"]), (&json!(-32003), &json!(reason)));
+    }
+    assert_eq!(world.stores().append_calls, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn malformed_nested_and_oversized_requests_are_refused() {
+    let (_world, rpc) = World::start().await;
+    let nested = format!("{}{}", "[".repeat(100_000), "]".repeat(100_000));
+    let nested = format!(
+        r#"{{"jsonrpc":"2.0","id":1,"method":"eth_getLogs","params":[{{"topics":{nested}}}]}}"#
+    );
+    let huge = Value::from_iter((0..10_001).map(|id| request(id, "eth_chainId", json!([]))));
+    for body in ["{".to_owned(), "[]".to_owned(), nested, huge.to_string()] {
+        let reply = rpc.post(body).await;
+        let code = reply["error"]["code"].as_i64().unwrap_or_else(|| panic!("{reply}"));
+        assert_ne!(code, -32010, "only a send is ever in doubt");
+    }
+    let mixed = rpc
+        .post(
+            json!([request(0, "eth_chainId", json!([])), 7, request(2, "nope", json!([]))])
+                .to_string(),
+        )
+        .await;
+    assert_eq!(mixed[0]["result"], hex(7447));
+    assert_eq!(
+        (&mixed[1]["error"]["code"], &mixed[2]["error"]["code"]),
+        (&json!(-32600), &json!(-32601))
+    );
+}

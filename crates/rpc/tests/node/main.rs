@@ -1,0 +1,10 @@
+//! Real rpc nodes, reached over HTTP and WebSocket, against a log and a ledger that each test
+//! scripts. That puts a node in states, such as "behind", which a cluster passes through by chance.
+
+mod bad_input;
+mod reading;
+mod restarting;
+mod sending;
+mod statuses;
+mod stores;
+mod world;

@@ -1,0 +1,167 @@
+//! The door: what each answer to a send promises.
+
+use kestrel_chain::testing::{self, BALANCE, Wallet};
+use kestrel_protocol::{Reason, log::SignedTx};
+use serde_json::{Value, json};
+
+use crate::world::{PAYEE, Rpc, World, alice, bob, hex, request, withdrawal};
+
+async fn rejection(rpc: &Rpc, tx: &SignedTx) -> Value {
+    rpc.try_send(tx).await.unwrap_err()["data"]["reason"].clone()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_resend_gets_the_hash_at_every_stage_and_a_taken_nonce_is_too_low() {
+    let (world, rpc) = World::start().await;
+    let (payment, rival) = (alice().pay(0, PAYEE, 1), alice().pay(0, PAYEE, 2));
+    rpc.send(&payment).await;
+    rpc.send(&payment).await;
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(1));
+    let error = rpc.try_send(&rival).await.unwrap_err();
+    assert!(error["message"].as_str().unwrap().starts_with("nonce too low"), "{error}");
+
+    world.finalize(&rpc).await;
+    rpc.wait_for("kestrel_getPipeline", json!([]), |p| p["openTransactions"] == hex(0)).await;
+    rpc.send(&payment).await;
+    assert_eq!(rejection(&rpc, &rival).await, "nonce_too_low");
+    assert!(!world.stores().has(rival.hash));
+    assert_eq!(rpc.status(&rival).await, Value::Null);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn funds_are_checked_against_what_any_node_has_accepted() {
+    let (world, rpc) = World::start().await;
+    let newcomer = Wallet::new(99);
+    let spending = newcomer.pay(0, PAYEE, BALANCE / 4);
+    assert_eq!(rejection(&rpc, &spending).await, "insufficient_funds");
+
+    world.stores().append(alice().pay(0, newcomer.address, BALANCE / 2));
+    rpc.send(&spending).await;
+    assert_eq!(rpc.pending_nonce(newcomer).await, hex(1));
+    let overdraft = newcomer.pay(1, PAYEE, BALANCE / 3);
+    // The door may let this through while the driver has the draft; execution then refuses it.
+    match rpc.try_send(&overdraft).await {
+        Err(error) => assert_eq!(error["data"]["reason"], "insufficient_funds"),
+        Ok(_) => rpc.wait_for_status(&overdraft, "refusing").await,
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_refused_transaction_frees_its_nonce_and_can_never_be_sent_again() {
+    let (world, rpc) = World::start().await;
+    let (leg, later, parked) =
+        (withdrawal(alice(), 0), alice().pay(1, PAYEE, 1), bob().pay(5, PAYEE, 1));
+    for tx in [&leg, &later, &parked] {
+        rpc.send(tx).await;
+    }
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(2));
+    assert_eq!(rpc.pending_nonce(bob()).await, hex(0), "a parked transaction does not count");
+
+    world.stores().deny(leg.hash, Reason::AllocationRevoked);
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(0));
+    rpc.send(&leg).await;
+    rpc.send(&alice().pay(0, PAYEE, 7)).await;
+    let price = rpc.call("eth_gasPrice", json!([])).await;
+
+    let block = world.finalize(&rpc).await;
+    let error = rpc.try_send(&leg).await.unwrap_err();
+    assert_eq!(error["data"]["refusalReason"], "allocation_revoked");
+    assert_eq!(rejection(&rpc, &later).await, "refused");
+    assert_ne!(rpc.call("eth_gasPrice", json!([])).await, price);
+
+    let receipt = rpc.call("eth_getTransactionReceipt", json!([leg.hash])).await;
+    assert_eq!((&receipt["status"], &receipt["gasUsed"]), (&hex(0), &hex(0)));
+    assert_eq!(receipt["blockHash"], json!(block.hash()));
+    assert_eq!(receipt["refusalReason"], "allocation_revoked");
+    let listed = rpc.call("eth_getBlockByNumber", json!(["latest", false])).await;
+    assert_eq!(listed["transactions"], json!([alice().pay(0, PAYEE, 7).hash]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_is_behind_is_busy_but_still_knows_a_resend() {
+    let (world, rpc) = World::start().await;
+    let end = world.stores().end();
+    world.stores().feed_stops_at = Some(end);
+    let elsewhere = alice().pay(0, PAYEE, 1);
+    world.stores().append(elsewhere.clone());
+    assert_eq!(rpc.status(&elsewhere).await["status"], "accepted");
+    let nonce = rpc.error("eth_getTransactionCount", json!([alice().address, "pending"])).await;
+    assert_eq!(nonce["data"]["reason"], "busy");
+
+    let block = world.stores().propose();
+    world.stores().commit(&block);
+    rpc.send(&elsewhere).await;
+    let new = bob().pay(0, PAYEE, 1);
+    assert_eq!(rejection(&rpc, &new).await, "busy");
+    assert!(!world.stores().has(new.hash));
+    assert_eq!(rpc.call("eth_blockNumber", json!([])).await, hex(0));
+    assert_eq!(rpc.call("eth_getTransactionReceipt", json!([elsewhere.hash])).await, Value::Null);
+
+    world.stores().feed_stops_at = None;
+    rpc.wait_for_status(&elsewhere, "finalized").await;
+    rpc.wait_for("kestrel_getPipeline", json!([]), |pipeline| pipeline["busy"] == false).await;
+    rpc.send(&new).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_send_with_no_answer_from_the_log_is_in_doubt_and_never_rejected() {
+    let (world, rpc) = World::start().await;
+    let (lost, unfunded) = (alice().pay(0, PAYEE, 1), Wallet::new(99).pay(0, PAYEE, 1));
+    world.stores().loses_replies = true;
+    let error = rpc.try_send(&lost).await.unwrap_err();
+    assert_eq!((&error["code"], &error["data"]), (&json!(-32010), &json!(lost.hash)));
+    assert!(world.stores().has(lost.hash));
+
+    world.stores().log_is_down = true;
+    let status = rpc.error("kestrel_getTransactionStatus", json!([unfunded.hash]));
+    let (sent, status) = tokio::join!(rpc.try_send(&unfunded), status);
+    assert_eq!(sent.unwrap_err()["code"], -32010);
+    assert_eq!(status["code"], -32002);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_full_backlog_and_a_spent_quota_turn_sends_away() {
+    let mut params = testing::params();
+    params.limits.sender_open = 2;
+    let (world, rpc) = World::with(params).await;
+    for nonce in 0..2 {
+        rpc.send(&alice().pay(nonce, PAYEE, 1)).await;
+    }
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(2));
+    assert_eq!(rejection(&rpc, &alice().pay(2, PAYEE, 1)).await, "sender_quota");
+
+    world.stores().backlog_is_full = true;
+    assert_eq!(rejection(&rpc, &bob().pay(0, PAYEE, 1)).await, "busy");
+    world.stores().backlog_is_full = false;
+    world.finalize(&rpc).await;
+    rpc.wait_for("kestrel_getPipeline", json!([]), |p| p["openTransactions"] == hex(0)).await;
+    rpc.send(&alice().pay(2, PAYEE, 1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_of_sends_shares_appends_and_keeps_the_order_of_its_replies() {
+    let (world, rpc) = World::start().await;
+    let wallet = alice();
+    let txs: Vec<_> = (0..500).map(|nonce| wallet.pay(nonce, PAYEE, 1)).collect();
+    let calls = txs
+        .iter()
+        .enumerate()
+        .map(|(id, tx)| request(id, "eth_sendRawTransaction", json!([tx.raw])));
+    let replies = rpc.post(Value::from_iter(calls).to_string()).await;
+    for (id, tx) in txs.iter().enumerate() {
+        assert_eq!((&replies[id]["id"], &replies[id]["result"]), (&json!(id), &json!(tx.hash)));
+    }
+    assert!(world.stores().append_calls < txs.len() / 2);
+    assert_eq!(rpc.pending_nonce(wallet).await, hex(500));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_pending_nonce_counts_what_does_not_fit_in_the_next_block() {
+    let mut params = testing::params();
+    params.limits.block_gas = params.limits.tx_gas + 30_000;
+    let (_world, rpc) = World::with(params).await;
+    for nonce in [0, 1, 2, 3, 4, 6] {
+        rpc.send(&alice().pay(nonce, PAYEE, 1)).await;
+    }
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(5));
+}

@@ -1,0 +1,209 @@
+//! Starts the scripted stores and real rpc nodes, and talks to those as a wallet would.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use alloy_primitives::{Address, B256};
+use jsonrpsee::{
+    core::{
+        client::{Subscription, SubscriptionClientT},
+        params::ArrayParams,
+    },
+    ws_client::{WsClient, WsClientBuilder},
+};
+use kestrel_chain::{Block, testing, testing::Wallet};
+use kestrel_net::{Node, Secrets, testing::TestCluster};
+use kestrel_protocol::{Params, Role, genesis::BulkWallets, log::SignedTx};
+use parking_lot::{Mutex, MutexGuard};
+use serde_json::{Value, json};
+use tokio::task::JoinHandle;
+
+use crate::stores::{self, Stores};
+
+/// Long enough for a busy machine. No test passes because of it.
+const PATIENCE: Duration = Duration::from_secs(60);
+pub const PAYEE: Address = Address::repeat_byte(0x77);
+
+pub fn alice() -> Wallet {
+    Wallet::new(0)
+}
+
+pub fn bob() -> Wallet {
+    Wallet::new(1)
+}
+
+/// A withdrawal, which the test may then have Harrowgate deny.
+pub fn withdrawal(wallet: Wallet, nonce: u64) -> SignedTx {
+    wallet.withdraw(nonce, B256::with_last_byte(nonce as u8), B256::repeat_byte(9), "bank-02", 5)
+}
+
+pub struct World {
+    stores: Arc<Mutex<Stores>>,
+    cluster: TestCluster,
+    folder: tempfile::TempDir,
+    _servers: [Node; 2],
+}
+
+impl World {
+    pub async fn start() -> (Self, Rpc) {
+        Self::with(testing::params()).await
+    }
+
+    pub async fn with(params: Params) -> (Self, Rpc) {
+        let folder = tempfile::tempdir().unwrap();
+        let wallets = [alice().address, bob().address];
+        let (genesis, block) = testing::genesis(params.clone(), &wallets);
+        std::fs::write(folder.path().join(BulkWallets::FILE), wallets.map(|a| a.0.0).concat())
+            .unwrap();
+        let nodes = [
+            ("log-1", Role::Log),
+            ("ledger-1", Role::Ledger),
+            ("rpc-1", Role::Rpc),
+            ("rpc-2", Role::Rpc),
+        ];
+        let cluster = TestCluster::new(folder.path(), &genesis, &nodes);
+        let stores = Arc::new(Mutex::new(Stores::new(block, params)));
+
+        let log = cluster.open("log-1", Secrets::default(), None).await;
+        stores::serve_log(&log.net, &stores);
+        let (ledger_key, tokens) = (Some(testing::ledger_key()), Some(Default::default()));
+        let ledger = cluster
+            .open("ledger-1", Secrets { ledger_key, tokens, ..Secrets::default() }, None)
+            .await;
+        stores::serve_ledger(&ledger.net, &stores);
+
+        let world = Self { stores, cluster, folder, _servers: [log, ledger] };
+        let rpc = world.launch("rpc-1").await.ready().await;
+        (world, rpc)
+    }
+
+    pub fn stores(&self) -> MutexGuard<'_, Stores> {
+        self.stores.lock()
+    }
+
+    pub fn data_dir(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub async fn launch(&self, name: &str) -> Rpc {
+        let node = self.cluster.open(name, Secrets::default(), None).await;
+        let url = self.cluster.topology.node(name).unwrap().url.clone().unwrap();
+        let running = tokio::spawn(kestrel_rpc::run(node.clone()));
+        Rpc { node, url, running, http: reqwest::Client::new() }
+    }
+
+    /// Puts everything in the log into one block, commits it, and waits until `rpc` shows it.
+    pub async fn finalize(&self, rpc: &Rpc) -> Arc<Block> {
+        let block = self.stores().propose();
+        self.stores().commit(&block);
+        rpc.wait_for("eth_blockNumber", json!([]), |head| *head == hex(block.header.number)).await;
+        block
+    }
+}
+
+pub struct Rpc {
+    pub node: Node,
+    url: String,
+    running: JoinHandle<anyhow::Result<()>>,
+    http: reqwest::Client,
+}
+
+impl Rpc {
+    pub async fn ready(mut self) -> Self {
+        let health = self.node.health.clone();
+        tokio::select! {
+            ended = &mut self.running => panic!("the node stopped: {ended:?}"),
+            () = until(async || health.is_ready()) => self,
+        }
+    }
+
+    /// Stops the node, and waits until it has let go of its history.
+    pub async fn stop(self) {
+        let history = self.node.data_dir.join("history");
+        self.running.abort();
+        self.node.net.close();
+        drop(self);
+        until(async || fjall::Database::builder(&history).open().is_ok()).await;
+    }
+
+    pub async fn post(&self, body: String) -> Value {
+        let request = self.http.post(&self.url).header("content-type", "application/json");
+        request.body(body).timeout(PATIENCE).send().await.unwrap().json().await.unwrap()
+    }
+
+    /// The result, or the error object.
+    pub async fn try_call(&self, method: &str, params: Value) -> Result<Value, Value> {
+        let mut reply = self.post(request(0, method, params).to_string()).await;
+        reply.get("error").cloned().map_or_else(|| Ok(reply["result"].take()), Err)
+    }
+
+    pub async fn call(&self, method: &str, params: Value) -> Value {
+        self.try_call(method, params).await.unwrap_or_else(|error| panic!("{method}: {error}"))
+    }
+
+    pub async fn error(&self, method: &str, params: Value) -> Value {
+        self.try_call(method, params).await.expect_err(method)
+    }
+
+    pub async fn wait_for(&self, method: &str, params: Value, is_it: impl Fn(&Value) -> bool) {
+        until(async || self.try_call(method, params.clone()).await.is_ok_and(|v| is_it(&v))).await;
+    }
+
+    pub async fn try_send(&self, tx: &SignedTx) -> Result<Value, Value> {
+        self.try_call("eth_sendRawTransaction", json!([tx.raw])).await
+    }
+
+    pub async fn send(&self, tx: &SignedTx) {
+        assert_eq!(self.try_send(tx).await, Ok(json!(tx.hash)));
+    }
+
+    pub async fn status(&self, tx: &SignedTx) -> Value {
+        self.call("kestrel_getTransactionStatus", json!([tx.hash])).await
+    }
+
+    pub async fn wait_for_status(&self, tx: &SignedTx, status: &str) {
+        let is_it = |reply: &Value| reply["status"] == status;
+        self.wait_for("kestrel_getTransactionStatus", json!([tx.hash]), is_it).await;
+    }
+
+    pub async fn pending_nonce(&self, wallet: Wallet) -> Value {
+        self.call("eth_getTransactionCount", json!([wallet.address, "pending"])).await
+    }
+
+    /// `prefix` is `eth` or `kestrel`.
+    pub async fn subscribe(&self, prefix: &str, params: Value) -> Pushes {
+        let socket =
+            WsClientBuilder::default().build(self.url.replace("http", "ws")).await.unwrap();
+        let mut array = ArrayParams::new();
+        params.as_array().unwrap().iter().for_each(|param| array.insert(param).unwrap());
+        let (start, end) = (format!("{prefix}_subscribe"), format!("{prefix}_unsubscribe"));
+        Pushes { pushes: socket.subscribe(&start, array, &end).await.unwrap(), _socket: socket }
+    }
+}
+
+pub struct Pushes {
+    pushes: Subscription<Value>,
+    _socket: WsClient,
+}
+
+impl Pushes {
+    pub async fn next(&mut self) -> Value {
+        tokio::time::timeout(PATIENCE, self.pushes.next()).await.unwrap().unwrap().unwrap()
+    }
+}
+
+pub fn request(id: usize, method: &str, params: Value) -> Value {
+    json!({ "jsonrpc": "2.0", "id": id, "method": method, "params": params })
+}
+
+pub fn hex(number: u64) -> Value {
+    json!(format!("{number:#x}"))
+}
+
+pub async fn until(is_done: impl AsyncFn() -> bool) {
+    let waiting = async {
+        while !is_done().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, waiting).await.expect("it happens in the end");
+}
