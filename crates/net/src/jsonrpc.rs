@@ -17,7 +17,7 @@ use jsonrpsee::{
         },
         stop_channel,
     },
-    types::{ErrorObject, SubscriptionId},
+    types::{ErrorObject, Id, SubscriptionId},
 };
 use tower::Service;
 
@@ -27,6 +27,9 @@ use crate::Net;
 const SMALL_REPLY_BYTES: usize = 1_024;
 /// EIP-1474's code for "limit exceeded".
 const LIMIT_EXCEEDED: i32 = -32005;
+/// jsonrpsee refuses a long batch with -32010, which to our clients means "in doubt". So the limit
+/// is applied here, and jsonrpsee only spares us from parsing a batch this many times too long.
+const UNPARSED_BATCH_FACTOR: u32 = 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -52,14 +55,15 @@ pub fn router(
     let config = ServerConfig::builder()
         .max_request_body_size(limits.request_bytes)
         .max_response_body_size(limits.response_bytes)
-        .set_batch_request_config(BatchRequestConfig::Limit(limits.batch_calls))
+        .set_batch_request_config(BatchRequestConfig::Limit(
+            limits.batch_calls * UNPARSED_BATCH_FACTOR,
+        ))
         .max_connections(limits.connections)
         .max_subscriptions_per_connection(limits.subscriptions_per_connection)
         .set_message_buffer_capacity(limits.socket_buffer)
         .set_id_provider(HexIds)
         .build();
-    let rules =
-        Arc::new(Rules { net: net.clone(), losable, response_bytes: limits.response_bytes });
+    let rules = Arc::new(Rules { net: net.clone(), losable, limits });
     let middleware = move |inner| ConcurrentBatches { inner, rules: rules.clone() };
     let builder = Server::builder()
         .set_config(config)
@@ -87,7 +91,7 @@ impl IdProvider for HexIds {
 struct Rules {
     net: Net,
     losable: &'static str,
-    response_bytes: u32,
+    limits: Limits,
 }
 
 impl Rules {
@@ -134,6 +138,10 @@ where
             batch.iter().flatten().any(|call| call.method_name() == this.rules.losable);
         async move {
             let (calls, spent_bytes) = (batch.len(), AtomicUsize::new(0));
+            let most = this.rules.limits.batch_calls;
+            if calls > most as usize {
+                return over_limit(Id::Null, format!("a batch may hold {most} calls"));
+            }
             let answers = batch.into_iter().map(|entry| this.answer(entry, &spent_bytes));
             let mut replies = BatchResponseBuilder::new_with_limit(usize::MAX);
             for reply in join_all(answers.collect::<Vec<_>>()).await.into_iter().flatten() {
@@ -166,14 +174,18 @@ impl<S: RpcServiceT<MethodResponse = MethodResponse>> ConcurrentBatches<S> {
         };
         let id = request.id.clone();
         let reply = self.inner.call(request).await;
-        let (bytes, limit) = (reply.as_json().get().len(), self.rules.response_bytes as usize);
+        let (bytes, limit) =
+            (reply.as_json().get().len(), self.rules.limits.response_bytes as usize);
         if bytes <= SMALL_REPLY_BYTES
             || spent_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= limit
         {
             return Some(reply);
         }
-        let message =
-            format!("limit exceeded: the replies of one batch may total {} MiB", limit >> 20);
-        Some(MethodResponse::error(id, ErrorObject::owned(LIMIT_EXCEEDED, message, None::<()>)))
+        Some(over_limit(id, format!("the replies of one batch may total {} MiB", limit >> 20)))
     }
+}
+
+fn over_limit(id: Id, limit: String) -> MethodResponse {
+    let message = format!("limit exceeded: {limit}");
+    MethodResponse::error(id, ErrorObject::owned(LIMIT_EXCEEDED, message, None::<()>))
 }

@@ -11,7 +11,7 @@ use kestrel_chain::{
 };
 use kestrel_net::Health;
 use parking_lot::RwLockWriteGuard;
-use tokio::{runtime::Handle, sync::oneshot};
+use tokio::sync::oneshot;
 
 use crate::{history::writer::Writer, shared::Shared, tracker::Tracker, vitals::Reading};
 
@@ -28,7 +28,6 @@ pub struct Driver {
     health: Health,
     caught_up: Option<oneshot::Sender<()>>,
     reported_at: Instant,
-    runtime: Handle,
 }
 
 impl Driver {
@@ -43,7 +42,7 @@ impl Driver {
             tracker: Tracker::new(shared.clone()),
             caught_up: Some(caught_up),
             reported_at: Instant::now(),
-            runtime: Handle::current(),
+
             shared,
             inputs,
             writer,
@@ -53,6 +52,7 @@ impl Driver {
 
     pub fn run(mut self, is_wanted: &dyn Fn() -> bool) -> anyhow::Result<()> {
         let shared = self.shared.clone();
+        let timer = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
         let mut waiting = None;
         while is_wanted() {
             let mut chain = shared.pending.drive();
@@ -71,8 +71,7 @@ impl Driver {
             if !chain.has_work() {
                 let next = self.inputs.next(&chain);
                 drop(chain);
-                waiting =
-                    self.runtime.block_on(async { tokio::time::timeout(TICK, next).await }).ok();
+                waiting = timer.block_on(async { tokio::time::timeout(TICK, next).await }).ok();
             }
         }
         Ok(())
