@@ -65,54 +65,26 @@ impl TxStatus {
     }
 }
 
-/// Each call tries the endpoints in turn, until one gives a definite answer.
+/// JSON-RPC over HTTP or HTTPS.
 #[derive(Clone)]
-pub struct Client {
-    pub cluster: Arc<Cluster>,
+pub struct JsonRpc {
     http: reqwest::Client,
 }
 
-impl Client {
-    pub fn new(cluster: Cluster) -> anyhow::Result<Self> {
-        let http = reqwest::Client::builder()
-            .add_root_certificate(reqwest::Certificate::from_pem(cluster.authority.as_bytes())?)
+impl JsonRpc {
+    /// Trusts the public authorities, and this one too.
+    pub fn new(authority_pem: Option<&[u8]>) -> anyhow::Result<Self> {
+        let mut http = reqwest::Client::builder()
             .no_proxy()
             .connect_timeout(CONNECT_TIMEOUT)
-            .timeout(CALL_TIMEOUT)
-            .build()?;
-        Ok(Self { cluster: Arc::new(cluster), http })
+            .timeout(CALL_TIMEOUT);
+        if let Some(pem) = authority_pem {
+            http = http.add_root_certificate(reqwest::Certificate::from_pem(pem)?);
+        }
+        Ok(Self { http: http.build()? })
     }
 
-    /// Calls Kestrel's JSON-RPC.
-    pub async fn rpc<T: DeserializeOwned>(
-        &self,
-        method: &str,
-        params: Value,
-    ) -> Result<T, ClientError> {
-        self.call(&self.cluster.rpc, None, method, params).await
-    }
-
-    /// Calls Harrowgate's JSON-RPC as the party with `token`.
-    pub async fn ledger<T: DeserializeOwned>(
-        &self,
-        token: &str,
-        method: &str,
-        params: Value,
-    ) -> Result<T, ClientError> {
-        self.call(&self.cluster.ledger, Some(token), method, json!([params])).await
-    }
-
-    /// As [`Client::ledger`], under a fresh command ID.
-    pub async fn command<T: DeserializeOwned>(
-        &self,
-        token: &str,
-        method: &str,
-        mut params: Value,
-    ) -> Result<T, ClientError> {
-        params["commandId"] = format!("{:032x}", rand::random::<u128>()).into();
-        self.ledger(token, method, params).await
-    }
-
+    /// Tries the endpoints in turn, until one gives a definite answer.
     pub async fn call<T: DeserializeOwned>(
         &self,
         urls: &[String],
@@ -141,10 +113,55 @@ impl Client {
         }
         Err(ClientError::Unreachable { method, last })
     }
+}
+
+/// A cluster, reached through its `cluster.json`.
+#[derive(Clone)]
+pub struct Client {
+    pub cluster: Arc<Cluster>,
+    pub json_rpc: JsonRpc,
+}
+
+impl Client {
+    pub fn new(cluster: Cluster) -> anyhow::Result<Self> {
+        let json_rpc = JsonRpc::new(Some(cluster.authority.as_bytes()))?;
+        Ok(Self { cluster: Arc::new(cluster), json_rpc })
+    }
+
+    /// Calls Kestrel's JSON-RPC.
+    pub async fn rpc<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        params: Value,
+    ) -> Result<T, ClientError> {
+        self.json_rpc.call(&self.cluster.rpc, None, method, params).await
+    }
+
+    /// Calls Harrowgate's JSON-RPC as the party with `token`.
+    pub async fn ledger<T: DeserializeOwned>(
+        &self,
+        token: &str,
+        method: &str,
+        params: Value,
+    ) -> Result<T, ClientError> {
+        self.json_rpc.call(&self.cluster.ledger, Some(token), method, json!([params])).await
+    }
+
+    /// As [`Client::ledger`], under a fresh command ID.
+    pub async fn command<T: DeserializeOwned>(
+        &self,
+        token: &str,
+        method: &str,
+        mut params: Value,
+    ) -> Result<T, ClientError> {
+        params["commandId"] = format!("{:032x}", rand::random::<u128>()).into();
+        self.ledger(token, method, params).await
+    }
 
     /// `None` if the node does not answer.
     pub async fn node_status(&self, node: &ClusterNode) -> Option<Status> {
-        let request = self.http.get(format!("{}/status", node.ops)).timeout(STATUS_TIMEOUT);
+        let request =
+            self.json_rpc.http.get(format!("{}/status", node.ops)).timeout(STATUS_TIMEOUT);
         let status: Status = request.send().await.ok()?.json().await.ok()?;
         (status.name == node.name).then_some(status)
     }

@@ -120,7 +120,8 @@ impl Report {
             listed.iter().zip(&nodes).filter(|(_, node)| node.role == Role::Rpc && node.is_ready());
         let best = rpcs.max_by_key(|(_, node)| node.details.get("head").and_then(Value::as_u64));
         let urls: Vec<_> = best.and_then(|(listed, _)| listed.url.clone()).into_iter().collect();
-        let pipeline = client.call::<Pipeline>(&urls, None, "kestrel_getPipeline", json!([]));
+        let pipeline =
+            client.json_rpc.call::<Pipeline>(&urls, None, "kestrel_getPipeline", json!([]));
         let pipeline =
             tokio::time::timeout(PIPELINE_TIMEOUT, pipeline).await.ok().and_then(Result::ok);
 

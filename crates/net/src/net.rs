@@ -32,6 +32,16 @@ pub(crate) struct Link {
     pub closed: CancellationToken,
 }
 
+/// Runs HTTP/2's own tasks, which hold the sockets, until the node closes.
+#[derive(Clone)]
+pub(crate) struct Tasks(pub CancellationToken);
+
+impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Tasks {
+    fn execute(&self, task: F) {
+        tokio::spawn(self.0.clone().run_until_cancelled_owned(task));
+    }
+}
+
 impl Net {
     /// An end that only makes calls, as a command-line tool does.
     pub fn client(identity: &Identity, topology: Topology) -> Result<Self, SetupError> {

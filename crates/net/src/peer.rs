@@ -10,7 +10,7 @@ use futures::{
 };
 use http::uri::{PathAndQuery, Uri};
 use hyper::client::conn::http2::{self, SendRequest};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use kestrel_protocol::Call;
 use parking_lot::Mutex;
 use tokio::{
@@ -24,7 +24,7 @@ use crate::{
     CallError, MAX_MESSAGE_BYTES,
     codec::{self, Postcard},
     listen::HANDSHAKE_TIMEOUT,
-    net::Link,
+    net::{Link, Tasks},
     tap,
 };
 
@@ -182,7 +182,7 @@ async fn dial(
     stream.set_nodelay(true)?;
     let server_name = ServerName::try_from(name.to_string())?;
     let stream = timeout(HANDSHAKE_TIMEOUT, link.connector.connect(server_name, stream)).await??;
-    let (sender, connection) = http2::Builder::new(TokioExecutor::new())
+    let (sender, connection) = http2::Builder::new(Tasks(link.closed.clone()))
         .timer(TokioTimer::new())
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -191,7 +191,7 @@ async fn dial(
         .keep_alive_timeout(PING_TIMEOUT)
         .handshake(TokioIo::new(stream))
         .await?;
-    tokio::spawn(link.closed.clone().run_until_cancelled_owned(connection));
+    tokio::spawn(connection);
     Ok(sender)
 }
 
