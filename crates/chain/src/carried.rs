@@ -1,4 +1,4 @@
-//! What passes from block to block besides the state: parked transactions and recent refusals.
+//! What passes from block to block besides the state: parked transactions and senders' standing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -8,45 +8,22 @@ use kestrel_protocol::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::Tx;
+use crate::standing::Standing;
 
 /// The most that all parked transactions weigh. Past it, the sender with the most weight parked
 /// loses its highest nonce, so a flood pushes out only itself.
 const PARKED_BYTES: usize = 32 << 20;
 /// The least that a parked transaction weighs, which bounds their number at 131,072.
 const MIN_WEIGHT_BYTES: usize = 256;
-/// The most senders with a [`Setback`]. Past it, the oldest is forgotten.
-const MAX_SETBACKS: usize = 65_536;
-
-/// A sender that owes this much dropped gas is refused without being executed.
-const DROP_BUDGET_GAS: u64 = 48_000_000;
-/// The least that a drop counts for: its real cost is a round trip to Harrowgate and a rewind.
-const MIN_DROP_GAS: u64 = 1_000_000;
-/// Debt is forgiven at ten small drops a second.
-const FORGIVEN_GAS_PER_MS: u64 = 10_000;
-
-/// A sender's latest refusal at its next nonce.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Setback {
-    pub at_ms: u64,
-    /// Higher nonces are refused while the account's nonce is still this.
-    pub nonce: u64,
-    /// Gas executed and not paid for, as of `at_ms`.
-    pub debt_gas: u64,
-}
-
-impl Setback {
-    fn debt_gas_at(&self, now_ms: u64) -> u64 {
-        let forgiven = now_ms.saturating_sub(self.at_ms).saturating_mul(FORGIVEN_GAS_PER_MS);
-        self.debt_gas.saturating_sub(forgiven)
-    }
-}
+/// The most senders with a [`Standing`]. Past it, the oldest is forgotten.
+const MAX_STANDINGS: usize = 65_536;
 
 /// One change to [`Carried`]. Applying it gives the edit that takes it back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Edit {
     Park { tx: Arc<Tx>, ready: bool },
     Unpark(Position),
-    Setback(Address, Option<Setback>),
+    Standing(Address, Option<Standing>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -64,8 +41,8 @@ pub(crate) struct Carried {
     queues: AddressMap<Queue>,
     queues_by_weight: BTreeSet<(usize, Address)>,
     weight: usize,
-    setbacks: AddressMap<Setback>,
-    setbacks_by_age: BTreeSet<(u64, Address)>,
+    standings: AddressMap<Standing>,
+    standings_by_age: BTreeSet<(u64, Address)>,
 }
 
 impl Carried {
@@ -91,16 +68,16 @@ impl Carried {
                 });
                 Edit::Park { tx, ready: self.ready.remove(&position) }
             }
-            Edit::Setback(sender, new) => {
-                let old = self.setbacks.remove(&sender);
+            Edit::Standing(sender, new) => {
+                let old = self.standings.remove(&sender);
                 if let Some(old) = old {
-                    self.setbacks_by_age.remove(&(old.at_ms, sender));
+                    self.standings_by_age.remove(&(old.at_ms, sender));
                 }
                 if let Some(new) = new {
-                    self.setbacks.insert(sender, new);
-                    self.setbacks_by_age.insert((new.at_ms, sender));
+                    self.standings.insert(sender, new);
+                    self.standings_by_age.insert((new.at_ms, sender));
                 }
-                Edit::Setback(sender, old)
+                Edit::Standing(sender, old)
             }
         }
     }
@@ -152,31 +129,16 @@ impl Carried {
         self.queues[heaviest].by_nonce.last().map(|(_, position)| *position)
     }
 
-    /// The sender whose setback has to go, because it is `carry_ms` old or there are too many.
+    /// The sender whose standing has to go, because it is `carry_ms` old or there are too many.
     pub fn first_forgiven(&self, now_ms: u64, carry_ms: u64) -> Option<Address> {
-        let (at_ms, sender) = self.setbacks_by_age.first()?;
-        let over = at_ms.saturating_add(carry_ms) <= now_ms || self.setbacks.len() > MAX_SETBACKS;
+        let (at_ms, sender) = self.standings_by_age.first()?;
+        let over = at_ms.saturating_add(carry_ms) <= now_ms || self.standings.len() > MAX_STANDINGS;
         over.then_some(*sender)
     }
 
-    /// Whether `sender`'s latest refusal was at `next_nonce`, and nothing has taken its place.
-    pub fn is_blocked(&self, sender: Address, next_nonce: u64) -> bool {
-        self.setbacks.get(&sender).is_some_and(|setback| setback.nonce == next_nonce)
-    }
-
-    pub fn is_over_budget(&self, sender: Address, now_ms: u64) -> bool {
-        self.debt_gas(sender, now_ms) >= DROP_BUDGET_GAS
-    }
-
-    /// The edit that records `tx`'s refusal at its sender's next nonce, after executing `wasted_gas`.
-    pub fn setback(&self, tx: &Tx, now_ms: u64, wasted_gas: u64) -> Edit {
-        let cost = if wasted_gas == 0 { 0 } else { wasted_gas.max(MIN_DROP_GAS) };
-        let debt_gas = self.debt_gas(tx.sender, now_ms) + cost;
-        Edit::Setback(tx.sender, Some(Setback { at_ms: now_ms, nonce: tx.nonce, debt_gas }))
-    }
-
-    fn debt_gas(&self, sender: Address, now_ms: u64) -> u64 {
-        self.setbacks.get(&sender).map_or(0, |setback| setback.debt_gas_at(now_ms))
+    /// `sender`'s standing as of `now_ms`.
+    pub fn standing(&self, sender: Address, now_ms: u64) -> Standing {
+        self.standings.get(&sender).copied().unwrap_or_default().at(now_ms)
     }
 
     /// The edits that build this from nothing, in a fixed order.
@@ -184,18 +146,18 @@ impl Carried {
         let parked = self
             .parked()
             .map(|tx| Edit::Park { tx: tx.clone(), ready: self.ready.contains(&tx.position) });
-        let setbacks = self
-            .setbacks_by_age
+        let standings = self
+            .standings_by_age
             .iter()
-            .map(|&(_, sender)| Edit::Setback(sender, Some(self.setbacks[&sender])));
-        parked.chain(setbacks)
+            .map(|&(_, sender)| Edit::Standing(sender, Some(self.standings[&sender])));
+        parked.chain(standings)
     }
 
     /// What the manifest commits to. It covers the hashes that `BLOCKHASH` can reach as well, so
     /// that one header vouches for a whole checkpoint.
     pub fn digest(&self, ancestors: &[B256]) -> B256 {
         let mut hasher = Keccak256::new();
-        for count in [ancestors.len(), self.parked.len(), self.setbacks.len()] {
+        for count in [ancestors.len(), self.parked.len(), self.standings.len()] {
             hasher.update((count as u64).to_be_bytes());
         }
         ancestors.iter().for_each(|hash| hasher.update(hash));
@@ -205,10 +167,9 @@ impl Carried {
             hasher.update([position.0, tx.stamp_ms, tx.nonce].map(u64::to_be_bytes).as_flattened());
             hasher.update([self.ready.contains(position).into()]);
         }
-        for (_, sender) in &self.setbacks_by_age {
-            let Setback { at_ms, nonce, debt_gas } = self.setbacks[sender];
+        for (_, sender) in &self.standings_by_age {
             hasher.update(sender);
-            hasher.update([at_ms, nonce, debt_gas].map(u64::to_be_bytes).as_flattened());
+            hasher.update(self.standings[sender].words().map(u64::to_be_bytes).as_flattened());
         }
         hasher.finalize()
     }

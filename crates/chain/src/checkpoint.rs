@@ -67,7 +67,7 @@ fn rebuild(edits: Vec<Edit>) -> Option<Carried> {
                 keccak256(&tx.raw) == tx.hash && !carried.is_parked(tx.position)
             }
             Edit::Unpark(_) => false,
-            Edit::Setback(..) => true,
+            Edit::Standing(..) => true,
         };
         sound.then(|| carried.apply(edit))?;
     }

@@ -196,7 +196,7 @@ impl Draft {
 
     /// Whether `sender`'s nonces above its next are being refused, because its next one was.
     pub fn is_blocked(&self, sender: Address) -> bool {
-        self.carried.is_blocked(sender, self.nonce(sender))
+        self.carried.standing(sender, self.tally.now_ms).blocks(self.nonce(sender))
     }
 
     pub fn account(&self, address: Address) -> AccountView {

@@ -44,6 +44,7 @@ pub enum Reason {
     DropBudgetSpent,
     InvalidTransaction,
     CashBurnt,
+    GasBudgetSpent,
 }
 
 impl Reason {
@@ -78,6 +79,9 @@ impl Reason {
                 "Too many of this sender's legs were denied lately; wait, then sign again."
             }
             Self::InvalidTransaction => "The transaction breaks an Ethereum validity rule.",
+            Self::GasBudgetSpent => {
+                "This sender's large transactions used too much gas lately; wait, then sign again."
+            }
             Self::CashBurnt => "A SELFDESTRUCT would burn cash, or force it on the gateway.",
         }
     }

@@ -9,6 +9,7 @@ use kestrel_protocol::{Position, Reason, TxLegs};
 use super::Draft;
 use crate::carried::Edit;
 use crate::evm::{self, Executed};
+use crate::standing::{LIGHT_TX_GAS, Standing};
 use crate::{Denials, Receipt, Refusal, Tx, door, legs};
 
 /// Why a transaction at its sender's next nonce is not included.
@@ -51,7 +52,7 @@ impl Draft {
             self.refuse(&tx, Reason::NonceGap);
         }
         while let Some(sender) = self.carried.first_forgiven(now_ms, carry_ms) {
-            self.edit(Edit::Setback(sender, None));
+            self.edit(Edit::Standing(sender, None));
         }
     }
 
@@ -64,7 +65,7 @@ impl Draft {
         let next_nonce = self.state.account(tx.sender).nonce;
         if tx.nonce < next_nonce {
             self.refuse(tx, Reason::NonceUsed);
-        } else if tx.nonce > next_nonce && self.carried.is_blocked(tx.sender, next_nonce) {
+        } else if tx.nonce > next_nonce && self.standing(tx).blocks(next_nonce) {
             self.refuse(tx, Reason::EarlierTransactionRefused);
         } else if tx.nonce > next_nonce || self.is_full() {
             self.park(tx, tx.nonce == next_nonce);
@@ -79,9 +80,7 @@ impl Draft {
         envelope: &TxEnvelope,
         denials: &Denials,
     ) -> Result<(), Dropped> {
-        if self.carried.is_over_budget(tx.sender, self.tally.now_ms) {
-            return Err(Reason::DropBudgetSpent.into());
-        }
+        self.standing(tx).check_budgets()?;
         if self.state.account(tx.sender).balance < door::max_cost(envelope) {
             return Err(Reason::InsufficientFunds.into());
         }
@@ -141,6 +140,9 @@ impl Draft {
         if !legs.legs.is_empty() {
             self.legs.push(legs);
         }
+        if gas_used > LIGHT_TX_GAS {
+            self.edit(Edit::Standing(tx.sender, Some(self.standing(tx).after_heavy(gas_used))));
+        }
         self.release(tx.sender, tx.nonce);
         for (authority, old_nonce) in authorities {
             self.release(authority, old_nonce);
@@ -160,7 +162,8 @@ impl Draft {
     /// Refuses a transaction at its sender's next nonce, and with it the sender's later ones.
     fn set_back(&mut self, tx: &Arc<Tx>, dropped: Dropped) {
         self.refuse(tx, dropped.reason);
-        self.edit(self.carried.setback(tx, self.tally.now_ms, dropped.wasted_gas));
+        let standing = self.standing(tx).after_refusal(tx.nonce, dropped.wasted_gas);
+        self.edit(Edit::Standing(tx.sender, Some(standing)));
         let later = self.carried.parked_from(tx.sender, tx.nonce + 1).map(|tx| tx.position);
         for position in later.collect::<Vec<_>>() {
             let tx = self.unpark(position);
@@ -187,6 +190,10 @@ impl Draft {
         let tx = self.carried.parked_at(position).clone();
         self.edit(Edit::Unpark(position));
         tx
+    }
+
+    fn standing(&self, tx: &Tx) -> Standing {
+        self.carried.standing(tx.sender, self.tally.now_ms)
     }
 
     fn edit(&mut self, edit: Edit) {

@@ -1,6 +1,6 @@
 //! Nonces, timers and full blocks.
 
-use alloy_primitives::{Bytes, keccak256};
+use alloy_primitives::{Bytes, TxKind, keccak256};
 use kestrel_chain::testing::{BALANCE, CREATED_MS, unsigned};
 use kestrel_chain::{Full, Step};
 use kestrel_protocol::Reason;
@@ -112,6 +112,33 @@ fn a_flood_of_early_nonces_pushes_out_only_itself() {
 
     chain.send(alice.pay(0, mallory.address, 1));
     assert_eq!(chain.block().txs.len(), 3000);
+}
+
+#[test]
+fn a_flood_of_maximum_gas_transactions_spends_its_senders_budget_for_a_while() {
+    let (mut chain, (alice, mallory)) = (Harness::new(), alice_and_bob());
+    let burn_all_gas = |nonce, salt| {
+        let mut tx = unsigned(nonce, TxKind::Create, 0, vec![0xfe, salt]);
+        tx.gas_limit = 1 << 24;
+        mallory.sign(tx)
+    };
+    let flood: Vec<_> = (0..100).map(|nonce| chain.send(burn_all_gas(nonce, 0)).hash).collect();
+    let honest = chain.send(alice.pay(0, mallory.address, 1));
+    let block = chain.block();
+    assert_eq!(included(&block), [&flood[..6], &[honest.hash]].concat());
+    assert_eq!(refused(&block)[0], (flood[6], Reason::GasBudgetSpent));
+
+    let later = chain.send(burn_all_gas(6, 1));
+    assert_eq!(included(&chain.block()), [later.hash]);
+}
+
+#[test]
+fn thousands_of_ordinary_transactions_at_one_instant_spend_no_budget() {
+    let (mut chain, (alice, _)) = (Harness::new(), alice_and_bob());
+    for nonce in 0..3000 {
+        chain.send(withdraw(alice, nonce, LIVE));
+    }
+    assert_eq!(chain.block().legs.len(), 3000);
 }
 
 #[test]

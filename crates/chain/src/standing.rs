@@ -1,0 +1,78 @@
+//! What the chain holds against a sender, so that one wallet cannot stall the rest.
+
+use kestrel_protocol::Reason;
+use serde::{Deserialize, Serialize};
+
+/// Gas that a sender may run up at once, and the rate at which it is forgiven.
+struct Budget {
+    gas: u64,
+    forgiven_gas_per_ms: u64,
+}
+
+/// For gas that is executed and then dropped, which pays no fee: 48 small drops, then ten a second.
+const DROPPED: Budget = Budget { gas: 48_000_000, forgiven_gas_per_ms: 10_000 };
+/// The least that a drop counts for: its real cost is a round trip to Harrowgate and a rewind.
+const MIN_DROP_GAS: u64 = 1_000_000;
+
+/// For the gas of included transactions past [`LIGHT_TX_GAS`] each. A block's gas limit is sized for
+/// payments, which run far faster for their gas than computation does.
+const HEAVY: Budget = Budget { gas: 100_000_000, forgiven_gas_per_ms: 20_000 };
+/// More than any payment, token transfer, withdrawal or claim uses.
+pub(crate) const LIGHT_TX_GAS: u64 = 100_000;
+
+/// A sender's recent refusals and heavy transactions. Most senders have the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    /// The stamp as of which the rest holds.
+    pub at_ms: u64,
+    /// The nonce of the sender's latest refusal at its next nonce.
+    refused_nonce: Option<u64>,
+    dropped_gas: u64,
+    heavy_gas: u64,
+}
+
+impl Standing {
+    /// This standing at a later stamp.
+    pub fn at(self, now_ms: u64) -> Self {
+        let elapsed_ms = now_ms.saturating_sub(self.at_ms);
+        let left = |gas: u64, budget: Budget| {
+            gas.saturating_sub(elapsed_ms.saturating_mul(budget.forgiven_gas_per_ms))
+        };
+        Self {
+            at_ms: now_ms,
+            refused_nonce: self.refused_nonce,
+            dropped_gas: left(self.dropped_gas, DROPPED),
+            heavy_gas: left(self.heavy_gas, HEAVY),
+        }
+    }
+
+    /// Whether nonces above `next_nonce` are refused, because it was and nothing has taken its place.
+    pub fn blocks(&self, next_nonce: u64) -> bool {
+        self.refused_nonce == Some(next_nonce)
+    }
+
+    /// A sender that has spent a budget is refused without being executed.
+    pub fn check_budgets(&self) -> Result<(), Reason> {
+        if self.dropped_gas >= DROPPED.gas {
+            Err(Reason::DropBudgetSpent)
+        } else if self.heavy_gas >= HEAVY.gas {
+            Err(Reason::GasBudgetSpent)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn after_refusal(self, nonce: u64, wasted_gas: u64) -> Self {
+        let cost = if wasted_gas == 0 { 0 } else { wasted_gas.max(MIN_DROP_GAS) };
+        Self { refused_nonce: Some(nonce), dropped_gas: self.dropped_gas + cost, ..self }
+    }
+
+    pub fn after_heavy(self, gas_used: u64) -> Self {
+        Self { heavy_gas: self.heavy_gas + (gas_used - LIGHT_TX_GAS), ..self }
+    }
+
+    /// What the carried state's digest covers. No transaction has the nonce `u64::MAX`.
+    pub fn words(&self) -> [u64; 4] {
+        [self.at_ms, self.refused_nonce.unwrap_or(u64::MAX), self.dropped_gas, self.heavy_gas]
+    }
+}
