@@ -1,0 +1,26 @@
+# What the simulation covers, and what it missed
+
+The simulation drives the real log, ledger, builder, prover, verifier and chain. Each Raft group is one
+linearizable machine that can be away, reload from its tables or have its clock jump. openraft brings
+its own timers and tasks, so including it would have cost exact replay; replication has an exhaustive
+model and process-level tests instead. The rpc node's door and history are not in it either; its view of
+the chain is.
+
+## It found nothing at first, which proved nothing
+
+The first 3,000 seeds passed. So bugs were planted (`tests/planted-bugs/run`), and one was **missed**:
+skipping Harrowgate's parent check. Honest builders only submit the child of a committed head, and
+verifiers forget a losing branch as soon as the head moves, so nobody in the simulation could ever hold a
+confirmed block with the right number and the wrong parent. The rogue builder now hoards confirmations
+for blocks further up a branch, and submits them when their height comes.
+
+## Three wrong expectations in the scenarios
+
+- "A freeze touches the transactions refused with `bank_frozen`." It also breaks holds that a revocation
+  was waiting on, and those legs are then denied as `allocation_revoked`. The test now works out from the
+  allocations which transactions need the frozen bank.
+- "No doomed block is ever submitted." One was: its proof finished in the same 100 ms as the freeze, before
+  any heartbeat could say so. Harrowgate rejected it, as it should. The test counts from the next heartbeat.
+- "With exactly enough provers nobody waits past the floor." One transaction waited 10.2 s against a floor of
+  6.5 s, because it was parked behind its sender's missing nonce. The wait is now counted from when all its
+  earlier nonces were in the log, and the slack was tightened from 500 to 350 ms.
