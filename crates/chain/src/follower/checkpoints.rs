@@ -45,7 +45,11 @@ impl Checkpoints {
     }
 }
 
-async fn keep_saving(mut store: Store, mut newest: watch::Receiver<Arc<Block>>, block_interval: Duration) {
+async fn keep_saving(
+    mut store: Store,
+    mut newest: watch::Receiver<Arc<Block>>,
+    block_interval: Duration,
+) {
     // Each wait is drawn afresh, so that nodes drift apart.
     let about = |intervals: f64| block_interval.mul_f64(intervals * rand::random_range(0.5..1.5));
     let mut saved_end = newest.borrow().manifest.end;

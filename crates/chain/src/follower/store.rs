@@ -73,6 +73,13 @@ impl Store {
         for path in files.iter().filter(|path| !used.contains(path)) {
             fs::remove_file(path).map_err(SetupError::io(path))?;
         }
+        if !used.is_empty() {
+            tracing::info!(
+                number = head.header.number,
+                files = used.len(),
+                "resuming from a checkpoint"
+            );
+        }
         store.base = Some(Base::from(&head));
         Ok((store, head))
     }

@@ -1,6 +1,7 @@
 //! Tests on clusters of real processes, one module for each thing that a user does.
 
 mod deploying;
+mod following;
 mod harness;
 mod mistakes;
 mod operating;

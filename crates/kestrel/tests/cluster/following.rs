@@ -1,0 +1,82 @@
+//! Restarting followers on good, old, damaged and empty disks.
+
+use std::{fs, path::PathBuf};
+
+use alloy_primitives::{Address, U256};
+use kestrel::wallet::DEV_KEYS;
+use serde_json::json;
+
+use crate::harness::{Devnet, coins, eventually, pay};
+
+/// One of each, so nothing is finalized unless all three have recovered.
+const FOLLOWERS: [&str; 3] = ["builder-1", "verifier-1", "rpc-1"];
+const PAYEE: Address = Address::repeat_byte(0xaa);
+
+/// The finished checkpoints of a node, oldest first.
+fn checkpoints(net: &Devnet, name: &str) -> Vec<PathBuf> {
+    let files = fs::read_dir(net.node(name).data_dir.join("checkpoints")).unwrap();
+    let mut files: Vec<_> = files.map(|file| file.unwrap().path()).collect();
+    files.retain(|path| path.extension().is_some());
+    files.sort();
+    files
+}
+
+/// How many times a node has said `words`.
+fn said(net: &Devnet, name: &str, words: &str) -> usize {
+    fs::read_to_string(net.node(name).log_file()).unwrap().matches(words).count()
+}
+
+/// Pays until every follower has two checkpoints.
+async fn pay_until_saved(net: &Devnet, paid: &mut u128) {
+    eventually("checkpoints", async || {
+        pay(&net.client, DEV_KEYS[0], PAYEE).await;
+        *paid += 1;
+        FOLLOWERS.iter().all(|name| checkpoints(net, name).len() >= 2).then_some(())
+    })
+    .await
+}
+
+/// Kills every follower, lets `damage` at its disk, and restarts it. The first answer after that
+/// must count every payment.
+async fn restart_all(net: &mut Devnet, paid: u128, damage: impl Fn(&Devnet, &str)) {
+    for name in FOLLOWERS {
+        net.kill(name).await;
+        damage(net, name);
+        net.restart(name);
+    }
+    net.until_ready("rpc-1").await;
+    let balance: U256 = net.client.rpc("eth_getBalance", json!([PAYEE, "latest"])).await.unwrap();
+    assert_eq!(balance, coins(paid));
+    for name in FOLLOWERS {
+        net.until_ready(name).await;
+    }
+}
+
+#[tokio::test]
+async fn followers_recover_from_any_disk() {
+    let single = ["--builders", "--confirmers", "--verifiers", "--rpcs"].map(|flag| [flag, "1"]);
+    let (mut net, mut paid) = (Devnet::start(single.as_flattened()).await, 0);
+    pay_until_saved(&net, &mut paid).await;
+
+    restart_all(&mut net, paid, |_, _| {}).await;
+    assert_eq!(FOLLOWERS.map(|name| said(&net, name, "resuming from a checkpoint")), [1; 3]);
+
+    let lose_all_but_the_oldest = |net: &Devnet, name: &str| {
+        checkpoints(net, name)[1..].iter().for_each(|path| fs::remove_file(path).unwrap());
+    };
+    restart_all(&mut net, paid, lose_all_but_the_oldest).await;
+
+    let flip_a_bit = |net: &Devnet, name: &str| {
+        let oldest = &checkpoints(net, name)[0];
+        let mut bytes = fs::read(oldest).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(oldest, bytes).unwrap();
+    };
+    restart_all(&mut net, paid, flip_a_bit).await;
+    assert!(FOLLOWERS.iter().all(|name| said(&net, name, "discarding a checkpoint") > 0));
+    pay_until_saved(&net, &mut paid).await;
+
+    restart_all(&mut net, paid, |net, name| fs::remove_dir_all(&net.node(name).data_dir).unwrap())
+        .await;
+    pay(&net.client, DEV_KEYS[0], PAYEE).await;
+}
