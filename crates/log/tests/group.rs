@@ -1,0 +1,84 @@
+//! Three replicas with real sockets and disks, used as the other roles use them.
+
+use std::time::Duration;
+
+use alloy_primitives::{Address, B256};
+use kestrel_net::{
+    Node, Secrets,
+    testing::{TestCluster, empty_genesis},
+};
+use kestrel_protocol::{
+    Position, Role,
+    log::{Append, Appended, Entry, FollowLog, Locate, SignedTx},
+};
+use tokio::runtime::{Builder, Runtime};
+
+const LIMIT: Duration = Duration::from_secs(60);
+const LOGS: [&str; 3] = ["log-1", "log-2", "log-3"];
+
+fn tx(id: u8) -> SignedTx {
+    SignedTx { hash: B256::repeat_byte(id), sender: Address::ZERO, raw: vec![id; 100].into() }
+}
+
+fn append(ids: &[u8]) -> Append {
+    Append { txs: ids.iter().copied().map(tx).collect(), settled: Position(0) }
+}
+
+fn position(answer: Appended) -> Position {
+    match answer {
+        Appended::New(position) | Appended::Known(position) => position,
+        Appended::Busy => panic!("the backlog is far from its limit"),
+    }
+}
+
+/// A replica on a runtime of its own, which takes every task and socket with it.
+fn start(cluster: &TestCluster, name: &str) -> (Node, Runtime) {
+    let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    let node = runtime.block_on(cluster.open(name, Secrets::default(), None));
+    runtime.spawn(kestrel_log::run(node.clone()));
+    (node, runtime)
+}
+
+#[test]
+fn records_hashes_and_cuts_outlive_the_leader() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut genesis, _) = empty_genesis();
+    genesis.params.block_interval_ms = 100;
+    let mut members = LOGS.map(|name| (name, Role::Log)).to_vec();
+    members.push(("rpc-1", Role::Rpc));
+    let cluster = TestCluster::new(dir.path(), &genesis, &members);
+    let mut replicas = Vec::from(LOGS.map(|name| start(&cluster, name)));
+    let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(use_through_a_failover(&cluster, &mut replicas));
+}
+
+async fn use_through_a_failover(cluster: &TestCluster, replicas: &mut Vec<(Node, Runtime)>) {
+    let door = cluster.client("rpc-1", Role::Rpc);
+    let (log, mut feed) = (door.group(Role::Log), door.feed(FollowLog { from: Position(0) }));
+    let first = log.call(&append(&[1, 2]), LIMIT).await.unwrap();
+    assert_eq!(first.into_iter().map(position).collect::<Vec<_>>(), [Position(0), Position(1)]);
+
+    while !replicas.iter().all(|(node, _)| node.health.is_ready()) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let leader = log.leader().unwrap();
+    let leader = replicas.iter().position(|(node, _)| node.name == leader).unwrap();
+    replicas.remove(leader).1.shutdown_background();
+    let second = log.call(&append(&[2, 3, 1, 3]), LIMIT).await.unwrap();
+    let third = position(second[1]);
+    let known = [Position(1), Position(0), third].map(Appended::Known);
+    assert_eq!([second[0], second[2], second[3]], known);
+    let located = log.call(&Locate(vec![tx(3).hash, tx(4).hash]), LIMIT).await.unwrap();
+    assert_eq!(located.positions, [Some(third), None]);
+    assert!(located.end > third);
+
+    // Nothing more is appended, so only the new leader's ticks can bring these cuts.
+    let mut entries = Vec::new();
+    while entries.len() < third.0 as usize + 3 {
+        let batch = tokio::time::timeout(LIMIT, feed.next()).await.unwrap();
+        entries.extend(batch.records.into_iter().map(|record| record.entry));
+    }
+    assert_eq!(entries[third.0 as usize], Entry::Transaction(tx(3)));
+    entries.retain(|entry| *entry != Entry::Cut);
+    assert_eq!(entries, [1, 2, 3].map(|id| Entry::Transaction(tx(id))));
+}
