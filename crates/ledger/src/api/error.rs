@@ -3,6 +3,7 @@
 use jsonrpsee::types::ErrorObjectOwned;
 use serde_json::json;
 
+use super::views::Quantity;
 use crate::rules::Refusal;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -56,10 +57,17 @@ impl From<Error> for ErrorObjectOwned {
             Error::Unavailable(_) => (-32010, "unavailable", None),
             Error::ReplyTooLarge => (-32008, "reply_too_large", None),
         };
-        let data = match field {
-            Some(field) => json!({ "reason": reason, "field": field }),
-            None => json!({ "reason": reason }),
-        };
+        let mut data = json!({ "reason": reason });
+        if let Some(field) = field {
+            data["field"] = field.into();
+        }
+        if let Error::Refused(
+            Refusal::InsufficientFunds { free: available }
+            | Refusal::AllocationInsufficient { reducible: available },
+        ) = error
+        {
+            data["available"] = json!(Quantity(available));
+        }
         Self::owned(code, error.to_string(), Some(data))
     }
 }

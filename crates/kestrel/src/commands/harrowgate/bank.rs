@@ -1,0 +1,234 @@
+//! `kestrel bank`.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use alloy_primitives::{Address, B256, U64};
+use anyhow::{Context, bail, ensure};
+use serde_json::{Value, json};
+
+use super::{
+    coins::Coins,
+    session::{Options, Session},
+    updates,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const PAGE: usize = 1_000;
+
+pub const BALANCE: &[&str] = &["bank", "free", "allocated", "frozen"];
+const LISTED: &[&str] = &["id", "owner", "recipient", "amount", "held", "state", "expiresAt"];
+const DEPOSIT: &[&str] = &["id", "bank", "wallet", "amount", "state", "closesBy"];
+const WITHDRAWAL: &[&str] =
+    &["id", "blockNumber", "settledAt", "sender", "allocation", "owner", "recipient", "amount"];
+const ALLOCATION: &[&str] = &[
+    "id",
+    "owner",
+    "recipient",
+    "drawer",
+    "amount",
+    "held",
+    "state",
+    "expiresAt",
+    "pending",
+    "closesBy",
+];
+
+/// A bank's business on Harrowgate: allocations, deposits, balances and statements
+///
+/// An allocation sets cash aside for withdrawals from Kestrel to pay one recipient, who must accept
+/// it first. A deposit sets cash aside for one wallet to claim on Kestrel. Amounts are in coins.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples, on a devnet:
+  kestrel bank --as bank-01 allocate 250.50 --to bank-02 --drawer any --expires 1h
+  kestrel bank --as bank-02 accept 0xID
+  kestrel bank --as bank-01 revoke 0xID --wait
+  kestrel bank --as bank-01 statement > statement.csv
+
+With your own token:
+  kestrel bank --url https://ledger-1:8645 --ca ca.pem --token-file token balance")]
+pub struct Args {
+    /// The bank to act as. Needed when the token comes from cluster.json
+    #[arg(long = "as", global = true, value_name = "BANK", env = "HARROWGATE_BANK")]
+    bank: Option<String>,
+    #[command(flatten)]
+    options: Options,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show free and allocated cash
+    Balance,
+    /// Offer an allocation to a recipient
+    Allocate {
+        amount: Coins,
+        /// The bank that withdrawals will pay
+        #[arg(long, value_name = "BANK")]
+        to: String,
+        /// The one Kestrel address that may draw on it, or `any`
+        #[arg(long, value_name = "ADDRESS")]
+        drawer: String,
+        /// A time from now, such as 90m, or in UTC, such as 2030-01-31T17:00:00Z [default: never]
+        #[arg(long, value_name = "WHEN", value_parser = expiry)]
+        expires: Option<Expiry>,
+    },
+    /// Accept an allocation that was offered to you
+    Accept { id: B256 },
+    /// Stop accepting an allocation
+    WithdrawAcceptance(Target),
+    /// Add cash to an allocation
+    TopUp { id: B256, amount: Coins },
+    /// Take cash back from an allocation
+    Reduce {
+        #[command(flatten)]
+        target: Target,
+        amount: Coins,
+    },
+    /// End an allocation and take back what is left
+    Revoke(Target),
+    /// Show one allocation
+    Allocation { id: B256 },
+    /// List the allocations that you own or receive, oldest first
+    Allocations {
+        #[arg(long, value_parser = ["offered", "live", "closing", "revoked", "expired", "spent"])]
+        state: Option<String>,
+        #[arg(long, value_parser = ["owner", "recipient"])]
+        role: Option<String>,
+        /// The most to list
+        #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+        limit: u32,
+    },
+    /// Set cash aside for a wallet to claim on Kestrel
+    Deposit {
+        amount: Coins,
+        #[arg(long, value_name = "ADDRESS")]
+        wallet: Address,
+    },
+    /// Show one deposit
+    ShowDeposit { id: B256 },
+    /// Take back a deposit that has not been claimed
+    CancelDeposit(Target),
+    /// Show a settled withdrawal
+    Withdrawal { id: B256 },
+    /// Print what has happened, in order and without gaps
+    Updates(updates::Args),
+    /// Write every update with running balances, as CSV
+    Statement {
+        /// Start after the update with this number
+        #[arg(long, value_name = "SEQ", default_value_t = 0)]
+        after: u64,
+    },
+}
+
+/// The subject of an edit that may have to wait for legs in flight.
+#[derive(clap::Args)]
+struct Target {
+    id: B256,
+    /// If legs in flight leave it `closing`, return only once the edit has completed
+    #[arg(long)]
+    wait: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Expiry {
+    After(Duration),
+    At(SystemTime),
+}
+
+fn expiry(text: &str) -> Result<Expiry, &'static str> {
+    let after = humantime::parse_duration(text).map(Expiry::After);
+    (after.or_else(|_| humantime::parse_rfc3339(text).map(Expiry::At)))
+        .map_err(|_| "write a duration such as 90m, or a UTC time such as 2030-01-31T17:00:00Z")
+}
+
+pub async fn run(Args { bank, options, command }: Args) -> anyhow::Result<()> {
+    let session = Session::open(options, |cluster| {
+        let name = bank.as_ref().context("say which bank you are with --as, such as --as bank-01")?;
+        let listed = cluster.banks.iter().find(|listed| listed.name == *name);
+        Ok(listed.with_context(|| format!("--as: cluster.json has no bank {name:?}"))?.token.clone())
+    })?;
+    if let Some(bank) = bank {
+        let party = session.read("getParty", json!({})).await?["party"].take();
+        ensure!(party == bank, "--as says {bank:?}, but the token is that of {party}");
+    }
+    let by_id = |id: B256| json!({ "id": id });
+    let (reply, keys) = match command {
+        Command::Updates(args) => return updates::print(&session, args).await,
+        Command::Statement { after } => return updates::statement(&session, after).await,
+        Command::Allocations { state, role, limit } => {
+            return list(&session, json!({ "state": state, "role": role }), limit as usize).await;
+        }
+        Command::Balance => (session.read("getBalance", json!({})).await?, BALANCE),
+        Command::Allocation { id } => (session.read("getAllocation", by_id(id)).await?, ALLOCATION),
+        Command::ShowDeposit { id } => (session.read("getDeposit", by_id(id)).await?, DEPOSIT),
+        Command::Withdrawal { id } => match session.read("getWithdrawal", by_id(id)).await? {
+            Value::Null => bail!("no withdrawal with this ID has settled for this bank"),
+            withdrawal => (withdrawal, WITHDRAWAL),
+        },
+        Command::Allocate { amount, to, drawer, expires } => {
+            let expires_at = expires.map(unix_ms).transpose()?;
+            let terms =
+                json!({ "recipient": to, "amount": amount, "drawer": drawer, "expiresAt": expires_at });
+            (session.write("createAllocation", terms).await?, ALLOCATION)
+        }
+        Command::Accept { id } => (session.write("acceptAllocation", by_id(id)).await?, ALLOCATION),
+        Command::TopUp { id, amount } => {
+            (session.write("topUpAllocation", json!({ "id": id, "amount": amount })).await?, ALLOCATION)
+        }
+        Command::Deposit { amount, wallet } => {
+            (session.write("createDeposit", json!({ "wallet": wallet, "amount": amount })).await?, DEPOSIT)
+        }
+        Command::WithdrawAcceptance(target) => {
+            (target.edit(&session, "withdrawAcceptance", json!({})).await?, ALLOCATION)
+        }
+        Command::Reduce { target, amount } => {
+            (target.edit(&session, "reduceAllocation", json!({ "amount": amount })).await?, ALLOCATION)
+        }
+        Command::Revoke(target) => (target.edit(&session, "revokeAllocation", json!({})).await?, ALLOCATION),
+        Command::CancelDeposit(target) => (target.edit(&session, "cancelDeposit", json!({})).await?, DEPOSIT),
+    };
+    Ok(session.output.record(&reply, keys)?)
+}
+
+impl Target {
+    async fn edit(&self, session: &Session, method: &str, mut params: Value) -> anyhow::Result<Value> {
+        params["id"] = json!(self.id);
+        let mut reply = session.write(method, params).await?;
+        let getter = if method == "cancelDeposit" { "getDeposit" } else { "getAllocation" };
+        while self.wait && reply["state"] == "closing" {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let read = session.read(getter, json!({ "id": self.id })).await;
+            reply = read.context("the edit was taken, but waiting for it failed")?;
+        }
+        Ok(reply)
+    }
+}
+
+fn unix_ms(expiry: Expiry) -> anyhow::Result<U64> {
+    let time = match expiry {
+        Expiry::At(time) => Some(time),
+        Expiry::After(duration) => SystemTime::now().checked_add(duration),
+    };
+    let ms = time.and_then(|time| time.duration_since(UNIX_EPOCH).ok()?.as_millis().try_into().ok());
+    ms.map(|ms: u64| U64::from(ms)).context("--expires: that is too far away")
+}
+
+async fn list(session: &Session, mut filter: Value, limit: usize) -> anyhow::Result<()> {
+    let mut rows = Vec::new();
+    loop {
+        filter["limit"] = json!(U64::from((limit - rows.len()).min(PAGE)));
+        let mut page = session.read("listAllocations", filter.clone()).await?;
+        rows.append(page["allocations"].as_array_mut().context("the reply has no allocations")?);
+        filter["cursor"] = page["cursor"].take();
+        if filter["cursor"].is_null() || rows.len() >= limit {
+            break;
+        }
+    }
+    session.output.table(&rows, LISTED)?;
+    if !filter["cursor"].is_null() {
+        eprintln!("stopped at {limit}; raise --limit to see any more");
+    }
+    Ok(())
+}

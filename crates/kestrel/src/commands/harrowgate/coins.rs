@@ -1,0 +1,80 @@
+//! Amounts as people write them: decimal coins, never rounded.
+
+use std::{fmt, str::FromStr};
+
+use alloy_primitives::U128;
+use kestrel_protocol::{Amount, genesis::COIN};
+use serde::{Deserialize, Serialize};
+
+const DECIMALS: usize = 18;
+
+/// A hex quantity of base units in JSON, and decimal coins everywhere else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Coins(U128);
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadAmount {
+    #[error("write an amount of coins with digits and at most one point, such as 1250.75")]
+    NotDecimal,
+    #[error("a coin has only {DECIMALS} decimal places")]
+    TooPrecise,
+    #[error("that is more cash than there can be")]
+    TooLarge,
+    #[error("the amount must be more than zero")]
+    Zero,
+}
+
+impl FromStr for Coins {
+    type Err = BadAmount;
+
+    fn from_str(text: &str) -> Result<Self, BadAmount> {
+        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+        let digits = format!("{whole}{fraction}");
+        if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+            return Err(BadAmount::NotDecimal);
+        }
+        let fraction = fraction.trim_end_matches('0');
+        if fraction.len() > DECIMALS {
+            return Err(BadAmount::TooPrecise);
+        }
+        match format!("{whole}{fraction:0<DECIMALS$}").parse::<Amount>() {
+            Ok(0) => Err(BadAmount::Zero),
+            Ok(units) => Ok(Self(U128::from(units))),
+            Err(_) => Err(BadAmount::TooLarge),
+        }
+    }
+}
+
+impl fmt::Display for Coins {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let units: Amount = self.0.to();
+        let exact = format!("{}.{:0DECIMALS$}", units / COIN, units % COIN);
+        f.pad(exact.trim_end_matches('0').trim_end_matches('.'))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn amounts_are_read_and_written_exactly() {
+        assert_eq!("1.5".parse(), Ok(Coins(U128::from(COIN * 3 / 2))));
+        for text in ["100", "0.000000000000000001", "340282366920938463463.374607431768211455"] {
+            assert_eq!(text.parse::<Coins>().unwrap().to_string(), text);
+        }
+        assert_eq!(".50".parse::<Coins>().unwrap().to_string(), "0.5");
+        assert_eq!(Coins(U128::ZERO).to_string(), "0");
+    }
+
+    #[test]
+    fn nothing_is_rounded_or_guessed() {
+        for text in ["", ".", "1,000", "1e3", "-1", "+1", "0x10", "1.2.3", " 1", "١"] {
+            assert_eq!(text.parse::<Coins>(), Err(BadAmount::NotDecimal), "{text:?}");
+        }
+        assert_eq!("0.0000000000000000001".parse::<Coins>(), Err(BadAmount::TooPrecise));
+        assert_eq!("340282366920938463464".parse::<Coins>(), Err(BadAmount::TooLarge));
+        assert_eq!("0.00".parse::<Coins>(), Err(BadAmount::Zero));
+    }
+}

@@ -1,0 +1,123 @@
+//! `kestrel operator`.
+
+use std::path::PathBuf;
+
+use alloy_primitives::B256;
+use anyhow::Context;
+use kestrel_ledger::rules::token_hash;
+use kestrel_net::files::{self, Access};
+use serde_json::{Value, json};
+
+use super::{
+    bank::BALANCE,
+    session::{Options, Session, random_text, read_token},
+    updates,
+};
+
+const SHORTEST_TOKEN: usize = 32;
+
+/// The operator's business on Harrowgate: freezes, confirming participants and tokens
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  kestrel operator banks
+  kestrel operator freeze bank-07
+  kestrel operator remove-confirmer participant-03
+  kestrel operator rotate-token bank-07 --new-token-file bank-07.token")]
+pub struct Args {
+    #[command(flatten)]
+    options: Options,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// List every bank's cash
+    Banks,
+    /// Show the backing account, which equals the cash that circulates on Kestrel
+    Backing,
+    /// Stop a bank's edits and every leg that needs it. Blocks in flight with such legs are rebuilt
+    Freeze { bank: String },
+    /// Undo a freeze. Transactions that it refused stay refused
+    Unfreeze { bank: String },
+    /// List the participants that must confirm each block
+    Confirmers,
+    /// Add a confirming participant, or change its key. No block commits until it confirms
+    SetConfirmer {
+        participant: String,
+        /// Its ed25519 public key, in hex
+        key: B256,
+    },
+    /// Let blocks commit without a participant
+    RemoveConfirmer { participant: String },
+    /// Replace a party's token. The old one stops working at once, also where cluster.json lists it
+    RotateToken {
+        /// A bank's name, `operator` or `builder`
+        party: String,
+        /// Where the new token is kept. If the file is not there, a random token is written to it first
+        #[arg(long, value_name = "FILE")]
+        new_token_file: PathBuf,
+    },
+    /// Print commits and the operator's own changes, in order and without gaps
+    Updates(updates::Args),
+}
+
+pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
+    let session = Session::open(options, |cluster| Ok(cluster.operator_token.clone()))?;
+    let output = session.output;
+    match command {
+        Command::Updates(args) => updates::print(&session, args).await?,
+        Command::Confirmers => list_confirmers(&session).await?,
+        Command::Banks => {
+            let reply = session.read("listBanks", json!({})).await?;
+            output.table(reply["banks"].as_array().context("the reply has no banks")?, BALANCE)?;
+        }
+        Command::Backing => {
+            output.record(&session.read("getBacking", json!({})).await?, &["balance", "blockNumber"])?;
+        }
+        Command::Freeze { bank } => {
+            output.record(&session.write("freezeBank", json!({ "bank": bank })).await?, BALANCE)?;
+        }
+        Command::Unfreeze { bank } => {
+            output.record(&session.write("unfreezeBank", json!({ "bank": bank })).await?, BALANCE)?;
+        }
+        Command::SetConfirmer { participant, key } => {
+            session.write("setConfirmer", json!({ "participant": participant, "key": key })).await?;
+            list_confirmers(&session).await?;
+        }
+        Command::RemoveConfirmer { participant } => {
+            session.write("removeConfirmer", json!({ "participant": participant })).await?;
+            list_confirmers(&session).await?;
+        }
+        Command::RotateToken { party, new_token_file } => {
+            rotate_token(&session, &party, new_token_file).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn list_confirmers(session: &Session) -> anyhow::Result<()> {
+    let reply = session.read("getConfirmers", json!({})).await?;
+    let confirmers = reply["confirmers"].as_object().context("the reply has no confirmers")?;
+    let row = |(name, key): (&String, &Value)| json!({ "participant": name, "key": key });
+    let rows: Vec<Value> = confirmers.iter().map(row).collect();
+    Ok(session.output.table(&rows, &["participant", "key"])?)
+}
+
+async fn rotate_token(session: &Session, party: &str, file: PathBuf) -> anyhow::Result<()> {
+    // On disk before Harrowgate hears of it, so that no failure can lose the only copy.
+    if !file.try_exists()? {
+        files::write(&file, format!("{}\n", random_text()).as_bytes(), Access::Owner)?;
+    }
+    let token = read_token(&file)?;
+    anyhow::ensure!(
+        token.len() >= SHORTEST_TOKEN,
+        "{}: a token needs {SHORTEST_TOKEN} characters; name a new file to get a random one",
+        file.display()
+    );
+    let params = json!({ "party": party, "tokenHash": token_hash(&token) });
+    let mut reply = session.write("rotateToken", params).await?;
+    reply["tokenFile"] = file.display().to_string().into();
+    Ok(session.output.record(&reply, &["party", "tokenFile"])?)
+}

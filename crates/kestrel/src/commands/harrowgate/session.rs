@@ -1,0 +1,136 @@
+//! Where Harrowgate is, and who is speaking to it.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, bail};
+use kestrel_net::cluster::{self, Cluster};
+use serde_json::{Value, json};
+
+use super::{coins::Coins, output::Output};
+use crate::client::{ClientError, JsonRpc};
+
+const TOKEN_VARIABLE: &str = "HARROWGATE_TOKEN";
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection and output")]
+pub struct Options {
+    /// The cluster.json that `devnet` or `init` wrote, or its folder; not needed with --url
+    #[arg(long, global = true, visible_alias = "dir", value_name = "FILE", env = "KESTREL_CLUSTER", default_value = cluster::DEFAULT_PATH)]
+    cluster: PathBuf,
+    /// Ledger replicas to try in turn, separated by commas
+    #[arg(long, global = true, env = "HARROWGATE_URL", value_delimiter = ',')]
+    url: Vec<reqwest::Url>,
+    /// The PEM certificate behind an https --url
+    #[arg(long, global = true, value_name = "FILE", env = "HARROWGATE_CA")]
+    ca: Option<PathBuf>,
+    /// A file that holds your token; or set HARROWGATE_TOKEN [default: the one in cluster.json]
+    #[arg(long, global = true, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// Names a change, so that running the command again cannot apply it twice [default: random]
+    #[arg(long, global = true, value_name = "TEXT")]
+    command_id: Option<String>,
+    /// Print Harrowgate's own JSON, with amounts as hex base units
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+pub struct Session {
+    rpc: JsonRpc,
+    urls: Vec<String>,
+    token: String,
+    command_id: String,
+    pub output: Output,
+}
+
+impl Session {
+    /// `listed_token` picks the token from cluster.json when the user gives none.
+    pub fn open(
+        options: Options,
+        listed_token: impl FnOnce(&Cluster) -> anyhow::Result<String>,
+    ) -> anyhow::Result<Self> {
+        let given = match &options.token_file {
+            Some(path) => Some(read_token(path)?),
+            None => std::env::var(TOKEN_VARIABLE).ok().filter(|token| !token.is_empty()),
+        };
+        let (urls, authority, token) = if options.url.is_empty() {
+            let cluster = Cluster::read(&options.cluster)?;
+            let token = given.map_or_else(|| listed_token(&cluster), Ok)?;
+            (cluster.ledger, Some(cluster.authority), token)
+        } else {
+            let urls = options.url.iter().map(private_url).collect::<Result<_, _>>()?;
+            let authority = options.ca.as_deref().map(read).transpose()?;
+            let token = given.context("with --url, give --token-file or set HARROWGATE_TOKEN")?;
+            (urls, authority, token)
+        };
+        Ok(Self {
+            rpc: JsonRpc::new(authority.as_ref().map(String::as_bytes))?,
+            urls,
+            token,
+            command_id: options.command_id.unwrap_or_else(random_text),
+            output: Output { json: options.json },
+        })
+    }
+
+    pub async fn call(&self, method: &str, params: Value) -> Result<Value, ClientError> {
+        let method = format!("harrowgate_{method}");
+        self.rpc.call(&self.urls, Some(&self.token), &method, json!([params])).await
+    }
+
+    pub async fn read(&self, method: &str, params: Value) -> anyhow::Result<Value> {
+        self.call(method, params).await.map_err(explain)
+    }
+
+    pub async fn write(&self, method: &str, mut params: Value) -> anyhow::Result<Value> {
+        params["commandId"] = self.command_id.as_str().into();
+        self.call(method, params).await.map_err(|error| match error {
+            ClientError::Refused(_) => explain(error),
+            _ => anyhow!(
+                "{error}\nThe change may or may not have applied. To find out safely, run this \
+                 command again with --command-id {:?}",
+                self.command_id
+            ),
+        })
+    }
+}
+
+/// Adds the reason's name, and says in coins what the API says in base units.
+pub fn explain(error: ClientError) -> anyhow::Error {
+    let ClientError::Refused(error) = error else { return error.into() };
+    let Some(reason) = error.data["reason"].as_str() else { return anyhow!(error.message) };
+    let available = serde_json::from_value::<Coins>(error.data["available"].clone());
+    match (reason, available) {
+        ("unauthenticated", _) => anyhow!(
+            "Harrowgate does not know this token; if it was rotated, give the new one with \
+             --token-file ({reason})"
+        ),
+        (_, Ok(coins)) => anyhow!("the amount is more than the {coins} available ({reason})"),
+        _ => anyhow!("{} ({reason})", error.message),
+    }
+}
+
+/// 256 random bits as hex.
+pub fn random_text() -> String {
+    alloy_primitives::hex::encode(rand::random::<[u8; 32]>())
+}
+
+pub fn read_token(path: &Path) -> anyhow::Result<String> {
+    let token = read(path)?.trim_start_matches('\u{feff}').trim().to_owned();
+    if token.is_empty() || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+        bail!("{}: must hold a token and nothing else", path.display());
+    }
+    Ok(token)
+}
+
+fn read(path: &Path) -> anyhow::Result<String> {
+    std::fs::read_to_string(path).with_context(|| path.display().to_string())
+}
+
+fn private_url(url: &reqwest::Url) -> anyhow::Result<String> {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    let is_local = host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());
+    match url.scheme() {
+        "https" => Ok(url.to_string()),
+        "http" if is_local => Ok(url.to_string()),
+        _ => bail!("--url {url}: use https, so that the token does not cross a network in clear"),
+    }
+}

@@ -1,0 +1,161 @@
+//! A party's updates, as lines to follow or as a CSV statement.
+
+use std::{
+    io::{self, Write},
+    time::Duration,
+};
+
+use alloy_primitives::U64;
+use anyhow::{Context, ensure};
+use serde_json::{Value, json};
+
+use super::{
+    output::{cell, number},
+    session::{Session, explain},
+};
+use crate::client::ClientError;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const PAGE: u64 = 10_000;
+
+/// What a line shows after its number, time and kind.
+const DETAILS: &[&str] = &[
+    "amount",
+    "free",
+    "allocated",
+    "backing",
+    "state",
+    "id",
+    "leg",
+    "blockNumber",
+    "party",
+    "participant",
+];
+const STATEMENT: &[&str] = &[
+    "seq",
+    "time",
+    "kind",
+    "amount",
+    "free",
+    "allocated",
+    "id",
+    "owner",
+    "recipient",
+    "state",
+    "remaining",
+    "leg",
+    "blockNumber",
+];
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Start after the update with this number
+    #[arg(long, value_name = "SEQ", default_value_t = 0)]
+    after: u64,
+    /// Keep printing updates as they come, through outages, until interrupted
+    #[arg(long, short)]
+    follow: bool,
+}
+
+/// Reads updates in order, and refuses to pass over a gap.
+struct Reader<'a> {
+    session: &'a Session,
+    after: u64,
+    /// The latest update when the first page was read.
+    end: Option<u64>,
+}
+
+impl Reader<'_> {
+    fn is_done(&self) -> bool {
+        self.end.is_some_and(|end| self.after >= end)
+    }
+
+    async fn fetch(&self) -> Result<Value, ClientError> {
+        let params = json!({ "after": U64::from(self.after), "limit": U64::from(PAGE) });
+        self.session.call("getUpdates", params).await
+    }
+
+    fn accept<'p>(&mut self, page: &'p Value) -> anyhow::Result<&'p [Value]> {
+        let (updates, last) = (page["updates"].as_array())
+            .zip(number(&page["last"]))
+            .context("Harrowgate's reply is not a page of updates")?;
+        self.end.get_or_insert(last);
+        for update in updates {
+            self.after += 1;
+            ensure!(number(&update["seq"]) == Some(self.after), "update {} is missing", self.after);
+        }
+        Ok(updates)
+    }
+}
+
+pub async fn print(session: &Session, args: Args) -> anyhow::Result<()> {
+    let mut reader = Reader { session, after: args.after, end: None };
+    while args.follow || !reader.is_done() {
+        let page = match reader.fetch().await {
+            Err(error) if args.follow && reader.end.is_some() && is_passing(&error) => {
+                eprintln!("waiting for Harrowgate: {error}");
+                tokio::time::sleep(RETRY_INTERVAL).await;
+                continue;
+            }
+            page => page.map_err(explain)?,
+        };
+        let updates = reader.accept(&page)?;
+        for update in updates {
+            let text = if session.output.json { update.to_string() } else { line(update) };
+            writeln!(io::stdout(), "{text}")?;
+        }
+        if args.follow && updates.len() < PAGE as usize {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+    Ok(())
+}
+
+fn is_passing(error: &ClientError) -> bool {
+    match error {
+        ClientError::Refused(error) => error.data["reason"] == "busy",
+        other => matches!(other, ClientError::Unreachable { .. }),
+    }
+}
+
+fn line(update: &Value) -> String {
+    let [seq, time, kind] = ["seq", "time", "kind"].map(|key| cell(update, key));
+    let details = DETAILS.iter().filter(|key| !update[**key].is_null());
+    let details: Vec<_> = details.map(|key| format!("{key}={}", cell(update, key))).collect();
+    format!("{seq:>6}  {time}  {kind:<20}  {}", details.join(" "))
+}
+
+/// Writes every update past `after` as CSV, up to the latest one when it started.
+pub async fn statement(session: &Session, after: u64) -> anyhow::Result<()> {
+    if session.output.json {
+        return print(session, Args { after, follow: false }).await;
+    }
+    let mut reader = Reader { session, after, end: None };
+    let mut csv = csv::Writer::from_writer(Vec::new());
+    csv.write_record(STATEMENT)?;
+    while !reader.is_done() {
+        let page = reader.fetch().await.map_err(explain)?;
+        for update in reader.accept(&page)? {
+            csv.write_record(STATEMENT.iter().map(|key| as_text(cell(update, key))))?;
+        }
+        let written = std::mem::replace(&mut csv, csv::Writer::from_writer(Vec::new()));
+        io::stdout().write_all(&written.into_inner()?)?;
+    }
+    Ok(())
+}
+
+/// Keeps a spreadsheet from taking a name for a formula.
+fn as_text(cell: String) -> String {
+    if cell.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{cell}") } else { cell }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_is_never_a_formula() {
+        assert_eq!(["=1+1", " @a", "1.5"].map(|cell| as_text(cell.into())), ["'=1+1", "' @a", "1.5"]);
+    }
+}
