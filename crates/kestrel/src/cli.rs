@@ -4,7 +4,11 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
-use crate::commands::{devnet, init, node, status, tapped_node};
+use crate::commands::{
+    devnet,
+    harrowgate::{bank, operator},
+    init, node, status, tapped_node,
+};
 
 /// Kestrel: an EVM chain whose blocks are final only when the Harrowgate ledger commits them.
 #[derive(Parser)]
@@ -27,6 +31,8 @@ pub struct Cli {
 enum Command {
     Devnet(devnet::Args),
     Status(status::Args),
+    Bank(bank::Args),
+    Operator(operator::Args),
     Init(init::Args),
     Node(node::Args),
     #[command(hide = true)]
@@ -39,6 +45,8 @@ impl Cli {
         match self.command {
             Command::Devnet(args) => block_on(devnet::run(args)).map(succeeded),
             Command::Status(args) => block_on(status::run(args)),
+            Command::Bank(args) => block_on(bank::run(args)).map(succeeded),
+            Command::Operator(args) => block_on(operator::run(args)).map(succeeded),
             Command::Init(args) => init::run(args).map(succeeded),
             Command::Node(args) => node::run(args).map(succeeded),
             Command::TappedNode(args) => tapped_node::run(args).map(succeeded),

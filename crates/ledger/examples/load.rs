@@ -50,14 +50,21 @@ async fn main() {
     let building = tokio::spawn(build(group.clone(), ids.clone(), legs_per_block, end));
     report("edits", edit(&group, &ids, edits_per_s, end).await);
     report("commits", building.await.unwrap());
-    std::process::exit(group.discard());
 }
 
 async fn batch(group: &Group, party: &str, method: &str, calls: Vec<Value>) -> Vec<B256> {
-    let calls: Vec<_> = calls.into_iter().map(|c| request(method, json!([group.command(c)]))).collect();
+    let calls: Vec<_> =
+        calls.into_iter().map(|c| request(method, json!([group.command(c)]))).collect();
     let replies = group.post(Some(party), json!(calls).to_string()).await;
-    let id = |reply: Value| reply["result"]["id"].as_str().and_then(|id| id.parse().ok()).ok_or(reply);
-    replies.json::<Vec<Value>>().await.unwrap().into_iter().map(|reply| id(reply).unwrap()).collect()
+    let id =
+        |reply: Value| reply["result"]["id"].as_str().and_then(|id| id.parse().ok()).ok_or(reply);
+    replies
+        .json::<Vec<Value>>()
+        .await
+        .unwrap()
+        .into_iter()
+        .map(|reply| id(reply).unwrap())
+        .collect()
 }
 
 async fn open(group: Arc<Group>) -> Vec<B256> {
@@ -87,7 +94,8 @@ async fn edit(group: &Arc<Group>, ids: &[B256], per_s: usize, end: Instant) -> V
 async fn build(group: Arc<Group>, ids: Arc<Vec<B256>>, legs: usize, end: Instant) -> Vec<Duration> {
     let ledger = group.builder().group(Role::Ledger);
     let (mut parent, mut position) = (world::World::new().ledger.record(), 0);
-    let (mut in_flight, mut commits, mut steps) = (VecDeque::new(), Vec::new(), interval(HOLD_STEP));
+    let (mut in_flight, mut commits, mut steps) =
+        (VecDeque::new(), Vec::new(), interval(HOLD_STEP));
     while Instant::now() < end {
         let mut block = Vec::<Leg>::new();
         for _ in 0..HOLDS_PER_BLOCK {
@@ -102,7 +110,10 @@ async fn build(group: Arc<Group>, ids: Arc<Vec<B256>>, legs: usize, end: Instant
             assert!(answers.iter().all(|answer| matches!(answer, HoldAnswer::Held { .. })));
         }
         let sealing = tokio::task::spawn_blocking(move || {
-            (blocks::submission(parent, position, &block), Leg::fold_all(parent.running_hash, &block))
+            (
+                blocks::submission(parent, position, &block),
+                Leg::fold_all(parent.running_hash, &block),
+            )
         });
         let (submission, running_hash) = sealing.await.unwrap();
         let (number, hash) = (submission.header.number, submission.header.hash());

@@ -1,6 +1,7 @@
 //! One file for each command.
 
 pub mod devnet;
+pub mod harrowgate;
 pub mod init;
 pub mod node;
 pub mod status;

@@ -14,7 +14,7 @@ use kestrel_protocol::{
 
 pub const BANKS: [&str; 3] = ["alder", "birch", "cedar"];
 pub const CONFIRMERS: [&str; 3] = ["north", "south", "west"];
-pub const OPENING_CASH: Amount = 1_000_000;
+pub const OPENING_CASH: Amount = 1_000_000_000;
 pub const CIRCULATION: Amount = 5_000_000;
 pub const WALLET: Address = Address::repeat_byte(0xaa);
 pub const CHAIN_ID: u64 = 7447;

@@ -1,14 +1,17 @@
 //! Three real replicas on loopback, and a plain HTTP client for them.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
 use alloy_primitives::B256;
 use jsonrpsee::ws_client::{HeaderMap, WsClient, WsClientBuilder};
 use kestrel_ledger::rules::ChainRecord;
-use kestrel_net::{Net, Node, OpeningTokens, Secrets, testing::TestCluster};
+use kestrel_net::{Net, Node, OpeningTokens, Secrets, Tap, testing::TestCluster};
 use kestrel_protocol::{Role, Submission};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -22,7 +25,22 @@ const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
 /// Only ends a test that has hung.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
+/// Once set, keeps the replicas from reaching each other.
+#[derive(Default)]
+pub struct Partition(pub AtomicBool);
+
+impl Tap for Partition {
+    fn cuts(&self, peer: &str) -> bool {
+        self.0.load(Ordering::Relaxed) && LEDGERS.contains(&peer)
+    }
+
+    fn drops_reply(&self, _path: &str) -> bool {
+        false
+    }
+}
+
 pub struct Group {
+    pub partition: Arc<Partition>,
     pub cluster: TestCluster,
     pub nodes: Vec<Node>,
     http: reqwest::Client,
@@ -44,15 +62,15 @@ impl Group {
         };
         let secrets =
             Secrets { ledger_key: Some(key("ledger")), tokens: Some(tokens), ..Default::default() };
-        let mut nodes = Vec::new();
+        let (mut nodes, partition) = (Vec::new(), Arc::<Partition>::default());
         for name in LEDGERS {
-            let node = cluster.open(name, secrets.clone(), None).await;
+            let node = cluster.open(name, secrets.clone(), Some(partition.clone())).await;
             tokio::spawn(kestrel_ledger::run(node.clone()));
             nodes.push(node);
         }
         until(|| nodes.iter().all(|node| node.health.is_ready())).await;
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
-        Self { cluster, nodes, http, turn: AtomicU64::new(0), _dir: dir }
+        Self { partition, cluster, nodes, http, turn: AtomicU64::new(0), _dir: dir }
     }
 
     pub fn builder(&self) -> Net {

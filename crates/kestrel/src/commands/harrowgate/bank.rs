@@ -145,9 +145,13 @@ fn expiry(text: &str) -> Result<Expiry, &'static str> {
 
 pub async fn run(Args { bank, options, command }: Args) -> anyhow::Result<()> {
     let session = Session::open(options, |cluster| {
-        let name = bank.as_ref().context("say which bank you are with --as, such as --as bank-01")?;
+        let name =
+            bank.as_ref().context("say which bank you are with --as, such as --as bank-01")?;
         let listed = cluster.banks.iter().find(|listed| listed.name == *name);
-        Ok(listed.with_context(|| format!("--as: cluster.json has no bank {name:?}"))?.token.clone())
+        Ok(listed
+            .with_context(|| format!("--as: cluster.json has no bank {name:?}"))?
+            .token
+            .clone())
     })?;
     if let Some(bank) = bank {
         let party = session.read("getParty", json!({})).await?["party"].take();
@@ -169,31 +173,42 @@ pub async fn run(Args { bank, options, command }: Args) -> anyhow::Result<()> {
         },
         Command::Allocate { amount, to, drawer, expires } => {
             let expires_at = expires.map(unix_ms).transpose()?;
-            let terms =
-                json!({ "recipient": to, "amount": amount, "drawer": drawer, "expiresAt": expires_at });
+            let terms = json!({ "recipient": to, "amount": amount, "drawer": drawer, "expiresAt": expires_at });
             (session.write("createAllocation", terms).await?, ALLOCATION)
         }
         Command::Accept { id } => (session.write("acceptAllocation", by_id(id)).await?, ALLOCATION),
-        Command::TopUp { id, amount } => {
-            (session.write("topUpAllocation", json!({ "id": id, "amount": amount })).await?, ALLOCATION)
-        }
-        Command::Deposit { amount, wallet } => {
-            (session.write("createDeposit", json!({ "wallet": wallet, "amount": amount })).await?, DEPOSIT)
-        }
+        Command::TopUp { id, amount } => (
+            session.write("topUpAllocation", json!({ "id": id, "amount": amount })).await?,
+            ALLOCATION,
+        ),
+        Command::Deposit { amount, wallet } => (
+            session.write("createDeposit", json!({ "wallet": wallet, "amount": amount })).await?,
+            DEPOSIT,
+        ),
         Command::WithdrawAcceptance(target) => {
             (target.edit(&session, "withdrawAcceptance", json!({})).await?, ALLOCATION)
         }
-        Command::Reduce { target, amount } => {
-            (target.edit(&session, "reduceAllocation", json!({ "amount": amount })).await?, ALLOCATION)
+        Command::Reduce { target, amount } => (
+            target.edit(&session, "reduceAllocation", json!({ "amount": amount })).await?,
+            ALLOCATION,
+        ),
+        Command::Revoke(target) => {
+            (target.edit(&session, "revokeAllocation", json!({})).await?, ALLOCATION)
         }
-        Command::Revoke(target) => (target.edit(&session, "revokeAllocation", json!({})).await?, ALLOCATION),
-        Command::CancelDeposit(target) => (target.edit(&session, "cancelDeposit", json!({})).await?, DEPOSIT),
+        Command::CancelDeposit(target) => {
+            (target.edit(&session, "cancelDeposit", json!({})).await?, DEPOSIT)
+        }
     };
     Ok(session.output.record(&reply, keys)?)
 }
 
 impl Target {
-    async fn edit(&self, session: &Session, method: &str, mut params: Value) -> anyhow::Result<Value> {
+    async fn edit(
+        &self,
+        session: &Session,
+        method: &str,
+        mut params: Value,
+    ) -> anyhow::Result<Value> {
         params["id"] = json!(self.id);
         let mut reply = session.write(method, params).await?;
         let getter = if method == "cancelDeposit" { "getDeposit" } else { "getAllocation" };
@@ -211,7 +226,8 @@ fn unix_ms(expiry: Expiry) -> anyhow::Result<U64> {
         Expiry::At(time) => Some(time),
         Expiry::After(duration) => SystemTime::now().checked_add(duration),
     };
-    let ms = time.and_then(|time| time.duration_since(UNIX_EPOCH).ok()?.as_millis().try_into().ok());
+    let ms =
+        time.and_then(|time| time.duration_since(UNIX_EPOCH).ok()?.as_millis().try_into().ok());
     ms.map(|ms: u64| U64::from(ms)).context("--expires: that is too far away")
 }
 

@@ -74,16 +74,22 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
             output.table(reply["banks"].as_array().context("the reply has no banks")?, BALANCE)?;
         }
         Command::Backing => {
-            output.record(&session.read("getBacking", json!({})).await?, &["balance", "blockNumber"])?;
+            output.record(
+                &session.read("getBacking", json!({})).await?,
+                &["balance", "blockNumber"],
+            )?;
         }
         Command::Freeze { bank } => {
             output.record(&session.write("freezeBank", json!({ "bank": bank })).await?, BALANCE)?;
         }
         Command::Unfreeze { bank } => {
-            output.record(&session.write("unfreezeBank", json!({ "bank": bank })).await?, BALANCE)?;
+            output
+                .record(&session.write("unfreezeBank", json!({ "bank": bank })).await?, BALANCE)?;
         }
         Command::SetConfirmer { participant, key } => {
-            session.write("setConfirmer", json!({ "participant": participant, "key": key })).await?;
+            session
+                .write("setConfirmer", json!({ "participant": participant, "key": key }))
+                .await?;
             list_confirmers(&session).await?;
         }
         Command::RemoveConfirmer { participant } => {

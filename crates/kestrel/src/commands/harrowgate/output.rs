@@ -98,7 +98,8 @@ mod tests {
             "expiresAt": "0xffffffffffffffff",
             "owner": "a\tb\u{1b}[2J",
         });
-        let cells = ["pending", "time", "expiresAt", "owner", "absent"].map(|key| cell(&record, key));
+        let cells =
+            ["pending", "time", "expiresAt", "owner", "absent"].map(|key| cell(&record, key));
         let owner = "a\u{fffd}b\u{fffd}[2J";
         assert_eq!(cells, ["reduce=0.5", "1970-01-01T00:00:01.001Z", "after 9999", owner, ""]);
     }

@@ -127,7 +127,8 @@ fn read(path: &Path) -> anyhow::Result<String> {
 
 fn private_url(url: &reqwest::Url) -> anyhow::Result<String> {
     let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-    let is_local = host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());
+    let is_local =
+        host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());
     match url.scheme() {
         "https" => Ok(url.to_string()),
         "http" if is_local => Ok(url.to_string()),

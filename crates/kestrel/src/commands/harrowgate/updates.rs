@@ -156,6 +156,9 @@ mod tests {
 
     #[test]
     fn a_name_is_never_a_formula() {
-        assert_eq!(["=1+1", " @a", "1.5"].map(|cell| as_text(cell.into())), ["'=1+1", "' @a", "1.5"]);
+        assert_eq!(
+            ["=1+1", " @a", "1.5"].map(|cell| as_text(cell.into())),
+            ["'=1+1", "' @a", "1.5"]
+        );
     }
 }
