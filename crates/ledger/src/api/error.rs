@@ -18,8 +18,6 @@ pub enum Error {
     Busy,
     #[error("{0}; a write may or may not have applied, so send it again unchanged, to any replica")]
     Unavailable(kestrel_raft::Error),
-    #[error("the replies of one batch are too large; ask again in smaller batches")]
-    ReplyTooLarge,
 }
 
 impl Error {
@@ -55,7 +53,6 @@ impl From<Error> for ErrorObjectOwned {
             }
             Error::Busy => (-32005, "busy", None),
             Error::Unavailable(_) => (-32010, "unavailable", None),
-            Error::ReplyTooLarge => (-32008, "reply_too_large", None),
         };
         let mut data = json!({ "reason": reason });
         if let Some(field) = field {

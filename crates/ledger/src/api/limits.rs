@@ -1,15 +1,16 @@
 //! Every bound on what a client may ask.
 
-/// Enough for the largest submission, as JSON.
-pub const REQUEST_BYTES: u32 = 32 << 20;
-/// For one reply, and for the replies of one batch together.
-pub const RESPONSE_BYTES: u32 = 64 << 20;
-pub const BATCH_CALLS: u32 = 10_000;
-/// Open WebSockets and HTTP requests in progress. Beyond it the answer is HTTP 429.
-pub const CONNECTIONS: u32 = 8_192;
-pub const SUBSCRIPTIONS_PER_CONNECTION: u32 = 64;
-/// Messages queued for one WebSocket. When they are, its subscriptions wait where they stand.
-pub const QUEUED_MESSAGES: u32 = 32;
+use kestrel_net::jsonrpc::Limits;
+
+pub const TRANSPORT: Limits = Limits {
+    // Enough for the largest submission, as JSON.
+    request_bytes: 32 << 20,
+    response_bytes: 64 << 20,
+    batch_calls: 10_000,
+    connections: 8_192,
+    subscriptions_per_connection: 64,
+    socket_buffer: 64,
+};
 
 /// For a command ID or a participant's name.
 pub const NAME_BYTES: usize = 128;

@@ -1,6 +1,5 @@
 //! Harrowgate's JSON-RPC, for banks, the operator and outside builders.
 
-mod batcher;
 mod error;
 mod fields;
 mod limits;
@@ -8,7 +7,6 @@ mod methods;
 mod reads;
 mod server;
 mod subscription;
-mod transport;
 mod views;
 mod writes;
 

@@ -10,7 +10,7 @@ use axum::{
     middleware::map_request,
 };
 use jsonrpsee::{RpcModule, types::Params};
-use kestrel_net::Net;
+use kestrel_net::{Net, jsonrpc};
 use kestrel_raft::{Replica, View};
 use metrics::{Histogram, histogram};
 use serde_json::value::RawValue;
@@ -19,9 +19,9 @@ use tokio::sync::Semaphore;
 
 use super::{
     error::Error,
-    limits::{HISTORY_READERS, QUEUED_HISTORY_READS},
+    limits::{HISTORY_READERS, QUEUED_HISTORY_READS, TRANSPORT},
     methods::{COMMIT, Change, NOTIFICATION, Read, SUBSCRIBE, UNSUBSCRIBE},
-    subscription, transport,
+    subscription,
     writes::Writer,
 };
 use crate::{
@@ -39,7 +39,6 @@ pub struct Credential(pub B256);
 pub struct Api {
     pub replica: Replica<Ledger>,
     pub charter: Arc<Charter>,
-    pub net: Net,
     pub writer: Writer,
     history_queue: Semaphore,
     history_readers: Semaphore,
@@ -49,7 +48,6 @@ pub fn router(net: &Net, replica: &Replica<Ledger>, charter: &Arc<Charter>) -> R
     let mut module = RpcModule::new(Api {
         replica: replica.clone(),
         charter: charter.clone(),
-        net: net.clone(),
         writer: Writer::spawn(replica),
         history_queue: Semaphore::new(QUEUED_HISTORY_READS),
         history_readers: Semaphore::new(HISTORY_READERS),
@@ -70,7 +68,7 @@ pub fn router(net: &Net, replica: &Replica<Ledger>, charter: &Arc<Charter>) -> R
     module
         .register_subscription(SUBSCRIBE, NOTIFICATION, UNSUBSCRIBE, subscription::serve)
         .expect("method names differ");
-    transport::router(module).layer(map_request(read_token))
+    jsonrpc::router(module, TRANSPORT, net, COMMIT).layer(map_request(read_token))
 }
 
 fn register<F: Future<Output = Answer> + Send>(

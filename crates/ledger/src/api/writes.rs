@@ -1,15 +1,15 @@
 //! The methods that change something.
 
 use jsonrpsee::types::Params;
+use kestrel_net::batcher::{Batcher, Shape};
 use kestrel_protocol::{
-    Call, PublicKey, Submission,
+    PublicKey, Submission,
     ledger::{Rejection, Verdict},
 };
 use kestrel_raft::Replica;
 use serde_json::json;
 
 use super::{
-    batcher::{Batcher, Shape},
     error::Error,
     fields::Fields,
     limits::{ENTRIES_IN_FLIGHT, QUEUED_WRITES, WRITES_PER_ENTRY},
@@ -88,9 +88,6 @@ impl Api {
         fields.finish()?;
 
         let verdict = calls::commit(&self.replica, self.charter.clone(), submission).await?;
-        if self.net.drops_reply(Submission::PATH) {
-            return Err(Error::Unavailable(kestrel_raft::Error::InDoubt));
-        }
         Ok(render(&match verdict {
             Verdict::Committed => json!({ "outcome": "committed" }),
             Verdict::Rejected(rejection) => {

@@ -65,7 +65,7 @@ async fn malformed_and_oversized_requests_are_refused() {
     let call = request("getHead", json!([]));
     assert_eq!(code_of("{\"jsonrpc\":".into()).await, Some(-32700));
     assert_eq!(code_of(request("nothing", json!([])).to_string()).await, Some(-32601));
-    assert!(code_of(json!(vec![&call; 10_001]).to_string()).await.is_some());
+    assert_eq!(code_of(json!(vec![&call; 10_001]).to_string()).await, Some(-32005));
     let nested = format!("[{{\"id\":{}{}}}]", "[".repeat(100_000), "]".repeat(100_000));
     let nested = request("getAllocation", json!([])).to_string().replace("[]", &nested);
     assert_eq!(code_of(nested).await, Some(-32602));

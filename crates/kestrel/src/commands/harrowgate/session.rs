@@ -135,3 +135,18 @@ fn private_url(url: &reqwest::Url) -> anyhow::Result<String> {
         _ => bail!("--url {url}: use https, so that the token does not cross a network in clear"),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_goes_in_clear_only_to_this_machine() {
+        let allowed = |url: &str| private_url(&url.parse().unwrap()).is_ok();
+        assert!(
+            ["http://127.0.0.1:1", "http://[::1]", "https://ledger.invalid"].map(allowed)
+                == [true; 3]
+        );
+        assert!(["http://ledger.invalid", "http://localhost.invalid"].map(allowed) == [false; 2]);
+    }
+}

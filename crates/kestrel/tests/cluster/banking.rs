@@ -1,0 +1,94 @@
+//! A bank and the operator at the command line.
+
+use alloy_primitives::{B256, U256};
+use alloy_sol_types::SolCall;
+use kestrel::wallet;
+use kestrel_protocol::{gateway, genesis::BulkWallets};
+use serde_json::Value;
+
+use crate::harness::{Devnet, Ran, coins, outcome, pay};
+
+async fn run(devnet: &Devnet, line: &str) -> Ran {
+    devnet.run(&line.split(' ').collect::<Vec<_>>()).await
+}
+
+async fn json(devnet: &Devnet, line: &str) -> Value {
+    serde_json::from_str(&run(devnet, &format!("{line} --json")).await.succeeded()).unwrap()
+}
+
+/// The value on the line that starts with `key`.
+fn field<'a>(text: &'a str, key: &str) -> &'a str {
+    let line = text.lines().find_map(|line| line.strip_prefix(key));
+    line.unwrap_or_else(|| panic!("no {key} in {text}")).trim()
+}
+
+#[tokio::test]
+async fn a_statement_shows_a_withdrawal_and_a_deposit_as_kestrel_settled_them() {
+    let devnet = Devnet::start(&[]).await;
+    let (client, key) = (&devnet.client, BulkWallets::dev_key(0));
+    let bank = async |line: &str| run(&devnet, &format!("bank --as bank-01 {line}")).await;
+
+    let allocate = "allocate 10.5 --to bank-02 --drawer any --command-id once";
+    let offered = bank(allocate).await.succeeded();
+    assert_eq!(bank(allocate).await.succeeded(), offered);
+    let id: B256 = field(&offered, "id").parse().unwrap();
+    run(&devnet, &format!("bank --as bank-02 accept {id}")).await.succeeded();
+    let (hash, withdrawal) = client.withdraw(key, id, "bank-02", coins(4)).await.unwrap();
+    let block = outcome(client, hash).await.block_number.unwrap().to_string();
+    let settled = bank(&format!("withdrawal {withdrawal}")).await.succeeded();
+    assert_eq!((field(&settled, "blockNumber"), field(&settled, "amount")), (&*block, "4"));
+
+    let wallet = wallet::address_of(key).unwrap();
+    let deposit = bank(&format!("deposit 2 --wallet {wallet}")).await.succeeded();
+    let claim = gateway::claimCall::new((field(&deposit, "id").parse().unwrap(), coins(2)));
+    let hash = client.send(key, gateway::ADDRESS, U256::ZERO, claim.abi_encode().into()).await;
+    assert_eq!(outcome(client, hash.unwrap()).await.status, "finalized");
+
+    bank(&format!("reduce {id} 7")).await.failed_naming(&["6.5", "allocation_insufficient"]);
+    assert!(bank("allocations --state live").await.succeeded().contains(&id.to_string()));
+    assert_eq!(field(&bank(&format!("revoke {id} --wait")).await.succeeded(), "state"), "revoked");
+
+    let statement = bank("statement").await.succeeded();
+    let rows: Vec<Vec<&str>> = statement.lines().map(|row| row.split(',').collect()).collect();
+    let expected = [
+        ["seq", "kind", "amount", "allocated"],
+        ["1", "created", "10.5", "10.5"],
+        ["2", "accepted", "0", "10.5"],
+        ["3", "settled", "4", "6.5"],
+        ["4", "deposit_created", "2", "8.5"],
+        ["5", "deposit_claimed", "2", "6.5"],
+        ["6", "revoked", "6.5", "0"],
+    ];
+    assert_eq!(rows.iter().map(|row| [0, 2, 3, 5].map(|i| row[i])).collect::<Vec<_>>(), expected);
+    assert_eq!(rows[3][11..], [withdrawal.to_string(), block]);
+    assert_eq!(rows[6][4], field(&bank("balance").await.succeeded(), "free"));
+}
+
+#[tokio::test]
+async fn the_operator_freezes_a_bank_changes_confirmers_and_rotates_a_token() {
+    let devnet = Devnet::start(&[]).await;
+    let allocate = "bank --as bank-01 allocate 1 --to bank-02 --drawer any --expires 1h";
+    run(&devnet, "operator freeze bank-01").await.succeeded();
+    run(&devnet, allocate).await.failed_naming(&["bank_frozen"]);
+    assert_eq!(json(&devnet, "operator banks").await[0]["frozen"], true);
+    run(&devnet, "operator unfreeze bank-01").await.succeeded();
+    run(&devnet, allocate).await.succeeded();
+
+    let listed = json(&devnet, "operator confirmers").await;
+    let [name, key] = ["participant", "key"].map(|field| listed[0][field].as_str().unwrap());
+    assert_eq!(json(&devnet, &format!("operator remove-confirmer {name}")).await[0], listed[1]);
+    pay(&devnet.client, BulkWallets::dev_key(0), Default::default()).await;
+    assert_eq!(json(&devnet, &format!("operator set-confirmer {name} {key}")).await, listed);
+    pay(&devnet.client, BulkWallets::dev_key(0), Default::default()).await;
+
+    run(&devnet, "operator rotate-token bank-01 --new-token-file token").await.succeeded();
+    run(&devnet, "bank --as bank-01 balance").await.failed_naming(&["unauthenticated"]);
+    let url = &devnet.client.cluster.ledger[0];
+    let balance = json(&devnet, &format!("bank --url {url} --token-file token balance")).await;
+    assert_eq!(balance["bank"], "bank-01");
+
+    run(&devnet, "bank --as bank-02 --token-file token balance").await.failed_naming(&["bank-01"]);
+    run(&devnet, "operator --token-file token banks").await.failed_naming(&["forbidden"]);
+    run(&devnet, "operator freeze bank-99").await.failed_naming(&["bank-99", "unknown_bank"]);
+    run(&devnet, "bank balance").await.failed_naming(&["--as"]);
+}
