@@ -6,6 +6,7 @@
 use std::{ops::Range, sync::Arc};
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
+use alloy_primitives::Log;
 use kestrel_chain::Tx;
 use kestrel_protocol::{BlockHash, BlockHeader, TxHash};
 
@@ -48,12 +49,24 @@ impl BlockReader<'_> {
         })
     }
 
-    /// Visits the included transactions in order, with their indices.
-    pub fn scan(&self, mut visit: impl FnMut(u32, &Outcome) -> Result<()>) -> Result<()> {
+    /// Visits, in order and with their indices, the included transactions whose logs are `wanted`.
+    pub fn scan(
+        &self,
+        wanted: impl Fn(&[Log]) -> bool,
+        mut visit: impl FnMut(u32, &Outcome) -> Result<()>,
+    ) -> Result<()> {
+        if let Some(live) = &self.live {
+            let mut found = (0..).zip(&live.block.receipts).filter(|(_, ran)| wanted(&ran.logs));
+            return found.try_for_each(|(index, _)| visit(index, &live.outcome(index)));
+        }
         let included = self.summary.included;
         for first in (0..included).step_by(PAGE as usize) {
-            let page = self.outcomes(first..included.min(first + PAGE))?;
-            (first..).zip(&page).try_for_each(|(index, outcome)| visit(index, outcome))?;
+            for (index, outcome) in (first..).zip(self.outcomes(first..included.min(first + PAGE))?)
+            {
+                if outcome.ending.executed().is_some_and(|ran| wanted(&ran.logs)) {
+                    visit(index, &outcome)?;
+                }
+            }
         }
         Ok(())
     }
@@ -61,7 +74,10 @@ impl BlockReader<'_> {
     /// Converts each included transaction.
     pub fn map<T>(&self, convert: impl Fn(u32, &Outcome) -> Result<T>) -> Result<Vec<T>> {
         let mut converted = Vec::with_capacity(self.summary.included as usize);
-        self.scan(|index, outcome| convert(index, outcome).map(|item| converted.push(item)))?;
+        self.scan(
+            |_| true,
+            |index, outcome| convert(index, outcome).map(|item| converted.push(item)),
+        )?;
         Ok(converted)
     }
 

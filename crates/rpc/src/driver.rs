@@ -102,6 +102,7 @@ impl Driver {
         let reading = self.tracker.observe(chain, now);
         let is_starting = self.caught_up.is_some();
         if is_starting && reading.harrowgate_reachable && self.inputs.has_caught_up(chain) {
+            self.tracker.is_live = true;
             self.caught_up.take().map(|caught_up| caught_up.send(()));
         }
         if is_starting || now - self.reported_at >= TICK {

@@ -62,6 +62,8 @@ pub const SUBSCRIPTION_TERMS: usize = 10_000;
 pub const SUBSCRIPTION_TERMS_TOTAL: usize = 2_000_000;
 /// Status changes that one subscriber may fall behind by.
 pub const SUBSCRIBER_BACKLOG: usize = 1_000_000;
+/// Bytes of block messages that may wait for one subscriber.
+pub const SUBSCRIBER_BYTES: usize = 16 << 20;
 /// A subscriber that takes no message for this long is dropped.
 pub const SUBSCRIBER_STALL_TIME: Duration = Duration::from_secs(10);
 /// How far behind the head an `outcomes` subscription may start.

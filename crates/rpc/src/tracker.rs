@@ -31,6 +31,8 @@ pub struct Tracker {
     harrowgate_reachable: bool,
     /// The last commit, or the last moment with nothing to do.
     moved_at: Instant,
+    /// Whether events are happening now, rather than being replayed after a start.
+    pub is_live: bool,
 }
 
 impl Tracker {
@@ -40,6 +42,7 @@ impl Tracker {
             early_orders: VecDeque::new(),
             harrowgate_reachable: true,
             moved_at: Instant::now(),
+            is_live: false,
             shared,
         }
     }
@@ -67,7 +70,7 @@ impl Tracker {
                 Event::Superseded(block) => self.supersede(block),
                 Event::Ordered { block, .. } => self.order(*block),
                 Event::Proved(block) => self.prove(*block),
-                Event::Finalized(block) => finalized.push(self.finalize(block, chain)),
+                Event::Finalized(block) => finalized.push(self.finalize(block)),
             }
         }
         finalized
@@ -85,7 +88,7 @@ impl Tracker {
             _ if self.early_orders.contains(&hash) => Proving::Proving,
             _ => Proving::Proposed,
         };
-        let now_ms = is_live(chain).then(unix_ms);
+        let now_ms = self.now_ms();
         let times = Times {
             cut_ms: cut_stamp(block, chain),
             proposed_ms: now_ms,
@@ -122,15 +125,15 @@ impl Tracker {
     fn prove(&self, block: BlockHash) {
         if let Some(live) = self.view.uncommitted(block) {
             *live.proving.lock() = Proving::Proved;
-            live.times.lock().proved_ms.get_or_insert_with(unix_ms);
+            live.times.lock().proved_ms = self.now_ms();
         }
     }
 
-    fn finalize(&mut self, block: &Block, chain: &Chain) -> Arc<LiveBlock> {
+    fn finalize(&mut self, block: &Block) -> Arc<LiveBlock> {
         let live = self.view.finalize();
         let id = live.id();
         assert_eq!(id.hash, block.header.hash(), "the view follows the preferred branch");
-        live.times.lock().finalized_ms = is_live(chain).then(unix_ms);
+        live.times.lock().finalized_ms = self.now_ms();
         self.publish_view();
         self.push(Status::Finalized(id), block.txs.iter());
         let refused = block.refusals.iter();
@@ -217,6 +220,10 @@ impl Tracker {
         self.shared.watchers.publish(status.stage(), txs.map(|tx| change(tx, status)));
     }
 
+    fn now_ms(&self) -> Option<u64> {
+        self.is_live.then(unix_ms)
+    }
+
     fn publish_view(&self) {
         self.shared.views.send_replace(Arc::new(self.view.clone()));
     }
@@ -224,11 +231,6 @@ impl Tracker {
 
 fn change(tx: &Tx, status: Status) -> Change {
     Change { hash: tx.hash, sender: tx.sender, status }
-}
-
-/// Whether events are happening now, rather than being replayed.
-fn is_live(chain: &Chain) -> bool {
-    !chain.is_behind_ledger()
 }
 
 /// The stamp of the cut at which a block ends, while the chain still has that part of the log.
@@ -240,6 +242,6 @@ fn cut_stamp(block: &Block, chain: &Chain) -> Option<u64> {
     }
 }
 
-pub fn unix_ms() -> u64 {
+fn unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }

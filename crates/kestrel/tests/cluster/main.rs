@@ -6,4 +6,5 @@ mod following;
 mod harness;
 mod mistakes;
 mod operating;
+mod reading;
 mod withdrawing;

@@ -91,12 +91,14 @@ pub fn search(
                 break;
             }
             let before = logs.len();
-            block.scan(|index, outcome| {
-                logs.extend(render::logs(outcome, (block.header(), index), |log| {
-                    filter.matches(log)
-                }));
-                Ok(())
-            })?;
+            let matches = |log: &_| filter.matches(log);
+            block.scan(
+                |logs| logs.iter().any(matches),
+                |index, outcome| {
+                    logs.extend(render::logs(outcome, (block.header(), index), matches));
+                    Ok(())
+                },
+            )?;
             if logs.len() > LOG_RESULTS && number > first {
                 logs.truncate(before);
                 break;

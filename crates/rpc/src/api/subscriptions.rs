@@ -4,23 +4,22 @@
 //! One that cannot go on ends with a notification that carries `error`.
 
 mod outcomes;
+mod sink;
 mod statuses;
 
 use std::{future::Future, sync::Arc};
 
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::Filter;
-use jsonrpsee::{
-    PendingSubscriptionSink, SubscriptionSink,
-    core::{SubscriptionResult, server::SendTimeoutError},
-};
+use jsonrpsee::{PendingSubscriptionSink, core::SubscriptionResult};
 use serde::Deserialize;
 use tokio::sync::{Mutex, Semaphore};
 
+use self::sink::{Sink, too_slow};
 use super::{Api, Args, Json, Methods, Params, json, logs, render};
 use crate::{
     error::{Error, Result},
-    limits::{OUTCOMES_REPLAY_BLOCKS, SUBSCRIBER_STALL_TIME, SUBSCRIPTIONS},
+    limits::{OUTCOMES_REPLAY_BLOCKS, SUBSCRIPTIONS},
     shared::Shared,
     watchers::{Interest, Watch},
 };
@@ -122,9 +121,9 @@ async fn serve(
             return Ok(());
         }
     };
-    let sink = Sink(pending.accept().await?);
+    let sink = Sink::new(pending.accept().await?);
     tokio::select! {
-        () = sink.0.closed() => Ok(()),
+        () = sink.closed() => Ok(()),
         ended = push(&api, subscription, &sink) => Ok(ended?),
     }
 }
@@ -176,24 +175,8 @@ async fn each_block<Messages: Future<Output = Result<Vec<Json>>>>(
             break;
         }
         for message in messages(number).await? {
-            sink.send(message).await?;
+            sink.send_large(message).await?;
         }
     }
     Ok(())
-}
-
-struct Sink(SubscriptionSink);
-
-impl Sink {
-    async fn send(&self, message: Json) -> Result<()> {
-        self.0.send_timeout(message, SUBSCRIBER_STALL_TIME).await.map_err(|error| match error {
-            SendTimeoutError::Timeout(_) => too_slow(),
-            SendTimeoutError::Closed(_) => Error::Unavailable("the connection has closed".into()),
-        })
-    }
-}
-
-fn too_slow() -> Error {
-    metrics::counter!("kestrel_rpc_subscribers_dropped_total").increment(1);
-    Error::Limit("this subscriber fell too far behind; subscribe again".into())
 }
