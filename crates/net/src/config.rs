@@ -6,6 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use alloy_primitives::{B256, keccak256};
 use kestrel_protocol::{Role, SecretKey};
 use serde::{Deserialize, Serialize};
 
@@ -93,6 +94,8 @@ impl Config {
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct Keys {
     pub version: u32,
+    /// The [`genesis_digest`] of the chain that these keys were issued for.
+    pub genesis_digest: B256,
     pub identity: crate::tls::Identity,
     #[serde(default)]
     pub secrets: Secrets,
@@ -104,6 +107,14 @@ impl Keys {
     pub fn read(path: &Path) -> Result<Self, SetupError> {
         files::read_versioned(path, Self::VERSION)
     }
+}
+
+/// Covers all that a genesis file says, whatever its layout. Block 0's hash does not cover the banks
+/// or the confirmers, and replicas that disagreed about those would diverge in silence.
+pub fn genesis_digest(path: &Path) -> Result<B256, SetupError> {
+    let mut genesis: serde_json::Value = files::read_json(path)?;
+    genesis.sort_all_objects();
+    Ok(keccak256(genesis.to_string()))
 }
 
 /// What a node needs for its role. [`Node::open`](crate::Node::open) checks that it is there.

@@ -20,6 +20,8 @@ use crate::{CallError, Net, codec};
 
 /// How long an attempt is alone before another replica is tried beside it.
 const PROBE_AFTER: Duration = Duration::from_millis(100);
+/// A large request takes longer to answer and more to copy, so it is repeated more slowly.
+const PROBE_BYTES_PER_MS: usize = 4096;
 /// The pause after a replica that could not help.
 const RETRY_AFTER: Duration = Duration::from_millis(25);
 /// How long an attempt stays open before its reply is taken for lost. It doubles each time.
@@ -46,12 +48,12 @@ impl Group {
     pub async fn call<C: Call>(&self, request: &C, limit: Duration) -> Result<C::Reply, CallError> {
         let request = codec::encode(request)?;
         let deadline = Instant::now() + limit;
-        let mut search = Search::new(self);
+        let mut search = Search::new(self, request.len());
         let mut attempts = FuturesUnordered::new();
         loop {
             let now = Instant::now();
             if now < deadline && search.launch_at.is_none_or(|at| at <= now) {
-                search.launch_at = Some(now + PROBE_AFTER);
+                search.launch_at = Some(now + PROBE_AFTER + search.for_size);
                 if let Some(name) = search.pick() {
                     let (peer, request) = (self.net.peer(&name), request.clone());
                     let until = deadline.min(now + search.patience);
@@ -92,12 +94,14 @@ struct Search {
     tried: HashSet<String>,
     launch_at: Option<Instant>,
     patience: Duration,
+    /// Added to each pause while an attempt is open.
+    for_size: Duration,
     in_doubt: bool,
     last_error: Option<CallError>,
 }
 
 impl Search {
-    fn new(group: &Group) -> Self {
+    fn new(group: &Group, request_bytes: usize) -> Self {
         Self {
             topology: group.net.topology(),
             role: group.role,
@@ -107,6 +111,8 @@ impl Search {
             tried: HashSet::new(),
             launch_at: None,
             patience: FIRST_ATTEMPT,
+            for_size: Duration::from_millis((request_bytes / PROBE_BYTES_PER_MS) as u64)
+                .min(FIRST_ATTEMPT),
             in_doubt: false,
             last_error: None,
         }
@@ -128,7 +134,8 @@ impl Search {
 
     fn failed(&mut self, name: String, error: CallError) {
         self.open.remove(&name);
-        self.launch_at = Some(Instant::now() + RETRY_AFTER);
+        let for_size = if self.open.is_empty() { Duration::ZERO } else { self.for_size };
+        self.launch_at = Some(Instant::now() + RETRY_AFTER + for_size);
         match &error {
             CallError::NotLeader { hint: Some(hint) } => {
                 if !self.tried.contains(hint) {

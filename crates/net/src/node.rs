@@ -14,7 +14,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     Health, Net, Secrets, SetupError, Tap,
-    config::{Config, Keys},
+    config::{Config, Keys, genesis_digest},
     data_dir, files, listen, tls, topology, web,
 };
 
@@ -48,6 +48,11 @@ impl Node {
         let (name, role) = (config.name.clone(), config.role);
         let genesis = read_genesis(&config.genesis)?;
         let keys = Keys::read(&config.keys)?;
+        if keys.genesis_digest != genesis_digest(&config.genesis)? {
+            let keys = config.keys.display();
+            let problem = format!("was edited, or is from another chain than {keys}");
+            return Err(SetupError::file(&config.genesis, problem));
+        }
         check_keys(&keys, config, &genesis)
             .map_err(|problem| SetupError::file(&config.keys, problem))?;
         let topology = topology::watch(config.topology.clone())?;

@@ -12,7 +12,7 @@ use kestrel_protocol::{Genesis, Params, Role, SecretKey, genesis};
 
 use crate::{
     Net, Node, NodeInfo, Secrets, Tap, Topology,
-    config::{Config, Keys, PublicConfig},
+    config::{Config, Keys, PublicConfig, genesis_digest},
     files::{self, Access},
     ports::Ports,
     tls::Authority,
@@ -81,7 +81,8 @@ impl TestCluster {
     pub fn config(&self, name: &str, secrets: Secrets) -> Config {
         let config = self.configs[name].clone();
         let identity = self.authority.issue(name, config.role).expect("an identity");
-        let keys = Keys { version: Keys::VERSION, identity, secrets };
+        let genesis_digest = genesis_digest(&config.genesis).expect("genesis");
+        let keys = Keys { version: Keys::VERSION, genesis_digest, identity, secrets };
         files::write_json(&config.keys, &keys, Access::Owner).expect("keys");
         config
     }

@@ -7,8 +7,12 @@ use std::{
 
 use alloy_primitives::B256;
 use anyhow::Context;
-use kestrel_net::files::{self, Access};
+use kestrel_net::{
+    cluster::{Cluster, ClusterNode},
+    files::{self, Access},
+};
 use kestrel_protocol::Role;
+use serde_json::{Value, json};
 
 use crate::deploy::{Description, Folder, Placement};
 
@@ -45,7 +49,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let folder = Folder::lock(&args.dir)?;
     let before = folder.nodes()?;
     let nodes = description.place(&folder).with_context(|| path.display().to_string())?;
-    folder.publish(&folder.lay_out(&description.chain, &nodes)?)?;
+    let cluster = folder.lay_out(&description.chain, &nodes)?;
+    folder.publish(&cluster)?;
+    files::write_json(
+        &folder.path.join("targets.json"),
+        &scrape_targets(&cluster),
+        Access::Everyone,
+    )?;
 
     let mut hosts = BTreeMap::<&str, Vec<&str>>::new();
     for node in &nodes {
@@ -80,6 +90,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
   kestrel status --cluster {dir}/cluster.json"
     );
     Ok(())
+}
+
+/// Every node, in the form of Prometheus's file-based discovery.
+fn scrape_targets(cluster: &Cluster) -> Vec<Value> {
+    let target = |node: &ClusterNode| {
+        let participant = node.participant.as_deref().unwrap_or_default();
+        json!({
+            "targets": [node.ops.trim_start_matches("http://")],
+            "labels": { "node": node.name, "role": node.role, "host": node.host, "participant": participant },
+        })
+    };
+    cluster.nodes.iter().map(target).collect()
 }
 
 /// What the loss of one host would stop.

@@ -109,7 +109,11 @@ fn threads(config: &Config) -> io::Result<(usize, usize)> {
 fn start_logging() -> anyhow::Result<()> {
     let directives = std::env::var("KESTREL_LOG").unwrap_or_else(|_| "warn,kestrel=info".into());
     let filter = EnvFilter::try_new(directives).context("KESTREL_LOG")?;
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    // A full disk or a closed pipe under the log must not stop the node.
+    let logger = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .log_internal_errors(false);
     if io::stderr().is_terminal() {
         logger.init();
     } else {

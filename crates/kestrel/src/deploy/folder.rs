@@ -15,11 +15,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use alloy_primitives::B256;
 use anyhow::{Context, ensure};
 use kestrel_net::{
     NodeInfo, Participant, Secrets, Topology,
     cluster::{Bank, Cluster, ClusterNode},
-    config::{Config, Keys, PublicConfig, TlsFiles},
+    config::{Config, Keys, PublicConfig, TlsFiles, genesis_digest},
     files::{self, Access},
 };
 use kestrel_protocol::{
@@ -171,7 +172,24 @@ impl Folder {
         }
         files::write_json(&self.path.join(SECRETS), &secrets, Access::Owner)?;
 
-        nodes.par_iter().try_for_each(|node| self.write_node(&secrets, node))?;
+        let genesis_digest = genesis_digest(&self.path.join(GENESIS))?;
+        let operator_keys = self.path.join(OPERATOR_KEYS);
+        if !operator_keys.exists() {
+            let identity = secrets.authority.issue("operator", Role::Operator)?;
+            let keys = Keys {
+                version: Keys::VERSION,
+                genesis_digest,
+                identity,
+                secrets: Secrets::default(),
+            };
+            files::write_json(&operator_keys, &keys, Access::Owner)?;
+        }
+        ensure!(
+            Keys::read(&operator_keys)?.genesis_digest == genesis_digest,
+            "{} was edited, and a chain's genesis cannot change: restore it",
+            self.path.join(GENESIS).display()
+        );
+        nodes.par_iter().try_for_each(|node| self.write_node(&secrets, genesis_digest, node))?;
         let topology = Topology {
             version: Topology::VERSION,
             nodes: nodes.iter().map(Placement::info).collect(),
@@ -214,10 +232,8 @@ impl Folder {
         let secrets = ChainSecrets::generate(chain.clone(), participants)?;
         let (genesis, wallets) = secrets.genesis()?;
         files::write_json(&file(SECRETS), &secrets, Access::Owner)?;
-        let identity = secrets.authority.issue("operator", Role::Operator)?;
-        files::write(&file("authority.pem"), identity.authority.as_bytes(), Access::Everyone)?;
-        let operator = Keys { version: Keys::VERSION, identity, secrets: Secrets::default() };
-        files::write_json(&file(OPERATOR_KEYS), &operator, Access::Owner)?;
+        let authority = secrets.authority.certificate.as_bytes();
+        files::write(&file("authority.pem"), authority, Access::Everyone)?;
         if !wallets.is_empty() {
             let bytes: Vec<u8> = wallets.iter().flat_map(|address| address.0).collect();
             files::write(&file(BulkWallets::FILE), &bytes, Access::Everyone)?;
@@ -225,7 +241,12 @@ impl Folder {
         Ok(files::write_json(&file(GENESIS), &genesis, Access::Everyone)?)
     }
 
-    fn write_node(&self, chain: &ChainSecrets, node: &Placement) -> anyhow::Result<()> {
+    fn write_node(
+        &self,
+        chain: &ChainSecrets,
+        genesis_digest: B256,
+        node: &Placement,
+    ) -> anyhow::Result<()> {
         let dir = self.node_dir(&node.name);
         let mut config = node.config();
         if !dir.join(&config.keys).exists() {
@@ -240,7 +261,7 @@ impl Folder {
                     .map(|name| Participant { key: chain.participants[&name].clone(), name }),
             };
             let identity = chain.authority.issue(&node.name, node.role)?;
-            let keys = Keys { version: Keys::VERSION, identity, secrets };
+            let keys = Keys { version: Keys::VERSION, genesis_digest, identity, secrets };
             files::write_json(&dir.join(&config.keys), &keys, Access::Owner)?;
         }
         if let Some(tls) = config.public.as_ref().and_then(|public| public.tls.as_ref()) {

@@ -75,8 +75,10 @@ async fn status_says_what_the_chain_is_waiting_for() {
 }
 
 #[tokio::test]
-async fn every_node_serves_ready_and_metrics() {
+async fn every_node_serves_ready_and_the_metrics_that_the_alerts_use() {
     let net = Devnet::start(&[]).await;
+    pay(&net.client, DEV_KEYS[0], Address::repeat_byte(0xaa)).await;
+    let mut served = String::new();
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     for node in &net.client.cluster.nodes {
         for base in std::iter::once(&node.ops).chain(&node.url) {
@@ -84,6 +86,13 @@ async fn every_node_serves_ready_and_metrics() {
             eventually("/ready", async || get("ready").await.error_for_status().ok()).await;
             let metrics = get("metrics").await.text().await.unwrap();
             assert!(metrics.contains("\nprocess_resident_memory_bytes "), "{metrics}");
+            served += &metrics;
         }
+    }
+
+    let alerts = include_str!("../../../../ops/alerts.yml");
+    let words = alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    for metric in words.filter(|word| word.starts_with("kestrel_")) {
+        assert!(served.contains(&format!("\n{metric} ")), "no node serves {metric}");
     }
 }

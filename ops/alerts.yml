@@ -1,0 +1,63 @@
+# Example Prometheus alerts. They expect a job named `kestrel` whose targets carry the labels in the
+# targets.json that `kestrel init` writes. docs/operations.md says what to do about each.
+groups:
+  - name: kestrel
+    rules:
+      - alert: ChainStalled
+        expr: min(kestrel_rpc_stalled) == 1
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: Every rpc node sees the head standing still. `kestrel status` says why.
+
+      - alert: NoLeader
+        expr: max by (role) (kestrel_raft_leading * kestrel_raft_in_touch) == 0
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: The {{ $labels.role }} group has no leader with a quorum.
+
+      - alert: ServiceDown
+        expr: >
+          max by (role, participant) (up{job="kestrel"})
+          unless max by (role, participant) (kestrel_ready) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: No {{ $labels.role }} is ready{{ with $labels.participant }} for {{ . }}{{ end }}.
+
+      - alert: OneFailureFromLosingQuorum
+        expr: >
+          2 * (sum by (role) (kestrel_raft_in_touch) - 1)
+          <= count by (role) (up{job="kestrel", role=~"ledger|log"})
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: The {{ $labels.role }} group stops if it loses or restarts one more replica.
+
+      - alert: RefusingWallets
+        expr: max(kestrel_rpc_busy) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: An rpc node is answering `busy`.
+
+      - alert: NodeDown
+        expr: up{job="kestrel"} == 0 or kestrel_ready == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} on {{ $labels.host }} is down or not ready."
+
+      - alert: FrequentElections
+        expr: max by (role) (delta(kestrel_raft_term[10m])) > 5
+        labels: { severity: ticket }
+        annotations:
+          summary: The {{ $labels.role }} group keeps changing leader. Look at its disks and network.
+
+      - alert: RpcBehind
+        expr: kestrel_rpc_lag_seconds > 2
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} cannot keep up with the log."
