@@ -1,0 +1,30 @@
+# What a failed send promises
+
+**Problem.** A wallet that gets an error signs the next nonce and tries again. If the first transaction was in fact
+accepted, it pays twice. So every error but -32010 has to mean "not accepted". The reasoning here is argued, and each
+case has a test in `crates/rpc/tests/node/sending.rs`.
+
+**First guess: an error is safe whenever this call appended nothing.** It is not, because the bytes may be a resend. A node
+that is busy, behind or cut off knows nothing about a copy that another node took. And a finalized transaction fails the
+nonce check, so the natural answer to its resend is `nonce too low`.
+
+**Chosen.**
+
+| Why the node would say no | What it does first |
+| --- | --- |
+| A stateless rule | Nothing: every node gives the same answer, so no node accepted it. |
+| Load | Asks the log's leader for the hash. The lookups are batched, and come before the signature check. |
+| Nonce, funds or quota | Asks for the hash, executes the log as far as the leader reported, checks again, and asks once more, since a copy may have been what took the nonce. |
+| The log does not answer | Says "in doubt", even if no attempt left the node. |
+| The log says `busy` after more than a second | Says "in doubt": the call may have been sent twice. |
+
+A send that passes against local state pays for none of this. A stale pass is harmless, since execution refuses it.
+
+**What is left.** After "in doubt", the first copy can still be on its way while a resend elsewhere is told `busy`. Closing
+that needs the log to remember hashes that it turned away. The API's page tells wallets to keep resending instead.
+
+**Found by a test.** jsonrpsee refuses a batch that is too long with code -32010, the very code that means "in doubt". The
+router now applies the batch limit itself.
+
+**A resend of a `refusing` transaction returns its hash.** An error would promise that it can never run, and a rebuild can
+still include it.
