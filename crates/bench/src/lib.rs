@@ -1,4 +1,32 @@
 //! Plays a workload against a cluster, and checks the promises on what its clients saw.
+//!
+//! [`run`] reads a [`workload`], plays it through the public APIs while [`faults`] strike, and
+//! records a [`history`]. [`check`] and [`report`] are pure functions of that history.
+//!
+//! # Invariants
+//!
+//! - The load is open loop: no arrival waits for an answer, and latency runs from the scheduled
+//!   time, so a slow generator counts against the result and never for it.
+//! - Nothing is taken from inside a node. Only `cluster.json`, the two JSON-RPC APIs and `/metrics`
+//!   are used.
+//! - What could not be checked fails the run; it never passes by default.
+//!
+//! # Crash recovery
+//!
+//! None: a run lives in memory. A cluster that it started ends with it.
 
+pub mod check;
+mod client;
+mod devnet;
 pub mod faults;
+mod flood;
+pub mod history;
+mod peer;
+mod play;
+pub mod report;
+mod run;
+mod usage;
 pub mod workload;
+
+pub use flood::{Abuse, Flood};
+pub use run::{Options, Target, run};

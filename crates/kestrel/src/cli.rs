@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::commands::{
-    devnet,
+    bench, devnet,
     harrowgate::{bank, operator},
     init, node, status, tapped_node,
 };
@@ -33,6 +33,7 @@ enum Command {
     Status(status::Args),
     Bank(bank::Args),
     Operator(operator::Args),
+    Bench(bench::Args),
     Init(init::Args),
     Node(node::Args),
     #[command(hide = true)]
@@ -47,6 +48,7 @@ impl Cli {
             Command::Status(args) => block_on(status::run(args)),
             Command::Bank(args) => block_on(bank::run(args)).map(succeeded),
             Command::Operator(args) => block_on(operator::run(args)).map(succeeded),
+            Command::Bench(args) => bench::run(args),
             Command::Init(args) => init::run(args).map(succeeded),
             Command::Node(args) => node::run(args).map(succeeded),
             Command::TappedNode(args) => tapped_node::run(args).map(succeeded),

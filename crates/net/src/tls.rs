@@ -147,7 +147,7 @@ fn parse(
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds far faster")]
-fn provider() -> Arc<CryptoProvider> {
+pub fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 

@@ -13,6 +13,9 @@ use super::{
     section::{ANY_TIME, Flag, Integer, KeyError, Kind, Parsed, Range, SOME_TIME, Section, ZIPF},
 };
 
+/// The history is held in memory, at some 200 bytes for each transaction or edit.
+const MAX_ARRIVALS: usize = 250_000_000;
+
 #[derive(Debug, thiserror::Error)]
 pub enum WorkloadError {
     #[error("{file}: {cause}")]
@@ -90,6 +93,19 @@ impl Workload {
         self.phases.iter().map(|phase| phase.duration).sum()
     }
 
+    /// A generous estimate of how many transactions, and how many edits, it sends.
+    pub fn most_arrivals(&self) -> (usize, usize) {
+        let (mut txs, mut edits, mut before) = (0.0, 0.0, (0.0, 0.0));
+        for Phase { duration, ramp, burst_tx, load } in &self.phases {
+            let rates = (load.tx_per_s, load.edits_per_s);
+            let from = if *ramp { before } else { rates };
+            txs += (from.0 + rates.0) / 2.0 * duration.as_secs_f64() + f64::from(*burst_tx);
+            edits += (from.1 + rates.1) / 2.0 * duration.as_secs_f64();
+            before = rates;
+        }
+        ((txs * 1.02) as usize + 1000, (edits * 1.02) as usize + 1000)
+    }
+
     fn read(mut keys: Section) -> Parsed<Self> {
         let population = Population::read(keys.table("population")?)?;
         let mut load_keys = keys.table("load")?;
@@ -108,6 +124,11 @@ impl Workload {
             faults: keys.tables("fault")?.into_iter().map(Fault::read).collect::<Parsed<_>>()?,
             population,
         };
+        let (txs, edits) = workload.most_arrivals();
+        if txs.max(edits) > MAX_ARRIVALS {
+            let problem = format!("adds up to over {MAX_ARRIVALS} transactions or edits");
+            return Err(keys.error("phase", problem));
+        }
         keys.finish(workload)
     }
 }

@@ -1,5 +1,6 @@
 //! One file for each command.
 
+pub mod bench;
 pub mod devnet;
 pub mod harrowgate;
 pub mod init;

@@ -1,0 +1,100 @@
+//! P8: every balance on both ledgers equals its opening plus what this run's payments moved.
+
+use kestrel_protocol::{Amount, genesis::TOTAL_SUPPLY};
+
+use super::{Promise::P8, findings::Findings};
+use crate::history::{Fate, History, Payment};
+
+const TRANSFER_GAS: u32 = 21_000;
+
+/// Sums wrap, so that a wrong answer gives a mismatch and never a panic.
+fn transfer(from: &mut Amount, to: &mut Amount, amount: Amount) {
+    *from = from.wrapping_sub(amount);
+    *to = to.wrapping_add(amount);
+}
+
+fn same(found: &mut Findings, rule: &'static str, held: Amount, expected: Amount) {
+    found.require(held == expected, P8, rule, || format!("{held}, not {expected}"));
+}
+
+pub fn of_wallets(history: &History, _: &[Fate], found: &mut Findings) {
+    let (opening, closing) = (&history.opening, &history.closing);
+    let mut wallets = opening.wallets.clone();
+    let (mut gateway, mut operator) = (opening.gateway, opening.operator);
+    for (id, inclusion) in history.blocks.iter().flat_map(|block| block.ours()) {
+        let tx = history.tx(id);
+        let which = || tx.hash.to_string();
+        found.require(!inclusion.reverted, P8, "a funded payment does not revert", which);
+
+        let from = &mut wallets[tx.sender as usize];
+        let fee = Amount::from(inclusion.gas_used) * Amount::from(history.setting.gas_price);
+        transfer(&mut from.native, &mut operator, fee);
+        let (amount, mut moving) = (history.setting.transfer_amount(id), 0);
+        match tx.payment {
+            Payment::Native { to } => {
+                let rule = "a native transfer uses 21,000 gas";
+                found.require(inclusion.gas_used == TRANSFER_GAS, P8, rule, which);
+                transfer(&mut from.native, &mut moving, amount);
+                transfer(&mut moving, &mut wallets[to as usize].native, amount);
+            }
+            Payment::Token { to } => {
+                transfer(&mut from.token, &mut moving, amount);
+                transfer(&mut moving, &mut wallets[to as usize].token, amount);
+            }
+            Payment::Leg { bad, .. } => {
+                transfer(&mut from.native, &mut gateway, Payment::leg_amount(bad));
+            }
+        }
+    }
+
+    for (index, expected) in wallets.iter().enumerate() {
+        let held = closing.wallets.get(index);
+        found.require(held == Some(expected), P8, "each wallet's balances reconcile", || {
+            format!("wallet {index} has {held:?}, not {expected:?}")
+        });
+    }
+    same(found, "the gateway's balance reconciles", closing.gateway, gateway);
+    // Other senders' gas prices are not known.
+    if history.blocks.iter().flat_map(|block| &block.included).all(|tx| tx.tx.is_some()) {
+        same(found, "the operator receives every fee", closing.operator, operator);
+    }
+    for books in [opening, closing] {
+        let circulating = TOTAL_SUPPLY.wrapping_sub(books.gateway);
+        same(found, "the backing account equals the cash on Kestrel", books.backing, circulating);
+    }
+}
+
+/// A bank's total changes only when a leg pays it: the backing account repays the owner.
+pub fn of_banks(history: &History, fates: &[Fate], found: &mut Findings) {
+    let (opening, closing) = (&history.opening, &history.closing);
+    let mut totals: Vec<_> = opening.banks.iter().map(|(_, balance)| balance.total()).collect();
+    let mut backing = opening.backing;
+    for (tx, fate) in history.txs.iter().zip(fates) {
+        if let (Payment::Leg { allocation, bad }, Fate::Finalized { .. }) = (tx.payment, fate) {
+            let recipient = usize::from(history.allocations[allocation as usize].recipient);
+            transfer(&mut backing, &mut totals[recipient], Payment::leg_amount(bad));
+        }
+    }
+    same(found, "the backing account reconciles", closing.backing, backing);
+
+    for (bank, name) in history.setting.banks.iter().enumerate() {
+        let ((read_from, held), total) = (closing.banks[bank], totals[bank]);
+        found.require(held.total() == total, P8, "each bank's cash reconciles", || {
+            format!("{name} has {}, not {total}", held.total())
+        });
+
+        // Allocations go on expiring, so the closing balance may match any line from its own on.
+        let mut line = opening.banks[bank];
+        let mut matched = line.0 >= read_from && line.1 == held;
+        for update in &history.statements[bank] {
+            found.require(update.seq == line.0 + 1, P8, "a statement has no gaps", || {
+                format!("{name}: line {} after {}", update.seq, line.0)
+            });
+            line = (update.seq, update.balance);
+            matched |= line.0 >= read_from && line.1 == held;
+        }
+        found.require(matched, P8, "a bank's balance is that of its statement", || {
+            format!("{name} has {held:?}, and its statement ends with {:?}", line.1)
+        });
+    }
+}

@@ -1,0 +1,13 @@
+//! The promises, each as a pure function of the [`History`](crate::history::History).
+
+mod allocations;
+mod balances;
+mod findings;
+mod heads;
+mod legs;
+mod order;
+mod outcomes;
+#[cfg(test)]
+pub(crate) mod tests;
+
+pub use findings::{Promise, Violation, check};

@@ -1,0 +1,192 @@
+//! The reads before and after the load: both ledgers' books, and the records to compare with.
+
+use std::{sync::Arc, time::Duration};
+
+use alloy_primitives::{Address, B256, U64, U128};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+};
+use kestrel_net::cluster::{Bank, Cluster};
+use kestrel_protocol::{BlockHash, TxHash, gateway};
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::{Value, json};
+use tokio_rustls::rustls::{
+    ClientConfig, RootCertStore,
+    pki_types::{CertificateDer, pem::PemObject},
+};
+
+use super::{
+    CallError, Endpoints, balances,
+    harrowgate::{AllocationPage, AllocationReply, Head, UpdatePage},
+};
+use crate::history::{BankBalance, BlockReport, Books, Clock, Commit, Receipt};
+
+const BATCHES_AT_ONCE: usize = 8;
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+const SURVEY_ROUNDS: usize = 300;
+
+type Read<T> = Result<T, CallError>;
+
+/// Both public APIs of one cluster.
+#[derive(Clone)]
+pub struct Api {
+    pub cluster: Arc<Cluster>,
+    pub http: reqwest::Client,
+    /// Trusts the cluster's own authority.
+    pub tls: ClientConfig,
+    pub rpc: Arc<Endpoints>,
+    pub ledger: Arc<Endpoints>,
+    pub clock: Clock,
+}
+
+#[derive(Deserialize)]
+struct Header {
+    number: U64,
+    hash: BlockHash,
+}
+
+/// At most `limit` of `items`, evenly spaced.
+pub fn sample<T>(items: Vec<T>, limit: usize) -> impl Iterator<Item = T> {
+    let step = items.len().div_ceil(limit).max(1);
+    items.into_iter().step_by(step)
+}
+
+impl Api {
+    pub fn new(cluster: Cluster, clock: Clock) -> anyhow::Result<Self> {
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_slice(cluster.authority.as_bytes())?)?;
+        let tls = ClientConfig::builder_with_provider(kestrel_net::tls::provider())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let http =
+            reqwest::Client::builder().no_proxy().use_preconfigured_tls(tls.clone()).build()?;
+        let rpc = Arc::new(Endpoints::new(http.clone(), &cluster.rpc)?);
+        let ledger = Arc::new(Endpoints::new(http.clone(), &cluster.ledger)?);
+        Ok(Self { cluster: Arc::new(cluster), http, tls, rpc, ledger, clock })
+    }
+
+    async fn as_operator<T: DeserializeOwned>(
+        &self,
+        method: &'static str,
+        fields: Value,
+    ) -> Read<T> {
+        self.ledger.read(Some(&self.cluster.operator_token), method, json!([fields])).await
+    }
+
+    pub async fn head(&self) -> Read<(u64, BlockHash)> {
+        let head: Head = self.as_operator("harrowgate_getHead", json!({})).await?;
+        Ok((head.number, head.hash))
+    }
+
+    /// Reads the books from the rpc nodes that have reached Harrowgate's head. Also returns that
+    /// view of the cluster, and the head that each node reported.
+    pub async fn books(&self, wallets: &[Address]) -> Read<(Books, Self, Vec<BlockReport>)> {
+        let (number, hash) = self.head().await?;
+        let (current, reports) = self.survey(number).await?;
+        let rpc = &current.rpc;
+        let balance = async |of: Address| -> Read<u128> {
+            Ok(rpc.read::<U128>(None, "eth_getBalance", json!([of, "latest"])).await?.to())
+        };
+        let slot = json!([self.cluster.gateway, gateway::RUNNING_HASH_SLOT, "latest"]);
+        let backing: Value = self.as_operator("harrowgate_getBacking", json!({})).await?;
+        let backing = U128::deserialize(&backing["balance"])
+            .map_err(|error| CallError::Garbled(format!("the backing account: {error}")))?;
+        let books = Books {
+            number,
+            hash,
+            wallets: balances::read(rpc, self.cluster.token.unwrap_or_default(), wallets).await?,
+            gateway: balance(self.cluster.gateway).await?,
+            operator: balance(self.cluster.operator).await?,
+            running_hash: rpc.read::<B256>(None, "eth_getStorageAt", slot).await?,
+            backing: backing.to(),
+            banks: try_join_all(self.cluster.banks.iter().map(|bank| self.balance(bank))).await?,
+        };
+        Ok((books, current, reports))
+    }
+
+    /// Asks every rpc node for its head, until one has block `number`.
+    async fn survey(&self, number: u64) -> Read<(Self, Vec<BlockReport>)> {
+        let latest = [json!(["latest", false])];
+        let ask = async |node: usize| {
+            let call = ("eth_getBlockByNumber", &latest[..]);
+            let header = self.rpc.ask::<Header>(node, None, call, SURVEY_TIMEOUT).await.ok()?.pop();
+            Some((node, header.flatten()?, self.clock.now()))
+        };
+        for _ in 0..SURVEY_ROUNDS {
+            let heads: Vec<_> =
+                join_all((0..self.rpc.count()).map(&ask)).await.into_iter().flatten().collect();
+            let current = || heads.iter().filter(|(_, head, _)| head.number.to::<u64>() >= number);
+            if current().next().is_some() {
+                let rpc = Arc::new(self.rpc.only(current().map(|(node, ..)| *node))?);
+                let reports = heads.iter().map(|(node, head, seen)| BlockReport {
+                    node: self.rpc.url(*node).to_owned(),
+                    seen: *seen,
+                    number: head.number.to(),
+                    hash: head.hash,
+                    outcomes: None,
+                });
+                return Ok((Self { rpc, ..self.clone() }, reports.collect()));
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        Err(CallError::Garbled(format!("no rpc node has reached Harrowgate's block {number}")))
+    }
+
+    async fn updates(&self, bank: &Bank, after: u64) -> Read<UpdatePage> {
+        let fields = json!([{"after": U64::from(after), "limit": "0x1"}]);
+        self.ledger.read(Some(&bank.token), "harrowgate_getUpdates", fields).await
+    }
+
+    /// A bank's balance, and a line of its statement that is no later.
+    async fn balance(&self, bank: &Bank) -> Read<(u64, BankBalance)> {
+        let line = self.updates(bank, 0).await?.last;
+        let fields = json!([{"bank": bank.name}]);
+        Ok((line, self.ledger.read(Some(&bank.token), "harrowgate_getBalance", fields).await?))
+    }
+
+    /// Sets each balance to that of its line exactly, so that the statement carries on from it.
+    pub async fn pin_to_statements(&self, banks: &mut [(u64, BankBalance)]) -> Read<()> {
+        for (bank, (line, balance)) in self.cluster.banks.iter().zip(banks) {
+            if *line > 0
+                && let Some(update) = self.updates(bank, *line - 1).await?.updates.first()
+            {
+                *balance = update.balance();
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn receipts(&self, hashes: &[TxHash]) -> Read<Vec<Option<Receipt>>> {
+        self.rpc.read_each("eth_getTransactionReceipt", hashes, |hash| json!([hash])).await
+    }
+
+    /// Every allocation that any bank owns.
+    pub async fn allocations(&self) -> Read<Vec<AllocationReply>> {
+        let of = async |bank: &Bank| -> Read<_> {
+            let (mut all, mut fields) = (Vec::new(), json!({"role": "owner", "limit": "0x3e8"}));
+            loop {
+                let (token, method) = (Some(bank.token.as_str()), "harrowgate_listAllocations");
+                let page: AllocationPage = self.ledger.read(token, method, json!([fields])).await?;
+                all.extend(page.allocations);
+                let Some(cursor) = page.cursor else { return Ok(all) };
+                fields["cursor"] = cursor;
+            }
+        };
+        let lists: Vec<_> = self.cluster.banks.iter().map(&of).collect();
+        futures::stream::iter(lists).buffer_unordered(BATCHES_AT_ONCE).try_concat().await
+    }
+
+    /// The commits after block `after`, up to the head. One that is missing is left out.
+    pub async fn commits(&self, after: u64) -> Read<Vec<Commit>> {
+        let read = async |number: u64| {
+            let (token, fields) =
+                (&self.cluster.operator_token, [json!([{"number": U64::from(number)}])]);
+            self.ledger.read_all::<Commit>(Some(token), "harrowgate_getCommit", &fields).await
+        };
+        let reads: Vec<_> = (after + 1..=self.head().await?.0).map(&read).collect();
+        let commits = futures::stream::iter(reads).buffered(BATCHES_AT_ONCE).try_concat().await?;
+        Ok(commits.into_iter().flatten().collect())
+    }
+}

@@ -1,0 +1,248 @@
+//! What the clients listen to all through a run: outcomes, Harrowgate's head, and statements.
+
+use std::{
+    sync::{Arc, mpsc::Sender},
+    time::Duration,
+};
+
+use alloy_primitives::{B256, Bytes, Keccak256, U64};
+use jsonrpsee::{
+    core::client::{Error as WsError, SubscriptionClientT},
+    rpc_params,
+    ws_client::WsClientBuilder,
+};
+use kestrel_protocol::{BlockHash, TxHash};
+use serde::Deserialize;
+use serde_json::json;
+use tokio::{
+    sync::{Notify, watch},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use super::{
+    Api, UpdateReply,
+    harrowgate::{Head, UpdatePage},
+};
+use crate::history::{BankId, BlockReport, Books, HeadRead, StageTimes, Time};
+
+/// How many rpc nodes are listened to, and compared, at once.
+const LISTENERS: usize = 3;
+/// A listener moves on when its node is this far behind Harrowgate.
+const LAG_LIMIT: Duration = Duration::from_secs(2);
+const POLL_GAP: Duration = Duration::from_millis(100);
+const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+const UPDATES_PER_PAGE: u64 = 1000;
+const MAX_MESSAGE_BYTES: u32 = 256 << 20;
+const MAX_QUEUED_MESSAGES: usize = 1 << 18;
+
+/// One finalized block's outcomes.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Outcomes {
+    pub number: U64,
+    pub hash: BlockHash,
+    /// 32 bytes of hash for each transaction.
+    pub included: Bytes,
+    /// 4 bytes for each transaction. The top bit is set if it reverted.
+    pub gas_used: Bytes,
+    pub refused: Vec<Refusal>,
+    #[serde(default)]
+    pub times: StageTimes,
+}
+
+#[derive(Deserialize)]
+pub struct Refusal {
+    pub hash: TxHash,
+    #[serde(default)]
+    pub reason: String,
+}
+
+impl Outcomes {
+    fn digest(&self) -> B256 {
+        let mut hasher = Keccak256::new();
+        hasher.update(&self.included);
+        hasher.update(&self.gas_used);
+        for refusal in &self.refused {
+            hasher.update(refusal.hash);
+            hasher.update(&refusal.reason);
+        }
+        hasher.finalize()
+    }
+}
+
+pub enum News {
+    Finalized {
+        seen: Time,
+        outcomes: Box<Outcomes>,
+    },
+    Report(BlockReport),
+    Refusing {
+        seen: Time,
+        refusal: Refusal,
+    },
+    Head(HeadRead),
+    Updates {
+        bank: BankId,
+        seen: Time,
+        updates: Vec<UpdateReply>,
+    },
+    /// Every statement has been delivered up to this time.
+    StatementsReach(Time),
+    Trouble(String),
+}
+
+#[derive(Clone)]
+struct Listener {
+    api: Api,
+    news: Sender<News>,
+    /// The highest block that any node has reported.
+    reported: watch::Sender<u64>,
+    /// Harrowgate's head.
+    committed: watch::Sender<u64>,
+    ask_head: Arc<Notify>,
+}
+
+/// Listens from the `opening` books on, until the tasks are dropped.
+pub fn listen(api: &Api, opening: &Books, news: Sender<News>) -> JoinSet<()> {
+    let listener = Listener {
+        api: api.clone(),
+        news,
+        reported: watch::Sender::new(opening.number),
+        committed: watch::Sender::new(opening.number),
+        ask_head: Arc::default(),
+    };
+    let mut tasks = JoinSet::new();
+    let listeners = LISTENERS.min(api.rpc.count());
+    for index in 0..listeners {
+        tasks.spawn(listener.clone().outcomes(index, listeners));
+    }
+    tasks.spawn(listener.clone().heads());
+    tasks.spawn(listener.statements(opening.banks.iter().map(|(line, _)| *line).collect()));
+    tasks
+}
+
+impl Listener {
+    fn tell(&self, news: News) {
+        // This fails only when the run is over.
+        self.news.send(news).ok();
+    }
+
+    /// Takes turns at every `stride`th node from `first`, so that no two listeners share one.
+    async fn outcomes(self, first: usize, stride: usize) {
+        let mut next = *self.reported.borrow() + 1;
+        for node in (first..self.api.rpc.count()).step_by(stride).cycle() {
+            // After a long absence, comparing the last few blocks is enough.
+            next = next.max(self.reported.borrow().saturating_sub(8));
+            let why = match self.outcomes_from(node, &mut next).await {
+                Ok(why) => why.to_owned(),
+                Err(error) => error.to_string(),
+            };
+            self.tell(News::Trouble(format!("left an rpc node's subscription: {why}")));
+            sleep(POLL_GAP * 2).await;
+        }
+    }
+
+    async fn outcomes_from(&self, node: usize, next: &mut u64) -> Result<&'static str, WsError> {
+        let client = WsClientBuilder::new()
+            .connection_timeout(POLL_TIMEOUT)
+            .request_timeout(POLL_TIMEOUT)
+            .max_response_size(MAX_MESSAGE_BYTES)
+            .max_buffer_capacity_per_subscription(MAX_QUEUED_MESSAGES)
+            .with_custom_cert_store(self.api.tls.clone())
+            .build(self.api.rpc.ws_url(node));
+        let client = timeout(POLL_TIMEOUT, client).await.map_err(|_| WsError::RequestTimeout)??;
+        let (subscribe, end) = ("kestrel_subscribe", "kestrel_unsubscribe");
+        let params = rpc_params!["outcomes", json!({"from": U64::from(*next)})];
+        let mut blocks = client.subscribe::<Box<Outcomes>, _>(subscribe, params, end).await?;
+        let params = rpc_params!["transactionStatus", json!({"statuses": ["refusing"]})];
+        let mut refusals = client.subscribe::<Refusal, _>(subscribe, params, end).await?;
+        let mut lagging = Box::pin(self.lags(*next));
+        loop {
+            tokio::select! {
+                block = blocks.next() => {
+                    let Some(outcomes) = block.transpose()? else { return Ok("it ended") };
+                    if outcomes.number != U64::from(*next) {
+                        return Ok("it sent a block out of turn");
+                    }
+                    self.finalized(self.api.rpc.url(node), outcomes);
+                    *next += 1;
+                    lagging = Box::pin(self.lags(*next));
+                }
+                refusal = refusals.next() => {
+                    let Some(refusal) = refusal.transpose()? else { return Ok("it ended") };
+                    self.tell(News::Refusing { seen: self.api.clock.now(), refusal });
+                }
+                () = &mut lagging => return Ok("it fell behind Harrowgate"),
+            }
+        }
+    }
+
+    async fn lags(&self, next: u64) {
+        self.committed.subscribe().wait_for(|&head| head >= next).await.ok();
+        sleep(LAG_LIMIT).await;
+    }
+
+    fn finalized(&self, node: &str, outcomes: Box<Outcomes>) {
+        let (seen, number, hash) = (self.api.clock.now(), outcomes.number.to(), outcomes.hash);
+        // If Harrowgate does not have this block yet, the next read will show it.
+        self.ask_head.notify_one();
+        let digest = Some(outcomes.digest());
+        self.reported.send_if_modified(|highest| {
+            let first = number > *highest;
+            if first {
+                *highest = number;
+                self.tell(News::Finalized { seen, outcomes });
+            }
+            first
+        });
+        let node = node.to_owned();
+        self.tell(News::Report(BlockReport { node, seen, number, hash, outcomes: digest }));
+    }
+
+    async fn heads(self) {
+        let (token, params) = (Some(self.api.cluster.operator_token.as_str()), [json!([{}])]);
+        loop {
+            let asked = self.api.clock.now();
+            let call = ("harrowgate_getHead", &params[..]);
+            let head = self.api.ledger.ask_any(token, call, POLL_TIMEOUT).await;
+            if let Ok([Some(Head { number, hash })]) = head.as_deref() {
+                let (answered, number, hash) = (self.api.clock.now(), *number, *hash);
+                self.tell(News::Head(HeadRead { asked, answered, number, hash }));
+                self.committed.send_replace(number);
+                timeout(POLL_GAP, self.ask_head.notified()).await.ok();
+            }
+        }
+    }
+
+    /// Reads every bank's statement with the operator's token, in one request a round.
+    async fn statements(self, mut lines: Vec<u64>) {
+        let token = Some(self.api.cluster.operator_token.as_str());
+        loop {
+            let asked = self.api.clock.now();
+            let params = self.api.cluster.banks.iter().zip(&lines).map(|(bank, &line)| {
+                json!([{"bank": bank.name, "after": U64::from(line), "limit": U64::from(UPDATES_PER_PAGE)}])
+            });
+            let params: Vec<_> = params.collect();
+            let call = ("harrowgate_getUpdates", &params[..]);
+            let pages = match self.api.ledger.ask_any(token, call, POLL_TIMEOUT).await {
+                Ok(pages) => pages,
+                Err(error) => {
+                    self.tell(News::Trouble(format!("harrowgate_getUpdates: {error}")));
+                    continue;
+                }
+            };
+            let (seen, mut complete) = (self.api.clock.now(), true);
+            for ((bank, line), page) in (0..).zip(&mut lines).zip(pages) {
+                let Some(UpdatePage { updates, last }) = page else { continue };
+                *line = updates.last().map_or(*line, |update| update.seq);
+                complete &= *line >= last;
+                self.tell(News::Updates { bank, seen, updates });
+            }
+            if complete {
+                self.tell(News::StatementsReach(asked));
+                sleep(POLL_GAP).await;
+            }
+        }
+    }
+}

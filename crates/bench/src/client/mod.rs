@@ -1,0 +1,13 @@
+//! A sensible client of both public APIs, which lives through any node's failure.
+
+mod balances;
+mod books;
+mod endpoints;
+pub mod feeds;
+mod harrowgate;
+mod outbox;
+
+pub use books::{Api, sample};
+pub use endpoints::{CallError, Endpoints, RpcError};
+pub use harrowgate::{AllocationReply, UpdateReply};
+pub use outbox::{Heard, Lane, Outbox};

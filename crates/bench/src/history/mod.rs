@@ -1,0 +1,19 @@
+//! All that clients sent and got back. The checker and the report read nothing else.
+//!
+//! Records name each other by index, which keeps a transaction to about a hundred bytes.
+
+mod harrowgate;
+mod kestrel;
+mod record;
+mod time;
+
+pub use harrowgate::{
+    Allocation, AllocationId, AllocationState, BankBalance, BankId, Commit, Edit, EditAnswer,
+    EditId, HeadRead, Listed, Update, UpdateKind,
+};
+pub use kestrel::{
+    Answer, Block, BlockReport, DoorRefusal, Inclusion, Payment, Poll, Receipt, Resend, StageTimes,
+    Status, Tx, TxId, WalletBalance, WalletId,
+};
+pub use record::{Books, Fate, History, Setting, UNIT};
+pub use time::{Clock, Time};

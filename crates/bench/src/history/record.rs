@@ -1,0 +1,201 @@
+//! The whole history, and what follows directly from it.
+
+use std::{collections::BTreeMap, io::Write, sync::Arc};
+
+use alloy_primitives::{Address, B256, U256};
+use kestrel_protocol::{Amount, BlockHash, Leg, LegKind, Reason, gateway};
+use serde::{Deserialize, Serialize};
+
+use super::*;
+
+/// One unit of an allocation: a millionth of a coin.
+pub const UNIT: Amount = 1_000_000_000_000;
+
+/// The version of a saved history.
+const FORMAT_VERSION: u32 = 1;
+
+/// What holds for a whole run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Setting {
+    pub chain_id: u64,
+    /// Keeps this run's references and command IDs apart from an earlier run's.
+    pub run_id: u64,
+    /// What every transaction pays for a unit of gas.
+    pub gas_price: u64,
+    pub token: Address,
+    pub banks: Vec<String>,
+}
+
+impl Setting {
+    /// What a transfer moves. No two of a run move the same, so no two have the same hash.
+    pub fn transfer_amount(&self, tx: TxId) -> Amount {
+        Amount::from(self.run_id % 1_000_000_007) + Amount::from(tx) + 1
+    }
+
+    /// A leg's reference.
+    pub fn reference(&self, tx: TxId) -> B256 {
+        U256::from(u128::from(self.run_id) << 64 | u128::from(tx)).into()
+    }
+}
+
+/// Both ledgers, read while none of this run's transactions was open.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Books {
+    pub number: u64,
+    pub hash: BlockHash,
+    pub wallets: Vec<WalletBalance>,
+    #[serde(with = "alloy_serde::quantity")]
+    pub gateway: Amount,
+    /// The balance of the account that takes the fees.
+    #[serde(with = "alloy_serde::quantity")]
+    pub operator: Amount,
+    pub running_hash: B256,
+    #[serde(with = "alloy_serde::quantity")]
+    pub backing: Amount,
+    /// Each bank's balance, at or after the line of its statement with this number.
+    pub banks: Vec<(u64, BankBalance)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct History {
+    pub setting: Setting,
+    pub wallets: Arc<Vec<Address>>,
+    /// Each wallet's nonce before the run.
+    pub nonces: Vec<u64>,
+    pub opening: Books,
+    pub closing: Books,
+    /// Whether `closing`, `listed` and `receipts` were read, and no outcome arrived meanwhile.
+    pub read_at_rest: bool,
+    /// Whether some node told the status of every send that was in doubt.
+    pub doubts_resolved: bool,
+    pub txs: Vec<Tx>,
+    pub resends: Vec<Resend>,
+    pub polls: Vec<Poll>,
+    /// In order, from the block after the opening books.
+    pub blocks: Vec<Block>,
+    pub reports: Vec<BlockReport>,
+    pub receipts: Vec<(TxId, Option<Receipt>)>,
+    pub allocations: Vec<Allocation>,
+    pub edits: Vec<Edit>,
+    /// When each edit was due that had no allocation to apply to.
+    pub skipped_edits: Vec<Time>,
+    /// Good legs that found no usable allocation, and were sent as native transfers.
+    pub legs_without_allocation: u64,
+    /// Each bank's updates since the opening books.
+    pub statements: Vec<Vec<Update>>,
+    pub listed: Vec<(AllocationId, Listed)>,
+    /// One after another: each was asked after the one before was answered.
+    pub heads: Vec<HeadRead>,
+    pub commits: Vec<Commit>,
+    /// Counts of errors and other things that no record has room for.
+    pub notes: BTreeMap<String, u64>,
+}
+
+/// How a transaction ended. `block` is an index into [`History::blocks`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Finalized {
+        block: u32,
+        gas_used: u32,
+    },
+    Refused {
+        block: u32,
+        reason: Option<Reason>,
+    },
+    NotAccepted(DoorRefusal),
+    /// Accepted, or perhaps accepted, with no outcome.
+    Open,
+}
+
+impl History {
+    /// The most distinct notes. Further ones are counted together.
+    const MAX_NOTES: usize = 64;
+
+    pub fn note(&mut self, text: &str, count: u64) {
+        let fits = self.notes.len() < Self::MAX_NOTES || self.notes.contains_key(text);
+        *self.notes.entry(if fits { text } else { "others" }.to_owned()).or_default() += count;
+    }
+
+    pub fn tx(&self, id: TxId) -> &Tx {
+        &self.txs[id as usize]
+    }
+
+    /// Each transaction's fate. Where blocks give it two, this is the first.
+    pub fn fates(&self) -> Vec<Fate> {
+        let at_the_door = |tx: &Tx| match tx.answer {
+            Some((_, Answer::NotAccepted(refusal))) => Fate::NotAccepted(refusal),
+            _ => Fate::Open,
+        };
+        let mut fates: Vec<_> = self.txs.iter().map(at_the_door).collect();
+        for (block, outcomes) in self.blocks.iter().enumerate().rev() {
+            let block = block as u32;
+            for &(tx, reason) in &outcomes.refused {
+                fates[tx as usize] = Fate::Refused { block, reason };
+            }
+            for (tx, &Inclusion { gas_used, .. }) in outcomes.ours() {
+                fates[tx as usize] = Fate::Finalized { block, gas_used };
+            }
+        }
+        fates
+    }
+
+    /// The leg that a transaction was signed to make, if any.
+    pub fn leg(&self, id: TxId) -> Option<Leg> {
+        let tx = self.tx(id);
+        let Payment::Leg { allocation, bad } = tx.payment else { return None };
+        let allocation = &self.allocations[allocation as usize];
+        let (sender, reference) = (self.wallets[tx.sender as usize], self.setting.reference(id));
+        Some(Leg {
+            kind: LegKind::Withdrawal,
+            id: gateway::withdrawal_id(self.setting.chain_id, sender, reference),
+            sender,
+            // The reference will do for an ID that Harrowgate does not have.
+            allocation: allocation.id.unwrap_or(reference),
+            recipient: self.setting.banks[usize::from(allocation.recipient)].clone(),
+            amount: Payment::leg_amount(bad),
+        })
+    }
+
+    /// Writes JSON Lines: `[table, index, record]` each, starting with the format's version.
+    pub fn write(&self, out: &mut impl Write) -> std::io::Result<()> {
+        fn table<T: Serialize>(
+            out: &mut impl Write,
+            name: &str,
+            rows: impl IntoIterator<Item = T>,
+        ) -> std::io::Result<()> {
+            rows.into_iter().enumerate().try_for_each(|(index, row)| {
+                serde_json::to_writer(&mut *out, &(name, index, row))?;
+                out.write_all(b"\n")
+            })
+        }
+        table(out, "version", [FORMAT_VERSION])?;
+        table(out, "setting", [&self.setting])?;
+        table(out, "wallet", self.wallets.iter().zip(&self.nonces))?;
+        table(out, "books", [&self.opening, &self.closing])?;
+        table(out, "tx", &self.txs)?;
+        table(out, "resend", &self.resends)?;
+        table(out, "poll", &self.polls)?;
+        table(out, "block", &self.blocks)?;
+        table(out, "report", &self.reports)?;
+        table(out, "receipt", &self.receipts)?;
+        table(out, "allocation", &self.allocations)?;
+        table(out, "edit", &self.edits)?;
+        for (bank, statement) in self.setting.banks.iter().zip(&self.statements) {
+            table(out, &format!("update/{bank}"), statement)?;
+        }
+        table(out, "listed", &self.listed)?;
+        table(out, "head", &self.heads)?;
+        table(out, "commit", &self.commits)?;
+        table(out, "note", &self.notes)?;
+        out.flush()
+    }
+}
+
+impl Block {
+    /// This run's included transactions, in block order.
+    pub fn ours(&self) -> impl Iterator<Item = (TxId, &Inclusion)> {
+        self.included.iter().filter_map(|inclusion| Some((inclusion.tx?, inclusion)))
+    }
+}

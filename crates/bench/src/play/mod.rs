@@ -1,0 +1,16 @@
+//! Wallets and banks at work. One thread owns all their state and the history; Tokio only moves bytes.
+
+mod allocations;
+mod arrivals;
+mod banks;
+mod nonces;
+mod player;
+mod ranks;
+mod setup;
+mod signer;
+mod timers;
+mod wallets;
+
+pub use banks::Banks;
+pub use player::{Interrupted, Player};
+pub use signer::{Signer, dev_address, dev_addresses};

@@ -1,0 +1,283 @@
+//! The loop that plays a workload's phases, a millisecond at a time, and then drains.
+
+use std::{
+    io::IsTerminal,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc::Receiver,
+    },
+    time::Duration,
+};
+
+use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+
+use super::{
+    arrivals::{Arrivals, Intent, Planned},
+    banks::Banks,
+    setup::BadAllocations,
+    wallets::{Counts, LegEnd, Wallets},
+};
+use crate::{
+    client::{Endpoints, feeds::News, sample},
+    history::{BankId, Clock, Fate, History, Payment, Time, TxId},
+    workload::{Load, Phase, Workload},
+};
+
+const TICK: Duration = Duration::from_millis(1);
+const POLL_TICKS: u64 = 10;
+/// The most arrivals between two flushes, so that a generator that is behind still sends and listens.
+const MAX_ARRIVALS_PER_TICK: usize = 2000;
+/// How many transactions of each fate are asked about again after the run.
+const SAMPLE_SIZE: usize = 2000;
+
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted")]
+pub struct Interrupted;
+
+pub struct Player {
+    pub history: History,
+    /// Every statement has been read up to this time.
+    pub statements_reach: Time,
+    pub(super) clock: Clock,
+    pub(super) wallets: Wallets,
+    pub banks: Banks,
+    pub(super) bad: BadAllocations,
+    news: Receiver<News>,
+    interrupted: Arc<AtomicBool>,
+    seeds: SmallRng,
+    ticks: u64,
+    /// Ticks between two batches of sends, and of a bank's edits.
+    gather: (u64, u64),
+    zero: Time,
+    next_progress: Time,
+}
+
+impl Player {
+    /// `history` has the setting, the wallets and the opening books.
+    pub fn new(
+        (rpc, clock): (&Arc<Endpoints>, Clock),
+        banks: Banks,
+        workload: &Workload,
+        mut history: History,
+        news: Receiver<News>,
+        interrupted: Arc<AtomicBool>,
+    ) -> Self {
+        let mut seeds = SmallRng::seed_from_u64(workload.seed);
+        // Growing any of these under load would stall the generator.
+        let (txs, edits) = workload.most_arrivals();
+        let allocations = workload.population.allocations as usize;
+        history.txs.reserve(txs);
+        history.polls.reserve(txs * 2);
+        history.edits.reserve(edits + 2 * allocations);
+        let lines = 2 * allocations + edits + txs / 10;
+        history.statements = (1..=history.setting.banks.len())
+            .map(|rank| Vec::with_capacity(lines / (rank + 1)))
+            .collect();
+        Self {
+            wallets: Wallets::new(rpc, clock, &history, SmallRng::from_rng(&mut seeds)),
+            statements_reach: Time::MIN,
+            clock,
+            bad: BadAllocations::default(),
+            ticks: 0,
+            gather: (1, 5),
+            zero: Time::MAX,
+            next_progress: Time::MAX,
+            history,
+            banks,
+            news,
+            interrupted,
+            seeds,
+        }
+    }
+
+    /// Whether every transaction has an outcome, and every edit an answer.
+    pub fn is_answered(&self) -> bool {
+        self.wallets.counts.open == 0 && self.banks.unanswered == 0
+    }
+
+    /// Changes whenever a transaction is finalized or an edit is answered.
+    pub fn answers(&self) -> (usize, usize) {
+        (self.wallets.counts.finalized, self.banks.unanswered)
+    }
+
+    /// Sends what is waiting, sleeps to the next millisecond, and takes in what has arrived.
+    pub(super) fn tick(&mut self) -> Result<Time, Interrupted> {
+        self.ticks += 1;
+        let began = self.clock.now();
+        if self.ticks.is_multiple_of(self.gather.0) {
+            self.wallets.flush_sends(&mut self.history, began);
+        }
+        if self.ticks.is_multiple_of(self.gather.1) {
+            self.banks.flush(&self.history);
+        }
+        if self.ticks.is_multiple_of(POLL_TICKS) {
+            self.wallets.flush_polls(&self.history);
+        }
+        std::thread::sleep(Time::from_ms(began.ms()) + TICK - self.clock.now());
+
+        let now = self.clock.now();
+        self.wallets.receive(&mut self.history, now);
+        self.banks.receive(&mut self.history, now);
+        self.take_news();
+        if now >= self.next_progress {
+            self.show_progress(now);
+        }
+        if self.interrupted.load(Relaxed) { Err(Interrupted) } else { Ok(self.clock.now()) }
+    }
+
+    /// Ticks until `done`, or until `deadline`. Returns whether it is done.
+    pub fn wait(
+        &mut self,
+        deadline: Time,
+        done: impl Fn(&Self) -> bool,
+    ) -> Result<bool, Interrupted> {
+        while !done(self) {
+            if self.tick()? >= deadline {
+                return Ok(done(self));
+            }
+        }
+        Ok(true)
+    }
+
+    fn take_news(&mut self) {
+        let history = &mut self.history;
+        for news in self.news.try_iter() {
+            match news {
+                News::Finalized { seen, outcomes } => {
+                    self.wallets.finalized(history, seen, &outcomes)
+                }
+                News::Report(report) => history.reports.push(report),
+                News::Refusing { seen, refusal } => self.wallets.refusing(history, seen, &refusal),
+                News::Head(read) => history.heads.push(read),
+                News::Updates { bank, seen, updates } => {
+                    self.banks.read_statement(history, bank, seen, updates);
+                }
+                News::StatementsReach(time) => self.statements_reach = time,
+                News::Trouble(text) => history.note(&text, 1),
+            }
+        }
+        for LegEnd { allocation, released, drawn } in self.wallets.leg_ends.drain(..) {
+            self.banks.allocations.update(allocation, |known| {
+                known.claimed -= u32::from(released);
+                known.units = known.units.saturating_sub(drawn.into());
+            });
+        }
+    }
+
+    fn show_progress(&mut self, now: Time) {
+        let every_s = if std::io::stderr().is_terminal() { 2 } else { 10 };
+        self.next_progress = self.next_progress + Duration::from_secs(every_s);
+        let Counts { open, finalized, refused } = self.wallets.counts;
+        eprintln!(
+            "{:>5} s  head {:<5} finalized {finalized:<9} refused {refused:<7} open {open:<8} edits waiting {}",
+            (now - self.zero).as_secs(),
+            self.history.heads.last().map_or(0, |head| head.number),
+            self.banks.unanswered,
+        );
+    }
+
+    /// Plays every phase from time `zero`.
+    pub fn play(&mut self, workload: &Workload, zero: Time) -> Result<(), Interrupted> {
+        self.wait(zero, |_| false)?;
+        (self.zero, self.next_progress) = (zero, zero);
+        let (mut start, mut before) = (zero, None);
+        for phase in &workload.phases {
+            self.play_phase(phase, before, start)?;
+            (start, before) = (start + phase.duration, Some(&phase.load));
+        }
+        Ok(())
+    }
+
+    fn play_phase(
+        &mut self,
+        phase: &Phase,
+        before: Option<&Load>,
+        start: Time,
+    ) -> Result<(), Interrupted> {
+        let load = &phase.load;
+        let wallets = self.history.wallets.len() as u32;
+        let mut arrivals = Arrivals::new(phase, before, wallets, &mut self.seeds);
+        self.wallets.polls_per_s = load.polls_per_s;
+        self.banks.allocations.set_exponent(load.allocation_zipf);
+        // A request costs far more than a call, so a busy client gathers for longer.
+        self.gather = (
+            if load.tx_per_s > 10_000.0 { 2 } else { 1 },
+            if load.edits_per_s > 4_000.0 { 8 } else { 2 },
+        );
+        let edit_bank = load.edit_bank.checked_sub(1).map(|bank| bank as BankId);
+        let (mut batch, mut now) = (Vec::new(), self.clock.now());
+        loop {
+            let mut room = (MAX_ARRIVALS_PER_TICK, MAX_ARRIVALS_PER_TICK);
+            while room.0 > 0 && arrivals.next_send(now - start, &mut batch) {
+                batch.iter().for_each(|planned| self.pay(planned, start, now));
+                room.0 -= 1;
+            }
+            while room.1 > 0
+                && let Some(edit) = arrivals.next_edit(now - start)
+            {
+                if !self.banks.play(&mut self.history, edit, edit_bank, start + edit.at) {
+                    self.history.skipped_edits.push(start + edit.at);
+                }
+                room.1 -= 1;
+            }
+            if now - start >= phase.duration && room.0 > 0 && room.1 > 0 {
+                return Ok(());
+            }
+            now = self.tick()?;
+        }
+    }
+
+    fn pay(&mut self, planned: &Planned, start: Time, now: Time) {
+        let Banks { allocations, rng, .. } = &mut self.banks;
+        let payment = match planned.intent {
+            Intent::Native { to } => Payment::Native { to },
+            Intent::Token { to } => Payment::Token { to },
+            Intent::BadLeg(why) => {
+                let allocation = *self.bad[why as usize].choose(rng).expect("set-up made some");
+                Payment::Leg { allocation, bad: Some(why) }
+            }
+            Intent::GoodLeg { otherwise } => match allocations.claim(rng) {
+                Some(allocation) => Payment::Leg { allocation, bad: None },
+                None => {
+                    self.history.legs_without_allocation += 1;
+                    Payment::Native { to: otherwise }
+                }
+            },
+        };
+        let times = (start + planned.at, now);
+        self.wallets.pay(&mut self.history, (planned.sender, payment), times, planned.resend);
+    }
+
+    /// Waits until every transaction has an outcome and every edit has taken effect.
+    pub fn drain(&mut self, deadline: Time) -> Result<(), Interrupted> {
+        self.wait(deadline, Self::is_answered)?;
+        let now = self.clock.now();
+        self.wait(deadline, |this| {
+            this.statements_reach > now && this.banks.allocations.closing() == 0
+        })?;
+        Ok(())
+    }
+
+    /// Asks whether each send in doubt was accepted after all, and if so waits for its outcome.
+    /// Also asks again about a sample of the rest, and returns that sample.
+    pub fn resolve_doubts(&mut self, deadline: Time) -> Result<Vec<TxId>, Interrupted> {
+        let mut by_fate: [Vec<TxId>; 3] = Default::default();
+        for (id, fate) in (0..).zip(self.history.fates()) {
+            match fate {
+                Fate::NotAccepted(_) if self.history.tx(id).in_doubt => self.wallets.inquire(id),
+                Fate::NotAccepted(_) => by_fate[0].push(id),
+                Fate::Finalized { .. } => by_fate[1].push(id),
+                Fate::Refused { .. } => by_fate[2].push(id),
+                Fate::Open => {}
+            }
+        }
+        let chosen: Vec<_> = by_fate.into_iter().flat_map(|ids| sample(ids, SAMPLE_SIZE)).collect();
+        chosen.iter().for_each(|&id| self.wallets.inquire(id));
+        let patience = deadline.max(self.clock.now() + Duration::from_secs(30));
+        self.history.doubts_resolved = self.wait(patience, |this| !this.wallets.is_inquiring())?;
+        self.drain(deadline)?;
+        self.next_progress = Time::MAX;
+        Ok(chosen)
+    }
+}

@@ -1,0 +1,457 @@
+//! The wallets: they sign, send, poll, and learn how each transaction ended.
+
+use std::{sync::Arc, time::Duration};
+
+use alloy_consensus::TxEip1559;
+use alloy_primitives::{B256, Bytes, U64, U256, hex, keccak256};
+use alloy_sol_types::SolCall;
+use hashbrown::HashTable;
+use kestrel_protocol::{Reason, TxHash, gateway};
+use rand::{Rng, rngs::SmallRng};
+use rand_distr::Exp1;
+use serde::Deserialize;
+
+use super::{Signer, nonces::Nonces, timers::Timers};
+use crate::{
+    client::{
+        Endpoints, Heard, Lane, Outbox, RpcError,
+        feeds::{Outcomes, Refusal},
+    },
+    history::{
+        AllocationId, Answer, Block, Clock, DoorRefusal, History, Inclusion, Payment, Poll, Resend,
+        Status, Time, Tx, TxId, WalletId,
+    },
+};
+
+const RESEND_DELAY: Duration = Duration::from_secs(1);
+/// Beyond this many waiting queries, new ones are skipped and counted.
+const MAX_WAITING_POLLS: usize = 100_000;
+const REVERTED: u32 = 1 << 31;
+
+alloy_sol_types::sol! { function transfer(address to, uint256 amount); }
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct StatusReply {
+    status: Stage,
+    block_number: Option<U64>,
+    reason: Option<Reason>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Stage {
+    Accepted,
+    Proposed,
+    Refusing,
+    Unknown,
+    Finalized,
+    Refused,
+}
+
+/// What a wallet keeps about a transaction, besides the history.
+#[derive(Clone, Copy, Default)]
+struct Tracked {
+    resend: bool,
+    /// The wallet is waiting for it.
+    open: bool,
+    /// Its leg, if any, has a unit claimed.
+    claims: bool,
+    /// The wallet has heard of a refusal, even a provisional one.
+    given_up: bool,
+    decided: bool,
+}
+
+enum Task {
+    Send(TxId),
+    Resend { tx: TxId, node: u16 },
+    Poll(TxId),
+}
+
+/// What a good leg's end means for its allocation.
+pub struct LegEnd {
+    pub allocation: AllocationId,
+    pub released: bool,
+    pub drawn: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub open: usize,
+    pub finalized: usize,
+    pub refused: usize,
+}
+
+pub struct Wallets {
+    pub counts: Counts,
+    pub polls_per_s: f64,
+    pub leg_ends: Vec<LegEnd>,
+    signer: Signer,
+    nonces: Nonces,
+    tracked: Vec<Tracked>,
+    by_hash: HashTable<TxId>,
+    timers: Timers<Task>,
+    rng: SmallRng,
+    sends: Outbox<B256>,
+    resends: Outbox<B256>,
+    polls: Outbox<StatusReply>,
+    /// Status queries that must be answered.
+    inquiries: Outbox<StatusReply>,
+}
+
+fn bucket(hash: &TxHash) -> u64 {
+    u64::from_le_bytes(hash.as_chunks().0[0])
+}
+
+impl Wallets {
+    pub fn new(rpc: &Arc<Endpoints>, clock: Clock, history: &History, rng: SmallRng) -> Self {
+        let lane = |max_requests, persistent, is_definite| Lane {
+            token: None,
+            max_requests,
+            persistent,
+            is_definite,
+        };
+        let refuses: fn(&RpcError) -> bool = |e| e.is_verdict() || e.code == RpcError::BUSY;
+        Self {
+            counts: Counts::default(),
+            polls_per_s: 0.0,
+            leg_ends: Vec::new(),
+            signer: Signer::default(),
+            nonces: Nonces::new(&history.nonces),
+            tracked: Vec::with_capacity(history.txs.capacity()),
+            by_hash: HashTable::with_capacity(history.txs.capacity()),
+            timers: Timers::default(),
+            rng,
+            sends: Outbox::new(rpc.clone(), lane(256, true, refuses), clock),
+            resends: Outbox::new(rpc.clone(), lane(32, true, refuses), clock),
+            polls: Outbox::new(rpc.clone(), lane(32, false, |_| false), clock),
+            inquiries: Outbox::new(rpc.clone(), lane(8, true, |_| false), clock),
+        }
+    }
+
+    /// Gives a payment its nonce now, and sends it at `scheduled`.
+    pub fn pay(
+        &mut self,
+        history: &mut History,
+        (sender, payment): (WalletId, Payment),
+        (scheduled, now): (Time, Time),
+        resend: bool,
+    ) {
+        let id = history.txs.len() as TxId;
+        history.txs.push(Tx {
+            hash: TxHash::ZERO,
+            sender,
+            nonce: self.nonces.take(sender, id),
+            payment,
+            scheduled,
+            sent: None,
+            answer: None,
+            in_doubt: false,
+            refusing: None,
+        });
+        self.tracked.push(Tracked { resend, open: true, claims: true, ..Default::default() });
+        self.counts.open += 1;
+        if scheduled <= now {
+            self.sends.push(id, None);
+        } else {
+            self.timers.set(scheduled, Task::Send(id));
+        }
+    }
+
+    /// Asks for a transaction's status until some node tells it.
+    pub fn inquire(&mut self, tx: TxId) {
+        self.inquiries.push(tx, None);
+    }
+
+    pub fn is_inquiring(&self) -> bool {
+        !self.inquiries.is_idle()
+    }
+
+    pub fn flush_sends(&mut self, history: &mut History, now: Time) {
+        let mut raw = Vec::new();
+        self.sends.flush(|id, out| {
+            if history.tx(id).answer.is_some() || self.tracked[id as usize].decided {
+                return false;
+            }
+            write_send(&self.signer, history, id, &mut raw, out);
+            if history.tx(id).sent.is_none() {
+                let tx = &mut history.txs[id as usize];
+                (tx.hash, tx.sent) = (keccak256(&raw), Some(now));
+                let bucket_of = |&id: &TxId| bucket(&history.tx(id).hash);
+                self.by_hash.insert_unique(bucket_of(&id), id, bucket_of);
+            }
+            true
+        });
+        self.resends.flush(|id, out| {
+            write_send(&self.signer, history, id, &mut raw, out);
+            true
+        });
+    }
+
+    pub fn flush_polls(&mut self, history: &History) {
+        let write = |id, out: &mut Vec<u8>| {
+            write_call("kestrel_getTransactionStatus", history.tx(id).hash.as_slice(), out);
+            true
+        };
+        self.polls.flush(write);
+        self.inquiries.flush(write);
+    }
+
+    pub fn receive(&mut self, history: &mut History, now: Time) {
+        let mut sends = Vec::new();
+        self.sends.receive(|heard| sends.push(heard));
+        for heard in sends {
+            match heard {
+                Heard::Nothing { call, doubt } => history.txs[call as usize].in_doubt |= doubt,
+                Heard::Answer { call, node, at, result, .. } => {
+                    let answer = read_answer(history, call, result);
+                    self.answered(history, call, (at, answer), node);
+                }
+            }
+        }
+        self.resends.receive(|heard| {
+            if let Heard::Answer { call: tx, result, .. } = heard {
+                let answer = read_answer(history, tx, result);
+                history.resends.push(Resend { tx, answer });
+            }
+        });
+        self.receive_statuses(history);
+        while let Some(tasks) = self.timers.due(now) {
+            tasks.into_iter().for_each(|task| self.run(history, task, now));
+        }
+    }
+
+    fn receive_statuses(&mut self, history: &mut History) {
+        let (first, mut unanswered) = (history.polls.len(), 0);
+        let mut record = |heard| match heard {
+            Heard::Answer { call: tx, asked, result: Ok(reply), .. } => {
+                history.polls.push(Poll { tx, asked, status: read_status(reply) });
+            }
+            _ => unanswered += 1,
+        };
+        self.polls.receive(&mut record);
+        let inquiring = self.is_inquiring();
+        self.inquiries.receive(&mut record);
+        if unanswered > 0 {
+            history.note("a status query got no answer", unanswered);
+        }
+        for index in (first..history.polls.len()).filter(|_| inquiring) {
+            let Poll { tx, status, .. } = history.polls[index];
+            if status != Status::NeverAccepted && history.tx(tx).in_doubt {
+                self.answered(history, tx, (Time::MAX, Answer::Accepted), 0);
+            }
+        }
+    }
+
+    fn run(&mut self, history: &mut History, task: Task, now: Time) {
+        match task {
+            Task::Send(tx) => self.sends.push(tx, None),
+            Task::Resend { tx, node } => self.resends.push(tx, Some(node.into())),
+            Task::Poll(tx) if self.tracked[tx as usize].open => {
+                if self.polls.waiting() < MAX_WAITING_POLLS {
+                    self.polls.push(tx, None);
+                } else {
+                    history.note("a status query was skipped, as too many were waiting", 1);
+                }
+                self.poll_later(tx, now);
+            }
+            Task::Poll(_) => {}
+        }
+    }
+
+    fn poll_later(&mut self, tx: TxId, now: Time) {
+        let wait_s = self.rng.sample::<f64, _>(Exp1) / self.polls_per_s;
+        if let Ok(wait) = Duration::try_from_secs_f64(wait_s) {
+            // Rounding to 10 ms keeps the timers few.
+            self.timers.set(Time::from_ms(((now + wait).ms() + 5) / 10 * 10), Task::Poll(tx));
+        }
+    }
+
+    /// Takes the first definite answer, or an acceptance that corrects it.
+    fn answered(
+        &mut self,
+        history: &mut History,
+        id: TxId,
+        (at, answer): (Time, Answer),
+        node: usize,
+    ) {
+        let tx = &mut history.txs[id as usize];
+        if tx.answer.is_some() && (answer != Answer::Accepted || tx.accepted_at().is_some()) {
+            return;
+        }
+        tx.answer = Some((at, answer));
+        let tracked = self.tracked[id as usize];
+        if tracked.decided {
+            return;
+        }
+        if let Answer::NotAccepted(refusal) = answer {
+            self.counts.refused += 1;
+            self.close(history, id, false);
+            self.give_up(history, id, refusal == DoorRefusal::NonceTooLow);
+        } else if !tracked.open {
+            self.counts.refused -= 1;
+            self.counts.open += 1;
+            self.tracked[id as usize].open = true;
+        } else {
+            if tracked.resend {
+                let task = Task::Resend { tx: id, node: node as u16 };
+                self.timers.set(tx.sent.unwrap_or(at) + RESEND_DELAY, task);
+            }
+            self.poll_later(id, at);
+        }
+    }
+
+    fn close(&mut self, history: &History, id: TxId, drawn: bool) {
+        let tracked = &mut self.tracked[id as usize];
+        self.counts.open -= usize::from(std::mem::take(&mut tracked.open));
+        if let Payment::Leg { allocation, bad: None } = history.tx(id).payment {
+            let released = std::mem::take(&mut tracked.claims);
+            self.leg_ends.push(LegEnd { allocation, released, drawn });
+        }
+    }
+
+    /// Frees a refused transaction's nonce, unless another transaction has it.
+    fn give_up(&mut self, history: &History, id: TxId, nonce_taken: bool) {
+        let Tx { sender, nonce, .. } = *history.tx(id);
+        self.tracked[id as usize].given_up = true;
+        let holder = self.nonces.retaken_by(sender, nonce).unwrap_or(id);
+        if !nonce_taken && self.tracked[holder as usize].given_up {
+            self.nonces.vacate(sender, nonce);
+        }
+    }
+
+    fn find(&self, history: &History, hash: &TxHash) -> Option<TxId> {
+        self.by_hash.find(bucket(hash), |&id| history.tx(id).hash == *hash).copied()
+    }
+
+    pub fn refusing(&mut self, history: &mut History, seen: Time, refusal: &Refusal) {
+        let Some(id) = self.find(history, &refusal.hash) else { return };
+        if history.tx(id).refusing.is_none() {
+            history.txs[id as usize].refusing = Some(seen);
+            self.give_up(history, id, refusal.reason == Reason::NonceUsed.code());
+        }
+    }
+
+    pub fn finalized(&mut self, history: &mut History, seen: Time, outcomes: &Outcomes) {
+        let hashes = outcomes.included.as_chunks::<32>().0;
+        let gas = outcomes.gas_used.as_chunks().0.iter().map(|&gas| u32::from_be_bytes(gas));
+        let mut included = Vec::with_capacity(hashes.len());
+        for (hash, gas) in hashes.iter().zip(gas) {
+            let tx = self.find(history, hash.into());
+            included.push(Inclusion {
+                tx,
+                gas_used: gas & !REVERTED,
+                reverted: gas & REVERTED != 0,
+            });
+            if let Some(id) = tx {
+                self.decide(history, id, true);
+                self.nonces.finalize(history.tx(id).sender, history.tx(id).nonce);
+            }
+        }
+        let mut refused = Vec::new();
+        for Refusal { hash, reason } in &outcomes.refused {
+            let Some(id) = self.find(history, hash) else { continue };
+            refused.push((id, reason.parse().ok()));
+            self.decide(history, id, false);
+            self.give_up(history, id, false);
+        }
+        let (number, times) = (outcomes.number.to(), outcomes.times);
+        history.blocks.push(Block { number, seen, included, refused, times });
+    }
+
+    fn decide(&mut self, history: &History, id: TxId, finalized: bool) {
+        let tracked = &mut self.tracked[id as usize];
+        if !std::mem::replace(&mut tracked.decided, true) {
+            // If it is not open, it was counted when one copy was turned away.
+            self.counts.refused =
+                self.counts.refused + usize::from(!finalized) - usize::from(!tracked.open);
+            self.counts.finalized += usize::from(finalized);
+            self.close(history, id, finalized);
+        }
+    }
+}
+
+fn read_answer(
+    history: &mut History,
+    tx: TxId,
+    result: Result<Option<B256>, Box<RpcError>>,
+) -> Answer {
+    let error = match result {
+        Ok(hash) if hash == Some(history.tx(tx).hash) => return Answer::Accepted,
+        Ok(_) => return Answer::WrongHash,
+        Err(error) => error,
+    };
+    Answer::NotAccepted(match error.reason() {
+        Some("refused") => return Answer::Accepted,
+        // What other Ethereum nodes say to a resend.
+        None if error.message.contains("already") => return Answer::Accepted,
+        Some("busy") => DoorRefusal::Busy,
+        Some("nonce_too_low") => DoorRefusal::NonceTooLow,
+        Some("insufficient_funds") => DoorRefusal::InsufficientFunds,
+        Some("underpriced") => DoorRefusal::Underpriced,
+        reason => {
+            history
+                .note(&format!("a send was turned away: {}", reason.unwrap_or(&error.message)), 1);
+            DoorRefusal::Other
+        }
+    })
+}
+
+fn read_status(reply: Option<StatusReply>) -> Status {
+    let Some(StatusReply { status, block_number, reason }) = reply else {
+        return Status::NeverAccepted;
+    };
+    match status {
+        Stage::Accepted | Stage::Proposed | Stage::Refusing | Stage::Unknown => Status::Open,
+        Stage::Finalized => {
+            Status::Finalized { block: block_number.unwrap_or_default().saturating_to() }
+        }
+        Stage::Refused => Status::Refused { reason },
+    }
+}
+
+fn unsigned(history: &History, id: TxId) -> TxEip1559 {
+    let (tx, setting) = (history.tx(id), &history.setting);
+    let amount = setting.transfer_amount(id);
+    let (to, value, gas_limit, input) = match tx.payment {
+        Payment::Native { to } => (history.wallets[to as usize], amount, 21_000, Bytes::new()),
+        Payment::Token { to } => {
+            let call =
+                transferCall { to: history.wallets[to as usize], amount: U256::from(amount) };
+            (setting.token, 0, 60_000, call.abi_encode().into())
+        }
+        Payment::Leg { .. } => {
+            let leg = history.leg(id).expect("the payment is a leg");
+            let (reference_, allocation) = (setting.reference(id), leg.allocation);
+            let call = gateway::withdrawCall { reference_, allocation, recipient: leg.recipient };
+            (gateway::ADDRESS, leg.amount, 100_000, call.abi_encode().into())
+        }
+    };
+    TxEip1559 {
+        chain_id: setting.chain_id,
+        nonce: tx.nonce,
+        gas_limit,
+        max_fee_per_gas: setting.gas_price.into(),
+        max_priority_fee_per_gas: setting.gas_price.into(),
+        to: to.into(),
+        value: U256::from(value),
+        access_list: Default::default(),
+        input,
+    }
+}
+
+fn write_send(signer: &Signer, history: &History, id: TxId, raw: &mut Vec<u8>, out: &mut Vec<u8>) {
+    signer.sign(history.tx(id).sender.into(), &unsigned(history, id), raw);
+    write_call("eth_sendRawTransaction", raw, out);
+}
+
+/// Writes a call whose one parameter is `bytes`.
+fn write_call(method: &str, bytes: &[u8], out: &mut Vec<u8>) {
+    for part in [r#""method":""#, method, r#"","params":["0x"#] {
+        out.extend_from_slice(part.as_bytes());
+    }
+    let start = out.len();
+    out.resize(start + 2 * bytes.len(), 0);
+    hex::encode_to_slice(bytes, &mut out[start..]).expect("there is room for every digit");
+    out.extend_from_slice(br#""]"#);
+}

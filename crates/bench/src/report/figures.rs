@@ -1,0 +1,299 @@
+//! The report, as `--json` saves it. `docs/workloads.md` defines each field.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use rayon::prelude::*;
+use serde::Serialize;
+use strum::VariantArray;
+
+use super::{
+    Spread,
+    edits::{self, EditFigures},
+    refusals::{self, Class, Refusal},
+    spread::worst_window,
+    stages::{self, Stage},
+};
+use crate::{
+    check::Violation,
+    faults::Event,
+    history::{Fate, History, Payment, Time, Tx},
+    usage::Usage,
+    workload::Workload,
+};
+
+const FORMAT_VERSION: u32 = 1;
+const MAX_EXAMPLES: usize = 5;
+
+/// What is known of a run besides its history.
+pub struct Conditions {
+    pub zero: Time,
+    pub usage: Usage,
+    pub faults: Vec<Event>,
+    pub invalid: Vec<String>,
+    pub caveats: Vec<String>,
+}
+
+impl Conditions {
+    pub fn at(zero: Time) -> Self {
+        Self { zero, usage: Usage::default(), faults: vec![], invalid: vec![], caveats: vec![] }
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Report {
+    pub version: u32,
+    /// False for a run against another kind of node, which makes none of the promises.
+    pub checked: bool,
+    pub violations: Vec<Violation>,
+    /// Why the run does not show what its workload asks for.
+    pub invalid: Vec<String>,
+    pub caveats: Vec<String>,
+    pub floor_s: f64,
+    #[serde(flatten)]
+    pub run: Figures,
+    pub phases: Vec<Figures>,
+    pub blocks_committed: usize,
+    pub proofs_per_block: f64,
+    pub max_commit_gap_s: f64,
+    #[serde(flatten)]
+    pub usage: Usage,
+    pub wait_breakdown: Vec<Stage>,
+    pub unexplained_examples: Vec<String>,
+    pub legs_without_allocation: u64,
+    pub status_queries: usize,
+    pub resends: usize,
+    pub sends_in_doubt: usize,
+    pub faults: Vec<Event>,
+    pub notes: BTreeMap<String, u64>,
+}
+
+/// The figures of what was scheduled in one phase, or in the whole run.
+#[derive(Clone, Debug, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Figures {
+    pub duration_s: f64,
+    pub offered: usize,
+    pub accepted: usize,
+    pub finalized: usize,
+    /// Refused by a block.
+    pub refused: usize,
+    pub not_accepted: usize,
+    pub unexplained_refusals: usize,
+    pub open: usize,
+    pub legs_settled: usize,
+    pub offered_per_s: f64,
+    pub finalized_per_s: f64,
+    /// The pace of the blocks themselves, which a backlog worked off in the drain does not raise.
+    pub committed_per_s: f64,
+    pub edits_per_s: f64,
+    pub p50_s: f64,
+    pub p99_s: f64,
+    pub max_s: f64,
+    pub worst_window_p99_s: f64,
+    /// From the start of the phase or run.
+    pub worst_window_start_s: usize,
+    pub accept_p99_s: f64,
+    pub refusing_p99_s: f64,
+    pub edit_answer_p99_s: f64,
+    pub revoke_p99_s: f64,
+    pub legs: Spread,
+    pub accept: Spread,
+    pub refusing: Spread,
+    pub refusals: BTreeMap<Class, RefusalFigures>,
+    pub edits: EditFigures,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct RefusalFigures {
+    #[serde(flatten)]
+    pub time: Spread,
+    pub reasons: BTreeMap<&'static str, usize>,
+}
+
+/// What the figures of every span are computed from.
+struct Facts<'a> {
+    history: &'a History,
+    floor: Duration,
+    fates: Vec<Fate>,
+    completions: Vec<Option<Time>>,
+    refusals: Vec<Refusal>,
+}
+
+impl Report {
+    pub fn new(
+        workload: &Workload,
+        history: &History,
+        violations: Option<Vec<Violation>>,
+        Conditions { zero, usage, faults, invalid, caveats }: Conditions,
+    ) -> Self {
+        let (fates, completions) = (history.fates(), edits::completions(history));
+        let refusals = refusals::classify(history, &fates, &completions);
+        let facts = Facts { history, floor: workload.floor(), fates, completions, refusals };
+
+        // A shuffled batch may run just past the last phase, and counts in it.
+        let mut spans = vec![(zero..Time::MAX, workload.duration())];
+        let mut start = zero;
+        for (index, phase) in workload.phases.iter().enumerate() {
+            let is_last = index + 1 == workload.phases.len();
+            spans.push((
+                start..if is_last { Time::MAX } else { start + phase.duration },
+                phase.duration,
+            ));
+            start = start + phase.duration;
+        }
+        let mut phases: Vec<_> =
+            spans.par_iter().map(|(sent, length)| facts.figures(sent, *length)).collect();
+        let blocks_committed = history.blocks.len().max(history.commits.len());
+        Self {
+            version: FORMAT_VERSION,
+            floor_s: workload.floor().as_secs_f64(),
+            run: phases.remove(0),
+            proofs_per_block: usage.proofs_started as f64 / blocks_committed.max(1) as f64,
+            max_commit_gap_s: longest_commit_gap(history).as_secs_f64(),
+            wait_breakdown: stages::breakdown(history),
+            unexplained_examples: facts.unexplained_examples(),
+            legs_without_allocation: history.legs_without_allocation,
+            status_queries: history.polls.len(),
+            resends: history.resends.len(),
+            sends_in_doubt: history.txs.iter().filter(|tx| tx.in_doubt).count(),
+            notes: history.notes.clone(),
+            checked: violations.is_some(),
+            violations: violations.unwrap_or_default(),
+            invalid,
+            caveats,
+            phases,
+            blocks_committed,
+            usage,
+            faults,
+        }
+    }
+
+    /// Whether every promise held, in a run that was played as written.
+    pub fn passed(&self) -> bool {
+        self.violations.is_empty() && self.invalid.is_empty()
+    }
+}
+
+/// The longest time between first hearing of one commit and of the next, from either ledger. It
+/// ends with the last outcome: after that the chain has nothing to do.
+fn longest_commit_gap(history: &History) -> Duration {
+    let last_busy = history.blocks.iter().rposition(|block| block.ours().next().is_some());
+    let heard = history.blocks[..last_busy.map_or(0, |last| last + 1)].iter().map(|block| {
+        let read =
+            history.heads.get(history.heads.partition_point(|read| read.number < block.number));
+        read.map_or(block.seen, |read| read.answered.min(block.seen))
+    });
+    heard
+        .clone()
+        .zip(heard.skip(1))
+        .map(|(earlier, later)| later - earlier)
+        .max()
+        .unwrap_or_default()
+}
+
+impl Facts<'_> {
+    fn figures(&self, sent: &Range<Time>, length: Duration) -> Figures {
+        let txs = || {
+            self.history.txs.iter().zip(&self.fates).filter(|(tx, _)| sent.contains(&tx.scheduled))
+        };
+        let count = |wanted: fn(&Fate) -> bool| txs().filter(|(_, fate)| wanted(fate)).count();
+        let waits = || txs().filter_map(|(tx, fate)| Some((tx, self.wait(tx, fate)?)));
+
+        let mut by_second = vec![Vec::new(); length.as_secs_f64().ceil() as usize];
+        let last_second = by_second.len() - 1;
+        for (tx, wait) in waits() {
+            by_second[last_second.min((tx.scheduled - sent.start).as_secs() as usize)].push(wait);
+        }
+        let (worst_window_start_s, worst_window_p99_s) = worst_window(&by_second);
+        let all: Spread = by_second.into_iter().flatten().collect();
+        let legs = waits().filter(|(tx, _)| matches!(tx.payment, Payment::Leg { .. }));
+        let legs: Spread = legs.map(|(_, wait)| wait).collect();
+        let accepted = txs().filter_map(|(tx, _)| Some((tx.accepted_at()?, tx.scheduled)));
+        let accept: Spread =
+            accepted.filter(|(at, _)| *at < Time::MAX).map(|(at, from)| at - from).collect();
+
+        let refused =
+            || self.refusals.iter().filter(|r| sent.contains(&self.history.tx(r.tx).scheduled));
+        // A bad leg that was never reported `refusing` counts with its final refusal.
+        let refusing = refused().filter(|refusal| refusal.class == Class::Bad).map(|refusal| {
+            let tx = self.history.tx(refusal.tx);
+            tx.refusing.unwrap_or(refusal.at) - tx.scheduled
+        });
+        let refusing: Spread = refusing.collect();
+        let of_class =
+            |&class: &Class| (class, self.refusal_figures(refused().filter(|r| r.class == class)));
+        let refusals: BTreeMap<_, _> = Class::VARIANTS.iter().map(of_class).collect();
+        let edits = EditFigures::new(self.history, &self.completions, sent);
+
+        let (offered, not_accepted) =
+            (count(|_| true), count(|fate| matches!(fate, Fate::NotAccepted(_))));
+        let unanswered =
+            txs().filter(|(tx, fate)| **fate == Fate::Open && tx.answer.is_none()).count();
+        let per_s = |count: usize| count as f64 / length.as_secs_f64();
+        Figures {
+            duration_s: length.as_secs_f64(),
+            accepted: offered - not_accepted - unanswered,
+            finalized: all.count,
+            refused: count(|fate| matches!(fate, Fate::Refused { .. })),
+            unexplained_refusals: refusals[&Class::Unexplained].time.count,
+            open: count(|fate| *fate == Fate::Open),
+            legs_settled: legs.count,
+            offered_per_s: per_s(offered),
+            finalized_per_s: per_s(all.count),
+            committed_per_s: self
+                .commit_rate(sent.start + self.floor..sent.start + self.floor + length),
+            edits_per_s: per_s(edits.answered.count),
+            p50_s: all.p50_s,
+            p99_s: all.p99_s,
+            max_s: all.max_s,
+            accept_p99_s: accept.p99_s,
+            refusing_p99_s: refusing.p99_s,
+            edit_answer_p99_s: edits.answered.p99_s,
+            revoke_p99_s: edits.revocations.p99_s,
+            offered,
+            not_accepted,
+            worst_window_p99_s,
+            worst_window_start_s,
+            legs,
+            accept,
+            refusing,
+            refusals,
+            edits,
+        }
+    }
+
+    /// Transactions a second, between the first block and the last that were seen in this span.
+    fn commit_rate(&self, seen: Range<Time>) -> f64 {
+        let blocks: Vec<_> =
+            self.history.blocks.iter().filter(|block| seen.contains(&block.seen)).collect();
+        let [first, .., last] = blocks[..] else { return 0.0 };
+        let count: usize = blocks[1..].iter().map(|block| block.ours().count()).sum();
+        count as f64 / (last.seen - first.seen).as_secs_f64().max(1e-3)
+    }
+
+    /// From the scheduled send to final, for a finalized transaction.
+    fn wait(&self, tx: &Tx, fate: &Fate) -> Option<Duration> {
+        let Fate::Finalized { block, .. } = *fate else { return None };
+        Some(self.history.blocks[block as usize].seen - tx.scheduled)
+    }
+
+    fn refusal_figures<'r>(&self, refusals: impl Iterator<Item = &'r Refusal>) -> RefusalFigures {
+        let mut reasons = BTreeMap::new();
+        let times = refusals.map(|refusal| {
+            *reasons.entry(refusal.reason).or_default() += 1;
+            refusal.at - self.history.tx(refusal.tx).scheduled
+        });
+        RefusalFigures { time: times.collect(), reasons }
+    }
+
+    fn unexplained_examples(&self) -> Vec<String> {
+        let unexplained =
+            self.refusals.iter().filter(|refusal| refusal.class == Class::Unexplained);
+        let describe = |refusal: &Refusal| {
+            let Tx { hash, sender, nonce, payment, .. } = self.history.tx(refusal.tx);
+            format!("{hash} (wallet {sender}, nonce {nonce}, {payment:?}): {}", refusal.reason)
+        };
+        unexplained.take(MAX_EXAMPLES).map(describe).collect()
+    }
+}

@@ -1,0 +1,11 @@
+//! A run's figures, computed from its [`History`](crate::history::History).
+
+mod edits;
+mod figures;
+mod refusals;
+mod spread;
+mod stages;
+mod text;
+
+pub use figures::{Conditions, Figures, Report};
+pub use spread::Spread;

@@ -1,0 +1,230 @@
+//! Puts each refusal in a class. A refusal is explained only by evidence in the history.
+
+use std::{collections::HashMap, time::Duration};
+
+use kestrel_protocol::Reason;
+use serde::Serialize;
+
+use crate::{
+    history::{AllocationId, DoorRefusal, Fate, History, Payment, Time, Tx, TxId, WalletId},
+    workload::{BadLeg, EditKind},
+};
+
+/// How far Harrowgate's clock may run ahead of the generator's.
+const CLOCK_SKEW: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::VariantArray)]
+#[serde(rename_all = "camelCase")]
+pub enum Class {
+    Bad,
+    Overtaken,
+    Behind,
+    Unexplained,
+}
+
+pub struct Refusal {
+    pub tx: TxId,
+    pub class: Class,
+    pub reason: &'static str,
+    /// When it was final, or turned away.
+    pub at: Time,
+}
+
+/// A nonce that a refusal left unused.
+struct Gap {
+    nonce: u64,
+    refusals: u32,
+    /// When the transaction that finally used it was accepted.
+    filled: Option<Time>,
+    /// When this gap and all the wallet's lower ones were filled.
+    all_filled: Time,
+}
+
+struct Evidence<'a> {
+    history: &'a History,
+    /// Harmful edits that Harrowgate took: kind, scheduled time, and time of completion.
+    harm: HashMap<AllocationId, Vec<(EditKind, Time, Time)>>,
+    /// In nonce order.
+    gaps: HashMap<WalletId, Vec<Gap>>,
+}
+
+pub fn classify(history: &History, fates: &[Fate], completions: &[Option<Time>]) -> Vec<Refusal> {
+    let mut harm = HashMap::<_, Vec<_>>::new();
+    for (edit, done) in history.edits.iter().zip(completions) {
+        if edit.kind.is_harmful() && edit.was_taken() {
+            let entry = (edit.kind, edit.scheduled, done.unwrap_or(Time::MAX));
+            harm.entry(edit.allocation).or_default().push(entry);
+        }
+    }
+    let evidence = Evidence { history, harm, gaps: gaps(history, fates) };
+    let refusal = |((id, tx), fate): ((TxId, &Tx), &Fate)| {
+        let (class, reason, at) = match *fate {
+            Fate::Refused { block, reason } => {
+                let at = history.blocks[block as usize].seen;
+                let class = reason.map_or(Class::Unexplained, |why| evidence.class(tx, why, at));
+                (class, reason.map_or("unknown", Reason::code), at)
+            }
+            Fate::NotAccepted(why) => {
+                let reused = why == DoorRefusal::NonceTooLow && evidence.shares_nonce(tx);
+                (if reused { Class::Behind } else { Class::Unexplained }, why.into(), tx.answer?.0)
+            }
+            Fate::Finalized { .. } | Fate::Open => return None,
+        };
+        Some(Refusal { tx: id, class, reason, at })
+    };
+    (0..).zip(&history.txs).zip(fates).filter_map(refusal).collect()
+}
+
+fn gaps(history: &History, fates: &[Fate]) -> HashMap<WalletId, Vec<Gap>> {
+    let txs = || history.txs.iter().zip(fates);
+    // A provisional refusal makes a wallet go back too, even if it does not stand.
+    let given_up = txs().filter(|(tx, fate)| {
+        matches!(fate, Fate::Refused { .. } | Fate::NotAccepted(_)) || tx.refusing.is_some()
+    });
+    let mut nonces: Vec<_> = given_up.map(|(tx, _)| (tx.sender, tx.nonce)).collect();
+    nonces.sort_unstable();
+    let mut gaps = HashMap::<WalletId, Vec<Gap>>::new();
+    for same in nonces.chunk_by(PartialEq::eq) {
+        let ((wallet, nonce), refusals) = (same[0], same.len() as u32);
+        gaps.entry(wallet).or_default().push(Gap {
+            nonce,
+            refusals,
+            filled: None,
+            all_filled: Time::MAX,
+        });
+    }
+    for (tx, _) in txs().filter(|(_, fate)| matches!(fate, Fate::Finalized { .. })) {
+        if let Some(gaps) = gaps.get_mut(&tx.sender)
+            && let Ok(index) = gaps.binary_search_by_key(&tx.nonce, |gap| gap.nonce)
+        {
+            gaps[index].filled = Some(tx.accepted_at().unwrap_or(Time::MAX));
+        }
+    }
+    for gaps in gaps.values_mut() {
+        let mut latest = Time::MIN;
+        for gap in gaps {
+            latest = latest.max(gap.filled.unwrap_or(Time::MAX));
+            gap.all_filled = latest;
+        }
+    }
+    gaps
+}
+
+impl Evidence<'_> {
+    fn class(&self, tx: &Tx, reason: Reason, at: Time) -> Class {
+        let (class, explained) = match (reason, tx.payment) {
+            (Reason::EarlierTransactionRefused | Reason::NonceGap, _) => {
+                (Class::Behind, self.was_behind_a_gap(tx))
+            }
+            (Reason::NonceUsed, _) => (Class::Behind, self.shares_nonce(tx)),
+            (_, Payment::Leg { bad: Some(why), .. }) => {
+                (Class::Bad, reason == reason_for(why) || reason == Reason::DropBudgetSpent)
+            }
+            (_, Payment::Leg { allocation, bad: None }) => {
+                (Class::Overtaken, self.was_overtaken(allocation, reason, tx.scheduled, at))
+            }
+            _ => (Class::Unexplained, false),
+        };
+        if explained { class } else { Class::Unexplained }
+    }
+
+    fn gaps_of(&self, tx: &Tx) -> &[Gap] {
+        self.gaps.get(&tx.sender).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether a lower nonce was refused, and not yet made good when this one was signed.
+    fn was_behind_a_gap(&self, tx: &Tx) -> bool {
+        let gaps = self.gaps_of(tx);
+        let lower = &gaps[..gaps.partition_point(|gap| gap.nonce < tx.nonce)];
+        lower.last().is_some_and(|gap| gap.all_filled >= tx.sent.unwrap_or(tx.scheduled))
+    }
+
+    /// A wallet signs a nonce twice only after a refusal.
+    fn shares_nonce(&self, tx: &Tx) -> bool {
+        let gaps = self.gaps_of(tx);
+        let own = gaps.binary_search_by_key(&tx.nonce, |gap| gap.nonce).map(|index| &gaps[index]);
+        own.is_ok_and(|gap| gap.refusals > 1 || gap.filled.is_some())
+    }
+
+    /// Whether something that gives this reason happened while the leg was in flight.
+    fn was_overtaken(
+        &self,
+        allocation: AllocationId,
+        reason: Reason,
+        sent: Time,
+        at: Time,
+    ) -> bool {
+        let cause = match reason {
+            Reason::AllocationRevoked => EditKind::Revoke,
+            Reason::AllocationInsufficient => EditKind::Reduce,
+            Reason::AllocationNotAccepted => EditKind::WithdrawAcceptance,
+            Reason::AllocationExpired => {
+                let expires = self.history.allocations[allocation as usize].expires;
+                return expires.is_some_and(|expires| expires <= at + CLOCK_SKEW);
+            }
+            _ => return false,
+        };
+        let mut edits = self.harm.get(&allocation).into_iter().flatten();
+        edits.any(|&(kind, began, done)| kind == cause && began <= at && done >= sent)
+    }
+}
+
+fn reason_for(why: BadLeg) -> Reason {
+    match why {
+        BadLeg::Missing => Reason::AllocationMissing,
+        BadLeg::Revoked => Reason::AllocationRevoked,
+        BadLeg::Unaccepted => Reason::AllocationNotAccepted,
+        BadLeg::Expired => Reason::AllocationExpired,
+        BadLeg::Overdrawn => Reason::AllocationInsufficient,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        check::tests::{BAD_LEG, BEHIND, BUSY, SECOND_LEG, at, honest},
+        report::edits::completions,
+    };
+
+    fn class_of(tx: TxId, change: impl FnOnce(&mut History)) -> Class {
+        let mut history = honest();
+        change(&mut history);
+        let refusals = classify(&history, &history.fates(), &completions(&history));
+        refusals.iter().find(|refusal| refusal.tx == tx).unwrap().class
+    }
+
+    fn refuse_second_leg(history: &mut History, reason: Reason) {
+        history.blocks[0].included.pop();
+        history.blocks[1].refused.push((SECOND_LEG, Some(reason)));
+    }
+
+    #[test]
+    fn overload_and_a_wrong_reason_are_unexplained() {
+        assert_eq!(class_of(BUSY, |_| ()), Class::Unexplained);
+        assert_eq!(class_of(BAD_LEG, |_| ()), Class::Bad);
+        let misnamed = |h: &mut History| h.blocks[1].refused[0].1 = Some(Reason::BankFrozen);
+        assert_eq!(class_of(BAD_LEG, misnamed), Class::Unexplained);
+    }
+
+    #[test]
+    fn a_leg_is_overtaken_only_by_the_right_edit_in_its_own_time() {
+        let revoked = |h: &mut History| refuse_second_leg(h, Reason::AllocationRevoked);
+        assert_eq!(class_of(SECOND_LEG, revoked), Class::Overtaken);
+        let short = |h: &mut History| refuse_second_leg(h, Reason::AllocationInsufficient);
+        assert_eq!(class_of(SECOND_LEG, short), Class::Unexplained);
+        let revoked_later = |h: &mut History| {
+            revoked(h);
+            h.edits[2].scheduled = at(3000);
+        };
+        assert_eq!(class_of(SECOND_LEG, revoked_later), Class::Unexplained);
+    }
+
+    #[test]
+    fn being_behind_needs_a_lower_nonce_that_was_refused() {
+        assert_eq!(class_of(BEHIND, |_| ()), Class::Behind);
+        assert_eq!(class_of(BEHIND, |h| h.txs[BAD_LEG as usize].nonce = 4), Class::Unexplained);
+        let used = |h: &mut History| h.blocks[1].refused[1].1 = Some(Reason::NonceUsed);
+        assert_eq!(class_of(BEHIND, used), Class::Unexplained);
+    }
+}

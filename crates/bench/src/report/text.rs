@@ -1,0 +1,165 @@
+//! The report, for a person.
+
+use std::fmt::{Display, Formatter, Result};
+
+use super::{Figures, Report, Spread, refusals::Class, spread::WINDOW_S};
+
+fn time(seconds: f64) -> String {
+    if seconds < 1.0 { format!("{:.1} ms", seconds * 1e3) } else { format!("{seconds:.3} s") }
+}
+
+fn heading(f: &mut Formatter, title: &str) -> Result {
+    writeln!(f, "\n{title:<32}{:>10}{:>11}{:>11}{:>11}", "count", "p50", "p99", "max")
+}
+
+fn row(f: &mut Formatter, name: &str, spread: &Spread) -> Result {
+    write!(f, "  {name:<30}{:>10}", spread.count)?;
+    if spread.count > 0 {
+        for seconds in [spread.p50_s, spread.p99_s, spread.max_s] {
+            write!(f, "{:>11}", time(seconds))?;
+        }
+    }
+    writeln!(f)
+}
+
+impl Report {
+    fn transactions(&self, f: &mut Formatter) -> Result {
+        let Figures { offered, accepted, finalized, refused, not_accepted, open, .. } = self.run;
+        let Figures { p50_s, p99_s, max_s, .. } = self.run;
+        writeln!(
+            f,
+            "{offered} offered, {accepted} accepted, {finalized} finalized, {refused} refused, \
+             {not_accepted} turned away, {open} open"
+        )?;
+        heading(f, "From the scheduled send")?;
+        row(f, "to accepted", &self.run.accept)?;
+        row(f, "to final", &Spread { count: finalized, p50_s, p99_s, max_s, mean_s: 0.0 })?;
+        row(f, "to final, legs only", &self.run.legs)?;
+        row(f, "to `refusing`, bad legs", &self.run.refusing)?;
+        if self.wait_breakdown.iter().any(|stage| stage.time.count > 0) {
+            heading(f, "Where the wait goes")?;
+            self.wait_breakdown.iter().try_for_each(|stage| row(f, stage.stage, &stage.time))?;
+        }
+
+        heading(f, "Refusals")?;
+        for (class, figures) in &self.run.refusals {
+            let name = match class {
+                Class::Bad => "bad from the start",
+                Class::Overtaken => "overtaken by edit or expiry",
+                Class::Behind => "behind a refused nonce",
+                Class::Unexplained => "unexplained",
+            };
+            row(f, name, &figures.time)?;
+        }
+        for (reason, count) in &self.run.refusals[&Class::Unexplained].reasons {
+            writeln!(f, "    {reason:<28}{count:>10}")?;
+        }
+        self.unexplained_examples.iter().try_for_each(|example| writeln!(f, "    {example}"))
+    }
+
+    fn edits(&self, f: &mut Formatter) -> Result {
+        let edits = &self.run.edits;
+        heading(f, "Edits")?;
+        row(f, "answered", &edits.answered)?;
+        row(f, "applied at once", &edits.applied)?;
+        row(f, "delayed by holds", &edits.delayed)?;
+        row(f, "refused", &edits.refused)?;
+        row(f, "revocations, until complete", &edits.revocations)?;
+        writeln!(f, "  {:<30}{:>10}", "skipped", edits.skipped)?;
+        writeln!(f, "  {:<30}{:>10}", "unfinished", edits.unfinished)
+    }
+
+    fn phases(&self, f: &mut Formatter) -> Result {
+        writeln!(
+            f,
+            "\nPhase  offered/s  finalized/s  committed/s    edits/s        p50        p99  worst p99  unexplained"
+        )?;
+        (1..).zip(&self.phases).try_for_each(|(number, phase): (u32, _)| {
+            let Figures { offered_per_s, finalized_per_s, committed_per_s, edits_per_s, .. } =
+                phase;
+            let [p50, p99, worst] = [phase.p50_s, phase.p99_s, phase.worst_window_p99_s].map(time);
+            writeln!(
+                f,
+                "{number:>5}{offered_per_s:>11.0}{finalized_per_s:>13.0}{committed_per_s:>13.0}\
+                 {edits_per_s:>11.0}{p50:>11}{p99:>11}{worst:>11}{:>13}",
+                phase.unexplained_refusals
+            )
+        })
+    }
+
+    fn cluster(&self, f: &mut Formatter) -> Result {
+        let usage = &self.usage;
+        writeln!(
+            f,
+            "\n{} blocks committed and {} discarded; {:.2} stand-in proofs a block; longest gap {}",
+            self.blocks_committed,
+            usage.blocks_discarded,
+            self.proofs_per_block,
+            time(self.max_commit_gap_s),
+        )?;
+        let title = format!("{} processes", usage.processes);
+        writeln!(f, "\n{title:<20}{:>10}{:>16}{:>12}", "CPU s", "µs a finalized", "peak MiB")?;
+        for (role, cpu_s) in &usage.cpu_seconds_by_role {
+            let each_us = cpu_s * 1e6 / self.run.finalized.max(1) as f64;
+            let mib = usage.peak_rss_mib_by_role.get(role).unwrap_or(&0.0);
+            writeln!(f, "  {role:<18}{cpu_s:>10.1}{each_us:>16.1}{mib:>12.0}")?;
+        }
+        Ok(())
+    }
+
+    fn remarks(&self, f: &mut Formatter) -> Result {
+        let mut remarks: Vec<_> = self.faults.iter().map(ToString::to_string).collect();
+        remarks.extend(self.caveats.iter().cloned());
+        let unplaced = (
+            "a good leg found no allocation, and went as a transfer",
+            self.legs_without_allocation,
+        );
+        let in_doubt = ("a send was in doubt for a time", self.sends_in_doubt as u64);
+        let notes = self.notes.iter().map(|(note, count)| (note.as_str(), *count));
+        let notes = notes.chain([unplaced, in_doubt]).filter(|(_, count)| *count > 0);
+        remarks.extend(notes.map(|(note, count)| format!("{count} × {note}")));
+        if !remarks.is_empty() {
+            writeln!(f, "\nRemarks\n  {}", remarks.join("\n  "))?;
+        }
+        Ok(())
+    }
+
+    fn verdict(&self, f: &mut Formatter) -> Result {
+        let Figures { worst_window_p99_s: worst, worst_window_start_s: start, .. } = self.run;
+        writeln!(
+            f,
+            "\nWorst {WINDOW_S} s (from {start} s): p99 {worst:.3} s, which is the floor {:+.3} s, \
+             at {:.0} finalized/s.",
+            worst - self.floor_s,
+            self.run.finalized_per_s,
+        )?;
+        if self.run.unexplained_refusals > 0 {
+            let count = self.run.unexplained_refusals;
+            writeln!(f, "These figures do not count: {count} refusals are unexplained.")?;
+        }
+        for violation in &self.violations {
+            let (promise, rule, count) = (violation.promise, violation.rule, violation.count);
+            writeln!(f, "VIOLATED {promise:?}, {count} times: {rule}")?;
+            violation.examples.iter().try_for_each(|example| writeln!(f, "    {example}"))?;
+        }
+        self.invalid.iter().try_for_each(|why| writeln!(f, "INVALID: {why}"))?;
+        match (self.passed(), self.checked) {
+            (true, true) => writeln!(f, "PASSED: P1 to P8 held, and both ledgers reconcile."),
+            (true, false) => writeln!(f, "DONE: no promise was checked."),
+            (false, _) => writeln!(f, "FAILED"),
+        }
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter) -> Result {
+        self.transactions(f)?;
+        self.phases(f)?;
+        if self.checked {
+            self.edits(f)?;
+            self.cluster(f)?;
+        }
+        self.remarks(f)?;
+        self.verdict(f)
+    }
+}

@@ -1,0 +1,347 @@
+//! One run, from starting the cluster to the report.
+
+use std::{
+    ffi::OsString,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
+    time::Duration,
+};
+
+use alloy_primitives::U64;
+use anyhow::{Context, ensure};
+use kestrel_net::cluster::Cluster;
+use serde_json::json;
+use tokio::{
+    runtime::Runtime,
+    signal::unix::{SignalKind, signal},
+    sync::oneshot,
+    task::JoinHandle,
+};
+
+use crate::{
+    check::check,
+    client::{Api, CallError, feeds},
+    devnet::Devnet,
+    faults::{self, RandomFaults, Runner},
+    flood::{Flood, Tally},
+    history::{Clock, History, Listed, Setting, Time, TxId},
+    peer,
+    play::{Banks, Player, dev_addresses},
+    report::{Conditions, Report},
+    usage::{Meter, Usage},
+    workload::{Fault, Workload},
+};
+
+/// The generator's threads for the network. One more plays the load.
+const NETWORK_THREADS: usize = 3;
+/// How long a delayed copy of a send gets to arrive, after the last fault is undone.
+const SETTLING_TIME: Duration = Duration::from_secs(2);
+/// How long the feeds get to reach the closing books.
+const CATCH_UP_LIMIT: Duration = Duration::from_secs(30);
+
+pub enum Target {
+    /// Start `kestrel devnet` in this folder, with these flags.
+    Devnet { dir: PathBuf, flags: Vec<OsString> },
+    /// A running cluster's `cluster.json`.
+    Cluster(PathBuf),
+    /// Any Ethereum node's URL, for native transfers only.
+    Ethereum(String),
+}
+
+pub struct Options {
+    pub workload: Workload,
+    pub target: Target,
+    pub kestrel_exe: PathBuf,
+    /// The seed of random faults, played besides the workload's own.
+    pub random_faults: Option<u64>,
+    pub flood: Flood,
+}
+
+/// Plays the workload and checks it. An error means that the run could not be made; a broken
+/// promise is in the report.
+pub fn run(options: &Options) -> anyhow::Result<(Report, History)> {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(NETWORK_THREADS)
+        .enable_all()
+        .build()?;
+    let _context = runtime.enter();
+    let interrupted = watch_for_signals()?;
+    match &options.target {
+        Target::Devnet { dir, flags } => {
+            let devnet = start_devnet(options, dir, flags.clone(), &interrupted)?;
+            run_on(&runtime, options, &devnet.cluster_file(), interrupted)
+        }
+        Target::Cluster(dir) if dir.is_dir() => {
+            run_on(&runtime, options, &dir.join("cluster.json"), interrupted)
+        }
+        Target::Cluster(file) => run_on(&runtime, options, file, interrupted),
+        Target::Ethereum(url) => peer::run(&runtime, url, &options.workload, interrupted),
+    }
+}
+
+fn run_on(
+    runtime: &Runtime,
+    options: &Options,
+    cluster_file: &Path,
+    interrupted: Arc<AtomicBool>,
+) -> anyhow::Result<(Report, History)> {
+    let cluster = Cluster::read(cluster_file)?;
+    let workload = &fit(options, &cluster)?;
+    let api = Api::new(cluster, Clock::start())?;
+    let runner = Arc::new(runtime.block_on(prepare_faults(options, workload, cluster_file))?);
+
+    eprintln!("Reading {} wallets' balances", workload.population.wallets);
+    let history = runtime.block_on(open_books(&api, workload))?;
+    let (news, heard) = mpsc::channel();
+    let listeners = feeds::listen(&api, &history.opening, news);
+    let banks = Banks::new(&api.ledger, &api.cluster.banks, api.clock, workload);
+    let mut player =
+        Player::new((&api.rpc, api.clock), banks, workload, history, heard, interrupted);
+    let played = play(runtime, &api, &mut player, workload, &runner, options);
+    drop(listeners);
+    let mut history = player.history;
+    if played.is_ok() {
+        runtime.block_on(read_commits(&api, &mut history));
+    }
+    let finished = runtime.block_on(runner.finish());
+    let mut conditions = played?;
+    conditions.invalid.extend(finished.err().map(describe));
+    if *workload != options.workload {
+        conditions
+            .caveats
+            .push("The cluster's settings differ from the workload's [system].".into());
+    }
+    Ok((Report::new(workload, &history, Some(check(&history)), conditions), history))
+}
+
+fn watch_for_signals() -> std::io::Result<Arc<AtomicBool>> {
+    let interrupted = Arc::new(AtomicBool::new(false));
+    for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
+        let (mut signals, interrupted) = (signal(kind)?, interrupted.clone());
+        tokio::spawn(async move {
+            // The first stops the run in good order. A second means now.
+            while signals.recv().await.is_some() && !interrupted.swap(true, Relaxed) {}
+            std::process::exit(130)
+        });
+    }
+    Ok(interrupted)
+}
+
+fn start_devnet(
+    options: &Options,
+    dir: &Path,
+    mut flags: Vec<OsString>,
+    interrupted: &AtomicBool,
+) -> anyhow::Result<Devnet> {
+    if options.random_faults.is_some() || faults::needs_tap(&options.workload.faults) {
+        flags.push("--tapped".into());
+    }
+    eprintln!("Starting a cluster in {}", dir.display());
+    let Options { kestrel_exe, workload, flood, .. } = options;
+    Devnet::start(kestrel_exe, dir, &flags, workload, flood.wallets(), interrupted)
+}
+
+/// The workload with the `[system]` that the cluster really has, if it has the population.
+fn fit(options: &Options, cluster: &Cluster) -> anyhow::Result<Workload> {
+    let workload = &options.workload;
+    for (key, wanted, funded) in [
+        ("wallets", workload.population.wallets + options.flood.wallets(), cluster.wallets),
+        ("banks", workload.population.banks, cluster.banks.len() as u64),
+    ] {
+        let fits = u64::from(wanted) <= funded;
+        ensure!(fits, "the run needs {wanted} {key}, but the cluster funds only {funded}");
+    }
+    let (mut fitted, ms) = (workload.clone(), Duration::from_millis);
+    fitted.system.block_interval = ms(cluster.block_interval_ms);
+    fitted.system.proof = ms(cluster.proof_ms.0)..=ms(cluster.proof_ms.1);
+    fitted.system.confirmers = cluster.confirmers.len() as u32;
+    Ok(fitted)
+}
+
+async fn prepare_faults(
+    options: &Options,
+    workload: &Workload,
+    cluster_file: &Path,
+) -> anyhow::Result<Runner> {
+    let (duration, confirmers) = (workload.duration(), workload.system.confirmers);
+    let setup = faults::Setup {
+        cluster_file: cluster_file.to_owned(),
+        faults: workload.faults.clone(),
+        random: options.random_faults.map(|seed| RandomFaults { seed, duration, confirmers }),
+        seed: workload.seed,
+        kestrel_exe: options.kestrel_exe.clone(),
+        owned: matches!(options.target, Target::Devnet { .. }),
+    };
+    Runner::new(setup).await.context("the workload's faults cannot be applied")
+}
+
+async fn open_books(api: &Api, workload: &Workload) -> anyhow::Result<History> {
+    let wallets = dev_addresses(workload.population.wallets);
+    let (mut opening, current, reports) = api.books(&wallets).await?;
+    api.pin_to_statements(&mut opening.banks).await?;
+    let nonces = if opening.number == 0 {
+        vec![0; wallets.len()]
+    } else {
+        current.rpc.nonces(&wallets).await?
+    };
+    let setting = Setting {
+        chain_id: api.cluster.chain_id,
+        run_id: api.clock.now().ms(),
+        gas_price: current.rpc.read::<U64>(None, "eth_gasPrice", json!([])).await?.to(),
+        token: api.cluster.token.context("the cluster has no development token")?,
+        banks: api.cluster.banks.iter().map(|bank| bank.name.clone()).collect(),
+    };
+    Ok(History { setting, wallets: wallets.into(), nonces, opening, reports, ..History::default() })
+}
+
+/// A task that runs beside the load until it is told to stop.
+struct Beside<T> {
+    stop: oneshot::Sender<()>,
+    task: JoinHandle<T>,
+}
+
+impl<T: Send + 'static> Beside<T> {
+    fn spawn<F: Future<Output = T> + Send + 'static>(
+        task: impl FnOnce(oneshot::Receiver<()>) -> F,
+    ) -> Self {
+        let (stop, stopped) = oneshot::channel();
+        Self { stop, task: tokio::spawn(task(stopped)) }
+    }
+
+    fn end(self, runtime: &Runtime) -> anyhow::Result<T> {
+        drop(self.stop);
+        Ok(runtime.block_on(self.task)?)
+    }
+}
+
+fn play(
+    runtime: &Runtime,
+    api: &Api,
+    player: &mut Player,
+    workload: &Workload,
+    runner: &Arc<Runner>,
+    options: &Options,
+) -> anyhow::Result<Conditions> {
+    eprintln!("Creating {} allocations", workload.population.allocations);
+    let ready = player.set_up(workload)?;
+    let mut meter = Meter::new(api.clone());
+    runtime.block_on(meter.read());
+    let zero = ready.max(api.clock.now() + Duration::from_millis(5));
+    let meter = Beside::spawn(|stopped| watch_usage(meter, stopped));
+    let start = api.clock.instant(zero).into();
+    let faults = Beside::spawn(|stopped| play_faults(runner.clone(), start, stopped));
+
+    eprintln!("Playing for {:?}", workload.duration());
+    let (tally, setting) = (Tally::default(), player.history.setting.clone());
+    let flood = options.flood.clone().play(
+        api.clone(),
+        setting,
+        workload.population.wallets,
+        tally.clone(),
+    );
+    let flood = tokio::spawn(flood);
+    player.play(workload, zero)?;
+    flood.abort();
+    player.history.notes.append(&mut tally.lock());
+    let deadline = zero + workload.duration() + workload.drain;
+    player.drain(deadline)?;
+    if options.random_faults.is_some() || !workload.faults.is_empty() {
+        let undone = |fault: &Fault| zero + fault.at + fault.lasts.unwrap_or_default();
+        let calm = workload.faults.iter().map(undone).fold(api.clock.now(), Time::max);
+        player.wait(deadline.min(calm + SETTLING_TIME), |_| false)?;
+    }
+    let sample = player.resolve_doubts(deadline)?;
+    let usage = meter.end(runtime)?;
+
+    eprintln!("Reconciling");
+    close_books(runtime, api, player, sample)?;
+    let (faults, invalid) = faults.end(runtime)?;
+    let mut conditions = Conditions { usage, faults, invalid, ..Conditions::at(zero) };
+    if workload.faults.iter().any(|fault| zero + fault.at > deadline) {
+        conditions.invalid.push("a fault is due after the end of the drain".into());
+    }
+    Ok(conditions)
+}
+
+async fn watch_usage(mut meter: Meter, stopped: oneshot::Receiver<()>) -> Usage {
+    tokio::select! { () = meter.watch() => {} _ = stopped => {} }
+    meter.read().await;
+    meter.usage()
+}
+
+/// Returns what the faults did, and why the run is invalid, if it is.
+async fn play_faults(
+    runner: Arc<Runner>,
+    start: tokio::time::Instant,
+    stopped: oneshot::Receiver<()>,
+) -> (Vec<faults::Event>, Vec<String>) {
+    let mut events = Vec::new();
+    let report = |event| {
+        eprintln!("{event}");
+        events.push(event);
+    };
+    let played =
+        tokio::select! { played = runner.run(start, report) => played, _ = stopped => Ok(()) };
+    let invalid = played.err().map(describe);
+    (events, invalid.into_iter().inspect(|why| eprintln!("The run is invalid: {why}")).collect())
+}
+
+/// Reads both ledgers while the clients go on listening, to be sure that nothing moves meanwhile.
+fn close_books(
+    runtime: &Runtime,
+    api: &Api,
+    player: &mut Player,
+    sample: Vec<TxId>,
+) -> anyhow::Result<()> {
+    let before = player.answers();
+    let hashes: Vec<_> = sample.iter().map(|&tx| player.history.tx(tx).hash).collect();
+    let (reader, wallets) = (api.clone(), player.history.wallets.clone());
+    let task = tokio::spawn(async move {
+        let (books, listed) = tokio::try_join!(reader.books(&wallets), reader.allocations())?;
+        let receipts = books.1.receipts(&hashes).await?;
+        Ok::<_, CallError>((books, listed, receipts, reader.head().await?.0))
+    });
+    player.wait(Time::MAX, |_| task.is_finished())?;
+    let ((closing, _, reports), listed, receipts, head) = match runtime.block_on(task)? {
+        Ok(read) => read,
+        Err(error) => {
+            player.history.note(&describe(error), 1);
+            return Ok(());
+        }
+    };
+
+    let now = api.clock.now();
+    let caught_up = player.wait(now + CATCH_UP_LIMIT, |player| {
+        let History { opening, blocks, .. } = &player.history;
+        player.statements_reach > now && opening.number + blocks.len() as u64 >= head
+    })?;
+    let listed = listed.into_iter().filter_map(|reply| {
+        Some((player.banks.find(&reply.id)?, Listed { state: reply.state, amount: reply.amount }))
+    });
+    player.history.listed = listed.collect();
+    player.history.read_at_rest = caught_up && player.answers() == before;
+    player.history.closing = closing;
+    player.history.reports.extend(reports);
+    player.history.receipts = sample.into_iter().zip(receipts).collect();
+    Ok(())
+}
+
+/// This comes after the last read of the head, so that the commits cover every head that was seen.
+async fn read_commits(api: &Api, history: &mut History) {
+    match api.commits(history.opening.number).await {
+        Ok(commits) => history.commits = commits,
+        Err(error) => {
+            history.read_at_rest = false;
+            history.note(&describe(error), 1);
+        }
+    }
+}
+
+/// An error with its causes, on one line.
+fn describe(error: impl Into<anyhow::Error>) -> String {
+    format!("{:#}", error.into())
+}

@@ -1,0 +1,130 @@
+//! What the cluster spent: CPU and memory from `/metrics`, and wasted work from the rpc nodes.
+//!
+//! Nodes count from their own start, and faults restart them, so they are read all through a run.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use alloy_primitives::U64;
+use futures::StreamExt;
+use kestrel_net::cluster::ClusterNode;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::client::Api;
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+const AT_ONCE: usize = 32;
+/// Rounds are spaced so that a large cluster sees no more requests than this.
+const NODES_PER_S: u32 = 100;
+
+#[derive(Clone, Debug, Default, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Usage {
+    pub processes: usize,
+    /// Summed over each role's processes, from time 0 to the end of the drain.
+    pub cpu_seconds_by_role: BTreeMap<String, f64>,
+    /// Summed over each role's processes, at the round when that sum was highest.
+    pub peak_rss_mib_by_role: BTreeMap<String, f64>,
+    pub blocks_discarded: u64,
+    pub proofs_started: u64,
+}
+
+/// The growth of a counter that goes back to zero when its process restarts.
+#[derive(Clone, Copy, Default)]
+struct Growth {
+    last: Option<f64>,
+    total: f64,
+}
+
+impl Growth {
+    fn observe(&mut self, value: f64) {
+        let last = self.last.replace(value).unwrap_or(value);
+        self.total += if value < last { value } else { value - last };
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Pipeline {
+    blocks_discarded: U64,
+    proofs_ordered: U64,
+}
+
+pub struct Meter {
+    api: Api,
+    cpu: Vec<Growth>,
+    peak_rss_mib: BTreeMap<String, f64>,
+    /// Blocks discarded and proofs started, as each rpc node counts them.
+    work: Vec<[Growth; 2]>,
+}
+
+impl Meter {
+    pub fn new(api: Api) -> Self {
+        let cpu = vec![Growth::default(); api.cluster.nodes.len()];
+        let work = vec![Default::default(); api.rpc.count()];
+        Self { api, cpu, peak_rss_mib: BTreeMap::new(), work }
+    }
+
+    /// Reads round after round, until it is dropped.
+    pub async fn watch(&mut self) {
+        let gap = Duration::from_secs(1) * (self.cpu.len() as u32).div_ceil(NODES_PER_S).max(1);
+        loop {
+            tokio::time::sleep(gap).await;
+            self.read().await;
+        }
+    }
+
+    pub async fn read(&mut self) {
+        let nodes = &self.api.cluster.nodes;
+        let scrapes: Vec<_> = nodes.iter().map(|node| scrape(&self.api, node)).collect();
+        let scraped: Vec<_> = futures::stream::iter(scrapes).buffered(AT_ONCE).collect().await;
+        let mut rss_mib = BTreeMap::<String, f64>::new();
+        for ((node, cpu), scraped) in nodes.iter().zip(&mut self.cpu).zip(scraped) {
+            let Some((cpu_seconds, rss_bytes)) = scraped else { continue };
+            cpu.observe(cpu_seconds);
+            *rss_mib.entry(node.role.to_string()).or_default() += rss_bytes / f64::from(1 << 20);
+        }
+        for (role, now) in rss_mib {
+            let peak = self.peak_rss_mib.entry(role).or_default();
+            *peak = peak.max(now.round());
+        }
+
+        let asks: Vec<_> = (0..self.work.len()).map(|node| pipeline(&self.api, node)).collect();
+        let pipelines: Vec<_> = futures::stream::iter(asks).buffered(AT_ONCE).collect().await;
+        for ([discarded, proofs], pipeline) in self.work.iter_mut().zip(pipelines) {
+            if let Some(pipeline) = pipeline {
+                discarded.observe(pipeline.blocks_discarded.into());
+                proofs.observe(pipeline.proofs_ordered.into());
+            }
+        }
+    }
+
+    pub fn usage(self) -> Usage {
+        let mut cpu_seconds_by_role = BTreeMap::new();
+        for (node, cpu) in self.api.cluster.nodes.iter().zip(&self.cpu) {
+            *cpu_seconds_by_role.entry(node.role.to_string()).or_default() += cpu.total;
+        }
+        // Every rpc node counts the same events, but one that was down has missed some.
+        let most = |counter: usize| self.work.iter().map(|work| work[counter].total as u64).max();
+        Usage {
+            processes: self.cpu.len(),
+            blocks_discarded: most(0).unwrap_or(0),
+            proofs_started: most(1).unwrap_or(0),
+            peak_rss_mib_by_role: self.peak_rss_mib,
+            cpu_seconds_by_role,
+        }
+    }
+}
+
+/// A node's CPU seconds and resident bytes.
+async fn scrape(api: &Api, node: &ClusterNode) -> Option<(f64, f64)> {
+    let request = api.http.get(format!("{}/metrics", node.ops)).timeout(TIMEOUT);
+    let text = request.send().await.ok()?.text().await.ok()?;
+    let value =
+        |name: &str| text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
+    Some((value("process_cpu_seconds_total ")?, value("process_resident_memory_bytes ")?))
+}
+
+async fn pipeline(api: &Api, node: usize) -> Option<Pipeline> {
+    api.rpc.ask(node, None, ("kestrel_getPipeline", &[json!([])]), TIMEOUT).await.ok()?.pop()?
+}
