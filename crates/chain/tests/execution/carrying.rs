@@ -135,10 +135,11 @@ fn a_flood_of_maximum_gas_transactions_spends_its_senders_budget_for_a_while() {
 #[test]
 fn thousands_of_ordinary_transactions_at_one_instant_spend_no_budget() {
     let (mut chain, (alice, _)) = (Harness::new(), alice_and_bob());
-    for nonce in 0..3000 {
+    for nonce in (0..6000).step_by(2) {
         chain.send(withdraw(alice, nonce, LIVE));
+        chain.send(alice.pay_token(nonce + 1, WALLETS[nonce as usize % 8].address, 1));
     }
-    assert_eq!(chain.block().legs.len(), 3000);
+    assert_eq!(chain.block().txs.len(), 6000);
 }
 
 #[test]
