@@ -1,6 +1,6 @@
 //! Running a devnet: stopping, resuming and asking how it is.
 
-use alloy_primitives::{Address, U256};
+use alloy_primitives::{Address, B256, U256};
 use kestrel::wallet::DEV_KEYS;
 use nix::sys::signal::Signal;
 use serde_json::json;
@@ -13,7 +13,7 @@ async fn a_devnet_stops_its_nodes_and_resumes_its_chain() {
     let payee = Address::repeat_byte(0xaa);
     let first = pay(&net.client, DEV_KEYS[0], payee).await;
     let before = outcome(&net.client, first).await;
-    let open = net.client.send(DEV_KEYS[0], payee, coins(1), Default::default()).await.unwrap();
+    let open = send_one(&net).await;
     net.signal("prover-1", Signal::SIGSTOP);
     net.stop().await;
     assert!(!net.client.cluster.nodes.iter().any(is_running));
@@ -40,38 +40,63 @@ async fn nodes_do_not_outlive_a_killed_devnet() {
     }
 }
 
-#[tokio::test]
-async fn status_says_what_the_chain_is_waiting_for() {
-    let mut net = Devnet::start(&[]).await;
-    pay(&net.client, DEV_KEYS[0], Address::repeat_byte(0xaa)).await;
-    let running = async |net: &Devnet| {
-        let moving = async || Some(net.status().await).filter(|status| status["stalled"] == false);
-        eventually("a running chain", moving).await
-    };
-    assert!(running(&net).await["head"]["number"].as_u64().unwrap() >= 1);
+async fn until_running(net: &Devnet) {
+    let running = async || Some(net.status().await).filter(|status| status["stalled"] == false);
+    eventually("a running chain", running).await;
+}
 
+async fn until_stalled(net: &Devnet, cause: &str) {
+    eventually(cause, async || {
+        let status = net.status().await;
+        (status["stalled"] == true && status["waitingFor"].as_str()?.contains(cause)).then_some(())
+    })
+    .await;
+}
+
+async fn send_one(net: &Devnet) -> B256 {
+    net.client
+        .send(DEV_KEYS[0], Address::repeat_byte(0xaa), coins(1), Default::default())
+        .await
+        .unwrap()
+}
+
+/// The runbook's first remedy for each stall, with a payment caught in it.
+#[tokio::test]
+async fn status_names_each_stall_and_a_restart_ends_it() {
+    let mut net = Devnet::start(&[]).await;
     for (lost, cause) in [
         (&["verifier-2", "verifier-4"][..], "a verifier of participant-02"),
         (&["prover-1", "prover-2", "prover-3"], "a prover"),
         (&["builder-1", "builder-2"], "a builder"),
+        (&["rpc-1", "rpc-2"], "an rpc node"),
         (&["ledger-1", "ledger-2"], "a quorum of Harrowgate"),
         (&["log-1", "log-2"], "a quorum of the log"),
     ] {
+        let open = send_one(&net).await;
         for name in lost {
             net.kill(name).await;
         }
-        eventually(cause, async || {
-            let status = net.status().await;
-            (status["stalled"] == true && status["waitingFor"].as_str()?.contains(cause))
-                .then_some(())
-        })
-        .await;
+        until_stalled(&net, cause).await;
         for name in lost {
             net.restart(name);
         }
-        running(&net).await;
-        pay(&net.client, DEV_KEYS[0], Address::repeat_byte(0xaa)).await;
+        assert_eq!(outcome(&net.client, open).await.status, "finalized");
+        until_running(&net).await;
     }
+    let head = async || net.status().await["head"]["number"].as_u64().filter(|head| *head >= 6);
+    eventually("a block for each payment", head).await;
+}
+
+#[tokio::test]
+async fn removing_a_participant_that_is_down_ends_the_stall() {
+    let mut net = Devnet::start(&[]).await;
+    net.kill("verifier-2").await;
+    net.kill("verifier-4").await;
+    let open = send_one(&net).await;
+    until_stalled(&net, "a verifier of participant-02").await;
+    net.run(&["operator", "remove-confirmer", "participant-02"]).await.succeeded();
+    assert_eq!(outcome(&net.client, open).await.status, "finalized");
+    until_running(&net).await;
 }
 
 #[tokio::test]
