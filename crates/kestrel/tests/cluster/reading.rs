@@ -13,7 +13,7 @@ const PAYEE: Address = Address::repeat_byte(0x77);
 /// Asks one rpc node, with no failover.
 async fn ask(net: &Devnet, node: usize, method: &str, params: Value) -> Value {
     let url = &net.client.cluster.rpc[node..=node];
-    net.client.call(url, None, method, params).await.unwrap()
+    net.client.json_rpc.call(url, None, method, params).await.unwrap()
 }
 
 async fn head(net: &Devnet, node: usize) -> U64 {
