@@ -5,9 +5,9 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::commands::{
-    bench, devnet,
+    backup, bench, devnet,
     harrowgate::{bank, operator},
-    init, node, status, tapped_node,
+    init, node, replica, status, tapped_node,
 };
 
 /// Kestrel: an EVM chain whose blocks are final only when the Harrowgate ledger commits them.
@@ -38,6 +38,9 @@ enum Command {
     Node(node::Args),
     #[command(hide = true)]
     TappedNode(node::Args),
+    Replica(replica::Args),
+    Backup(backup::BackupArgs),
+    Restore(backup::RestoreArgs),
 }
 
 impl Cli {
@@ -49,6 +52,9 @@ impl Cli {
             Command::Bank(args) => block_on(bank::run(args)).map(succeeded),
             Command::Operator(args) => block_on(operator::run(args)).map(succeeded),
             Command::Bench(args) => bench::run(args),
+            Command::Replica(args) => block_on(replica::run(args)).map(succeeded),
+            Command::Backup(args) => block_on(backup::backup(args)).map(succeeded),
+            Command::Restore(args) => backup::restore(args).map(succeeded),
             Command::Init(args) => init::run(args).map(succeeded),
             Command::Node(args) => node::run(args).map(succeeded),
             Command::TappedNode(args) => tapped_node::run(args).map(succeeded),

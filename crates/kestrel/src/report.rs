@@ -146,11 +146,7 @@ async fn confirmers(client: &Client, nodes: &[NodeReport]) -> Vec<String> {
     let ask = async {
         let cluster = &client.cluster;
         anyhow::ensure!(nodes.iter().any(|node| node.role == Role::Ledger && node.leads()));
-        let keys = kestrel_net::config::Keys::read(&cluster.operator_keys)?;
-        let net = kestrel_net::Net::client(
-            &keys.identity,
-            kestrel_net::Topology::read(&cluster.topology)?,
-        )?;
+        let net = cluster.operator_net()?;
         let request = kestrel_protocol::ledger::GetConfirmers;
         Ok(net.group(Role::Ledger).call(&request, PIPELINE_TIMEOUT).await?.into_keys().collect())
     };

@@ -6,7 +6,7 @@ use alloy_primitives::Address;
 use kestrel_protocol::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::{SetupError, files};
+use crate::{Net, SetupError, Topology, config::Keys, files};
 
 /// Where `kestrel devnet` writes the file unless it is given a folder.
 pub const DEFAULT_PATH: &str = ".kestrel/cluster.json";
@@ -36,7 +36,7 @@ pub struct Cluster {
     pub authority: String,
     pub genesis: PathBuf,
     pub topology: PathBuf,
-    /// [`Keys`](crate::config::Keys) with the operator's role, for calls to nodes.
+    /// [`Keys`] with the operator's role, for calls to nodes.
     pub operator_keys: PathBuf,
 }
 
@@ -84,6 +84,11 @@ impl Cluster {
             return Err(SetupError::file(path, problem));
         }
         files::read_versioned(path, Self::VERSION)
+    }
+
+    /// An end for calling nodes as the operator.
+    pub fn operator_net(&self) -> Result<Net, SetupError> {
+        Net::client(&Keys::read(&self.operator_keys)?.identity, Topology::read(&self.topology)?)
     }
 
     pub fn of_role(&self, role: Role) -> impl Iterator<Item = &ClusterNode> {

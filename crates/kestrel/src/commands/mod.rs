@@ -1,9 +1,12 @@
 //! One file for each command.
 
+pub mod backup;
 pub mod bench;
+mod cluster_arg;
 pub mod devnet;
 pub mod harrowgate;
 pub mod init;
 pub mod node;
+pub mod replica;
 pub mod status;
 pub mod tapped_node;

@@ -51,6 +51,8 @@ pub async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>
 pub struct Client {
     pub net: Net,
     next_id: Arc<AtomicU64>,
+    /// The one member that commands go to, if any.
+    aim: Arc<Mutex<Option<String>>>,
     /// Every acknowledged ID's place.
     pub acknowledged: Arc<Mutex<BTreeMap<u64, u64>>>,
 }
@@ -60,6 +62,10 @@ impl Client {
         let mut padding = vec![0; bytes];
         rand::fill(&mut padding[..]);
         Put { id: self.next_id.fetch_add(1, Ordering::Relaxed), padding: padding.into() }
+    }
+
+    pub fn aim_at(&self, member: usize) {
+        *self.aim.lock() = Some(name(member));
     }
 
     /// One attempt through one member.
@@ -73,9 +79,12 @@ impl Client {
     /// Has `count` new IDs acknowledged, through whichever members answer.
     pub async fn put(&self, count: usize, bytes: usize) {
         let one = async |_| {
-            let (put, group) = (self.new_put(bytes), self.net.group(Role::Log));
-            let place = group.call(&put, PATIENCE).await.expect("the group takes a command");
-            self.acknowledged.lock().insert(put.id, place);
+            let (put, aim) = (self.new_put(bytes), self.aim.lock().clone());
+            let place = match aim {
+                Some(member) => self.net.peer(&member).call(&put, PATIENCE).await,
+                None => self.net.group(Role::Log).call(&put, PATIENCE).await,
+            };
+            self.acknowledged.lock().insert(put.id, place.expect("the group takes a command"));
         };
         stream::iter(0..count).for_each_concurrent(32, one).await;
     }
@@ -115,7 +124,12 @@ impl Group {
                 .unwrap();
         }
         let net = cluster.client("test", Role::Operator);
-        let client = Client { net, next_id: Arc::default(), acknowledged: Arc::default() };
+        let client = Client {
+            net,
+            next_id: Arc::default(),
+            aim: Arc::default(),
+            acknowledged: Arc::default(),
+        };
         Self { client, cluster, processes: BTreeMap::new(), dir }
     }
 

@@ -4,5 +4,6 @@
 mod crashes;
 mod disks;
 mod group;
+mod measure;
 mod member;
 mod operations;

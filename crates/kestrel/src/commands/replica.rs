@@ -1,0 +1,139 @@
+//! `kestrel replica`.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::bail;
+use kestrel_ledger::rules::Ledger;
+use kestrel_log::Log;
+use kestrel_net::{CallError, Net, cluster::Cluster, config::Config};
+use kestrel_protocol::Role;
+use kestrel_raft::admin::{self, Holding, ListMembers, MemberState, Replace, Replacing};
+
+use super::cluster_arg::ClusterArg;
+
+const CALL_LIMIT: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_secs(1);
+
+/// List, replace or force the recovery of the log's and the ledger's replicas
+///
+/// A replica that has only lost its disk needs none of these: start it with an empty data folder.
+/// docs/replication.md has each procedure.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  kestrel replica list
+  kestrel replica replace log-3 log-6
+  kestrel replica recover --config nodes/log-1/node.toml")]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show each group's members as its leader sees them
+    List {
+        #[command(flatten)]
+        cluster: ClusterArg,
+    },
+    /// Put a new replica in the place of a member, while the group runs
+    ///
+    /// First add the new node with `kestrel init` and start it. It gets its vote once it has caught
+    /// up. The command can be interrupted and run again.
+    Replace {
+        /// The member to retire, running or not
+        old: String,
+        /// The node that takes its place
+        new: String,
+        #[command(flatten)]
+        cluster: ClusterArg,
+    },
+    /// Restart a group that has lost too many members from one stopped survivor. CAN LOSE DATA
+    ///
+    /// Without --force, it only shows how far this replica got. Run that on every survivor, and
+    /// force the one that got furthest.
+    Recover {
+        /// The survivor's config
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Give up for good whatever only other replicas held
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    match args.action {
+        Action::List { cluster } => list(&cluster.read()?.operator_net()?).await,
+        Action::Replace { old, new, cluster } => replace(&cluster.read()?, old, new).await,
+        Action::Recover { config, force } => recover(&Config::read(&config)?, force),
+    }
+}
+
+async fn list(net: &Net) -> anyhow::Result<()> {
+    let ask = async |role| net.group(role).call(&ListMembers, CALL_LIMIT).await;
+    let (log, ledger) = tokio::join!(ask(Role::Log), ask(Role::Ledger));
+    println!("{:<16} {:<12} ENTRIES BEHIND", "REPLICA", "PART");
+    for member in log.iter().chain(&ledger).flatten() {
+        let part = match member {
+            MemberState { leader: true, .. } => "leader",
+            MemberState { voter: false, .. } => "joining",
+            MemberState { behind: None, .. } => "silent",
+            MemberState { rejoined: false, .. } => "recovering",
+            MemberState { .. } => "follower",
+        };
+        let behind = member.behind.map_or("-".to_owned(), |entries| entries.to_string());
+        println!("{:<16} {part:<12} {behind}", member.name);
+    }
+    Ok(log.and(ledger).map(drop)?)
+}
+
+async fn replace(cluster: &Cluster, old: String, new: String) -> anyhow::Result<()> {
+    let net = cluster.operator_net()?;
+    let Some(role @ (Role::Log | Role::Ledger)) = net.topology().node(&new).map(|node| node.role)
+    else {
+        bail!("{} lists no log or ledger node named {new}", cluster.topology.display());
+    };
+    let step = Replace { old: old.clone(), new: new.clone() };
+    let mut last_news = String::new();
+    loop {
+        let news = match net.group(role).call(&step, CALL_LIMIT).await {
+            Ok(Replacing::Done) => break,
+            Ok(Replacing::CatchingUp) => format!("Waiting for {new} to run and catch up"),
+            Err(error @ (CallError::Invalid(_) | CallError::Denied(_))) => return Err(error.into()),
+            Err(error) => format!("Trying again: {error}"),
+        };
+        if news != last_news {
+            println!("{news}");
+            last_news = news;
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    println!("{new} has replaced {old}. Stop {old}, and remove it with `kestrel init`.");
+    Ok(())
+}
+
+fn recover(config: &Config, force: bool) -> anyhow::Result<()> {
+    let Config { name, role, data_dir, .. } = config;
+    let Holding { term, index } = match (role, force) {
+        (Role::Log, false) => admin::holding::<Log>(data_dir),
+        (Role::Log, true) => admin::force_recovery::<Log>(data_dir),
+        (Role::Ledger, false) => admin::holding::<Ledger>(data_dir),
+        (Role::Ledger, true) => admin::force_recovery::<Ledger>(data_dir),
+        _ => bail!("{name} is a {role} node; only the log and the ledger have replicas"),
+    }?;
+    println!("{name} got to term {term}, entry {index}.");
+    if force {
+        println!(
+            "At its next start it founds the {role} group anew. Start every {role} node in the \
+             topology; the others will drop their data and copy {name}'s."
+        );
+    } else {
+        println!(
+            "Nothing was changed. Pick the survivor with the highest term, then the highest entry.\n\
+             WARNING: --force gives up for good whatever only other replicas held, even if a wallet \
+             or a bank was told that it was final. If a majority's disks can be brought back, do that."
+        );
+    }
+    Ok(())
+}
