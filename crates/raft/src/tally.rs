@@ -10,14 +10,20 @@ use tokio::sync::watch;
 use crate::{
     found::is_founding,
     rejoin::{Grant, Nonce, Standing, is_elected, is_quorum},
-    types::{LeaderId, LogId, MemberId, Membership, Vote},
+    types::{LeaderId, LogId, MemberId, Membership},
 };
 
 /// One election or pre-vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Round {
-    pub vote: Vote,
+    pub ballot: LeaderId,
     pub pre_vote: bool,
+}
+
+#[derive(Default)]
+struct Votes {
+    ballot: Option<LeaderId>,
+    grants: BTreeMap<MemberId, Grant>,
 }
 
 struct Counts {
@@ -27,8 +33,8 @@ struct Counts {
     configs: Vec<BTreeSet<MemberId>>,
     /// It has applied nothing that a leader wrote.
     founding: bool,
-    round: Option<Round>,
-    grants: BTreeMap<MemberId, Grant>,
+    /// The last election and the last pre-vote, whose requests may still be going out beside it.
+    votes: [Votes; 2],
     /// Each member's last synced entry, this replica's included.
     synced: BTreeMap<MemberId, (LogId, Standing)>,
     /// The last entry that a quorum is known to have synced.
@@ -42,9 +48,9 @@ impl Counts {
         !self.configs.is_empty() && self.configs.iter().all(holds)
     }
 
-    fn is_elected(&self) -> bool {
+    fn elects(&self, votes: &Votes) -> bool {
         self.in_every_config(|ids| {
-            let grants = ids.iter().filter_map(|id| self.grants.get(id).copied());
+            let grants = ids.iter().filter_map(|id| votes.grants.get(id).copied());
             is_elected(ids.len(), self.founding, grants)
         })
     }
@@ -74,8 +80,7 @@ impl Tally {
             standing: Standing::Recovering(boot),
             configs: Vec::new(),
             founding: false,
-            round: None,
-            grants: BTreeMap::new(),
+            votes: Default::default(),
             synced: BTreeMap::new(),
             safe: None,
             rejoining: BTreeMap::new(),
@@ -123,26 +128,33 @@ impl Tally {
         nonces
     }
 
-    /// Starts counting a round, unless it has started.
+    /// Starts counting a round, unless it or a later one has started.
     pub fn open_round(&self, round: Round, empty: bool) {
         self.0.send_modify(|counts| {
-            if counts.round.replace(round) != Some(round) {
-                counts.grants =
-                    BTreeMap::from([(counts.me, Grant { standing: counts.standing, empty })]);
+            let own = Grant { standing: counts.standing, empty };
+            let votes = &mut counts.votes[usize::from(round.pre_vote)];
+            if votes.ballot < Some(round.ballot) {
+                *votes = Votes { ballot: Some(round.ballot), grants: BTreeMap::new() };
+            }
+            // A pre-vote may be repeated long after, when this replica has rejoined.
+            if votes.ballot == Some(round.ballot) {
+                votes.grants.insert(counts.me, own);
             }
         });
     }
 
-    /// Counts a granted vote and waits for the round's quorum. False if another round began.
+    /// Counts a granted vote and waits for the round's quorum. False if a later round began.
     pub async fn granted(&self, round: Round, voter: MemberId, grant: Grant) -> bool {
+        let kind = usize::from(round.pre_vote);
+        let is_open = |counts: &Counts| counts.votes[kind].ballot == Some(round.ballot);
         self.0.send_modify(|counts| {
-            if counts.round == Some(round) {
-                counts.grants.insert(voter, grant);
+            if is_open(counts) {
+                counts.votes[kind].grants.insert(voter, grant);
             }
         });
         let mut counts = self.0.subscribe();
-        let over = counts.wait_for(|counts| counts.round != Some(round) || counts.is_elected());
-        over.await.is_ok_and(|counts| counts.round == Some(round))
+        let over = counts.wait_for(|counts| !is_open(counts) || counts.elects(&counts.votes[kind]));
+        over.await.is_ok_and(|counts| is_open(&counts))
     }
 
     /// Counts this replica's own sync.

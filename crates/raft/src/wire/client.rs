@@ -77,7 +77,7 @@ pub struct Link {
 
 impl Link {
     async fn ask(&self, request: VoteRequest<Types>, pre_vote: bool) -> Sent<VoteResponse<Types>> {
-        let round = Round { vote: request.vote, pre_vote };
+        let round = Round { ballot: request.vote.leader_id, pre_vote };
         self.tally.open_round(round, is_empty(request.last_log_id));
         let asked = AskVote { request, pre_vote };
         let Answer { standing, reply } =
