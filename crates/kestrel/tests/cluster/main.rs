@@ -2,6 +2,7 @@
 
 mod banking;
 mod deploying;
+mod failing;
 mod following;
 mod harness;
 mod mistakes;
