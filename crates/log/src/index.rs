@@ -74,5 +74,5 @@ pub(crate) fn screen(
     hashes: &[TxHash],
     tables: &(impl ReadTables + Sync),
 ) -> Vec<Option<Position>> {
-    hashes.par_iter().with_min_len(64).map(|hash| find(hash, tables)).collect()
+    hashes.par_iter().with_min_len(256).map(|hash| find(hash, tables)).collect()
 }

@@ -27,7 +27,9 @@ const WORKLOAD: &str = "
 ";
 
 fn fault(action: &str, role: &str, pick: &str, keys: &str) -> String {
-    format!("{{ action = '{action}', role = '{role}', pick = '{pick}', at_s = 3, for_s = 2{keys} }},")
+    format!(
+        "{{ action = '{action}', role = '{role}', pick = '{pick}', at_s = 3, for_s = 2{keys} }},"
+    )
 }
 
 fn every_leader(action: &str, keys: &str) -> String {
@@ -46,7 +48,8 @@ async fn survives(faults: String, processes: usize) {
     kestrel(dir.path(), &BENCH.split_whitespace().collect::<Vec<_>>()).await.succeeded();
     let report = fs::read(dir.path().join("report.json")).unwrap();
     let report: Value = serde_json::from_slice(&report).unwrap();
-    let undone = report["faults"].as_array().unwrap().iter().filter(|event| event["undone"] == true);
+    let undone =
+        report["faults"].as_array().unwrap().iter().filter(|event| event["undone"] == true);
     let hit: usize = undone.map(|event| event["nodes"].as_array().unwrap().len()).sum();
     assert_eq!(hit, processes);
     assert!(report["legsSettled"].as_u64().unwrap() > 0, "{report:#}");
@@ -107,6 +110,9 @@ async fn frozen_and_restarted_nodes_end_with_a_killed_bench() {
     bench.kill().await.unwrap();
     for node in &cluster.nodes {
         let address = node.ops.trim_start_matches("http://");
-        eventually(&format!("{} to end", node.name), async || TcpStream::connect(address).await.err()).await;
+        eventually(&format!("{} to end", node.name), async || {
+            TcpStream::connect(address).await.err()
+        })
+        .await;
     }
 }
