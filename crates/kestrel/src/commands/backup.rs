@@ -37,8 +37,8 @@ pub struct BackupArgs {
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
-  kestrel restore backups/monday --config nodes/log-1/node.toml
-  kestrel restore backups/monday --config nodes/ledger-1/node.toml")]
+  kestrel restore backups/monday --config nodes/log-1/config.toml
+  kestrel restore backups/monday --config nodes/ledger-1/config.toml")]
 pub struct RestoreArgs {
     /// The folder that `kestrel backup` wrote
     folder: PathBuf,

@@ -23,7 +23,7 @@ const POLL: Duration = Duration::from_secs(1);
 Examples:
   kestrel replica list
   kestrel replica replace log-3 log-6
-  kestrel replica recover --config nodes/log-1/node.toml")]
+  kestrel replica recover --config nodes/log-1/config.toml")]
 pub struct Args {
     #[command(subcommand)]
     action: Action,
@@ -99,6 +99,9 @@ async fn replace(cluster: &Cluster, old: String, new: String) -> anyhow::Result<
     loop {
         let news = match net.group(role).call(&step, CALL_LIMIT).await {
             Ok(Replacing::Done) => break,
+            Ok(Replacing::Unlisted) => {
+                format!("Waiting for the leader's topology.json to list {new}")
+            }
             Ok(Replacing::CatchingUp) => format!("Waiting for {new} to run and catch up"),
             Err(error @ (CallError::Invalid(_) | CallError::Denied(_))) => return Err(error.into()),
             Err(error) => format!("Trying again: {error}"),

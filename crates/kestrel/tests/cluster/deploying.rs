@@ -11,7 +11,7 @@ use tempfile::TempDir;
 
 use crate::harness::{KESTREL, coins, kestrel, pay, room, until_ready};
 
-async fn init(home: &Path, description: &str) -> Cluster {
+pub async fn init(home: &Path, description: &str) -> Cluster {
     std::fs::write(home.join("hosts.toml"), description).unwrap();
     kestrel(home, &["init", "hosts.toml"]).await.succeeded();
     Cluster::read(&home.join("deployment")).unwrap()

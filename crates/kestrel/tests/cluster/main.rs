@@ -8,4 +8,5 @@ mod harness;
 mod mistakes;
 mod operating;
 mod reading;
+mod recovering;
 mod withdrawing;

@@ -42,6 +42,8 @@ call!(Replace => Replacing, "/raft/Replace", &[Role::Operator]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Replacing {
+    /// The leader's topology does not list the new node yet.
+    Unlisted,
     /// The new member gets entries, but has no vote until it has caught up.
     CatchingUp,
     Done,
@@ -92,7 +94,8 @@ pub(crate) async fn replace<M: Machine>(
         (Some(_), Some(_)) => {}
         (Some(_), None) => {
             if net.topology().node(&new).is_none_or(|node| node.role != role) {
-                return invalid(format!("{}'s topology lists no {role} named {new}", net.name()));
+                // Not invalid: a new topology may still be on its way to this host.
+                return Ok(Replacing::Unlisted);
             }
             if let Some(twin) = members.iter().find(|m| member_id(&m.name) == member_id(&new)) {
                 return invalid(format!("{new} and {} hash alike; pick another name", twin.name));

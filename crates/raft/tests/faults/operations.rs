@@ -24,7 +24,9 @@ async fn a_leader_is_replaced_under_load() {
     let (old, others) = group.roles().await;
     let log = group.client.net.group(Role::Log);
     let replace = Replace { old: name(old), new: name(3) };
-    assert!(matches!(log.call(&replace, LIMIT).await, Err(CallError::Invalid(_))));
+    assert_eq!(log.call(&replace, LIMIT).await, Ok(Replacing::Unlisted));
+    let with_a_member = Replace { new: name(others[0]), ..replace.clone() };
+    assert!(matches!(log.call(&with_a_member, LIMIT).await, Err(CallError::Invalid(_))));
 
     group.cluster.topology.nodes.push(newcomer);
     group.cluster.publish_topology();
