@@ -14,8 +14,7 @@ use super::{
     views::{self, Quantity, render},
 };
 use crate::rules::{
-    Allocation, BankId, Ledger, Party, Payee, Refusal, State, read_listing, read_settlement,
-    read_submission,
+    Allocation, BankId, Ledger, Party, Payee, Refusal, State, read_listing, read_submission,
 };
 
 #[derive(Clone, Copy, Deserialize)]
@@ -101,7 +100,7 @@ impl Api {
     fn get_withdrawal(&self, party: Party, mut fields: Fields) -> Answer {
         let id = fields.hash("id")?;
         fields.finish()?;
-        let found = read_settlement(id, &self.replica.view());
+        let found = self.replica.read(|ledger, tables| ledger.settlement(id, tables));
         let found = found.filter(|found| may_see(party, found.owner, found.payee));
         Ok(render(&found.and_then(|found| views::withdrawal(id, &found, &self.charter))))
     }

@@ -1,8 +1,11 @@
 //! Puts the methods behind HTTP and WebSocket, and finds out who is calling.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, map::B256Map};
 use axum::{
     Router,
     extract::Request,
@@ -13,6 +16,7 @@ use jsonrpsee::{RpcModule, types::Params};
 use kestrel_net::{Net, jsonrpc};
 use kestrel_raft::{Replica, View};
 use metrics::{Histogram, histogram};
+use parking_lot::Mutex;
 use serde_json::value::RawValue;
 use strum::VariantArray;
 use tokio::sync::Semaphore;
@@ -29,6 +33,8 @@ use crate::{
     rules::{Charter, Ledger, Party, Refusal, token_hash},
 };
 
+const TOKEN_MEMORY: Duration = Duration::from_millis(100);
+
 pub type Answer = Result<Box<RawValue>, Error>;
 
 /// The hash of a request's bearer token. A WebSocket keeps the one that it was opened with.
@@ -40,6 +46,8 @@ pub struct Api {
     pub replica: Replica<Ledger>,
     pub charter: Arc<Charter>,
     pub writer: Writer,
+    /// Tokens that were valid a moment ago, and when.
+    recent_tokens: Mutex<B256Map<(Party, Instant)>>,
     history_queue: Semaphore,
     history_readers: Semaphore,
 }
@@ -49,6 +57,7 @@ pub fn router(net: &Net, replica: &Replica<Ledger>, charter: &Arc<Charter>) -> R
         replica: replica.clone(),
         charter: charter.clone(),
         writer: Writer::spawn(replica),
+        recent_tokens: Mutex::default(),
         history_queue: Semaphore::new(QUEUED_HISTORY_READS),
         history_readers: Semaphore::new(HISTORY_READERS),
     });
@@ -108,6 +117,18 @@ impl Api {
     pub fn party(&self, credential: Credential) -> Result<Party, Error> {
         let party = self.replica.read(|ledger, _| ledger.authenticate(credential.0));
         party.ok_or(Refusal::Unauthenticated.into())
+    }
+
+    /// As [`Api::party`], but it seldom waits for the machine. Only for writes, whose tokens the
+    /// machine checks again.
+    pub fn likely_party(&self, credential: Credential) -> Result<Party, Error> {
+        let recent = self.recent_tokens.lock().get(&credential.0).copied();
+        if let Some((party, _)) = recent.filter(|(_, seen)| seen.elapsed() < TOKEN_MEMORY) {
+            return Ok(party);
+        }
+        let party = self.party(credential)?;
+        self.recent_tokens.lock().insert(credential.0, (party, Instant::now()));
+        Ok(party)
     }
 
     /// Catches up with every acknowledged write, and then checks the token.

@@ -50,8 +50,8 @@ impl Api {
         credential: Credential,
         params: &Params<'_>,
     ) -> Answer {
-        // The machine checks the token again, so only a refusal needs this replica to be up to date.
-        let party = match self.party(credential) {
+        // Only a refusal needs this replica to be up to date.
+        let party = match self.likely_party(credential) {
             Ok(party) if method.allows(party) => party,
             _ => self.admit(credential, |party| method.allows(party)).await?,
         };

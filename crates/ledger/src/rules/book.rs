@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use alloy_primitives::{
     B256,
-    map::{B256Map, B256Set},
+    map::{B256Map, FbBuildHasher},
 };
+use indexmap::IndexMap;
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 
 use super::{
@@ -21,8 +22,8 @@ pub(super) struct Book {
     open: Vec<B256Map<Allocation>>,
     /// Open allocations that nothing is closing yet, by when they expire.
     expiries: BTreeSet<(u64, B256)>,
-    /// Open allocations that changed since the last checkpoint.
-    unsaved: B256Set,
+    /// Allocations, open or ended, that are newer than their rows.
+    unsaved: IndexMap<B256, Allocation, FbBuildHasher<32>>,
 }
 
 impl Book {
@@ -30,7 +31,7 @@ impl Book {
         let mut book = Self {
             open: vec![B256Map::default(); SHARDS],
             expiries: BTreeSet::new(),
-            unsaved: B256Set::default(),
+            unsaved: IndexMap::default(),
         };
         for (id, row) in tables.range(OPEN, FIRST_KEY, None) {
             book.keep(B256::from_slice(&id), Some(decode(&row)));
@@ -38,12 +39,13 @@ impl Book {
         book
     }
 
-    pub fn checkpoint(&mut self, tables: &mut dyn Tables) {
-        for id in std::mem::take(&mut self.unsaved) {
-            match self.open(id) {
-                Some(allocation) => tables.put(OPEN, id.as_slice(), encode(allocation)),
-                None => tables.delete(OPEN, id.as_slice()),
+    pub fn save(&mut self, most: usize, tables: &mut dyn Tables) {
+        for (id, allocation) in std::iter::from_fn(|| self.unsaved.pop()).take(most) {
+            if allocation.ended {
+                tables.delete(OPEN, id.as_slice());
             }
+            let table = if allocation.ended { ENDED } else { OPEN };
+            tables.put(table, id.as_slice(), encode(&allocation));
         }
     }
 
@@ -52,7 +54,8 @@ impl Book {
     }
 
     pub fn find(&self, id: B256, tables: &dyn ReadTables) -> Option<Allocation> {
-        self.open(id).copied().or_else(|| tables.get(ENDED, id.as_slice()).map(|row| decode(&row)))
+        let stored = || tables.get(ENDED, id.as_slice()).map(|row| decode(&row));
+        self.open(id).or_else(|| self.unsaved.get(&id)).copied().or_else(stored)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&B256, &Allocation)> {
@@ -68,12 +71,9 @@ impl Book {
         self.expiries.first().filter(|(at_ms, _)| *at_ms <= now_ms).map(|(_, id)| *id)
     }
 
-    pub fn store(&mut self, id: B256, allocation: Allocation, tables: &mut dyn Tables) {
-        if allocation.ended {
-            tables.put(ENDED, id.as_slice(), encode(&allocation));
-        }
+    pub fn store(&mut self, id: B256, allocation: Allocation) {
         self.keep(id, (!allocation.ended).then_some(allocation));
-        self.unsaved.insert(id);
+        self.unsaved.insert(id, allocation);
     }
 
     fn keep(&mut self, id: B256, new: Option<Allocation>) {

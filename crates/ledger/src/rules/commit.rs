@@ -1,31 +1,17 @@
 //! The commit: a block and all its legs, or nothing.
 
-use alloy_primitives::{Address, B256};
 use kestrel_protocol::{
     Amount, BlockHeader, Leg, LegKind, Proposal, Reason, Submission,
     ledger::{Rejection, Verdict},
 };
 use kestrel_raft::{ReadTables, Tables, decode, encode};
-use serde::{Deserialize, Serialize};
 
 use super::{
-    About, BankId, Basis, ChainRecord, Examined, Kind, Ledger, Party, Payee,
+    About, Basis, ChainRecord, Examined, Kind, Ledger, Party, Payee, Settlement,
     holding::source,
     read_proposal,
-    tables::{BASES, PROPOSALS, SETTLED, SUBMISSIONS},
+    tables::{BASES, PROPOSALS, SUBMISSIONS},
 };
-
-/// The lasting record of a settled leg.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settlement {
-    pub block_number: u64,
-    pub sender: Address,
-    pub allocation: B256,
-    pub owner: BankId,
-    pub payee: Payee,
-    pub amount: Amount,
-    pub settled_at_ms: u64,
-}
 
 impl Ledger {
     /// What to examine a block's submission against. For a block that has committed, that is what
@@ -65,11 +51,11 @@ impl Ledger {
         // Holding the unheld legs first keeps their allocations open until the last has settled.
         for leg in &submission.legs {
             if self.holds.get(leg).is_none() {
-                self.grant(leg, basis.parent.end, 0, tables);
+                self.grant(leg, basis.parent.end, 0);
             }
         }
         submission.legs.iter().for_each(|leg| self.settle(leg, number, tables));
-        let passed = self.holds.take(|hold| hold.position < end, tables);
+        let passed = self.holds.take(|hold| hold.position < end);
         self.release(passed, tables);
         self.denials.forget_before(end, tables);
         self.root.record =
@@ -112,8 +98,8 @@ impl Ledger {
     fn settle(&mut self, leg: &Leg, block_number: u64, tables: &mut dyn Tables) {
         // Holds on this ID with other terms can never settle now. Ending them is what lets a held
         // leg skip the look-up of settled IDs.
-        let mut rivals = self.holds.take_id(leg.id, |_| true, tables);
-        rivals.retain(|hold| hold.leg != *leg);
+        let ended = std::iter::from_fn(|| self.holds.pop(leg.id));
+        let rivals = ended.filter(|hold| hold.leg != *leg).collect();
         self.release(rivals, tables);
 
         let mut allocation = self.held_source(leg);
@@ -142,7 +128,7 @@ impl Ledger {
             amount: leg.amount,
             settled_at_ms: self.root.now_ms,
         };
-        tables.put(SETTLED, leg.id.as_slice(), encode(&settlement));
+        self.settled.insert(leg.id, settlement);
         let settled = Some((leg.id, block_number));
         self.tell_parties(source(leg), &allocation, (Kind::Settled, leg.amount), settled, tables);
         self.resolve(source(leg), allocation, false, tables);

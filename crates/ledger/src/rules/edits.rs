@@ -34,9 +34,10 @@ impl Ledger {
             return Err(Refusal::ExpiryInPast);
         }
         self.set_aside(allocation.owner, allocation.amount)?;
-        let serial = self.next_serial();
+        self.root.allocations_made += 1;
+        let serial = self.root.allocations_made;
         let id = keccak256(encode(&(self.charter.genesis_hash, serial, self.root.now_ms)));
-        self.book.store(id, allocation, tables);
+        self.book.store(id, allocation);
         self.tell_parties(id, &allocation, (Kind::Created, allocation.amount), None, tables);
         if let Some(recipient) = allocation.recipient() {
             for party in [allocation.owner, recipient].map(Party::Bank) {
@@ -160,11 +161,11 @@ impl Ledger {
         for event in events.into_iter().flatten() {
             self.tell_parties(id, &allocation, event, None, tables);
         }
-        self.book.store(id, allocation, tables);
+        self.book.store(id, allocation);
 
         let may_wait = self.charter.params.leg_policy == LegPolicy::Hold;
         if just_asked && !may_wait && allocation.state() == State::Closing {
-            let broken = self.holds.take(|hold| source(&hold.leg) == id, tables);
+            let broken = self.holds.take(|hold| source(&hold.leg) == id);
             self.release(broken, tables);
             return self.book.find(id, tables).expect("it was just stored");
         }

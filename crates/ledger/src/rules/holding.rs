@@ -15,7 +15,7 @@ use kestrel_protocol::{
 use kestrel_raft::{ReadTables, Tables};
 use serde::{Deserialize, Serialize};
 
-use super::{Allocation, Ledger, Party, Payee, holds::LegHold, tables::SETTLED};
+use super::{Allocation, Ledger, Party, Payee, holds::LegHold};
 
 /// A renewal that would gain less than this share of a hold's length is skipped unless it is
 /// needed, so several builders asking about one leg cost one write.
@@ -73,7 +73,7 @@ impl Ledger {
     }
 
     fn test_unheld(&self, leg: &Leg, drawn: Amount, tables: &dyn ReadTables) -> Result<(), Reason> {
-        if tables.get(SETTLED, leg.id.as_slice()).is_some() {
+        if self.settled.find(leg.id, tables).is_some() {
             return Err(Reason::AlreadySettled);
         }
         let found = self.book.find(source(leg), tables);
@@ -130,7 +130,7 @@ impl Ledger {
             return Decision::Denied(reason);
         }
         let longest_ms = self.full_term_ms();
-        let terms = tx.legs.iter().map(|leg| self.grant(leg, tx.position, needed_until_ms, tables));
+        let terms = tx.legs.iter().map(|leg| self.grant(leg, tx.position, needed_until_ms));
         Decision::Held { until_ms: terms.min().unwrap_or(longest_ms) }
     }
 
@@ -150,11 +150,11 @@ impl Ledger {
     ) -> Option<Reason> {
         let mut denial = None;
         for leg in &tx.legs {
-            if self.holds.get(leg).is_some_and(|hold| hold.until_ms < needed_until_ms)
+            if let Some(hold) = self.holds.get(leg).filter(|hold| hold.until_ms < needed_until_ms)
                 && let Some(reason) = self.held_source(leg).bars_holds(self.root.now_ms)
             {
                 denial = denial.or(Some(reason));
-                let ended = self.holds.take_id(leg.id, |hold| hold.leg == *leg, tables);
+                let ended = vec![self.holds.remove(hold.serial)];
                 self.break_holds(ended, tables);
             }
         }
@@ -163,13 +163,7 @@ impl Ledger {
 
     /// Holds a leg that has passed the test, or renews its hold if no edit waits on it.
     /// Returns the hold's deadline.
-    pub(super) fn grant(
-        &mut self,
-        leg: &Leg,
-        position: Position,
-        needed_until_ms: u64,
-        tables: &mut dyn Tables,
-    ) -> u64 {
+    pub(super) fn grant(&mut self, leg: &Leg, position: Position, needed_until_ms: u64) -> u64 {
         let full_term_ms = self.full_term_ms();
         let step_ms = self.charter.params.hold_ms / RENEWAL_STEP_DIVISOR;
         let mut allocation = self.held_source(leg);
@@ -186,12 +180,13 @@ impl Ledger {
             None => {
                 allocation.held += leg.amount;
                 allocation.holds += 1;
-                (self.next_serial(), position, full_term_ms)
+                self.root.holds_granted += 1;
+                (self.root.holds_granted, position, full_term_ms)
             }
         };
         allocation.held_until_ms = allocation.held_until_ms.max(until_ms);
-        self.book.store(source(leg), allocation, tables);
-        self.holds.put(LegHold { serial, leg: leg.clone(), position, until_ms }, tables);
+        self.book.store(source(leg), allocation);
+        self.holds.put(LegHold { serial, leg: leg.clone(), position, until_ms });
         until_ms
     }
 

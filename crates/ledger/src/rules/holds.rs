@@ -1,13 +1,19 @@
-//! The holds and denials in force. `holding` decides them; this file only keeps them.
+//! The holds in force. `holding` decides them; this file only keeps them.
+//!
+//! Holds are granted in the order of the log and end in about that order. So they lie in pages, by
+//! serial: a commit walks memory forwards, and a whole page is one row to write or delete.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{B256, map::B256Map};
-use kestrel_protocol::{Leg, Position, Reason, TxHash, TxLegs};
+use kestrel_protocol::{Leg, Position};
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use super::tables::{DENIALS, FIRST_KEY, HOLDS};
+use super::tables::{FIRST_KEY, HOLDS};
+
+const PAGE: u64 = 64;
 
 /// One leg's amount, earmarked in its allocation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,17 +26,22 @@ pub(super) struct LegHold {
     pub until_ms: u64,
 }
 
+type Page = Vec<Option<LegHold>>;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Holds {
-    /// By leg ID. Rival blocks may hold one ID on different terms.
-    by_id: B256Map<Vec<LegHold>>,
+    /// No page is empty.
+    pages: BTreeMap<u64, Page>,
+    /// Serials by leg ID, in order. Rival blocks may hold one ID on different terms.
+    by_id: B256Map<SmallVec<[u64; 2]>>,
+    unsaved_pages: BTreeSet<u64>,
     /// No hold ends before this, so most commands need not look for lapsed ones.
     first_deadline_ms: u64,
 }
 
 impl PartialEq for Holds {
     fn eq(&self, other: &Self) -> bool {
-        self.by_id == other.by_id
+        (&self.pages, &self.by_id) == (&other.pages, &other.by_id)
     }
 }
 
@@ -38,10 +49,19 @@ impl Holds {
     pub fn load(tables: &dyn ReadTables) -> Self {
         let mut holds = Self::default();
         for (_, row) in tables.range(HOLDS, FIRST_KEY, None) {
-            let hold: LegHold = decode(&row);
-            holds.by_id.entry(hold.leg.id).or_default().push(hold);
+            decode::<Page>(&row).into_iter().flatten().for_each(|hold| holds.put(hold));
         }
+        holds.unsaved_pages.clear();
         holds
+    }
+
+    pub fn checkpoint(&mut self, tables: &mut dyn Tables) {
+        for number in std::mem::take(&mut self.unsaved_pages) {
+            match self.pages.get(&number) {
+                Some(page) => tables.put(HOLDS, &number.to_be_bytes(), encode(page)),
+                None => tables.delete(HOLDS, &number.to_be_bytes()),
+            }
+        }
     }
 
     /// How many leg IDs are held.
@@ -50,92 +70,63 @@ impl Holds {
     }
 
     pub fn get(&self, leg: &Leg) -> Option<&LegHold> {
-        self.by_id.get(&leg.id)?.iter().find(|hold| hold.leg == *leg)
+        self.on_id(leg.id).find(|hold| hold.leg == *leg)
+    }
+
+    fn on_id(&self, id: B256) -> impl Iterator<Item = &LegHold> {
+        let serials = self.by_id.get(&id).into_iter().flatten();
+        serials.filter_map(|serial| self.pages[&(serial / PAGE)][(serial % PAGE) as usize].as_ref())
     }
 
     /// Adds a hold, or replaces the one with its serial.
-    pub fn put(&mut self, hold: LegHold, tables: &mut dyn Tables) {
-        tables.put(HOLDS, &hold.serial.to_be_bytes(), encode(&hold));
+    pub fn put(&mut self, hold: LegHold) {
+        let (serial, id) = (hold.serial, hold.leg.id);
         self.first_deadline_ms = self.first_deadline_ms.min(hold.until_ms);
-        let rivals = self.by_id.entry(hold.leg.id).or_insert_with(|| Vec::with_capacity(1));
-        match rivals.iter_mut().find(|rival| rival.serial == hold.serial) {
-            Some(old) => *old = hold,
-            None => rivals.push(hold),
+        self.unsaved_pages.insert(serial / PAGE);
+        let page = self.pages.entry(serial / PAGE).or_insert_with(|| vec![None; PAGE as usize]);
+        if page[(serial % PAGE) as usize].replace(hold).is_none() {
+            self.by_id.entry(id).or_default().push(serial);
         }
     }
 
-    /// Removes those holds on one leg ID that `ends` picks.
-    pub fn take_id(
-        &mut self,
-        id: B256,
-        ends: impl Fn(&LegHold) -> bool,
-        tables: &mut dyn Tables,
-    ) -> Vec<LegHold> {
-        let (ended, kept): (Vec<_>, Vec<_>) =
-            self.by_id.remove(&id).into_iter().flatten().partition(ends);
-        if !kept.is_empty() {
-            self.by_id.insert(id, kept);
+    pub fn remove(&mut self, serial: u64) -> LegHold {
+        let page = self.pages.get_mut(&(serial / PAGE)).expect("the hold is in force");
+        let hold = page[(serial % PAGE) as usize].take().expect("the hold is in force");
+        // From the back, where the holds that end last are.
+        if page.iter().rev().all(Option::is_none) {
+            self.pages.remove(&(serial / PAGE));
         }
-        forget(ended, tables)
+        self.unsaved_pages.insert(serial / PAGE);
+        let mut rivals = self.by_id.remove(&hold.leg.id).unwrap_or_default();
+        rivals.retain(|rival| *rival != serial);
+        if !rivals.is_empty() {
+            self.by_id.insert(hold.leg.id, rivals);
+        }
+        hold
+    }
+
+    /// Removes one of the holds on a leg ID.
+    pub fn pop(&mut self, id: B256) -> Option<LegHold> {
+        let serial = *self.by_id.get(&id)?.first()?;
+        Some(self.remove(serial))
     }
 
     /// Removes every hold that `ends` picks.
-    pub fn take(
-        &mut self,
-        ends: impl Fn(&LegHold) -> bool,
-        tables: &mut dyn Tables,
-    ) -> Vec<LegHold> {
-        let mut ended = Vec::new();
-        let mut first_deadline_ms = u64::MAX;
-        self.by_id.retain(|_, rivals| {
-            ended.extend(rivals.extract_if(.., |hold| ends(hold)));
-            first_deadline_ms = rivals.iter().fold(first_deadline_ms, |t, h| t.min(h.until_ms));
-            !rivals.is_empty()
-        });
-        self.first_deadline_ms = first_deadline_ms;
-        forget(ended, tables)
+    pub fn take(&mut self, ends: impl Fn(&LegHold) -> bool) -> Vec<LegHold> {
+        let ended = self.all().filter(|hold| ends(hold)).map(|hold| hold.serial);
+        ended.collect::<Vec<_>>().into_iter().map(|serial| self.remove(serial)).collect()
     }
 
-    pub fn take_lapsed(&mut self, now_ms: u64, tables: &mut dyn Tables) -> Vec<LegHold> {
+    pub fn take_lapsed(&mut self, now_ms: u64) -> Vec<LegHold> {
         if now_ms < self.first_deadline_ms {
             return Vec::new();
         }
-        self.take(|hold| hold.until_ms <= now_ms, tables)
-    }
-}
-
-fn forget(mut ended: Vec<LegHold>, tables: &mut dyn Tables) -> Vec<LegHold> {
-    ended.sort_unstable_by_key(|hold| hold.serial);
-    ended.iter().for_each(|hold| tables.delete(HOLDS, &hold.serial.to_be_bytes()));
-    ended
-}
-
-/// Denials by transaction and legs digest, each with the highest position that it was asked at.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Denials(BTreeMap<(TxHash, B256), (Reason, Position)>);
-
-impl Denials {
-    pub fn load(tables: &dyn ReadTables) -> Self {
-        let rows = tables.range(DENIALS, FIRST_KEY, None);
-        Self(rows.map(|(key, row)| (decode(&key), decode(&row))).collect())
+        let lapsed = self.take(|hold| hold.until_ms <= now_ms);
+        self.first_deadline_ms = self.all().map(|hold| hold.until_ms).min().unwrap_or(u64::MAX);
+        lapsed
     }
 
-    pub fn get(&self, tx: &TxLegs) -> Option<Reason> {
-        // Most transactions were never denied, and need no digest.
-        self.0.range((tx.tx, B256::ZERO)..).next().filter(|((hash, _), _)| *hash == tx.tx)?;
-        self.0.get(&(tx.tx, tx.digest())).map(|(reason, _)| *reason)
-    }
-
-    pub fn remember(&mut self, tx: &TxLegs, reason: Reason, tables: &mut dyn Tables) {
-        let key = (tx.tx, tx.digest());
-        let denial = self.0.entry(key).or_insert((reason, tx.position));
-        denial.1 = denial.1.max(tx.position);
-        tables.put(DENIALS, &encode(&key), encode(denial));
-    }
-
-    pub fn forget_before(&mut self, end: Position, tables: &mut dyn Tables) {
-        for (key, _) in self.0.extract_if(.., |_, (_, position)| *position < end) {
-            tables.delete(DENIALS, &encode(&key));
-        }
+    fn all(&self) -> impl Iterator<Item = &LegHold> {
+        self.pages.values().flatten().flatten()
     }
 }

@@ -15,7 +15,9 @@ use super::{
     About, Allocation, BankId, ChainRecord, Charter, Decision, Done, Examined, Kind, Party,
     Refusal, Update, Write,
     book::Book,
-    holds::{Denials, Holds},
+    denials::Denials,
+    holds::Holds,
+    settled::Settled,
     sign_denials,
     tables::{self, ROOT},
     updates::Feed,
@@ -26,6 +28,10 @@ const ROOT_KEY: &[u8] = b"root";
 /// Further expiries wait for the next command, so that a mass expiry stalls nobody. Legs and edits
 /// look at the time for themselves, and so never see the difference.
 const MAX_EXPIRIES_PER_COMMAND: usize = 1024;
+
+/// A commit changes thousands of rows. Writing them in the commands that follow it, this many of
+/// each kind at a time, keeps any one edit from waiting for all of them.
+const ROWS_SAVED_PER_COMMAND: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -65,8 +71,8 @@ pub(super) struct Root {
     pub confirmers: BTreeMap<String, PublicKey>,
     pub confirmers_epoch: u64,
     pub holds_epoch: u64,
-    /// Numbers allocations and holds.
-    serial: u64,
+    pub allocations_made: u64,
+    pub holds_granted: u64,
 }
 
 impl Root {
@@ -86,7 +92,8 @@ impl Root {
             confirmers: charter.confirmers.clone(),
             confirmers_epoch: 0,
             holds_epoch: 0,
-            serial: 0,
+            allocations_made: 0,
+            holds_granted: 0,
         }
     }
 }
@@ -99,14 +106,22 @@ pub struct Ledger {
     pub(super) book: Book,
     pub(super) holds: Holds,
     pub(super) denials: Denials,
+    pub(super) settled: Settled,
     /// By [`Party::index`].
     pub(super) feeds: Vec<Feed>,
 }
 
 impl PartialEq for Ledger {
     fn eq(&self, other: &Self) -> bool {
-        (&self.root, &self.book, &self.holds, &self.denials, &self.feeds)
-            == (&other.root, &other.book, &other.holds, &other.denials, &other.feeds)
+        (&self.root, &self.book, &self.holds, &self.denials, &self.settled, &self.feeds)
+            == (
+                &other.root,
+                &other.book,
+                &other.holds,
+                &other.denials,
+                &other.settled,
+                &other.feeds,
+            )
     }
 }
 
@@ -130,6 +145,7 @@ impl Machine for Ledger {
             book: Book::load(tables),
             holds: Holds::load(tables),
             denials: Denials::load(tables),
+            settled: Settled::default(),
             feeds: feeds.map(|(party, last)| Feed::load(party, last, tables)).collect(),
         }
     }
@@ -147,7 +163,8 @@ impl Machine for Ledger {
     }
 
     fn checkpoint(&mut self, tables: &mut dyn Tables) {
-        self.book.checkpoint(tables);
+        self.save(usize::MAX, tables);
+        self.holds.checkpoint(tables);
         self.feeds.iter_mut().for_each(|feed| feed.checkpoint(tables));
         let last_updates: Vec<u64> = self.feeds.iter().map(Feed::last).collect();
         tables.put(ROOT, ROOT_KEY, encode(&(&self.root, last_updates)));
@@ -183,19 +200,20 @@ impl Ledger {
         }
     }
 
+    fn save(&mut self, most: usize, tables: &mut dyn Tables) {
+        self.book.save(most, tables);
+        self.settled.save(most, tables);
+    }
+
     fn advance(&mut self, now_ms: u64, tables: &mut dyn Tables) {
+        self.save(ROWS_SAVED_PER_COMMAND, tables);
         self.root.now_ms = self.root.now_ms.max(now_ms);
-        let lapsed = self.holds.take_lapsed(self.root.now_ms, tables);
+        let lapsed = self.holds.take_lapsed(self.root.now_ms);
         self.break_holds(lapsed, tables);
         for _ in 0..MAX_EXPIRIES_PER_COMMAND {
             let Some(id) = self.book.first_overdue(self.root.now_ms) else { break };
             self.expire(id, tables);
         }
-    }
-
-    pub(super) fn next_serial(&mut self) -> u64 {
-        self.root.serial += 1;
-        self.root.serial
     }
 
     pub(super) fn account_mut(&mut self, bank: BankId) -> &mut Account {

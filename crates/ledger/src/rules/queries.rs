@@ -8,7 +8,7 @@ use kestrel_raft::{ReadTables, decode};
 
 use super::{
     Account, Allocation, BankId, ChainRecord, Ledger, Party, Recent, Settlement,
-    tables::{LISTINGS, PROPOSALS, SETTLED, SUBMISSIONS},
+    tables::{LISTINGS, PROPOSALS, SUBMISSIONS},
 };
 
 impl Ledger {
@@ -50,6 +50,11 @@ impl Ledger {
         self.book.find(id, tables)
     }
 
+    /// How the leg with this ID settled, if it has.
+    pub fn settlement(&self, id: B256, tables: &dyn ReadTables) -> Option<Settlement> {
+        self.settled.find(id, tables)
+    }
+
     /// Every open allocation and deposit, in no fixed order.
     pub fn open_allocations(&self) -> impl Iterator<Item = (&B256, &Allocation)> {
         self.book.iter()
@@ -80,10 +85,6 @@ pub fn read_proposal(number: u64, tables: &dyn ReadTables) -> Option<Proposal> {
 
 pub fn read_submission(number: u64, tables: &dyn ReadTables) -> Option<Submission> {
     tables.get(SUBMISSIONS, &number.to_be_bytes()).map(|row| decode(&row))
-}
-
-pub fn read_settlement(id: B256, tables: &dyn ReadTables) -> Option<Settlement> {
-    tables.get(SETTLED, id.as_slice()).map(|row| decode(&row))
 }
 
 /// The IDs of the allocations that `bank` owns or receives, oldest first, past `cursor`. Each comes

@@ -10,7 +10,7 @@ pub const OPEN: Table = Table("open");
 pub const ENDED: Table = Table("ended");
 /// Bank and the number of its `created` update → allocation ID.
 pub const LISTINGS: Table = Table("listings");
-/// Hold serial → hold.
+/// Page number → holds with consecutive serials.
 pub const HOLDS: Table = Table("holds");
 /// Transaction hash and legs digest → a denial that the head has not passed.
 pub const DENIALS: Table = Table("denials");

@@ -161,7 +161,7 @@ impl Ledger {
             self.tell_with_operator(Party::Bank(bank), kind, tables);
             // A frozen bank has no holds, so unfreezing finds none.
             let needs_bank = |id| self.book.open(id).is_some_and(|found| found.involves(bank));
-            let broken = self.holds.take(|hold| needs_bank(source(&hold.leg)), tables);
+            let broken = self.holds.take(|hold| needs_bank(source(&hold.leg)));
             self.break_holds(broken, tables);
         }
         Done::Frozen(bank, frozen)

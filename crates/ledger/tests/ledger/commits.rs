@@ -1,7 +1,7 @@
 //! The commit settles everything or changes nothing.
 
 use alloy_primitives::{Address, B256, Bytes};
-use kestrel_ledger::rules::{Action, ChainRecord, Command, Edit, Reply, State, read_settlement};
+use kestrel_ledger::rules::{Action, ChainRecord, Command, Edit, Reply, State};
 use kestrel_protocol::{
     Confirmation, Leg, LegKind, Position, Proof, Reason, Submission,
     ledger::{Rejection, Verdict},
@@ -25,9 +25,9 @@ fn ready() -> (World, Vec<Leg>) {
 
 #[track_caller]
 fn assert_rejected(world: &mut World, submission: Submission, expected: Rejection) {
-    let before = world.clone();
+    let before = world.saved();
     assert_eq!(world.submit(submission), Verdict::Rejected(expected));
-    assert!(world.ledger == before.ledger && world.tables == before.tables, "it changed something");
+    assert!(world.saved() == before, "it changed something");
 }
 
 #[track_caller]
@@ -48,7 +48,7 @@ fn a_withdrawal_pays_the_recipient_and_the_backing_account_repays_the_owner() {
     let (alder, birch) = (world.account("alder"), world.account("birch"));
     assert_eq!((alder.free, alder.allocated), (OPENING_CASH - 39, 39));
     assert_eq!((birch.free, world.ledger.backing()), (OPENING_CASH + 61, CIRCULATION - 61));
-    assert_eq!(read_settlement(legs[2].id, &world.tables).unwrap().block_number, 2);
+    assert_eq!(world.ledger.settlement(legs[2].id, &world.tables).unwrap().block_number, 2);
     assert_eq!((world.ledger.record().end, world.ledger.held_count()), (Position(10), 0));
 }
 
@@ -78,9 +78,9 @@ fn a_second_copy_is_committed_and_changes_nothing() {
     let submission = world.next_block(10, &legs);
     world.commit(10, &legs);
     world.commit(11, &[]);
-    let before = world.clone();
+    let before = world.saved();
     assert_eq!(world.submit(submission), Verdict::Committed);
-    assert!(world.ledger == before.ledger && world.tables == before.tables);
+    assert!(world.saved() == before);
 }
 
 #[test]
@@ -214,4 +214,24 @@ fn a_removed_participant_need_not_confirm() {
     submission.confirmations.truncate(2);
     assert_eq!(world.submit(submission), Verdict::Committed);
     assert_eq!(world.ledger.heartbeat().confirmers_epoch, 1);
+}
+
+#[test]
+fn a_large_blocks_legs_stay_settled_while_their_rows_are_written_and_after_a_restart() {
+    let mut world = World::new();
+    let legs: Vec<Leg> = (0..1_000).map(|n| leg(n, world.live(1, None), 1)).collect();
+    world.commit(1, &legs);
+    let check = |world: &World| {
+        for leg in &legs {
+            let again = world.ledger.test_legs(std::slice::from_ref(leg), &world.tables);
+            assert_eq!(again, Err((0, Reason::AlreadySettled)));
+            assert_eq!(world.allocation(leg.allocation).state(), State::Spent);
+        }
+    };
+    check(&world);
+    world.pass(1);
+    check(&world);
+    let (_, tables) = world.saved();
+    world.ledger = Machine::load(&world.charter, &tables);
+    check(&world);
 }

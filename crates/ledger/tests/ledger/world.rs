@@ -17,7 +17,6 @@ use crate::blocks::{self, BANKS, key};
 
 pub const HOLD_MS: u64 = 60_000;
 
-#[derive(Clone)]
 pub struct World {
     pub charter: Arc<Charter>,
     pub ledger: Ledger,
@@ -42,6 +41,12 @@ impl World {
         let mut world = Self { charter, ledger, tables, now_ms: 0, commands: 0 };
         world.pass(1_000);
         world
+    }
+
+    /// The whole state, in memory and in the tables.
+    pub fn saved(&mut self) -> (Ledger, MemoryTables) {
+        self.ledger.checkpoint(&mut self.tables);
+        (self.ledger.clone(), self.tables.clone())
     }
 
     pub fn bank(&self, name: &str) -> BankId {

@@ -1,0 +1,43 @@
+//! Every leg that has settled. A commit's own wait in memory, and reach the table a few at a time.
+
+use alloy_primitives::{Address, B256, map::FbBuildHasher};
+use indexmap::IndexMap;
+use kestrel_protocol::Amount;
+use kestrel_raft::{ReadTables, Tables, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use super::{BankId, Payee, tables::SETTLED};
+
+/// The lasting record of a settled leg.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settlement {
+    pub block_number: u64,
+    pub sender: Address,
+    pub allocation: B256,
+    pub owner: BankId,
+    pub payee: Payee,
+    pub amount: Amount,
+    pub settled_at_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Settled {
+    unsaved: IndexMap<B256, Settlement, FbBuildHasher<32>>,
+}
+
+impl Settled {
+    pub fn find(&self, id: B256, tables: &dyn ReadTables) -> Option<Settlement> {
+        let stored = || tables.get(SETTLED, id.as_slice()).map(|row| decode(&row));
+        self.unsaved.get(&id).copied().or_else(stored)
+    }
+
+    pub fn insert(&mut self, id: B256, settlement: Settlement) {
+        self.unsaved.insert(id, settlement);
+    }
+
+    pub fn save(&mut self, most: usize, tables: &mut dyn Tables) {
+        for (id, settlement) in std::iter::from_fn(|| self.unsaved.pop()).take(most) {
+            tables.put(SETTLED, id.as_slice(), encode(&settlement));
+        }
+    }
+}
