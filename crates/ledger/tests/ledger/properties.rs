@@ -8,7 +8,7 @@ use kestrel_protocol::{
     Amount, Leg, LegKind,
     ledger::{HoldAnswer, Verdict},
 };
-use kestrel_raft::Machine;
+use kestrel_raft::{Machine, ReadTables};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{
@@ -300,6 +300,9 @@ fn a_replica_that_keeps_reloading_ends_with_the_same_state_and_tables() {
         steady.reload();
         restarting.reload();
         assert!(steady.world.ledger == restarting.world.ledger, "seed {seed}");
-        assert!(steady.world.tables == restarting.world.tables, "seed {seed}");
+        for &table in Ledger::TABLES {
+            let rows = |run: &Run| run.world.tables.range(table, &[0], None).collect::<Vec<_>>();
+            assert!(rows(&steady) == rows(&restarting), "seed {seed}, {table:?}");
+        }
     }
 }

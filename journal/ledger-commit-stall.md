@@ -1,0 +1,33 @@
+# Keeping a large commit out of banks' way
+
+**Problem.** An edit should be answered within 25 ms at p99, while a block of 8,000 legs commits every 2 s. The commit
+is one Raft entry, and edits queue behind it. A stall of 20 ms is 1% of the time, so that is about the budget.
+
+**Argued before any measurement.**
+
+- Signatures, the Merkle proof and the fold (two Keccak hashes a leg) run once, on the replica that received the
+  submission and beside the machine. Replicas do not lie, so the others trust that. The machine checks that the parent
+  is still the head, and checks confirmations again only if the confirmers changed meanwhile.
+- Denials are signed outside the machine too, by the replica that was asked.
+- Updates are stored 64 to a row, so a leg's two updates cost no row of their own.
+- Spreading one commit's legs over several entries would remove the stall. It was rejected: a bank's edit could then
+  see half a block.
+
+**Measured** with `cargo run --release -p kestrel-ledger --example load -- 200000 12000 8000 24`: three replicas and the
+client in one process, 200,000 allocations, 12,000 edits/s. The runs used the dev profile at `opt-level=3`, alternately,
+on a 32-core machine whose load average was 45 to 67 from other work. **The waits are mostly that noise.**
+
+| Version | Submit to reply, p50 | Edits, p50 | Edits, p99 | CPU, whole run |
+| --- | --- | --- | --- | --- |
+| A row written for each hold, settlement and ended allocation as it happens | 90, 124 ms | 9, 26 ms | 85, 232 ms | 100, 81 s |
+| Holds in pages of 64, written at checkpoints; other rows saved 256 a command | 78, 83 ms | 15, 12 ms | 74, 271 ms | 91, 91 s |
+
+In the second version, applying the 8,000 legs took 14 ms at best and about 28 ms in the median, over 48 applies. The
+first was not timed that way. The second also stopped each write from taking the machine's lock to look up its token.
+
+The second version was kept because commits were quicker in both pairs. These runs show no difference in edits' p99
+or in CPU, and they do not show the 25 ms target being met. A profile of the first version was flat: allocation,
+context switches and `memcmp` led, with 5 to 10% each, and no ledger function had more than 3%.
+
+**Not tried.** Storing the submission's bytes as they arrived, in place of encoding them again inside the commit;
+prefetching the legs' allocations; naming held legs by serial, so that the entry is small.
