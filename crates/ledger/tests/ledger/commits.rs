@@ -197,7 +197,7 @@ fn what_changes_between_examining_and_applying_is_noticed() {
     let rejected = |rejection| Reply::Commit(Verdict::Rejected(rejection));
     let add_east = Action::SetConfirmer("east".into(), Some(Box::new(key("east").public())));
     assert_eq!(
-        apply_after(&|world| drop(world.write("operator", add_east.clone()).unwrap())),
+        apply_after(&|world| assert!(world.write("operator", add_east.clone()).is_ok())),
         rejected(Rejection::MissingConfirmation { participant: "east".into() })
     );
     assert_eq!(
