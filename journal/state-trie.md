@@ -34,7 +34,7 @@ Old versions are freed by one background thread. Freeing touches as many counts 
 | Apply a block | 13 ms (60 ms of CPU) | 140 ms (1.05 s of CPU) |
 | Each kept version | 3.2 MiB | 69 MiB |
 | Read a random account, hashing included | 1.1 µs | 1.8 µs |
-| A block's delta: size, write, read | 263 KiB, 15 ms, 9 ms | 6.4 MiB, 0.31 s, 0.15 s |
+| A block's delta: size, write, read | 263 KiB, at most 15 ms, 9 ms | 6.4 MiB, 0.17 s, 0.15 s |
 | Whole image: size, write, read | 36 MiB, 0.42 s, 0.44 s | 362 MiB, 3.5 s, 3.4 s |
 
 The root of 100,000 transactions of 150 bytes takes 16 to 23 ms.
