@@ -16,6 +16,10 @@ use tokio::sync::watch;
 /// that losing one replica shows no wallet an `unknown`.
 pub const SILENCE: Duration = Duration::from_secs(3);
 
+/// A node that has not heard from the log for this long was frozen or cut off. It has no more to
+/// catch up on than others have already carried, so its lag starts again.
+const ABSENCE: Duration = Duration::from_secs(1);
+
 /// Ends heard closer together than this share a mark.
 const MARK_SPACING: Duration = Duration::from_millis(50);
 /// Past this many marks the lag is over any threshold, and more add nothing.
@@ -32,6 +36,12 @@ struct Heard {
     marks: VecDeque<(Position, Instant)>,
     log_at: Option<Instant>,
     heartbeat: Option<(Heartbeat, Instant)>,
+}
+
+impl Heard {
+    fn was_absent(&self, now: Instant) -> bool {
+        self.log_at.is_some_and(|at| now.saturating_duration_since(at) > ABSENCE)
+    }
 }
 
 impl Progress {
@@ -62,6 +72,9 @@ impl Progress {
     /// The log has records up to `end` at least.
     pub fn heard_log(&self, end: Position, now: Instant) {
         let mut heard = self.heard.lock();
+        if heard.was_absent(now) {
+            heard.marks.iter_mut().for_each(|(_, at)| *at = now);
+        }
         heard.log_at = Some(now);
         let spaced = heard.marks.back().is_none_or(|&(last, at)| {
             end > last && now.saturating_duration_since(at) >= MARK_SPACING
@@ -86,7 +99,8 @@ impl Progress {
     }
 
     pub fn lag(&self, now: Instant) -> Duration {
-        let oldest = self.heard.lock().marks.front().map(|(_, at)| *at);
+        let heard = self.heard.lock();
+        let oldest = heard.marks.front().map(|(_, at)| *at).filter(|_| !heard.was_absent(now));
         oldest.map_or(Duration::ZERO, |at| now.saturating_duration_since(at))
     }
 
@@ -113,13 +127,24 @@ mod tests {
     fn lag_is_the_age_of_the_oldest_end_not_reached() {
         let (progress, start) = (Progress::new(Position(0)), Instant::now());
         progress.heard_log(Position(10), start);
-        progress.heard_log(Position(20), start + SECOND);
+        for seconds in 1..=3 {
+            progress.heard_log(Position(20), start + seconds * SECOND);
+        }
         assert_eq!(progress.lag(start + 3 * SECOND), 3 * SECOND);
         progress.set_applied(Position(15));
         assert_eq!(progress.lag(start + 3 * SECOND), 2 * SECOND);
         progress.set_applied(Position(20));
-        progress.heard_log(Position(20), start + 2 * SECOND);
+        progress.heard_log(Position(20), start + 3 * SECOND);
         assert_eq!(progress.lag(start + 3 * SECOND), Duration::ZERO);
+    }
+
+    #[test]
+    fn time_spent_frozen_is_not_lag() {
+        let (progress, start) = (Progress::new(Position(0)), Instant::now());
+        progress.heard_log(Position(10), start);
+        assert_eq!(progress.lag(start + 30 * SECOND), Duration::ZERO);
+        progress.heard_log(Position(9_000), start + 30 * SECOND);
+        assert_eq!(progress.lag(start + 31 * SECOND), SECOND);
     }
 
     #[test]
