@@ -162,8 +162,9 @@ impl Builder {
             Event::Proved(block) => self.provers.finish(*block),
             Event::Superseded(block) => {
                 // A rival may still be working on a block that is valid but not preferred here.
-                let hash = block.header.hash();
-                if self.chain.fork(hash).is_none_or(|fork| fork.is_own) {
+                // That goes for one sealed here too, unless every builder prefers the same branch.
+                let (hash, agrees) = (block.header.hash(), self.conduct == Conduct::Cooperate);
+                if self.chain.fork(hash).is_none_or(|fork| fork.is_own && agrees) {
                     self.provers.abandon(hash);
                 }
             }
