@@ -20,6 +20,7 @@ use crate::{
     Fatal, Machine,
     clock::Clock,
     decode,
+    found::is_founding,
     store::{
         disk::{Checkpoint, Disk},
         folder::Folder,
@@ -67,6 +68,7 @@ impl<M: Machine> State<M> {
 /// The checkpoint that was started last.
 struct Writer {
     started: Instant,
+    applied: Option<LogId>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -103,7 +105,8 @@ impl<M: Machine> Applier<M> {
         }
         let state = State::load(&config, disk);
         let applied = watch::Sender::new(Applied::from(&state.at));
-        let writer = Mutex::new(Writer { started: Instant::now(), thread: None });
+        let writer =
+            Mutex::new(Writer { started: Instant::now(), applied: state.at.applied, thread: None });
         tally.applied(state.at.applied, &[]);
         let clock = Clock::default();
         clock.observe(state.at.now_ms);
@@ -155,6 +158,11 @@ impl<M: Machine> Applier<M> {
 
     fn checkpoint_if_due(&self) {
         let mut writer = self.writer.lock();
+        // Until this is on disk, a restart would take the group for one still being founded.
+        if is_founding(writer.applied) {
+            self.checkpoint(&mut writer);
+            return writer.finish();
+        }
         let idle = writer.thread.as_ref().is_none_or(JoinHandle::is_finished);
         let due = idle && writer.started.elapsed() >= CHECKPOINT_INTERVAL;
         if !due && self.state.read().tables.open_bytes() < MAX_OPEN_BYTES {
@@ -171,11 +179,12 @@ impl<M: Machine> Applier<M> {
         let (layer, disk, at, log) =
             (tables.seal(), tables.disk().clone(), at.clone(), self.log.clone());
         drop(state);
+        let applied = at.applied;
         let thread = std::thread::spawn(move || {
             disk.write(&layer, &at).unwrap_or_else(|fatal| fatal.stop());
             log.vouch_for(Applied::from(&at).index);
         });
-        *writer = Writer { started: Instant::now(), thread: Some(thread) };
+        *writer = Writer { started: Instant::now(), applied, thread: Some(thread) };
     }
 
     /// Gives the present state another place in the log and other members, durably.

@@ -1,12 +1,11 @@
 //! Drops the old end of the Raft log.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::Duration,
+    sync::Arc,
+    time::{Duration, Instant},
 };
+
+use parking_lot::Mutex;
 
 use crate::{Fatal, Machine, Replica, store::log::Log};
 
@@ -17,27 +16,21 @@ const MAX_KEPT_BYTES: u64 = 1 << 30;
 const MAX_KEPT_ENTRIES: u64 = 1 << 20;
 /// The bound while a follower copies the tables. It needs every entry since the copy began.
 const MAX_KEPT_FOR_COPY_BYTES: u64 = 16 << 30;
+/// Time for a follower to load a copy and ask for the entries after it.
+const AFTER_COPY: Duration = Duration::from_secs(30);
 
-/// Counts the followers that are copying this leader's tables.
+/// When a follower last took a piece of this replica's tables. A copy that is only offered holds
+/// nothing back, since the follower may be away for good.
 #[derive(Clone, Default)]
-pub struct CatchUps(Arc<AtomicUsize>);
-
-pub struct CatchUp(CatchUps);
+pub struct CatchUps(Arc<Mutex<Option<Instant>>>);
 
 impl CatchUps {
-    pub fn begin(&self) -> CatchUp {
-        self.0.fetch_add(1, Ordering::Relaxed);
-        CatchUp(self.clone())
+    pub fn progressed(&self) {
+        *self.0.lock() = Some(Instant::now());
     }
 
     fn any(&self) -> bool {
-        self.0.load(Ordering::Relaxed) > 0
-    }
-}
-
-impl Drop for CatchUp {
-    fn drop(&mut self) {
-        self.0.0.fetch_sub(1, Ordering::Relaxed);
+        self.0.lock().is_some_and(|last| last.elapsed() < AFTER_COPY)
     }
 }
 

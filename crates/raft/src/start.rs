@@ -69,8 +69,7 @@ impl<M: Machine> Replica<M> {
             found::from_nothing(node, &log).await?;
         }
 
-        let (net, catch_ups) = (node.net.clone(), CatchUps::default());
-        let network = Network { net, tally: tally.clone(), catch_ups: catch_ups.clone() };
+        let network = Network { net: node.net.clone(), tally: tally.clone() };
         let machine = StateMachine(applier.clone());
         let raft = Raft::new(id, Arc::new(raft_config()), network, log.clone(), machine).await;
         let raft = raft.map_err(Fatal::raft)?;
@@ -81,7 +80,8 @@ impl<M: Machine> Replica<M> {
         let proposer =
             Proposer::start(raft.clone(), applier.clone(), tally.clone(), net, status.clone());
         let replica = Self(Arc::new(Parts { raft, applier, proposer, tally, status, failure }));
-        server::serve(replica.clone(), &node.net, node.role);
+        let catch_ups = CatchUps::default();
+        server::serve(replica.clone(), &node.net, node.role, catch_ups.clone());
 
         let (this, health) = (replica.clone(), node.health.clone());
         tokio::spawn(async move {

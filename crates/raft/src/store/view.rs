@@ -141,3 +141,47 @@ impl Tables for LiveTables {
         self.0.open.set(self.0.index(table), key, None);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::{MemoryTables, store::folder::Schema};
+
+    const TABLES: &[Table] = &[Table("one"), Table("two")];
+
+    fn assert_same(rng: &mut StdRng, real: &dyn ReadTables, expected: &MemoryTables) {
+        for &table in TABLES {
+            let (from, to) = ([rng.random_range(0..20)], [rng.random_range(0..20)]);
+            assert_eq!(real.get(table, &from), expected.get(table, &from));
+            for (from, to) in [(&[][..], None), (&from, None), (&from, Some(&to[..]))] {
+                assert!(real.range(table, from, to).eq(expected.range(table, from, to)));
+            }
+        }
+    }
+
+    #[test]
+    fn layers_read_like_plain_tables_and_a_view_never_changes() {
+        let (dir, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
+        let disk = Disk::open(dir.path().into(), Schema { format: 1, tables: TABLES }).unwrap();
+        let (mut live, mut expected) =
+            (LiveTables::new(Arc::new(disk), TABLES), MemoryTables::default());
+        let (mut held, mut unwritten) = ((live.view().clone(), expected.clone()), None);
+        for step in 0..3000_u32 {
+            let (table, key) = (TABLES[rng.random_range(0..2)], [rng.random_range(0..20)]);
+            let both: [&mut dyn Tables; 2] = [&mut live, &mut expected];
+            match rng.random_range(0..50) {
+                0..30 => both.into_iter().for_each(|t| t.put(table, &key, crate::encode(&step))),
+                30..45 => both.into_iter().for_each(|t| t.delete(table, &key)),
+                45 => held = (live.view().clone(), expected.clone()),
+                _ => match unwritten.take() {
+                    Some(layer) => live.disk().write(&layer, &Default::default()).unwrap(),
+                    None => unwritten = Some(live.seal()),
+                },
+            }
+            assert_same(&mut rng, &live, &expected);
+            assert_same(&mut rng, &held.0, &held.1);
+        }
+    }
+}

@@ -19,7 +19,6 @@ use tokio::time::timeout;
 use super::calls::{Answer, Append, Appended, AskVote, Heartbeat, OfferTables};
 use crate::{
     apply::Arrived,
-    compact::CatchUps,
     rejoin::Grant,
     tally::{Round, Tally},
     types::{LeaderId, LogId, Member, MemberId, Types, Vote},
@@ -50,15 +49,14 @@ fn is_empty(last: Option<LogId>) -> bool {
 pub struct Network {
     pub net: Net,
     pub tally: Tally,
-    pub catch_ups: CatchUps,
 }
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
     async fn new_client(&mut self, id: MemberId, member: &Member) -> Link {
-        let (tally, catch_ups) = (self.tally.clone(), self.catch_ups.clone());
-        Link { id, peer: self.net.peer(&member.name), tally, catch_ups, heartbeats: false }
+        let tally = self.tally.clone();
+        Link { id, peer: self.net.peer(&member.name), tally, heartbeats: false }
     }
 
     async fn new_heartbeat_client(&mut self, id: MemberId, member: &Member) -> Link {
@@ -71,7 +69,7 @@ pub struct Link {
     id: MemberId,
     peer: Peer,
     tally: Tally,
-    catch_ups: CatchUps,
+
     heartbeats: bool,
 }
 
@@ -179,7 +177,6 @@ impl RaftNetworkV2<Types> for Link {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let _keep_the_log = self.catch_ups.begin();
         let offer = OfferTables(vote);
         tokio::select! {
             closed = cancel => Err(closed.into()),

@@ -15,7 +15,9 @@ use super::calls::{
 use crate::{
     Machine, Replica,
     admin::{ListMembers, members},
-    apply, copy, encode,
+    apply,
+    compact::CatchUps,
+    copy, encode,
     rejoin::is_new_ballot,
     store::disk::Chunk,
     types::{Types, Vote},
@@ -29,15 +31,16 @@ struct Server<M: Machine> {
     replica: Replica<M>,
     net: Net,
     role: Role,
+    catch_ups: CatchUps,
     /// Votes are judged one at a time, so that no ballot is found new twice.
     voting: Mutex<()>,
     /// One copy of the tables arrives at a time.
     copying: Mutex<()>,
 }
 
-pub fn serve<M: Machine>(replica: Replica<M>, net: &Net, role: Role) {
+pub fn serve<M: Machine>(replica: Replica<M>, net: &Net, role: Role, catch_ups: CatchUps) {
     let (voting, copying) = Default::default();
-    let server = Arc::new(Server { replica, net: net.clone(), role, voting, copying });
+    let server = Arc::new(Server { replica, net: net.clone(), role, catch_ups, voting, copying });
     server.handle(|server, _, asked: AskVote| async move { server.vote(asked).await });
     server.handle(|server, _, Heartbeat(request)| async move {
         Ok(server.replica.0.raft.append_entries(request).await.map_err(stopped)?.into())
@@ -146,6 +149,9 @@ impl<M: Machine> Server<M> {
         if fetch.fresh {
             self.replica.durable_barrier().await?;
         }
-        Ok(copy::send(applier.disk()).map(Ok))
+        let follower = (caller.role == self.role).then(|| self.catch_ups.clone());
+        Ok(copy::send(applier.disk())
+            .inspect(move |_| follower.iter().for_each(CatchUps::progressed))
+            .map(Ok))
     }
 }

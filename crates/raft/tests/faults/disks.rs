@@ -32,12 +32,19 @@ fn change_file(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
     fs::write(path, bytes).unwrap();
 }
 
-/// Writes until the leader has dropped the start of its log.
-async fn outrun_the_log(group: &Group) {
-    let leader = group.leader().await;
-    let first = files_named(group, leader, ".wal").remove(0);
+/// Writes until a member has dropped the start of its log.
+async fn outrun_the_log(group: &Group, member: usize) {
+    let first = files_named(group, member, ".wal").remove(0);
     group.client.put(300, 40_000).await;
     eventually("the log to be compacted", async || (!first.exists()).then_some(())).await;
+}
+
+async fn outrun_every_log(group: &Group) {
+    let first = |member| files_named(group, member, ".wal").remove(0);
+    let firsts: Vec<_> = group.running().into_iter().map(first).collect();
+    outrun_the_log(group, 0).await;
+    let compacted = async || firsts.iter().all(|first| !first.exists()).then_some(());
+    eventually("every log to be compacted", compacted).await;
 }
 
 /// The entries are on the leader and `forgetful` only. Then that forgets, and the leader dies.
@@ -97,7 +104,7 @@ async fn a_recovering_replicas_acknowledgement_commits_nothing() {
 #[tokio::test]
 async fn an_emptied_leader_copies_the_tables_under_load_and_can_restart_from_them() {
     let mut group = Group::of(3).await;
-    outrun_the_log(&group).await;
+    outrun_every_log(&group).await;
     let emptied = group.leader().await;
     group.kill(emptied);
     group.wipe(emptied);
@@ -106,6 +113,19 @@ async fn an_emptied_leader_copies_the_tables_under_load_and_can_restart_from_the
     assert!(group.output(emptied).contains("copying the leader's tables"));
     group.kill(emptied);
     group.start(emptied);
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn a_frozen_follower_does_not_stop_compaction_and_catches_up_when_it_wakes() {
+    let group = Group::of(3).await;
+    let (leader, followers) = group.roles().await;
+    group.signal(followers[0], "STOP");
+    // The second round comes after the leader has begun to offer it a copy.
+    for _ in 0..2 {
+        outrun_the_log(&group, leader).await;
+    }
+    group.signal(followers[0], "CONT");
     group.verify().await;
 }
 
@@ -157,7 +177,7 @@ async fn a_flipped_bit_in_the_log_is_found() {
 #[tokio::test]
 async fn a_flipped_bit_in_the_tables_journal_is_found() {
     let group = Group::of(3).await;
-    outrun_the_log(&group).await;
+    outrun_every_log(&group).await;
     group.verify().await;
     a_flipped_bit_stops_the_replica(group, 0, ".jnl").await;
 }
@@ -165,7 +185,7 @@ async fn a_flipped_bit_in_the_tables_journal_is_found() {
 #[tokio::test]
 async fn a_flipped_bit_in_a_table_is_found() {
     let mut group = Group::of(3).await;
-    outrun_the_log(&group).await;
+    outrun_every_log(&group).await;
     // A copy of the tables goes straight into table files.
     let (_, followers) = group.roles().await;
     group.kill(followers[0]);
