@@ -7,11 +7,17 @@ use std::{collections::BTreeMap, time::Duration};
 use alloy_primitives::U64;
 use futures::StreamExt;
 use kestrel_net::cluster::ClusterNode;
+use nix::sys::{
+    resource::{UsageWho, getrusage},
+    time::TimeValLike,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::client::Api;
 
+/// The name under which this process is listed beside the roles.
+const GENERATOR: &str = "generator";
 const TIMEOUT: Duration = Duration::from_secs(1);
 const AT_ONCE: usize = 32;
 /// Rounds are spaced so that a large cluster sees no more requests than this.
@@ -53,6 +59,7 @@ struct Pipeline {
 pub struct Meter {
     api: Api,
     cpu: Vec<Growth>,
+    own_cpu_before: f64,
     peak_rss_mib: BTreeMap<String, f64>,
     /// Blocks discarded and proofs started, as each rpc node counts them.
     work: Vec<[Growth; 2]>,
@@ -62,7 +69,7 @@ impl Meter {
     pub fn new(api: Api) -> Self {
         let cpu = vec![Growth::default(); api.cluster.nodes.len()];
         let work = vec![Default::default(); api.rpc.count()];
-        Self { api, cpu, peak_rss_mib: BTreeMap::new(), work }
+        Self { api, cpu, own_cpu_before: own_cpu_seconds(), peak_rss_mib: BTreeMap::new(), work }
     }
 
     /// Reads round after round, until it is dropped.
@@ -99,8 +106,13 @@ impl Meter {
         }
     }
 
-    pub fn usage(self) -> Usage {
+    pub fn usage(mut self) -> Usage {
         let mut cpu_seconds_by_role = BTreeMap::new();
+        if let Ok(own) = getrusage(UsageWho::RUSAGE_SELF) {
+            let rss_unit = if cfg!(target_os = "macos") { 1 << 20 } else { 1 << 10 };
+            self.peak_rss_mib.insert(GENERATOR.into(), (own.max_rss() / rss_unit) as f64);
+            cpu_seconds_by_role.insert(GENERATOR.into(), own_cpu_seconds() - self.own_cpu_before);
+        }
         for (node, cpu) in self.api.cluster.nodes.iter().zip(&self.cpu) {
             *cpu_seconds_by_role.entry(node.role.to_string()).or_default() += cpu.total;
         }
@@ -114,6 +126,12 @@ impl Meter {
             cpu_seconds_by_role,
         }
     }
+}
+
+fn own_cpu_seconds() -> f64 {
+    let micros =
+        |own: nix::sys::resource::Usage| (own.user_time() + own.system_time()).num_microseconds();
+    getrusage(UsageWho::RUSAGE_SELF).map_or(0, micros) as f64 / 1e6
 }
 
 /// A node's CPU seconds and resident bytes.

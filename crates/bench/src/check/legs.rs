@@ -72,6 +72,7 @@ fn blames_a_leg(reason: Reason) -> bool {
             | NonceUsed
             | InsufficientFunds
             | DropBudgetSpent
+            | GasBudgetSpent
             | InvalidTransaction
     )
 }

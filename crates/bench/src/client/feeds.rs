@@ -21,7 +21,7 @@ use tokio::{
 };
 
 use super::{
-    Api, UpdateReply,
+    Api, CallError, UpdateReply,
     harrowgate::{Head, UpdatePage},
 };
 use crate::history::{BankId, BlockReport, Books, HeadRead, StageTimes, Time};
@@ -228,7 +228,12 @@ impl Listener {
             let pages = match self.api.ledger.ask_any(token, call, POLL_TIMEOUT).await {
                 Ok(pages) => pages,
                 Err(error) => {
-                    self.tell(News::Trouble(format!("harrowgate_getUpdates: {error}")));
+                    let why = if matches!(error, CallError::Http(_)) {
+                        "no answer".into()
+                    } else {
+                        error.to_string()
+                    };
+                    self.tell(News::Trouble(format!("reading the statements failed: {why}")));
                     continue;
                 }
             };

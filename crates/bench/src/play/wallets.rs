@@ -304,7 +304,10 @@ impl Wallets {
     fn close(&mut self, history: &History, id: TxId, drawn: bool) {
         let tracked = &mut self.tracked[id as usize];
         self.counts.open -= usize::from(std::mem::take(&mut tracked.open));
-        if let Payment::Leg { allocation, bad: None } = history.tx(id).payment {
+        // A leg that was turned away while another copy is in doubt may yet draw its unit.
+        if let Payment::Leg { allocation, bad: None } = history.tx(id).payment
+            && (tracked.decided || !history.tx(id).in_doubt)
+        {
             let released = std::mem::take(&mut tracked.claims);
             self.leg_ends.push(LegEnd { allocation, released, drawn });
         }

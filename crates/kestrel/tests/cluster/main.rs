@@ -1,6 +1,7 @@
 //! Tests on clusters of real processes, one module for each thing that a user does.
 
 mod banking;
+mod benchmarking;
 mod deploying;
 mod failing;
 mod following;

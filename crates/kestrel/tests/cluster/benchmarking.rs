@@ -1,0 +1,76 @@
+//! Playing a workload with `kestrel bench`.
+
+use std::path::Path;
+
+use kestrel_protocol::Role;
+use serde_json::{Value, json};
+
+use crate::harness::{Devnet, kestrel, room};
+
+const SMOKE: &str = include_str!("../../../../workloads/smoke.toml");
+
+/// Fits the harness's cluster. Bad legs in batches make wallets go back to earlier nonces.
+const SMALL: &str = "
+[population]
+wallets = 8
+banks = 3
+allocations = 50
+
+[[phase]]
+duration_s = 2
+tx_per_s = 50
+edits_per_s = 20
+leg_share = 0.3
+bad_leg_share = 0.2
+";
+
+fn report_in(dir: &Path) -> Value {
+    serde_json::from_slice(&std::fs::read(dir.join("report.json")).unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn the_smoke_workload_passes_while_an_rpc_node_is_killed() {
+    let (_room, home) = (room().await, tempfile::tempdir().unwrap());
+    let workload = format!("{SMOKE}\n[[fault]]\nat_s = 2\nrole = 'rpc'\nfor_s = 1\n");
+    std::fs::write(home.path().join("w.toml"), workload).unwrap();
+    let args = "bench w.toml --base-port 0 --ledgers 3 --logs 3 --verifiers 1 \
+                --json report.json --history history.jsonl";
+    kestrel(home.path(), &args.split_whitespace().collect::<Vec<_>>()).await.succeeded();
+
+    let report = report_in(home.path());
+    assert_eq!((&report["violations"], &report["open"]), (&json!([]), &json!(0)));
+    assert_eq!(report["faults"][0]["action"], "kill");
+    assert!(report["legsSettled"].as_u64().unwrap() > 0);
+    let history = std::fs::read_to_string(home.path().join("history.jsonl")).unwrap();
+    let rows = history.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    assert_eq!(report["offered"], rows.filter(|row| row[0] == "tx").count());
+    assert_eq!(home.path().read_dir().unwrap().count(), 3, "the cluster's folder is removed");
+}
+
+#[tokio::test]
+async fn a_running_cluster_reconciles_run_after_run_and_fails_when_it_stalls() {
+    let mut devnet = Devnet::start(&[]).await;
+    let home = devnet.home().to_owned();
+    let args = ["bench", "w.toml", "--cluster", ".kestrel", "--json", "report.json"];
+    for seed in [1, 2] {
+        std::fs::write(home.join("w.toml"), format!("seed = {seed}\n{SMALL}")).unwrap();
+        kestrel(&home, &args).await.succeeded();
+        assert!(report_in(&home)["finalized"].as_u64().unwrap() > 0);
+    }
+
+    let provers = devnet.client.cluster.of_role(Role::Prover).map(|node| node.name.clone());
+    for name in provers.collect::<Vec<_>>() {
+        devnet.kill(&name).await;
+    }
+    std::fs::write(home.join("w.toml"), format!("drain_s = 1\n{SMALL}")).unwrap();
+    assert_eq!(kestrel(&home, &args).await.code, Some(1));
+    assert_eq!(report_in(&home)["violations"][0]["promise"], "P4");
+}
+
+#[tokio::test]
+async fn a_mistake_in_the_workload_names_the_file_and_the_key() {
+    let home = tempfile::tempdir().unwrap();
+    std::fs::write(home.path().join("w.toml"), "[load]\nleg_share = 8").unwrap();
+    let ran = kestrel(home.path(), &["bench", "w.toml"]).await;
+    ran.failed_naming(&["w.toml", "load.leg_share", "from 0 to 1"]);
+}
