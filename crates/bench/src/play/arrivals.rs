@@ -11,11 +11,9 @@ use rand_distr::{Distribution, Exp1, Zipf};
 
 use crate::{
     history::WalletId,
-    workload::{BadLeg, EditKind, Load, Phase, Weights},
+    workload::{BadLeg, EditKind, Load, Phase, SHUFFLE_SPREAD, Weights},
 };
 
-/// A shuffled batch is spread over this long.
-const SHUFFLE_SPREAD: Duration = Duration::from_millis(200);
 /// A prime above any number of wallets, so multiplying by it permutes them.
 const SCRAMBLE: u64 = 2_654_435_761;
 

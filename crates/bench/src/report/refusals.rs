@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::{
     history::{AllocationId, DoorRefusal, Fate, History, Payment, Time, Tx, TxId, WalletId},
-    workload::{BadLeg, EditKind},
+    workload::{BadLeg, EditKind, SHUFFLE_SPREAD},
 };
 
 /// How far Harrowgate's clock may run ahead of the generator's.
@@ -165,7 +165,10 @@ impl Evidence<'_> {
             _ => return false,
         };
         let mut edits = self.harm.get(&allocation).into_iter().flatten();
-        edits.any(|&(kind, began, done)| kind == cause && began <= at && done >= sent)
+        // A leg in a shuffled batch picked its allocation a little before it was sent.
+        edits.any(|&(kind, began, done)| {
+            kind == cause && began <= at && done + SHUFFLE_SPREAD >= sent
+        })
     }
 }
 

@@ -1,11 +1,14 @@
 //! The `[load]` keys, which each phase may override.
 
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use strum::{IntoStaticStr, VariantArray};
 
 use super::section::{Integer, Number, Parsed, Range, SHARE, Section, ZIPF};
+
+/// A shuffled batch is planned at one instant, and sent over this long.
+pub const SHUFFLE_SPREAD: Duration = Duration::from_millis(200);
 
 const RATE: Number = Number(0.0..=1e6);
 
