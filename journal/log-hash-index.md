@@ -34,5 +34,10 @@ the rest with the position up to which it looked. Replicas check only later hash
 200,000 to 400,000. One that has just started, and lacks that map, reads its tables and gets the same
 answer, so the map need not be replicated. Resent transactions no longer enter the Raft log at all.
 
+Measured with `examples/load.rs`: 3 replicas in one process, empty transactions, a development build, on
+the same VM at a load average of 50 to 130. Offered 100,000 a second, it took 92,000 to 100,000 in each tenth
+of 50 million, and 97,000 in the last. The waits (p50 from 19 ms to 4.2 s) followed the machine's load and
+say nothing about the log. The process reached 8.5 GB under the system allocator, which is not explained.
+
 Keys are a hash's first 20 bytes, since what compaction writes follows the key's size. A collision takes
 2^80 signatures, as for an Ethereum address, and costs only its maker a transaction.

@@ -40,11 +40,13 @@ pub struct Usage {
 struct Growth {
     last: Option<f64>,
     total: f64,
+    restarted: bool,
 }
 
 impl Growth {
     fn observe(&mut self, value: f64) {
         let last = self.last.replace(value).unwrap_or(value);
+        self.restarted |= value < last;
         self.total += if value < last { value } else { value - last };
     }
 }
@@ -116,8 +118,11 @@ impl Meter {
         for (node, cpu) in self.api.cluster.nodes.iter().zip(&self.cpu) {
             *cpu_seconds_by_role.entry(node.role.to_string()).or_default() += cpu.total;
         }
-        // Every rpc node counts the same events, but one that was down has missed some.
-        let most = |counter: usize| self.work.iter().map(|work| work[counter].total as u64).max();
+        // Every rpc node counts the same events, but one that restarted has missed or replayed some.
+        let most = |counter: usize| {
+            let counts = self.work.iter().map(|work| work[counter]);
+            counts.map(|count| (!count.restarted, count.total as u64)).max().map(|(_, total)| total)
+        };
         Usage {
             processes: self.cpu.len(),
             blocks_discarded: most(0).unwrap_or(0),

@@ -88,6 +88,13 @@ async fn builders_compete_while_replies_are_lost() {
 }
 
 #[tokio::test]
+async fn rivals_carry_the_chain_without_the_builder_that_cooperates() {
+    let faults = "{ action = 'compete', role = 'builder', pick = 'all', at_s = 1, for_s = 6 },
+                  { action = 'pause', role = 'builder', at_s = 2, for_s = 4 }";
+    survives(faults.into(), 3).await;
+}
+
+#[tokio::test]
 async fn a_fault_with_nothing_to_hit_is_refused() {
     let faults = fault("kill", "rpc", "all", "") + &fault("pause", "rpc", "any", "");
     let (_room, dir) = (room().await, folder_with(&faults));
