@@ -29,5 +29,11 @@ The second version was kept because commits were quicker in both pairs. These ru
 or in CPU, and they do not show the 25 ms target being met. A profile of the first version was flat: allocation,
 context switches and `memcmp` led, with 5 to 10% each, and no ledger function had more than 3%.
 
+**Measured under `kestrel bench`**, once, with a release build at a load average of about 200: five replicas, 1,000,000
+allocations, 11,476 edits/s and 750 legs/s for 25 s. Every promise held and both ledgers reconciled. The five replicas
+used 84 CPU-seconds and 7.0 GiB at peak between them. Edits were answered in 0.9 s at p50 and 7.8 s at p99, which says
+little on a machine that busy. Edits that waited for holds were seen complete after up to 28 s, though finality took 8.6 s
+at most. The guess is that the bench's reading of updates fell behind, since some of those reads failed; that was not confirmed.
+
 **Not tried.** Storing the submission's bytes as they arrived, in place of encoding them again inside the commit;
 prefetching the legs' allocations; naming held legs by serial, so that the entry is small.
