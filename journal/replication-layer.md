@@ -39,8 +39,11 @@ So at high rates the disk is the limit. Each byte is written at least three time
 journal, a table file), and here five replicas shared one disk with several compilers. If it matters on separate disks, the
 next step is to drop the store's journal, since the Raft log already covers it.
 
-Batches start 1 ms apart. That was argued, not measured: without it, each of 3,000 edits a second would cost five syncs and
-sixteen messages.
+Batches start 1 ms apart. Without that, each of 3,000 edits a second would cost five syncs and sixteen messages (argued). An
+entry is still dear: at the reference rate each log replica used 0.35 of a core (release build), and about half of that was the
+kernel, mostly waking threads. I tried 3 ms at 3,000/s, three alternating runs each, at a load average near 200. CPU showed no
+difference that the noise let through (20 to 28 s against 19 to 36 s), and p50 fell (8 to 16 ms against 7 to 11 ms). On a machine
+that is not saturated it must add a millisecond or two, so it stays at 1 ms until it is measured on a quiet one.
 
 ## Losing the leader
 
@@ -50,6 +53,10 @@ of silence. The longest wait of a write through a follower, five times each at 1
 
 An earlier run, on disk, had one kill cost 1 s. Looking for why, I found that a pre-vote request sent late could reset the count of the
 election that followed it, and now count them apart. I did not prove that this was the cause.
+
+On the whole chain (1,500 tx/s, 3,000 edits/s, five replicas a group, 2 s proofs, 2 confirmers, dev profile, load average near 200),
+both leaders were killed, paused, cut off, emptied and given old disks in one 75 s run. Each group held exactly one election for each
+fault. The longest wait to be accepted was 736 ms and for an edit 1.49 s, and no promise was broken.
 
 A killed leader could be noticed sooner, by its closed connections. A lost machine closes none, so the worst case would not move.
 

@@ -107,7 +107,8 @@ fn threads(config: &Config) -> io::Result<(usize, usize)> {
 }
 
 fn start_logging() -> anyhow::Result<()> {
-    let directives = std::env::var("KESTREL_LOG").unwrap_or_else(|_| "warn,kestrel=info".into());
+    let directives =
+        std::env::var("KESTREL_LOG").unwrap_or_else(|_| "warn,kestrel=info,openraft=error".into());
     let filter = EnvFilter::try_new(directives).context("KESTREL_LOG")?;
     // A full disk or a closed pipe under the log must not stop the node.
     let logger = tracing_subscriber::fmt()
