@@ -5,6 +5,7 @@ mod fees;
 mod filters;
 mod kestrel;
 mod logs;
+mod memo;
 mod params;
 mod render;
 
@@ -14,15 +15,16 @@ mod subscriptions;
 use std::{future::Future, sync::Arc};
 
 use alloy_primitives::{Address, Bytes, U64};
-use axum::Router;
+use axum::{Router, extract::Request, http::Method, middleware::map_request};
 use jsonrpsee::RpcModule;
 use kestrel_net::{Group, Net, jsonrpc};
 use kestrel_protocol::{Role, TxHash};
 use serde::Serialize;
 use serde_json::value::RawValue;
+use tokio::sync::Semaphore;
 use tower_http::cors::CorsLayer;
 
-use self::{filters::Filters, params::Args, subscriptions::Subscriptions};
+use self::{filters::Filters, memo::HeadMemo, params::Args};
 use crate::{
     door::Door,
     error::{Error, Result},
@@ -36,8 +38,17 @@ const SEND: &str = "eth_sendRawTransaction";
 
 pub fn router(shared: Arc<Shared>, net: &Net) -> Router {
     let methods = Methods::all(Api::spawn(shared, net));
+    let router = jsonrpc::router(methods, limits::SERVER, net, SEND);
     // The node holds no keys and takes no cookies, so a page from any origin may call it.
-    jsonrpc::router(methods, limits::SERVER, net, SEND).layer(CorsLayer::permissive())
+    router.layer(map_request(without_extensions)).layer(CorsLayer::permissive())
+}
+
+/// jsonrpsee copies a request's extensions into every call of its batch, and no method reads them.
+async fn without_extensions(mut request: Request) -> Request {
+    if request.method() == Method::POST {
+        request.extensions_mut().clear();
+    }
+    request
 }
 
 struct Api {
@@ -47,7 +58,10 @@ struct Api {
     ledger: Group,
     workers: Workers,
     filters: Filters,
-    subscriptions: Subscriptions,
+    /// Bounds the subscriptions of all connections together.
+    subscriptions: Semaphore,
+    head_block: HeadMemo,
+    head_outcomes: HeadMemo,
 }
 
 type Json = Box<RawValue>;
@@ -61,7 +75,9 @@ impl Api {
             ledger: net.group(Role::Ledger),
             workers: Workers::new(),
             filters: Filters::default(),
-            subscriptions: Subscriptions::default(),
+            subscriptions: Semaphore::new(limits::SUBSCRIPTIONS),
+            head_block: HeadMemo::default(),
+            head_outcomes: HeadMemo::default(),
             locator,
             shared,
         }

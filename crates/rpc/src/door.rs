@@ -24,7 +24,7 @@ use crate::{
     locator::Locator,
     shared::Shared,
     status::Status,
-    workers::share_of_cores,
+    workers::quarter_of_cores,
 };
 
 const CROWDED: &str = "too many sends are waiting at this node";
@@ -33,14 +33,14 @@ pub struct Door {
     shared: Arc<Shared>,
     locator: Arc<Locator>,
     room: Semaphore,
-    checks: Batcher<Bytes, Result<Checked>>,
+    checks: Batcher<(Bytes, Instant), Option<Result<Checked>>>,
     appends: Batcher<append::Request, Option<Appended>>,
 }
 
 impl Door {
     pub fn spawn(shared: Arc<Shared>, locator: Arc<Locator>, log: Group) -> Self {
         let node = shared.clone();
-        let shape = Shape { queue: QUEUED_SENDS, batch: 64, lanes: share_of_cores() };
+        let shape = Shape { queue: QUEUED_SENDS, batch: 256, lanes: 2 * quarter_of_cores() };
         let checks = Batcher::spawn_blocking(shape, move |raws| check::check_all(&node, raws));
         let node = shared.clone();
         let shape = Shape { queue: QUEUED_SENDS, batch: 4_096, lanes: 4 };
@@ -62,9 +62,9 @@ impl Door {
         let Ok(_room) = self.room.try_acquire_many(units as u32) else {
             return self.turn_away(hash, CROWDED).await;
         };
-        let checked = match self.checks.submit(raw).await {
-            Ok(checked) => checked?,
-            Err(Full) => return self.turn_away(hash, CROWDED).await,
+        let checked = match self.checks.submit((raw, now)).await {
+            Ok(Some(checked)) => checked?,
+            Ok(None) | Err(Full) => return self.turn_away(hash, CROWDED).await,
         };
         if checked.is_suspect
             && let Some(position) = Box::pin(self.check_afresh(&checked)).await?

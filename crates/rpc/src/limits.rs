@@ -17,6 +17,8 @@ pub const SERVER: jsonrpc::Limits = jsonrpc::Limits {
 pub const QUEUED_SENDS: usize = 32_768;
 /// A larger transaction counts as several sends, one for each this many bytes.
 pub const SEND_UNIT_BYTES: usize = 4_096;
+/// How long a send may wait for its signature check. Past this the door is `busy`.
+pub const CHECK_QUEUE_TIME: Duration = Duration::from_secs(1);
 /// How long the node keeps trying a send before it answers "in doubt".
 pub const SEND_TIME: Duration = Duration::from_secs(5);
 /// Questions that wait for the log's leader.

@@ -82,8 +82,9 @@ impl Locator {
     pub async fn status(&self, hash: TxHash) -> Result<Option<Status>> {
         let status = match self.shared.local_status(hash)? {
             Some(status) => status,
-            None => match self.locate(Some(hash)).await?.position {
-                Some(position) => self.status_at(hash, position).await?,
+            // Boxed, so that the usual poll, which memory answers, allocates a small future.
+            None => match Box::pin(self.locate(Some(hash))).await?.position {
+                Some(position) => Box::pin(self.status_at(hash, position)).await?,
                 None => return Ok(None),
             },
         };

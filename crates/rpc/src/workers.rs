@@ -10,8 +10,8 @@ use crate::{
     limits::{QUEUED_READS, READ_QUEUE_TIME},
 };
 
-/// The most threads for one kind of work: a quarter of the cores, and at least two.
-pub fn share_of_cores() -> usize {
+/// A quarter of the cores, and at least two.
+pub fn quarter_of_cores() -> usize {
     std::thread::available_parallelism().map_or(2, |cores| (cores.get() / 4).max(2))
 }
 
@@ -23,7 +23,7 @@ pub struct Workers {
 impl Workers {
     pub fn new() -> Self {
         Self {
-            running: Arc::new(Semaphore::new(share_of_cores())),
+            running: Arc::new(Semaphore::new(quarter_of_cores())),
             waiting: Semaphore::new(QUEUED_READS),
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::U64;
-use alloy_rpc_types_eth::{BlockTransactions, Index, Transaction};
+use alloy_rpc_types_eth::{Block, BlockTransactions, Index, Transaction};
 use kestrel_protocol::{BlockHash, TxHash};
 
 use super::{
@@ -15,6 +15,7 @@ use crate::{
     archive::{BlockReader, FoundTx},
     error::Result,
     history::Outcome,
+    shared::Shared,
 };
 
 pub fn register(methods: &mut Methods) {
@@ -51,15 +52,23 @@ async fn block(api: Arc<Api>, params: Params, naming: Naming) -> Result<Json> {
     let mut args = Args::new(&params);
     let id = naming(&mut args)?;
     let is_full = args.optional("hydratedTransactions")?.unwrap_or(false);
-    api.work(move |shared| {
-        let Some(block) = shared.block(&shared.view(), id)? else { return Ok(None) };
-        let transactions = match is_full {
-            true => BlockTransactions::Full(block.map(|at, outcome| placed(&block, at, outcome))?),
-            false => BlockTransactions::Hashes(block.tx_hashes()?),
-        };
-        Ok(Some(render::block(&block.summary, transactions)))
-    })
-    .await
+    let head = api.shared.head_number();
+    let is_head = id.is_latest() || id.is_finalized() || id.is_safe() || id.as_u64() == Some(head);
+    if is_head && !is_full {
+        // Wallets read this before every send, for its base fee.
+        let shared = api.shared.clone();
+        return api.head_block.get(head, move || read_block(&shared, head.into(), false)).await;
+    }
+    api.work(move |shared| read_block(shared, id, is_full)).await
+}
+
+fn read_block(shared: &Shared, id: BlockId, is_full: bool) -> Result<Option<Block>> {
+    let Some(block) = shared.block(&shared.view(), id)? else { return Ok(None) };
+    let transactions = match is_full {
+        true => BlockTransactions::Full(block.map(|at, outcome| placed(&block, at, outcome))?),
+        false => BlockTransactions::Hashes(block.tx_hashes()?),
+    };
+    Ok(Some(render::block(&block.summary, transactions)))
 }
 
 async fn count(api: Arc<Api>, params: Params, naming: Naming) -> Result<Option<U64>> {

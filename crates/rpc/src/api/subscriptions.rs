@@ -13,13 +13,12 @@ use alloy_primitives::U64;
 use alloy_rpc_types_eth::Filter;
 use jsonrpsee::{PendingSubscriptionSink, core::SubscriptionResult};
 use serde::Deserialize;
-use tokio::sync::{Mutex, Semaphore};
 
 use self::sink::{Sink, too_slow};
 use super::{Api, Args, Json, Methods, Params, json, logs, render};
 use crate::{
     error::{Error, Result},
-    limits::{OUTCOMES_REPLAY_BLOCKS, SUBSCRIPTIONS},
+    limits::OUTCOMES_REPLAY_BLOCKS,
     shared::Shared,
     watchers::{Interest, Watch},
 };
@@ -31,19 +30,6 @@ pub fn register(methods: &mut Methods) {
         ["kestrel_subscribe", "kestrel_subscription", "kestrel_unsubscribe"],
         open_kestrel,
     );
-}
-
-/// What the subscriptions of all connections share.
-pub struct Subscriptions {
-    room: Semaphore,
-    /// A block's number and its `outcomes` message.
-    latest_outcomes: Mutex<Option<(u64, Json)>>,
-}
-
-impl Default for Subscriptions {
-    fn default() -> Self {
-        Self { room: Semaphore::new(SUBSCRIPTIONS), latest_outcomes: Mutex::default() }
-    }
 }
 
 enum Subscription {
@@ -111,7 +97,7 @@ async fn serve(
     pending: PendingSubscriptionSink,
     open: Open,
 ) -> SubscriptionResult {
-    let room = api.subscriptions.room.try_acquire();
+    let room = api.subscriptions.try_acquire();
     let room = room.map_err(|_| Error::Busy("this node has as many subscriptions as it can serve"));
     let opened = room.and_then(|room| Ok((room, open(&api.shared, &mut Args::new(&params))?)));
     let (_room, subscription) = match opened {

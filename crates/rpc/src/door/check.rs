@@ -1,6 +1,6 @@
 //! The door's checks: the signature and the other stateless rules, then nonce, funds and quota.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_consensus::Transaction;
 use alloy_primitives::{Address, Bytes, U256};
@@ -9,6 +9,7 @@ use kestrel_protocol::log::SignedTx;
 
 use crate::{
     error::{Error, Result},
+    limits::CHECK_QUEUE_TIME,
     shared::Shared,
 };
 
@@ -45,14 +46,21 @@ impl Checked {
     }
 }
 
-pub fn check_all(shared: &Shared, raws: Vec<Bytes>) -> Vec<Result<Checked>> {
-    let mut all: Vec<_> = raws.into_iter().map(|raw| check_stateless(shared, raw)).collect();
+/// Checks transactions, each with the time at which it arrived. One that has waited too long gets
+/// `None` and costs nothing: its wallet is about to send it again, and checking both copies would
+/// deepen the queue that delayed it.
+pub fn check_all(shared: &Shared, raws: Vec<(Bytes, Instant)>) -> Vec<Option<Result<Checked>>> {
+    let now = Instant::now();
+    let check = |(raw, arrived_at): (Bytes, Instant)| {
+        (now - arrived_at < CHECK_QUEUE_TIME).then(|| check_stateless(shared, raw))
+    };
+    let mut all: Vec<_> = raws.into_iter().map(check).collect();
     let tip = shared.view().tip().block.clone();
     // The tip is read without a lock, and is enough for a sender with nothing in the draft.
     let in_draft =
         |sender| shared.open.sender(sender).is_some_and(|s| s.latest >= tip.manifest.end);
     let (drafted, settled): (Vec<&mut Checked>, Vec<&mut Checked>) =
-        all.iter_mut().flatten().partition(|checked| in_draft(checked.tx.sender));
+        all.iter_mut().flatten().flatten().partition(|checked| in_draft(checked.tx.sender));
 
     let senders: Vec<Address> = drafted.iter().map(|checked| checked.tx.sender).collect();
     let accounts =

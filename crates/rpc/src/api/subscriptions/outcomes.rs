@@ -9,7 +9,6 @@ use crate::{
     archive::BlockReader,
     error::Result,
     history::{Ending, Outcome, Times},
-    workers::off_thread,
 };
 
 /// The bit of a `gasUsed` word that marks a reverted transaction.
@@ -49,18 +48,13 @@ pub async fn message(api: &Api, number: u64) -> Result<Json> {
     let shared = api.shared.clone();
     let is_head = number == shared.head_number();
     let make = move || render(&shared.finalized(&shared.view(), number)?);
-    if !is_head {
-        return api.workers.run_patiently(make).await;
-    }
-    // The head's message is made once for all subscribers, so it need not queue behind other reads.
-    let mut latest = api.subscriptions.latest_outcomes.lock().await;
-    match &*latest {
-        Some((made_for, message)) if *made_for == number => Ok(message.clone()),
-        _ => Ok(latest.insert((number, off_thread(make).await?)).1.clone()),
+    match is_head {
+        true => api.head_outcomes.get(number, make).await,
+        false => api.workers.run_patiently(move || json(&make()?)).await,
     }
 }
 
-fn render(block: &BlockReader) -> Result<Json> {
+fn render(block: &BlockReader) -> Result<Message> {
     let summary = &block.summary;
     let word =
         |gas: u64, success: bool| (gas as u32 | if success { 0 } else { REVERTED }).to_be_bytes();
@@ -83,7 +77,7 @@ fn render(block: &BlockReader) -> Result<Json> {
     let [cut, proposed, proved, finalized] =
         [cut_ms, proposed_ms, proved_ms, finalized_ms].map(|time| time.map(U64::from));
     let included: Vec<[u8; 32]> = block.tx_hashes()?.into_iter().map(|hash| hash.0).collect();
-    json(&Message {
+    Ok(Message {
         number: U64::from(summary.header.number),
         hash: summary.header.hash(),
         parent_hash: summary.header.parent_hash,
