@@ -1,0 +1,132 @@
+"""Records what clients see while nodes fail, and tests the record against each promise."""
+
+import argparse
+import asyncio
+import json
+import os
+import random
+import shutil
+import signal
+import sys
+import tempfile
+from functools import partial
+from pathlib import Path
+
+from blackbox.checks import doctor, verdict
+from blackbox.faults import scenarios
+from blackbox.faults.devnet import Devnet
+from blackbox.faults.nemesis import Nemesis
+from blackbox.load.books import read_head
+from blackbox.load.session import BANKS, Session
+from blackbox.load.wallets import WALLETS
+from blackbox.recorder import Recorder, StallError
+
+ROOT = Path(__file__).resolve().parents[3]
+
+
+def devnet_flags(args: argparse.Namespace) -> list[str]:
+    return (
+        f"--ledgers {args.replicas} --logs {args.replicas} --builders 2 --provers 4 --rpcs 2"
+        f" --confirmers 2 --verifiers 2 --banks {BANKS} --wallets {WALLETS}"
+        f" --block-time 400ms --proof-latency 300ms..1s --hold-time {args.hold}s"
+    ).split()
+
+
+async def play(args: argparse.Namespace, devnet: Devnet, recorder: Recorder) -> None:
+    nemesis = Nemesis(devnet, args.seed, partial(recorder.write, "note"))
+    rng = random.Random(args.seed)
+    stage = scenarios.Stage(devnet, nemesis, recorder, rng, args.seconds, args.hold)
+    session = Session(recorder, args.seed, args.hold)
+
+    async def faults() -> None:
+        for name in args.scenarios:
+            await scenarios.SCENARIOS[name](stage)
+
+    async with asyncio.TaskGroup() as group:
+        supervisor = group.create_task(nemesis.supervise())
+        await session.prepare()
+        early_head = await read_head(session.world)
+        await scenarios.save_ledgers(stage)
+        block_with_legs = await session.first_withdrawals()
+        await session.play(faults(), args.pace)
+        await session.finish()
+        await scenarios.forge_on_early_ledgers(stage, early_head, block_with_legs)
+        supervisor.cancel()
+
+
+async def record_devnet(args: argparse.Namespace, folder: Path) -> None:
+    binary = Path(os.environ.get("KESTREL", ROOT / "target/debug/kestrel")).resolve()
+    devnet = Devnet(binary, folder / "devnet", devnet_flags(args))
+    try:
+        recorder = Recorder(await devnet.cluster(), folder / "record.jsonl", args.seed)
+        try:
+            await play(args, devnet, recorder)
+        except* StallError as stalls:
+            statuses = await asyncio.gather(*(node.status() for node in devnet.nodes))
+            recorder.write("note", what="stall", why=repr(stalls)[:2000], statuses=statuses)
+        finally:
+            await recorder.close()
+    finally:
+        devnet.stop()
+
+
+async def record_cluster(args: argparse.Namespace) -> None:
+    recorder = Recorder(json.loads(args.cluster.read_text()), args.record, args.seed)
+    session = Session(recorder, args.seed, args.hold)
+    try:
+        await session.prepare()
+        await session.first_withdrawals()
+        print("The load has started.", flush=True)
+        await session.play(asyncio.sleep(args.seconds), args.pace)
+        await session.finish()
+    except* StallError as stalls:
+        recorder.write("note", what="stall", why=repr(stalls)[:2000])
+    finally:
+        await recorder.close()
+
+
+def arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="blackbox", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="start a devnet, record it under faults, and check")
+    run.add_argument("scenarios", nargs="+", choices=scenarios.SCENARIOS)
+    run.add_argument("--replicas", type=int, default=3, help="of the ledger and of the log")
+    run.add_argument("--dir", type=Path, help="a new folder to keep (default: kept on failure)")
+    run.add_argument("--doctor", action="store_true", help="also show that each check can fail")
+    record = commands.add_parser(
+        "record", help="record a running cluster, with no faults, and check"
+    )
+    record.add_argument("cluster", type=Path, help="its cluster.json")
+    record.add_argument("record", type=Path, help="the file to write")
+    for command, hold_s in ((run, 8), (record, 60)):
+        command.add_argument("--seed", type=int, default=1)
+        command.add_argument("--seconds", type=float, default=60)
+        command.add_argument("--pace", type=float, default=1, help="1 is about 500 calls a second")
+        command.add_argument("--hold", type=int, default=hold_s, help="the hold time, in seconds")
+    check = commands.add_parser("check", help="check a record")
+    check.add_argument("record", type=Path)
+    check.add_argument("--doctor", action="store_true", help="also show that each check can fail")
+    return parser.parse_args()
+
+
+def main() -> bool:
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    args = arguments()
+    if args.command == "run":
+        folder = args.dir or Path(tempfile.mkdtemp(prefix="kestrel-independent-"))
+        folder.mkdir(parents=True, exist_ok=not args.dir)
+        args.record = folder / "record.jsonl"
+        print(f"Seed {args.seed}, in {folder}", flush=True)
+        asyncio.run(record_devnet(args, folder))
+    elif args.command == "record":
+        asyncio.run(record_cluster(args))
+    passed = verdict.report(args.record)
+    if passed and getattr(args, "doctor", False):
+        passed = doctor.report(args.record)
+    if passed and args.command == "run" and not args.dir:
+        shutil.rmtree(args.record.parent)
+    return passed
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)

@@ -1,0 +1,1 @@
+"""Tests of a finished record. Nothing here touches a cluster."""

@@ -1,0 +1,189 @@
+"""What Harrowgate promises to banks."""
+
+import heapq
+from bisect import bisect_right
+from collections import Counter, defaultdict
+from collections.abc import Hashable
+
+from blackbox.checks.record import Findings, HighWater, Record, num, reason_of
+from blackbox.recorder import Json, is_definite
+
+# How long after a deadline, on the ledger's own clock, its effect may come.
+TICK_MS = 1000
+NOT_FOR_BANKS = ("harrowgate_getCommit", "harrowgate_listBanks", "harrowgate_getBacking")
+
+
+def commands_are_idempotent(record: Record) -> Findings:
+    """A repeated command gets its first answer, and an altered one is an error."""
+    for key, attempts in record.commands.items():
+        first = attempts[0]["params"]
+        answers = [c for c in attempts if is_definite(c) and c["params"] == first]
+        for call in filter(is_definite, attempts):
+            if call["params"] != first:
+                good = reason_of(call) == "command_id_reused"
+            else:
+                good = all(call.get(k) == answers[0].get(k) for k in ("result", "error"))
+                good &= reason_of(call) != "command_id_reused"
+            if not good:
+                yield f"{key} was first answered {answers[0]}, and then {call}"
+
+
+def commands_apply_once(record: Record) -> Findings:
+    """Each acknowledged creation, top-up and revocation is in the statements, and no other is."""
+    kinds = {
+        "createAllocation": "created",
+        "topUpAllocation": "topped_up",
+        "createDeposit": "deposit_created",
+    }
+    asked: Counter[tuple[str, str, str]] = Counter()
+    revoked = set()
+    for call in record.applied:
+        method = call["method"].removeprefix("harrowgate_")
+        if method in kinds:
+            asked[kinds[method], call["result"]["id"], call["params"][0]["amount"]] += 1
+        elif method == "revokeAllocation":
+            revoked.add(call["result"]["id"])
+    updates = [update for story in record.stories.values() for update in story]
+    done = Counter(
+        (u["kind"], u["id"], u["amount"]) for u in updates if u["kind"] in kinds.values()
+    )
+    for lost in asked - done:
+        yield f"acknowledged, and not in the statement: {lost}"
+    for extra in done - asked:
+        yield f"in the statement more often than it was acknowledged: {extra}"
+    for id_ in revoked ^ {u["id"] for u in updates if u["state"] == "revoked"}:
+        yield f"revocations and statements disagree on {id_}"
+
+
+def linearize(states: list[Hashable], reads: list[tuple[Json, Hashable]]) -> Findings:
+    """Gives each read the earliest state that fits, and is no older than a finished read's."""
+    places = defaultdict(list)
+    for index, state in enumerate(states):
+        places[state].append(index)
+    floor = 0
+    running: list[tuple[float, int]] = []
+    for call, state in sorted(reads, key=lambda read: read[0]["t0"]):
+        while running and running[0][0] < call["t0"]:
+            floor = max(floor, heapq.heappop(running)[1])
+        fit = next((index for index in places[state] if index >= floor), None)
+        if fit is None:
+            yield f"an earlier reply had shown {states[floor]}; stale or invented: {call}"
+        else:
+            heapq.heappush(running, (call["t"], fit))
+
+
+def allocations_are_linearizable(record: Record) -> Findings:
+    """Every reply about an allocation or deposit fits its statement, in real-time order."""
+    reads: dict[str, list[tuple[Json, Hashable]]] = defaultdict(list)
+    gets = record.answered("harrowgate_getAllocation") + record.answered("harrowgate_getDeposit")
+    for call in gets + [call for call in record.applied if call["party"] != "operator"]:
+        seen = call["result"]
+        reads[seen["id"]].append((call, (seen["state"], "owner" in seen and seen["amount"])))
+    for id_, seen in reads.items():
+        story = record.stories[id_]
+        yield from linearize(
+            [(u["state"], "recipient" in u and u["remaining"]) for u in story], seen
+        )
+
+
+def balances_are_linearizable(record: Record) -> Findings:
+    """Every balance that was read is on the statement, in real-time order."""
+    for bank, statement in record.harrowgate["updates"].items():
+        states: list[Hashable] = [
+            (u["free"], u["allocated"]) for u in [record.opening["banks"][bank], *statement]
+        ]
+        calls = [c for c in record.answered("harrowgate_getBalance") if c["result"]["bank"] == bank]
+        yield from linearize(
+            states, [(c, (c["result"]["free"], c["result"]["allocated"])) for c in calls]
+        )
+
+
+def heads_are_linearizable(record: Record) -> Findings:
+    """No replica gives a head, or an end of a feed, below one that was already given."""
+    series = [
+        [(call, num(call["result"]["number"])) for call in record.answered("harrowgate_getHead")]
+    ]
+    pages = record.answered("harrowgate_getUpdates")
+    series += [
+        [(c, num(c["result"]["last"])) for c in pages if c["party"] == bank]
+        for bank in record.opening["banks"]
+    ]
+    for reads in series:
+        seen = HighWater((call["t"], value) for call, value in reads)
+        for call, value in reads:
+            if value < seen.before(call["t0"]):
+                yield f"an earlier reply had shown {seen.before(call['t0'])}: {call}"
+
+
+def updates_are_gap_free(record: Record) -> Findings:
+    """Pages and pushes are the final statement's own rows, with none skipped or repeated."""
+    for bank, statement in record.harrowgate["updates"].items():
+        start = record.opening["banks"][bank]["seq"]
+        pushed = [
+            u for push in record.lines["push"] if push["party"] == bank for u in push["result"]
+        ]
+        if pushed != statement[: len(pushed)]:
+            yield f"{bank}'s subscription differs from its statement"
+        for call in record.answered("harrowgate_getUpdates"):
+            if call["party"] == bank and "after" in call["params"][0]:
+                offset, page = num(call["params"][0]["after"]) - start, call["result"]["updates"]
+                if page != statement[offset : offset + len(page)]:
+                    yield f"{bank}'s page at {call['t']} differs from its statement"
+
+
+def concerns(bank: str, thing: Json) -> bool:
+    return bank in (thing.get(key) for key in ("owner", "recipient", "bank", "party"))
+
+
+def banks_see_only_their_own(record: Record) -> Findings:
+    """A bank sees and edits only what it owns or receives, and a stranger sees nothing."""
+    for call in filter(is_definite, record.lines["call"]):
+        party, method, result = call["party"], call["method"], call.get("result")
+        if not method.startswith("harrowgate_") or party in ("operator", "builder"):
+            continue
+        story = record.stories.get(call["params"][0].get("id"), [])
+        if party is None:
+            good = reason_of(call) == "unauthenticated"
+        elif method in NOT_FOR_BANKS or call["params"][0].get("bank", party) != party:
+            good = reason_of(call) == "forbidden"
+        elif result:
+            things = result.get("updates", result.get("allocations", [result]))
+            good = all(concerns(party, thing) for thing in things)
+            if "commandId" in call["params"][0] and story:
+                good &= party == story[0]["recipient" if "ccept" in method else "owner"]
+        else:
+            hidden = ("allocation_missing", "deposit_missing", "bank_frozen", "command_id_reused")
+            good = not story or concerns(party, story[0]) or reason_of(call) in (None, *hidden)
+        if not good:
+            yield f"a leak: {call}"
+    for bank, statement in record.harrowgate["updates"].items():
+        yield from (f"on {bank}'s statement: {u}" for u in statement if not concerns(bank, u))
+
+
+def a_banks_wait_is_bounded(record: Record) -> Findings:
+    """An edit waits no longer than the hold time or its `closesBy`, while Harrowgate runs.
+
+    Only the ledger's own clock is used: a wait is too long if the ledger stamped something else
+    after the deadline and before the wait ended.
+    """
+    statements = record.harrowgate["updates"].values()
+    stamps = sorted(num(update["time"]) for statement in statements for update in statement)
+    promised = defaultdict(list)
+    for call in record.applied + record.answered("harrowgate_getAllocation"):
+        if "closesBy" in call["result"]:
+            promised[call["result"]["id"]].append(num(call["result"]["closesBy"]))
+    for id_, story in record.stories.items():
+        since = None
+        for update in story:
+            time = num(update["time"])
+            if since is None and update["state"] == "closing":
+                since = time
+            elif since is not None and update["state"] != "closing":
+                latest = since + record.opening["holdMs"]
+                deadline = max((t for t in promised[id_] if since <= t <= latest), default=latest)
+                after = bisect_right(stamps, deadline + TICK_MS)
+                if after < len(stamps) and stamps[after] + TICK_MS < time:
+                    yield f"closing from {since}, due at {deadline}, and ended by {update}"
+                since = None
+        if since is not None:
+            yield f"{id_} is still closing"

@@ -1,0 +1,132 @@
+"""Both ledgers, recomputed: P8."""
+
+from collections import defaultdict
+
+from blackbox.checks.record import Findings, Record, num
+from blackbox.recorder import Json
+
+SUPPLY = 2**126
+SET_ASIDE = ("created", "topped_up", "deposit_created")
+FINAL_STATES = ("revoked", "expired", "spent", "claimed", "cancelled")
+
+
+def net_deposits(legs: list[Json]) -> int:
+    return sum(num(leg["amount"]) * (1 if leg["kind"] == "deposit" else -1) for leg in legs)
+
+
+def wallets_reconcile(record: Record) -> Findings:
+    """P8: each balance and nonce on Kestrel is what the included transactions make it."""
+    opening = record.opening
+    accounts: dict[str, list[int]] = defaultdict(lambda: [0, 0])
+    accounts.update({address: list(pair) for address, pair in opening["accounts"].items()})
+    for _, tx in record.included:
+        receipt, sender = record.kestrel["receipts"][tx["hash"]], accounts[tx["sender"]]
+        if tx["nonce"] != sender[1]:
+            yield f"{tx} ran at nonce {sender[1]}"
+        sender[1] += 1
+        payments = [(opening["operator"], num(receipt["gasUsed"]) * tx["price"])]
+        if record.succeeded(tx) and tx["legs"]:
+            payments.append((opening["gateway"], -net_deposits(tx["legs"])))
+        elif record.succeeded(tx) and tx["to"]:
+            payments.append((tx["to"], tx["value"]))
+        elif record.succeeded(tx):
+            accounts[receipt["contractAddress"].lower()][1] = 1
+        for payee, amount in payments:
+            sender[0] -= amount
+            accounts[payee][0] += amount
+    for address, found in record.kestrel["accounts"].items():
+        if found != accounts[address]:
+            yield f"{address} has balance and nonce {found}, and should have {accounts[address]}"
+
+
+def backing_matches_the_coin(record: Record) -> Findings:
+    """P8: at every block the backing account is the coin in circulation, and the total is fixed."""
+    opening, books = record.opening, record.harrowgate
+    backing = {opening["head"]: num(opening["backing"])}
+    balance = backing[opening["head"]]
+    for commit in books["commits"]:
+        backing[num(commit["number"])] = balance = balance + net_deposits(commit["legs"])
+    for call in record.answered("harrowgate_getBacking"):
+        if backing.get(num(call["result"]["blockNumber"])) != num(call["result"]["balance"]):
+            yield f"a wrong backing: {call}"
+    circulating = SUPPLY - record.kestrel["accounts"][opening["gateway"]][0]
+    if not balance == num(books["backing"]) == circulating:
+        yield f"backing {num(books['backing'])}, circulating {circulating}, computed {balance}"
+    before, after = (
+        num(side["backing"])
+        + sum(num(b["free"]) + num(b["allocated"]) for b in side["banks"].values())
+        for side in (opening, books)
+    )
+    if before != after:
+        yield f"Harrowgate's cash went from {before} to {after}"
+
+
+def movement(bank: str, update: Json) -> tuple[int, int]:
+    """What an update does to a bank's free and allocated cash."""
+    amount, kind = num(update["amount"]), update["kind"]
+    paid = amount if kind == "settled" and update["recipient"] == bank else 0
+    if update.get("owner") != bank:
+        return paid, 0
+    if kind in SET_ASIDE:
+        return -amount, amount
+    return (0 if kind == "deposit_claimed" else amount + paid), -amount
+
+
+def statements_reconcile(record: Record) -> Findings:
+    """P8: each statement has no gap, and its running balances follow from its amounts."""
+    for bank, statement in record.harrowgate["updates"].items():
+        opening, closing = record.opening["banks"][bank], record.harrowgate["banks"][bank]
+        cash = (num(opening["free"]), num(opening["allocated"]))
+        for seq, update in enumerate(statement, opening["seq"] + 1):
+            free, allocated = movement(bank, update)
+            wanted = (cash[0] + free, cash[1] + allocated)
+            cash = (num(update["free"]), num(update["allocated"]))
+            if (num(update["seq"]), cash) != (seq, wanted):
+                yield f"{bank}'s update {seq} should leave {wanted}: {update}"
+        if cash != (num(closing["free"]), num(closing["allocated"])):
+            yield f"{bank}'s statement ends at {cash}, but its balance is {closing}"
+
+
+def legs_settle_only_on_live_cash(record: Record) -> Findings:
+    """P8: a leg is paid from what is left of an accepted allocation that has not ended."""
+    for story in record.stories.values():
+        if story[0]["kind"] not in SET_ASIDE[::2]:
+            continue  # Made before this record began.
+        state, left, accepted = "", 0, False
+        for update in story:
+            kind = update["kind"]
+            left += num(update["amount"]) * (1 if kind in SET_ASIDE else -1)
+            accepted = kind == "accepted" or (accepted and kind != "acceptance_withdrawn")
+            if left < 0 or left != num(update["remaining"]):
+                yield f"{left} should remain: {update}"
+            if state in FINAL_STATES and (num(update["amount"]) or update["state"] != state):
+                yield f"it was already {state}: {update}"
+            if kind == "settled" and not (accepted and state in ("live", "closing")):
+                yield f"it was {state}, and accepted: {accepted}: {update}"
+            state = update["state"]
+
+
+def legs_keep_to_their_terms(record: Record) -> Findings:
+    """P8: a leg pays its allocation's recipient, comes from its drawer, and avoids frozen banks."""
+    terms = {c["result"]["id"]: c["result"] for c in record.applied if "create" in c["method"]}
+    for commit in record.harrowgate["commits"]:
+        for leg in commit["legs"]:
+            if leg["kind"] == "deposit":
+                deposit = terms[leg["id"]]
+                good = (deposit["wallet"].lower(), deposit["amount"]) == (
+                    leg["sender"],
+                    leg["amount"],
+                )
+            else:
+                allocation = terms[leg["allocation"]]
+                good = allocation["recipient"] == leg["recipient"]
+                good &= allocation["drawer"].lower() in ("any", leg["sender"])
+            if not good:
+                yield f"{leg} breaks its terms"
+    for bank, statement in record.harrowgate["updates"].items():
+        frozen = False
+        for update in statement:
+            frozen = update["kind"] == "frozen" or (frozen and update["kind"] != "unfrozen")
+            wrote = update["kind"] in SET_ASIDE and update["owner"] == bank
+            if frozen and ("leg" in update or wrote):
+                yield f"{bank} was frozen: {update}"

@@ -1,0 +1,162 @@
+"""The head, finality and the commit: P1, P2, P3 and P5."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from blackbox.checks.record import Findings, HighWater, Record, num
+from blackbox.recorder import Json, is_definite
+
+
+def legs_commit_with_their_block(record: Record) -> Findings:
+    """P1: a commit settles exactly the legs of its block's successful transactions, in order."""
+    expected: dict[int, list[Json]] = defaultdict(list)
+    for number, tx in record.included:
+        if record.succeeded(tx):
+            expected[number] += tx["legs"]
+    for commit in record.harrowgate["commits"]:
+        legs, mine = commit["legs"], expected[num(commit["number"])]
+        if len(legs) != len(mine) or any(a | b != a for a, b in zip(legs, mine, strict=True)):
+            yield f"block {commit['number']} settled {legs}, but its transactions made {mine}"
+
+
+def legs_settle_once(record: Record) -> Findings:
+    """P1: no ID settles twice, and banks and `getWithdrawal` know of just the committed legs."""
+    legs = [(c["number"], leg) for c in record.harrowgate["commits"] for leg in c["legs"]]
+    for id_, count in Counter(leg["id"] for _, leg in legs).items():
+        if count > 1:
+            yield f"{id_} settled {count} times"
+    committed = Counter((leg["id"], number, leg["amount"]) for number, leg in legs)
+    updates = (u for story in record.stories.values() for u in story if "leg" in u)
+    told = Counter((u["leg"], u["blockNumber"], u["amount"]) for u in updates)
+    for difference in (committed - told) + (told - committed):
+        yield f"commits and statements disagree on {difference}"
+    terms = ("sender", "allocation", "recipient", "amount")
+    settled = {leg["id"]: (number, *(leg[k] for k in terms)) for number, leg in legs}
+    reads = [
+        (c["params"][0]["id"], c["result"]) for c in record.answered("harrowgate_getWithdrawal")
+    ]
+    for id_, found in [*record.harrowgate["withdrawals"].items(), *reads]:
+        if (found and (found["blockNumber"], *(found[k] for k in terms))) != settled.get(id_):
+            yield f"withdrawal {id_} reads {found}, but the commits say {settled.get(id_)}"
+
+
+def only_a_used_id_reverts(record: Record) -> Findings:
+    """P1: the gateway reverts on a used ID or an empty amount. A refusal uses up no ID."""
+    used: set[str] = set()
+    for _, tx in record.included:
+        ids = {leg["id"] for leg in tx["legs"]}
+        good = len(ids - used) == len(tx["legs"]) and all(num(g["amount"]) for g in tx["legs"])
+        if good != record.succeeded(tx):
+            yield f"{tx} should have {'succeeded' if good else 'reverted'}"
+        if good:
+            used |= ids
+
+
+def head_advances_by_one(record: Record) -> Findings:
+    """P2: the commits form one chain, and every head ever read is on it."""
+    for number, commit in enumerate(record.harrowgate["commits"], record.opening["head"] + 1):
+        if num(commit["number"]) != number or commit["parentHash"] != record.hashes.get(number - 1):
+            yield f"commit {number} is not its parent's child"
+    for call in record.answered("harrowgate_getHead") + record.answered("harrowgate_getCommit"):
+        number = num(call["result"]["number"])
+        if number >= record.opening["head"] and record.hashes.get(number) != call["result"]["hash"]:
+            yield f"a head that is not on the final chain: {call}"
+
+
+def nodes_agree(record: Record) -> Findings:
+    """P2, P3: at the end, every node of a role gives the same books."""
+    for line in record.lines["closing"]:
+        for url, books in line["dissent"].items():
+            parts = [part for part in books if books[part] != line["books"].get(part)]
+            yield f"{url} differs from the first {line['side']} node in {parts}"
+
+
+def finality_claims(record: Record) -> Iterator[tuple[Json, int, str]]:
+    """Every reply or push in which Kestrel called a block final."""
+    for call in record.answered("eth_getBlockByNumber"):
+        yield call, num(call["result"]["number"]), call["result"]["hash"]
+    for call in record.answered("eth_getTransactionReceipt") + record.answered(
+        "kestrel_getTransactionStatus"
+    ):
+        if call["result"]["status"] in ("0x0", "0x1", "finalized", "refused"):
+            yield call, num(call["result"]["blockNumber"]), call["result"]["blockHash"]
+    for push in record.lines["push"]:
+        if push["method"] == "kestrel_subscribe":
+            yield push, num(push["result"]["number"]), push["result"]["hash"]
+
+
+def finalized_is_committed(record: Record) -> Findings:
+    """P3: what Kestrel calls final is Harrowgate's block at that height, for good."""
+    for call, number, hash_ in finality_claims(record):
+        if record.hashes.get(number) != hash_:
+            yield f"not Harrowgate's block: {call}"
+    for block in record.kestrel["blocks"]:
+        if record.hashes.get(num(block["number"])) != block["hash"]:
+            yield f"block {block['number']} is not Harrowgate's"
+    committed = set(record.hashes.values())
+    for call in record.answered("kestrel_getBlockStatus"):
+        if call["result"]["status"] == (
+            "superseded" if call["params"][0] in committed else "finalized"
+        ):
+            yield f"a wrong block status: {call}"
+
+
+def finalized_never_runs_ahead(record: Record) -> Findings:
+    """P3: once Kestrel has called a block final, Harrowgate's head is at least that block."""
+    claimed = HighWater((call["t"], number) for call, number, _ in finality_claims(record))
+    for call in record.answered("harrowgate_getHead"):
+        if num(call["result"]["number"]) < claimed.before(call["t0"]):
+            yield f"Kestrel had already finalized {claimed.before(call['t0'])}: {call}"
+
+
+def finalized_never_goes_back(record: Record) -> Findings:
+    """P3: at one node, across restarts, neither the head nor a final outcome is taken back."""
+    claims = list(finality_claims(record))
+    claimed = {
+        url: HighWater((call["t"], number) for call, number, _ in claims if call["url"] == url)
+        for url in record.lines["cluster"][0]["rpc"]
+    }
+    for call in record.answered("eth_getBlockByNumber"):
+        if num(call["result"]["number"]) < (before := claimed[call["url"]].before(call["t0"])):
+            yield f"this node had already finalized {before}: {call}"
+    for call in (
+        record.calls["kestrel_getTransactionStatus"] + record.calls["eth_getTransactionReceipt"]
+    ):
+        final = record.kestrel["receipts"][call["params"][0]]
+        due = final and num(final["blockNumber"]) <= claimed[call["url"]].before(call["t0"])
+        shown = (call.get("result") or {}).get("status") in ("0x0", "0x1", "finalized", "refused")
+        if due and "result" in call and not shown:
+            yield f"this node had already finalized its block, {final['blockNumber']}: {call}"
+
+
+def forgeries_are_rejected(record: Record) -> Findings:
+    """P5: a doctored submission is rejected, and a true copy of a commit is `committed`."""
+    for call in filter(is_definite, record.calls["harrowgate_commit"]):
+        answer = call.get("result", call.get("error"))
+        if (answer.get("outcome") == "committed") == call["doctored"]:
+            yield f"at {call['t']}, doctored: {call['doctored']}, answer: {answer}"
+
+
+def forged_next_blocks_are_rejected(record: Record) -> Findings:
+    """P5: a doctored next block is rejected for the documented reason, and changes nothing."""
+    for call in filter(is_definite, record.wound_back):
+        result, expected = call.get("result", {}), call["expect"]
+        wanted = (
+            {"outcome": "rejected", "reason": expected} if expected else {"outcome": "committed"}
+        )
+        if call["method"] == "harrowgate_getHead":
+            wanted = {"number": expected}
+        if result | wanted != result:
+            yield f"at {call['t']}, expected {wanted} and got {result or call['error']}"
+
+
+def a_participant_stops_the_chain(record: Record) -> Findings:
+    """Nothing sent while a participant is wholly down commits before its removal."""
+    spans = zip(
+        record.notes("participant down"), record.notes("removing the participant"), strict=True
+    )
+    claimed = HighWater((call["t"], number) for call, number, _ in finality_claims(record))
+    for down, removal in spans:
+        for number, tx in record.included:
+            if record.first_sent[tx["hash"]] > down["t"] and number <= claimed.before(removal["t"]):
+                yield f"{tx['hash']} committed in block {number} without a participant"

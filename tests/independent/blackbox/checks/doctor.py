@@ -1,0 +1,114 @@
+"""Shows that each check can fail, by changing one value of a record that passes."""
+
+import math
+from collections.abc import Iterator
+from pathlib import Path
+
+from blackbox.checks import banks, cash, chain, transactions, verdict
+from blackbox.checks.record import Record, load, num
+from blackbox.recorder import Json
+
+# The check that must notice, the thing to change, its key and its new value.
+Lie = tuple[verdict.Check, Json, Json, Json]
+OTHER = "0x" + "ab" * 32
+
+
+def lies_about_the_chain(record: Record) -> Iterator[Lie]:
+    commit = next(commit for commit in record.harrowgate["commits"] if len(commit["legs"]) > 1)
+    legs, heads = commit["legs"], record.answered("harrowgate_getHead")
+    block = record.answered("eth_getBlockByNumber")[-1]["result"]
+    first = record.answered("eth_getBlockByNumber")[0]["result"]
+    yield verdict.the_cluster_recovers, record.lines["note"][0], "what", "crash"
+    yield chain.legs_commit_with_their_block, commit, "legs", legs[1:]
+    yield chain.legs_commit_with_their_block, commit, "legs", legs[::-1]
+    yield chain.legs_settle_once, commit, "legs", legs + legs[:1]
+    yield chain.legs_settle_once, record.harrowgate["withdrawals"], legs[0]["id"], None
+    receipt = record.kestrel["receipts"][record.included[1][1]["hash"]]
+    yield chain.only_a_used_id_reverts, receipt, "status", "0x0"
+    yield chain.head_advances_by_one, commit, "parentHash", OTHER
+    yield chain.head_advances_by_one, heads[-1]["result"], "hash", OTHER
+    yield chain.nodes_agree, record.lines["closing"][0], "dissent", {"a node": {"blocks": []}}
+    yield chain.finalized_is_committed, block, "hash", OTHER
+    yield chain.finalized_never_runs_ahead, first, "number", hex(max(record.hashes))
+    yield chain.finalized_never_goes_back, block, "number", "0x0"
+    forged = next(call for call in record.answered("harrowgate_commit") if call["doctored"])
+    yield chain.forgeries_are_rejected, forged["result"], "outcome", "committed"
+    forged = next(c for c in record.wound_back if c["expect"] == "leg_mismatch" and "result" in c)
+    yield chain.forged_next_blocks_are_rejected, forged["result"], "outcome", "committed"
+    yield chain.a_participant_stops_the_chain, record.notes("participant down")[0], "t", 0
+
+
+def lies_about_transactions(record: Record) -> Iterator[Lie]:
+    statuses, payment = record.kestrel["statuses"], record.included[0][1]["hash"]
+    polls = record.answered("kestrel_getTransactionStatus")
+    final = next(call for call in polls if call["result"]["status"] == "finalized")
+    yield transactions.accepted_has_an_outcome, statuses, payment, {"status": "accepted"}
+    yield transactions.accepted_has_an_outcome, statuses, payment, None
+    yield transactions.a_hash_has_one_outcome, final, "result", None
+    yield transactions.a_hash_has_one_outcome, final["result"], "status", "refused"
+    turned_away = next(hash_ for hash_, status in statuses.items() if status is None)
+    yield transactions.sends_tell_the_truth, statuses, turned_away, statuses[payment]
+    yield transactions.outages_read_unknown, record.notes("outage noticed")[0], "t", 0
+    for reason in ("allocation_revoked", "nonce_gap", "earlier_transaction_refused"):
+        refusal = statuses[payment] | {"status": "refused", "reason": reason}
+        yield transactions.refusals_have_a_cause, statuses, payment, refusal
+    yield transactions.order_is_arrival_order, record.sends[payment][0], "t0", math.inf
+    push = next(push for push in record.lines["push"] if push["method"] == "kestrel_subscribe")
+    yield transactions.outcomes_are_gap_free, push["result"], "included", OTHER
+
+
+def lies_about_cash(record: Record) -> Iterator[Lie]:
+    books = record.harrowgate
+    wallet = record.kestrel["accounts"][record.included[0][1]["sender"]]
+    bank, statement = next(iter(books["updates"].items()))
+    leg = next(leg for commit in books["commits"] for leg in commit["legs"])
+    accepted = record.stories[leg["allocation"]][1]
+    yield cash.wallets_reconcile, wallet, 0, wallet[0] + 1
+    yield cash.backing_matches_the_coin, books, "backing", hex(num(books["backing"]) + 1)
+    yield cash.statements_reconcile, books["updates"], bank, statement[:1] + statement[2:]
+    yield cash.statements_reconcile, books["banks"][bank], "free", "0x1"
+    for state in ("revoked", "expired", "offered"):
+        yield cash.legs_settle_only_on_live_cash, accepted, "state", state
+    yield cash.legs_keep_to_their_terms, leg, "recipient", "another bank"
+    yield cash.legs_keep_to_their_terms, statement[1], "kind", "frozen"
+
+
+def lies_about_banks(record: Record) -> Iterator[Lie]:
+    bank, statement = next(iter(record.harrowgate["updates"].items()))
+    repeats = ([c for c in calls if "result" in c] for calls in record.commands.values())
+    yield banks.commands_are_idempotent, next(r for r in repeats if len(r) > 1)[1], "result", {}
+    yield banks.commands_apply_once, record.harrowgate["updates"], bank, statement + statement[:1]
+    yield banks.commands_apply_once, record.harrowgate["updates"], bank, statement[1:]
+    acceptance = record.answered("harrowgate_acceptAllocation")[0]
+    creation = record.answered("harrowgate_createAllocation")[0]
+    yield banks.allocations_are_linearizable, acceptance["result"], "amount", "0x1"
+    yield banks.allocations_are_linearizable, acceptance, "t", creation["t0"] - 1
+    balance = record.answered("harrowgate_getBalance")[-1]
+    stale = record.opening["banks"][balance["result"]["bank"]]
+    yield banks.balances_are_linearizable, balance, "result", stale
+    yield (
+        banks.heads_are_linearizable,
+        record.answered("harrowgate_getHead")[-1]["result"],
+        "number",
+        "0x0",
+    )
+    push = next(push for push in record.lines["push"] if push["party"] == bank)
+    yield banks.updates_are_gap_free, push, "result", push["result"][1:]
+    yield banks.banks_see_only_their_own, balance, "party", "another bank"
+    yield banks.banks_see_only_their_own, balance, "party", None
+    yield banks.a_banks_wait_is_bounded, record.opening, "holdMs", 0
+
+
+def report(path: Path) -> bool:
+    """Needs a record of the `outages` scenario, which gives every check something to see."""
+    lines = load(path)
+    sources = (lies_about_the_chain, lies_about_transactions, lies_about_cash, lies_about_banks)
+    lies = [lie for source in sources for lie in source(Record(lines))]
+    missed = [check.__name__ for check in verdict.CHECKS if check not in {lie[0] for lie in lies}]
+    for check, thing, key, value in lies:
+        truth, thing[key] = thing[key], value
+        if next(check(Record(lines)), None) is None:
+            missed.append(f"{check.__name__} ({key})")
+        thing[key] = truth
+    print(f"MISSED: {missed}" if missed else f"All {len(lies)} doctored records are caught.")
+    return not missed

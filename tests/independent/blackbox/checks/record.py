@@ -1,0 +1,133 @@
+"""A record, indexed for the checks."""
+
+import json
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from functools import cached_property
+from itertools import accumulate
+from pathlib import Path
+
+from blackbox.recorder import Json
+
+Findings = Iterator[str]
+
+
+def num(quantity: str) -> int:
+    return int(quantity, 16)
+
+
+def reason_of(call: Json) -> str | None:
+    data = call.get("error", {}).get("data")
+    return data.get("reason") if isinstance(data, dict) else None
+
+
+def load(path: Path) -> list[Json]:
+    with path.open() as file:
+        return [json.loads(line) for line in file]
+
+
+class HighWater:
+    """The highest value that any reply had shown before a given time."""
+
+    def __init__(self, seen: Iterable[tuple[float, int]]) -> None:
+        ordered = sorted(seen)
+        self.times = [time for time, _ in ordered]
+        self.highest = list(accumulate((value for _, value in ordered), max, initial=-1))
+
+    def before(self, time: float) -> int:
+        return self.highest[bisect_left(self.times, time)]
+
+
+class Record:
+    def __init__(self, lines: list[Json]) -> None:
+        self.lines: dict[str, list[Json]] = defaultdict(list)
+        self.calls: dict[str, list[Json]] = defaultdict(list)
+        # Calls to a Harrowgate that was wound back after the books were closed.
+        self.wound_back: list[Json] = []
+        for line in lines:
+            self.lines[line["line"]].append(line)
+            if "expect" in line:
+                self.wound_back.append(line)
+            elif line["line"] == "call":
+                self.calls[line["method"]].append(line)
+        self.signed = {tx["hash"]: tx for tx in self.lines["signed"]}
+        self.closing = {line["side"]: line["books"] for line in self.lines["closing"]}
+
+    def answered(self, method: str) -> list[Json]:
+        """Calls that got a result other than null, in the order of their replies."""
+        return [call for call in self.calls[method] if call.get("result") is not None]
+
+    def notes(self, what: str) -> list[Json]:
+        return [note for note in self.lines["note"] if note["what"] == what]
+
+    @property
+    def opening(self) -> Json:
+        return self.lines["opening"][0]
+
+    @property
+    def kestrel(self) -> Json:
+        return self.closing["rpc"]
+
+    @property
+    def harrowgate(self) -> Json:
+        return self.closing["ledger"]
+
+    @cached_property
+    def hashes(self) -> dict[int, str]:
+        """Harrowgate's block at each height, at the end."""
+        commits = {num(commit["number"]): commit["hash"] for commit in self.harrowgate["commits"]}
+        return {self.opening["head"]: self.opening["hash"]} | commits
+
+    @cached_property
+    def included(self) -> list[tuple[int, Json]]:
+        """Each included transaction with its block's number, in chain order."""
+        blocks = self.kestrel["blocks"]
+        return [(num(b["number"]), self.signed[h]) for b in blocks for h in b["transactions"]]
+
+    def succeeded(self, tx: Json) -> bool:
+        return bool(self.kestrel["receipts"][tx["hash"]]["status"] == "0x1")
+
+    @cached_property
+    def sends(self) -> dict[str, list[Json]]:
+        sends = defaultdict(list)
+        for call in self.calls["eth_sendRawTransaction"]:
+            sends[call["hash"]].append(call)
+        return sends
+
+    @cached_property
+    def first_sent(self) -> dict[str, float]:
+        return {h: min(call["t0"] for call in calls) for h, calls in self.sends.items()}
+
+    @cached_property
+    def accepted(self) -> dict[str, float]:
+        """When a wallet first heard that each hash was accepted."""
+        return {c["hash"]: c["t"] for c in reversed(self.answered("eth_sendRawTransaction"))}
+
+    @cached_property
+    def stories(self) -> dict[str, list[Json]]:
+        """The updates of each allocation and deposit, from its owner's statement."""
+        stories = defaultdict(list)
+        for bank, statement in self.harrowgate["updates"].items():
+            for update in statement:
+                if update.get("owner") == bank:
+                    stories[update["id"]].append(update)
+        return stories
+
+    @cached_property
+    def commands(self) -> dict[tuple[str, str], list[Json]]:
+        """The attempts at each party's command, oldest first."""
+        commands = defaultdict(list)
+        for call in sorted(self.lines["call"], key=lambda call: call["t0"]):
+            if call["party"] and "commandId" in call["params"][0]:
+                commands[call["party"], call["params"][0]["commandId"]].append(call)
+        return commands
+
+    @cached_property
+    def applied(self) -> list[Json]:
+        """Each command that succeeded, from its first attempt to its first answer."""
+        applied = []
+        for attempts in self.commands.values():
+            if answers := [call for call in attempts if "result" in call]:
+                applied.append(min(answers, key=lambda call: call["t"]) | {"t0": attempts[0]["t0"]})
+        return applied

@@ -1,0 +1,184 @@
+"""What becomes of each transaction: P4, P6 and P7."""
+
+import math
+from collections import defaultdict
+
+from blackbox.checks.record import Findings, Record, num, reason_of
+from blackbox.recorder import Json, is_definite
+
+# The ledger's clock and the recorder's may differ by this much.
+SKEW_S = 5
+
+
+def accepted_has_an_outcome(record: Record) -> Findings:
+    """P4: an accepted transaction ends in one block or refused, and its receipt agrees."""
+    block_of = {tx["hash"]: hex(number) for number, tx in record.included}
+    if len(block_of) != len(record.included):
+        yield "a transaction is included twice"
+    for hash_, status in record.kestrel["statuses"].items():
+        receipt = record.kestrel["receipts"][hash_] or {}
+        if status is None:
+            good = hash_ not in record.accepted and hash_ not in block_of and not receipt
+        elif status["status"] == "finalized":
+            good = block_of.get(hash_) == status["blockNumber"] == receipt.get("blockNumber")
+        elif status["status"] == "refused":
+            wanted = {"status": "0x0", "gasUsed": "0x0", "refusalReason": status["reason"]}
+            wanted["blockHash"] = record.hashes.get(num(status["blockNumber"]))
+            good = hash_ not in block_of and receipt | wanted == receipt
+        else:
+            good = False
+        if not good:
+            yield f"{hash_} has status {status}, receipt {receipt} and block {block_of.get(hash_)}"
+
+
+def a_hash_has_one_outcome(record: Record) -> Findings:
+    """P4: no reply about an accepted hash denies it, or gives another final outcome."""
+    for call in record.calls["kestrel_getTransactionStatus"]:
+        hash_, status = call["params"][0], call.get("result", {})
+        final = record.kestrel["statuses"][hash_]
+        if status is None:
+            if record.accepted.get(hash_, math.inf) < call["t0"]:
+                yield f"null for an accepted hash: {call}"
+        elif status.get("status") in ("finalized", "refused") and status != final:
+            yield f"it ended as {final}: {call}"
+    for call in record.answered("eth_getTransactionReceipt"):
+        final = record.kestrel["receipts"][call["params"][0]] or {}
+        if any(call["result"].get(k) != final.get(k) for k in ("status", "gasUsed", "blockHash")):
+            yield f"the receipt ended as {final}: {call}"
+
+
+def sends_tell_the_truth(record: Record) -> Findings:
+    """A send that is turned away is not accepted, and a resend gets the hash or the refusal."""
+    for hash_, calls in record.sends.items():
+        status = record.kestrel["statuses"][hash_]
+        told = [(c["t0"], c["t"], c["url"], c.get("error", c.get("lost", "ok"))) for c in calls]
+        if any(c.get("result", hash_) != hash_ for c in calls):
+            yield f"{hash_} was answered with another hash"
+        refusals = [c["error"]["data"] for c in calls if reason_of(c) == "refused"]
+        if any(data["refusalReason"] != (status or {}).get("reason") for data in refusals):
+            yield f"{hash_} ended as {status}: {told}"
+        denials = [
+            c for c in calls if is_definite(c) and reason_of(c) != "refused" and "error" in c
+        ]
+        if any(record.accepted.get(hash_, math.inf) < c["t0"] for c in denials):
+            yield f"{hash_} was accepted, then turned away: {told}"
+        in_doubt = any(
+            c.get("lost", "unsent") != "unsent" or c.get("error", {}).get("code") == -32010
+            for c in calls
+        )
+        # A copy that was in doubt may yet be logged, but a wallet told "no" must never pay.
+        ran = status and (not in_doubt or status["status"] == "finalized")
+        if denials and hash_ not in record.accepted and not refusals and ran:
+            yield f"{hash_} was turned away, yet ended as {status}: {told}"
+
+
+def outages_read_unknown(record: Record) -> Findings:
+    """P4: while Harrowgate is away, an open transaction reads `unknown`."""
+    spans = zip(record.notes("outage noticed"), record.notes("harrowgate back"), strict=True)
+    url = record.lines["cluster"][0]["rpc"][0]
+    for start, end in spans:
+        for call in record.answered("kestrel_getTransactionStatus"):
+            during = call["url"] == url and start["t"] < call["t0"] and call["t"] < end["t"]
+            if during and call["result"]["status"] in ("accepted", "proposed"):
+                yield f"not unknown: {call}"
+
+
+class Excuses:
+    """Works out which reasons the record could justify for refusing a transaction."""
+
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        creations = ("harrowgate_createAllocation", "harrowgate_createDeposit")
+        self.terms = {
+            c["result"]["id"]: c["result"] for c in record.applied if c["method"] in creations
+        }
+        self.took = {(tx["sender"], tx["nonce"]): number for number, tx in record.included}
+        self.refused = defaultdict(list)
+        for hash_, status in record.kestrel["statuses"].items():
+            if status and status["status"] == "refused":
+                tx = record.signed[hash_]
+                self.refused[tx["sender"]].append((tx["nonce"], num(status["blockNumber"])))
+        statements = record.harrowgate["updates"].items()
+        self.thaws = {b: [u for u in s if u["kind"] == "unfrozen"] for b, s in statements}
+
+    def of_nonce(self, tx: Json, number: int) -> set[str]:
+        sender, nonce = tx["sender"], tx["nonce"]
+        found = set()
+        if self.took.get((sender, nonce), math.inf) <= number:
+            found.add("nonce_used")
+        if nonce and self.took.get((sender, nonce - 1), math.inf) >= number:
+            found.add("nonce_gap")
+            if any(n < nonce and block <= number for n, block in self.refused[sender]):
+                found.add("earlier_transaction_refused")
+        if len(self.refused[sender]) >= 48:
+            found.add("drop_budget_spent")
+        return found
+
+    def of_leg(self, leg: Json, sent_ms: float) -> set[str]:
+        terms = self.terms.get(leg.get("allocation", leg["id"]))
+        if not terms:
+            return {"allocation_missing"}
+        story = self.record.stories[terms["id"]]
+        # Its states from the time of the send on.
+        since = story[max(0, sum(num(u["time"]) < sent_ms for u in story) - 1) :]
+        states = {update["state"] for update in since}
+        thaws = self.thaws[story[0]["owner"]] + self.thaws.get(terms.get("recipient"), [])
+        excuses = {"bank_frozen": any(num(thaw["time"]) > sent_ms for thaw in thaws)}
+        if leg["kind"] == "deposit":
+            excuses["deposit_missing"] = "cancelled" in states or "closing" in states
+            excuses["deposit_mismatch"] = leg["amount"] != terms["amount"]
+        else:
+            excuses |= {
+                "wrong_recipient": leg["recipient"] != terms["recipient"],
+                "wrong_drawer": terms["drawer"].lower() not in ("any", leg["sender"]),
+                "allocation_revoked": "revoked" in states,
+                "allocation_expired": "expiresAt" in terms
+                and bool(states & {"expired", "closing"}),
+                "allocation_not_accepted": bool(states & {"offered", "closing"}),
+                # Other legs' holds are hidden, so only a vast balance rules this out.
+                "allocation_insufficient": min(num(u["remaining"]) for u in since)
+                < 10**4 * num(leg["amount"]),
+            }
+        return {reason for reason, holds in excuses.items() if holds}
+
+
+def refusals_have_a_cause(record: Record) -> Findings:
+    """P6: only a transaction with a bad leg or nonce, or one behind it, is refused."""
+    excuses = Excuses(record)
+    for hash_, status in record.kestrel["statuses"].items():
+        if status and status["status"] == "refused":
+            tx, sent_ms = record.signed[hash_], 1000 * (record.first_sent[hash_] - SKEW_S)
+            found = excuses.of_nonce(tx, num(status["blockNumber"]))
+            found = found.union(*(excuses.of_leg(leg, sent_ms) for leg in tx["legs"]))
+            if status["reason"] not in found:
+                yield f"{tx} was refused with {status}; the record explains only {found}"
+
+
+def order_is_arrival_order(record: Record) -> Findings:
+    """P7: a transaction that was accepted and could run precedes any that was sent later."""
+    ready: dict[str, float] = defaultdict(float)
+    latest_sent, latest = 0.0, ""
+    for _, tx in record.included:
+        hash_, sender = tx["hash"], tx["sender"]
+        ready[sender] = max(ready[sender], record.accepted.get(hash_, math.inf))
+        if ready[sender] < latest_sent:
+            yield f"{hash_} ready at {ready[sender]}; {latest}, sent at {latest_sent}, ran first"
+        latest_sent, latest = max((latest_sent, latest), (record.first_sent[hash_], hash_))
+
+
+def outcomes_are_gap_free(record: Record) -> Findings:
+    """The `outcomes` subscription gives every block once, in order, with what it decided."""
+    blocks = {block["number"]: block for block in record.kestrel["blocks"]}
+    refused = defaultdict(set)
+    for hash_, status in record.kestrel["statuses"].items():
+        if status and status["status"] == "refused":
+            refused[status["blockNumber"]].add((hash_, status["reason"]))
+    pushes = [
+        push["result"] for push in record.lines["push"] if push["method"] == "kestrel_subscribe"
+    ]
+    for number, push in enumerate(pushes, record.opening["head"] + 1):
+        hashes = blocks.get(hex(number), {}).get("transactions", [])
+        wanted = (hex(number), "0x" + "".join(h[2:] for h in hashes), refused[hex(number)])
+        told = {(refusal["hash"], refusal["reason"]) for refusal in push["refused"]}
+        if (push["number"], push["included"], told) != wanted:
+            yield f"block {number} was pushed as {push}"

@@ -1,0 +1,86 @@
+"""Runs every check on a record."""
+
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+
+from blackbox.checks import banks, cash, chain, transactions
+from blackbox.checks.record import Findings, Record, load
+
+Check = Callable[[Record], Findings]
+
+
+def the_cluster_recovers(record: Record) -> Findings:
+    """Nothing stalls for good, and only a node with a damaged disk stops by itself."""
+    yield from (str(note) for note in record.notes("stall") + record.notes("crash"))
+    if len(record.closing) < 2:
+        yield "the books were never closed, so nothing else was checked"
+
+
+CHECKS: list[Check] = [
+    the_cluster_recovers,
+    chain.legs_commit_with_their_block,
+    chain.legs_settle_once,
+    chain.only_a_used_id_reverts,
+    chain.head_advances_by_one,
+    chain.nodes_agree,
+    chain.finalized_is_committed,
+    chain.finalized_never_runs_ahead,
+    chain.finalized_never_goes_back,
+    chain.forgeries_are_rejected,
+    chain.forged_next_blocks_are_rejected,
+    chain.a_participant_stops_the_chain,
+    transactions.accepted_has_an_outcome,
+    transactions.a_hash_has_one_outcome,
+    transactions.sends_tell_the_truth,
+    transactions.outages_read_unknown,
+    transactions.refusals_have_a_cause,
+    transactions.order_is_arrival_order,
+    transactions.outcomes_are_gap_free,
+    cash.wallets_reconcile,
+    cash.backing_matches_the_coin,
+    cash.statements_reconcile,
+    cash.legs_settle_only_on_live_cash,
+    cash.legs_keep_to_their_terms,
+    banks.commands_are_idempotent,
+    banks.commands_apply_once,
+    banks.allocations_are_linearizable,
+    banks.balances_are_linearizable,
+    banks.heads_are_linearizable,
+    banks.updates_are_gap_free,
+    banks.banks_see_only_their_own,
+    banks.a_banks_wait_is_bounded,
+]
+
+
+def describe(record: Record) -> None:
+    """Says what the run covered, since a record in which nothing happened passes every check."""
+    statuses = [status for status in record.kestrel["statuses"].values() if status]
+    commits = record.harrowgate["commits"]
+    print(
+        f"{len(record.lines['call'])} calls, {len(record.applied)} commands applied,"
+        f" {len(commits)} blocks, {sum(len(commit['legs']) for commit in commits)} legs"
+    )
+    polled = record.answered("kestrel_getTransactionStatus")
+    for title, words in (
+        ("Outcomes", (status.get("reason", status["status"]) for status in statuses)),
+        ("Polled", (call["result"]["status"] for call in polled)),
+        ("Faults", (note["what"] for note in record.lines["note"])),
+    ):
+        print(f"{title}:", ", ".join(f"{n} {word}" for word, n in Counter(words).most_common()))
+
+
+def report(path: Path) -> bool:
+    record = Record(load(path))
+    closed = len(record.closing) == 2
+    if closed:
+        describe(record)
+    failed = 0
+    for check in CHECKS if closed else [the_cluster_recovers]:
+        if findings := list(check(record)):
+            failed += 1
+            print(f"VIOLATED {check.__name__}, {len(findings)} times:")
+            for finding in findings[:3]:
+                print(f"  {finding[:4000]}")
+    print(f"{failed} checks failed: see {path}" if failed else f"All {len(CHECKS)} checks pass.")
+    return not failed

@@ -1,0 +1,1 @@
+"""A local devnet, and the faults done to it."""

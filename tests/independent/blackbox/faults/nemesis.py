@@ -1,0 +1,115 @@
+"""Seeded faults, within what the documents say is tolerated.
+
+Each role has its own lanes, which overlap freely. A lane strikes one node and waits until it is
+ready again, and a Raft group has a lane for each member of a minority. A damaged replica counts as
+lost until it has been wiped, since it may find the damage at any time.
+"""
+
+import asyncio
+import random
+import signal
+from collections.abc import Callable
+
+from blackbox.faults.devnet import Devnet, Node
+from blackbox.recorder import now
+
+ACTIONS = {"kill": 3, "pause": 3, "wipe": 2, "old disk": 2, "flip": 1.5, "truncate": 1.5}
+GROUPS = ("ledger", "log")
+
+
+class Nemesis:
+    def __init__(self, devnet: Devnet, seed: int, note: Callable[..., None]) -> None:
+        self.devnet, self.seed, self.note = devnet, seed, note
+        self.struck: set[Node] = set()
+
+    async def supervise(self) -> None:
+        """Does the runbook's part: a node that stops on a damaged disk starts on an empty one."""
+        while True:
+            for node in self.devnet.nodes:
+                if node.should_run and not node.is_alive():
+                    what = "damage detected" if node.damaged else "crash"
+                    self.note(what=what, node=node.name, log=node.last_words())
+                    if node.damaged:
+                        node.wipe()
+                    node.start()
+            await asyncio.sleep(0.5)
+
+    async def pick(self, role: str, rng: random.Random) -> Node:
+        nodes = self.devnet.of_role(role)
+        rng.shuffle(nodes)
+        if role in GROUPS and rng.random() < 0.6:
+            statuses = await asyncio.gather(*(n.status() for n in nodes if n not in self.struck))
+            leaders = {status["name"] for status in statuses if status.get("leader")}
+            nodes.sort(key=lambda node: node.name not in leaders)
+        node = next(node for node in nodes if node not in self.struck)
+        self.struck.add(node)
+        return node
+
+    async def strike(self, role: str, rng: random.Random) -> None:
+        node = await self.pick(role, rng)
+        [action] = rng.choices(list(ACTIONS), list(ACTIONS.values()))
+        away_s = rng.choice([0, 0.3, 1, 3, 7])
+        if action == "old disk":
+            await node.save("old")
+            await asyncio.sleep(rng.uniform(1, 6))
+        self.note(what=action, node=node.name, awayS=away_s)
+        if action == "pause":
+            node.signal(signal.SIGSTOP)
+            await asyncio.sleep(away_s + 0.3)
+            node.signal(signal.SIGCONT)
+        else:
+            await node.kill()
+            if action == "wipe":
+                node.wipe()
+            elif action == "old disk":
+                node.restore("old")
+            elif action in ("flip", "truncate"):
+                self.note(
+                    what="damaged", node=node.name, file=node.damage(rng, action == "truncate")
+                )
+            await asyncio.sleep(away_s)
+            node.start()
+        await node.ready()
+        if node.damaged and role in GROUPS:
+            await asyncio.sleep(6)
+            await node.kill()
+            node.wipe()
+            node.start()
+            await node.ready()
+        self.note(what="ready", node=node.name)
+        self.struck.remove(node)
+
+    async def lane(self, role: str, rng: random.Random, end: float) -> None:
+        while now() < end:
+            await asyncio.sleep(rng.uniform(0.5, 5))
+            await self.strike(role, rng)
+
+    async def kill_together(self, nodes: list[Node], rng: random.Random) -> None:
+        self.note(what="kill together", nodes=[node.name for node in nodes])
+        await asyncio.gather(*(node.kill() for node in nodes))
+        rng.shuffle(nodes)
+        for node in nodes:
+            await asyncio.sleep(rng.uniform(0, 0.1))
+            node.start()
+        await asyncio.gather(*(node.ready() for node in nodes))
+
+    async def run(self, duration_s: float) -> None:
+        """Rounds of overlapping faults, each ended by killing a whole role or every node."""
+        rng = random.Random(self.seed)
+        roles = sorted({node.role for node in self.devnet.nodes})
+        lanes = [role for role in roles if role not in GROUPS]
+        for role in GROUPS:
+            lanes += [role] * ((len(self.devnet.of_role(role)) - 1) // 2)
+        end = now() + duration_s
+        while now() < end:
+            round_end = min(end, now() + rng.uniform(8, 25))
+            async with asyncio.TaskGroup() as group:
+                for role in lanes:
+                    group.create_task(self.lane(role, random.Random(rng.random()), round_end))
+            await asyncio.sleep(rng.uniform(1, 3))
+            everything = rng.random() < 0.5
+            nodes = (
+                list(self.devnet.nodes) if everything else self.devnet.of_role(rng.choice(roles))
+            )
+            await self.kill_together(nodes, rng)
+            await asyncio.sleep(2)

@@ -1,0 +1,100 @@
+"""Reads everything from every node of a quiet cluster, before the load and after it."""
+
+import asyncio
+
+from blackbox.load.world import World
+from blackbox.recorder import PATIENCE_S, Json, StallError, now
+
+
+async def balances(world: World, url: str, addresses: list[str], head: int) -> Json:
+    params: list[list[Json]] = [[address, hex(head)] for address in addresses]
+    cash = await world.recorder.bulk(url, "eth_getBalance", params)
+    nonces = await world.recorder.bulk(url, "eth_getTransactionCount", params)
+    return {a: [int(c, 16), int(n, 16)] for a, c, n in zip(addresses, cash, nonces, strict=True)}
+
+
+async def reach(world: World, url: str, head: int) -> None:
+    deadline = now() + PATIENCE_S
+    while int((await world.recorder.settle("eth_blockNumber", url=url))["result"], 16) < head:
+        if now() > deadline:
+            raise StallError(f"{url} never reached block {head}")
+        await asyncio.sleep(0.2)
+
+
+async def read_head(world: World) -> int:
+    return int((await world.recorder.ask("harrowgate_getHead", {}, party="operator"))["number"], 16)
+
+
+async def opening(world: World, addresses: list[str]) -> Json:
+    recorder = world.recorder
+    head = await read_head(world)
+    url = recorder.cluster["rpc"][0]
+    await reach(world, url, head)
+    banks = {}
+    for bank in world.banks:
+        page = await recorder.ask("harrowgate_getUpdates", {"limit": "0x1"}, party=bank)
+        balance = await recorder.ask("harrowgate_getBalance", {}, party=bank)
+        banks[bank] = balance | {"seq": int(page["last"], 16)}
+    return {
+        "head": head,
+        "hash": (await recorder.ask("eth_getBlockByNumber", "latest", False))["hash"],
+        "accounts": await balances(world, url, addresses, head),
+        "banks": banks,
+        "backing": (await recorder.ask("harrowgate_getBacking", {}, party="operator"))["balance"],
+        "gateway": recorder.cluster["gateway"],
+        "operator": recorder.cluster["operator"],
+    }
+
+
+async def kestrel_books(world: World, url: str, first: Json, head: int) -> Json:
+    recorder = world.recorder
+    await reach(world, url, head)
+    numbers = range(first["head"] + 1, head + 1)
+    blocks = await recorder.bulk(url, "eth_getBlockByNumber", [[hex(n), False] for n in numbers])
+    hashes = [tx["hash"] for tx in world.signed]
+    statuses = await recorder.bulk(url, "kestrel_getTransactionStatus", [[h] for h in hashes])
+    receipts = await recorder.bulk(url, "eth_getTransactionReceipt", [[h] for h in hashes])
+    for receipt in filter(None, receipts):
+        receipt["logs"] = len(receipt["logs"])
+        del receipt["logsBloom"]
+    return {
+        "accounts": await balances(world, url, [*first["accounts"], world.forwarder], head),
+        "blocks": blocks,
+        "statuses": dict(zip(hashes, statuses, strict=True)),
+        "receipts": dict(zip(hashes, receipts, strict=True)),
+    }
+
+
+async def harrowgate_books(world: World, url: str, first: Json, head: int) -> Json:
+    async def read(method: str, params: list[Json]) -> list[Json]:
+        return await world.recorder.bulk(
+            url, f"harrowgate_{method}", [[p] for p in params], "operator"
+        )
+
+    updates: dict[str, list[Json]] = {bank: [] for bank in world.banks}
+    for bank, statement in updates.items():
+        after = hex(first["banks"][bank]["seq"])
+        while page := (await read("getUpdates", [{"bank": bank, "after": after}]))[0]["updates"]:
+            statement += page
+            after = page[-1]["seq"]
+    ids = sorted({g["id"] for tx in world.signed for g in tx["legs"] if g["kind"] == "withdrawal"})
+    withdrawals = await read("getWithdrawal", [{"id": id_} for id_ in ids])
+    numbers = range(first["head"] + 1, head + 1)
+    commits = await read("getCommit", [{"number": hex(n)} for n in numbers])
+    return {
+        "commits": commits,
+        "updates": updates,
+        "withdrawals": dict(zip(ids, withdrawals, strict=True)),
+        "banks": {b["bank"]: b for b in await read("getBalance", [{"bank": b} for b in updates])},
+        "backing": (await read("getBacking", [{}]))[0]["balance"],
+    }
+
+
+async def closing(world: World, first: Json) -> None:
+    """Records the first node's books, and another's only where they differ."""
+    head = await read_head(world)
+    for side, read in (("rpc", kestrel_books), ("ledger", harrowgate_books)):
+        urls = world.recorder.cluster[side]
+        books = [await read(world, url, first, head) for url in urls]
+        dissent = {url: other for url, other in zip(urls, books, strict=True) if other != books[0]}
+        world.recorder.write("closing", side=side, books=books[0], dissent=dissent)

@@ -1,0 +1,95 @@
+"""One recording: open the books, run every client, wait for every outcome, close the books."""
+
+import asyncio
+import random
+import secrets
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from blackbox.load import books, ethereum, forger, watchers
+from blackbox.load.banks import Banks
+from blackbox.load.wallets import WALLETS, Intent, Wallet
+from blackbox.load.world import World
+from blackbox.recorder import PATIENCE_S, Json, Recorder, now
+
+BANKS = 6
+LONGEST_LIFETIME_S = 9
+
+
+class Session:
+    def __init__(self, recorder: Recorder, seed: int, hold_s: float) -> None:
+        names = [bank["name"] for bank in recorder.cluster["banks"][:BANKS]]
+        self.world = World(recorder, random.Random(seed), names, secrets.token_hex(4))
+        self.wallets = [Wallet(self.world, index) for index in range(WALLETS)]
+        self.addresses = [wallet.address for wallet in self.wallets]
+        self.banks = Banks(self.world, self.addresses)
+        self.hold_s = hold_s
+        self.opening: Json = None
+        self.stopped = asyncio.Event()
+
+    async def prepare(self) -> None:
+        world, cluster = self.world, self.world.recorder.cluster
+        accounts = [*self.addresses, cluster["gateway"], cluster["operator"]]
+        self.opening = await books.opening(world, accounts)
+        world.recorder.write("opening", holdMs=int(1000 * self.hold_s), **self.opening)
+        await self.banks.open_steady()
+        receipt = await self.wallets[0].finalize(Intent(None, 0, ethereum.DEPLOY_FORWARDER))
+        world.forwarder = receipt["contractAddress"].lower()
+
+    async def first_withdrawals(self) -> int:
+        """Settles two legs in one transaction, and returns their block's number."""
+        wallet, intent = self.wallets[0], Intent(self.world.forwarder, 0)
+        for allocation in self.world.steady[:2]:
+            leg, data = wallet.withdrawal(self.world.forwarder, allocation)
+            wallet.refs.clear()
+            intent.value += int(leg["amount"], 16)
+            intent.data += int(leg["amount"], 16).to_bytes(32, "big") + data
+            intent.legs.append(leg)
+        return int((await wallet.finalize(intent))["blockNumber"], 16)
+
+    async def client(self, step: Callable[[], Awaitable[None]], per_s: float) -> None:
+        while not self.stopped.is_set():
+            await step()
+            await asyncio.sleep(min(self.world.random.expovariate(per_s), 10))
+
+    async def play(self, until: Awaitable[None], pace: float) -> None:
+        """Runs the clients until `until` is done. A pace of 1 is about 500 calls a second."""
+        world, first = self.world, self.opening
+        cursors = {bank: first["banks"][bank]["seq"] for bank in world.banks}
+        clients: list[tuple[Callable[[], Awaitable[None]], float]] = [
+            *[(partial(wallet.step, self.addresses), 0.8) for wallet in self.wallets],
+            *[(self.banks.step, 4.0)] * 32,
+            *[(partial(watchers.read_heads, world), 2.0)] * 12,
+            *[(partial(watchers.read_outcome, world), 5.0)] * 16,
+            *[(partial(watchers.read_cash, world), 2.0)] * 4,
+            *[(partial(watchers.page_updates, world, cursors), 4.0)] * 2,
+            *[(partial(forger.resubmit, world), 2.0)] * 2,
+            (self.banks.freeze, 0.3),
+        ]
+        async with asyncio.TaskGroup() as group:
+            feeds = [watchers.follow_updates(world, b, cursors[b]) for b in world.banks[::3]]
+            feeds.append(watchers.follow_outcomes(world, first["head"]))
+            followers = [group.create_task(feed) for feed in feeds]
+            for step, per_s in clients:
+                group.create_task(self.client(step, per_s * pace))
+            await until
+            self.stopped.set()
+            for follower in followers:
+                follower.cancel()
+
+    async def finish(self) -> None:
+        """Waits for outcomes and expiries. The checker finds what is still open after that."""
+        recorder = self.world.recorder
+        await asyncio.sleep(LONGEST_LIFETIME_S)
+        deadline = now() + PATIENCE_S
+        for url in recorder.cluster["rpc"]:
+            while now() < deadline:
+                pipeline = (await recorder.settle("kestrel_getPipeline", url=url))["result"]
+                if not int(pipeline["openTransactions"], 16) and not pipeline["blocks"]:
+                    break
+                await asyncio.sleep(0.5)
+        for bank in self.world.banks:
+            query = partial(recorder.ask, "harrowgate_listAllocations", party=bank)
+            while now() < deadline and (await query({"state": "closing"}))["allocations"]:
+                await asyncio.sleep(0.5)
+        await books.closing(self.world, self.opening)

@@ -1,0 +1,169 @@
+"""Wallets: payments and legs, sent in order, out of order, twice, and on used nonces."""
+
+import asyncio
+from dataclasses import dataclass, field
+
+from eth_utils.address import to_checksum_address
+
+from blackbox.load import ethereum
+from blackbox.load.world import UNIT, World
+from blackbox.recorder import Json, StallError, now
+
+WALLETS = 64
+PRICE = 10**9
+
+
+@dataclass
+class Intent:
+    to: str | None
+    value: int
+    data: bytes = b""
+    legs: list[Json] = field(default_factory=list)
+
+
+class Wallet:
+    def __init__(self, world: World, index: int) -> None:
+        self.world = world
+        self.account = ethereum.dev_wallet(index)
+        self.address = self.account.address.lower()
+        self.nonce = 0
+        self.refs: list[bytes] = []
+
+    def sign(self, intent: Intent, nonce: int) -> tuple[str, str]:
+        world = self.world
+        price = PRICE + world.random.randrange(10**6)
+        tx: Json = {
+            "chainId": world.recorder.cluster["chainId"],
+            "nonce": nonce,
+            "gas": 150_000 + 100_000 * len(intent.legs),
+            "value": intent.value,
+            "data": intent.data,
+        }
+        if intent.to:
+            tx["to"] = to_checksum_address(intent.to)
+        legacy = {"gasPrice": price}
+        tx |= world.random.choice(
+            [legacy, {"maxFeePerGas": 2 * price, "maxPriorityFeePerGas": price}]
+        )
+        signed = self.account.sign_transaction(tx)
+        hash_ = signed.hash.to_0x_hex()
+        line = {"hash": hash_, "sender": self.address, "nonce": nonce, "price": price}
+        line |= {"to": intent.to, "value": intent.value, "legs": intent.legs}
+        world.recorder.write("signed", **line)
+        world.signed.append(line)
+        return hash_, signed.raw_transaction.to_0x_hex()
+
+    async def send(self, signed: tuple[str, str], delay_s: float = 0) -> bool:
+        hash_, raw = signed
+        await asyncio.sleep(delay_s)
+        call = await self.world.recorder.settle("eth_sendRawTransaction", raw, hash=hash_)
+        if "result" in call:
+            self.world.accepted.append(hash_)
+        return "result" in call
+
+    async def read_nonce(self) -> None:
+        call = await self.world.recorder.settle("eth_getTransactionCount", self.address, "pending")
+        self.nonce = int(call.get("result", hex(self.nonce)), 16)
+
+    async def finalize(self, intent: Intent) -> Json:
+        """Sends one transaction and waits for its receipt."""
+        await self.read_nonce()
+        signed = self.sign(intent, self.nonce)
+        await self.send(signed)
+        deadline = now() + 180
+        while not (
+            receipt := await self.world.recorder.ask("eth_getTransactionReceipt", signed[0])
+        ):
+            if now() > deadline:
+                raise StallError(f"no receipt for {signed[0]}")
+            await asyncio.sleep(0.1)
+        return receipt
+
+    def withdrawal(self, sender: str, allocation: Json) -> tuple[Json, bytes]:
+        world = self.world
+        reuse = bool(self.refs) and world.chance(0.06)
+        ref = (
+            world.recent(self.refs, 4) if reuse else world.random.randbytes(24) + world.run.encode()
+        )
+        self.refs.append(ref)
+        leg = {
+            "kind": "withdrawal",
+            "id": ethereum.withdrawal_id(world.recorder.cluster["chainId"], sender, ref),
+            "sender": sender,
+            "allocation": allocation["id"],
+            "recipient": allocation["recipient"],
+            "amount": hex(world.random.randint(UNIT, 3 * UNIT)),
+        }
+        world.in_flight.append(allocation["id"])
+        return leg, ethereum.withdraw_data(ref, allocation["id"], allocation["recipient"])
+
+    def pick_allocation(self) -> Json:
+        world = self.world
+        known = list(world.allocations.values())
+        live = [a for a in known if a["state"] == "live"]
+        if world.chance(0.2) or not live:
+            return world.random.choice(world.steady)
+        if world.chance(0.92):
+            return world.random.choice(live)
+        allocation = world.random.choice(known)
+        missing = {"id": "0x" + world.random.randbytes(32).hex()}
+        other_bank = {"recipient": world.random.choice(world.banks)}
+        return allocation | world.random.choice([{}, missing, other_bank])
+
+    def withdraw(self, allocation: Json) -> Intent:
+        leg, data = self.withdrawal(self.address, allocation)
+        return Intent(self.world.recorder.cluster["gateway"], int(leg["amount"], 16), data, [leg])
+
+    def forward(self) -> Intent:
+        world = self.world
+        intent = Intent(world.forwarder, 0)
+        for _ in range(world.random.randint(2, 4)):
+            leg, data = self.withdrawal(world.forwarder, self.pick_allocation())
+            if world.chance(0.03):
+                leg["amount"] = "0x0"  # The gateway reverts, which must undo the earlier legs.
+            amount = int(leg["amount"], 16)
+            intent.value += amount
+            intent.data += amount.to_bytes(32, "big") + data
+            intent.legs.append(leg)
+        return intent
+
+    def claim(self, deposit: Json) -> Intent:
+        amount = int(deposit["amount"], 16) + self.world.chance(0.05)
+        leg = {
+            "kind": "deposit",
+            "id": deposit["id"],
+            "sender": self.address,
+            "amount": hex(amount),
+        }
+        data = ethereum.claim_data(deposit["id"], amount)
+        return Intent(self.world.recorder.cluster["gateway"], 0, data, [leg])
+
+    def next_intent(self, peers: list[str]) -> Intent:
+        world = self.world
+        deposits = [d for d in world.deposits[-40:] if d["wallet"].lower() == self.address]
+        if deposits and world.chance(0.25):
+            return self.claim(deposits[-1])
+        if world.chance(0.35):
+            return self.withdraw(self.pick_allocation())
+        if world.chance(0.12):
+            return self.forward()
+        return Intent(world.random.choice(peers), world.random.randint(1, UNIT))
+
+    async def step(self, peers: list[str]) -> None:
+        world = self.world
+        if world.chance(0.6):
+            await self.read_nonce()
+        count = world.random.randint(2, 5) if world.chance(0.15) else 1
+        nonces = list(range(self.nonce, self.nonce + count))
+        self.nonce += count
+        if world.chance(0.04):
+            nonces.append(nonces[0])
+        if world.chance(0.01):
+            nonces.append(self.nonce + world.random.choice([1, 3, 1000]))
+        batch = [self.sign(self.next_intent(peers), nonce) for nonce in nonces]
+        if world.chance(0.1):
+            batch.append(batch[0])
+        spread_s = 0.2 if len(batch) > 1 else 0
+        await asyncio.gather(*(self.send(s, world.random.uniform(0, spread_s)) for s in batch))
+        if world.chance(0.03):
+            await self.send(batch[0], world.random.uniform(0, 4))

@@ -1,0 +1,46 @@
+"""Readers of heads, statuses, receipts and feeds."""
+
+from blackbox.load.world import World
+
+
+async def read_heads(world: World) -> None:
+    """Asks Kestrel and then Harrowgate, so that running ahead shows."""
+    recorder = world.recorder
+    tag = world.random.choice(["finalized", "latest", "safe"])
+    await recorder.call("eth_getBlockByNumber", tag, False)
+    call = await recorder.call("harrowgate_getHead", {}, party="operator")
+    if "result" in call:
+        world.head = int(call["result"]["number"], 16)
+
+
+async def read_outcome(world: World) -> None:
+    hash_ = world.recent(world.accepted, world.random.choice([2, 100, 300, 100_000]))
+    method = "kestrel_getTransactionStatus" if world.chance(0.8) else "eth_getTransactionReceipt"
+    status = (await world.recorder.call(method, hash_)).get("result") or {}
+    if "blockHash" in status and world.chance(0.3):
+        await world.recorder.call("kestrel_getBlockStatus", status["blockHash"])
+
+
+async def read_cash(world: World) -> None:
+    await world.recorder.call("harrowgate_getBacking", {}, party="operator")
+    await world.recorder.call("harrowgate_getBalance", {}, party=world.random.choice(world.banks))
+
+
+async def page_updates(world: World, cursors: dict[str, int]) -> None:
+    bank = world.random.choice(world.banks)
+    params = {"after": hex(cursors[bank]), "limit": "0x64"}
+    call = await world.recorder.call("harrowgate_getUpdates", params, party=bank)
+    if updates := call.get("result", {}).get("updates"):
+        cursors[bank] = int(updates[-1]["seq"], 16)
+
+
+async def follow_updates(world: World, bank: str, after: int) -> None:
+    start = {"after": hex(after)}
+    async for updates in world.recorder.follow("harrowgate_subscribeUpdates", [start], bank):
+        start["after"] = updates[-1]["seq"]
+
+
+async def follow_outcomes(world: World, after: int) -> None:
+    start = {"from": hex(after + 1)}
+    async for block in world.recorder.follow("kestrel_subscribe", ["outcomes", start]):
+        start["from"] = hex(int(block["number"], 16) + 1)

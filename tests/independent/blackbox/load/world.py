@@ -1,0 +1,34 @@
+"""What the clients know in common."""
+
+import random
+from dataclasses import dataclass, field
+
+from blackbox.recorder import Json, Recorder
+
+UNIT = 10**12
+
+
+@dataclass
+class World:
+    recorder: Recorder
+    random: random.Random
+    banks: list[str]
+    # Makes command IDs and references new, when a cluster is recorded twice.
+    run: str
+    forwarder: str = ""
+    # Large, accepted and never edited.
+    steady: list[Json] = field(default_factory=list)
+    # The newest allocations, as last seen.
+    allocations: dict[str, Json] = field(default_factory=dict)
+    deposits: list[Json] = field(default_factory=list)
+    # The newest legs' allocations, for edits to aim at.
+    in_flight: list[str] = field(default_factory=list)
+    signed: list[Json] = field(default_factory=list)
+    accepted: list[str] = field(default_factory=list)
+    head: int = 0
+
+    def chance(self, share: float) -> bool:
+        return self.random.random() < share
+
+    def recent(self, items: list[Json], window: int) -> Json:
+        return items[-self.random.randint(1, min(window, len(items)))]

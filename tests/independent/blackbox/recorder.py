@@ -1,0 +1,158 @@
+"""A JSON-RPC client that writes every request and reply, with times, as one JSON line."""
+
+import asyncio
+import json
+import random
+import ssl
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+
+Json = Any
+
+WALL_OFFSET_S = time.time() - time.monotonic()
+ATTEMPT_S = 6.0
+PATIENCE_S = 180.0
+# Codes that leave a request open: busy, cannot tell, in doubt.
+OPEN_CODES = (-32005, -32002, -32010)
+TRANSPORT_ERRORS = (aiohttp.ClientError, TimeoutError, OSError)
+
+
+class StallError(Exception):
+    """The cluster made no progress for longer than any fault explains."""
+
+
+def now() -> float:
+    """Unix seconds that never go back."""
+    return time.monotonic() + WALL_OFFSET_S
+
+
+def is_definite(call: Json) -> bool:
+    return "result" in call or ("error" in call and call["error"]["code"] not in OPEN_CODES)
+
+
+class Recorder:
+    def __init__(self, cluster: Json, path: Path, seed: int) -> None:
+        self.cluster = cluster
+        self.file = path.open("w")
+        self.random = random.Random(seed)
+        self.tokens = {bank["name"]: bank["token"] for bank in cluster["banks"]}
+        self.tokens |= {"operator": cluster["operatorToken"], "builder": cluster["builderToken"]}
+        trust = ssl.create_default_context(cadata=cluster.get("authority"))
+        trust.verify_flags &= ~ssl.VERIFY_X509_STRICT
+        self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=trust))
+        self.write("cluster", rpc=cluster["rpc"], ledger=cluster["ledger"], seed=seed)
+
+    async def close(self) -> None:
+        await self.session.close()
+        self.file.close()
+
+    def write(self, kind: str, /, **fields: Json) -> None:
+        line = {"line": kind, "t": now(), **fields}
+        self.file.write(json.dumps(line, separators=(",", ":")) + "\n")
+
+    def headers(self, party: str | None) -> dict[str, str]:
+        return {"Authorization": f"Bearer {self.tokens[party]}"} if party else {}
+
+    def endpoints(self, method: str) -> list[str]:
+        return list(self.cluster["ledger" if method.startswith("harrowgate_") else "rpc"])
+
+    async def post(self, url: str, party: str | None, body: Json, limit_s: float) -> Json:
+        timeout = aiohttp.ClientTimeout(total=limit_s)
+        request = self.session.post(url, json=body, headers=self.headers(party), timeout=timeout)
+        async with request as reply:
+            if reply.content_type != "application/json":
+                raise aiohttp.ClientError(f"HTTP {reply.status}")
+            return await reply.json()
+
+    async def call(
+        self, method: str, *params: Json, party: str | None = None, url: str = "", **tags: Json
+    ) -> Json:
+        """One attempt. The line has `result`, `error`, or `lost` if there was no reply."""
+        url = url or self.random.choice(self.endpoints(method))
+        call = {"t0": now(), "url": url, "party": party, "method": method, "params": params, **tags}
+        body = {"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
+        try:
+            reply = await self.post(url, party, body, ATTEMPT_S)
+            call |= {key: reply[key] for key in ("result", "error") if key in reply}
+        except aiohttp.ClientConnectorError:
+            call["lost"] = "unsent"
+        except TRANSPORT_ERRORS as error:
+            call["lost"] = type(error).__name__
+        except asyncio.CancelledError:
+            call["lost"] = "cancelled"
+            raise
+        finally:
+            self.write("call", **call)
+        return call
+
+    async def settle(
+        self, method: str, *params: Json, party: str | None = None, url: str = "", **tags: Json
+    ) -> Json:
+        """Repeats a request unchanged until its answer is definite."""
+        deadline = now() + PATIENCE_S
+        pause_s = 0.05
+        while now() < deadline:
+            call = await self.call(method, *params, party=party, url=url, **tags)
+            if is_definite(call):
+                return call
+            await asyncio.sleep(pause_s)
+            pause_s = min(2 * pause_s, 1.0)
+        raise StallError(f"no definite answer: {call}")
+
+    async def ask(self, method: str, *params: Json, party: str | None = None) -> Json:
+        """The result of a request that has no reason to fail."""
+        call = await self.settle(method, *params, party=party)
+        if "error" in call:
+            raise StallError(f"unexpected error: {call}")
+        return call["result"]
+
+    async def bulk(
+        self, url: str, method: str, params: list[list[Json]], party: str | None = None
+    ) -> list[Json]:
+        """Many reads at one node, in batches. The caller records the results."""
+        results: list[Json] = []
+        deadline = now() + PATIENCE_S
+        while rest := params[len(results) : len(results) + 200]:
+            body = [
+                {"jsonrpc": "2.0", "id": i, "method": method, "params": p}
+                for i, p in enumerate(rest)
+            ]
+            try:
+                replies = await self.post(url, party, body, 30)
+                results += [r["result"] for r in sorted(replies, key=lambda r: r["id"])]
+            except (*TRANSPORT_ERRORS, KeyError) as error:
+                if now() > deadline:
+                    last = await self.call(method, *rest[0], party=party, url=url)
+                    raise StallError(f"{method} at {url}: {error!r}; {last}") from error
+                await asyncio.sleep(0.5)
+        return results
+
+    async def follow(
+        self, method: str, params: list[Json], party: str | None = None
+    ) -> AsyncIterator[Json]:
+        """Records a subscription, and opens it again at any node when it ends or is silent.
+
+        The caller keeps its position up to date in `params`.
+        """
+        while True:
+            url = self.random.choice(self.endpoints(method))
+            request = {"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
+            try:
+                async with asyncio.timeout(ATTEMPT_S):
+                    socket = await self.session.ws_connect(url, headers=self.headers(party))
+                async with socket:
+                    await socket.send_json(request)
+                    subscribed = "result" in await socket.receive_json(timeout=ATTEMPT_S)
+                    while subscribed:
+                        pushed = (await socket.receive_json(timeout=ATTEMPT_S))["params"]
+                        if "result" not in pushed:
+                            break
+                        self.write("push", url=url, party=party, method=method, **pushed)
+                        yield pushed["result"]
+            except (*TRANSPORT_ERRORS, TypeError):
+                pass
+            await asyncio.sleep(0.2)
