@@ -48,6 +48,9 @@ def lies_about_transactions(record: Record) -> Iterator[Lie]:
     yield transactions.a_hash_has_one_outcome, final["result"], "status", "refused"
     turned_away = next(hash_ for hash_, status in statuses.items() if status is None)
     yield transactions.sends_tell_the_truth, statuses, turned_away, statuses[payment]
+    counts = record.answered("eth_getTransactionCount")
+    second = [call for call in counts if call["params"] == counts[0]["params"]][1]
+    yield transactions.pending_counts_what_is_accepted, second, "result", counts[0]["result"]
     yield transactions.outages_read_unknown, record.notes("outage noticed")[0], "t", 0
     for reason in ("allocation_revoked", "nonce_gap", "earlier_transaction_refused"):
         refusal = statuses[payment] | {"status": "refused", "reason": reason}
@@ -80,9 +83,17 @@ def lies_about_banks(record: Record) -> Iterator[Lie]:
     yield banks.commands_apply_once, record.harrowgate["updates"], bank, statement + statement[:1]
     yield banks.commands_apply_once, record.harrowgate["updates"], bank, statement[1:]
     acceptance = record.answered("harrowgate_acceptAllocation")[0]
-    creation = record.answered("harrowgate_createAllocation")[0]
+    ended = {c["result"]["id"]: c["t"] for c in record.answered("harrowgate_revokeAllocation")}
+    reads = record.answered("harrowgate_getAllocation")
+    read = next(call for call in reads if call["t0"] > ended.get(call["result"]["id"], math.inf))
+    created = record.stories[read["result"]["id"]][0]
     yield banks.allocations_are_linearizable, acceptance["result"], "amount", "0x1"
-    yield banks.allocations_are_linearizable, acceptance, "t", creation["t0"] - 1
+    yield (
+        banks.allocations_are_linearizable,
+        read,
+        "result",
+        read["result"] | {"state": "offered", "amount": created["amount"]},
+    )
     balance = record.answered("harrowgate_getBalance")[-1]
     stale = record.opening["banks"][balance["result"]["bank"]]
     yield banks.balances_are_linearizable, balance, "result", stale

@@ -1,6 +1,7 @@
 """A record, indexed for the checks."""
 
 import json
+import math
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -103,6 +104,16 @@ class Record:
     def accepted(self) -> dict[str, float]:
         """When a wallet first heard that each hash was accepted."""
         return {c["hash"]: c["t"] for c in reversed(self.answered("eth_sendRawTransaction"))}
+
+    @cached_property
+    def ready(self) -> dict[str, float]:
+        """When each included transaction, and all its sender's earlier ones, had been accepted."""
+        latest: dict[str, float] = defaultdict(float)
+        ready = {}
+        for _, tx in self.included:
+            time = max(latest[tx["sender"]], self.accepted.get(tx["hash"], math.inf))
+            ready[tx["hash"]] = latest[tx["sender"]] = time
+        return ready
 
     @cached_property
     def stories(self) -> dict[str, list[Json]]:

@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 
-from blackbox.checks.record import Findings, Record, num, reason_of
+from blackbox.checks.record import Findings, HighWater, Record, num, reason_of
 from blackbox.recorder import Json, is_definite
 
 # The ledger's clock and the recorder's may differ by this much.
@@ -70,6 +70,18 @@ def sends_tell_the_truth(record: Record) -> Findings:
         ran = status and (not in_doubt or status["status"] == "finalized")
         if denials and hash_ not in record.accepted and not refusals and ran:
             yield f"{hash_} was turned away, yet ended as {status}: {told}"
+
+
+def pending_counts_what_is_accepted(record: Record) -> Findings:
+    """At any node, the pending nonce is past every accepted transaction that went on to run."""
+    ready = defaultdict(list)
+    for _, tx in record.included:
+        ready[tx["sender"]].append((record.ready[tx["hash"]], tx["nonce"]))
+    taken = {sender: HighWater(nonces) for sender, nonces in ready.items()}
+    for call in record.answered("eth_getTransactionCount"):
+        sender = call["params"][0]
+        if sender in taken and num(call["result"]) <= (nonce := taken[sender].before(call["t0"])):
+            yield f"nonce {nonce} had been accepted: {call}"
 
 
 def outages_read_unknown(record: Record) -> Findings:
@@ -156,13 +168,11 @@ def refusals_have_a_cause(record: Record) -> Findings:
 
 def order_is_arrival_order(record: Record) -> Findings:
     """P7: a transaction that was accepted and could run precedes any that was sent later."""
-    ready: dict[str, float] = defaultdict(float)
     latest_sent, latest = 0.0, ""
     for _, tx in record.included:
-        hash_, sender = tx["hash"], tx["sender"]
-        ready[sender] = max(ready[sender], record.accepted.get(hash_, math.inf))
-        if ready[sender] < latest_sent:
-            yield f"{hash_} ready at {ready[sender]}; {latest}, sent at {latest_sent}, ran first"
+        hash_ = tx["hash"]
+        if record.ready[hash_] < latest_sent:
+            yield f"{hash_} could run before {latest} was sent, and ran after it"
         latest_sent, latest = max((latest_sent, latest), (record.first_sent[hash_], hash_))
 
 

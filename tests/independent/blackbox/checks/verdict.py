@@ -33,6 +33,7 @@ CHECKS: list[Check] = [
     transactions.accepted_has_an_outcome,
     transactions.a_hash_has_one_outcome,
     transactions.sends_tell_the_truth,
+    transactions.pending_counts_what_is_accepted,
     transactions.outages_read_unknown,
     transactions.refusals_have_a_cause,
     transactions.order_is_arrival_order,

@@ -1,8 +1,9 @@
 """Seeded faults, within what the documents say is tolerated.
 
 Each role has its own lanes, which overlap freely. A lane strikes one node and waits until it is
-ready again, and a Raft group has a lane for each member of a minority. A damaged replica counts as
-lost until it has been wiped, since it may find the damage at any time.
+ready again, and a Raft group has a lane for each member of a minority. Only one of those leaves a
+disk old or damaged, as two old disks at once are not tolerated. A damaged replica counts as lost
+until it has been wiped, since it may find the damage at any time.
 """
 
 import asyncio
@@ -13,7 +14,9 @@ from collections.abc import Callable
 from blackbox.faults.devnet import Devnet, Node
 from blackbox.recorder import now
 
-ACTIONS = {"kill": 3, "pause": 3, "wipe": 2, "old disk": 2, "flip": 1.5, "truncate": 1.5}
+Weights = dict[str, int]
+MILD: Weights = {"kill": 6, "pause": 6, "wipe": 4}
+ANY: Weights = MILD | {"old disk": 4, "flip": 3, "truncate": 3}
 GROUPS = ("ledger", "log")
 
 
@@ -45,9 +48,9 @@ class Nemesis:
         self.struck.add(node)
         return node
 
-    async def strike(self, role: str, rng: random.Random) -> None:
+    async def strike(self, role: str, actions: Weights, rng: random.Random) -> None:
         node = await self.pick(role, rng)
-        [action] = rng.choices(list(ACTIONS), list(ACTIONS.values()))
+        [action] = rng.choices(list(actions), list(actions.values()))
         away_s = rng.choice([0, 0.3, 1, 3, 7])
         if action == "old disk":
             await node.save("old")
@@ -79,10 +82,10 @@ class Nemesis:
         self.note(what="ready", node=node.name)
         self.struck.remove(node)
 
-    async def lane(self, role: str, rng: random.Random, end: float) -> None:
+    async def lane(self, role: str, actions: Weights, rng: random.Random, end: float) -> None:
         while now() < end:
             await asyncio.sleep(rng.uniform(0.5, 5))
-            await self.strike(role, rng)
+            await self.strike(role, actions, rng)
 
     async def kill_together(self, nodes: list[Node], rng: random.Random) -> None:
         self.note(what="kill together", nodes=[node.name for node in nodes])
@@ -97,15 +100,17 @@ class Nemesis:
         """Rounds of overlapping faults, each ended by killing a whole role or every node."""
         rng = random.Random(self.seed)
         roles = sorted({node.role for node in self.devnet.nodes})
-        lanes = [role for role in roles if role not in GROUPS]
+        lanes = [(role, ANY) for role in roles]
         for role in GROUPS:
-            lanes += [role] * ((len(self.devnet.of_role(role)) - 1) // 2)
+            lanes += [(role, MILD)] * ((len(self.devnet.of_role(role)) - 3) // 2)
         end = now() + duration_s
         while now() < end:
             round_end = min(end, now() + rng.uniform(8, 25))
             async with asyncio.TaskGroup() as group:
-                for role in lanes:
-                    group.create_task(self.lane(role, random.Random(rng.random()), round_end))
+                for role, actions in lanes:
+                    group.create_task(
+                        self.lane(role, actions, random.Random(rng.random()), round_end)
+                    )
             await asyncio.sleep(rng.uniform(1, 3))
             everything = rng.random() < 0.5
             nodes = (

@@ -64,7 +64,7 @@ class Session:
             *[(partial(watchers.read_cash, world), 2.0)] * 4,
             *[(partial(watchers.page_updates, world, cursors), 4.0)] * 2,
             *[(partial(forger.resubmit, world), 2.0)] * 2,
-            (self.banks.freeze, 0.3),
+            (self.banks.freeze, 0.2),
         ]
         async with asyncio.TaskGroup() as group:
             feeds = [watchers.follow_updates(world, b, cursors[b]) for b in world.banks[::3]]
