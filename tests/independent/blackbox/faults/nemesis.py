@@ -72,6 +72,11 @@ class Nemesis:
                 )
             await asyncio.sleep(away_s)
             node.start()
+            while rng.random() < 0.3:
+                await asyncio.sleep(rng.uniform(0, 0.8))
+                self.note(what="kill while starting", node=node.name)
+                await node.kill()
+                node.start()
         await node.ready()
         if node.damaged and role in GROUPS:
             await asyncio.sleep(6)
@@ -88,8 +93,20 @@ class Nemesis:
             await self.strike(role, actions, rng)
 
     async def kill_together(self, nodes: list[Node], rng: random.Random) -> None:
-        self.note(what="kill together", nodes=[node.name for node in nodes])
+        """One replica of each group may also come back on an empty or old disk."""
+        rng.shuffle(nodes)
+        unlucky = {node.role: node for node in nodes if node.role in GROUPS}.values()
+        disks = {node: rng.choice(["own", "empty", "old"]) for node in unlucky}
+        await asyncio.gather(*(node.save("old") for node, disk in disks.items() if disk == "old"))
+        await asyncio.sleep(rng.uniform(1, 3))
+        named = {node.name: disks.get(node, "own") for node in nodes}
+        self.note(what="kill together", disks=named)
         await asyncio.gather(*(node.kill() for node in nodes))
+        for node, disk in disks.items():
+            if disk == "empty":
+                node.wipe()
+            elif disk == "old":
+                node.restore("old")
         rng.shuffle(nodes)
         for node in nodes:
             await asyncio.sleep(rng.uniform(0, 0.1))
@@ -111,7 +128,6 @@ class Nemesis:
                     group.create_task(
                         self.lane(role, actions, random.Random(rng.random()), round_end)
                     )
-            await asyncio.sleep(rng.uniform(1, 3))
             everything = rng.random() < 0.5
             nodes = (
                 list(self.devnet.nodes) if everything else self.devnet.of_role(rng.choice(roles))
