@@ -13,7 +13,7 @@ use crate::{
 
 pub struct LiveBlock {
     pub block: Arc<Block>,
-    pub proving: Mutex<Proving>,
+    pub proving: Mutex<BlockStage>,
     pub times: Mutex<Times>,
     /// Worked out on first use, which keeps it off the thread that drives the chain.
     layout: OnceLock<Layout>,
@@ -21,7 +21,7 @@ pub struct LiveBlock {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Proving {
+pub enum BlockStage {
     /// No prover has started.
     Proposed,
     Proving,
@@ -35,7 +35,7 @@ struct Layout {
 }
 
 impl LiveBlock {
-    pub fn new(block: Arc<Block>, proving: Proving, times: Times) -> Arc<Self> {
+    pub fn new(block: Arc<Block>, proving: BlockStage, times: Times) -> Arc<Self> {
         let (proving, times) = (Mutex::new(proving), Mutex::new(times));
         Arc::new(Self { block, proving, times, layout: OnceLock::new() })
     }

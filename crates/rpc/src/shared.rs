@@ -9,7 +9,7 @@ use tokio::sync::watch;
 
 use crate::{
     history::{History, HistoryError, Times, writer},
-    live_block::{LiveBlock, Proving},
+    live_block::{BlockStage, LiveBlock},
     open::OpenTxs,
     pending::Pending,
     progress::Progress,
@@ -38,7 +38,7 @@ impl Shared {
         head: Arc<Block>,
         history: History,
     ) -> Result<Self, HistoryError> {
-        let live = LiveBlock::new(head.clone(), Proving::Proved, Times::default());
+        let live = LiveBlock::new(head.clone(), BlockStage::Proved, Times::default());
         if head.header.number == 0 {
             writer::store(&history, &live)?;
         }

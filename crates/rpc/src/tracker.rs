@@ -12,7 +12,7 @@ use kestrel_protocol::{BlockHash, Position};
 
 use crate::{
     history::Times,
-    live_block::{LiveBlock, Proving},
+    live_block::{BlockStage, LiveBlock},
     shared::Shared,
     status::{Stage, Status},
     view::View,
@@ -84,15 +84,15 @@ impl Tracker {
     fn propose(&mut self, block: &Arc<Block>, chain: &Chain) {
         let hash = block.header.hash();
         let proving = match chain.fork(hash) {
-            Some(fork) if fork.proof.is_some() => Proving::Proved,
-            _ if self.early_orders.contains(&hash) => Proving::Proving,
-            _ => Proving::Proposed,
+            Some(fork) if fork.proof.is_some() => BlockStage::Proved,
+            _ if self.early_orders.contains(&hash) => BlockStage::Proving,
+            _ => BlockStage::Proposed,
         };
         let now_ms = self.now_ms();
         let times = Times {
             cut_ms: cut_stamp(block, chain),
             proposed_ms: now_ms,
-            proved_ms: now_ms.filter(|_| proving == Proving::Proved),
+            proved_ms: now_ms.filter(|_| proving == BlockStage::Proved),
             finalized_ms: None,
         };
         let live = LiveBlock::new(block.clone(), proving, times);
@@ -118,13 +118,13 @@ impl Tracker {
         self.early_orders.push_front(block);
         if let Some(live) = self.view.uncommitted(block) {
             let mut proving = live.proving.lock();
-            *proving = Proving::Proving.max(*proving);
+            *proving = BlockStage::Proving.max(*proving);
         }
     }
 
     fn prove(&self, block: BlockHash) {
         if let Some(live) = self.view.uncommitted(block) {
-            *live.proving.lock() = Proving::Proved;
+            *live.proving.lock() = BlockStage::Proved;
             live.times.lock().proved_ms = self.now_ms();
         }
     }
@@ -160,7 +160,7 @@ impl Tracker {
         }
         let oldest = self.view.in_flight.front();
         let proved_ms = oldest.and_then(|live| live.times.lock().proved_ms);
-        let proved = self.view.in_flight.iter().filter(|l| *l.proving.lock() == Proving::Proved);
+        let proved = self.view.in_flight.iter().filter(|l| *l.proving.lock() == BlockStage::Proved);
         let reading = Reading {
             draft_txs: draft.txs().len() as u64,
             unsealed_records: if has_work {

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use kestrel_protocol::Params;
 use serde::Serialize;
 
-use crate::{live_block::Proving, status::BlockRef};
+use crate::{live_block::BlockStage, status::BlockRef};
 
 /// The door closes when this many transactions are overdue. Below it a late builder or verifier
 /// costs time only: a 90 s outage at 1,500 transactions a second leaves 135,000.
@@ -46,7 +46,7 @@ pub struct Reading {
     /// Cuts that have passed since the oldest of those records.
     pub unsealed_cuts: usize,
     /// How far the oldest block in flight has got.
-    pub oldest: Option<Proving>,
+    pub oldest: Option<BlockStage>,
     /// How long ago that block was proved.
     pub proved_for: Duration,
     /// Transactions in proved blocks.
@@ -74,7 +74,7 @@ impl Reading {
         match self.oldest {
             _ if !self.harrowgate_reachable => WaitingFor::Harrowgate,
             _ if !self.log_reachable => WaitingFor::Log,
-            Some(Proving::Proved) => WaitingFor::Confirmations,
+            Some(BlockStage::Proved) => WaitingFor::Confirmations,
             Some(_) => WaitingFor::Provers,
             None if self.unsealed_records == 0 => WaitingFor::Transactions,
             None if self.unsealed_cuts == 0 => WaitingFor::Cut,

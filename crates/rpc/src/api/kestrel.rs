@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::{Api, Args, Methods, Params};
 use crate::{
     error::Result,
-    live_block::{LiveBlock, Proving},
+    live_block::{BlockStage, LiveBlock},
     shared::Shared,
     status::StatusReply,
 };
@@ -40,7 +40,7 @@ fn known_block_status(shared: &Shared, hash: BlockHash) -> Result<Option<&'stati
     let view = shared.view();
     let open = |status| if shared.harrowgate_reachable() { status } else { "unknown" };
     if let Some(live) = view.uncommitted(hash) {
-        let is_proved = *live.proving.lock() == Proving::Proved;
+        let is_proved = *live.proving.lock() == BlockStage::Proved;
         return Ok(Some(open(if is_proved { "proved" } else { "proposed" })));
     }
     let superseded = shared.vitals.lock().superseded().find(|block| block.hash == hash).copied();

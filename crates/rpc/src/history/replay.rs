@@ -10,7 +10,7 @@ use tokio::task::spawn_blocking;
 
 use super::{Times, writer::store};
 use crate::{
-    live_block::{LiveBlock, Proving},
+    live_block::{BlockStage, LiveBlock},
     shared::Shared,
 };
 
@@ -25,7 +25,7 @@ pub async fn replay(node: &Node, shared: &Arc<Shared>) -> anyhow::Result<()> {
     let (mut steps, mut commits) = (Vec::new(), Vec::new().into_iter());
     loop {
         let (node, live) =
-            (shared.clone(), LiveBlock::new(block.clone(), Proving::Proved, Times::default()));
+            (shared.clone(), LiveBlock::new(block.clone(), BlockStage::Proved, Times::default()));
         spawn_blocking(move || store(&node.history, &live)).await??;
         if shared.history_gap().is_ok() {
             return Ok(());
