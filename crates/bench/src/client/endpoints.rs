@@ -78,10 +78,18 @@ pub struct Reply<T> {
     pub error: Option<Box<RpcError>>,
 }
 
+/// How a node's last request went.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    Works,
+    Slow,
+    Failing,
+}
+
 struct Node {
     url: Url,
-    /// Set while its last request has failed: when it failed, or was last tried.
-    suspect: Mutex<Option<Instant>>,
+    /// With the time when it was last judged or tried.
+    standing: Mutex<(Standing, Instant)>,
 }
 
 pub struct Endpoints {
@@ -95,7 +103,7 @@ impl Endpoints {
         let node = |text: &String| {
             let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
             let url = url.ok_or_else(|| CallError::BadAddress(text.clone()))?;
-            Ok(Node { url, suspect: Mutex::new(None) })
+            Ok(Node { url, standing: Mutex::new((Standing::Works, Instant::now())) })
         };
         let nodes = urls.iter().map(node).collect::<Result<Vec<_>, CallError>>()?;
         if nodes.is_empty() {
@@ -122,15 +130,17 @@ impl Endpoints {
         self.url(node).replacen("http", "ws", 1)
     }
 
-    /// The first usable node from `turn` on. A suspect one is usable once in a while.
-    pub fn pick(&self, turn: usize) -> Option<usize> {
-        let some_work = self.nodes.iter().any(|node| node.suspect.lock().is_none());
+    /// The first usable node from `turn` on. One that does not work is usable once in a while.
+    /// If none works, a slow one takes whatever is `piling_up`, so that overload stays open loop.
+    pub fn pick(&self, turn: usize, piling_up: bool) -> Option<usize> {
+        let some_work = self.nodes.iter().any(|node| node.standing.lock().0 == Standing::Works);
         let gap = if some_work { PROBE_GAP } else { LAST_RESORT_GAP };
         (turn..turn + self.count()).map(|node| node % self.count()).find(|&node| {
-            match &mut *self.nodes[node].suspect.lock() {
-                None => true,
-                Some(tried) if tried.elapsed() < gap => false,
-                Some(tried) => {
+            match &mut *self.nodes[node].standing.lock() {
+                (Standing::Works, _) => true,
+                (Standing::Slow, _) if piling_up && !some_work => true,
+                (_, tried) if tried.elapsed() < gap => false,
+                (_, tried) => {
                     *tried = Instant::now();
                     true
                 }
@@ -138,8 +148,8 @@ impl Endpoints {
         })
     }
 
-    pub fn judge(&self, node: usize, works: bool) {
-        *self.nodes[node].suspect.lock() = (!works).then(Instant::now);
+    pub fn judge(&self, node: usize, standing: Standing) {
+        *self.nodes[node].standing.lock() = (standing, Instant::now());
     }
 
     /// Sends a batch of `calls` calls to one node, once. Replies come in any order.
@@ -195,13 +205,13 @@ impl Endpoints {
         timeout: Duration,
     ) -> Result<Vec<Option<T>>, CallError> {
         let node = loop {
-            match self.pick(self.turn.fetch_add(1, Relaxed)) {
+            match self.pick(self.turn.fetch_add(1, Relaxed), false) {
                 Some(node) => break node,
                 None => tokio::time::sleep(LAST_RESORT_GAP / 4).await,
             }
         };
         let results = self.ask(node, token, calls, timeout).await;
-        self.judge(node, results.is_ok());
+        self.judge(node, if results.is_ok() { Standing::Works } else { Standing::Failing });
         results
     }
 
@@ -258,5 +268,25 @@ impl Endpoints {
         let params = |wallet: &Address| json!([wallet, "latest"]);
         let nonces = self.read_each::<_, U64>("eth_getTransactionCount", wallets, params).await?;
         Ok(nonces.into_iter().map(|nonce| nonce.unwrap_or_default().to()).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_node_takes_a_backlog_only_when_no_node_works() {
+        let urls = ["http://127.0.0.1:1".into(), "http://127.0.0.1:2".into()];
+        let endpoints = Endpoints::new(reqwest::Client::new(), &urls).unwrap();
+        // A time in the future keeps either from being due for another try.
+        let set = |node: usize, standing| {
+            *endpoints.nodes[node].standing.lock() = (standing, Instant::now() + READ_PATIENCE);
+        };
+        set(0, Standing::Slow);
+        assert_eq!(endpoints.pick(0, true), Some(1));
+        set(1, Standing::Failing);
+        assert_eq!(endpoints.pick(1, false), None);
+        assert_eq!(endpoints.pick(1, true), Some(0));
     }
 }

@@ -12,7 +12,7 @@ use std::{
 
 use serde::de::DeserializeOwned;
 
-use super::endpoints::{Endpoints, Reply, RpcError};
+use super::endpoints::{Endpoints, Reply, RpcError, Standing};
 use crate::history::{Clock, Time};
 
 /// A call with no definite answer for this long is sent again.
@@ -46,7 +46,7 @@ pub enum Heard<T> {
 
 enum Report<T> {
     Replies { node: usize, asked: Time, at: Time, replies: Vec<Reply<T>>, overdue: bool },
-    Failed { node: usize, calls: Vec<u32>, doubt: bool },
+    Failed { node: usize, calls: Vec<u32>, doubt: bool, standing: Standing },
 }
 
 struct Waiting {
@@ -93,7 +93,8 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
             if self.requests >= self.lane.max_requests {
                 return;
             }
-            let Some(node) = self.endpoints.pick(self.turn) else { return };
+            let piling_up = self.waiting.len() >= MAX_BATCH_CALLS;
+            let Some(node) = self.endpoints.pick(self.turn, piling_up) else { return };
             self.turn = node + 1;
             let (body, calls) = self.batch(node, &mut write);
             if !calls.is_empty() {
@@ -145,10 +146,14 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
                 Ok(Ok(replies)) => replies,
                 Ok(Err(error)) => {
                     let doubt = error.leaves_doubt();
-                    return reporter.send(Report::Failed { node, calls, doubt }).ok();
+                    return reporter
+                        .send(Report::Failed { node, calls, doubt, standing: Standing::Failing })
+                        .ok();
                 }
                 Err(_) => {
-                    reporter.send(Report::Failed { node, calls, doubt: true }).ok()?;
+                    reporter
+                        .send(Report::Failed { node, calls, doubt: true, standing: Standing::Slow })
+                        .ok()?;
                     post.await.ok()?
                 }
             };
@@ -160,14 +165,14 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
     pub fn receive(&mut self, mut hear: impl FnMut(Heard<T>)) {
         while let Ok(report) = self.reports.try_recv() {
             match report {
-                Report::Failed { node, calls, doubt } => {
+                Report::Failed { node, calls, doubt, standing } => {
                     self.requests -= 1;
-                    self.endpoints.judge(node, false);
+                    self.endpoints.judge(node, standing);
                     calls.into_iter().for_each(|call| self.repeat(call, node, doubt, &mut hear));
                 }
                 Report::Replies { node, asked, at, replies, overdue } => {
                     self.requests -= usize::from(!overdue);
-                    let mut works = false;
+                    let mut standing = Standing::Failing;
                     for Reply { id: call, result, error } in replies {
                         match error {
                             Some(error) if !(self.lane.is_definite)(&error) => {
@@ -177,7 +182,7 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
                                 }
                             }
                             error => {
-                                works = true;
+                                standing = Standing::Works;
                                 let result = error.map_or(Ok(result), Err);
                                 hear(Heard::Answer { call, node, asked, at, result });
                             }
@@ -185,7 +190,7 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
                     }
                     // A node that is cut off may answer some queries, but it can take no send.
                     if self.lane.persistent {
-                        self.endpoints.judge(node, works);
+                        self.endpoints.judge(node, standing);
                     }
                 }
             }

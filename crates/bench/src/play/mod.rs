@@ -3,6 +3,7 @@
 mod allocations;
 mod arrivals;
 mod banks;
+mod calls;
 mod nonces;
 mod player;
 mod ranks;

@@ -12,7 +12,7 @@ const SMOKE: &str = include_str!("../../../../workloads/smoke.toml");
 /// Fits the harness's cluster. Bad legs in batches make wallets go back to earlier nonces.
 const SMALL: &str = "
 [population]
-wallets = 8
+wallets = 5
 banks = 3
 allocations = 50
 
@@ -52,11 +52,12 @@ async fn a_running_cluster_reconciles_run_after_run_and_fails_when_it_stalls() {
     let mut devnet = Devnet::start(&[]).await;
     let home = devnet.home().to_owned();
     let args = ["bench", "w.toml", "--cluster", ".kestrel", "--json", "report.json"];
-    for seed in [1, 2] {
+    for (seed, flags) in [(1, &[][..]), (2, &["--flood", "--flood-per-s=10"])] {
         std::fs::write(home.join("w.toml"), format!("seed = {seed}\n{SMALL}")).unwrap();
-        kestrel(&home, &args).await.succeeded();
+        kestrel(&home, &[&args, flags].concat()).await.succeeded();
         assert!(report_in(&home)["finalized"].as_u64().unwrap() > 0);
     }
+    assert!(report_in(&home)["notes"]["flood of unfunded: insufficient_funds"].is_u64());
 
     let provers = devnet.client.cluster.of_role(Role::Prover).map(|node| node.name.clone());
     for name in provers.collect::<Vec<_>>() {
