@@ -114,7 +114,7 @@ pub struct RefusalFigures {
 /// What the figures of every span are computed from.
 struct Facts<'a> {
     history: &'a History,
-    floor: Duration,
+    workload: &'a Workload,
     fates: Vec<Fate>,
     completions: Vec<Option<Time>>,
     refusals: Vec<Refusal>,
@@ -129,7 +129,7 @@ impl Report {
     ) -> Self {
         let (fates, completions) = (history.fates(), edits::completions(history));
         let refusals = refusals::classify(history, &fates, &completions);
-        let facts = Facts { history, floor: workload.floor(), fates, completions, refusals };
+        let facts = Facts { history, workload, fates, completions, refusals };
 
         // A shuffled batch may run just past the last phase, and counts in it.
         let mut spans = vec![(zero..Time::MAX, workload.duration())];
@@ -241,8 +241,7 @@ impl Facts<'_> {
             legs_settled: legs.count,
             offered_per_s: per_s(offered),
             finalized_per_s: per_s(all.count),
-            committed_per_s: self
-                .commit_rate(sent.start + self.floor..sent.start + self.floor + length),
+            committed_per_s: self.commit_rate(sent.start, length),
             edits_per_s: per_s(edits.answered.count),
             p50_s: all.p50_s,
             p99_s: all.p99_s,
@@ -263,8 +262,11 @@ impl Facts<'_> {
         }
     }
 
-    /// Transactions a second, between the first block and the last that were seen in this span.
-    fn commit_rate(&self, seen: Range<Time>) -> f64 {
+    /// Transactions a second, between the first and last blocks that a prompt chain would have
+    /// filled wholly from this span.
+    fn commit_rate(&self, start: Time, length: Duration) -> f64 {
+        let seen =
+            start + self.workload.floor()..start + length + *self.workload.system.proof.start();
         let blocks: Vec<_> =
             self.history.blocks.iter().filter(|block| seen.contains(&block.seen)).collect();
         let [first, .., last] = blocks[..] else { return 0.0 };
