@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::commands::{
-    backup, bench, devnet,
+    audit, backup, bench, devnet,
     harrowgate::{bank, operator},
     init, node, replica, status, tapped_node,
 };
@@ -33,6 +33,7 @@ enum Command {
     Status(status::Args),
     Bank(bank::Args),
     Operator(operator::Args),
+    Audit(audit::Args),
     Bench(bench::Args),
     Init(init::Args),
     Node(node::Args),
@@ -51,6 +52,7 @@ impl Cli {
             Command::Status(args) => block_on(status::run(args)),
             Command::Bank(args) => block_on(bank::run(args)).map(succeeded),
             Command::Operator(args) => block_on(operator::run(args)).map(succeeded),
+            Command::Audit(args) => Ok(audit::run(args)),
             Command::Bench(args) => bench::run(args),
             Command::Replica(args) => block_on(replica::run(args)).map(succeeded),
             Command::Backup(args) => block_on(backup::backup(args)).map(succeeded),

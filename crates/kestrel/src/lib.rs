@@ -14,6 +14,7 @@
 //! so a command that was interrupted can simply be run again. Nodes have no orderly shutdown: they
 //! recover from a kill, so that is how they are stopped.
 
+mod audit;
 pub mod cli;
 pub mod client;
 mod commands;

@@ -1,5 +1,6 @@
 //! Tests on clusters of real processes, one module for each thing that a user does.
 
+mod auditing;
 mod banking;
 mod benchmarking;
 mod deploying;

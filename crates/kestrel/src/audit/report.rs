@@ -1,0 +1,106 @@
+//! What an audit covered, and what it found.
+
+use std::fmt;
+
+use alloy_primitives::B256;
+use serde::Serialize;
+
+/// The findings that are listed. One cause can make millions, and the rest are only counted.
+const LISTED: usize = 100;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Check {
+    Chain,
+    Signatures,
+    Execution,
+    Outcomes,
+    Legs,
+    Settlements,
+    Allocations,
+    Cash,
+    Finality,
+}
+
+impl Check {
+    const PROMISES: [(Self, &str); 9] = [
+        (Self::Chain, "The head rose by one at a time, with no fork or gap"),
+        (Self::Signatures, "Each block was proved, and confirmed by every participant"),
+        (Self::Execution, "Each block is what its range of the log derives to"),
+        (Self::Outcomes, "Each transaction is genuine, and ended once or is still open"),
+        (Self::Legs, "Each commit carried exactly the legs that its block made"),
+        (Self::Settlements, "Each leg settled once, in its own block's commit"),
+        (Self::Allocations, "No leg drew on a revoked, expired or unaccepted allocation"),
+        (Self::Cash, "Cash is conserved, and the backing equals Kestrel's coin"),
+        (Self::Finality, "What the rpc nodes call final is what Harrowgate committed"),
+    ];
+}
+
+#[derive(Serialize)]
+struct Finding {
+    check: Check,
+    message: String,
+}
+
+#[derive(Default, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Report {
+    /// The last block that was replayed.
+    pub blocks: u64,
+    pub head: B256,
+    pub included: u64,
+    pub refused: u64,
+    pub parked: u64,
+    pub legs: u64,
+    pub updates: u64,
+    broken: Vec<Check>,
+    finding_count: u64,
+    findings: Vec<Finding>,
+    /// What the records could not show.
+    pub unchecked: Vec<String>,
+    /// False if a block could not be derived, which leaves the later ones unchecked.
+    pub complete: bool,
+}
+
+impl Report {
+    pub fn find(&mut self, check: Check, message: String) {
+        self.finding_count += 1;
+        let is_first = !self.broken.contains(&check);
+        if is_first {
+            self.broken.push(check);
+        }
+        if is_first || self.findings.len() < LISTED {
+            self.findings.push(Finding { check, message });
+        }
+    }
+
+    pub fn is_clean(&self) -> bool {
+        self.finding_count == 0
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { blocks, head, included, refused, parked, legs, updates, .. } = self;
+        writeln!(f, "Replayed from genesis to block {blocks} {head}")?;
+        writeln!(f, "Transactions: {included} included, {refused} refused, {parked} parked")?;
+        writeln!(f, "Legs: {legs}. Rows of banks' statements: {updates}\n")?;
+        for (check, promise) in Check::PROMISES {
+            let verdict = match (self.broken.contains(&check), self.complete) {
+                (true, _) => "BROKEN",
+                (false, true) => "kept",
+                (false, false) => "unknown",
+            };
+            writeln!(f, "{verdict:<8} {promise}")?;
+            for finding in self.findings.iter().filter(|finding| finding.check == check) {
+                writeln!(f, "         - {}", finding.message)?;
+            }
+        }
+        writeln!(f)?;
+        self.unchecked.iter().try_for_each(|gap| writeln!(f, "Not checked: {gap}"))?;
+        match self.finding_count {
+            0 => writeln!(f, "No findings"),
+            count => writeln!(f, "Findings: {count}"),
+        }
+    }
+}

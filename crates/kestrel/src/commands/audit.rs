@@ -1,0 +1,53 @@
+//! `kestrel audit`.
+
+use std::{io::IsTerminal, process::ExitCode};
+
+use super::cluster_arg::ClusterArg;
+use crate::{audit::audit, client::Client};
+
+/// Replay the log against Harrowgate's commits from genesis, and check the promises
+///
+/// It derives every committed block again, checks every signature, and reconciles the legs with
+/// each bank's statement. It changes nothing, and the chain may keep running. It exits with 1 on a
+/// finding, and with 2 if it could not read the records.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  kestrel audit
+  kestrel audit --cluster deployment/cluster.json --json")]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> ExitCode {
+    match is_clean(args) {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: the audit did not finish: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}
+
+fn is_clean(args: Args) -> anyhow::Result<bool> {
+    let client = Client::new(args.cluster.read()?)?;
+    let report = tokio::runtime::Runtime::new()?.block_on(audit(client, show_progress))?;
+    if args.json {
+        println!("{}", serde_json::to_string_pretty(&report)?);
+    } else {
+        print!("{report}");
+    }
+    Ok(report.is_clean())
+}
+
+/// The next line of output overwrites it.
+fn show_progress(number: u64, head: u64) {
+    if std::io::stderr().is_terminal() {
+        eprint!("Block {number} of {head}\r");
+    }
+}
