@@ -6,7 +6,7 @@ use kestrel_protocol::gateway::{self, Deposit, Withdrawal};
 use kestrel_protocol::{Leg, LegKind};
 
 /// The legs that a transaction's logs record, in order. A reverted call leaves no logs, so no legs.
-pub(crate) fn from_logs(logs: &[Log]) -> Vec<Leg> {
+pub fn from_logs(logs: &[Log]) -> Vec<Leg> {
     logs.iter().filter(|log| log.address == gateway::ADDRESS).map(from_log).collect()
 }
 

@@ -9,6 +9,7 @@ use futures::{StreamExt, stream};
 use kestrel_net::{
     Status,
     cluster::{Cluster, ClusterNode},
+    survey,
 };
 use kestrel_protocol::gateway;
 use serde::{Deserialize, de::DeserializeOwned};
@@ -18,8 +19,6 @@ use crate::wallet;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-const STATUS_FAN_OUT: usize = 256;
 /// The JSON-RPC error of a node that cannot tell whether the call took effect.
 const IN_DOUBT: i64 = -32010;
 /// Enough for a transfer, or for one call to the gateway.
@@ -160,16 +159,13 @@ impl Client {
 
     /// `None` if the node does not answer.
     pub async fn node_status(&self, node: &ClusterNode) -> Option<Status> {
-        let request =
-            self.json_rpc.http.get(format!("{}/status", node.ops)).timeout(STATUS_TIMEOUT);
-        let status: Status = request.send().await.ok()?.json().await.ok()?;
-        (status.name == node.name).then_some(status)
+        survey::ask(&self.json_rpc.http, &node.name, &node.ops).await
     }
 
     /// The status of each of `nodes`, in order.
     pub async fn node_statuses(&self, nodes: &[ClusterNode]) -> Vec<Option<Status>> {
         let asks: Vec<_> = nodes.iter().map(|node| self.node_status(node)).collect();
-        stream::iter(asks).buffered(STATUS_FAN_OUT).collect().await
+        stream::iter(asks).buffered(survey::FAN_OUT).collect().await
     }
 
     /// Signs with the next nonce, sends, and returns the hash once the transaction is accepted.

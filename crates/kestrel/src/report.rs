@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use alloy_primitives::{B256, U64};
-use kestrel_net::{Status, cluster::ClusterNode};
+use kestrel_net::survey::{NodeReport, State, confirmers, missing};
 use kestrel_protocol::Role;
 use serde::{Deserialize, Deserializer, Serialize};
-use serde_json::{Map, Value, json};
+use serde_json::{Value, json};
 
 use crate::client::Client;
 
@@ -63,48 +63,6 @@ fn quantity<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error>
     U64::deserialize(deserializer).map(|number| number.to())
 }
 
-#[derive(Serialize)]
-struct NodeReport {
-    name: String,
-    role: Role,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    participant: Option<String>,
-    state: State,
-    pid: Option<u32>,
-    details: Map<String, Value>,
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize)]
-#[serde(rename_all = "snake_case")]
-enum State {
-    Ready,
-    NotReady,
-    Down,
-}
-
-impl NodeReport {
-    fn new(node: &ClusterNode, status: Option<Status>) -> Self {
-        Self {
-            name: node.name.clone(),
-            role: node.role,
-            participant: node.participant.clone(),
-            state: status
-                .as_ref()
-                .map_or(State::Down, |s| if s.ready { State::Ready } else { State::NotReady }),
-            pid: status.as_ref().map(|status| status.pid),
-            details: status.map(|status| status.details).unwrap_or_default(),
-        }
-    }
-
-    fn is_ready(&self) -> bool {
-        self.state == State::Ready
-    }
-
-    fn leads(&self) -> bool {
-        self.is_ready() && self.details.get("leader") == Some(&Value::Bool(true))
-    }
-}
-
 impl Report {
     pub async fn gather(client: &Client) -> Self {
         let listed = &client.cluster.nodes;
@@ -112,7 +70,9 @@ impl Report {
         let nodes: Vec<_> = listed
             .iter()
             .zip(statuses)
-            .map(|(node, status)| NodeReport::new(node, status))
+            .map(|(node, status)| {
+                NodeReport::new(&node.name, node.role, node.participant.as_deref(), status)
+            })
             .collect();
 
         // The rpc node that is furthest on has the truest view.
@@ -125,7 +85,11 @@ impl Report {
         let pipeline =
             tokio::time::timeout(PIPELINE_TIMEOUT, pipeline).await.ok().and_then(Result::ok);
 
-        let mut missing = missing(&nodes, &confirmers(client, &nodes).await);
+        let current = match client.cluster.operator_net() {
+            Ok(net) => confirmers(&net, &nodes).await,
+            Err(_) => None,
+        };
+        let mut missing = missing(&nodes, current.as_ref().unwrap_or(&client.cluster.confirmers));
         if pipeline.is_none() {
             missing.push("an rpc node (none answers)".into());
         }
@@ -139,47 +103,6 @@ impl Report {
             nodes,
         }
     }
-}
-
-/// The participants that must confirm now, or those of genesis if Harrowgate cannot say.
-async fn confirmers(client: &Client, nodes: &[NodeReport]) -> Vec<String> {
-    let ask = async {
-        let cluster = &client.cluster;
-        anyhow::ensure!(nodes.iter().any(|node| node.role == Role::Ledger && node.leads()));
-        let net = cluster.operator_net()?;
-        let request = kestrel_protocol::ledger::GetConfirmers;
-        Ok(net.group(Role::Ledger).call(&request, PIPELINE_TIMEOUT).await?.into_keys().collect())
-    };
-    ask.await.unwrap_or_else(|_| client.cluster.confirmers.clone())
-}
-
-/// What the chain cannot move without, and does not have. This is known before any wallet waits.
-fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
-    let of = |role| nodes.iter().filter(move |node| node.role == role);
-    let mut missing = Vec::new();
-    for (role, group) in [(Role::Ledger, "Harrowgate"), (Role::Log, "the log")] {
-        let (all, ready) = (of(role).count(), of(role).filter(|node| node.is_ready()).count());
-        if ready <= all / 2 {
-            let running = of(role).filter(|node| node.state != State::Down).count();
-            missing
-                .push(format!("a quorum of {group} ({running} of {all} running, {ready} ready)"));
-        }
-    }
-    if !missing.is_empty() {
-        // The other roles wait for these two, so naming them as well would mislead.
-        return missing;
-    }
-    for role in [Role::Builder, Role::Prover] {
-        if !of(role).any(NodeReport::is_ready) {
-            missing.push(format!("a {role} (none is ready)"));
-        }
-    }
-    for name in confirmers {
-        if !nodes.iter().any(|node| node.participant.as_ref() == Some(name) && node.is_ready()) {
-            missing.push(format!("a verifier of {name} (none is ready)"));
-        }
-    }
-    missing
 }
 
 impl fmt::Display for Report {

@@ -50,6 +50,7 @@ mod peer;
 pub mod ports;
 mod relay;
 mod server;
+pub mod survey;
 mod tap;
 pub mod testing;
 pub mod tls;

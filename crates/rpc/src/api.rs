@@ -6,16 +6,23 @@ mod filters;
 mod kestrel;
 mod logs;
 mod memo;
+mod overview;
 mod params;
 mod render;
 
 mod state;
+mod story;
 mod subscriptions;
 
 use std::{future::Future, sync::Arc};
 
 use alloy_primitives::{Address, Bytes, U64};
-use axum::{Router, extract::Request, http::Method, middleware::map_request};
+use axum::{
+    Router,
+    extract::Request,
+    http::Method,
+    middleware::{from_fn, map_request},
+};
 use jsonrpsee::RpcModule;
 use kestrel_net::{Group, Net, jsonrpc};
 use kestrel_protocol::{Role, TxHash};
@@ -30,6 +37,7 @@ use crate::{
     error::{Error, Result},
     limits,
     locator::Locator,
+    page,
     shared::Shared,
     workers::Workers,
 };
@@ -37,8 +45,8 @@ use crate::{
 const SEND: &str = "eth_sendRawTransaction";
 
 pub fn router(shared: Arc<Shared>, net: &Net) -> Router {
-    let methods = Methods::all(Api::spawn(shared, net));
-    let router = jsonrpc::router(methods, limits::SERVER, net, SEND);
+    let methods = Methods::all(shared, net);
+    let router = jsonrpc::router(methods, limits::SERVER, net, SEND).layer(from_fn(page::serve));
     // The node holds no keys and takes no cookies, so a page from any origin may call it.
     router.layer(map_request(without_extensions)).layer(CorsLayer::permissive())
 }
@@ -101,8 +109,8 @@ fn json(value: &impl Serialize) -> Result<Json> {
 struct Methods(RpcModule<Api>);
 
 impl Methods {
-    fn all(api: Api) -> RpcModule<Api> {
-        let mut methods = Self(RpcModule::new(api));
+    fn all(shared: Arc<Shared>, net: &Net) -> RpcModule<Api> {
+        let mut methods = Self(RpcModule::new(Api::spawn(shared.clone(), net)));
         methods.add(SEND, send);
         methods.add_plain("eth_chainId", |shared| U64::from(shared.params.chain_id));
         methods.add_plain("net_version", |shared| shared.params.chain_id.to_string());
@@ -118,6 +126,8 @@ impl Methods {
         logs::register(&mut methods);
         filters::register(&mut methods);
         kestrel::register(&mut methods);
+        overview::register(&mut methods, &shared, net);
+        story::register(&mut methods);
         subscriptions::register(&mut methods);
         methods.0
     }

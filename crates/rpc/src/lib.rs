@@ -37,6 +37,7 @@ mod live_block;
 mod locator;
 mod node;
 mod open;
+mod page;
 mod pending;
 mod progress;
 mod shared;

@@ -242,6 +242,6 @@ fn cut_stamp(block: &Block, chain: &Chain) -> Option<u64> {
     }
 }
 
-fn unix_ms() -> u64 {
+pub fn unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }

@@ -1,0 +1,64 @@
+// Asks the node twice a second, and draws what it says.
+
+import { latencyChart, pipelineChart } from "./charts.js";
+import { byId, show } from "./dom.js";
+import { call, reasonOf } from "./node.js";
+import { figures, nodes, refusals, rewinds, verdict } from "./panels.js";
+import { follow } from "./story.js";
+
+const POLL_MS = 500;
+
+/** @param {string} word @param {string} tone @param {string} cause */
+function announce(word, tone, cause) {
+  byId("verdict").className = tone;
+  show("verdict-word", word);
+  show("verdict-cause", cause);
+  document.title = `${word} · Kestrel`;
+}
+
+async function draw() {
+  const [pipeline, overview] = await Promise.all([
+    call("kestrel_getPipeline"),
+    call("kestrel_getOverview"),
+  ]);
+  announce(...verdict(pipeline, overview));
+  show("identity", `Chain ${overview.chainId}, as ${overview.node} sees it`);
+  show("figures", ...figures(pipeline, overview));
+  show("pipeline", pipelineChart(overview, byId("pipeline").clientWidth));
+  show("latency", latencyChart(overview, byId("latency").clientWidth));
+  show("nodes", nodes(overview));
+  show("refusals", refusals(overview.timeline));
+  show("rewinds", rewinds(overview.timeline));
+}
+
+async function poll() {
+  try {
+    if (!document.hidden) await draw();
+    document.body.classList.remove("stale");
+  } catch (error) {
+    document.body.classList.add("stale");
+    announce(
+      "No answer",
+      "warn",
+      `What follows is out of date. Try another rpc node. (${reasonOf(error)})`,
+    );
+  }
+  setTimeout(poll, POLL_MS);
+}
+
+const query = /** @type {HTMLInputElement} */ (byId("query"));
+
+function followAddress() {
+  query.value = location.hash.slice(1);
+  void follow(query.value);
+  scrollTo(0, 0);
+}
+
+byId("search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  history.pushState(null, "", `#${encodeURIComponent(query.value.trim())}`);
+  void follow(query.value.trim());
+});
+addEventListener("hashchange", followAddress);
+followAddress();
+void poll();

@@ -1,0 +1,51 @@
+// Calling the rpc node that served this page, and the shapes of its replies.
+
+/**
+ * @typedef {{ proposedAt: number | null, provedAt: number | null, finalizedAt: number | null }} Stamps
+ * @typedef {Stamps & {
+ *   number: number, hash: string, stage: "proposed" | "proving" | "proved",
+ *   transactions: number, legs: number, refusals: number,
+ *   openedAt: number | null, discardedAt: number | null, waitMs: [number, number] | null,
+ * }} Row
+ * @typedef {{
+ *   now: number, inFlight: Row[], finalized: Row[], discarded: Row[],
+ *   refusals: Record<string, { count: number, message: string, latest: string }>,
+ * }} Timeline
+ * @typedef {{ name: string, role: string, state: string, leader: boolean }} NodeHealth
+ * @typedef {{
+ *   node: string, chainId: number, floorMs: number, timeline: Timeline,
+ *   health: { nodes: NodeHealth[], missing: string[] } | null,
+ * }} Overview
+ * @typedef {{
+ *   head: { number: string, hash: string }, openTransactions: string, blocksDiscarded: string,
+ *   busy: boolean, stalled: boolean, waitingFor: string,
+ * }} Pipeline
+ * @typedef {{ kind: string, id: string, allocation: string, recipient: string, amount: string }} Leg
+ * @typedef {{
+ *   status: { hash: string, status: string, reason?: string, message?: string, nextNonce?: string },
+ *   sender: string, nonce: string | null, to: string | null, value: string | null,
+ *   acceptedAt: number | null, block: number | null, stamps: Stamps | null,
+ *   reverted: boolean | null, legs: Leg[],
+ * }} Story
+ * @typedef {{
+ *   kestrel_getPipeline: Pipeline, kestrel_getOverview: Overview, kestrel_getStory: Story | null,
+ * }} Replies
+ */
+
+const PATIENCE_MS = 5000;
+
+/** @template {keyof Replies} M @param {M} method @param {unknown[]} params @returns {Promise<Replies[M]>} */
+export async function call(method, ...params) {
+  const response = await fetch(".", {
+    method: "POST",
+    headers: { "content-type": "application/json" },
+    body: JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }),
+    signal: AbortSignal.timeout(PATIENCE_MS),
+  });
+  const { result, error } = await response.json();
+  if (error) throw new Error(error.message);
+  return result;
+}
+
+/** @param {unknown} error */
+export const reasonOf = (error) => (error instanceof Error ? error.message : String(error));

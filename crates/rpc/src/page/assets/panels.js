@@ -1,0 +1,160 @@
+// The verdict, the figures and the three tables.
+
+import { clock, count, empty, html, seconds, short } from "./dom.js";
+
+/** @import { NodeHealth, Overview, Pipeline, Timeline } from "./node.js" */
+
+/** @type {Record<string, string>} */
+const CAUSES = {
+  transactions: "transactions",
+  cut: "the end of the block interval",
+  builders: "a builder to seal a block",
+  provers: "the oldest block's proof",
+  confirmations: "the participants to confirm",
+  harrowgate: "Harrowgate, which this node cannot hear",
+  log: "the log, which this node cannot hear",
+};
+const ROLES = {
+  ledger: "Harrowgate",
+  log: "Log",
+  builder: "Builders",
+  prover: "Provers",
+  verifier: "Verifiers",
+  rpc: "RPC",
+};
+const WINDOW_MS = 10_000;
+const NAMES_SHOWN = 8;
+const REWINDS_SHOWN = 6;
+
+/** The word, its colour and the cause. @param {Pipeline} pipeline @param {Overview} overview
+ * @returns {[string, string, string]} */
+export function verdict(pipeline, { health }) {
+  const cause = `Waiting for ${health?.missing.join("; ") || CAUSES[pipeline.waitingFor]}`;
+  if (pipeline.stalled || health?.missing.length) return ["Stalled", "bad", cause];
+  return pipeline.busy
+    ? ["Busy", "warn", `Turning sends away. ${cause}`]
+    : ["Running", "good", cause];
+}
+
+/** @param {Pipeline} pipeline @param {Overview} overview */
+export function figures(pipeline, { timeline, floorMs }) {
+  const recent = timeline.finalized.filter(
+    (row) => timeline.now - (row.finalizedAt ?? 0) < WINDOW_MS,
+  );
+  const perSecond = recent.reduce((sum, row) => sum + row.transactions, 0) / (WINDOW_MS / 1000);
+  const worstMs = Math.max(0, ...recent.map((row) => row.waitMs?.[1] ?? 0));
+  /** @param {string} name @param {string} value @param {string} note */
+  const figure = (name, value, note) =>
+    html(
+      "div",
+      {},
+      html("dt", {}, name),
+      html("dd", {}, value),
+      html("dd", { class: "quiet" }, note),
+    );
+  return [
+    figure("Final block", count(pipeline.head.number), short(pipeline.head.hash)),
+    figure("Worst p99, last 10 s", worstMs ? seconds(worstMs) : "–", `floor ${seconds(floorMs)}`),
+    figure(
+      "Final per second",
+      perSecond < 10 ? perSecond.toFixed(1) : count(perSecond),
+      "last 10 s",
+    ),
+    figure(
+      "Open transactions",
+      count(pipeline.openTransactions),
+      `${count(timeline.inFlight.length)} blocks in flight`,
+    ),
+    figure("Blocks rewound", count(pipeline.blocksDiscarded), "since this node started"),
+  ];
+}
+
+/** @param {Overview} overview */
+export function nodes({ health }) {
+  if (!health) return empty("Asking the nodes…");
+  const rows = Object.entries(ROLES).map(([role, title]) =>
+    roleRow(
+      title,
+      health.nodes.filter((node) => node.role === role),
+    ),
+  );
+  return html("table", {}, ...rows);
+}
+
+/** @param {string} title @param {NodeHealth[]} group */
+function roleRow(title, group) {
+  const unwell = group.filter((node) => node.state !== "ready");
+  const leader = group.find((node) => node.leader);
+  /** @param {NodeHealth} node */
+  const describe = (node) => `${node.name} ${node.state.replace("_", " ")}`;
+  const chips = group.map((node) =>
+    html("span", { class: `chip ${node.state}`, title: describe(node) }),
+  );
+  const more = unwell.length > NAMES_SHOWN ? ` and ${unwell.length - NAMES_SHOWN} more` : "";
+  return html(
+    "tr",
+    {},
+    html("td", {}, title),
+    html(
+      "td",
+      { class: "grow" },
+      html("div", { class: "chips" }, ...chips),
+      html(
+        "div",
+        { class: "trouble" },
+        unwell.slice(0, NAMES_SHOWN).map(describe).join(", ") + more,
+      ),
+    ),
+    html("td", { class: "quiet" }, leader ? `${leader.name} leads` : ""),
+    html("td", { class: "number" }, `${group.length - unwell.length} of ${group.length}`),
+  );
+}
+
+/** @param {Timeline} timeline */
+export function refusals(timeline) {
+  const tallies = Object.entries(timeline.refusals).toSorted(([, a], [, b]) => b.count - a.count);
+  if (tallies.length === 0) return empty("Nothing has been refused.");
+  const most = Math.max(...tallies.map(([, tally]) => tally.count));
+  const rows = tallies.map(([reason, tally]) => {
+    const bar = html("div", { class: "bar" });
+    bar.style.width = `${(100 * tally.count) / most}%`;
+    return html(
+      "tr",
+      {},
+      html("td", { title: tally.message }, html("code", {}, reason)),
+      html("td", { class: "grow" }, bar),
+      html("td", { class: "number" }, count(tally.count)),
+      html(
+        "td",
+        {},
+        html("a", { href: `#${tally.latest}`, "aria-label": `Latest ${reason}` }, "Latest"),
+      ),
+    );
+  });
+  return html("table", {}, ...rows);
+}
+
+/** @param {Timeline} timeline */
+export function rewinds({ discarded }) {
+  if (discarded.length === 0) return empty("No block has been rewound.");
+  /** @param {string} tag @param {string[]} cells */
+  const line = (tag, cells) =>
+    html(
+      "tr",
+      {},
+      ...cells.map((cell, index) => html(tag, { class: index > 0 ? "number" : "" }, cell)),
+    );
+  const rows = discarded
+    .slice(-REWINDS_SHOWN)
+    .toReversed()
+    .map((row) => {
+      const at = row.discardedAt ?? 0;
+      return line("td", [
+        clock(at),
+        count(row.number),
+        count(row.transactions),
+        seconds(at - (row.proposedAt ?? at)),
+      ]);
+    });
+  return html("table", {}, line("th", ["Time", "Block", "Transactions", "Work lost"]), ...rows);
+}
