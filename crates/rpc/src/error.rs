@@ -1,5 +1,7 @@
 //! The errors that clients see, with their JSON-RPC codes.
 
+use alloy_primitives::Bytes;
+use alloy_sol_types::{Revert, SolError};
 use jsonrpsee::types::{ErrorObject, ErrorObjectOwned};
 use kestrel_chain::CallError;
 use kestrel_protocol::{Reason, TxHash};
@@ -74,7 +76,12 @@ impl Error {
             Self::InDoubt(hash) => json!(hash),
             Self::Busy(_) => json!({ "reason": "busy" }),
             Self::Call(CallError::Reverted(output)) => json!(output),
-            Self::LegDenied(reason) => json!({ "reason": reason }),
+            // ethers shows no reason for a failed estimate unless it finds revert data.
+            Self::LegDenied(reason) => json!({
+                "reason": reason,
+                "message": format!("execution reverted: {self}"),
+                "data": Bytes::from(Revert::from(self.to_string()).abi_encode()),
+            }),
             _ => return None,
         })
     }

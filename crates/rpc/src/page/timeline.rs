@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use crate::{
     history::Times,
-    live_block::{LiveBlock, Proving},
+    live_block::{BlockStage, LiveBlock},
     shared::Shared,
     tracker::unix_ms,
     view::View,
@@ -43,7 +43,7 @@ impl From<Times> for Stamps {
 struct Row {
     number: u64,
     hash: BlockHash,
-    stage: Proving,
+    stage: BlockStage,
     transactions: usize,
     legs: usize,
     refusals: usize,
