@@ -4,6 +4,7 @@ mod calls;
 mod carrying;
 mod checkpoints;
 mod door;
+mod fuzzing;
 mod gateway;
 mod harness;
 mod probe;

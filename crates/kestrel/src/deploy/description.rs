@@ -54,7 +54,7 @@ impl Host {
             if address == "localhost" { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
         Site {
             host: self.name.clone(),
-            site: self.site.clone().unwrap_or_else(|| "main".into()),
+            site: self.site.as_deref().unwrap_or("main").to_lowercase(),
             listen: self.listen.or(address.parse().ok()).unwrap_or(by_name.into()),
             address,
         }
