@@ -63,9 +63,7 @@ def main() -> None:
             sys.exit(f"the hash of block {block.header.number} differs")
         if block.header.number == Uint(1):
             wrong = dataclasses.replace(block.header, state_root=keccak256(b"wrong"))
-            if not is_rejected(
-                read_genesis(sample), dataclasses.replace(block, header=wrong)
-            ):
+            if not is_rejected(read_genesis(sample), dataclasses.replace(block, header=wrong)):
                 sys.exit("the specification took a wrong state root")
         state_transition(chain, block)
 

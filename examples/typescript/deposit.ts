@@ -1,0 +1,22 @@
+// Claims a deposit that a bank has made for this wallet on Harrowgate.
+
+import { formatEther, isHash, parseEther } from "viem";
+import { GATEWAY, connect, gatewayAbi, untilFinal } from "./kestrel.ts";
+
+const [deposit, coins] = process.argv.slice(2);
+if (!coins || !isHash(deposit)) {
+  console.error("usage: deposit.ts DEPOSIT COINS");
+  process.exit(2);
+}
+
+const wallet = connect();
+const hash = await wallet.writeContract({
+  address: GATEWAY,
+  abi: gatewayAbi,
+  functionName: "claim",
+  args: [deposit, parseEther(coins)],
+});
+console.log(`accepted ${hash}`);
+const block = await untilFinal(wallet, hash);
+const balance = await wallet.getBalance({ address: wallet.account.address });
+console.log(`claimed in block ${block}; the balance is ${formatEther(balance)}`);

@@ -1,0 +1,26 @@
+// Pays a bank on Harrowgate, out of an allocation that it has accepted.
+
+import { type Hex, isHash, keccak256, parseEther, toHex } from "viem";
+import { GATEWAY, connect, gatewayAbi, untilFinal, withdrawalId } from "./kestrel.ts";
+
+const [allocation, recipient, coins, invoice] = process.argv.slice(2);
+if (!invoice || !isHash(allocation)) {
+  console.error("usage: withdraw.ts ALLOCATION RECIPIENT COINS INVOICE");
+  process.exit(2);
+}
+
+const wallet = connect();
+// A reference settles once, so running this again cannot pay the same invoice twice.
+const reference: Hex = keccak256(toHex(invoice));
+const hash = await wallet.writeContract({
+  address: GATEWAY,
+  abi: gatewayAbi,
+  functionName: "withdraw",
+  args: [reference, allocation, recipient],
+  value: parseEther(coins),
+});
+console.log(`accepted ${hash}`);
+const block = await untilFinal(wallet, hash);
+console.log(
+  `withdrawal ${withdrawalId(wallet.account.address, reference)} settled in block ${block}`,
+);

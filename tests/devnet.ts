@@ -1,0 +1,106 @@
+// A small, quick devnet for the tests of one file.
+
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import { type Hex, concat, keccak256, toHex } from "viem";
+
+/** No test measures time. This only ends one that would otherwise hang. */
+export const PATIENCE_MS = 120_000;
+
+const SMALL = {
+  "base-port": "0",
+  ledgers: "1",
+  logs: "1",
+  provers: "4",
+  confirmers: "1",
+  verifiers: "1",
+  banks: "3",
+  wallets: "20",
+  "block-time": "200ms",
+  "proof-latency": "300ms",
+};
+
+interface Cluster {
+  chainId: number;
+  gateway: Hex;
+  token: Hex;
+  rpc: string[];
+  ledger: string[];
+  operatorToken: string;
+  builderToken: string;
+  banks: { name: string; token: string }[];
+  nodes: { name: string; role: string; pid: number }[];
+}
+
+/** The key of a wallet that genesis gives coin and tokens. */
+export const devKey = (index: number) =>
+  keccak256(concat([toHex("kestrel-dev-wallet"), toHex(index, { size: 8 })]));
+
+export async function eventually<T>(
+  what: string,
+  check: () => Promise<T> | T,
+): Promise<NonNullable<T>> {
+  for (const deadline = Date.now() + PATIENCE_MS; Date.now() < deadline; await sleep(50)) {
+    const value = await check();
+    if (value) return value;
+  }
+  throw new Error(`never saw ${what}`);
+}
+
+export const request = (method: string, ...params: unknown[]) => ({
+  jsonrpc: "2.0",
+  id: 1,
+  method,
+  params,
+});
+
+/** Sends text as it is and anything else as JSON, and returns the reply. */
+export async function post(url: string, message: unknown, bearer = "") {
+  const headers = { "content-type": "application/json", authorization: `Bearer ${bearer}` };
+  const body = typeof message === "string" ? message : JSON.stringify(message);
+  return (await fetch(url, { method: "POST", headers, body })).json();
+}
+
+export async function startDevnet(flags: Partial<typeof SMALL> = {}) {
+  const binary = process.env.KESTREL ?? "kestrel";
+  const dir = mkdtempSync(join(tmpdir(), "kestrel-"));
+  const file = join(dir, "cluster.json");
+  const options = Object.entries({ ...SMALL, ...flags, dir }).map(
+    ([name, value]) => `--${name}=${value}`,
+  );
+  // A supervised devnet ends when its input closes, so it cannot outlive this process.
+  const child = spawn(binary, ["devnet", "--supervised", ...options], {
+    stdio: ["pipe", "ignore", "inherit"],
+  });
+  const ended = once(child, "exit");
+  await eventually("cluster.json", () => child.exitCode !== null || existsSync(file));
+  const cluster: Cluster = JSON.parse(readFileSync(file, "utf8"));
+  after(async () => {
+    child.kill("SIGTERM");
+    await ended;
+    rmSync(dir, { recursive: true, maxRetries: 5 });
+  });
+
+  const [url] = cluster.rpc;
+  /** Runs a program that finds this devnet in its environment, and returns its output. */
+  const run = async (program: string, ...args: string[]) => {
+    const env = { ...process.env, KESTREL_CLUSTER: file, ETH_RPC_URL: url };
+    const { stdout } = await promisify(execFile)(program, args, { env, timeout: PATIENCE_MS });
+    return stdout.trim();
+  };
+  const kestrel = (...args: string[]) => run(binary, ...args);
+  const bank = async (name: string, ...args: string[]) =>
+    JSON.parse(await kestrel("bank", "--as", name, "--json", ...args));
+  /** An allocation from bank-01 that bank-02 has accepted. */
+  const allocate = async (coins: string): Promise<Hex> => {
+    const { id } = await bank("bank-01", "allocate", coins, "--to", "bank-02", "--drawer", "any");
+    return (await bank("bank-02", "accept", id)).id;
+  };
+  return { cluster, url, wsUrl: url.replace("http", "ws"), run, kestrel, bank, allocate };
+}

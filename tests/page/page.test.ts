@@ -1,0 +1,115 @@
+// The operator's page, in the order of one bad day. The tests share a devnet and a tab.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { chromium } from "playwright-core";
+import { type Hex, parseEther, toHex } from "viem";
+import { GATEWAY, connect, gatewayAbi, withdrawalId } from "../../examples/typescript/kestrel.ts";
+import { PATIENCE_MS, devKey, eventually, startDevnet } from "../devnet.ts";
+
+const net = await startDevnet({ verifiers: "2" });
+const wallet = connect(net.url, devKey(0));
+const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+after(() => browser.close());
+const page = await browser.newPage();
+page.setDefaultTimeout(PATIENCE_MS);
+const [errors, origins] = [[] as string[], new Set<string>()];
+page.on("pageerror", (error) => errors.push(error.message));
+page.on("console", (message) => message.type() === "error" && errors.push(message.text()));
+page.on("request", (request) => origins.add(new URL(request.url()).origin));
+await page.goto(net.url);
+
+const sees = (id: string, text: string | RegExp) =>
+  page.locator(`#${id}`).filter({ hasText: text }).waitFor();
+const signal = (role: string, name: NodeJS.Signals, most = Infinity) =>
+  net.cluster.nodes
+    .filter((node) => node.role === role)
+    .slice(0, most)
+    .forEach((node) => process.kill(node.pid, name));
+
+async function search(query: string) {
+  await page.getByRole("searchbox").fill(query);
+  await page.keyboard.press("Enter");
+}
+
+let references = 0;
+async function withdraw(allocation: Hex, recipient: string) {
+  const reference = toHex(++references, { size: 32 });
+  const args = [reference, allocation, recipient] as const;
+  const call = { address: GATEWAY, abi: gatewayAbi, functionName: "withdraw", args } as const;
+  const hash = await wallet.writeContract({ ...call, value: parseEther("1.5"), gas: 200_000n });
+  return { hash, id: withdrawalId(wallet.account.address, reference) };
+}
+
+test("an idle chain is running, with every node ready", async () => {
+  await sees("verdict", /Running\s*Waiting for transactions/);
+  await eventually(
+    "every node",
+    async () => (await page.locator(".chip.ready").count()) === net.cluster.nodes.length,
+  );
+  await sees("nodes", "ledger-1 leads");
+});
+
+test("a withdrawal is found by its ID, and followed until it is final", async () => {
+  const allocation = await net.allocate("10");
+  signal("verifier", "SIGSTOP");
+  const { hash, id } = await withdraw(allocation, "bank-02");
+  await sees("pipeline", "Confirming");
+  await sees("verdict", /Stalled\s*Waiting for a verifier of/);
+  await search(` ${id.toUpperCase()} `);
+  await sees("story", /Withdrawal\s*proposed/);
+  await sees("story", `1.5 coins to bank-02, from allocation ${allocation}`);
+  signal("verifier", "SIGCONT");
+  await sees("story", /Withdrawal\s*finalized/);
+  await sees("story", hash);
+  assert.equal(await page.locator(".steps .done").count(), 4);
+  await sees("pipeline", "Final");
+  await page.locator("#latency circle.p99").waitFor();
+});
+
+test("a refusal is counted and explained, and a sender's text stays text", async () => {
+  const markup = `<img src=x onerror=alert(1)><b>"&amp;`;
+  const { id } = await withdraw(toHex(7, { size: 32 }), markup);
+  await page.getByRole("link", { name: "Latest allocation_missing" }).click();
+  await sees("story", /refused.*allocation_missing/);
+  await sees("story", markup);
+  assert.equal(await page.locator("#story img, #story b").count(), 0);
+
+  await search(markup);
+  await sees("story", `${markup}Close`);
+  await search(id);
+  await sees("story", /Withdrawal\s*refused/);
+  await search(toHex(1, { size: 32 }));
+  await sees("story", "The log has no transaction");
+  await page.getByRole("link", { name: "Close" }).click();
+  await page.locator("#story").waitFor({ state: "hidden" });
+});
+
+test("a freeze rewinds the block that was in flight", async () => {
+  const allocation = await net.allocate("10");
+  signal("verifier", "SIGSTOP");
+  await withdraw(allocation, "bank-02");
+  await sees("pipeline", "Confirming");
+  await net.kestrel("operator", "freeze", "bank-01");
+  await sees("rewinds", "Work lost");
+  signal("verifier", "SIGCONT");
+  await sees("refusals", "bank_frozen");
+});
+
+test("a dead node is named, and the chain runs on", async () => {
+  signal("prover", "SIGKILL", 1);
+  await sees("nodes", /prover-0*1 down/);
+  await sees("verdict", "Running");
+});
+
+test("it fits a phone, loads nothing from outside, and logs no error", async () => {
+  await page.setViewportSize({ width: 390, height: 800 });
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  assert.deepEqual([...origins], [net.url]);
+  assert.deepEqual(errors, []);
+});
+
+test("when its node dies, it says that it is out of date", async () => {
+  signal("rpc", "SIGKILL");
+  await sees("verdict", /No answer.*out of date/);
+});
