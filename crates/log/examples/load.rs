@@ -19,6 +19,10 @@ use kestrel_protocol::{
 };
 use tokio::time::{Instant, sleep_until};
 
+/// As in the `kestrel` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const BATCH: u64 = 250;
 const OPEN_BATCHES: usize = 400;
 const LIMIT: Duration = Duration::from_secs(60);
