@@ -46,8 +46,13 @@ Three things were fixed.
   showed nothing about losing a height. It now freezes that builder for a while. The handover costs one proof,
   since rivals will not use its blocks.
 
-Two things are known and not fixed.
+Five runs of 300 s with `--random-faults` (seeds 1 to 5, 150 transactions a second) also passed, as did one that
+took away a majority or all of each role in turn.
 
+Three things are known and not fixed.
+
+- With seed 5 and 15 s proofs, four blocks in a row got one prover each, just after two builders had been away. One
+  of those provers was then cut off, and the head stood still for 13 s. A block never gets its second prover later.
 - After the outage the backlog went into ten blocks at once, each proved twice, and no prover was free for the
   next 10 s. The rule for second copies assumes that proofs end evenly.
 - While the log's replies are lost, an rpc node's four appends in flight wait for them, and new sends queue behind.
