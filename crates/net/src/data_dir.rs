@@ -14,6 +14,8 @@ use crate::{
 };
 
 const VERSION: u32 = 1;
+const DAMAGED: &str =
+    "is damaged; move the data folder aside, and the node will copy what it needs";
 
 #[derive(Serialize, Deserialize)]
 struct Stamp {
@@ -42,7 +44,11 @@ pub(crate) fn claim(
         let stamp = Stamp { version: VERSION, name: name.into(), role, genesis };
         files::write_json(&stamp_path, &stamp, Access::Everyone)?;
     }
-    let stamp: Stamp = files::read_versioned(&stamp_path, VERSION)?;
+    let stamp: Stamp =
+        files::read_versioned(&stamp_path, VERSION).map_err(|error| match error {
+            SetupError::File { .. } => SetupError::file(&stamp_path, DAMAGED),
+            other => other,
+        })?;
     if stamp.genesis != genesis {
         let (found, expected) = (stamp.genesis.to_string(), genesis.to_string());
         return Err(SetupError::OtherChain { path: path.into(), found, expected });

@@ -5,7 +5,13 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
-use axum::{Router, extract::Request as HttpRequest, http::StatusCode};
+use axum::{
+    Json, Router,
+    body::{Body, HttpBody, to_bytes},
+    extract::Request as HttpRequest,
+    http::StatusCode,
+    response::{IntoResponse, Response},
+};
 use futures::future::join_all;
 use jsonrpsee::{
     BatchResponseBuilder, MethodResponse, Methods,
@@ -74,8 +80,28 @@ pub fn router(
         // WebSockets close when the last copy of this is dropped, with the router.
         let _running = running;
         let response = builder.build(methods, stop).call(request).await;
-        response.map_err(|_| StatusCode::BAD_REQUEST)
+        let response = response.map_err(|_| StatusCode::BAD_REQUEST)?.map(Body::new);
+        recode_long_batch(response, limits).await
     })
+}
+
+/// Gives jsonrpsee's own refusal of a long batch our code. No other -32010 has a null ID.
+async fn recode_long_batch(response: Response, limits: Limits) -> Result<Response, StatusCode> {
+    const REFUSAL: &[u8] = br#"{"jsonrpc":"2.0","id":null,"error":{"code":-32010,"#;
+    if response.body().size_hint().exact().is_none_or(|bytes| bytes > SMALL_REPLY_BYTES as u64) {
+        return Ok(response);
+    }
+    let (head, body) = response.into_parts();
+    let body =
+        to_bytes(body, SMALL_REPLY_BYTES).await.or(Err(StatusCode::INTERNAL_SERVER_ERROR))?;
+    Ok(match body.starts_with(REFUSAL) {
+        true => Json(batch_too_long(limits).as_json()).into_response(),
+        false => Response::from_parts(head, body.into()),
+    })
+}
+
+fn batch_too_long(limits: Limits) -> MethodResponse {
+    over_limit(Id::Null, format!("a batch may hold {} calls", limits.batch_calls))
 }
 
 /// Subscription IDs as hex strings, which is what Ethereum clients expect.
@@ -138,9 +164,8 @@ where
             batch.iter().flatten().any(|call| call.method_name() == this.rules.losable);
         async move {
             let (calls, spent_bytes) = (batch.len(), AtomicUsize::new(0));
-            let most = this.rules.limits.batch_calls;
-            if calls > most as usize {
-                return over_limit(Id::Null, format!("a batch may hold {most} calls"));
+            if calls > this.rules.limits.batch_calls as usize {
+                return batch_too_long(this.rules.limits);
             }
             let answers = batch.into_iter().map(|entry| this.answer(entry, &spent_bytes));
             let mut replies = BatchResponseBuilder::new_with_limit(usize::MAX);
