@@ -7,7 +7,7 @@ import { type Hex, parseEther, toHex } from "viem";
 import { GATEWAY, connect, gatewayAbi, withdrawalId } from "../../examples/typescript/kestrel.ts";
 import { PATIENCE_MS, devKey, eventually, startDevnet } from "../devnet.ts";
 
-const net = await startDevnet({ verifiers: "2" });
+const net = await startDevnet({ verifiers: "2", "block-time": "50ms", "proof-latency": "100ms" });
 const wallet = connect(net.url, devKey(0));
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
 after(() => browser.close());
@@ -94,6 +94,22 @@ test("a freeze rewinds the block that was in flight", async () => {
   await sees("rewinds", "Work lost");
   signal("verifier", "SIGCONT");
   await sees("refusals", "bank_frozen");
+});
+
+test("a withdrawal is still found once its block has left memory", async () => {
+  await net.kestrel("operator", "unfreeze", "bank-01");
+  const { hash, id } = await withdraw(await net.allocate("10"), "bank-02");
+  const { blockNumber } = await wallet.waitForTransactionReceipt({ hash });
+  const { address } = wallet.account;
+  await eventually("its state go", async () => {
+    await wallet.sendTransaction({ to: address });
+    return wallet.getBalance({ address, blockNumber: blockNumber + 1n }).then(
+      () => false,
+      ({ details }) => /state/.test(details),
+    );
+  });
+  await search(id);
+  await sees("story", RegExp(`finalized.*Time not kept.*${hash}`));
 });
 
 test("a dead node is named, and the chain runs on", async () => {
