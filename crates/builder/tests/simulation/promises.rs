@@ -6,7 +6,7 @@ use std::sync::Arc;
 use alloy_primitives::{Address, B256, U256};
 use kestrel_builder::Request;
 use kestrel_chain::{Block, Chain, Event, StateView, Step, derive};
-use kestrel_ledger::rules::{Ledger, State, read_settlement};
+use kestrel_ledger::rules::{Ledger, State};
 use kestrel_log::Log;
 use kestrel_protocol::genesis::TOTAL_SUPPLY;
 use kestrel_protocol::ledger::{Hold, HoldAnswer, Verdict};
@@ -180,7 +180,8 @@ impl Promises {
 
         for leg in &legs {
             assert!(self.settled.insert(leg.id), "P1: a leg settled twice");
-            let settled_in = read_settlement(leg.id, &ledger.tables).map(|s| s.block_number);
+            let settled_in =
+                ledger.machine.settlement(leg.id, &ledger.tables).map(|s| s.block_number);
             assert_eq!(settled_in, Some(header.number), "P1: a leg did not settle with its block");
             if leg.kind == LegKind::Withdrawal {
                 let state = before.allocation(leg.allocation, &ledger.tables).map(|a| a.state());

@@ -273,11 +273,9 @@ impl World {
                     break;
                 }
             },
-            Some(Process::Verifier(chain, verifier)) => {
-                if chain.has_work() {
-                    events = advance_fully(chain);
-                    verifier.learn(chain);
-                }
+            Some(Process::Verifier(chain, verifier)) if chain.has_work() => {
+                events = advance_fully(chain);
+                verifier.learn(chain);
             }
             Some(Process::Observer(chain)) => {
                 events = advance_fully(chain);
