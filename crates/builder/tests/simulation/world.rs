@@ -294,7 +294,7 @@ impl World {
                     notes.push(Note::Proof { block: header.hash(), proof });
                 }
             }
-            None => {}
+            Some(Process::Verifier(..)) | None => {}
         }
         for event in events {
             if let Event::Finalized(block) = event {
