@@ -27,7 +27,7 @@ ROOT = Path(__file__).resolve().parents[3]
 def devnet_flags(args: argparse.Namespace) -> list[str]:
     return (
         f"--ledgers {args.replicas} --logs {args.replicas} --builders 2 --provers 4 --rpcs 2"
-        f" --confirmers 2 --verifiers 2 --banks {BANKS} --wallets {WALLETS}"
+        f" --confirmers 2 --verifiers 2 --banks {BANKS + 1} --wallets {WALLETS}"
         f" --block-time 400ms --proof-latency 300ms..1s --hold-time {args.hold}s"
     ).split()
 
@@ -37,6 +37,7 @@ async def play(args: argparse.Namespace, devnet: Devnet, recorder: Recorder) -> 
     rng = random.Random(args.seed)
     stage = scenarios.Stage(devnet, nemesis, recorder, rng, args.seconds, args.hold)
     session = Session(recorder, args.seed, args.hold)
+    session.world.bulky_share = args.bulky
 
     async def faults() -> None:
         for name in args.scenarios:
@@ -91,6 +92,7 @@ def arguments() -> argparse.Namespace:
     run = commands.add_parser("run", help="start a devnet, record it under faults, and check")
     run.add_argument("scenarios", nargs="+", choices=scenarios.SCENARIOS)
     run.add_argument("--replicas", type=int, default=3, help="of the ledger and of the log")
+    run.add_argument("--bulky", type=float, default=0, help="share of payments with 100 kB of data")
     run.add_argument("--dir", type=Path, help="a new folder to keep (default: kept on failure)")
     run.add_argument("--doctor", action="store_true", help="also show that each check can fail")
     record = commands.add_parser(

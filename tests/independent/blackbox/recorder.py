@@ -86,7 +86,8 @@ class Recorder:
             call["lost"] = "cancelled"
             raise
         finally:
-            self.write("call", **call)
+            # A transaction's terms are in its own line.
+            self.write("call", **call | ({"params": [tags["hash"]]} if "hash" in tags else {}))
         return call
 
     async def settle(
@@ -113,7 +114,7 @@ class Recorder:
     async def bulk(
         self, url: str, method: str, params: list[list[Json]], party: str | None = None
     ) -> list[Json]:
-        """Many reads at one node, in batches. The caller records the results."""
+        """Many calls at one node, in batches. The caller records the results."""
         results: list[Json] = []
         deadline = now() + PATIENCE_S
         while rest := params[len(results) : len(results) + 200]:
@@ -122,12 +123,15 @@ class Recorder:
                 for i, p in enumerate(rest)
             ]
             try:
-                replies = await self.post(url, party, body, 30)
-                results += [r["result"] for r in sorted(replies, key=lambda r: r["id"])]
-            except (*TRANSPORT_ERRORS, KeyError) as error:
-                if now() > deadline:
-                    last = await self.call(method, *rest[0], party=party, url=url)
-                    raise StallError(f"{method} at {url}: {error!r}; {last}") from error
+                replies = sorted(await self.post(url, party, body, 30), key=lambda r: r["id"])
+                trouble = next((reply for reply in replies if "result" not in reply), None)
+            except TRANSPORT_ERRORS as error:
+                trouble = repr(error)
+            if trouble is None:
+                results += [reply["result"] for reply in replies]
+            elif now() > deadline:
+                raise StallError(f"{method} at {url}: {trouble}")
+            else:
                 await asyncio.sleep(0.5)
         return results
 

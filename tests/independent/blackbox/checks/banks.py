@@ -55,6 +55,21 @@ def commands_apply_once(record: Record) -> Findings:
         yield f"revocations and statements disagree on {id_}"
 
 
+def allocations_are_never_lost(record: Record) -> Findings:
+    """An allocation is never missing to its own parties, and ends as its statement says."""
+    creations = [c for c in record.applied if c["method"] == "harrowgate_createAllocation"]
+    created = {call["result"]["id"]: call for call in creations}
+    for call in record.lines["call"]:
+        if reason_of(call) == "allocation_missing":
+            creation = created[call["params"][0]["id"]]
+            if call["party"] == "operator" or concerns(call["party"], creation["result"]):
+                yield f"it was created at {creation['t']}: {call}"
+    listed = {a["id"]: (a["state"], a["amount"]) for a in record.harrowgate["allocations"]}
+    for id_ in created:
+        if any(listed.get(id_) != (u["state"], u["remaining"]) for u in record.stories[id_][-1:]):
+            yield f"{id_} is listed as {listed.get(id_)} after {record.stories[id_][-1]}"
+
+
 def linearize(states: list[Hashable], reads: list[tuple[Json, Hashable]]) -> Findings:
     """Gives each read the earliest state that fits, and is no older than a finished read's."""
     places = defaultdict(list)

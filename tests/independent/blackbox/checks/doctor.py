@@ -82,6 +82,7 @@ def lies_about_banks(record: Record) -> Iterator[Lie]:
     yield banks.commands_are_idempotent, next(r for r in repeats if len(r) > 1)[1], "result", {}
     yield banks.commands_apply_once, record.harrowgate["updates"], bank, statement + statement[:1]
     yield banks.commands_apply_once, record.harrowgate["updates"], bank, statement[1:]
+    yield banks.allocations_are_never_lost, record.harrowgate, "allocations", []
     acceptance = record.answered("harrowgate_acceptAllocation")[0]
     ended = {c["result"]["id"]: c["t"] for c in record.answered("harrowgate_revokeAllocation")}
     reads = record.answered("harrowgate_getAllocation")

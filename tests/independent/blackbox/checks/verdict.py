@@ -45,6 +45,7 @@ CHECKS: list[Check] = [
     cash.legs_keep_to_their_terms,
     banks.commands_are_idempotent,
     banks.commands_apply_once,
+    banks.allocations_are_never_lost,
     banks.allocations_are_linearizable,
     banks.balances_are_linearizable,
     banks.heads_are_linearizable,

@@ -30,7 +30,9 @@ class Nemesis:
         while True:
             for node in self.devnet.nodes:
                 if node.should_run and not node.is_alive():
-                    what = "damage detected" if node.damaged else "crash"
+                    # A panic means that the node ran on bad data without noticing.
+                    noticed = node.damaged and "RUST_BACKTRACE" not in node.last_words()
+                    what = "damage detected" if noticed else "crash"
                     self.note(what=what, node=node.name, log=node.last_words())
                     if node.damaged:
                         node.wipe()

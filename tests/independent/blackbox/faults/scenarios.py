@@ -1,6 +1,7 @@
 """Outages that stop the chain on purpose. Each ends with every node running again."""
 
 import asyncio
+import os
 import random
 import signal
 from collections.abc import Awaitable, Callable
@@ -120,6 +121,29 @@ async def participant_down(stage: Stage) -> None:
     await start(verifiers)
 
 
+async def old_journal(stage: Stage) -> None:
+    """Cuts short a ledger's journal that has a newer one after it, which is no torn last write."""
+    node, recorder = stage.devnet.of_role("ledger")[0], stage.recorder
+    # The last bank is not in the record, and deals only with itself.
+    bank, url = recorder.cluster["banks"][-1]["name"], recorder.cluster["ledger"][0]
+    terms = {"recipient": bank, "amount": "0x1", "drawer": "any"}
+    for _ in range(200):
+        if len(journals := sorted(node.data.rglob("*.jnl"))) > 1:
+            break
+        filler = [[terms | {"commandId": stage.random.randbytes(60).hex()}] for _ in range(4000)]
+        await recorder.bulk(url, "harrowgate_createAllocation", filler, bank)
+    else:
+        raise StallError("the ledger never kept two journals, so this scenario tests nothing")
+    await asyncio.sleep(2)
+    await node.kill()
+    os.truncate(journals[0], journals[0].stat().st_size // 3)
+    node.damaged = True
+    stage.note("old journal truncated")
+    node.start()
+    await node.ready()
+    await stage.head_moves()
+
+
 async def outages(stage: Stage) -> None:
     for scenario in (provers_down, harrowgate_away, participant_down):
         await scenario(stage)
@@ -166,4 +190,5 @@ SCENARIOS: dict[str, Callable[[Stage], Awaitable[None]]] = {
     "provers-down": provers_down,
     "participant-down": participant_down,
     "outages": outages,
+    "old-journal": old_journal,
 }

@@ -77,11 +77,19 @@ async def harrowgate_books(world: World, url: str, first: Json, head: int) -> Js
         while page := (await read("getUpdates", [{"bank": bank, "after": after}]))[0]["updates"]:
             statement += page
             after = page[-1]["seq"]
+    allocations: list[Json] = []
+    for bank in world.banks:
+        query: Json = {"bank": bank, "role": "owner", "limit": hex(1000)}
+        while query.get("cursor", True):
+            [listed] = await read("listAllocations", [query])
+            allocations += listed["allocations"]
+            query["cursor"] = listed["cursor"]
     ids = sorted({g["id"] for tx in world.signed for g in tx["legs"] if g["kind"] == "withdrawal"})
     withdrawals = await read("getWithdrawal", [{"id": id_} for id_ in ids])
     numbers = range(first["head"] + 1, head + 1)
     commits = await read("getCommit", [{"number": hex(n)} for n in numbers])
     return {
+        "allocations": allocations,
         "commits": commits,
         "updates": updates,
         "withdrawals": dict(zip(ids, withdrawals, strict=True)),

@@ -11,6 +11,7 @@ from blackbox.recorder import Json, StallError, now
 
 WALLETS = 64
 PRICE = 10**9
+BULKY_BYTES = 100_000
 
 
 @dataclass
@@ -35,7 +36,7 @@ class Wallet:
         tx: Json = {
             "chainId": world.recorder.cluster["chainId"],
             "nonce": nonce,
-            "gas": 150_000 + 100_000 * len(intent.legs),
+            "gas": 150_000 + 100_000 * len(intent.legs) + 40 * len(intent.data),
             "value": intent.value,
             "data": intent.data,
         }
@@ -147,7 +148,8 @@ class Wallet:
             return self.withdraw(self.pick_allocation())
         if world.chance(0.12):
             return self.forward()
-        return Intent(world.random.choice(peers), world.random.randint(1, UNIT))
+        data = world.random.randbytes(BULKY_BYTES if world.chance(world.bulky_share) else 0)
+        return Intent(world.random.choice(peers), world.random.randint(1, UNIT), data)
 
     async def step(self, peers: list[str]) -> None:
         world = self.world

@@ -15,6 +15,8 @@ class World:
     banks: list[str]
     # Makes command IDs and references new, when a cluster is recorded twice.
     run: str
+    # Payments that carry much data, so that the Raft log is compacted within a run.
+    bulky_share: float = 0
     forwarder: str = ""
     # Large, accepted and never edited.
     steady: list[Json] = field(default_factory=list)

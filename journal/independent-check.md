@@ -1,0 +1,35 @@
+# What the independent check found, and what it first missed
+
+The check knows only the documents and the public interfaces. All figures here are measured, on one busy machine.
+
+## Thirty clean runs hid a data loss
+
+About thirty runs of random faults passed, with flipped bits and truncated files among them. The nodes' logs showed why
+that proved little: no run had written enough to compact a Raft log or copy a replica's tables. So payments were given
+100 kB of data each (`--bulky`), and one of the first two such runs left an rpc node with no blocks from 99 to 187.
+
+The cause is in recovery. The table store takes an unreadable record in *any* journal for a torn last write, drops the
+rest of that journal, and goes on with the next. Small runs have one journal, where that is right. With two, rows vanish
+from the middle while the newest checkpoint is intact.
+
+| On a ledger with 155,000 allocations and two journals | Result |
+| --- | --- |
+| The older journal cut to a third | Ready, and 20 of 31 sampled allocations missing |
+| One bit flipped just before a row's key, 6 tries | 5 times ready, with 27 of 31 missing |
+| One bit flipped at random in its first half, 8 tries | 6 stops, 1 harmless, 1 ready with 26 of 31 missing |
+
+The lesson: a disk fault test is only as good as the variety of files on the disk. `old-journal` makes this case on purpose.
+
+## Wrong guesses in the check itself
+
+- "A damaged node that stops has found the damage." The first `old-journal` run passed, because the ledger had started on
+  its bad tables and then panicked. A panic now counts as a violation.
+- "Doctoring an old submission tests P5." Its height is taken, so it need never reach the check of its legs, and no
+  outsider can get a proof before its block commits. So a run ends by winding Harrowgate back to an early disk.
+- "Checking replies is enough." An allocation that wrongly reads as missing gives an error, which no check looked at.
+
+## No stopwatch
+
+The bound on a bank's wait is checked on the ledger's own stamps: a wait is too long if the ledger stamped other work well
+after the deadline and well before the wait ended. So the check passes on two shared cores, and an outage of Harrowgate
+needs no special case.
