@@ -58,7 +58,7 @@ CHECKS: list[Check] = [
 def describe(record: Record) -> None:
     """Says what the run covered, since a record in which nothing happened passes every check."""
     statuses = [status for status in record.kestrel["statuses"].values() if status]
-    commits = record.harrowgate["commits"]
+    commits = [commit for commit in record.harrowgate["commits"] if commit]
     print(
         f"{len(record.lines['call'])} calls, {len(record.applied)} commands applied,"
         f" {len(commits)} blocks, {sum(len(commit['legs']) for commit in commits)} legs"
@@ -72,6 +72,14 @@ def describe(record: Record) -> None:
         print(f"{title}:", ", ".join(f"{n} {word}" for word, n in Counter(words).most_common()))
 
 
+def findings_of(check: Check, record: Record) -> list[str]:
+    """Books with holes can break a check. That fails it, and the others still have their say."""
+    try:
+        return list(check(record))
+    except (LookupError, TypeError) as error:
+        return [f"the record lacks something that must be there: {error!r}"]
+
+
 def report(path: Path) -> bool:
     record = Record(load(path))
     closed = len(record.closing) == 2
@@ -79,7 +87,7 @@ def report(path: Path) -> bool:
         describe(record)
     failed = 0
     for check in CHECKS if closed else [the_cluster_recovers]:
-        if findings := list(check(record)):
+        if findings := findings_of(check, record):
             failed += 1
             print(f"VIOLATED {check.__name__}, {len(findings)} times:")
             for finding in findings[:3]:
