@@ -15,7 +15,7 @@ use kestrel_protocol::ledger::{CommitBatch, Rejection, Verdict};
 use kestrel_protocol::log::Note;
 use kestrel_protocol::{Params, Position};
 
-pub use io::{Conduct, Peers, Reply, Request, Settings, WaitingFor};
+pub use io::{Conduct, Peers, Place, Reply, Request, Settings, WaitingFor};
 
 use commit::Committer;
 use holds::Holds;

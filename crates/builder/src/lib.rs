@@ -22,7 +22,7 @@ mod node;
 mod prover;
 mod verifier;
 
-pub use builder::{Builder, Conduct, Peers, Reply, Request, Settings, WaitingFor};
+pub use builder::{Builder, Conduct, Peers, Place, Reply, Request, Settings, WaitingFor};
 pub use node::{run_builder, run_builder_with, run_prover, run_verifier};
 pub use prover::{ProofSystem, Prover, StandIn};
 pub use verifier::Verifier;

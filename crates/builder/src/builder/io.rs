@@ -18,10 +18,16 @@ pub struct Settings {
 #[derive(Clone, Debug, Default)]
 pub struct Peers {
     pub builders: Vec<String>,
-    /// Each prover's machine.
-    pub provers: BTreeMap<String, String>,
+    pub provers: BTreeMap<String, Place>,
     /// Each verifier's participant.
     pub verifiers: BTreeMap<String, String>,
+}
+
+/// Where a prover runs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Place {
+    pub site: String,
+    pub machine: String,
 }
 
 /// Whether a builder works with the others. Only tests and benchmarks make one compete.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use kestrel_protocol::proving::{Cancel, Prove, Proving};
 use kestrel_protocol::{BlockHash, BlockHeader, Params, Proof};
 
-use super::Request;
+use super::{Place, Request};
 
 /// How often the first-ranked builder asks a working prover whether it is alive, or done.
 const WATCH_MS: u64 = 250;
@@ -24,7 +24,7 @@ const MAX_CLOSED: usize = 512;
 
 #[derive(Default)]
 struct Slot {
-    machine: String,
+    place: Place,
     job: Option<Job>,
     is_asked: bool,
     rests_until_ms: u64,
@@ -82,10 +82,10 @@ impl Provers {
         }
     }
 
-    pub fn set_provers(&mut self, machines: &BTreeMap<String, String>) {
-        self.slots.retain(|name, _| machines.contains_key(name));
-        for (name, machine) in machines {
-            self.slots.entry(name.clone()).or_default().machine.clone_from(machine);
+    pub fn set_provers(&mut self, places: &BTreeMap<String, Place>) {
+        self.slots.retain(|name, _| places.contains_key(name));
+        for (name, place) in places {
+            self.slots.entry(name.clone()).or_default().place.clone_from(place);
         }
     }
 
@@ -102,7 +102,7 @@ impl Provers {
         free > self.steady_blocks
     }
 
-    /// Gives a block to up to `copies` provers on different machines. A copy beyond the first is
+    /// Gives a block to up to `copies` provers as far apart as can be. A copy beyond the first is
     /// ordered only while every later block would still find a prover free.
     pub fn order(
         &mut self,
@@ -111,27 +111,28 @@ impl Provers {
         copies: usize,
         out: &mut Vec<Request>,
     ) {
-        let mut machines = Vec::new();
+        let mut places = Vec::new();
         for copy in 0..copies {
             if copy > 0 && !self.can_spare_a_copy(now_ms) {
                 break;
             }
-            let Some(name) = self.pick(now_ms, header.hash(), &machines) else { break };
+            let Some(name) = self.pick(now_ms, header.hash(), &places) else { break };
             let slot = self.slots.get_mut(&name).expect("it was just picked");
-            machines.push(slot.machine.clone());
+            places.push(slot.place.clone());
             out.push(slot.ask(&name, now_ms, header));
         }
     }
 
-    /// The best free prover: one that has not failed lately, on another machine than `avoid`, and
-    /// then the first from a place in the ring that the block's hash sets.
-    fn pick(&self, now_ms: u64, block: BlockHash, avoid: &[String]) -> Option<String> {
+    /// The best free prover: one that has not failed lately, at another site than `avoid` or at
+    /// least on another machine, and then the first from a place in the ring that the block's hash sets.
+    fn pick(&self, now_ms: u64, block: BlockHash, avoid: &[Place]) -> Option<String> {
         let count = self.slots.len();
         let turn = usize::from(u16::from_be_bytes([block[0], block[1]]));
         let free = self.slots.iter().enumerate().filter(|(_, (_, slot))| slot.is_free(now_ms));
         let best = free.min_by_key(|(place, (_, slot))| {
             let suspicion = slot.suspect_until_ms.saturating_sub(now_ms);
-            (suspicion, avoid.contains(&slot.machine), (place + turn) % count)
+            let shares_site = avoid.iter().any(|other| other.site == slot.place.site);
+            (suspicion, avoid.contains(&slot.place), shares_site, (place + turn) % count)
         });
         best.map(|(_, (name, _))| name.clone())
     }
@@ -228,5 +229,28 @@ impl Provers {
     fn close(&mut self, block: BlockHash, why: Closed) {
         self.closed.truncate(MAX_CLOSED - 1);
         self.closed.push_front((block, why));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_consensus::Header;
+
+    use super::*;
+
+    #[test]
+    fn the_two_provers_of_a_block_are_at_different_sites() {
+        let place =
+            |i: u32| Place { site: format!("site-{}", i / 12), machine: format!("{}", i / 3) };
+        let places = (0..24).map(|i| (format!("prover-{i:02}"), place(i))).collect();
+        for number in 0..50 {
+            let (mut provers, mut orders) =
+                (Provers::new(&kestrel_chain::testing::params()), vec![]);
+            provers.set_provers(&places);
+            provers.order(0, &Header { number, ..Header::default() }.into(), 2, &mut orders);
+            let working = provers.slots.values().filter(|slot| slot.job.is_some());
+            let sites: Vec<_> = working.map(|slot| slot.place.site.as_str()).collect();
+            assert_eq!(sites, ["site-0", "site-1"]);
+        }
     }
 }

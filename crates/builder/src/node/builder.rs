@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use kestrel_chain::follower::{self, Checkpoints, Follower, Input, Inputs, Options};
 use kestrel_chain::{Event, Mode, Step};
-use kestrel_net::{Node, Topology};
+use kestrel_net::{Node, NodeInfo, Topology};
 use kestrel_protocol::Role;
 use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
 use super::{calls, on_own_thread};
-use crate::{Builder, Conduct, Peers, Reply, Settings};
+use crate::{Builder, Conduct, Peers, Place, Reply, Settings};
 
 /// How often the machine is stepped with no input, for its staggers and retries.
 const TICK: Duration = Duration::from_millis(20);
@@ -141,9 +141,10 @@ impl Driver {
 
 fn peers(topology: &Topology) -> Peers {
     let verifiers = topology.of_role(Role::Verifier);
+    let place = |node: &NodeInfo| Place { site: node.site.clone(), machine: node.host.clone() };
     Peers {
         builders: topology.of_role(Role::Builder).map(|node| node.name.clone()).collect(),
-        provers: topology.of_role(Role::Prover).map(|n| (n.name.clone(), n.host.clone())).collect(),
+        provers: topology.of_role(Role::Prover).map(|n| (n.name.clone(), place(n))).collect(),
         verifiers: verifiers
             .filter_map(|n| Some((n.name.clone(), n.participant.clone()?)))
             .collect(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use alloy_primitives::{Keccak256, U256, keccak256};
 use kestrel_builder::{
-    Builder, Conduct, Peers, Prover, Reply, Request, Settings, StandIn, Verifier,
+    Builder, Conduct, Peers, Place, Prover, Reply, Request, Settings, StandIn, Verifier,
 };
 use kestrel_chain::{Chain, Event, Mode, testing};
 use kestrel_ledger::rules::{self, Ledger};
@@ -123,7 +123,12 @@ impl World {
         let peers = Peers {
             builders: (0..shape.builders).map(|n| format!("builder-{n}")).collect(),
             provers: (0..shape.provers)
-                .map(|n| (format!("prover-{n}"), (n % 3).to_string()))
+                .map(|n| {
+                    (
+                        format!("prover-{n}"),
+                        Place { machine: (n % 3).to_string(), ..Place::default() },
+                    )
+                })
                 .collect(),
             verifiers: verifiers
                 .map(|(p, n)| (format!("verifier-{p}-{n}"), p.to_string()))
