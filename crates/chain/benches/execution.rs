@@ -66,7 +66,7 @@ impl Wallets {
 fn execute(draft: &mut Draft, log: &Log) -> (Duration, Duration) {
     let (mut first, mut again) = (Duration::ZERO, Duration::ZERO);
     let push = |draft: &mut Draft, steps: &[Step]| {
-        steps.iter().for_each(|step| draft.push(step, &Denials::default()).unwrap());
+        draft.push_all(&Vec::from_iter(steps), &Denials::default()).unwrap();
     };
     for steps in log.from(draft.end()).chunks(REWIND_EVERY) {
         let started = Instant::now();

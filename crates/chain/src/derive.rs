@@ -47,17 +47,16 @@ pub fn derive<'a>(
     let denials = manifest.denials.iter().cloned().collect();
 
     let mut draft = Draft::new(params, parent);
-    let mut steps = steps.into_iter();
-    let mut after_cut = false;
-    while draft.end() < manifest.end {
-        let step = steps.next().ok_or(DeriveError::MissingSteps { reached: draft.end() })?;
-        draft.push(step, &denials).map_err(|_| DeriveError::Overfull { full_at: draft.end() })?;
-        after_cut = matches!(step, Step::Cut { .. });
+    let count = manifest.end.0.saturating_sub(draft.end().0);
+    let steps: Vec<_> = steps.into_iter().take(count as usize).collect();
+    draft.push_all(&steps, &denials).map_err(|_| DeriveError::Overfull { full_at: draft.end() })?;
+    if draft.end() < manifest.end {
+        return Err(DeriveError::MissingSteps { reached: draft.end() });
     }
     if !draft.has_work_before(manifest.end) {
         return Err(DeriveError::Empty);
     }
-    if !after_cut && !draft.is_full() {
+    if !matches!(steps.last(), Some(Step::Cut { .. })) && !draft.is_full() {
         return Err(DeriveError::NotAtCut);
     }
     if draft.denials() != manifest.denials {

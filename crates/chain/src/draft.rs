@@ -7,10 +7,16 @@ use std::sync::Arc;
 
 use alloy_primitives::Address;
 use kestrel_protocol::{Denial, Params, Position, TxLegs};
+use rayon::prelude::*;
 
 use crate::carried::{Carried, Edit};
 use crate::overlay::Overlay;
-use crate::{AccountView, Block, Denials, Pending, Receipt, Refusal, Step, Tx};
+use crate::{AccountView, Block, Denials, Pending, Receipt, Refusal, Step, Tx, read_ahead};
+
+/// Transactions whose state one thread reads ahead.
+const READS_AT_ONCE: usize = 256;
+/// The most steps to read ahead, so that it is still cached when they execute.
+const STEPS_AHEAD: usize = 2048;
 
 /// The draft took nothing more. Its block must end at [`Draft::end`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,6 +38,8 @@ pub struct Draft {
     tally: Tally,
     /// One for each transaction and cut pushed.
     marks: Vec<Mark>,
+    /// The state that steps before this position need has been read. A rewind keeps it.
+    read_to: Position,
 }
 
 /// A draft's scalars, which a rewind restores by copying.
@@ -73,9 +81,30 @@ impl Draft {
             denials: Vec::new(),
             tally: Tally { end: parent.manifest.end, ..Tally::default() },
             marks: Vec::new(),
+            read_to: parent.manifest.end,
             params,
             parent,
         }
+    }
+
+    /// The same as a [`Draft::push`] for each of `steps`, but faster.
+    pub fn push_all(&mut self, steps: &[&Step], denials: &Denials) -> Result<(), Full> {
+        steps.chunks(STEPS_AHEAD).try_for_each(|steps| {
+            self.read_ahead(steps);
+            steps.iter().try_for_each(|step| self.push(step, denials))
+        })
+    }
+
+    fn read_ahead(&mut self, steps: &[&Step]) {
+        let unread = steps.iter().filter_map(|step| match step {
+            Step::Tx(tx) if tx.position >= self.read_to => Some(&**tx),
+            _ => None,
+        });
+        let unread: Vec<_> = unread.collect();
+        self.read_to = self.read_to.max(Position(self.end().0 + steps.len() as u64));
+        let state = &self.parent.state;
+        let reads = unread.par_chunks(READS_AT_ONCE).map(|txs| read_ahead::read(state, txs));
+        reads.collect::<Vec<_>>().into_iter().for_each(|reads| self.state.warm(reads));
     }
 
     /// Executes the record at [`Draft::end`]. Legs are assumed held unless `denials` says otherwise.

@@ -32,6 +32,7 @@ pub mod follower;
 mod genesis;
 mod legs;
 mod overlay;
+mod read_ahead;
 mod standing;
 #[cfg(feature = "test-utils")]
 pub mod testing;

@@ -7,6 +7,7 @@ use alloy_primitives::{Address, B256, Bytes, U256};
 use kestrel_state::{AccountChange, Changes, State, Storage};
 use revm::state::Bytecode;
 
+use crate::read_ahead::Reads;
 use crate::{AccountView, Block, StateView, evm};
 
 /// A value, and how many writes that have not been undone it has had. With none, it only caches the
@@ -107,6 +108,16 @@ impl Overlay {
             self.code.insert(hash, evm::analyse(self.parent().code_by_hash(hash)));
         }
         self.code[&hash].clone()
+    }
+
+    /// Caches values of the parent's state.
+    pub fn warm(&mut self, reads: Reads) {
+        for (address, account) in reads.accounts {
+            self.accounts.entry(address).or_insert(Cached::read(account));
+        }
+        for (slot, value) in reads.slots {
+            self.slots.entry(slot).or_insert(Cached::read(value));
+        }
     }
 
     fn cached_account(&mut self, address: Address) -> &mut Cached<AccountView> {

@@ -436,11 +436,9 @@ impl Chain {
     fn extend_draft(&mut self, to: Position, most_steps: usize) {
         let (from, refused) = (self.draft.end(), self.draft.refusals().len());
         let count = (to.0.saturating_sub(from.0) as usize).min(most_steps);
-        for step in self.window.steps_from(from).take(count) {
-            if self.draft.push(step, &self.denials).is_err() {
-                break;
-            }
-        }
+        let steps: Vec<_> = self.window.steps_from(from).take(count).collect();
+        // A full draft stops where it is.
+        self.draft.push_all(&steps, &self.denials).ok();
         self.refusals.raise(&self.draft.refusals()[refused..], &mut self.events);
     }
 

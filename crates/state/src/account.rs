@@ -5,6 +5,7 @@ use alloy_rlp::Encodable;
 use alloy_trie::EMPTY_ROOT_HASH;
 use triomphe::Arc;
 
+use crate::keccak_each;
 use crate::node::Value;
 use crate::trie::Trie;
 
@@ -53,6 +54,12 @@ impl Storage {
         self.0.get(&slot_key(slot)).copied().unwrap_or_default()
     }
 
+    /// [`Storage::get`] for many slots, at a fraction of the cost for each.
+    pub fn get_each(&self, slots: &[U256]) -> Vec<U256> {
+        let keys = keccak_each(slots.iter().map(U256::to_be_bytes::<32>));
+        self.0.get_each(&keys).into_iter().map(|value| value.copied().unwrap_or_default()).collect()
+    }
+
     pub fn root(&self) -> B256 {
         self.0.root()
     }
@@ -68,7 +75,7 @@ impl Storage {
     }
 }
 
-pub(crate) fn slot_key(slot: &U256) -> B256 {
+fn slot_key(slot: &U256) -> B256 {
     keccak256(slot.to_be_bytes::<32>())
 }
 

@@ -5,6 +5,8 @@ use std::ops::Range;
 use alloy_primitives::{B256, keccak256};
 use alloy_rlp::{EMPTY_STRING_CODE, Encodable, Header};
 
+use crate::keccak::Messages;
+
 /// The most bytes in a branch with no value: a 3-byte header, 16 hashes and an empty string.
 pub(crate) const MAX_BRANCH_BYTES: usize = 3 + 16 * 33 + 1;
 
@@ -22,12 +24,11 @@ pub(crate) fn shared_nibbles(a: &[u8], b: &[u8]) -> usize {
 }
 
 /// Splits sorted items into the runs that lie under each of a branch's slots.
-pub(crate) fn by_nibble<T>(mut items: &[T], nibble: impl Fn(&T) -> usize) -> [&[T]; 16] {
-    let mut groups = [&items[..0]; 16];
-    while let Some(slot) = items.first().map(&nibble) {
-        (groups[slot], items) = items.split_at(items.partition_point(|item| nibble(item) == slot));
-    }
-    groups
+pub(crate) fn runs<T>(mut items: &[T], nibble: impl Fn(&T) -> usize) -> impl Iterator<Item = &[T]> {
+    std::iter::from_fn(move || {
+        let slot = nibble(items.first()?);
+        items.split_off(..items.partition_point(|item| nibble(item) == slot))
+    })
 }
 
 /// A node's hash, or its RLP if that is shorter than a hash.
@@ -44,14 +45,41 @@ impl Reference {
         let mut rlp = BUFFER.take();
         rlp.clear();
         encode(&mut rlp);
-        let mut reference = Self { len: rlp.len().min(32) as u8, bytes: [0; 32] };
-        if reference.is_hash() {
-            reference.bytes = keccak256(&rlp).0;
-        } else {
-            reference.bytes[..rlp.len()].copy_from_slice(&rlp);
-        }
+        let reference = Self::new(&rlp, || keccak256(&rlp));
         BUFFER.set(rlp);
         reference
+    }
+
+    /// [`Reference::to`] for many nodes, which are hashed together.
+    pub fn to_each<T>(
+        nodes: impl IntoIterator<Item = T>,
+        encode: impl FnMut(T, &mut Vec<u8>),
+    ) -> Vec<Self> {
+        let rlps = Messages::new(nodes, encode);
+        rlps.hashes()
+            .into_iter()
+            .zip(rlps.iter())
+            .map(|(hash, rlp)| Self::new(rlp, || hash))
+            .collect()
+    }
+
+    fn new(rlp: &[u8], hash: impl FnOnce() -> B256) -> Self {
+        let mut reference = Self { len: rlp.len().min(32) as u8, bytes: [0; 32] };
+        if reference.is_hash() {
+            reference.bytes = hash().0;
+        } else {
+            reference.bytes[..rlp.len()].copy_from_slice(rlp);
+        }
+        reference
+    }
+
+    /// The reference to this branch from the start of `path`, which leads to it.
+    pub fn behind(self, path: &Path) -> Self {
+        if path.nibbles.is_empty() {
+            self
+        } else {
+            Self::to(|out| path.encode_extension(&self, out))
+        }
     }
 
     pub fn is_hash(&self) -> bool {

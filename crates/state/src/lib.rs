@@ -15,6 +15,7 @@
 mod account;
 mod delta;
 mod encoding;
+mod keccak;
 mod node;
 mod ordered;
 mod reaper;
@@ -25,5 +26,6 @@ mod vectors;
 
 pub use account::{Account, AccountChange, Changes, Storage};
 pub use delta::ReadError;
+pub use keccak::keccak_each;
 pub use ordered::{ordered_root, sorted_root};
 pub use state::State;

@@ -39,41 +39,87 @@ const _: () = assert!(size_of::<Option<Node<B256>>>() <= 16);
 /// A branch's children, by nibble.
 pub(crate) type Slots<'a, V> = [Option<&'a Node<V>>; 16];
 
-impl<V: Value> Node<V> {
-    pub fn leaf(start: usize, key: B256, value: V) -> Self {
-        let reference = Reference::to(|out| encode_leaf(start, &key, &value, out));
-        Self::Leaf { start: start as u8, leaf: Arc::new(Leaf { reference, key, value }) }
-    }
+/// A node whose children are made, and which lacks only its own hash.
+#[expect(clippy::large_enum_variant, reason = "a box would cost an allocation for each branch")]
+pub(crate) enum Unhashed<V> {
+    Leaf {
+        start: usize,
+        key: B256,
+        value: V,
+    },
+    /// At least two children, which differ at nibble `depth`.
+    Branch {
+        start: usize,
+        depth: usize,
+        children: [Option<Node<V>>; 16],
+    },
+    /// Nothing, or a node that needs no hashing.
+    Made(Option<Node<V>>),
+}
 
+impl<V: Value> Unhashed<V> {
     /// The node at `start` that holds `children`, which differ at nibble `depth`.
-    pub fn join(start: usize, depth: usize, children: [Option<Self>; 16]) -> Option<Self> {
-        let mask = (0..16).filter(|&i| children[i].is_some()).fold(0u16, |mask, i| mask | 1 << i);
-        let first = children.iter().flatten().next()?;
-        if mask.count_ones() == 1 {
-            return Some(first.placed_at(start));
+    pub fn join(start: usize, depth: usize, children: [Option<Node<V>>; 16]) -> Self {
+        let mut present = children.iter().flatten();
+        match (present.next(), present.next()) {
+            (only, None) => Self::Made(only.map(|only| only.placed_at(start))),
+            _ => Self::Branch { start, depth, children },
         }
-        let slots = children.each_ref().map(Option::as_ref);
-        let mut reference = Reference::to(|out| encode_slots(&slots, out));
-        if start < depth {
-            let path = Path { key: &first.any_key().0, nibbles: start..depth };
-            reference = Reference::to(|out| path.encode_extension(&reference, out));
-        }
-        let mut present = children.into_iter().flatten();
-        let packed = (0..mask.count_ones()).map(|_| present.next().expect("the mask counts them"));
-        let branch = ThinArc::from_header_and_iter(reference, packed);
-        Some(Self::Branch { start: start as u8, depth: depth as u8, mask, branch })
     }
 
+    pub fn hash_all(nodes: Vec<Self>) -> Vec<Option<Node<V>>> {
+        let references = Reference::to_each(&nodes, Self::encode);
+        nodes.into_iter().zip(references).map(|(node, reference)| node.make(reference)).collect()
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Leaf { start, key, value } => encode_leaf(*start, key, value, out),
+            Self::Branch { children, .. } => {
+                encode_slots(&children.each_ref().map(Option::as_ref), out);
+            }
+            Self::Made(_) => {}
+        }
+    }
+
+    fn make(self, mut reference: Reference) -> Option<Node<V>> {
+        match self {
+            Self::Leaf { start, key, value } => {
+                let leaf = Arc::new(Leaf { reference, key, value });
+                Some(Node::Leaf { start: start as u8, leaf })
+            }
+            Self::Branch { start, depth, children } => {
+                if start < depth {
+                    let key = &children.iter().flatten().next()?.any_key().0;
+                    reference = reference.behind(&Path { key, nibbles: start..depth });
+                }
+                let mask = (0..16).fold(0, |mask, i| mask | u16::from(children[i].is_some()) << i);
+                let mut present = children.into_iter().flatten();
+                let packed =
+                    (0..mask.count_ones()).map(|_| present.next().expect("the mask counts them"));
+                let branch = ThinArc::from_header_and_iter(reference, packed);
+                Some(Node::Branch { start: start as u8, depth: depth as u8, mask, branch })
+            }
+            Self::Made(node) => node,
+        }
+    }
+}
+
+impl<V: Value> Node<V> {
     /// This node as the child of a branch that forks just above `start`.
     pub fn placed_at(&self, start: usize) -> Self {
-        match self {
-            _ if self.start() == start => self.clone(),
-            Self::Leaf { leaf, .. } => Self::leaf(start, leaf.key, leaf.value.clone()),
+        let moved = match self {
+            _ if self.start() == start => return self.clone(),
+            Self::Leaf { leaf, .. } => {
+                Unhashed::Leaf { start, key: leaf.key, value: leaf.value.clone() }
+            }
             Self::Branch { .. } => {
                 let children = self.slots_at(self.depth()).map(Option::<&Self>::cloned);
-                Self::join(start, self.depth(), children).expect("a branch has children")
+                Unhashed::Branch { start, depth: self.depth(), children }
             }
-        }
+        };
+        let reference = Reference::to(|out| moved.encode(out));
+        moved.make(reference).expect("a node stays one when it moves")
     }
 
     pub fn start(&self) -> usize {

@@ -2,10 +2,9 @@
 
 use alloy_primitives::B256;
 use alloy_trie::EMPTY_ROOT_HASH;
-use rayon::prelude::*;
 
-use crate::encoding::{Path, Reference, by_nibble, encode_branch, nibble, shared_nibbles};
-use crate::trie::PARALLEL_CHANGES;
+use crate::encoding::{Path, Reference, encode_branch, nibble, runs, shared_nibbles};
+use crate::trie::in_halves;
 
 /// The root of the trie that maps each item's RLP-encoded index to what `encode` appends for it,
 /// as a header's transaction and receipt roots do. A long list is hashed in parallel.
@@ -28,46 +27,63 @@ pub fn sorted_root<K: AsRef<[u8]> + Sync, T: Sync>(
     encode: impl Fn(&T, &mut Vec<u8>) + Sync,
 ) -> B256 {
     assert!(entries.is_sorted_by(|a, b| a.0.as_ref() < b.0.as_ref()), "keys are out of order");
-    subtree(entries, 0, &encode, &mut Vec::new()).map_or(EMPTY_ROOT_HASH, |top| top.root())
+    if entries.is_empty() {
+        return EMPTY_ROOT_HASH;
+    }
+    references(&[Subtree::new(entries, 0)], &encode)[0].root()
 }
 
-/// `value` is scratch space.
-fn subtree<K: AsRef<[u8]> + Sync, T: Sync>(
-    entries: &[(K, T)],
-    start: usize,
+/// The entries under one slot, of which there is at least one.
+struct Subtree<'a, K, T> {
+    /// The nibbles that all its keys share.
+    path: Path<'a>,
+    /// The item whose key ends where the path does, and the entries that go further.
+    here: Option<&'a T>,
+    further: &'a [(K, T)],
+}
+
+impl<'a, K: AsRef<[u8]>, T> Subtree<'a, K, T> {
+    fn new(entries: &'a [(K, T)], start: usize) -> Self {
+        let (key, item) = (entries[0].0.as_ref(), &entries[0].1);
+        let depth = shared_nibbles(key, entries[entries.len() - 1].0.as_ref());
+        let here = (2 * key.len() == depth).then_some(item);
+        let further = &entries[usize::from(here.is_some())..];
+        Self { path: Path { key, nibbles: start..depth }, here, further }
+    }
+
+    fn children(&self) -> impl Iterator<Item = Self> {
+        let depth = self.path.nibbles.end;
+        runs(self.further, move |(key, _)| nibble(key.as_ref(), depth))
+            .map(move |entries| Self::new(entries, depth + 1))
+    }
+}
+
+/// Works a level at a time, so that each level is hashed together.
+fn references<K: AsRef<[u8]> + Sync, T: Sync>(
+    level: &[Subtree<K, T>],
     encode: &(impl Fn(&T, &mut Vec<u8>) + Sync),
-    value: &mut Vec<u8>,
-) -> Option<Reference> {
-    let ((first, item), (last, _)) = (entries.first()?, entries.last()?);
-    let depth = shared_nibbles(first.as_ref(), last.as_ref());
-    let path = Path { key: first.as_ref(), nibbles: start..depth };
-    let ends_here = 2 * path.key.len() == depth;
-
-    let mut children = [None; 16];
-    if entries.len() > 1 {
-        let groups =
-            by_nibble(&entries[usize::from(ends_here)..], |(key, _)| nibble(key.as_ref(), depth));
-        let child = |group, value: &mut _| subtree(group, depth + 1, encode, value);
-        if entries.len() >= PARALLEL_CHANGES {
-            let slots = children.par_iter_mut().zip(groups);
-            slots.for_each(|(slot, group)| *slot = child(group, &mut Vec::new()));
-        } else {
-            children = groups.map(|group| child(group, value));
+) -> Vec<Reference> {
+    if let Some(all) = in_halves(level, |tree| tree.further.len(), |half| references(half, encode))
+    {
+        return all;
+    }
+    let below: Vec<_> = level.iter().flat_map(Subtree::children).collect();
+    let made = references(&below, encode);
+    let (mut made, mut value) = (below.iter().zip(&made), Vec::new());
+    let own = Reference::to_each(level, |tree, out| {
+        value.clear();
+        tree.here.inspect(|item| encode(item, &mut value));
+        if tree.further.is_empty() {
+            return tree.path.encode_leaf(&value, out);
         }
-    }
-
-    value.clear();
-    if ends_here {
-        encode(item, value);
-    }
-    if entries.len() == 1 {
-        return Some(Reference::to(|out| path.encode_leaf(value, out)));
-    }
-    let children = children.each_ref().map(Option::as_ref);
-    let branch = Reference::to(|out| encode_branch(&children, value, out));
-    Some(if start == depth {
-        branch
-    } else {
-        Reference::to(|out| path.encode_extension(&branch, out))
-    })
+        let mut children = [None; 16];
+        for (child, reference) in made.by_ref().take(tree.children().count()) {
+            children[nibble(child.path.key, tree.path.nibbles.end)] = Some(reference);
+        }
+        encode_branch(&children, &value, out);
+    });
+    let placed = |(own, tree): (Reference, &Subtree<K, T>)| {
+        if tree.further.is_empty() { own } else { own.behind(&tree.path) }
+    };
+    own.into_iter().zip(level).map(placed).collect()
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256, keccak256};
 use rayon::prelude::*;
 
-use crate::account::{Account, AccountChange, AccountLeaf, Changes, Storage, slot_key, storage_of};
-use crate::reaper;
+use crate::account::{Account, AccountChange, AccountLeaf, Changes, Storage, storage_of};
 use crate::trie::{PARALLEL_CHANGES, Trie};
+use crate::{keccak_each, reaper};
 
 /// Every account, slot and piece of code at one moment. Cloning copies a pointer, and dropping
 /// the last clone frees its memory in the background. The default is the empty state.
@@ -36,6 +36,12 @@ impl State {
         self.leaf(address).map(AccountLeaf::account)
     }
 
+    /// Many accounts' nonces, balances and code hashes, at a fraction of [`State::account`]'s cost.
+    pub fn wallets(&self, addresses: &[Address]) -> Vec<Option<(u64, U256, B256)>> {
+        let leaves = self.0.accounts.get_each(&keccak_each(addresses)).into_iter();
+        leaves.map(|leaf| leaf.map(|leaf| (leaf.nonce, leaf.balance, leaf.code_hash()))).collect()
+    }
+
     /// A slot's value, which is zero if the slot or the account does not exist.
     pub fn storage(&self, address: &Address, slot: &U256) -> U256 {
         let storage = self.leaf(address).and_then(AccountLeaf::storage);
@@ -62,7 +68,7 @@ impl State {
     /// An account exists until it is deleted, however empty: EIP-161 is the caller's rule.
     #[must_use]
     pub fn apply(&self, changes: &Changes) -> Self {
-        let accounts = by_key(&changes.accounts, |(address, change)| (keccak256(address), change));
+        let accounts = by_key(&changes.accounts, |(address, change)| (address, change));
         let accounts = self.0.accounts.update(&accounts, |old, change| {
             change.as_ref().map(|change| changed_account(old, change))
         });
@@ -74,13 +80,13 @@ impl State {
     #[must_use]
     pub fn with_wallets(&self, wallets: &[Address], balance: U256) -> Self {
         let wallet = AccountLeaf::new(0, balance, KECCAK256_EMPTY, Storage::default());
-        let keys = by_key(wallets, |address| (keccak256(address), ()));
+        let keys = by_key(wallets, |address| (address, ()));
         let accounts = self.0.accounts.update(&keys, |_, ()| Some(wallet.clone()));
         Self(Arc::new(Version { accounts, code: self.0.code.clone() }))
     }
 
     pub(crate) fn code_with(&self, code: &[Bytes]) -> Trie<Bytes> {
-        let code = by_key(code, |code| (keccak256(code), code));
+        let code = by_key(code, |code| (code, code));
         // A copy, because a slice of some larger buffer would keep all of it alive.
         self.0.code.update(&code, |_, code| Some(Bytes::copy_from_slice(code)))
     }
@@ -97,16 +103,20 @@ impl std::fmt::Debug for State {
 }
 
 fn changed_account(old: Option<&AccountLeaf>, change: &AccountChange) -> AccountLeaf {
-    let slots = by_key(&change.storage, |(slot, value)| (slot_key(slot), *value));
+    let slots = by_key(&change.storage, |(slot, value)| (slot.to_be_bytes::<32>(), *value));
     let storage = storage_of(old.filter(|_| !change.wipe_storage)).write(&slots);
     AccountLeaf::new(change.nonce, change.balance, change.code_hash, storage)
 }
 
-/// Keys `items` and sorts them, keeping the last of each key.
-fn by_key<'a, T: Sync, C: Send>(
+/// Keys each item by the hash of its name, and sorts them, keeping the last of each key.
+fn by_key<'a, T: Sync, N: AsRef<[u8]>, C: Send>(
     items: &'a [T],
-    keyed: impl Fn(&'a T) -> (B256, C) + Sync + Send,
+    named: impl Fn(&'a T) -> (N, C) + Sync + Send,
 ) -> Vec<(B256, C)> {
+    let keyed = |some: &'a [T]| {
+        let keys = keccak_each(some.iter().rev().map(|item| named(item).0));
+        keys.into_iter().zip(some.iter().rev().map(|item| named(item).1))
+    };
     // Comparing as two integers is faster than comparing as bytes, and gives the same order.
     let order = |(key, _): &(B256, C)| {
         let halves = key.0.as_chunks::<16>().0;
@@ -114,10 +124,10 @@ fn by_key<'a, T: Sync, C: Send>(
     };
     let mut sorted: Vec<_>;
     if items.len() >= PARALLEL_CHANGES {
-        sorted = items.par_iter().rev().map(keyed).collect();
+        sorted = items.par_rchunks(PARALLEL_CHANGES).flat_map_iter(keyed).collect();
         sorted.par_sort_by_key(order);
     } else {
-        sorted = items.iter().rev().map(keyed).collect();
+        sorted = keyed(items).collect();
         sorted.sort_by_key(order);
     }
     sorted.dedup_by_key(|(key, _)| *key);

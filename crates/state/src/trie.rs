@@ -2,10 +2,9 @@
 
 use alloy_primitives::{B256, Bytes};
 use alloy_trie::EMPTY_ROOT_HASH;
-use rayon::prelude::*;
 
-use crate::encoding::{by_nibble, nibble, shared_nibbles};
-use crate::node::{KEY_NIBBLES, Node, Slots, Value};
+use crate::encoding::{nibble, runs, shared_nibbles};
+use crate::node::{KEY_NIBBLES, Node, Slots, Unhashed, Value};
 
 /// Fewer changes than this stay on one thread: handing them out would cost more than they do.
 pub(crate) const PARALLEL_CHANGES: usize = 512;
@@ -38,6 +37,23 @@ impl<V: Value> Trie<V> {
         }
     }
 
+    /// [`Trie::get`] for many keys. They descend together, so that their cache misses overlap.
+    pub fn get_each(&self, keys: &[B256]) -> Vec<Option<&V>> {
+        let mut nodes = vec![self.0.as_ref(); keys.len()];
+        let mut is_descending = true;
+        while std::mem::take(&mut is_descending) {
+            for (node, key) in nodes.iter_mut().zip(keys) {
+                if let Some(branch @ Node::Branch { .. }) = *node {
+                    *node = branch.child(key);
+                    is_descending = true;
+                }
+            }
+        }
+        prefetch(nodes.iter().copied().flatten());
+        let leaves = nodes.into_iter().map(|node| node.and_then(Node::as_leaf));
+        leaves.zip(keys).map(|(leaf, key)| Some(&leaf.filter(|l| l.key == *key)?.value)).collect()
+    }
+
     /// A trie in which each changed key holds `change(old value, its change)`. The keys must
     /// rise strictly.
     pub fn update<C: Sync>(
@@ -46,7 +62,10 @@ impl<V: Value> Trie<V> {
         change: impl Fn(Option<&V>, &C) -> Option<V> + Sync,
     ) -> Self {
         assert!(changes.is_sorted_by(|a, b| a.0 < b.0), "trie changes are out of order");
-        Self(update(self.0.as_ref(), 0, changes, &change))
+        if changes.is_empty() {
+            return self.clone();
+        }
+        Self(update(&[Subtree { old: self.0.as_ref(), start: 0, changes }], &change).remove(0))
     }
 
     /// The nodes from the root toward `key`, as `eth_getProof` lists them. They prove its value,
@@ -82,39 +101,86 @@ impl<V: Value> Trie<V> {
     }
 }
 
-fn update<V: Value, C: Sync>(
-    old: Option<&Node<V>>,
+/// What lies under one slot, and the changes to it, of which there is at least one.
+struct Subtree<'a, V, C> {
+    old: Option<&'a Node<V>>,
     start: usize,
-    changes: &[(B256, C)],
-    change: &(impl Fn(Option<&V>, &C) -> Option<V> + Sync),
-) -> Option<Node<V>> {
-    let (Some((first, only)), Some((last, _))) = (changes.first(), changes.last()) else {
-        return old.map(|node| node.placed_at(start));
-    };
-    let depth = match old {
-        Some(node) if node.depth() == start => start,
-        Some(node) => shared_nibbles(&first.0, &last.0)
-            .min(shared_nibbles(&first.0, &node.any_key().0))
-            .min(node.depth()),
-        None => shared_nibbles(&first.0, &last.0),
-    };
-    if depth == KEY_NIBBLES {
-        let value = change(old.and_then(Node::as_leaf).map(|leaf| &leaf.value), only)?;
-        return Some(Node::leaf(start, *first, value));
-    }
+    changes: &'a [(B256, C)],
+}
 
-    let slots = slots_at(old, depth);
-    prefetch(slots.into_iter().flatten());
-    let groups = by_nibble(changes, |(key, _)| nibble(&key.0, depth));
-    let mut children = [const { None }; 16];
-    let fill =
-        |(i, child): (usize, &mut _)| *child = update(slots[i], depth + 1, groups[i], change);
-    if changes.len() >= PARALLEL_CHANGES {
-        children.par_iter_mut().enumerate().for_each(fill);
-    } else {
-        children.iter_mut().enumerate().for_each(fill);
+impl<V: Value, C> Subtree<'_, V, C> {
+    /// The nibble at which its keys, old and new, first differ.
+    fn depth(&self) -> usize {
+        let (first, last) = (&self.changes[0].0.0, &self.changes[self.changes.len() - 1].0.0);
+        match self.old {
+            Some(node) if node.depth() == self.start => self.start,
+            Some(node) => shared_nibbles(first, last)
+                .min(shared_nibbles(first, &node.any_key().0))
+                .min(node.depth()),
+            None => shared_nibbles(first, last),
+        }
     }
-    Node::join(start, depth, children)
+}
+
+/// Rebuilds subtrees a level at a time, so that each level is fetched together and hashed together.
+fn update<V: Value, C: Sync>(
+    level: &[Subtree<V, C>],
+    change: &(impl Fn(Option<&V>, &C) -> Option<V> + Sync),
+) -> Vec<Option<Node<V>>> {
+    if let Some(made) = in_halves(level, |tree| tree.changes.len(), |half| update(half, change)) {
+        return made;
+    }
+    let mut below = Vec::new();
+    let shape = |tree: &Subtree<'_, V, C>| (tree.depth(), 0u16);
+    let mut shapes: Vec<_> = level.iter().map(shape).collect();
+    for (tree, (depth, changed)) in level.iter().zip(&mut shapes).filter(|(_, s)| s.0 < KEY_NIBBLES)
+    {
+        let slots = slots_at(tree.old, *depth);
+        prefetch(slots.into_iter().flatten());
+        for changes in runs(tree.changes, |(key, _)| nibble(&key.0, *depth)) {
+            let slot = nibble(&changes[0].0.0, *depth);
+            *changed |= 1 << slot;
+            below.push(Subtree { old: slots[slot], start: *depth + 1, changes });
+        }
+    }
+    let mut made = update(&below, change).into_iter();
+    let unhashed =
+        level.iter().zip(shapes).map(|(&Subtree { old, start, changes }, (depth, changed))| {
+            if depth == KEY_NIBBLES {
+                let (key, only) = &changes[0];
+                let value = change(old.and_then(Node::as_leaf).map(|leaf| &leaf.value), only);
+                return value.map_or(Unhashed::Made(None), |value| Unhashed::Leaf {
+                    start,
+                    key: *key,
+                    value,
+                });
+            }
+            let slots = slots_at(old, depth);
+            let children = std::array::from_fn(|slot| match changed & (1 << slot) {
+                0 => slots[slot].map(|node| node.placed_at(depth + 1)),
+                _ => made.next().expect("each changed slot was rebuilt"),
+            });
+            Unhashed::join(start, depth, children)
+        });
+    Unhashed::hash_all(unhashed.collect())
+}
+
+/// Shares a large level between two threads. `None` if the caller should do it whole.
+pub(crate) fn in_halves<T: Sync, R: Send>(
+    level: &[T],
+    keys: impl Fn(&T) -> usize,
+    work: impl Fn(&[T]) -> Vec<R> + Sync,
+) -> Option<Vec<R>> {
+    if level.is_empty() {
+        return Some(Vec::new());
+    }
+    if level.len() == 1 || level.iter().map(keys).sum::<usize>() < PARALLEL_CHANGES {
+        return None;
+    }
+    let (left, right) = level.split_at(level.len() / 2);
+    let (mut made, rest) = rayon::join(|| work(left), || work(right));
+    made.extend(rest);
+    Some(made)
 }
 
 fn diff<V: Value, E>(

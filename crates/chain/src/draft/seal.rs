@@ -5,12 +5,14 @@ use std::sync::Arc;
 use alloy_consensus::{Eip658Value, Header, RlpEncodableReceipt};
 use alloy_primitives::{B256, Bloom};
 use kestrel_protocol::Manifest;
-use kestrel_state::ordered_root;
+use kestrel_state::{keccak_each, ordered_root};
 use rayon::prelude::*;
 
 use super::Draft;
 use crate::block::blank_header;
 use crate::{Block, Receipt, Tx};
+
+const RECEIPTS_AT_ONCE: usize = 256;
 
 impl Draft {
     /// The block that ends at [`Draft::end`]. It is valid if that is after a cut or the draft is
@@ -57,11 +59,19 @@ fn transactions_root(txs: &[Arc<Tx>]) -> B256 {
 }
 
 fn receipts_root(txs: &[Arc<Tx>], receipts: &[Receipt]) -> (B256, Bloom) {
-    let items = txs.par_iter().zip(receipts).with_min_len(256);
-    let items: Vec<_> = items.map(|(tx, receipt)| (tx.raw[0], receipt, receipt.bloom())).collect();
-    let root = ordered_root(&items, |(first_byte, receipt, bloom), out| {
+    let hashes: Vec<_> = receipts.par_chunks(RECEIPTS_AT_ONCE).map(bloom_hashes).collect();
+    let mut items = Vec::with_capacity(txs.len());
+    for (receipts, hashes) in receipts.chunks(RECEIPTS_AT_ONCE).zip(&hashes) {
+        let mut rest = hashes.as_slice();
+        for receipt in receipts {
+            let count = receipt.logs.iter().map(|log| 1 + log.topics().len()).sum();
+            let own = rest.split_off(..count).expect("each address and topic was hashed");
+            items.push((&txs[items.len()], receipt, own));
+        }
+    }
+    let root = ordered_root(&items, |(tx, receipt, hashes), out| {
         // A typed transaction starts with its type, and so does its receipt.
-        out.extend((*first_byte < 0x80).then_some(first_byte));
+        out.extend(tx.raw.first().filter(|byte| **byte < 0x80));
         let Receipt { success, cumulative_gas_used, ref logs, .. } = **receipt;
         let logs = logs.iter().collect();
         alloy_consensus::Receipt {
@@ -69,7 +79,20 @@ fn receipts_root(txs: &[Arc<Tx>], receipts: &[Receipt]) -> (B256, Bloom) {
             cumulative_gas_used,
             logs,
         }
-        .rlp_encode_with_bloom(bloom, out);
+        .rlp_encode_with_bloom(&bloom(hashes), out);
     });
-    (root, items.iter().fold(Bloom::ZERO, |all, (_, _, bloom)| all | *bloom))
+    (root, hashes.par_iter().map(|hashes| bloom(hashes)).reduce(Bloom::default, |a, b| a | b))
+}
+
+/// The hash of each log's address and topics, in order.
+fn bloom_hashes(receipts: &[Receipt]) -> Vec<B256> {
+    keccak_each(receipts.iter().flat_map(|receipt| &receipt.logs).flat_map(|log| {
+        [log.address.as_slice()].into_iter().chain(log.topics().iter().map(B256::as_slice))
+    }))
+}
+
+fn bloom(hashes: &[B256]) -> Bloom {
+    let mut bloom = Bloom::ZERO;
+    hashes.iter().for_each(|hash| bloom.m3_2048_hashed(hash));
+    bloom
 }

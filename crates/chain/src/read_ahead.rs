@@ -1,0 +1,72 @@
+//! Reading what a run of transactions will probably touch, before they execute.
+//!
+//! One lookup in a large trie is a chain of cache misses. Many together overlap theirs, and can be
+//! shared among threads. What is read only fills the draft's cache, so a wrong guess changes nothing.
+
+use alloy_consensus::Transaction;
+use alloy_primitives::map::AddressMap;
+use alloy_primitives::{Address, U256, keccak256};
+use kestrel_state::{State, Storage, keccak_each};
+
+use crate::{AccountView, Tx};
+
+/// The selector of ERC-20's `transfer(address,uint256)`.
+const TRANSFER: [u8; 4] = [0xa9, 0x05, 0x9c, 0xbb];
+/// A token's balances are looked for among this many of its first variables.
+const VARIABLES: u8 = 8;
+
+/// Values of one state.
+pub(crate) struct Reads {
+    pub accounts: Vec<(Address, AccountView)>,
+    pub slots: Vec<((Address, U256), U256)>,
+}
+
+/// The senders, the recipients, and both balances of each token transfer.
+pub(crate) fn read(state: &State, txs: &[&Tx]) -> Reads {
+    let mut addresses = Vec::with_capacity(2 * txs.len());
+    let mut holders = AddressMap::<Vec<Address>>::default();
+    for tx in txs {
+        addresses.push(tx.sender);
+        let Some(envelope) = tx.envelope() else { continue };
+        let Some(to) = envelope.to() else { continue };
+        match envelope.input().strip_prefix(&TRANSFER).and_then(|words| words.get(12..32)) {
+            Some(payee) => {
+                holders.entry(to).or_default().extend([tx.sender, Address::from_slice(payee)]);
+            }
+            None => addresses.push(to),
+        }
+    }
+    let accounts = state.wallets(&addresses).into_iter().map(|found| {
+        found.map_or_else(AccountView::default, |(nonce, balance, code_hash)| AccountView {
+            nonce,
+            balance,
+            code_hash,
+        })
+    });
+    let slots = holders.iter().flat_map(|(&token, holders)| {
+        let balances = balances(&state.storage_of(&token), holders);
+        balances.into_iter().map(move |(slot, value)| ((token, slot), value))
+    });
+    Reads { accounts: addresses.iter().copied().zip(accounts).collect(), slots: slots.collect() }
+}
+
+/// Solidity keeps a mapping's entry at the hash of its key and the variable's number. The balances
+/// are taken to be the first mapping in which the first of `holders`, a payer, has an entry.
+fn balances(storage: &Storage, holders: &[Address]) -> Vec<(U256, U256)> {
+    let entry = |holder: &Address, variable: u8| {
+        let mut words = [0; 64];
+        words[12..32].copy_from_slice(holder.as_slice());
+        words[63] = variable;
+        words
+    };
+    let is_held =
+        |variable: &u8| !storage.get(&keccak256(entry(&holders[0], *variable)).into()).is_zero();
+    // For a few transfers the search would cost more than it saves.
+    let worthwhile = holders.len() > VARIABLES.into();
+    let Some(variable) = (0..VARIABLES).filter(|_| worthwhile).find(is_held) else {
+        return Vec::new();
+    };
+    let slots = keccak_each(holders.iter().map(|holder| entry(holder, variable)));
+    let slots: Vec<U256> = slots.into_iter().map(Into::into).collect();
+    slots.iter().copied().zip(storage.get_each(&slots)).collect()
+}
