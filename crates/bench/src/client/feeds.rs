@@ -1,6 +1,7 @@
 //! What the clients listen to all through a run: outcomes, Harrowgate's head, and statements.
 
 use std::{
+    ops::Range,
     sync::{Arc, mpsc::Sender},
     time::Duration,
 };
@@ -113,9 +114,12 @@ pub fn listen(api: &Api, opening: &Books, news: Sender<News>) -> JoinSet<()> {
         ask_head: Arc::default(),
     };
     let mut tasks = JoinSet::new();
-    let listeners = LISTENERS.min(api.rpc.count());
+    let nodes = api.rpc.count();
+    let listeners = LISTENERS.min(nodes);
     for index in 0..listeners {
-        tasks.spawn(listener.clone().outcomes(index, listeners));
+        tasks.spawn(
+            listener.clone().outcomes(index * nodes / listeners..(index + 1) * nodes / listeners),
+        );
     }
     tasks.spawn(listener.clone().heads());
     tasks.spawn(listener.statements(opening.banks.iter().map(|(line, _)| *line).collect()));
@@ -128,10 +132,10 @@ impl Listener {
         self.news.send(news).ok();
     }
 
-    /// Takes turns at every `stride`th node from `first`, so that no two listeners share one.
-    async fn outcomes(self, first: usize, stride: usize) {
+    /// Takes turns at its own run of nodes. Neighbours often share a host, and listeners should not.
+    async fn outcomes(self, nodes: Range<usize>) {
         let mut next = *self.reported.borrow() + 1;
-        for node in (first..self.api.rpc.count()).step_by(stride).cycle() {
+        for node in nodes.cycle() {
             // After a long absence, comparing the last few blocks is enough.
             next = next.max(self.reported.borrow().saturating_sub(8));
             let why = match self.outcomes_from(node, &mut next).await {
