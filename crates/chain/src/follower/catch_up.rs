@@ -8,7 +8,7 @@ use std::time::Duration;
 use kestrel_net::{Group, Net};
 use kestrel_protocol::ledger::{GetHead, Heartbeat};
 use kestrel_protocol::log::{Locate, Located};
-use kestrel_protocol::{Call, Role};
+use kestrel_protocol::{Call, Position, Role};
 use tokio::sync::watch;
 
 use crate::Chain;
@@ -36,6 +36,11 @@ impl CatchUp {
             // The runtime is stopping.
             None => std::future::pending().await,
         }
+    }
+
+    /// Where the committed head ended when Harrowgate's leader answered, or 0 if it has not.
+    pub fn committed_end(&self) -> Position {
+        self.ledger.borrow().map_or(Position(0), |head| head.end)
     }
 
     pub fn is_done(&mut self, chain: &Chain) -> bool {

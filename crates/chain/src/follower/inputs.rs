@@ -48,7 +48,8 @@ pub struct Inputs {
 impl Inputs {
     pub(super) fn spawn(net: &Net, head: &Block, mode: Mode, catch_up: CatchUp) -> Self {
         let (decoded, log) = mpsc::channel(QUEUE);
-        tokio::spawn(decode_log(net.feed(FollowLog { from: head.manifest.end }), mode, decoded));
+        let feed = net.feed(FollowLog { from: head.manifest.end });
+        tokio::spawn(decode_log(feed, mode, catch_up.committed_end(), decoded));
 
         let (sender, commits) = mpsc::channel(QUEUE);
         let mut feed = net.feed(FollowCommits { from: head.header.number + 1 });
@@ -94,7 +95,14 @@ async fn unless_closed<T, U>(sender: &mpsc::Sender<T>, next: impl Future<Output 
     }
 }
 
-async fn decode_log(mut feed: Feed<FollowLog>, mode: Mode, out: mpsc::Sender<LogInput>) {
+/// No block that is still to be confirmed reaches before `committed`, so a verifier that replays
+/// checks no signature there.
+async fn decode_log(
+    mut feed: Feed<FollowLog>,
+    mode: Mode,
+    committed: Position,
+    out: mpsc::Sender<LogInput>,
+) {
     // Up to about 0.2 ms of work is done here, since handing it out would take longer.
     let few = if mode == Mode::Verify { 4 } else { 256 };
     while let Some(LogBatch { mut first, mut records, mut end }) =
@@ -110,6 +118,7 @@ async fn decode_log(mut feed: Feed<FollowLog>, mode: Mode, out: mpsc::Sender<Log
         loop {
             let records: Vec<_> = rest.by_ref().take(DECODE_RECORDS).collect();
             let next = Position(first.0 + records.len() as u64);
+            let mode = if next <= committed { Mode::Speculate } else { mode };
             let decode =
                 move |(i, record)| Decoded::new(Position(first.0 + i as u64), record, mode);
             let records = if records.len() <= few {
