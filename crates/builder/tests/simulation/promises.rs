@@ -154,7 +154,16 @@ impl Promises {
     ) {
         let header = &submission.header;
         if ledger.machine.record() == before.record() {
-            assert!(ledger.machine == *before, "P1: a submission that did not commit left a trace");
+            // Any command saves a few waiting rows, so both are compared with all of theirs saved.
+            let [after, before] = [&ledger.machine, before].map(|machine| {
+                let mut machine = machine.clone();
+                kestrel_raft::Machine::checkpoint(
+                    &mut machine,
+                    &mut kestrel_raft::MemoryTables::default(),
+                );
+                machine
+            });
+            assert!(after == before, "P1: a submission that did not commit left a trace");
             match verdict {
                 Verdict::Rejected(_) => self.tally.rejected += 1,
                 Verdict::Committed => {
