@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use alloy_primitives::map::{AddressMap, B256Map, DefaultHashBuilder};
+use alloy_primitives::map::{AddressMap, B256Map, HashMap};
 use alloy_primitives::{Address, B256, Bytes, U256};
-use indexmap::IndexMap;
 use kestrel_state::{AccountChange, Changes, State, Storage};
 use revm::state::Bytecode;
 
@@ -35,9 +34,6 @@ impl<T> Cached<T> {
     }
 }
 
-/// Entries lie in order of arrival, so the ones in use are in the processor's cache.
-type Cache<K, T> = IndexMap<K, Cached<T>, DefaultHashBuilder>;
-
 enum Undo {
     Account(Address, AccountView),
     Slot(Address, U256, U256),
@@ -48,8 +44,8 @@ enum Undo {
 #[derive(Default)]
 pub(crate) struct Overlay {
     parent: Option<Arc<Block>>,
-    accounts: Cache<Address, AccountView>,
-    slots: Cache<(Address, U256), U256>,
+    accounts: AddressMap<Cached<AccountView>>,
+    slots: HashMap<(Address, U256), Cached<U256>>,
     /// The parent's storage tries, which spares hashing and finding the contract for each slot.
     parent_storage: AddressMap<Storage>,
     /// Analysed code. Its key is its hash, so an entry cannot go stale.
@@ -61,10 +57,10 @@ pub(crate) struct Overlay {
 impl Overlay {
     pub fn new(parent: Arc<Block>) -> Self {
         // Blocks resemble their parents, and growing a large map stalls execution.
-        let expected = parent.txs.len() * 3 / 2;
+        let expected = parent.txs.len();
         Self {
-            accounts: Cache::with_capacity_and_hasher(expected, Default::default()),
-            slots: Cache::with_capacity_and_hasher(expected, Default::default()),
+            accounts: HashMap::with_capacity_and_hasher(expected, Default::default()),
+            slots: HashMap::with_capacity_and_hasher(expected, Default::default()),
             parent: Some(parent),
             ..Self::default()
         }
