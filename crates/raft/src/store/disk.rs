@@ -7,10 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use fjall::{
-    Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot,
-    config::PartitioningPolicy,
-};
+use kestrel_disk::{Error, Snapshot, Store};
 use serde::{Deserialize, Serialize};
 
 use super::{folder::Schema, view::Layer};
@@ -20,9 +17,6 @@ use crate::{
 };
 
 const CACHE_BYTES: u64 = 256 << 20;
-/// Bounds what a start has to read back.
-const JOURNAL_BYTES: u64 = 128 << 20;
-const MEMTABLE_BYTES: u64 = 32 << 20;
 /// The size at which a chunk of a copy is closed.
 const CHUNK_BYTES: usize = 1 << 20;
 
@@ -49,9 +43,9 @@ pub enum Chunk {
 }
 
 pub struct Disk {
-    tables: Vec<Keyspace>,
-    checkpoint: Keyspace,
-    db: Database,
+    store: Store,
+    /// How many tables the machine has. The checkpoint's comes after them.
+    tables: usize,
     // Last, so that the files are closed before they are deleted.
     home: Home,
 }
@@ -70,45 +64,21 @@ impl Drop for Home {
     }
 }
 
-fn fatal(path: &Path, error: fjall::Error) -> Fatal {
+fn fatal(path: &Path, error: Error) -> Fatal {
     match error {
-        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => {
-            Fatal::io(path, &error)
+        Error::Io(error) => Fatal::io(path, &error),
+        Error::Damaged(cause) => Fatal::damaged(path, cause),
+        Error::InUse | Error::WriteFailed => {
+            Fatal::Disk { path: path.to_owned(), cause: error.to_string() }
         }
-        fjall::Error::Locked => {
-            Fatal::Disk { path: path.to_owned(), cause: "a running node is using it".into() }
-        }
-        fjall::Error::Poisoned => {
-            Fatal::Disk { path: path.to_owned(), cause: "a write failed; is it full?".into() }
-        }
-        other => Fatal::damaged(path, other),
     }
-}
-
-/// A whole file's filter outgrows a shard of the cache at a few million keys, and is then read
-/// from the file for every lookup. So filters and indexes are split below the first level.
-fn options() -> KeyspaceCreateOptions {
-    KeyspaceCreateOptions::default()
-        .max_memtable_size(MEMTABLE_BYTES)
-        .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-        .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
 }
 
 impl Disk {
     pub fn open(path: PathBuf, schema: Schema) -> Result<Self, Fatal> {
-        let open = || {
-            let db = Database::builder(&path)
-                .cache_size(CACHE_BYTES)
-                .max_journaling_size(JOURNAL_BYTES)
-                .worker_threads(2)
-                .open()?;
-
-            let tables = schema.tables.iter().map(|table| db.keyspace(table.0, options));
-            let tables = tables.collect::<fjall::Result<_>>()?;
-            Ok((tables, db.keyspace(CHECKPOINT, options)?, db))
-        };
-        let (tables, checkpoint, db) = open().map_err(|error| fatal(&path, error))?;
-        Ok(Self { tables, checkpoint, db, home: Home { path, keep: true.into() } })
+        let names: Vec<_> = schema.tables.iter().map(|table| table.0).chain([CHECKPOINT]).collect();
+        let store = Store::open(&path, &names, CACHE_BYTES).map_err(|error| fatal(&path, error))?;
+        Ok(Self { store, tables: schema.tables.len(), home: Home { path, keep: true.into() } })
     }
 
     pub fn path(&self) -> &Path {
@@ -121,24 +91,24 @@ impl Disk {
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.tables.iter().map(Keyspace::disk_space).sum()
+        self.store.size_bytes()
     }
 
     pub fn snapshot(&self) -> Snapshot {
-        self.db.snapshot()
+        self.store.snapshot()
     }
 
-    fn or_stop<T>(&self, result: fjall::Result<T>) -> T {
+    fn or_stop<T>(&self, result: Result<T, Error>) -> T {
         result.unwrap_or_else(|error| fatal(self.path(), error).stop())
     }
 
     pub fn checkpoint(&self, at: &Snapshot) -> Checkpoint {
-        let record = self.or_stop(at.get(&self.checkpoint, CHECKPOINT));
+        let record = self.get(at, self.tables, CHECKPOINT.as_bytes());
         record.map(|record| decode(&record)).unwrap_or_default()
     }
 
     pub fn get(&self, at: &Snapshot, table: usize, key: &[u8]) -> Option<Bytes> {
-        self.or_stop(at.get(&self.tables[table], key)).map(Bytes::from)
+        self.or_stop(self.store.get(at, table, key))
     }
 
     pub fn range(
@@ -147,29 +117,26 @@ impl Disk {
         table: usize,
         bounds: (Bound<&[u8]>, Bound<&[u8]>),
     ) -> impl Iterator<Item = (Bytes, Bytes)> + use<'_> {
-        at.range::<&[u8], _>(&self.tables[table], bounds).map(|row| {
-            let (key, value) = self.or_stop(row.into_inner());
-            (key.into(), value.into())
-        })
+        self.store.range(at, table, bounds).map(|row| self.or_stop(row))
     }
 
     /// Writes and syncs a checkpoint, whole or not at all.
     pub fn write(&self, layer: &Layer, checkpoint: &Checkpoint) -> Result<(), Fatal> {
-        let mut batch = self.db.batch().durability(Some(PersistMode::SyncData));
+        let mut batch = self.store.batch();
         for (table, key, value) in layer.writes() {
             match value {
-                Some(value) => batch.insert(&self.tables[table], key.clone(), value.clone()),
-                None => batch.remove(&self.tables[table], key.clone()),
+                Some(value) => batch.insert(table, key.clone(), value.clone()),
+                None => batch.remove(table, key.clone()),
             }
         }
-        batch.insert(&self.checkpoint, CHECKPOINT, encode(checkpoint));
+        batch.insert(self.tables, CHECKPOINT.into(), encode(checkpoint));
         batch.commit().map_err(|error| fatal(self.path(), error))
     }
 
     /// Hands `sink` a copy of the last checkpoint, until it returns an error.
     pub fn export<E>(&self, mut sink: impl FnMut(Chunk) -> Result<(), E>) -> Result<(), E> {
         let at = self.snapshot();
-        for table in 0..self.tables.len() {
+        for table in 0..self.tables {
             let (mut rows, mut bytes) = (Vec::new(), 0);
             for (key, value) in self.range(&at, table, (Bound::Unbounded, Bound::Unbounded)) {
                 bytes += key.len() + value.len();
@@ -189,17 +156,14 @@ impl Disk {
     /// Fills empty tables from a copy. `None` if the copy breaks off before its end.
     pub fn import(&self, chunks: impl Iterator<Item = Chunk>) -> Result<Option<Checkpoint>, Fatal> {
         let mut chunks = chunks.peekable();
-        for (index, keyspace) in self.tables.iter().enumerate() {
+        for index in 0..self.tables {
             let of_table =
                 |chunk: &Chunk| matches!(chunk, Chunk::Rows { table, .. } if *table == index);
-            let mut ingest = || {
-                let mut ingestion = keyspace.start_ingestion()?;
-                while let Some(Chunk::Rows { rows, .. }) = chunks.next_if(of_table) {
-                    rows.into_iter().try_for_each(|(key, value)| ingestion.write(key, value))?;
-                }
-                ingestion.finish()
-            };
-            ingest().map_err(|error| fatal(self.path(), error))?;
+            let rows = std::iter::from_fn(|| match chunks.next_if(of_table)? {
+                Chunk::Rows { rows, .. } => Some(rows),
+                Chunk::End(_) => None,
+            });
+            self.store.ingest(index, rows.flatten()).map_err(|error| fatal(self.path(), error))?;
         }
         let Some(Chunk::End(checkpoint)) = chunks.next() else { return Ok(None) };
         self.write(&Layer::default(), &checkpoint)?;

@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use fjall::Snapshot;
 use imbl::OrdMap;
 use itertools::{EitherOrBoth, Itertools};
+use kestrel_disk::Snapshot;
 
 use super::disk::Disk;
 use crate::{ReadTables, Rows, Table, Tables, tables::bounds};

@@ -1,12 +1,13 @@
 //! The tables. One atomic batch stores a whole block, so a reader finds all of it or none.
 
 use std::{
-    ops::Range,
+    ops::{Bound::Unbounded, Range},
     path::Path,
     sync::atomic::{AtomicU64, Ordering},
 };
 
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, config::PartitioningPolicy};
+use bytes::Bytes;
+use kestrel_disk::Store;
 use kestrel_protocol::{BlockHash, TxHash};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
@@ -14,8 +15,21 @@ use serde::{Serialize, de::DeserializeOwned};
 use super::{Outcome, Summary};
 
 const FORMAT_VERSION: u32 = 1;
-const VERSION_KEY: &str = "version";
-const COMPLETE_KEY: &str = "complete_below";
+const CACHE_BYTES: u64 = 64 << 20;
+const VERSION_KEY: &[u8] = b"version";
+const COMPLETE_KEY: &[u8] = b"complete_below";
+
+const TABLES: [&str; 5] = ["meta", "blocks", "numbers", "outcomes", "index"];
+/// Format version and completeness.
+const META: usize = 0;
+/// Block number to [`Summary`].
+const BLOCKS: usize = 1;
+/// Block hash to number.
+const NUMBERS: usize = 2;
+/// Block number and chunk number to [`CHUNK`] outcomes.
+const OUTCOMES: usize = 3;
+/// Transaction hash to block number and index among the block's outcomes.
+const INDEX: usize = 4;
 
 /// Outcomes under one key: few enough to decode for one receipt, enough to make keys cheap.
 pub const CHUNK: u32 = 64;
@@ -27,7 +41,7 @@ pub enum HistoryError {
     #[error("the history has format version {0}, and this program reads version {FORMAT_VERSION}")]
     Version(u32),
     #[error("the history store failed: {0}")]
-    Store(#[from] fjall::Error),
+    Store(#[from] kestrel_disk::Error),
     #[error("a history record is damaged: {0}")]
     Damaged(#[from] postcard::Error),
 }
@@ -35,17 +49,7 @@ pub enum HistoryError {
 type Result<T> = std::result::Result<T, HistoryError>;
 
 pub struct History {
-    database: Database,
-    /// Format version and completeness.
-    meta: Keyspace,
-    /// Block number to [`Summary`].
-    blocks: Keyspace,
-    /// Block hash to number.
-    numbers: Keyspace,
-    /// Block number and chunk number to [`CHUNK`] outcomes.
-    outcomes: Keyspace,
-    /// Transaction hash to block number and index among the block's outcomes.
-    index: Keyspace,
+    store: Store,
     /// Every block below this is stored. Later ones may be too, after a gap.
     complete_below: AtomicU64,
     /// The writer and the backfill both move `complete_below`.
@@ -53,30 +57,23 @@ pub struct History {
 }
 
 impl History {
+    /// A damaged history is thrown away, since all of it can be fetched or derived again.
     pub fn open(folder: &Path) -> Result<Self> {
-        let database = Database::builder(folder)
-            .cache_size(64 << 20)
-            .max_journaling_size(128 << 20)
-            .manual_journal_persist(true)
-            .worker_threads(2)
-            .open()?;
-        let table = |name| database.keyspace(name, table_options);
-        let meta = table("meta")?;
-        match read::<u32>(&meta, VERSION_KEY)? {
-            None => meta.insert(VERSION_KEY, encode(&FORMAT_VERSION))?,
+        let store = match Store::open(folder, &TABLES, CACHE_BYTES) {
+            Err(kestrel_disk::Error::Damaged(cause)) => {
+                tracing::warn!(cause, "the history is damaged, and will be fetched again");
+                std::fs::remove_dir_all(folder).map_err(kestrel_disk::Error::Io)?;
+                Store::open(folder, &TABLES, CACHE_BYTES)?
+            }
+            opened => opened?,
+        };
+        let mut history = Self { store, complete_below: 0.into(), closing_gap: Mutex::new(()) };
+        match history.read::<u32>(META, VERSION_KEY)? {
+            None => history.write_meta(VERSION_KEY, &FORMAT_VERSION)?,
             Some(FORMAT_VERSION) => {}
             Some(other) => return Err(HistoryError::Version(other)),
         }
-        let history = Self {
-            complete_below: AtomicU64::new(read(&meta, COMPLETE_KEY)?.unwrap_or(0)),
-            blocks: table("blocks")?,
-            numbers: table("numbers")?,
-            outcomes: table("outcomes")?,
-            index: table("index")?,
-            closing_gap: Mutex::new(()),
-            meta,
-            database,
-        };
+        history.complete_below = history.read(META, COMPLETE_KEY)?.unwrap_or(0).into();
         history.close_gap()?;
         Ok(history)
     }
@@ -88,43 +85,38 @@ impl History {
 
     /// The highest block that is stored.
     pub fn last(&self) -> Result<Option<u64>> {
-        let last = self.blocks.last_key_value().map(|entry| entry.value()).transpose()?;
-        let summary = last.map(|bytes| postcard::from_bytes::<Summary>(&bytes)).transpose()?;
+        let mut blocks = self.store.range(&self.store.snapshot(), BLOCKS, (Unbounded, Unbounded));
+        let last = blocks.next_back().transpose()?;
+        let summary = last.map(|(_, bytes)| postcard::from_bytes::<Summary>(&bytes)).transpose()?;
         Ok(summary.map(|summary| summary.header.number))
     }
 
     pub fn contains(&self, number: u64) -> Result<bool> {
-        Ok(self.blocks.contains_key(number.to_be_bytes())?)
+        Ok(self.store.get(&self.store.snapshot(), BLOCKS, &number.to_be_bytes())?.is_some())
     }
 
-    /// Stores a block with all its outcomes. It is durable after the next [`History::sync`].
+    /// Stores and syncs a block with all its outcomes.
     pub fn put(&self, summary: &Summary, outcomes: impl Iterator<Item = Outcome>) -> Result<()> {
         let number = summary.header.number;
-        let mut batch = self.database.batch();
+        let mut batch = self.store.batch();
         let mut places = Vec::with_capacity(summary.outcomes() as usize);
         let mut outcomes = outcomes.peekable();
         while outcomes.peek().is_some() {
             let first = places.len() as u32;
             let chunk: Vec<Outcome> = outcomes.by_ref().take(CHUNK as usize).collect();
             places.extend(chunk.iter().map(|outcome| outcome.hash).zip(first..));
-            batch.insert(&self.outcomes, chunk_key(number, first / CHUNK), encode(&chunk));
+            batch.insert(OUTCOMES, owned(chunk_key(number, first / CHUNK)), encode(&chunk));
         }
         assert_eq!(places.len(), summary.outcomes() as usize, "a block is stored whole");
         // In key order, each insert finds its path through the memtable already in the cache.
         places.sort_unstable();
-        let mut scratch = [0; 16];
         for (hash, index) in places {
-            let place = postcard::to_slice(&(number, index), &mut scratch)?;
-            batch.insert(&self.index, hash.as_slice(), &*place);
+            batch.insert(INDEX, owned(hash), encode(&(number, index)));
         }
-        batch.insert(&self.numbers, summary.header.hash().as_slice(), encode(&number));
-        batch.insert(&self.blocks, number.to_be_bytes(), encode(summary));
+        batch.insert(NUMBERS, owned(summary.header.hash()), encode(&number));
+        batch.insert(BLOCKS, owned(number.to_be_bytes()), encode(summary));
         batch.commit()?;
         self.close_gap()
-    }
-
-    pub fn sync(&self) -> Result<()> {
-        Ok(self.database.persist(PersistMode::SyncData)?)
     }
 
     fn close_gap(&self) -> Result<()> {
@@ -135,7 +127,10 @@ impl History {
             next += 1;
         }
         if next > before {
-            self.meta.insert(COMPLETE_KEY, encode(&next))?;
+            // It only shortens the next start's search, so it need not be written every time.
+            if next / 64 > before / 64 {
+                self.write_meta(COMPLETE_KEY, &next)?;
+            }
             self.complete_below.store(next, Ordering::Release);
         }
         Ok(())
@@ -143,38 +138,45 @@ impl History {
 
     /// The summary of a block that is known to be final.
     pub fn summary(&self, number: u64) -> Result<Summary> {
-        read(&self.blocks, number.to_be_bytes())?.ok_or(HistoryError::Missing(number))
+        self.read(BLOCKS, number.to_be_bytes())?.ok_or(HistoryError::Missing(number))
     }
 
     pub fn number_of(&self, block: BlockHash) -> Result<Option<u64>> {
-        read(&self.numbers, block)
+        self.read(NUMBERS, block)
     }
 
     /// The block that ended a transaction, and its index among that block's outcomes.
     pub fn place_of(&self, tx: TxHash) -> Result<Option<(u64, u32)>> {
-        read(&self.index, tx)
+        self.read(INDEX, tx)
     }
 
     /// The outcomes at these indices of a block.
     pub fn outcomes(&self, number: u64, indices: Range<u32>) -> Result<Vec<Outcome>> {
         let mut found = Vec::with_capacity(indices.len());
         for chunk in indices.start / CHUNK..indices.end.div_ceil(CHUNK) {
-            let outcomes: Vec<Outcome> = read(&self.outcomes, chunk_key(number, chunk))?
+            let outcomes: Vec<Outcome> = self
+                .read(OUTCOMES, chunk_key(number, chunk))?
                 .ok_or(HistoryError::Missing(number))?;
             let wanted = (chunk * CHUNK..).zip(outcomes).filter(|(at, _)| indices.contains(at));
             found.extend(wanted.map(|(_, outcome)| outcome));
         }
         Ok(found)
     }
+
+    fn read<T: DeserializeOwned>(&self, table: usize, key: impl AsRef<[u8]>) -> Result<Option<T>> {
+        let row = self.store.get(&self.store.snapshot(), table, key.as_ref())?;
+        Ok(row.map(|bytes| postcard::from_bytes(&bytes)).transpose()?)
+    }
+
+    fn write_meta(&self, key: &'static [u8], value: &impl Serialize) -> Result<()> {
+        let mut batch = self.store.batch();
+        batch.insert(META, key.into(), encode(value));
+        Ok(batch.commit()?)
+    }
 }
 
-/// Unless they are partitioned, a large table's filter and index outgrow the cache, and every
-/// lookup reads them from the disk again.
-fn table_options() -> KeyspaceCreateOptions {
-    KeyspaceCreateOptions::default()
-        .max_memtable_size(32 << 20)
-        .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-        .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+fn owned(key: impl AsRef<[u8]>) -> Bytes {
+    Bytes::copy_from_slice(key.as_ref())
 }
 
 fn chunk_key(number: u64, chunk: u32) -> [u8; 12] {
@@ -184,12 +186,9 @@ fn chunk_key(number: u64, chunk: u32) -> [u8; 12] {
     key
 }
 
-fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("history records have no maps or sequences of unknown length")
-}
-
-fn read<T: DeserializeOwned>(table: &Keyspace, key: impl AsRef<[u8]>) -> Result<Option<T>> {
-    Ok(table.get(key)?.map(|bytes| postcard::from_bytes(&bytes)).transpose()?)
+fn encode(value: &impl Serialize) -> Bytes {
+    let bytes = postcard::to_stdvec(value);
+    bytes.expect("history records have no maps or sequences of unknown length").into()
 }
 
 #[cfg(test)]
@@ -232,7 +231,6 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let history = History::open(folder.path()).unwrap();
         put(&history, 0, 3 * CHUNK + 1);
-        history.sync().unwrap();
         drop(history);
 
         let history = History::open(folder.path()).unwrap();
@@ -264,8 +262,7 @@ mod tests {
     fn an_unknown_format_version_is_refused() {
         let folder = tempfile::tempdir().unwrap();
         let history = History::open(folder.path()).unwrap();
-        history.meta.insert(VERSION_KEY, encode(&2u32)).unwrap();
-        history.sync().unwrap();
+        history.write_meta(VERSION_KEY, &2u32).unwrap();
         drop(history);
         assert!(matches!(History::open(folder.path()), Err(HistoryError::Version(2))));
     }

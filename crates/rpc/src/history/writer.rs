@@ -69,7 +69,6 @@ impl Writing {
                 self.written_below.store(job.block.id().number + 1, Ordering::Release);
                 newest = job.block.block.clone();
             }
-            self.shared.history.sync()?;
             self.checkpoints.offer(newest);
         }
         Ok(())

@@ -122,7 +122,7 @@ impl Rpc {
         self.running.abort();
         self.node.net.close();
         drop(self);
-        until(async || fjall::Database::builder(&history).open().is_ok()).await;
+        until(async || kestrel_disk::Store::open(&history, &[], 1 << 20).is_ok()).await;
     }
 
     pub async fn post(&self, body: String) -> Value {

@@ -1,0 +1,131 @@
+//! Ordered tables on disk that open whole or not at all.
+//!
+//! # Invariants
+//!
+//! - A batch is atomic across tables, and synced before [`Batch::commit`] returns.
+//! - [`Store::open`] gives the state after some batch, with every earlier batch in every table, or
+//!   fails with [`Error::Damaged`].
+//!
+//! # Crash recovery
+//!
+//! fjall replays its journals, and takes anything that it cannot parse for a torn end, even in the
+//! middle of an old journal. Tables are flushed at different times, so damage could leave a hole in
+//! one, or leave one ahead of the rest. The marks in `tally` show both.
+
+mod error;
+mod tally;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Bound;
+use std::path::Path;
+
+use bytes::Bytes;
+use fjall::config::PartitioningPolicy;
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode, Readable};
+
+pub use error::Error;
+use tally::{KEYS_END, Tally};
+
+/// Bounds what a start has to read back.
+const JOURNAL_BYTES: u64 = 128 << 20;
+const MEMTABLE_BYTES: u64 = 32 << 20;
+
+/// Tables are named by their place in the list given to [`Store::open`]. A key must not start with
+/// 40 bytes of 0xff.
+pub struct Store {
+    tables: Vec<Keyspace>,
+    tally: Tally,
+    db: Database,
+}
+
+/// Every table as it was at one moment.
+#[derive(Clone)]
+pub struct Snapshot(fjall::Snapshot);
+
+pub struct Batch<'a> {
+    store: &'a Store,
+    writes: OwnedWriteBatch,
+    is_touched: Vec<bool>,
+}
+
+/// A whole file's filter outgrows a shard of the cache at a few million keys, and is then read
+/// from the file for every lookup. So filters and indexes are split below the first level.
+fn options() -> KeyspaceCreateOptions {
+    KeyspaceCreateOptions::default()
+        .max_memtable_size(MEMTABLE_BYTES)
+        .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+        .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+}
+
+impl Store {
+    /// Opens or makes the store. A later release may add names at the end of the list.
+    pub fn open(path: &Path, names: &[&str], cache_bytes: u64) -> Result<Self, Error> {
+        let db = Database::builder(path)
+            .cache_size(cache_bytes)
+            .max_journaling_size(JOURNAL_BYTES)
+            .worker_threads(2)
+            .open()?;
+        let tables = names.iter().map(|name| db.keyspace(name, options));
+        let tables: Vec<_> = tables.collect::<fjall::Result<_>>()?;
+        let tally = Tally::check(db.keyspace(tally::TABLE, options)?, &tables)?;
+        Ok(Self { tables, tally, db })
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.tables.iter().map(Keyspace::disk_space).sum()
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot(self.db.snapshot())
+    }
+
+    pub fn get(&self, at: &Snapshot, table: usize, key: &[u8]) -> Result<Option<Bytes>, Error> {
+        Ok(at.0.get(&self.tables[table], key)?.map(Bytes::from))
+    }
+
+    pub fn range(
+        &self,
+        at: &Snapshot,
+        table: usize,
+        (from, to): (Bound<&[u8]>, Bound<&[u8]>),
+    ) -> impl DoubleEndedIterator<Item = Result<(Bytes, Bytes), Error>> + use<> {
+        let to = if to == Bound::Unbounded { Bound::Excluded(KEYS_END.as_slice()) } else { to };
+        at.0.range::<&[u8], _>(&self.tables[table], (from, to)).map(|row| {
+            let (key, value) = row.into_inner()?;
+            Ok((key.into(), value.into()))
+        })
+    }
+
+    pub fn batch(&self) -> Batch<'_> {
+        let writes = self.db.batch().durability(Some(PersistMode::SyncData));
+        Batch { store: self, writes, is_touched: vec![false; self.tables.len()] }
+    }
+
+    /// Fills an empty table, much faster than batches would. The rows come in order of key.
+    pub fn ingest(
+        &self,
+        table: usize,
+        mut rows: impl Iterator<Item = (Bytes, Bytes)>,
+    ) -> Result<(), Error> {
+        let mut ingestion = self.tables[table].start_ingestion()?;
+        rows.try_for_each(|(key, value)| ingestion.write(key, value))?;
+        Ok(ingestion.finish()?)
+    }
+}
+
+impl Batch<'_> {
+    pub fn insert(&mut self, table: usize, key: Bytes, value: Bytes) {
+        self.is_touched[table] = true;
+        self.writes.insert(&self.store.tables[table], key, value);
+    }
+
+    pub fn remove(&mut self, table: usize, key: Bytes) {
+        self.is_touched[table] = true;
+        self.writes.remove(&self.store.tables[table], key);
+    }
+
+    pub fn commit(self) -> Result<(), Error> {
+        self.store.tally.commit(self.writes, &self.store.tables, &self.is_touched)
+    }
+}
