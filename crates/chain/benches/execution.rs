@@ -58,7 +58,12 @@ impl Wallets {
         let scalar = U256::from_limbs(self.rng.random());
         let signed = TxEnvelope::from(tx.into_signed(Signature::new(scalar, scalar, false)));
         let raw = Bytes::from(signed.encoded_2718());
-        SignedTx { hash: keccak256(&raw), sender: self.addresses[from], raw }
+        SignedTx {
+            hash: keccak256(&raw),
+            sender: self.addresses[from],
+            key: Default::default(),
+            raw,
+        }
     }
 }
 

@@ -1,12 +1,12 @@
 //! The checks on a transaction that need no state.
 
-use alloy_consensus::{Transaction, TxEnvelope, transaction::SignerRecoverable};
+use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_eips::eip2718::{EIP4844_TX_TYPE_ID, Eip2718Error};
-use alloy_primitives::{Bytes, U256, keccak256};
+use alloy_primitives::{Address, Bytes, U256, keccak256};
 use kestrel_protocol::{Params, log::SignedTx};
 use revm::primitives::eip3860::MAX_INITCODE_SIZE;
 
-use crate::{evm, tx};
+use crate::{evm, signatures, tx};
 
 /// A transaction that passed the stateless checks.
 #[derive(Clone, Debug)]
@@ -65,9 +65,10 @@ impl DoorError {
 /// Checks everything that needs no state, the cheapest first, and recovers the sender.
 pub fn admit(params: &Params, raw: Bytes) -> Result<Admitted, DoorError> {
     let envelope = check(params, &raw)?;
-    let sender = envelope.recover_signer().map_err(|_| DoorError::BadSignature)?;
+    let key = signatures::recover_key(&envelope).ok_or(DoorError::BadSignature)?;
+    let sender = Address::from_raw_public_key(&key.0);
     let max_cost = max_cost(&envelope);
-    Ok(Admitted { tx: SignedTx { hash: keccak256(&raw), sender, raw }, envelope, max_cost })
+    Ok(Admitted { tx: SignedTx { hash: keccak256(&raw), sender, key, raw }, envelope, max_cost })
 }
 
 pub(crate) fn max_cost(tx: &TxEnvelope) -> U256 {

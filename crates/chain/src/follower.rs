@@ -25,6 +25,7 @@
 
 mod catch_up;
 mod checkpoints;
+mod decode;
 mod image;
 mod inputs;
 mod snapshot;

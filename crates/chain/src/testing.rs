@@ -88,7 +88,9 @@ impl Wallet {
     {
         let signature = self.sign_hash(tx.signature_hash());
         let raw = Bytes::from(TxEnvelope::from(tx.into_signed(signature)).encoded_2718());
-        SignedTx { hash: keccak256(&raw), sender: self.address, raw }
+        let envelope = crate::tx::decode(&raw).ok();
+        let key = envelope.as_ref().and_then(crate::signatures::recover_key).unwrap_or_default();
+        SignedTx { hash: keccak256(&raw), sender: self.address, key, raw }
     }
 
     pub fn pay(&self, nonce: u64, to: Address, amount: Amount) -> SignedTx {

@@ -25,7 +25,7 @@ pub struct Tx {
 
 impl Tx {
     pub(crate) fn new(position: Position, stamp_ms: u64, signed: SignedTx) -> Self {
-        let SignedTx { hash, sender, raw } = signed;
+        let SignedTx { hash, sender, raw, .. } = signed;
         let nonce = decode(&raw).map_or(0, |envelope| envelope.nonce());
         Self { hash, sender, nonce, position, stamp_ms, raw }
     }

@@ -66,7 +66,12 @@ async fn main() -> anyhow::Result<()> {
 async fn send(log: &Group, first: u64, raw: &Bytes, due: Instant) -> anyhow::Result<Duration> {
     sleep_until(due).await;
     let hashes = (first..first + BATCH).map(|id| keccak256(id.to_be_bytes()));
-    let txs = hashes.map(|hash| SignedTx { hash, sender: Address::ZERO, raw: raw.clone() });
+    let txs = hashes.map(|hash| SignedTx {
+        hash,
+        sender: Address::ZERO,
+        key: Default::default(),
+        raw: raw.clone(),
+    });
     let settled = Position(first - first % 200_000);
     let answers = log.call(&Append { txs: txs.collect(), settled }, LIMIT).await?;
     ensure!(!answers.contains(&Appended::Busy), "the log is busy");

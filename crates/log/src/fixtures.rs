@@ -20,6 +20,7 @@ pub fn tx(id: u64, bytes: usize) -> SignedTx {
     SignedTx {
         hash: keccak256(id.to_be_bytes()),
         sender: Address::ZERO,
+        key: Default::default(),
         raw: vec![7; bytes].into(),
     }
 }

@@ -74,7 +74,7 @@ impl Machine for Log {
     /// One answer for each transaction of an [`Command::Append`].
     type Reply = Vec<Appended>;
 
-    const FORMAT: u32 = 1;
+    const FORMAT: u32 = 2;
     const TABLES: &'static [Table] = &[CHUNKS, HASHES, STATE];
 
     fn load(config: &Config, tables: &dyn ReadTables) -> Self {

@@ -17,7 +17,12 @@ const LIMIT: Duration = Duration::from_secs(60);
 const LOGS: [&str; 3] = ["log-1", "log-2", "log-3"];
 
 fn tx(id: u8) -> SignedTx {
-    SignedTx { hash: B256::repeat_byte(id), sender: Address::ZERO, raw: vec![id; 100].into() }
+    SignedTx {
+        hash: B256::repeat_byte(id),
+        sender: Address::ZERO,
+        key: Default::default(),
+        raw: vec![id; 100].into(),
+    }
 }
 
 fn append(ids: &[u8]) -> Append {

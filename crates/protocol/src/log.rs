@@ -1,6 +1,6 @@
 //! The log's records, and the calls that it serves.
 
-use alloy_primitives::{Address, B256, Bytes};
+use alloy_primitives::{Address, B256, B512, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::{BlockHash, Denial, Proof, Proposal, Role, call};
@@ -30,6 +30,9 @@ impl std::fmt::Display for Position {
 pub struct SignedTx {
     pub hash: TxHash,
     pub sender: Address,
+    /// The sender's public key, `x ‖ y`, so that verifiers can check signatures in batches.
+    /// A wrong one costs them time, and changes nothing else.
+    pub key: B512,
     /// The EIP-2718 encoding.
     pub raw: Bytes,
 }

@@ -1,20 +1,17 @@
 //! The log and the commits, decoded on arrival and queued for the role's own loop.
 
-use kestrel_net::{Feed, Net};
+use kestrel_net::Net;
 use kestrel_protocol::Position;
 use kestrel_protocol::ledger::{CommitBatch, FollowCommits};
-use kestrel_protocol::log::{FollowLog, LogBatch};
-use rayon::prelude::*;
+use kestrel_protocol::log::FollowLog;
 use tokio::sync::mpsc;
 
 use super::catch_up::CatchUp;
-use super::start::blocking;
+use super::decode::decode_log;
 use crate::{Block, Chain, Decoded, Mode};
 
 /// Inputs of each kind that wait for the role. When they are full, the source waits.
 const QUEUE: usize = 64;
-/// The most records decoded at once. Sealing a block shares the threads, and waits for no more.
-const DECODE_RECORDS: usize = 2048;
 
 /// Consecutive records of the log. One with none is a heartbeat.
 pub struct LogInput {
@@ -92,44 +89,5 @@ async fn unless_closed<T, U>(sender: &mpsc::Sender<T>, next: impl Future<Output 
         biased;
         () = sender.closed() => None,
         item = next => Some(item),
-    }
-}
-
-/// No block that is still to be confirmed reaches before `committed`, so a verifier that replays
-/// checks no signature there.
-async fn decode_log(
-    mut feed: Feed<FollowLog>,
-    mode: Mode,
-    committed: Position,
-    out: mpsc::Sender<LogInput>,
-) {
-    // Up to about 0.2 ms of work is done here, since handing it out would take longer.
-    let few = if mode == Mode::Verify { 4 } else { 256 };
-    while let Some(LogBatch { mut first, mut records, mut end }) =
-        unless_closed(&out, feed.next()).await
-    {
-        while records.len() < DECODE_RECORDS
-            && let Some(more) = feed.try_next()
-        {
-            records.extend(more.records);
-            end = more.end;
-        }
-        let mut rest = records.into_iter();
-        loop {
-            let records: Vec<_> = rest.by_ref().take(DECODE_RECORDS).collect();
-            let next = Position(first.0 + records.len() as u64);
-            let mode = if next <= committed { Mode::Speculate } else { mode };
-            let decode =
-                move |(i, record)| Decoded::new(Position(first.0 + i as u64), record, mode);
-            let records = if records.len() <= few {
-                records.into_iter().enumerate().map(decode).collect()
-            } else {
-                blocking(move || records.into_par_iter().enumerate().map(decode).collect()).await
-            };
-            if out.send(LogInput { first, records, end }).await.is_err() || rest.len() == 0 {
-                break;
-            }
-            first = next;
-        }
     }
 }

@@ -49,7 +49,12 @@ impl History {
 fn record(step: &Step) -> Record {
     match step {
         Step::Tx(tx) => {
-            let signed = SignedTx { hash: tx.hash, sender: tx.sender, raw: tx.raw.clone() };
+            let signed = SignedTx {
+                hash: tx.hash,
+                sender: tx.sender,
+                key: Default::default(),
+                raw: tx.raw.clone(),
+            };
             Record { stamp_ms: tx.stamp_ms, entry: Entry::Transaction(signed) }
         }
         Step::Cut { stamp_ms } => Record { stamp_ms: *stamp_ms, entry: Entry::Cut },

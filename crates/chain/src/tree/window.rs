@@ -7,6 +7,7 @@ use kestrel_protocol::Position;
 use kestrel_protocol::log::{Entry, Note, Record};
 
 use crate::Step;
+use crate::signatures::are_all_authentic;
 
 /// How a node follows the chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,7 +26,23 @@ pub struct Decoded {
     is_forged: bool,
 }
 
+/// Fewer signatures than this are cheaper to check one by one.
+const SMALLEST_BATCH: usize = 32;
+
 impl Decoded {
+    /// As [`Decoded::new`] for each of the records from `first` on, with one check for all their
+    /// signatures.
+    pub fn batch(first: Position, records: Vec<Record>, mode: Mode) -> Vec<Self> {
+        let txs = records.iter().filter_map(|record| match &record.entry {
+            Entry::Transaction(tx) => Some(tx),
+            Entry::Note(_) | Entry::Cut => None,
+        });
+        let is_checked =
+            mode == Mode::Verify && records.len() >= SMALLEST_BATCH && are_all_authentic(txs);
+        let mode = if is_checked { Mode::Speculate } else { mode };
+        (first.0..).zip(records).map(|(at, record)| Self::new(Position(at), record, mode)).collect()
+    }
+
     pub fn new(position: Position, record: Record, mode: Mode) -> Self {
         let step = Step::decode(position, &record);
         let is_forged = mode == Mode::Verify && matches!(&step, Step::Tx(tx) if !tx.is_authentic());
@@ -85,5 +102,33 @@ impl Window {
         self.cut_ends.retain(|end| *end > start);
         self.forged.retain(|position| *position >= start);
         self.start = start;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::{Address, B512};
+    use kestrel_protocol::log::SignedTx;
+
+    use super::*;
+    use crate::testing::Wallet;
+
+    /// Where a verifier finds forgeries in a batch whose transaction 7 is changed.
+    fn forged_after(change: impl FnOnce(&mut SignedTx)) -> Vec<usize> {
+        let pay = |index| Wallet::new(index as u64).pay(0, Address::ZERO, 1);
+        let mut txs: Vec<_> = (0..2 * SMALLEST_BATCH).map(pay).collect();
+        change(&mut txs[7]);
+        let records =
+            txs.into_iter().map(|tx| Record { stamp_ms: 0, entry: Entry::Transaction(tx) });
+        let decoded = Decoded::batch(Position(0), records.collect(), Mode::Verify);
+        (0..decoded.len()).filter(|&at| decoded[at].is_forged).collect()
+    }
+
+    #[test]
+    fn a_batch_blames_the_forged_transaction_alone_and_never_a_wrong_key() {
+        let other = Wallet::new(99).pay(0, Address::ZERO, 1);
+        assert_eq!(forged_after(|tx| (tx.sender, tx.key) = (other.sender, other.key)), [7]);
+        assert!(forged_after(|_| ()).is_empty());
+        assert!(forged_after(|tx| tx.key = B512::ZERO).is_empty());
     }
 }

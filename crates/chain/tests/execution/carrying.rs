@@ -164,7 +164,12 @@ fn the_timestamp_is_the_stamp_at_the_first_included_transaction() {
 fn what_the_door_should_have_stopped_is_refused_as_invalid() {
     let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
     let raw = Bytes::from_static(b"not a transaction");
-    let garbage = chain.send(SignedTx { hash: keccak256(&raw), sender: alice.address, raw });
+    let garbage = chain.send(SignedTx {
+        hash: keccak256(&raw),
+        sender: alice.address,
+        key: Default::default(),
+        raw,
+    });
     let mut free = unsigned(0, bob.address.into(), 1, Vec::new());
     free.max_priority_fee_per_gas = 0;
     let free = chain.send(alice.sign(free));

@@ -1,0 +1,89 @@
+//! Gathers the log's records into batches, and decodes several batches at once.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kestrel_net::Feed;
+use kestrel_protocol::Position;
+use kestrel_protocol::log::{Entry, FollowLog, LogBatch, Note, Record};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+use super::inputs::LogInput;
+use super::start::blocking;
+use crate::{Decoded, Mode};
+
+/// The most records in a batch. Larger ones would save under a tenth of a signature's cost.
+const BATCH_RECORDS: usize = 2048;
+/// With no signatures to check, this many take about 0.2 ms, and handing them out takes longer.
+const FEW_RECORDS: usize = 256;
+/// How long a verifier lets a batch grow, since signatures are cheaper together. A proposal ends
+/// the wait, so it delays no block.
+const GATHER_TIME: Duration = Duration::from_secs(1);
+
+/// No block that is still to be confirmed reaches before `committed`, so a verifier that replays
+/// checks no signature there.
+pub(super) async fn decode_log(
+    feed: Feed<FollowLog>,
+    mode: Mode,
+    committed: Position,
+    out: mpsc::Sender<LogInput>,
+) {
+    let batches = stream::unfold((feed, None), move |(mut feed, rest)| async move {
+        let (batch, rest) = gather(&mut feed, rest, mode).await;
+        Some((batch, (feed, rest)))
+    });
+    let decode = move |LogBatch { first, records, end }| async move {
+        let is_committed = first.0 + records.len() as u64 <= committed.0;
+        let mode = if is_committed { Mode::Speculate } else { mode };
+        let is_quick = records.len() <= if mode == Mode::Verify { 4 } else { FEW_RECORDS };
+        let work = move || Decoded::batch(first, records, mode);
+        LogInput { first, records: if is_quick { work() } else { blocking(work).await }, end }
+    };
+    let inputs = batches.map(decode).buffered(rayon::current_num_threads());
+    let mut inputs = std::pin::pin!(inputs.take_until(out.closed()));
+    while let Some(input) = inputs.next().await {
+        let _ = out.send(input).await;
+    }
+}
+
+/// Returns the next batch, and what was read beyond it.
+async fn gather(
+    feed: &mut Feed<FollowLog>,
+    rest: Option<LogBatch>,
+    mode: Mode,
+) -> (LogBatch, Option<LogBatch>) {
+    let mut batch = match rest {
+        Some(rest) => rest,
+        None => feed.next().await,
+    };
+    let deadline = Instant::now() + GATHER_TIME;
+    let mut is_due = mode != Mode::Verify || !has_transaction(&batch.records);
+    let mut seen = 0;
+    while batch.records.len() < BATCH_RECORDS {
+        is_due = is_due || has_proposal(&batch.records[seen..]);
+        seen = batch.records.len();
+        let more = match is_due {
+            true => feed.try_next(),
+            false => timeout_at(deadline, feed.next()).await.ok(),
+        };
+        let Some(more) = more else { break };
+        batch.records.extend(more.records);
+        batch.end = more.end;
+    }
+    let rest = (batch.records.len() > BATCH_RECORDS).then(|| LogBatch {
+        first: Position(batch.first.0 + BATCH_RECORDS as u64),
+        records: batch.records.split_off(BATCH_RECORDS),
+        end: batch.end,
+    });
+    (batch, rest)
+}
+
+fn has_transaction(records: &[Record]) -> bool {
+    records.iter().any(|record| matches!(record.entry, Entry::Transaction(_)))
+}
+
+fn has_proposal(records: &[Record]) -> bool {
+    let is_proposal = |note: &Note| matches!(note, Note::Proposal { .. });
+    records.iter().any(|record| matches!(&record.entry, Entry::Note(note) if is_proposal(note)))
+}
