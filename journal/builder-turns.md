@@ -27,7 +27,13 @@ across the cut. With one prover the wait is bounded by the floor plus one proof 
 After an outage the draft has many cuts behind it. Ending at the earliest moves the head soonest but
 spends a prover per cut, and starves the cuts still to come. Ending at the latest needs one prover but
 waits for the whole backlog to execute. The builder seals as much as is ready, and does so early only
-while more provers are free than one proof time of cuts will need.
+on a prover that the coming cuts will not need.
+
+The first rule for that, and for second copies, counted provers: spare meant more free than the blocks of
+one proof time, less those in flight. It assumed that proofs end evenly. On real processes, the backlog of a
+90 s outage went into ten blocks at once, each proved twice, and no prover was free for the next 10 s; a
+freeze gave a second spike of 23 s in the same way. The rule now lays the coming cuts against the times at
+which each prover will be free, and one function serves both uses.
 
 ## Provers announce themselves
 

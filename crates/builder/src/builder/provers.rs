@@ -33,6 +33,7 @@ struct Slot {
 
 struct Job {
     block: BlockHash,
+    started_ms: u64,
     heard_ms: u64,
 }
 
@@ -44,8 +45,7 @@ enum Closed {
 
 pub struct Provers {
     slots: BTreeMap<String, Slot>,
-    /// The most blocks that are being proved at once when every cut makes one.
-    steady_blocks: usize,
+    block_interval_ms: u64,
     longest_proof_ms: u64,
     closed: VecDeque<(BlockHash, Closed)>,
 }
@@ -59,8 +59,14 @@ impl Slot {
         self.job.is_none() && !self.is_asked && now_ms >= self.rests_until_ms
     }
 
+    fn note_job(&mut self, now_ms: u64, block: BlockHash) {
+        let same_job = self.job.as_ref().filter(|job| job.block == block);
+        let started_ms = same_job.map_or(now_ms, |job| job.started_ms);
+        self.job = Some(Job { block, started_ms, heard_ms: now_ms });
+    }
+
     fn ask(&mut self, name: &str, now_ms: u64, header: &BlockHeader) -> Request {
-        self.job = Some(Job { block: header.hash(), heard_ms: now_ms });
+        self.note_job(now_ms, header.hash());
         self.is_asked = true;
         Request::Prove { prover: name.to_owned(), call: Prove { header: header.clone() } }
     }
@@ -73,11 +79,10 @@ impl Slot {
 
 impl Provers {
     pub fn new(params: &Params) -> Self {
-        let longest_proof_ms = params.proof_ms.1;
         Self {
             slots: BTreeMap::new(),
-            steady_blocks: (longest_proof_ms / params.block_interval_ms) as usize + 1,
-            longest_proof_ms,
+            block_interval_ms: params.block_interval_ms,
+            longest_proof_ms: params.proof_ms.1,
             closed: VecDeque::new(),
         }
     }
@@ -93,13 +98,22 @@ impl Provers {
         self.slots.values().any(|slot| slot.works_on(block))
     }
 
-    pub fn free(&self, now_ms: u64) -> usize {
-        self.slots.values().filter(|slot| slot.is_free(now_ms)).count()
+    pub fn has_free(&self, now_ms: u64) -> bool {
+        self.slots.values().any(|slot| slot.is_free(now_ms))
     }
 
-    /// Whether `free` provers are more than the cuts of one proof time will need.
-    pub fn are_spare(&self, free: usize) -> bool {
-        free > self.steady_blocks
+    /// Whether one more prover can be taken now, and every cut until it is back still find one free.
+    pub fn can_spare_one(&self, now_ms: u64) -> bool {
+        let trusted = self.slots.values().filter(|slot| now_ms >= slot.suspect_until_ms);
+        let mut free_at_ms: Vec<_> = trusted
+            .map(|slot| slot.job.as_ref().map_or(0, |job| job.started_ms + self.longest_proof_ms))
+            .collect();
+        free_at_ms.sort_unstable();
+        // The first is the one taken, and the next cut may come at any moment.
+        (0..self.longest_proof_ms.div_ceil(self.block_interval_ms)).all(|cut| {
+            let cut_ms = now_ms + cut * self.block_interval_ms;
+            free_at_ms.get(cut as usize + 1).is_some_and(|free_ms| *free_ms <= cut_ms)
+        })
     }
 
     /// Gives a block to up to `copies` provers as far apart as can be. A copy beyond the first is
@@ -113,7 +127,7 @@ impl Provers {
     ) {
         let mut places = Vec::new();
         for copy in 0..copies {
-            if copy > 0 && !self.can_spare_a_copy(now_ms) {
+            if copy > 0 && !self.can_spare_one(now_ms) {
                 break;
             }
             let Some(name) = self.pick(now_ms, header.hash(), &places) else { break };
@@ -137,16 +151,6 @@ impl Provers {
         best.map(|(_, (name, _))| name.clone())
     }
 
-    fn can_spare_a_copy(&self, now_ms: u64) -> bool {
-        let trusted = self.slots.values().filter(|slot| now_ms >= slot.suspect_until_ms);
-        let mut blocks: Vec<_> =
-            trusted.clone().filter_map(|s| Some(s.job.as_ref()?.block)).collect();
-        let free = trusted.count() - blocks.len();
-        blocks.sort();
-        blocks.dedup();
-        free > self.steady_blocks.saturating_sub(blocks.len())
-    }
-
     /// Asks a block's provers how it is going. Asking also restarts a job that a prover has lost.
     pub fn watch(&mut self, now_ms: u64, header: &BlockHeader, rank: u64, out: &mut Vec<Request>) {
         let period_ms = if rank == 0 { WATCH_MS } else { STANDBY_WATCH_MS };
@@ -163,7 +167,7 @@ impl Provers {
     /// Cancels work on abandoned blocks, and frees provers whose work is over.
     pub fn tidy(&mut self, now_ms: u64, out: &mut Vec<Request>) {
         for (name, slot) in &mut self.slots {
-            let Some(Job { block, heard_ms }) = slot.job else { continue };
+            let Some(Job { block, heard_ms, .. }) = slot.job else { continue };
             let closed = self.closed.iter().find(|(hash, _)| *hash == block).map(|(_, why)| *why);
             if closed == Some(Closed::Abandoned) {
                 if slot.is_asked {
@@ -179,7 +183,7 @@ impl Provers {
 
     pub fn on_order(&mut self, now_ms: u64, prover: &str, block: BlockHash) {
         if let Some(slot) = self.slots.get_mut(prover) {
-            slot.job = Some(Job { block, heard_ms: now_ms });
+            slot.note_job(now_ms, block);
         }
     }
 

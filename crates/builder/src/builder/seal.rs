@@ -36,8 +36,7 @@ impl Builder {
 
         // When provers are short, blocks grow and the queue does not.
         self.check_branch_is_started(now_ms)?;
-        let free_provers = self.provers.free(now_ms);
-        if free_provers == 0 {
+        if !self.provers.has_free(now_ms) {
             return Err(WaitingFor::FreeProver);
         }
         let task = Task::SealChildOf(self.chain.tip().header.hash());
@@ -51,7 +50,7 @@ impl Builder {
 
         // Part of a backlog may go ahead only on a prover that the coming cuts will not need.
         let is_latest = Some(end) == full_end || Some(end) == self.chain.cut_ends().next_back();
-        let may_go_ahead = self.conduct == Conduct::Compete || self.provers.are_spare(free_provers);
+        let may_go_ahead = self.conduct == Conduct::Compete || self.provers.can_spare_one(now_ms);
         if is_latest || may_go_ahead { Ok(end) } else { Err(WaitingFor::Execution) }
     }
 

@@ -1,13 +1,16 @@
 //! The verifier's process: one thread derives what is proposed, and calls read its findings.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use kestrel_chain::follower::{self, Follower, Options};
 use kestrel_chain::{Chain, Event, Mode};
 use kestrel_net::Node;
+use kestrel_protocol::Role;
 use kestrel_protocol::proving::Confirm;
 use parking_lot::RwLock;
+use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use super::on_own_thread;
 use crate::Verifier;
@@ -23,10 +26,20 @@ pub async fn run_verifier(node: Node) -> anyhow::Result<()> {
     let findings = verifier.clone();
     node.net.handle(move |_, call: Confirm| std::future::ready(Ok(findings.read().confirm(&call))));
 
+    let mut turns = turns(&node);
     on_own_thread(async move {
         loop {
-            if !chain.has_work() {
-                inputs.next(&chain).await.feed(&mut chain);
+            // A commit is applied at once, since the log waits behind it.
+            let is_urgent = !chain.has_room() || !inputs.has_caught_up(&chain);
+            if !(is_urgent && chain.has_work()) {
+                tokio::select! {
+                    biased;
+                    _ = turns.tick() => {}
+                    input = inputs.next(&chain) => {
+                        input.feed(&mut chain);
+                        continue;
+                    }
+                }
             }
             for event in chain.advance()? {
                 if let Event::Finalized(block) = event {
@@ -40,4 +53,19 @@ pub async fn run_verifier(node: Node) -> anyhow::Result<()> {
         }
     })
     .await
+}
+
+/// When this verifier derives what has been proposed. It has a whole proof time to do that, so
+/// verifiers take turns through the block interval, rather than all rush a shared machine at once.
+fn turns(node: &Node) -> Interval {
+    let (params, topology) = (&node.genesis.params, node.net.topology());
+    let period_ms = params.block_interval_ms.min(params.proof_ms.0 / 4).max(1);
+    let verifiers = topology.of_role(Role::Verifier).count().max(1) as u64;
+    let phase_ms = period_ms * topology.rank(&node.name).unwrap_or(0) as u64 / verifiers;
+    let unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let first = Duration::from_millis((phase_ms + period_ms - unix_ms % period_ms) % period_ms);
+    let mut turns =
+        tokio::time::interval_at(Instant::now() + first, Duration::from_millis(period_ms));
+    turns.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    turns
 }

@@ -162,3 +162,14 @@ fn the_head_keeps_moving_when_every_builder_competes() {
     world.heal();
     finish(world);
 }
+
+#[test]
+fn catching_up_leaves_a_prover_for_each_coming_cut() {
+    let mut world = running(14);
+    world.weather.ledger_away_until_ms = world.now_ms + 25_000;
+    world.run_with_load(25_000 + PROOF_MS + 2_500);
+    // What is still open was sent after the outage.
+    world.promises.longest_wait_ms = 0;
+    let longest_wait_ms = finish(world).promises.longest_wait_ms;
+    assert!(longest_wait_ms <= FLOOR_MS + SLACK_MS, "{longest_wait_ms}");
+}
