@@ -12,6 +12,7 @@ use kestrel_protocol::genesis::TOTAL_SUPPLY;
 use kestrel_protocol::ledger::{Hold, HoldAnswer, Verdict};
 use kestrel_protocol::log::Appended;
 use kestrel_protocol::{Amount, LegKind, Position, Reason, Submission, TxHash, TxLegs, gateway};
+use kestrel_raft::MemoryTables;
 
 use crate::stores::Store;
 
@@ -148,22 +149,13 @@ impl Promises {
         &mut self,
         submission: &Submission,
         verdict: &Verdict,
-        before: &Ledger,
+        before: &(Ledger, MemoryTables),
         ledger: &Store<Ledger>,
         log: &Store<Log>,
     ) {
         let header = &submission.header;
-        if ledger.machine.record() == before.record() {
-            // Any command saves a few waiting rows, so both are compared with all of theirs saved.
-            let [after, before] = [&ledger.machine, before].map(|machine| {
-                let mut machine = machine.clone();
-                kestrel_raft::Machine::checkpoint(
-                    &mut machine,
-                    &mut kestrel_raft::MemoryTables::default(),
-                );
-                machine
-            });
-            assert!(after == before, "P1: a submission that did not commit left a trace");
+        if ledger.machine.record() == before.0.record() {
+            assert!(ledger.saved() == *before, "P1: a submission that did not commit left a trace");
             match verdict {
                 Verdict::Rejected(_) => self.tally.rejected += 1,
                 Verdict::Committed => {
@@ -193,7 +185,7 @@ impl Promises {
                 ledger.machine.settlement(leg.id, &ledger.tables).map(|s| s.block_number);
             assert_eq!(settled_in, Some(header.number), "P1: a leg did not settle with its block");
             if leg.kind == LegKind::Withdrawal {
-                let state = before.allocation(leg.allocation, &ledger.tables).map(|a| a.state());
+                let state = before.0.allocation(leg.allocation, &before.1).map(|a| a.state());
                 assert!(
                     matches!(state, Some(State::Live | State::Closing)),
                     "P8: drew on {state:?}"

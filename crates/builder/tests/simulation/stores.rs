@@ -67,6 +67,13 @@ impl Store<Ledger> {
         Self::new(Arc::new(Charter::new(genesis, &tokens).unwrap()))
     }
 
+    /// A copy of everything that it knows, with no row still waiting to be saved.
+    pub fn saved(&self) -> (Ledger, MemoryTables) {
+        let (mut machine, mut tables) = (self.machine.clone(), self.tables.clone());
+        machine.checkpoint(&mut tables);
+        (machine, tables)
+    }
+
     pub fn charter(&self) -> &Charter {
         &self.config
     }

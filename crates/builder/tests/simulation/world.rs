@@ -206,7 +206,7 @@ impl World {
     /// Hands a submission to Harrowgate, and checks what that did.
     pub fn submit(&mut self, submission: Submission) -> Verdict {
         self.ledger.apply(self.now_ms, rules::Command::Tick);
-        let before = self.ledger.machine.clone();
+        let before = self.ledger.saved();
         let Store { machine, tables, skew_ms, .. } = &mut self.ledger;
         let verdict = machine.answer_submission(self.now_ms + *skew_ms, submission.clone(), tables);
         self.promises.on_submission(&submission, &verdict, &before, &self.ledger, &self.log);
