@@ -1,11 +1,13 @@
 //! The part of Harrowgate's client API that Kestrel's nodes use.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use alloy_primitives::Address;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockHash, Denial, Position, Proposal, PublicKey, Reason, Role, Submission, TxLegs, call,
+    BlockHash, Denial, LegKind, Position, Proposal, PublicKey, Reason, Role, Submission, TxLegs,
+    call,
 };
 
 /// The most transactions in one [`Hold`] or [`CheckLegs`].
@@ -31,6 +33,34 @@ pub enum HoldAnswer {
     Denied(Denial),
     /// The head is already past this position: the builder is behind.
     Stale,
+    /// Nothing new was held, because an earlier denial in this call [may undo](Fallout) the
+    /// transaction. Ask again if it still makes these legs.
+    Deferred,
+}
+
+/// The transactions that some denials may take down with them.
+///
+/// A draft runs as if every leg will be held. So a denied sender's later transactions are about to
+/// be refused, and a denied claim has handed out cash that does not exist, to anyone. Holds for
+/// such transactions would cost their sender nothing, and deny good legs until the next commit.
+#[derive(Default)]
+pub struct Fallout {
+    from: Option<Position>,
+    senders: BTreeSet<Address>,
+    has_false_cash: bool,
+}
+
+impl Fallout {
+    pub fn add(&mut self, denied: &TxLegs) {
+        self.from = Some(self.from.map_or(denied.position, |from| from.min(denied.position)));
+        self.senders.extend(denied.legs.iter().map(|leg| leg.sender));
+        self.has_false_cash |= denied.legs.iter().any(|leg| leg.kind == LegKind::Deposit);
+    }
+
+    pub fn reaches(&self, tx: &TxLegs) -> bool {
+        self.from.is_some_and(|from| from <= tx.position)
+            && (self.has_false_cash || tx.legs.iter().any(|leg| self.senders.contains(&leg.sender)))
+    }
 }
 
 /// Asks whether legs could be held now, and holds nothing. The reply is the first one's failure.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use alloy_primitives::map::B256Map;
 use kestrel_chain::{Block, Chain, Fork};
-use kestrel_protocol::ledger::{Heartbeat, Hold, HoldAnswer, MAX_HOLD_BATCH};
+use kestrel_protocol::ledger::{Fallout, Heartbeat, Hold, HoldAnswer, MAX_HOLD_BATCH};
 use kestrel_protocol::log::Cover;
 use kestrel_protocol::{BlockHash, Denial, Params, TxLegs};
 
@@ -181,7 +181,7 @@ impl Holds {
             }
             return Vec::new();
         };
-        let mut denials = Vec::new();
+        let (mut denials, mut fallout) = (Vec::new(), Fallout::default());
         for (Question { legs, for_a_proof }, answer) in asked.into_iter().zip(answers) {
             let grant = self.grants.get_mut(&legs.tx).filter(|grant| grant.legs == legs);
             match (answer, grant) {
@@ -190,12 +190,28 @@ impl Holds {
                 }
                 (HoldAnswer::Denied(denial), _) => {
                     self.grants.remove(&legs.tx);
+                    fallout.add(&legs);
                     denials.push(denial);
                 }
+                (HoldAnswer::Deferred, Some(_)) => drop(self.grants.remove(&legs.tx)),
                 // A stale leg stays unanswered until the commit that passed it arrives.
-                (HoldAnswer::Held { .. } | HoldAnswer::Stale, _) => {}
+                (HoldAnswer::Held { .. } | HoldAnswer::Stale | HoldAnswer::Deferred, _) => {}
             }
         }
+        if !denials.is_empty() {
+            self.withdraw_questions(&fallout);
+        }
         denials
+    }
+
+    /// Those whose transactions survive the rewind come back when they are executed again.
+    fn withdraw_questions(&mut self, fallout: &Fallout) {
+        self.queue.retain(|Question { legs, .. }| {
+            let is_withdrawn = fallout.reaches(legs);
+            if is_withdrawn && self.grants.get(&legs.tx).is_some_and(|grant| grant.legs == *legs) {
+                self.grants.remove(&legs.tx);
+            }
+            !is_withdrawn
+        });
     }
 }

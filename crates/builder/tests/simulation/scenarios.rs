@@ -2,23 +2,29 @@
 
 use std::sync::Arc;
 
+use alloy_primitives::B256;
 use kestrel_builder::WaitingFor;
 use kestrel_chain::Tx;
-use kestrel_ledger::rules::{Action, Party};
-use kestrel_protocol::{Leg, LegKind, TxHash};
+use kestrel_chain::testing::{BALANCE, Wallet};
+use kestrel_ledger::rules::{Action, Done, Edit, Party};
+use kestrel_protocol::log::SignedTx;
+use kestrel_protocol::{Amount, Leg, LegKind, TxHash};
 
 use crate::nodes::Process;
-use crate::world::{Shape, World};
+use crate::world::{BANKS, Message, Shape, World};
 
 const PROOF_MS: u64 = 5_500;
 const FLOOR_MS: u64 = PROOF_MS + 1_000;
 /// A hop takes one tick, and there are about a dozen from cut to final.
 const SLACK_MS: u64 = 350;
 
+fn idle(provers: usize) -> World {
+    let proof_ms = (PROOF_MS, PROOF_MS);
+    World::new(1, Shape { builders: 3, provers, proof_ms, has_small_blocks: false })
+}
+
 fn running(provers: usize) -> World {
-    let shape =
-        Shape { builders: 3, provers, proof_ms: (PROOF_MS, PROOF_MS), has_small_blocks: false };
-    let mut world = World::new(1, shape);
+    let mut world = idle(provers);
     world.run_with_load(10_500);
     world
 }
@@ -172,4 +178,46 @@ fn catching_up_leaves_a_prover_for_each_coming_cut() {
     world.promises.longest_wait_ms = 0;
     let longest_wait_ms = finish(world).promises.longest_wait_ms;
     assert!(longest_wait_ms <= FLOOR_MS + SLACK_MS, "{longest_wait_ms}");
+}
+
+/// Sends what `spoil` signs, in one go, and then a good withdrawal of the whole allocation.
+fn assert_a_good_leg_settles_after(spoil: impl Fn(B256, Amount) -> Vec<SignedTx>) {
+    let (mut world, amount) = (idle(14), 100);
+    let bank = world.ledger.charter().bank(BANKS[0]).unwrap();
+    let offer =
+        Action::CreateAllocation { recipient: bank, amount, drawer: None, expires_at_ms: None };
+    let Some(Done::Allocation(id, _)) = world.write(Party::Bank(bank), offer) else { panic!() };
+    world.write(Party::Bank(bank), Action::Edit(id, Edit::Accept)).unwrap();
+    world.run_idle(1_000);
+
+    spoil(id, amount).into_iter().for_each(|tx| world.send_after(0, Message::Transaction(tx)));
+    let good = Wallet::new(1).withdraw(0, B256::ZERO, id, BANKS[0], amount);
+    world.send_after(500, Message::Transaction(good.clone()));
+    world.run_idle(1_000);
+    world.drain();
+    let included = world.promises.committed.iter().flat_map(|block| &block.txs);
+    assert_eq!(included.map(|tx| tx.hash).collect::<Vec<_>>(), [good.hash]);
+}
+
+#[test]
+fn a_leg_that_falls_with_its_senders_earlier_one_holds_nothing() {
+    let wallet = Wallet::new(0);
+    assert_a_good_leg_settles_after(|id, amount| {
+        let missing = wallet.withdraw(0, B256::ZERO, B256::ZERO, BANKS[0], 1);
+        vec![missing, wallet.withdraw(1, B256::repeat_byte(1), id, BANKS[0], amount)]
+    });
+}
+
+#[test]
+fn cash_from_a_false_claim_holds_nothing() {
+    let (claimer, friend) = (Wallet::new(0), Wallet::new(2));
+    assert_a_good_leg_settles_after(|id, amount| {
+        vec![
+            claimer.claim(0, B256::ZERO, 10 * BALANCE),
+            claimer.pay(1, Wallet::new(3).address, 10 * BALANCE),
+            Wallet::new(3).pay(0, friend.address, 5 * BALANCE),
+            friend.pay(0, claimer.address, 3 * BALANCE),
+            friend.withdraw(1, B256::ZERO, id, BANKS[0], amount),
+        ]
+    });
 }

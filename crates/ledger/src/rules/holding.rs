@@ -10,7 +10,7 @@ use alloy_primitives::{
 };
 use kestrel_protocol::{
     Amount, Denial, Leg, LegKind, LegPolicy, Position, Reason, SecretKey, TxLegs,
-    ledger::{Hold, HoldAnswer},
+    ledger::{Fallout, Hold, HoldAnswer},
 };
 use kestrel_raft::{ReadTables, Tables};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,7 @@ pub enum Decision {
     Held { until_ms: u64 },
     Denied(Reason),
     Stale,
+    Deferred,
 }
 
 /// Turns the machine's decisions into answers. Signatures are deterministic, so any replica may
@@ -41,6 +42,7 @@ pub fn sign_denials(
         Decision::Held { until_ms } => HoldAnswer::Held { until_ms },
         Decision::Denied(reason) => HoldAnswer::Denied(Denial::sign(chain_id, tx, reason, key)),
         Decision::Stale => HoldAnswer::Stale,
+        Decision::Deferred => HoldAnswer::Deferred,
     };
     txs.iter().zip(decisions).map(answer).collect()
 }
@@ -114,10 +116,17 @@ impl Ledger {
 
     pub(super) fn hold(&mut self, hold: &Hold, tables: &mut dyn Tables) -> Vec<Decision> {
         let needed_until_ms = self.root.now_ms.saturating_add(hold.needed_ms);
-        hold.txs.iter().map(|tx| self.hold_tx(tx, needed_until_ms, tables)).collect()
+        let mut fallout = Fallout::default();
+        hold.txs.iter().map(|tx| self.hold_tx(tx, needed_until_ms, &mut fallout, tables)).collect()
     }
 
-    fn hold_tx(&mut self, tx: &TxLegs, needed_until_ms: u64, tables: &mut dyn Tables) -> Decision {
+    fn hold_tx(
+        &mut self,
+        tx: &TxLegs,
+        needed_until_ms: u64,
+        fallout: &mut Fallout,
+        tables: &mut dyn Tables,
+    ) -> Decision {
         if tx.position < self.root.record.end {
             return Decision::Stale;
         }
@@ -127,7 +136,11 @@ impl Ledger {
             .or_else(|| self.end_short_holds(tx, needed_until_ms, tables));
         if let Some(reason) = denial {
             self.denials.remember(tx, reason, tables);
+            fallout.add(tx);
             return Decision::Denied(reason);
+        }
+        if fallout.reaches(tx) && tx.legs.iter().any(|leg| self.holds.get(leg).is_none()) {
+            return Decision::Deferred;
         }
         let longest_ms = self.full_term_ms();
         let terms = tx.legs.iter().map(|leg| self.grant(leg, tx.position, needed_until_ms));

@@ -110,7 +110,7 @@ impl World {
         match self.ask(tx(position, legs), 20_000) {
             HoldAnswer::Held { until_ms } => Ok(until_ms),
             HoldAnswer::Denied(denial) => Err(denial.reason),
-            HoldAnswer::Stale => panic!("the head is past {position}"),
+            other => panic!("{other:?} at {position}"),
         }
     }
 
