@@ -154,7 +154,7 @@ impl LegPolicy {
     pub const BUDGET_LEGS: usize = 8;
 }
 
-/// Caps on what one transaction, block or sender may ask of the chain.
+/// Caps on what one transaction, block, sender or bank may ask of the chain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct Limits {
@@ -166,6 +166,8 @@ pub struct Limits {
     pub block_legs: u32,
     /// Accepted transactions with no final outcome, for one sender.
     pub sender_open: u32,
+    /// Open allocations and deposits, for one bank. Every ledger replica has them in memory.
+    pub bank_open: u32,
     /// Records past the committed head at which the log answers `busy`.
     pub backlog_records: u64,
     /// The same, in bytes of transactions.
@@ -182,6 +184,7 @@ impl Default for Limits {
             block_gas: 12_000_000_000,
             block_legs: 32_768,
             sender_open: 65_536,
+            bank_open: 1_000_000,
             backlog_records: 2_500_000,
             backlog_bytes: 1 << 30,
         }

@@ -1,6 +1,6 @@
 //! Where allocations are kept: open ones in memory, ended ones on disk.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{
     B256,
@@ -10,7 +10,7 @@ use indexmap::IndexMap;
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 
 use super::{
-    Allocation,
+    Allocation, BankId,
     tables::{ENDED, FIRST_KEY, OPEN},
 };
 
@@ -20,6 +20,8 @@ const SHARDS: usize = 256;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Book {
     open: Vec<B256Map<Allocation>>,
+    /// How many of them each bank owns, if it owns any.
+    owned: BTreeMap<BankId, u32>,
     /// Open allocations that nothing is closing yet, by when they expire.
     expiries: BTreeSet<(u64, B256)>,
     /// Allocations, open or ended, that are newer than their rows.
@@ -30,6 +32,7 @@ impl Book {
     pub fn load(tables: &dyn ReadTables) -> Self {
         let mut book = Self {
             open: vec![B256Map::default(); SHARDS],
+            owned: BTreeMap::new(),
             expiries: BTreeSet::new(),
             unsaved: IndexMap::default(),
         };
@@ -66,6 +69,10 @@ impl Book {
         self.open.iter().map(B256Map::len).sum()
     }
 
+    pub fn owned_by(&self, bank: BankId) -> u32 {
+        self.owned.get(&bank).copied().unwrap_or(0)
+    }
+
     /// The allocation that has been due to expire for longest.
     pub fn first_overdue(&self, now_ms: u64) -> Option<B256> {
         self.expiries.first().filter(|(at_ms, _)| *at_ms <= now_ms).map(|(_, id)| *id)
@@ -82,6 +89,14 @@ impl Book {
             Some(allocation) => shard.insert(id, allocation),
             None => shard.remove(&id),
         };
+        match (old, new) {
+            (None, Some(new)) => *self.owned.entry(new.owner).or_default() += 1,
+            (Some(old), None) => match self.owned_by(old.owner) - 1 {
+                0 => drop(self.owned.remove(&old.owner)),
+                left => drop(self.owned.insert(old.owner, left)),
+            },
+            _ => {}
+        }
         let expiry = |a: Option<Allocation>| a.filter(|a| a.closure.is_none())?.expires_at_ms;
         match (expiry(old), expiry(new)) {
             (None, Some(at_ms)) => self.expiries.insert((at_ms, id)),

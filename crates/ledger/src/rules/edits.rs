@@ -22,9 +22,12 @@ pub enum Edit {
 }
 
 impl Ledger {
+    /// The ID depends on `owners_secret`. Whoever could guess an ID could learn the allocation's
+    /// terms from Kestrel's estimates, and draw on it if its drawer is `any`.
     pub(super) fn create(
         &mut self,
         allocation: Allocation,
+        owners_secret: B256,
         tables: &mut dyn Tables,
     ) -> Result<Done, Refusal> {
         if allocation.amount == 0 {
@@ -33,10 +36,18 @@ impl Ledger {
         if allocation.is_overdue(self.root.now_ms) {
             return Err(Refusal::ExpiryInPast);
         }
+        if self.book.owned_by(allocation.owner) >= self.charter.params.limits.bank_open {
+            return Err(Refusal::TooManyOpen);
+        }
         self.set_aside(allocation.owner, allocation.amount)?;
         self.root.allocations_made += 1;
         let serial = self.root.allocations_made;
-        let id = keccak256(encode(&(self.charter.genesis_hash, serial, self.root.now_ms)));
+        let id = keccak256(encode(&(
+            self.charter.genesis_hash,
+            serial,
+            self.root.now_ms,
+            owners_secret,
+        )));
         self.book.store(id, allocation);
         self.tell_parties(id, &allocation, (Kind::Created, allocation.amount), None, tables);
         if let Some(recipient) = allocation.recipient() {

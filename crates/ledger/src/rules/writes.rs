@@ -102,6 +102,8 @@ pub enum Refusal {
     TooManyConfirmers,
     #[error("this token is in use")]
     TokenInUse,
+    #[error("this bank has as many open allocations and deposits as it may; close some first")]
+    TooManyOpen,
 }
 
 type Outcome = Result<Done, Refusal>;
@@ -118,7 +120,7 @@ impl Ledger {
             return Err(Refusal::Unauthenticated);
         }
         let outcome = match write.party {
-            Party::Bank(bank) => self.act_for_bank(bank, &write.action, tables),
+            Party::Bank(bank) => self.act_for_bank(bank, write, tables),
             Party::Operator => self.act_for_operator(&write.action, tables),
             Party::Builder => Err(Refusal::Forbidden),
         };
@@ -126,19 +128,20 @@ impl Ledger {
         outcome
     }
 
-    fn act_for_bank(&mut self, bank: BankId, action: &Action, tables: &mut dyn Tables) -> Outcome {
-        match *action {
+    fn act_for_bank(&mut self, bank: BankId, write: &Write, tables: &mut dyn Tables) -> Outcome {
+        match write.action {
             Action::SetFrozen(..) | Action::SetConfirmer(..) | Action::RotateToken(..) => {
                 Err(Refusal::Forbidden)
             }
             _ if self.account(bank).frozen => Err(Refusal::BankFrozen),
             Action::CreateAllocation { recipient, amount, drawer, expires_at_ms } => {
                 let payee = Payee::Bank(recipient);
-                self.create(Allocation::new(bank, payee, drawer, amount, expires_at_ms), tables)
+                let allocation = Allocation::new(bank, payee, drawer, amount, expires_at_ms);
+                self.create(allocation, write.token_hash, tables)
             }
             Action::CreateDeposit { wallet, amount } => {
                 let deposit = Allocation::new(bank, Payee::Backing, Some(wallet), amount, None);
-                self.create(deposit, tables)
+                self.create(deposit, write.token_hash, tables)
             }
             Action::Edit(id, edit) => self.edit(bank, id, edit, tables),
         }

@@ -73,3 +73,23 @@ fn the_last_confirmer_stays() {
     assert_eq!(remove("south"), Err(Refusal::UnknownConfirmer));
     assert_eq!(remove("west"), Err(Refusal::LastConfirmer));
 }
+
+#[test]
+fn an_allocations_id_cannot_be_worked_out_without_its_owners_token() {
+    let first_id = |owner| {
+        let mut world = World::new();
+        made(world.write(owner, world.offer(1, None)).unwrap()).0
+    };
+    // The chain, the time and the count of allocations are the same, and any bank can guess them.
+    assert_ne!(first_id("alder"), first_id("cedar"));
+}
+
+#[test]
+fn one_bank_cannot_fill_the_ledgers_memory() {
+    let mut world = World::with(|params| params.limits.bank_open = 2);
+    let ([first, _], offer) = ([(); 2].map(|()| world.live(1, None)), world.offer(1, None));
+    assert_eq!(world.write("alder", offer.clone()), Err(Refusal::TooManyOpen));
+    world.write("birch", offer.clone()).unwrap();
+    world.edit("alder", first, Edit::Revoke).unwrap();
+    world.write("alder", offer).unwrap();
+}

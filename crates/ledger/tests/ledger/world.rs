@@ -8,7 +8,7 @@ use kestrel_ledger::rules::{
     Refusal, Reply, Update, Write, token_hash,
 };
 use kestrel_protocol::{
-    Amount, Leg, LegPolicy, Position, Reason, Submission, TxLegs,
+    Amount, Leg, LegPolicy, Params, Position, Reason, Submission, TxLegs,
     ledger::{Hold, HoldAnswer, Verdict},
 };
 use kestrel_raft::{Machine, MemoryTables};
@@ -31,8 +31,12 @@ impl World {
     }
 
     pub fn with_policy(policy: LegPolicy) -> Self {
+        Self::with(|params| params.leg_policy = policy)
+    }
+
+    pub fn with(change: impl FnOnce(&mut Params)) -> Self {
         let mut genesis = blocks::genesis();
-        genesis.params.leg_policy = policy;
+        change(&mut genesis.params);
         let names = BANKS.into_iter().chain(["operator", "builder"]);
         let tokens = names.map(|name| (name.to_owned(), token_hash(name))).collect();
         let charter = Arc::new(Charter::new(&genesis, &tokens).unwrap());
