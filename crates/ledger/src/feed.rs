@@ -14,7 +14,8 @@ use crate::{
     rules::{Ledger, read_proposal},
 };
 
-const MAX_COMMITS_PER_BATCH: usize = 64;
+/// Even if every manifest is a full block of denials (4 MiB), a batch fits in one message.
+const MAX_COMMITS_PER_BATCH: usize = 16;
 
 /// Serves the feed. One task watches the machine, so followers cost it nothing.
 pub async fn serve(net: &Net, replica: &Replica<Ledger>) -> ! {

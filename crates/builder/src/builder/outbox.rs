@@ -9,6 +9,8 @@ use kestrel_protocol::log::{Note, Publish};
 
 use super::Request;
 
+/// The most notes in one call. A proposal also counts for each denial in its manifest, since the log
+/// refuses a call that is too large, and would do so for ever.
 const MAX_BATCH: usize = 1024;
 const RETRY_MS: u64 = 50;
 
@@ -31,7 +33,15 @@ impl Outbox {
 
     pub fn send(&mut self, now_ms: u64, requests: &mut Vec<Request>) {
         if self.sent == 0 && !self.is_empty() && now_ms >= self.retry_at_ms {
-            self.sent = self.notes.len().min(MAX_BATCH);
+            let mut count = 0;
+            let fitting = self.notes.iter().take_while(|note| {
+                count += match note {
+                    Note::Proposal { proposal, .. } => 1 + proposal.manifest.denials.len(),
+                    _ => 1,
+                };
+                count <= MAX_BATCH
+            });
+            self.sent = fitting.count().max(1);
             let notes = self.notes.range(..self.sent).cloned().collect();
             requests.push(Request::Publish(Publish(notes)));
         }
@@ -43,6 +53,32 @@ impl Outbox {
             self.notes.drain(..sent);
         } else {
             self.retry_at_ms = now_ms + RETRY_MS;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_chain::testing;
+    use kestrel_protocol::{Denial, Reason, Signature, genesis::Limits};
+    use kestrel_raft::{MAX_COMMAND_BYTES, encode};
+
+    use super::*;
+
+    #[test]
+    fn blocks_full_of_denials_reach_the_log_in_calls_that_it_takes() {
+        let (tx, legs) = Default::default();
+        let denial = Denial { tx, legs, reason: Reason::BankFrozen, signature: Signature::ZERO };
+        let mut proposal = testing::genesis(testing::params(), &[]).1.proposal();
+        proposal.manifest.denials = vec![denial; Limits::default().block_legs as usize];
+        let note = Note::Proposal { proposal, builder: String::new(), cover: Default::default() };
+        let (mut outbox, mut requests) = (Outbox::default(), Vec::new());
+        (0..8).for_each(|_| outbox.push(note.clone()));
+        while !outbox.is_empty() {
+            outbox.send(0, &mut requests);
+            let Some(Request::Publish(call)) = requests.pop() else { panic!("nothing was sent") };
+            assert!(encode(&call).len() < MAX_COMMAND_BYTES);
+            outbox.on_reply(0, true);
         }
     }
 }
