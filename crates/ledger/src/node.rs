@@ -3,14 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Context;
-use kestrel_net::{Health, Node, OpeningTokens};
+use kestrel_net::{Health, Node};
 use kestrel_raft::Replica;
 use metrics::gauge;
 use tokio::time::sleep;
 
 use crate::{
     api, calls, feed,
-    rules::{Charter, Command, Ledger, token_hash},
+    rules::{Charter, Command, Ledger},
 };
 
 /// Ledger time moves only with commands, so an idle leader adds one this often. It is how late a
@@ -23,8 +23,9 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// Runs a replica of Harrowgate until it has to stop.
 pub async fn run(node: Node) -> anyhow::Result<()> {
     let key = node.secrets.ledger_key.clone().context("a ledger node needs secrets.ledgerKey")?;
-    let tokens = node.secrets.tokens.as_ref().context("a ledger node needs secrets.tokens")?;
-    let charter = Arc::new(charter(&node, tokens)?);
+    let tokens =
+        node.secrets.token_hashes.as_ref().context("a ledger node needs secrets.tokenHashes")?;
+    let charter = Arc::new(Charter::new(&node.genesis, tokens).context("cannot open the ledger")?);
     let replica = Replica::<Ledger>::start(&node, charter.clone()).await?;
 
     calls::serve(&node.net, &replica, &charter, key);
@@ -35,14 +36,6 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         never = keep_time(&replica) => never,
         never = report(&replica, &node.health) => never,
     }
-}
-
-fn charter(node: &Node, tokens: &OpeningTokens) -> anyhow::Result<Charter> {
-    let banks = tokens.banks.iter().map(|(name, token)| (name.as_str(), token));
-    let tokens = banks.chain([("operator", &tokens.operator), ("builder", &tokens.builder)]);
-    let issued = tokens.filter(|(_, token)| !token.is_empty());
-    let hashes = issued.map(|(name, token)| (name.to_owned(), token_hash(token))).collect();
-    Charter::new(&node.genesis, &hashes).context("cannot open the ledger")
 }
 
 async fn keep_time(replica: &Replica<Ledger>) -> ! {

@@ -124,25 +124,15 @@ pub struct Secrets {
     /// A ledger's, for signing denials.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ledger_key: Option<SecretKey>,
-    /// A ledger's.
+    /// A ledger's: the hash of each party's token at genesis, by the party's name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub tokens: Option<OpeningTokens>,
+    pub token_hashes: Option<BTreeMap<String, B256>>,
     /// A prover's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub prover_key: Option<SecretKey>,
     /// A verifier's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub participant: Option<Participant>,
-}
-
-/// Each party's bearer token at genesis.
-#[derive(Clone, Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct OpeningTokens {
-    pub operator: String,
-    pub builder: String,
-    /// By the bank's name.
-    pub banks: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

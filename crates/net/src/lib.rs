@@ -58,7 +58,7 @@ mod topology;
 mod web;
 
 pub use codec::{Encoded, MAX_MESSAGE_BYTES};
-pub use config::{OpeningTokens, Participant, Secrets};
+pub use config::{Participant, Secrets};
 pub use error::{CallError, SetupError};
 pub use feed::{Feed, Followed, HEARTBEAT_INTERVAL};
 pub use group::Group;

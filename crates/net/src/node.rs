@@ -120,13 +120,13 @@ fn check_keys(keys: &Keys, config: &Config, genesis: &Genesis) -> Result<(), Str
             config.role, config.name
         ));
     }
-    let Secrets { ledger_key, tokens, prover_key, participant } = &keys.secrets;
+    let Secrets { ledger_key, token_hashes, prover_key, participant } = &keys.secrets;
     let (ledger_key, prover_key) = (ledger_key.as_ref(), prover_key.as_ref());
     match role {
         Role::Ledger if ledger_key.is_none_or(|key| key.public() != genesis.params.ledger_key) => {
             Err("secrets.ledgerKey: missing, or not the key that genesis names".into())
         }
-        Role::Ledger if tokens.is_none() => Err("secrets.tokens: missing".into()),
+        Role::Ledger if token_hashes.is_none() => Err("secrets.tokenHashes: missing".into()),
         Role::Prover if prover_key.is_none_or(|key| key.public() != genesis.params.prover_key) => {
             Err("secrets.proverKey: missing, or not the key that genesis names".into())
         }

@@ -7,7 +7,8 @@ use std::{
 
 use alloy_primitives::{Address, B256, U256, hex, utils::parse_ether};
 use anyhow::{Context, bail, ensure};
-use kestrel_net::{OpeningTokens, tls::Authority};
+use kestrel_ledger::rules::token_hash;
+use kestrel_net::tls::Authority;
 use kestrel_protocol::{
     Genesis, Params, SecretKey,
     genesis::{self, BulkWallets, COIN, GenesisAccount, LegPolicy},
@@ -74,6 +75,25 @@ pub struct ChainSecrets {
     pub prover_key: SecretKey,
     pub participants: BTreeMap<String, SecretKey>,
     pub tokens: OpeningTokens,
+}
+
+/// Each party's bearer token at genesis.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OpeningTokens {
+    pub operator: String,
+    pub builder: String,
+    /// By the bank's name.
+    pub banks: BTreeMap<String, String>,
+}
+
+impl OpeningTokens {
+    /// All that a ledger replica is told of them.
+    pub fn hashes(&self) -> BTreeMap<String, B256> {
+        let banks = self.banks.iter().map(|(name, token)| (name.as_str(), token));
+        let tokens = banks.chain([("operator", &self.operator), ("builder", &self.builder)]);
+        tokens.map(|(name, token)| (name.to_owned(), token_hash(token))).collect()
+    }
 }
 
 impl ChainSpec {

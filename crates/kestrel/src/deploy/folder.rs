@@ -253,7 +253,7 @@ impl Folder {
             let only = |role| node.role == role;
             let secrets = Secrets {
                 ledger_key: only(Role::Ledger).then(|| chain.ledger_key.clone()),
-                tokens: only(Role::Ledger).then(|| chain.tokens.clone()),
+                token_hashes: only(Role::Ledger).then(|| chain.tokens.hashes()),
                 prover_key: only(Role::Prover).then(|| chain.prover_key.clone()),
                 participant: node
                     .participant

@@ -27,6 +27,12 @@ pub const QUEUED_WRITES: usize = 131_072;
 /// Writes in one Raft entry, which keeps each entry to a few milliseconds of applying.
 pub const WRITES_PER_ENTRY: usize = 512;
 pub const ENTRIES_IN_FLIGHT: usize = 2;
-/// Reads of history that run at once, and that may run or wait. Beyond that the answer is `busy`.
+/// Reads of history that run at once.
 pub const HISTORY_READERS: usize = 4;
-pub const QUEUED_HISTORY_READS: usize = 4_096;
+
+/// One party's calls that may run or wait on one replica. Beyond it the answer is `busy`.
+pub const PARTY_CALLS: usize = 32_768;
+/// How many of them run at once: all that another party's call can find ahead of it.
+pub const PARTY_RUNNING_CALLS: usize = 1_024;
+pub const PARTY_HISTORY_READERS: usize = 2;
+pub const PARTY_SUBSCRIPTIONS: usize = 256;

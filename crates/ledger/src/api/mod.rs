@@ -6,6 +6,7 @@ mod limits;
 mod methods;
 mod reads;
 mod server;
+mod shares;
 mod subscription;
 mod views;
 mod writes;

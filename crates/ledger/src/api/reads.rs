@@ -54,7 +54,7 @@ impl Api {
             Read::GetAllocation => self.get_allocation(party, false, fields),
             Read::GetDeposit => self.get_allocation(party, true, fields),
             Read::GetWithdrawal => self.get_withdrawal(party, fields),
-            Read::GetCommit => self.get_commit(fields).await,
+            Read::GetCommit => self.get_commit(party, fields).await,
             Read::GetUpdates => self.get_updates(party, fields).await,
             Read::ListAllocations => self.list_allocations(party, fields).await,
         }
@@ -105,34 +105,34 @@ impl Api {
         Ok(render(&found.and_then(|found| views::withdrawal(id, &found, &self.charter))))
     }
 
-    async fn get_commit(&self, mut fields: Fields<'_>) -> Answer {
+    async fn get_commit(&self, caller: Party, mut fields: Fields<'_>) -> Answer {
         let number = fields.number("number")?;
         fields.finish()?;
-        self.history(move |view, _| {
+        let answer = self.history(caller, move |view, _| {
             render(&read_submission(number, view).as_ref().map(views::commit))
-        })
-        .await
+        });
+        Ok(answer.await)
     }
 
-    async fn get_updates(&self, party: Party, mut fields: Fields<'_>) -> Answer {
-        let party = self.subject(party, &mut fields)?;
+    async fn get_updates(&self, caller: Party, mut fields: Fields<'_>) -> Answer {
+        let party = self.subject(caller, &mut fields)?;
         let after = fields.optional("after", Fields::number)?.unwrap_or(0);
         let limit = fields.limit(limits::UPDATES_PER_DEFAULT_PAGE, limits::UPDATES_PER_PAGE)?;
         fields.finish()?;
         let recent = self.replica.read(|ledger, _| ledger.updates(party, after));
-        self.history(move |view, charter| {
+        let answer = self.history(caller, move |view, charter| {
             let last = recent.last.into();
             let updates = recent.read(limit, view);
             render(&views::UpdatePage {
                 updates: views::updates(party, after, &updates, charter),
                 last,
             })
-        })
-        .await
+        });
+        Ok(answer.await)
     }
 
-    async fn list_allocations(&self, party: Party, mut fields: Fields<'_>) -> Answer {
-        let bank = self.subject_bank(party, &mut fields)?;
+    async fn list_allocations(&self, caller: Party, mut fields: Fields<'_>) -> Answer {
+        let bank = self.subject_bank(caller, &mut fields)?;
         let state: Option<State> = fields.optional("state", Fields::take)?;
         let side: Option<Side> = fields.optional("role", Fields::take)?;
         let cursor = fields.optional("cursor", Fields::number)?.unwrap_or(0);
@@ -148,7 +148,7 @@ impl Api {
                 })
         };
         let replica = self.replica.clone();
-        self.history(move |view, charter| {
+        let answer = self.history(caller, move |view, charter| {
             let look_up = |id| replica.read(|ledger, tables| ledger.allocation(id, tables));
             let mut listing = read_listing(bank, cursor, view).peekable();
             let (mut found, mut cursor) = (Vec::<(B256, Allocation)>::new(), cursor);
@@ -162,8 +162,8 @@ impl Api {
             let found = found.iter().map(|(id, found)| views::allocation(*id, found, charter));
             let cursor = listing.peek().map(|_| Quantity::from(cursor));
             render(&json!({ "allocations": found.collect::<Vec<_>>(), "cursor": cursor }))
-        })
-        .await
+        });
+        Ok(answer.await)
     }
 }
 

@@ -23,8 +23,9 @@ use tokio::sync::Semaphore;
 
 use super::{
     error::Error,
-    limits::{HISTORY_READERS, QUEUED_HISTORY_READS, TRANSPORT},
+    limits::{HISTORY_READERS, TRANSPORT},
     methods::{COMMIT, Change, NOTIFICATION, Read, SUBSCRIBE, UNSUBSCRIBE},
+    shares::{Share, Shares},
     subscription,
     writes::Writer,
 };
@@ -48,7 +49,7 @@ pub struct Api {
     pub writer: Writer,
     /// Tokens that were valid a moment ago, and when.
     recent_tokens: Mutex<B256Map<(Party, Instant)>>,
-    history_queue: Semaphore,
+    shares: Shares,
     history_readers: Semaphore,
 }
 
@@ -58,7 +59,7 @@ pub fn router(net: &Net, replica: &Replica<Ledger>, charter: &Arc<Charter>) -> R
         charter: charter.clone(),
         writer: Writer::spawn(replica),
         recent_tokens: Mutex::default(),
-        history_queue: Semaphore::new(QUEUED_HISTORY_READS),
+        shares: Shares::new(charter),
         history_readers: Semaphore::new(HISTORY_READERS),
     });
     for &method in Read::VARIANTS {
@@ -86,10 +87,11 @@ fn register<F: Future<Output = Answer> + Send>(
     method: impl Fn(Arc<Api>, Credential, Params<'static>) -> F + Copy + Send + Sync + 'static,
 ) {
     let timer: Histogram = histogram!("kestrel_ledger_call_seconds", "method" => name);
-    let timed = move |params, api, extensions: Extensions| {
+    let timed = move |params, api: Arc<Api>, extensions: Extensions| {
         let (timer, start) = (timer.clone(), Instant::now());
         async move {
-            let answer = method(api, Credential::of(&extensions)?, params).await;
+            let credential = Credential::of(&extensions)?;
+            let answer = api.share(credential).run(method(api.clone(), credential, params)).await;
             timer.record(start.elapsed());
             answer
         }
@@ -119,8 +121,8 @@ impl Api {
         party.ok_or(Refusal::Unauthenticated.into())
     }
 
-    /// As [`Api::party`], but it seldom waits for the machine. Only for writes, whose tokens the
-    /// machine checks again.
+    /// As [`Api::party`], but it seldom waits for the machine. Only for sharing out the replica,
+    /// and for writes, whose tokens the machine checks again.
     pub fn likely_party(&self, credential: Credential) -> Result<Party, Error> {
         let recent = self.recent_tokens.lock().get(&credential.0).copied();
         if let Some((party, _)) = recent.filter(|(_, seen)| seen.elapsed() < TOKEN_MEMORY) {
@@ -129,6 +131,10 @@ impl Api {
         let party = self.party(credential)?;
         self.recent_tokens.lock().insert(credential.0, (party, Instant::now()));
         Ok(party)
+    }
+
+    pub fn share(&self, credential: Credential) -> &Share {
+        self.shares.of(self.likely_party(credential).ok())
     }
 
     /// Catches up with every acknowledged write, and then checks the token.
@@ -145,11 +151,12 @@ impl Api {
     /// Runs a read that may take long, a few at a time and without holding up the machine.
     pub async fn history<T: Send + 'static>(
         &self,
+        caller: Party,
         reader: impl FnOnce(&View, &Charter) -> T + Send + 'static,
-    ) -> Result<T, Error> {
-        let _queued = self.history_queue.try_acquire().map_err(|_| Error::Busy)?;
-        let _reading = self.history_readers.acquire().await.map_err(|_| Error::Busy)?;
+    ) -> T {
+        let _callers_turn = self.shares.of(Some(caller)).history_readers.acquire().await;
+        let _turn = self.history_readers.acquire().await;
         let (view, charter) = (self.replica.view(), self.charter.clone());
-        Ok(off_thread(move || reader(&view, &charter)).await)
+        off_thread(move || reader(&view, &charter)).await
     }
 }

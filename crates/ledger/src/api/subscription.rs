@@ -7,7 +7,10 @@ use axum::http::Extensions;
 use jsonrpsee::{
     PendingSubscriptionSink, SubscriptionSink, core::SubscriptionResult, types::Params,
 };
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::SemaphorePermit,
+    time::{sleep, timeout},
+};
 
 use super::{
     error::Error,
@@ -17,7 +20,7 @@ use super::{
     server::{Api, Credential},
     views::{self, render},
 };
-use crate::{calls::off_thread, rules::Party};
+use crate::rules::Party;
 
 /// Updates that come closer together than this share a notification.
 const GATHER: Duration = Duration::from_millis(20);
@@ -25,8 +28,10 @@ const GATHER: Duration = Duration::from_millis(20);
 /// is cut off, and ends its subscriptions so that their clients go elsewhere.
 const STALL: Duration = Duration::from_secs(5);
 
-struct Subscription {
+struct Subscription<'a> {
+    _room: SemaphorePermit<'a>,
     credential: Credential,
+    caller: Party,
     party: Party,
     after: u64,
 }
@@ -51,21 +56,22 @@ pub async fn serve(
     }
 }
 
-async fn open(
-    api: &Api,
+async fn open<'a>(
+    api: &'a Api,
     params: &Params<'_>,
     extensions: &Extensions,
-) -> Result<Subscription, Error> {
+) -> Result<Subscription<'a>, Error> {
     let credential = Credential::of(extensions)?;
+    let _room = api.share(credential).subscribe()?;
     let caller = api.admit(credential, |party| Read::GetUpdates.allows(party)).await?;
     let mut fields = Fields::new(params)?;
     let party = api.subject(caller, &mut fields)?;
     let after = fields.optional("after", Fields::number)?.unwrap_or(0);
     fields.finish()?;
-    Ok(Subscription { credential, party, after })
+    Ok(Subscription { _room, credential, caller, party, after })
 }
 
-impl Subscription {
+impl Subscription<'_> {
     async fn push(mut self, api: &Api, sink: &SubscriptionSink) -> SubscriptionResult {
         let mut applied = api.replica.applied();
         loop {
@@ -75,10 +81,14 @@ impl Subscription {
             api.party(self.credential)?;
             let last = recent.last;
             if last > self.after {
-                let view = api.replica.view();
                 let updates = match recent.is_in_memory() {
-                    true => recent.read(UPDATES_PER_NOTIFICATION, &view),
-                    false => off_thread(move || recent.read(UPDATES_PER_NOTIFICATION, &view)).await,
+                    true => recent.read(UPDATES_PER_NOTIFICATION, &api.replica.view()),
+                    false => {
+                        api.history(self.caller, |view, _| {
+                            recent.read(UPDATES_PER_NOTIFICATION, view)
+                        })
+                        .await
+                    }
                 };
                 sink.send(render(&views::updates(self.party, self.after, &updates, &api.charter)))
                     .await?;

@@ -133,8 +133,8 @@ impl Charter {
         }
     }
 
-    /// Every party, in the order of [`Party::index`].
-    pub(super) fn parties(&self) -> impl Iterator<Item = Party> + use<> {
+    /// The operator, the builder, and then the banks.
+    pub fn parties(&self) -> impl Iterator<Item = Party> + use<> {
         [Party::Operator, Party::Builder].into_iter().chain(self.banks().map(Party::Bank))
     }
 

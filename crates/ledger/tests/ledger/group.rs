@@ -10,8 +10,8 @@ use std::{
 
 use alloy_primitives::B256;
 use jsonrpsee::ws_client::{HeaderMap, WsClient, WsClientBuilder};
-use kestrel_ledger::rules::ChainRecord;
-use kestrel_net::{Net, Node, OpeningTokens, Secrets, Tap, testing::TestCluster};
+use kestrel_ledger::rules::{ChainRecord, token_hash};
+use kestrel_net::{Net, Node, Secrets, Tap, testing::TestCluster};
 use kestrel_protocol::{Role, Submission};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -55,13 +55,10 @@ impl Group {
         let others = [("builder-1", Role::Builder), ("rpc-1", Role::Rpc)];
         let layout = [&LEDGERS.map(|name| (name, Role::Ledger))[..], &others].concat();
         let cluster = TestCluster::new(dir.path(), &blocks::genesis(), &layout);
-        let tokens = OpeningTokens {
-            operator: "operator".into(),
-            builder: "builder".into(),
-            banks: BANKS.map(|name| (name.to_owned(), name.to_owned())).into(),
-        };
+        let names = BANKS.into_iter().chain(["operator", "builder"]);
+        let token_hashes = Some(names.map(|name| (name.to_owned(), token_hash(name))).collect());
         let secrets =
-            Secrets { ledger_key: Some(key("ledger")), tokens: Some(tokens), ..Default::default() };
+            Secrets { ledger_key: Some(key("ledger")), token_hashes, ..Default::default() };
         let (mut nodes, partition) = (Vec::new(), Arc::<Partition>::default());
         for name in LEDGERS {
             let node = cluster.open(name, secrets.clone(), Some(partition.clone())).await;

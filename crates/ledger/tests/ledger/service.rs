@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, sync::atomic::Ordering};
 
+use futures::future::join_all;
 use jsonrpsee::{core::client::SubscriptionClientT, rpc_params};
 use kestrel_ledger::rules::token_hash;
 use kestrel_protocol::{
@@ -117,4 +118,27 @@ async fn a_replica_without_a_quorum_is_not_ready_and_serves_no_read_or_heartbeat
     let body = request("getHead", json!([])).to_string();
     let reply: Value = group.post(Some("alder"), body).await.json().await.unwrap();
     assert_eq!(reply["error"]["data"]["reason"], "unavailable");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flood_from_one_bank_turns_no_other_away() {
+    let group = Group::start().await;
+    let batch = |count, call: &dyn Fn() -> Value| json!(Vec::from_iter((0..count).map(|_| call())));
+    let offers = batch(300, &|| request("createAllocation", json!([group.command(offer())])));
+    group.post(Some("alder"), offers.to_string()).await;
+
+    let reads = |count| batch(count, &|| request("getUpdates", json!([]))).to_string();
+    let flooding = join_all([(); 3].map(|()| group.post(Some("alder"), reads(6_000))));
+    let asking = async {
+        loop {
+            let replies: Vec<Value> =
+                group.post(Some("cedar"), reads(100)).await.json().await.unwrap();
+            let is_busy = |reply: &&Value| reply["error"]["data"]["reason"] == "busy";
+            assert_eq!(replies.iter().find(is_busy), None);
+        }
+    };
+    tokio::select! {
+        _ = flooding => {}
+        () = asking => {}
+    }
 }

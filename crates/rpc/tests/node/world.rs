@@ -65,9 +65,9 @@ impl World {
 
         let log = cluster.open("log-1", Secrets::default(), None).await;
         stores::serve_log(&log.net, &stores);
-        let (ledger_key, tokens) = (Some(testing::ledger_key()), Some(Default::default()));
+        let (ledger_key, token_hashes) = (Some(testing::ledger_key()), Some(Default::default()));
         let ledger = cluster
-            .open("ledger-1", Secrets { ledger_key, tokens, ..Secrets::default() }, None)
+            .open("ledger-1", Secrets { ledger_key, token_hashes, ..Secrets::default() }, None)
             .await;
         stores::serve_ledger(&ledger.net, &stores);
 

@@ -42,8 +42,8 @@ impl Cluster {
         std::fs::write(dir.path().join(BulkWallets::FILE), wallets).unwrap();
 
         serve_log(&nodes.open("log", Secrets::default(), None).await.net, history.clone());
-        let (ledger_key, tokens) = (Some(testing::ledger_key()), Some(Default::default()));
-        let secrets = Secrets { ledger_key, tokens, ..Secrets::default() };
+        let (ledger_key, token_hashes) = (Some(testing::ledger_key()), Some(Default::default()));
+        let secrets = Secrets { ledger_key, token_hashes, ..Secrets::default() };
         serve_commits(&nodes.open("ledger", secrets, None).await.net, history.clone());
         Self { history, nodes, dir }
     }
