@@ -1,10 +1,13 @@
 //! Gathers single requests into batches, with no timer: whatever arrives while every lane is
 //! occupied forms the next batch. A lone request leaves at once, and batches grow with the load.
 
-use std::{future::Future, sync::Arc};
+use std::{future::Future, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use tokio::sync::{mpsc, oneshot};
+use tokio::{
+    sync::{Semaphore, mpsc, oneshot},
+    time::timeout,
+};
 
 /// The bounds of one [`Batcher`].
 pub struct Shape {
@@ -43,13 +46,36 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
             let running = run(requests);
             async move { (callers, running.await) }
         });
-        tokio::spawn(answered.buffered(shape.lanes).for_each(|(callers, replies)| async move {
-            assert_eq!(callers.len(), replies.len(), "a batch has one reply for each request");
-            for (caller, reply) in callers.into_iter().zip(replies) {
-                // The caller may have hung up.
-                let _ = caller.send(reply);
+        let answered = answered.buffered(shape.lanes);
+        tokio::spawn(answered.for_each(async |(callers, replies)| answer(callers, replies)));
+        Self { queue }
+    }
+
+    /// As [`Batcher::spawn`], for calls whose replies can be lost. While every lane is occupied,
+    /// one more batch still leaves each `longest_wait`, and each is answered as soon as it can be.
+    /// `run` must have a time limit, which is what bounds the batches in flight.
+    pub fn spawn_overtaking<Run, Running>(shape: Shape, longest_wait: Duration, run: Run) -> Self
+    where
+        Run: Fn(Vec<Request>) -> Running + Send + 'static,
+        Running: Future<Output = Vec<Reply>> + Send + 'static,
+    {
+        let (queue, mut waiting) = mpsc::channel(shape.queue);
+        let lanes = Arc::new(Semaphore::new(shape.lanes));
+        tokio::spawn(async move {
+            loop {
+                let lane = timeout(longest_wait, lanes.clone().acquire_owned()).await;
+                let mut batch = Vec::new();
+                if waiting.recv_many(&mut batch, shape.batch).await == 0 {
+                    return;
+                }
+                let (requests, callers) = batch.into_iter().unzip();
+                let running = run(requests);
+                tokio::spawn(async move {
+                    answer(callers, running.await);
+                    drop(lane);
+                });
             }
-        }));
+        });
         Self { queue }
     }
 
@@ -82,6 +108,14 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
     }
 }
 
+fn answer<Reply>(callers: Vec<oneshot::Sender<Reply>>, replies: Vec<Reply>) {
+    assert_eq!(callers.len(), replies.len(), "a batch has one reply for each request");
+    for (caller, reply) in callers.into_iter().zip(replies) {
+        // The caller may have hung up.
+        let _ = caller.send(reply);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
@@ -100,6 +134,21 @@ mod tests {
         let replies = join_all((0..20).map(|n| batcher.submit(n))).await;
         assert_eq!(replies, (0..20).map(|n| Ok(n * 2)).collect::<Vec<_>>());
         assert_eq!(*sizes.lock(), [8, 8, 4]);
+    }
+
+    #[tokio::test]
+    async fn batches_that_are_never_answered_do_not_hold_back_later_ones() {
+        let shape = Shape { queue: 100, batch: 1, lanes: 2 };
+        let run = async |batch: Vec<u32>| match batch[0] {
+            0 => std::future::pending().await,
+            _ => batch,
+        };
+        let batcher = Batcher::spawn_overtaking(shape, Duration::from_millis(1), run);
+        tokio::select! {
+            biased;
+            _ = join_all([0; 5].map(|lost| batcher.submit(lost))) => panic!("they have no replies"),
+            reply = batcher.submit(7) => assert_eq!(reply, Ok(7)),
+        }
     }
 
     #[tokio::test]

@@ -24,6 +24,9 @@ const PROBE_AFTER: Duration = Duration::from_millis(100);
 const PROBE_BYTES_PER_MS: usize = 4096;
 /// The pause after a replica that could not help.
 const RETRY_AFTER: Duration = Duration::from_millis(25);
+/// Probes beside an open attempt slow down as the call ages, to a pause of this share of its age.
+/// Many calls can be waiting for lost replies at once.
+const AGE_PER_PAUSE: u32 = 20;
 /// How long an attempt stays open before its reply is taken for lost. It doubles each time.
 const FIRST_ATTEMPT: Duration = Duration::from_secs(1);
 const LONGEST_ATTEMPT: Duration = Duration::from_secs(8);
@@ -86,6 +89,7 @@ impl Group {
 struct Search {
     topology: Arc<crate::Topology>,
     role: Role,
+    started: Instant,
     /// Where the round of the replicas has got to.
     turn: usize,
     hint: Option<String>,
@@ -105,6 +109,7 @@ impl Search {
         Self {
             topology: group.net.topology(),
             role: group.role,
+            started: Instant::now(),
             turn: rand::random::<u16>().into(),
             hint: group.leader(),
             open: HashSet::new(),
@@ -134,8 +139,9 @@ impl Search {
 
     fn failed(&mut self, name: String, error: CallError) {
         self.open.remove(&name);
-        let for_size = if self.open.is_empty() { Duration::ZERO } else { self.for_size };
-        self.launch_at = Some(Instant::now() + RETRY_AFTER + for_size);
+        let for_age = (self.started.elapsed() / AGE_PER_PAUSE).clamp(RETRY_AFTER, 2 * PROBE_AFTER);
+        let pause = if self.open.is_empty() { RETRY_AFTER } else { for_age + self.for_size };
+        self.launch_at = Some(Instant::now() + pause);
         match &error {
             CallError::NotLeader { hint: Some(hint) } => {
                 if !self.tried.contains(hint) {

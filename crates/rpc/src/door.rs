@@ -44,8 +44,8 @@ impl Door {
         let checks = Batcher::spawn_blocking(shape, move |raws| check::check_all(&node, raws));
         let node = shared.clone();
         let shape = Shape { queue: QUEUED_SENDS, batch: 4_096, lanes: 4 };
-        let appends =
-            Batcher::spawn(shape, move |txs| append::append_all(node.clone(), log.clone(), txs));
+        let append = move |txs| append::append_all(node.clone(), log.clone(), txs);
+        let appends = Batcher::spawn_overtaking(shape, append::LONGEST_WAIT, append);
         Self { shared, locator, room: Semaphore::new(QUEUED_SENDS), checks, appends }
     }
 
