@@ -20,16 +20,20 @@ mod tests;
 use std::ops::Bound;
 use std::path::Path;
 
-use bytes::Bytes;
 use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode, Readable};
 
 pub use error::Error;
+/// A key or a value. Up to 20 bytes lie inline, so a small row costs no allocation, and most
+/// comparisons follow no pointer.
+pub use fjall::Slice;
 use tally::{KEYS_END, Tally};
 
 /// Bounds what a start has to read back.
 const JOURNAL_BYTES: u64 = 128 << 20;
 const MEMTABLE_BYTES: u64 = 32 << 20;
+/// fjall's first worker only flushes, and spins for as long as a compaction waits for another.
+const WORKERS: usize = 4;
 
 /// Tables are named by their place in the list given to [`Store::open`]. A key must not start with
 /// 40 bytes of 0xff.
@@ -64,7 +68,7 @@ impl Store {
         let db = Database::builder(path)
             .cache_size(cache_bytes)
             .max_journaling_size(JOURNAL_BYTES)
-            .worker_threads(2)
+            .worker_threads(WORKERS)
             .open()?;
         let tables = names.iter().map(|name| db.keyspace(name, options));
         let tables: Vec<_> = tables.collect::<fjall::Result<_>>()?;
@@ -80,8 +84,8 @@ impl Store {
         Snapshot(self.db.snapshot())
     }
 
-    pub fn get(&self, at: &Snapshot, table: usize, key: &[u8]) -> Result<Option<Bytes>, Error> {
-        Ok(at.0.get(&self.tables[table], key)?.map(Bytes::from))
+    pub fn get(&self, at: &Snapshot, table: usize, key: &[u8]) -> Result<Option<Slice>, Error> {
+        Ok(at.0.get(&self.tables[table], key)?)
     }
 
     pub fn range(
@@ -89,12 +93,9 @@ impl Store {
         at: &Snapshot,
         table: usize,
         (from, to): (Bound<&[u8]>, Bound<&[u8]>),
-    ) -> impl DoubleEndedIterator<Item = Result<(Bytes, Bytes), Error>> + use<> {
+    ) -> impl DoubleEndedIterator<Item = Result<(Slice, Slice), Error>> + use<> {
         let to = if to == Bound::Unbounded { Bound::Excluded(KEYS_END.as_slice()) } else { to };
-        at.0.range::<&[u8], _>(&self.tables[table], (from, to)).map(|row| {
-            let (key, value) = row.into_inner()?;
-            Ok((key.into(), value.into()))
-        })
+        at.0.range::<&[u8], _>(&self.tables[table], (from, to)).map(|row| Ok(row.into_inner()?))
     }
 
     pub fn batch(&self) -> Batch<'_> {
@@ -106,7 +107,7 @@ impl Store {
     pub fn ingest(
         &self,
         table: usize,
-        mut rows: impl Iterator<Item = (Bytes, Bytes)>,
+        mut rows: impl Iterator<Item = (Slice, Slice)>,
     ) -> Result<(), Error> {
         let mut ingestion = self.tables[table].start_ingestion()?;
         rows.try_for_each(|(key, value)| ingestion.write(key, value))?;
@@ -115,12 +116,12 @@ impl Store {
 }
 
 impl Batch<'_> {
-    pub fn insert(&mut self, table: usize, key: Bytes, value: Bytes) {
+    pub fn insert(&mut self, table: usize, key: Slice, value: Slice) {
         self.is_touched[table] = true;
         self.writes.insert(&self.store.tables[table], key, value);
     }
 
-    pub fn remove(&mut self, table: usize, key: Bytes) {
+    pub fn remove(&mut self, table: usize, key: Slice) {
         self.is_touched[table] = true;
         self.writes.remove(&self.store.tables[table], key);
     }

@@ -2,11 +2,10 @@ use std::fs::{self, File};
 use std::ops::Bound::Unbounded;
 use std::path::Path;
 
-use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Error, Store};
+use crate::{Error, Slice, Store};
 
 const BULK: usize = 0;
 const SMALL: usize = 1;
@@ -19,11 +18,11 @@ fn open(path: &Path) -> Result<Store, Error> {
 fn write(store: &Store, batches: std::ops::Range<u32>, bulk_bytes: usize) {
     let mut rng = StdRng::seed_from_u64(1);
     for number in batches {
-        let (key, mut value) = (Bytes::from(number.to_be_bytes().to_vec()), vec![0; bulk_bytes]);
+        let (key, mut value) = (Slice::from(number.to_be_bytes()), vec![0; bulk_bytes]);
         rng.fill(&mut value[..]);
         let mut batch = store.batch();
         batch.insert(BULK, key.clone(), value.into());
-        batch.insert(SMALL, key, Bytes::new());
+        batch.insert(SMALL, key, Slice::empty());
         batch.commit().unwrap();
     }
 }

@@ -9,12 +9,17 @@ use kestrel_protocol::{
     log::{Append, Appended, FollowLog, Locate, Located, Publish},
 };
 use kestrel_raft::Replica;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
 use crate::{Command, Config, Log, feed::Feed, history, index, tail::Tail};
 
 /// The most hashes in one [`Locate`].
 const LOCATE_HASHES: usize = 65_536;
+/// Searches of the index that run at once. Each has a thread, and holds old rows in memory.
+static SEARCHES: Semaphore = Semaphore::const_new(4);
 /// How long the leader waits for a tick to commit before it sends another.
 const TICK_PATIENCE: Duration = Duration::from_millis(250);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -77,8 +82,9 @@ async fn locate(
 
 /// Finds at least every one of `hashes` that lies before the `end` that it returns.
 async fn find(replica: &Replica<Log>, hashes: Vec<TxHash>) -> Result<Located, CallError> {
-    let replica = replica.clone();
+    let (replica, turn) = (replica.clone(), SEARCHES.acquire().await);
     let found = tokio::task::spawn_blocking(move || {
+        let _turn = turn;
         let end = replica.read(|log, _| log.end());
         Located { positions: index::screen(&hashes, &replica.view()), end }
     });

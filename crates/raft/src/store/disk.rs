@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kestrel_disk::{Error, Snapshot, Store};
+use kestrel_disk::{Error, Slice, Snapshot, Store};
 use serde::{Deserialize, Serialize};
 
 use super::{folder::Schema, view::Layer};
@@ -107,7 +107,7 @@ impl Disk {
         record.map(|record| decode(&record)).unwrap_or_default()
     }
 
-    pub fn get(&self, at: &Snapshot, table: usize, key: &[u8]) -> Option<Bytes> {
+    pub fn get(&self, at: &Snapshot, table: usize, key: &[u8]) -> Option<Slice> {
         self.or_stop(self.store.get(at, table, key))
     }
 
@@ -116,7 +116,7 @@ impl Disk {
         at: &Snapshot,
         table: usize,
         bounds: (Bound<&[u8]>, Bound<&[u8]>),
-    ) -> impl Iterator<Item = (Bytes, Bytes)> + use<'_> {
+    ) -> impl Iterator<Item = (Slice, Slice)> + use<'_> {
         self.store.range(at, table, bounds).map(|row| self.or_stop(row))
     }
 
@@ -129,7 +129,7 @@ impl Disk {
                 None => batch.remove(table, key.clone()),
             }
         }
-        batch.insert(self.tables, CHECKPOINT.into(), encode(checkpoint));
+        batch.insert(self.tables, CHECKPOINT.into(), Slice::new(&encode(checkpoint)));
         batch.commit().map_err(|error| fatal(self.path(), error))
     }
 
@@ -140,7 +140,7 @@ impl Disk {
             let (mut rows, mut bytes) = (Vec::new(), 0);
             for (key, value) in self.range(&at, table, (Bound::Unbounded, Bound::Unbounded)) {
                 bytes += key.len() + value.len();
-                rows.push((key, value));
+                rows.push((Bytes::from_owner(key), Bytes::from_owner(value)));
                 if bytes >= CHUNK_BYTES {
                     bytes = 0;
                     sink(Chunk::Rows { table, rows: std::mem::take(&mut rows) })?;
@@ -163,7 +163,8 @@ impl Disk {
                 Chunk::Rows { rows, .. } => Some(rows),
                 Chunk::End(_) => None,
             });
-            self.store.ingest(index, rows.flatten()).map_err(|error| fatal(self.path(), error))?;
+            let rows = rows.flatten().map(|(key, value)| (Slice::new(&key), Slice::new(&value)));
+            self.store.ingest(index, rows).map_err(|error| fatal(self.path(), error))?;
         }
         let Some(Chunk::End(checkpoint)) = chunks.next() else { return Ok(None) };
         self.write(&Layer::default(), &checkpoint)?;

@@ -5,23 +5,24 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use imbl::OrdMap;
 use itertools::{EitherOrBoth, Itertools};
-use kestrel_disk::Snapshot;
+use kestrel_disk::{Slice, Snapshot};
 
 use super::disk::Disk;
 use crate::{ReadTables, Rows, Table, Tables, tables::bounds};
 
 /// A row's new value, or `None` if it was deleted.
-type Write = Option<Bytes>;
+type Write = Option<Slice>;
+type Stored<'a> = Box<dyn Iterator<Item = (Slice, Slice)> + 'a>;
 
 /// Writes that the disk may not have yet. A clone shares them, so a reader takes one in O(1).
 #[derive(Clone, Default)]
 pub struct Layer {
-    tables: BTreeMap<usize, OrdMap<Bytes, Write>>,
+    tables: BTreeMap<usize, OrdMap<Slice, Write>>,
     bytes: usize,
 }
 
 impl Layer {
-    pub fn writes(&self) -> impl Iterator<Item = (usize, &Bytes, &Write)> {
+    pub fn writes(&self) -> impl Iterator<Item = (usize, &Slice, &Write)> {
         let tables = self.tables.iter();
         tables.flat_map(|(table, rows)| rows.iter().map(|(key, write)| (*table, key, write)))
     }
@@ -32,22 +33,21 @@ impl Layer {
 
     fn set(&mut self, table: usize, key: &[u8], write: Write) {
         assert!((1..=usize::from(u16::MAX)).contains(&key.len()), "a key of {} bytes", key.len());
-        self.bytes += key.len() + write.as_ref().map_or(0, Bytes::len);
-        self.tables.entry(table).or_default().insert(Bytes::copy_from_slice(key), write);
+        self.bytes += key.len() + write.as_ref().map_or(0, |value| value.len());
+        self.tables.entry(table).or_default().insert(key.into(), write);
     }
 
     /// `under`, with this layer's writes to the same range applied.
     fn over<'a>(
         &'a self,
-        under: Rows<'a>,
+        under: Stored<'a>,
         table: usize,
         from: &[u8],
         to: Option<&[u8]>,
-    ) -> Rows<'a> {
+    ) -> Stored<'a> {
         let Some(rows) = self.tables.get(&table) else { return under };
         let (start, end) = bounds(from, to);
-        let writes =
-            rows.range((start.map(Bytes::copy_from_slice), end.map(Bytes::copy_from_slice)));
+        let writes = rows.range::<_, Slice>((start.map(Slice::from), end.map(Slice::from)));
         let merged = under.merge_join_by(writes, |(old, _), (new, _)| old.cmp(new));
         Box::new(merged.filter_map(|row| match row {
             EitherOrBoth::Left(row) => Some(row),
@@ -80,16 +80,18 @@ impl View {
 impl ReadTables for View {
     fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
         let table = self.index(table);
-        match self.open.get(table, key).or_else(|| self.sealed.get(table, key)) {
+        let value = match self.open.get(table, key).or_else(|| self.sealed.get(table, key)) {
             Some(write) => write.clone(),
             None => self.disk.get(&self.at, table, key),
-        }
+        };
+        value.map(Bytes::from_owner)
     }
 
     fn range(&self, table: Table, from: &[u8], to: Option<&[u8]>) -> Rows<'_> {
         let table = self.index(table);
         let stored = Box::new(self.disk.range(&self.at, table, bounds(from, to)));
-        self.open.over(self.sealed.over(stored, table, from, to), table, from, to)
+        let rows = self.open.over(self.sealed.over(stored, table, from, to), table, from, to);
+        Box::new(rows.map(|(key, value)| (Bytes::from_owner(key), Bytes::from_owner(value))))
     }
 }
 
@@ -134,7 +136,7 @@ impl ReadTables for LiveTables {
 
 impl Tables for LiveTables {
     fn put(&mut self, table: Table, key: &[u8], value: Bytes) {
-        self.0.open.set(self.0.index(table), key, Some(value));
+        self.0.open.set(self.0.index(table), key, Some(Slice::new(&value)));
     }
 
     fn delete(&mut self, table: Table, key: &[u8]) {

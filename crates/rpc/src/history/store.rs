@@ -6,8 +6,7 @@ use std::{
     sync::atomic::{AtomicU64, Ordering},
 };
 
-use bytes::Bytes;
-use kestrel_disk::Store;
+use kestrel_disk::{Slice, Store};
 use kestrel_protocol::{BlockHash, TxHash};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
@@ -175,8 +174,8 @@ impl History {
     }
 }
 
-fn owned(key: impl AsRef<[u8]>) -> Bytes {
-    Bytes::copy_from_slice(key.as_ref())
+fn owned(key: impl AsRef<[u8]>) -> Slice {
+    Slice::new(key.as_ref())
 }
 
 fn chunk_key(number: u64, chunk: u32) -> [u8; 12] {
@@ -186,7 +185,7 @@ fn chunk_key(number: u64, chunk: u32) -> [u8; 12] {
     key
 }
 
-fn encode(value: &impl Serialize) -> Bytes {
+fn encode(value: &impl Serialize) -> Slice {
     let bytes = postcard::to_stdvec(value);
     bytes.expect("history records have no maps or sequences of unknown length").into()
 }
