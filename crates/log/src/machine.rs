@@ -85,6 +85,10 @@ impl Machine for Log {
         log
     }
 
+    fn is_routine(command: &Command) -> bool {
+        matches!(command, Command::Append(_) | Command::Screened(..))
+    }
+
     fn apply(&mut self, now_ms: u64, command: Command, tables: &mut dyn Tables) -> Vec<Appended> {
         let mut writer = Writer::new(self.state.end.position, self.state.end.tx_bytes);
         if let Some(stamp_ms) = self.state.cuts.take_due(now_ms, &self.params) {

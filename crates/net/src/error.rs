@@ -76,6 +76,8 @@ pub enum SetupError {
     Tls(String),
     #[error("this node's config has no [public] section")]
     NoPublicListener,
+    #[error("cannot start a thread: {0}")]
+    Thread(std::io::Error),
 }
 
 impl SetupError {

@@ -40,6 +40,7 @@ mod fanout;
 mod feed;
 pub mod files;
 mod group;
+mod group_thread;
 mod health;
 pub mod jsonrpc;
 pub mod lifeline;

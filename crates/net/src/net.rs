@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 use futures::{Stream, StreamExt, TryFutureExt};
 use kestrel_protocol::{Call, Role};
 use parking_lot::Mutex;
-use tokio::{net::TcpListener, sync::watch};
+use tokio::{net::TcpListener, runtime::Handle, sync::watch};
 use tokio_rustls::TlsConnector;
 use tokio_util::sync::CancellationToken;
 
@@ -64,8 +64,9 @@ impl Net {
         &self,
         identity: &Identity,
         listener: TcpListener,
+        group: Option<(Role, Handle)>,
     ) -> Result<(), SetupError> {
-        let server = crate::server::serve(self.clone(), listener, identity.acceptor()?);
+        let server = crate::server::serve(self.clone(), listener, identity.acceptor()?, group);
         tokio::spawn(self.link.closed.clone().run_until_cancelled_owned(server));
         Ok(())
     }

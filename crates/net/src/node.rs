@@ -9,13 +9,13 @@ use std::{
 use axum::Router;
 use kestrel_protocol::{Genesis, Role, genesis};
 use parking_lot::Mutex;
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, runtime::Handle};
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
     Health, Net, Secrets, SetupError, Tap,
     config::{Config, Keys, genesis_digest},
-    data_dir, files, listen, tls, topology, web,
+    data_dir, files, group_thread, listen, tls, topology, web,
 };
 
 /// A node whose files are checked, whose data folder is locked and whose ports are open.
@@ -33,6 +33,9 @@ pub struct Node {
     pub provers_per_block: u8,
     pub net: Net,
     pub health: Health,
+    /// For a log or a ledger, the one thread that serves the other replicas. Tasks that talk to them
+    /// belong there too, and must never block.
+    pub group_thread: Option<Handle>,
     public: Arc<Mutex<Option<PublicListener>>>,
 }
 
@@ -78,7 +81,9 @@ impl Node {
         let health = Health::new(&name, role);
         let ops = web::serve(ops, None, web::ops(&health));
         let net = Net::new(&keys.identity, topology, tap)?;
-        net.listen(&keys.identity, calls)?;
+        let group_thread = matches!(role, Role::Log | Role::Ledger).then(group_thread::start);
+        let group_thread = group_thread.transpose().map_err(SetupError::Thread)?;
+        net.listen(&keys.identity, calls, group_thread.clone().map(|thread| (role, thread)))?;
         tokio::spawn(net.link.closed.clone().run_until_cancelled_owned(async move {
             let _lock = lock;
             ops.await
@@ -93,6 +98,7 @@ impl Node {
             provers_per_block: config.provers_per_block.unwrap_or(2),
             net,
             health,
+            group_thread,
             public,
         })
     }

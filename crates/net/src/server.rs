@@ -7,14 +7,18 @@ use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use kestrel_protocol::{Call, Role};
 use parking_lot::RwLock;
-use tokio::net::{TcpListener, TcpStream};
-use tokio_rustls::TlsAcceptor;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    runtime::Handle,
+};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, body::Body, server::Grpc};
 
 use crate::{
     CallError, MAX_MESSAGE_BYTES, Net, Replies, Tap,
     codec::{Encoded, Postcard},
-    listen,
+    group_thread, listen,
     peer::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, LAST_RESORT, STREAM_WINDOW_BYTES},
     tap, tls,
 };
@@ -145,9 +149,15 @@ async fn send<T>(
     Ok(reply?.0)
 }
 
-pub(crate) async fn serve(net: Net, listener: TcpListener, acceptor: TlsAcceptor) {
+/// Callers with the role in `group` are served on its thread.
+pub(crate) async fn serve(
+    net: Net,
+    listener: TcpListener,
+    acceptor: TlsAcceptor,
+    group: Option<(Role, Handle)>,
+) {
     listen::accept(listener, |stream, remote| {
-        let connection = serve_connection(net.clone(), acceptor.clone(), stream);
+        let connection = serve_connection(net.clone(), acceptor.clone(), stream, group.clone());
         net.link.closed.clone().run_until_cancelled_owned(async move {
             if let Err(error) = connection.await {
                 tracing::debug!(%remote, %error, "connection ended");
@@ -161,11 +171,24 @@ async fn serve_connection(
     net: Net,
     acceptor: TlsAcceptor,
     stream: TcpStream,
+    group: Option<(Role, Handle)>,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
-    let stream = listen::handshake(&acceptor, stream).await?;
+    let mut stream = listen::handshake(&acceptor, stream).await?;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let (name, role) = certificate.and_then(tls::subject).ok_or("the certificate has no role")?;
+    let Some((_, thread)) = group.filter(|(own, _)| *own == role) else {
+        return serve_calls(net, stream, name, role).await;
+    };
+    group_thread::adopt(&thread, stream.get_mut().0)?;
+    AbortOnDropHandle::new(thread.spawn(serve_calls(net, stream, name, role))).await?
+}
 
+async fn serve_calls(
+    net: Net,
+    stream: TlsStream<TcpStream>,
+    name: String,
+    role: Role,
+) -> Result<(), Box<dyn Error + Send + Sync>> {
     // Taking a node out of the topology shuts it out, though its certificate is still good.
     let mut topology = net.watch_topology();
     let is_member = |topology: &Arc<crate::Topology>| {

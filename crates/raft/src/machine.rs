@@ -24,6 +24,11 @@ pub trait Machine: Sized + Send + Sync + 'static {
     /// are empty if nothing was ever applied.
     fn load(config: &Self::Config, tables: &dyn ReadTables) -> Self;
 
+    /// Whether a command comes in bulk, and may wait a few milliseconds to share an entry.
+    fn is_routine(_command: &Self::Command) -> bool {
+        false
+    }
+
     /// Applies one command. `now_ms` is the leader's Unix time, and never goes back.
     fn apply(
         &mut self,

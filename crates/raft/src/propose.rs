@@ -14,7 +14,7 @@ use crate::{
     Error, Machine, Status,
     apply::Applier,
     decode,
-    queue::{Done, Queue},
+    queue::{Done, Pace, Queue},
     replica::Raft,
     status::TICK,
     tally::Tally,
@@ -24,6 +24,9 @@ use crate::{
 
 /// How long a command is retried. Several elections fit.
 pub const PATIENCE: Duration = Duration::from_secs(3);
+/// An entry costs every replica a sync and two messages, whatever its size.
+const ENTRY_SPACING: Duration = Duration::from_millis(3);
+const FORWARD_SPACING: Duration = Duration::from_millis(1);
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 
 type Outcome<M> = Result<Done<<M as Machine>::Reply>, Error>;
@@ -43,29 +46,30 @@ impl<M: Machine> Proposer<M> {
         status: watch::Receiver<Status>,
     ) -> Self {
         let leading = status.clone();
-        let to_raft = Queue::start(move |commands| {
+        let to_raft = Queue::start(ENTRY_SPACING, move |commands, pace| {
             let (clock_ms, rejoining) = (applier.clock.now_ms(), tally.take_rejoining());
-            replicate(raft.clone(), Batch { clock_ms, rejoining, commands }, leading.clone())
+            replicate(raft.clone(), Batch { clock_ms, pace, rejoining, commands }, leading.clone())
         });
         let leader = status.clone();
-        let to_leader =
-            Queue::start(move |commands| forward::<M>(net.clone(), commands, leader.clone()));
+        let to_leader = Queue::start(FORWARD_SPACING, move |commands, pace| {
+            forward::<M>(net.clone(), Forward(commands, pace), leader.clone())
+        });
         Self { to_raft, to_leader, status }
     }
 
     /// One attempt, as the leader.
-    pub async fn lead(&self, commands: Vec<Bytes>) -> Outcome<M> {
+    pub async fn lead(&self, commands: Vec<Bytes>, pace: Pace) -> Outcome<M> {
         match &*self.status.borrow() {
             Status { leading: true, .. } => {}
             Status { recovering: true, .. } => return Err(Error::Recovering),
             Status { in_touch: false, .. } => return Err(Error::NoQuorum),
             Status { leader, .. } => return Err(Error::NotLeader { hint: leader.clone() }),
         }
-        self.to_raft.push(commands).await
+        self.to_raft.push(commands, pace).await
     }
 
     /// Attempts through whoever leads, until one succeeds or [`PATIENCE`] runs out.
-    pub async fn anywhere(&self, commands: Vec<Bytes>) -> Outcome<M> {
+    pub async fn anywhere(&self, commands: Vec<Bytes>, pace: Pace) -> Outcome<M> {
         let (deadline, mut in_doubt) = (Instant::now() + PATIENCE, false);
         loop {
             let Status { leading, recovering, .. } = *self.status.borrow();
@@ -74,7 +78,7 @@ impl<M: Machine> Proposer<M> {
                 (false, true) => &self.to_raft,
                 (false, false) => &self.to_leader,
             };
-            match queue.push(commands.clone()).await {
+            match queue.push(commands.clone(), pace).await {
                 Ok(done) => return Ok(done),
                 Err(Error::InDoubt) => in_doubt = true,
                 Err(Error::Busy) if !in_doubt => return Err(Error::Busy),
@@ -96,7 +100,7 @@ impl<M: Machine> Proposer<M> {
             sleep(TICK / 2).await;
             if raft.is_leader() && !applied.has_changed().unwrap_or(false) {
                 // A tick that fails shows in the status, and the next one tries again.
-                self.to_raft.push(Vec::new()).await.ok();
+                self.to_raft.push(Vec::new(), Pace::Urgent).await.ok();
                 sleep(TICK / 2).await;
             }
         }
@@ -134,12 +138,12 @@ async fn replicate<M: Machine>(
 
 async fn forward<M: Machine>(
     net: Net,
-    commands: Vec<Bytes>,
+    forward: Forward,
     mut status: watch::Receiver<Status>,
 ) -> Outcome<M> {
     let leader = status.borrow().leader.clone().filter(|leader| leader != net.name());
     let leader = leader.ok_or(Error::NoQuorum)?;
-    let (peer, forward) = (net.peer(&leader), Forward(commands));
+    let peer = net.peer(&leader);
     let replaced = status.wait_for(|status| status.leader.as_ref() != Some(&leader));
     tokio::select! {
         reply = peer.call(&forward, PATIENCE) => match reply {

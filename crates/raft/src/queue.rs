@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
-    time::{Instant, sleep_until},
+    time::{Instant, timeout_at},
 };
 
 use crate::Error;
@@ -20,9 +20,16 @@ const REQUEST_BYTES: usize = 512;
 /// The size at which a batch is closed.
 const BATCH_BYTES: usize = 1 << 20;
 const MAX_BATCHES_IN_FLIGHT: usize = 32;
-/// A batch costs every replica a sync and several messages, so batches start this far apart.
-/// A command that finds the queue idle does not wait.
-const BATCH_SPACING: Duration = Duration::from_millis(1);
+/// How far apart batches start, however urgent. A command that finds the queue idle does not wait.
+const URGENT_SPACING: Duration = Duration::from_millis(1);
+
+/// How soon a command must be in an entry, and be applied by the followers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pace {
+    /// It waits for the queue's spacing, and followers hear of its commit with the next entry.
+    Routine,
+    Urgent,
+}
 
 /// A reply to each command, and the index of the entry that held them.
 #[derive(Serialize, Deserialize)]
@@ -39,6 +46,7 @@ impl<R> Done<R> {
 
 struct Request<R> {
     commands: Vec<Bytes>,
+    pace: Pace,
     answer: oneshot::Sender<Result<Done<R>, Error>>,
     room: OwnedSemaphorePermit,
 }
@@ -50,54 +58,66 @@ pub struct Queue<R> {
 
 impl<R: Send + 'static> Queue<R> {
     /// Starts a queue whose batches go to `send`, until the queue is dropped.
-    pub fn start<F>(send: impl Fn(Vec<Bytes>) -> F + Send + 'static) -> Self
+    pub fn start<F>(
+        routine_spacing: Duration,
+        send: impl Fn(Vec<Bytes>, Pace) -> F + Send + 'static,
+    ) -> Self
     where
         F: Future<Output = Result<Done<R>, Error>> + Send + 'static,
     {
         let (requests, waiting) = mpsc::unbounded_channel();
-        tokio::spawn(send_batches(waiting, send));
+        tokio::spawn(send_batches(waiting, routine_spacing, send));
         Self { requests, room: Arc::new(Semaphore::new(MAX_WAITING_BYTES)) }
     }
 
     /// Sends `commands` in one batch. With none, it still waits for an entry to commit.
-    pub async fn push(&self, commands: Vec<Bytes>) -> Result<Done<R>, Error> {
+    pub async fn push(&self, commands: Vec<Bytes>, pace: Pace) -> Result<Done<R>, Error> {
         let bytes = REQUEST_BYTES + commands.iter().map(Bytes::len).sum::<usize>();
         let bytes = u32::try_from(bytes).map_err(|_| Error::Busy)?;
         let room = self.room.clone().try_acquire_many_owned(bytes).map_err(|_| Error::Busy)?;
         let (answer, answered) = oneshot::channel();
-        self.requests.send(Request { commands, answer, room }).map_err(|_| Error::NoQuorum)?;
+        self.requests
+            .send(Request { commands, pace, answer, room })
+            .map_err(|_| Error::NoQuorum)?;
         answered.await.unwrap_or(Err(Error::InDoubt))
     }
 }
 
 async fn send_batches<R: Send + 'static, F>(
     mut waiting: mpsc::UnboundedReceiver<Request<R>>,
-    send: impl Fn(Vec<Bytes>) -> F,
+    routine_spacing: Duration,
+    send: impl Fn(Vec<Bytes>, Pace) -> F,
 ) where
     F: Future<Output = Result<Done<R>, Error>> + Send + 'static,
 {
     let in_flight = Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT));
+    let mut last_sent = Instant::now();
     while let Ok(slot) = in_flight.clone().acquire_owned().await
         && let Some(first) = waiting.recv().await
     {
-        let next_batch = Instant::now() + BATCH_SPACING;
-        let mut bytes = first.room.num_permits();
+        let (mut bytes, mut pace) = (first.room.num_permits(), first.pace);
         let mut requests = vec![first];
-        while bytes < BATCH_BYTES
-            && let Ok(request) = waiting.try_recv()
-        {
-            bytes += request.room.num_permits();
+        while bytes < BATCH_BYTES {
+            let spacing = if pace == Pace::Routine { routine_spacing } else { URGENT_SPACING };
+            let Some(request) = next_before(last_sent + spacing, &mut waiting).await else { break };
+            (bytes, pace) = (bytes + request.room.num_permits(), pace.max(request.pace));
             requests.push(request);
         }
+        last_sent = Instant::now();
         let commands = requests.iter().flat_map(|request| request.commands.iter().cloned());
-        let sent = send(commands.collect());
+        let sent = send(commands.collect(), pace);
         tokio::spawn(async move {
             answer(requests, sent.await);
             drop(slot);
         });
-        if bytes < BATCH_BYTES {
-            sleep_until(next_batch).await;
-        }
+    }
+}
+
+/// A timer fires up to a millisecond late, so none is set for a deadline that has passed.
+async fn next_before<T>(deadline: Instant, waiting: &mut mpsc::UnboundedReceiver<T>) -> Option<T> {
+    match waiting.try_recv() {
+        Err(_) if Instant::now() < deadline => timeout_at(deadline, waiting.recv()).await.ok()?,
+        ready => ready.ok(),
     }
 }
 

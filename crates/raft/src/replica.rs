@@ -10,7 +10,7 @@ use crate::{
     apply::{Applier, StateMachine},
     encode,
     propose::{PATIENCE, Proposer},
-    queue::{Done, MAX_COMMAND_BYTES},
+    queue::{Done, MAX_COMMAND_BYTES, Pace},
     tally::Tally,
     types::Types,
 };
@@ -38,22 +38,27 @@ impl<M: Machine> Clone for Replica<M> {
 impl<M: Machine> Replica<M> {
     /// Replicates a command and returns its reply. Only the leader takes it.
     pub async fn propose(&self, command: M::Command) -> Result<M::Reply, Error> {
-        self.0.proposer.lead(vec![checked(command)?]).await.map(only_reply)
+        let pace = pace::<M>(&command);
+        self.0.proposer.lead(vec![checked(command)?], pace).await.map(only_reply)
     }
 
     /// Like [`Replica::propose`], on any replica: forwards to the leader and retries through
     /// elections for a few seconds. The command may be applied twice, so it must be idempotent.
     pub async fn submit(&self, command: M::Command) -> Result<M::Reply, Error> {
-        self.0.proposer.anywhere(vec![checked(command)?]).await.map(only_reply)
+        let pace = pace::<M>(&command);
+        self.0.proposer.anywhere(vec![checked(command)?], pace).await.map(only_reply)
     }
 
     /// Returns once this replica has applied everything acknowledged before the call, so that the
     /// next read is linearizable. Concurrent callers and commands share one entry.
     pub async fn barrier(&self) -> Result<(), Error> {
-        let entry = self.0.proposer.anywhere(Vec::new()).await.map_err(|error| match error {
-            Error::InDoubt => Error::NoQuorum,
-            other => other,
-        })?;
+        let entry =
+            self.0.proposer.anywhere(Vec::new(), Pace::Urgent).await.map_err(
+                |error| match error {
+                    Error::InDoubt => Error::NoQuorum,
+                    other => other,
+                },
+            )?;
         self.until(|applied| applied.index >= entry.index).await
     }
 
@@ -116,6 +121,10 @@ impl<M: Machine> Replica<M> {
         self.0.raft.shutdown().await.ok();
         self.failed().await;
     }
+}
+
+fn pace<M: Machine>(command: &M::Command) -> Pace {
+    if M::is_routine(command) { Pace::Routine } else { Pace::Urgent }
 }
 
 fn checked<C: serde::Serialize>(command: C) -> Result<Bytes, Error> {

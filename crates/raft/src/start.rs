@@ -71,14 +71,19 @@ impl<M: Machine> Replica<M> {
 
         let network = Network { net: node.net.clone(), tally: tally.clone() };
         let machine = StateMachine(applier.clone());
-        let raft = Raft::new(id, Arc::new(raft_config()), network, log.clone(), machine).await;
-        let raft = raft.map_err(Fatal::raft)?;
+        let thread = node.group_thread.as_ref().expect("a replica is a log or a ledger");
+        // Raft's tasks, and the connections that they make, stay where they are started.
+        let raft =
+            thread.spawn(Raft::new(id, Arc::new(raft_config()), network, log.clone(), machine));
+        let raft = raft.await.map_err(Fatal::raft)?.map_err(Fatal::raft)?;
 
         let (set_status, status) = watch::channel(Status::default());
         let (set_failure, failure) = watch::channel(None);
         let net = node.net.clone();
-        let proposer =
-            Proposer::start(raft.clone(), applier.clone(), tally.clone(), net, status.clone());
+        let proposer = {
+            let _inside = thread.enter();
+            Proposer::start(raft.clone(), applier.clone(), tally.clone(), net, status.clone())
+        };
         let replica = Self(Arc::new(Parts { raft, applier, proposer, tally, status, failure }));
         let catch_ups = CatchUps::default();
         server::serve(replica.clone(), &node.net, node.role, catch_ups.clone());

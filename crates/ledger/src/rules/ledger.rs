@@ -150,6 +150,10 @@ impl Machine for Ledger {
         }
     }
 
+    fn is_routine(command: &Command) -> bool {
+        matches!(command, Command::Writes(_))
+    }
+
     fn apply(&mut self, now_ms: u64, command: Command, tables: &mut dyn Tables) -> Reply {
         self.advance(now_ms, tables);
         match command {

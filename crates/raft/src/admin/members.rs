@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Machine, Replica,
+    queue::Pace,
     types::{Member, Types, member_id},
 };
 
@@ -50,7 +51,7 @@ pub enum Replacing {
 }
 
 pub(crate) async fn list<M: Machine>(replica: &Replica<M>) -> Result<Vec<MemberState>, CallError> {
-    replica.0.proposer.lead(Vec::new()).await?;
+    replica.0.proposer.lead(Vec::new(), Pace::Urgent).await?;
     let raft = replica.0.raft.metrics().borrow_watched().clone();
     let voters: BTreeSet<_> = raft.membership_config.voter_ids().collect();
     let state = |(id, member): (_, &Member)| {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Error,
-    queue::Done,
+    queue::{Done, Pace},
     rejoin::Standing,
     store::disk::Chunk,
     types::{LogId, Types, Vote},
@@ -92,5 +92,5 @@ call!(FetchTables => Chunk, "/raft/FetchTables", REPLICAS_AND_OPERATOR);
 
 /// Commands that a follower took, for the leader to put in one entry.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Forward(pub Vec<Bytes>);
+pub struct Forward(pub Vec<Bytes>, pub Pace);
 call!(Forward => Result<Done<Bytes>, Error>, "/raft/Forward", REPLICAS);

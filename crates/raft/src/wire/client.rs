@@ -16,7 +16,10 @@ use openraft::{
 };
 use tokio::time::timeout;
 
-use super::calls::{Answer, Append, Appended, AskVote, Heartbeat, OfferTables};
+use super::{
+    calls::{Answer, Append, Appended, AskVote, Heartbeat, OfferTables},
+    notices,
+};
 use crate::{
     apply::Arrived,
     rejoin::Grant,
@@ -101,11 +104,11 @@ impl Link {
 
     async fn pipeline(
         &self,
-        requests: impl Stream<Item = AppendEntriesRequest<Types>> + Send + 'static,
+        requests: impl Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     ) -> Sent<BoxStream<'_, Sent<AppendResult<Types>>>> {
         let leader = Arc::new(OnceLock::new());
         let first = leader.clone();
-        let appends = requests.map(move |request| {
+        let appends = notices::without_needless(requests).map(move |request| {
             first.get_or_init(|| request.vote.leader_id);
             Append(request)
         });

@@ -2,4 +2,5 @@
 
 pub mod calls;
 pub mod client;
+mod notices;
 pub mod server;

@@ -48,8 +48,8 @@ pub fn serve<M: Machine>(replica: Replica<M>, net: &Net, role: Role, catch_ups: 
     server.handle(|server, leader, OfferTables(vote)| async move {
         server.install(&leader.name, vote).await
     });
-    server.handle(|server, _, Forward(commands)| async move {
-        let done = server.replica.0.proposer.lead(commands).await;
+    server.handle(|server, _, Forward(commands, pace)| async move {
+        let done = server.replica.0.proposer.lead(commands, pace).await;
         Ok(done.map(|done| done.map(|reply| encode(&reply))))
     });
     server.handle(|server, _, ListMembers| async move { members::list(&server.replica).await });

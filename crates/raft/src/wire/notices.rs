@@ -1,0 +1,95 @@
+//! Lets the next entry carry the news of a commit.
+//!
+//! After each commit openraft sends every follower an append with no entries, which doubles the
+//! messages. The next append says all that it would have, so it is dropped if one follows soon.
+
+use std::time::Duration;
+
+use futures::{Stream, StreamExt, stream};
+use openraft::{EntryPayload, raft::AppendEntriesRequest};
+use tokio::time::{Instant, timeout_at};
+
+use crate::{
+    queue::Pace,
+    types::{Entry, Types},
+};
+
+/// A little over the gap between routine entries.
+const LONGEST_WAIT: Duration = Duration::from_millis(6);
+
+type Request = AppendEntriesRequest<Types>;
+
+struct Notices<S> {
+    requests: S,
+    /// The last urgent entry that the follower was sent and does not know to be committed.
+    urgent: Option<u64>,
+}
+
+/// `requests`, less the commit notices that a later request makes needless.
+pub fn without_needless<S>(requests: S) -> impl Stream<Item = Request>
+where
+    S: Stream<Item = Request> + Unpin,
+{
+    let notices = Notices { requests: requests.fuse(), urgent: None };
+    stream::unfold(notices, async |mut notices| Some((notices.next().await?, notices)))
+}
+
+impl<S: Stream<Item = Request> + Unpin> Notices<S> {
+    async fn next(&mut self) -> Option<Request> {
+        let mut request = self.requests.next().await?;
+        let deadline = Instant::now() + LONGEST_WAIT;
+        while request.entries.is_empty()
+            && self.urgent.is_none()
+            && let Ok(Some(later)) = timeout_at(deadline, self.requests.next()).await
+        {
+            request = later;
+        }
+        let newest = request.entries.iter().rfind(|entry| is_urgent(entry));
+        let committed = request.leader_commit.map(|id| id.index);
+        self.urgent = newest.map(|entry| entry.log_id.index).or(self.urgent);
+        self.urgent.take_if(|urgent| Some(*urgent) <= committed);
+        Some(request)
+    }
+}
+
+fn is_urgent(entry: &Entry) -> bool {
+    !matches!(&entry.payload, EntryPayload::Normal(batch) if batch.pace == Pace::Routine)
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::vote::RaftLeaderId;
+
+    use super::*;
+    use crate::types::{Batch, LeaderId, LogId, Vote};
+
+    fn append(entry: Option<(u64, Pace)>, committed: u64) -> Request {
+        let id = |index| LogId::new(LeaderId::new(1, 1), index);
+        let entry = entry.map(|(index, pace)| {
+            let batch = Batch { clock_ms: 0, pace, rejoining: Vec::new(), commands: Vec::new() };
+            Entry { log_id: id(index), payload: EntryPayload::Normal(batch) }
+        });
+        Request {
+            vote: Vote::new_committed(1, 1),
+            prev_log_id: None,
+            entries: entry.into_iter().collect(),
+            leader_commit: Some(id(committed)),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_notice_is_dropped_only_for_a_routine_entry_and_only_if_another_append_follows() {
+        let requests = [
+            append(Some((1, Pace::Routine)), 0),
+            append(None, 1),
+            append(Some((2, Pace::Urgent)), 1),
+            append(None, 2),
+            append(Some((3, Pace::Routine)), 2),
+            append(None, 3),
+        ];
+        let sent = without_needless(stream::iter(requests).chain(stream::pending()));
+        let summary = |sent: Request| (sent.entries.len(), sent.leader_commit.unwrap().index);
+        let sent: Vec<_> = sent.map(summary).take(5).collect().await;
+        assert_eq!(sent, [(1, 0), (1, 1), (0, 2), (1, 2), (0, 3)]);
+    }
+}
