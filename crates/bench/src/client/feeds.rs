@@ -138,10 +138,15 @@ impl Listener {
         for node in nodes.cycle() {
             // After a long absence, comparing the last few blocks is enough.
             next = next.max(self.reported.borrow().saturating_sub(8));
+            let asked_from = next;
             let why = match self.outcomes_from(node, &mut next).await {
                 Ok(why) => why.to_owned(),
                 Err(error) => error.to_string(),
             };
+            if next == asked_from {
+                // A node that started on an empty disk may have no old block for a long time.
+                next = next.max(*self.reported.borrow() + 1);
+            }
             self.tell(News::Trouble(format!("left an rpc node's subscription: {why}")));
             sleep(POLL_GAP * 2).await;
         }
