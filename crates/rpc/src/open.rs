@@ -9,6 +9,7 @@ use alloy_primitives::{Address, map::DefaultHashBuilder};
 use dashmap::DashMap;
 use kestrel_chain::Tx;
 use kestrel_protocol::{Position, TxHash};
+use rayon::prelude::*;
 
 use crate::{
     live_block::LiveBlock,
@@ -17,6 +18,8 @@ use crate::{
 
 /// Enough that growing one shard never holds up the driver for long.
 const SHARDS: usize = 256;
+/// Each edit misses the cache, so the driver shares out runs of at least this many.
+const EDITS_PER_THREAD: usize = 512;
 
 pub struct OpenTxs {
     txs: DashMap<TxHash, OpenTx, DefaultHashBuilder>,
@@ -85,7 +88,11 @@ impl OpenTxs {
     pub fn accept(&self, tx: &Arc<Tx>) {
         self.txs.insert(tx.hash, OpenTx { tx: tx.clone(), refusing: None, place: None });
         let mut sender = self.senders.entry(tx.sender).or_default();
-        *sender = Sender { open: sender.open + 1, latest: tx.position };
+        *sender = Sender { open: sender.open + 1, latest: sender.latest.max(tx.position) };
+    }
+
+    pub fn accept_all(&self, txs: &[&Arc<Tx>]) {
+        txs.par_iter().with_min_len(EDITS_PER_THREAD).for_each(|tx| self.accept(tx));
     }
 
     pub fn set_refusing(&self, hash: TxHash, grounds: Option<Grounds>) {
@@ -93,9 +100,10 @@ impl OpenTxs {
     }
 
     pub fn place_in(&self, live: &Arc<LiveBlock>) {
-        for (index, tx) in (0..).zip(live.txs()) {
+        let txs: Vec<_> = (0..).zip(live.txs()).collect();
+        txs.into_par_iter().with_min_len(EDITS_PER_THREAD).for_each(|(index, tx)| {
             self.edit(tx.hash, |entry| entry.place = Some((live.clone(), index)));
-        }
+        });
     }
 
     pub fn take_out_of(&self, live: &LiveBlock) {

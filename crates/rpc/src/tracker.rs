@@ -77,7 +77,7 @@ impl Tracker {
     }
 
     fn accept<'a>(&self, txs: impl Iterator<Item = &'a Arc<Tx>> + Clone) {
-        txs.clone().for_each(|tx| self.shared.open.accept(tx));
+        self.shared.open.accept_all(&Vec::from_iter(txs.clone()));
         self.push(Status::Accepted.reported(self.harrowgate_reachable), txs);
     }
 
