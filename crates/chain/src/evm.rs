@@ -11,7 +11,7 @@ use revm::context::{BlockEnv, Context, TxEnv};
 use revm::context_interface::{cfg::GasParams, either::Either};
 use revm::handler::{MainnetContext, MainnetEvm};
 use revm::primitives::hardfork::SpecId;
-use revm::state::{AccountInfo, Bytecode};
+use revm::state::{Account, AccountInfo, Bytecode};
 use revm::{Database, ExecuteEvm, MainBuilder};
 
 use crate::AccountView;
@@ -32,6 +32,8 @@ thread_local! {
 pub(crate) struct Executed {
     pub success: bool,
     pub gas_used: u64,
+    /// The price of writing, once each, the slots that it changed.
+    pub storage_gas: u64,
     pub logs: Vec<Log>,
     pub flow: CashFlow,
     /// Accounts other than the sender whose nonce rose, each with its nonce before.
@@ -104,11 +106,13 @@ pub(crate) fn execute(
             let mut executed = Executed {
                 success: result.is_success(),
                 gas_used: result.tx_gas_used(),
+                storage_gas: 0,
                 logs: if result.is_success() { result.into_logs() } else { Vec::new() },
                 flow: CashFlow::default(),
                 authorities: Vec::new(),
             };
             for (address, account) in touched.filter(|(_, account)| account.is_touched()) {
+                executed.storage_gas += storage_gas(&account);
                 let (before, after) = state.commit(address, account);
                 executed.flow.record(address, before.balance, after.balance);
                 if address != sender && after.nonce > before.nonce {
@@ -120,6 +124,11 @@ pub(crate) fn execute(
         journal.inner.transaction_id = Default::default();
         executed
     })
+}
+
+fn storage_gas(account: &Account) -> u64 {
+    let changed = account.storage.values().filter(|slot| slot.is_changed());
+    changed.map(|slot| if slot.original_value.is_zero() { 22_100 } else { 5_000 }).sum()
 }
 
 /// A plain payment between accounts with no code, which needs no EVM. `None` for anything else.
@@ -148,6 +157,7 @@ fn transfer(
     Some(Executed {
         success: true,
         gas_used: TRANSFER_GAS,
+        storage_gas: 0,
         logs: Vec::new(),
         flow: CashFlow::default(),
         authorities: Vec::new(),

@@ -1,6 +1,7 @@
 //! What the chain holds against a sender, so that one wallet cannot stall the rest.
 
-use kestrel_protocol::Reason;
+use alloy_primitives::Log;
+use kestrel_protocol::{Reason, gateway};
 use serde::{Deserialize, Serialize};
 
 /// Gas that a sender may run up at once, and the rate at which it is forgiven.
@@ -14,11 +15,26 @@ const DROPPED: Budget = Budget { gas: 48_000_000, forgiven_gas_per_ms: 10_000 };
 /// The least that a drop counts for: its real cost is a round trip to Harrowgate and a rewind.
 const MIN_DROP_GAS: u64 = 1_000_000;
 
-/// For the gas of included transactions past [`LIGHT_TX_GAS`] each. A block's gas limit is sized for
-/// payments, which run far faster for their gas than computation does.
+/// For the [`heavy_gas`] of included transactions. A block's gas limit is sized for payments, which
+/// run far faster for their gas than computation does.
 const HEAVY: Budget = Budget { gas: 100_000_000, forgiven_gas_per_ms: 20_000 };
-/// More than any payment, token transfer, withdrawal or claim uses.
-pub(crate) const LIGHT_TX_GAS: u64 = 100_000;
+/// The most gas of one transaction that is not heavy.
+const LIGHT_TX_GAS: u64 = 100_000;
+/// Ethereum's 21,000, and enough calldata and computation for a token transfer.
+const LIGHT_BASE_GAS: u64 = 25_000;
+/// Enough for the gateway to check a recipient's name or pay a claim.
+const LIGHT_LEG_GAS: u64 = 12_000;
+
+/// The gas that a transaction used beyond what a simple one with the same effects would.
+/// `storage_gas` is the price of the slots that it changed.
+pub(crate) fn heavy_gas(gas_used: u64, storage_gas: u64, logs: &[Log]) -> u64 {
+    let log_gas = |log: &Log| {
+        let for_leg = if log.address == gateway::ADDRESS { LIGHT_LEG_GAS } else { 0 };
+        for_leg + 375 * (1 + log.topics().len() as u64) + 8 * log.data.data.len() as u64
+    };
+    let light = LIGHT_BASE_GAS + storage_gas + logs.iter().map(log_gas).sum::<u64>();
+    gas_used.saturating_sub(light.min(LIGHT_TX_GAS))
+}
 
 /// A sender's recent refusals and heavy transactions. Most senders have the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,8 +83,8 @@ impl Standing {
         Self { refused_nonce: Some(nonce), dropped_gas: self.dropped_gas + cost, ..self }
     }
 
-    pub fn after_heavy(self, gas_used: u64) -> Self {
-        Self { heavy_gas: self.heavy_gas + (gas_used - LIGHT_TX_GAS), ..self }
+    pub fn after_heavy(self, gas: u64) -> Self {
+        Self { heavy_gas: self.heavy_gas + gas, ..self }
     }
 
     /// What the carried state's digest covers. No transaction has the nonce `u64::MAX`.

@@ -9,7 +9,7 @@ use kestrel_protocol::{Position, Reason, TxLegs};
 use super::Draft;
 use crate::carried::Edit;
 use crate::evm::{self, Executed};
-use crate::standing::{LIGHT_TX_GAS, Standing};
+use crate::standing::{Standing, heavy_gas};
 use crate::{Denials, Receipt, Refusal, Tx, door, legs};
 
 /// Why a transaction at its sender's next nonce is not included.
@@ -127,7 +127,8 @@ impl Draft {
     }
 
     fn include(&mut self, tx: &Arc<Tx>, executed: Executed, legs: TxLegs) {
-        let Executed { success, gas_used, logs, authorities, .. } = executed;
+        let Executed { success, gas_used, storage_gas, logs, authorities, .. } = executed;
+        let heavy = heavy_gas(gas_used, storage_gas, &logs);
         let gas_before = self.receipts.last().map_or(0, |receipt| receipt.cumulative_gas_used);
         self.receipts.push(Receipt {
             success,
@@ -140,8 +141,8 @@ impl Draft {
         if !legs.legs.is_empty() {
             self.legs.push(legs);
         }
-        if gas_used > LIGHT_TX_GAS {
-            self.edit(Edit::Standing(tx.sender, Some(self.standing(tx).after_heavy(gas_used))));
+        if heavy > 0 {
+            self.edit(Edit::Standing(tx.sender, Some(self.standing(tx).after_heavy(heavy))));
         }
         self.release(tx.sender, tx.nonce);
         for (authority, old_nonce) in authorities {

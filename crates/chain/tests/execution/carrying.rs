@@ -1,7 +1,7 @@
 //! Nonces, timers and full blocks.
 
-use alloy_primitives::{Bytes, TxKind, keccak256};
-use kestrel_chain::testing::{BALANCE, CREATED_MS, unsigned};
+use alloy_primitives::{Address, B256, Bytes, TxKind, keccak256};
+use kestrel_chain::testing::{self, BALANCE, CREATED_MS, unsigned};
 use kestrel_chain::{Full, Step};
 use kestrel_protocol::Reason;
 use kestrel_protocol::log::SignedTx;
@@ -130,6 +130,36 @@ fn a_flood_of_maximum_gas_transactions_spends_its_senders_budget_for_a_while() {
 
     let later = chain.send(burn_all_gas(6, 1));
     assert_eq!(included(&chain.block()), [later.hash]);
+}
+
+#[test]
+fn so_does_a_flood_of_small_transactions_that_only_compute() {
+    let (mut chain, (_, mallory)) = (Harness::new(), alice_and_bob());
+    // Blake2's compression function, at one gas a round.
+    let rounds = [&70_000u32.to_be_bytes()[..], &[0; 209]].concat();
+    for nonce in 0..2000 {
+        let mut tx = unsigned(nonce, Address::with_last_byte(9).into(), 0, rounds.clone());
+        tx.gas_limit = 99_000;
+        chain.send(mallory.sign(tx));
+    }
+    let block = chain.block();
+    assert!(block.receipts.iter().all(|receipt| receipt.success));
+    assert_eq!(refused(&block).first().map(|(_, reason)| *reason), Some(Reason::GasBudgetSpent));
+}
+
+#[test]
+fn no_payment_transfer_withdrawal_or_claim_counts_towards_a_budget() {
+    let (mut chain, (alice, _)) = (Harness::new(), alice_and_bob());
+    let (id, stranger) = (B256::repeat_byte(0x11), Address::repeat_byte(0x11));
+    chain.send(alice.pay(0, stranger, 1));
+    chain.send(alice.pay_token(1, stranger, 1));
+    chain.send(alice.pay_token(2, stranger, 1));
+    chain.send(alice.withdraw(3, id, LIVE, &"x".repeat(64), 100));
+    chain.send(alice.claim(4, id, 100));
+    let block = chain.block();
+    assert_eq!(block.receipts.iter().filter(|receipt| receipt.success).count(), 5);
+    let nothing_carried = testing::without_carried(&block).checkpoint();
+    assert_eq!(format!("{:?}", block.checkpoint()), format!("{nothing_carried:?}"));
 }
 
 #[test]
