@@ -9,7 +9,7 @@ use axum::{
     Json, Router,
     body::{Body, HttpBody, to_bytes},
     extract::Request as HttpRequest,
-    http::StatusCode,
+    http::{Method, StatusCode},
     response::{IntoResponse, Response},
 };
 use futures::future::join_all;
@@ -27,7 +27,7 @@ use jsonrpsee::{
 };
 use tower::Service;
 
-use crate::Net;
+use crate::{Net, Unread};
 
 /// A reply this small is never cut, so a write always gets its own answer.
 const SMALL_REPLY_BYTES: usize = 1_024;
@@ -42,6 +42,8 @@ pub struct Limits {
     pub request_bytes: u32,
     /// For one reply, and for all the replies of a batch together.
     pub response_bytes: u32,
+    /// For all the replies that the port's clients have yet to read.
+    pub unread_bytes: usize,
     pub batch_calls: u32,
     /// HTTP requests in progress and open WebSockets.
     pub connections: u32,
@@ -70,15 +72,20 @@ pub fn router(
         .set_id_provider(HexIds)
         .build();
     let rules = Arc::new(Rules { net: net.clone(), losable, limits });
-    let middleware = move |inner| ConcurrentBatches { inner, rules: rules.clone() };
-    let builder = Server::builder()
-        .set_config(config)
-        .set_rpc_middleware(RpcServiceBuilder::new().layer_fn(middleware))
-        .to_service_builder();
+    let builder = Server::builder().set_config(config).to_service_builder();
     let (methods, (stop, running)) = (methods.into(), stop_channel());
-    Router::new().fallback(move |request: HttpRequest| async move {
+    Router::new().fallback(move |mut request: HttpRequest| async move {
         // WebSockets close when the last copy of this is dropped, with the router.
         let _running = running;
+        // jsonrpsee copies the extensions into every call, and only subscriptions need this one.
+        let unread: Option<Unread> = match *request.method() {
+            Method::POST => request.extensions_mut().remove(),
+            _ => request.extensions().get().cloned(),
+        };
+        let unread = unread.unwrap_or_default();
+        let middleware =
+            move |inner| ConcurrentBatches { inner, rules: rules.clone(), unread: unread.clone() };
+        let builder = builder.set_rpc_middleware(RpcServiceBuilder::new().layer_fn(middleware));
         let response = builder.build(methods, stop).call(request).await;
         let response = response.map_err(|_| StatusCode::BAD_REQUEST)?.map(Body::new);
         recode_long_batch(response, limits).await
@@ -127,6 +134,15 @@ impl Rules {
         }
         reply
     }
+
+    /// Swaps a reply for an error if too much is waiting to be read already.
+    fn queue(&self, id: Id, reply: MethodResponse, unread: &Unread) -> MethodResponse {
+        let bytes = reply.as_json().get().len();
+        if bytes <= SMALL_REPLY_BYTES || unread.admit(bytes, self.limits.unread_bytes) {
+            return reply;
+        }
+        over_limit(id, "too many replies are waiting to be read; ask again shortly".into())
+    }
 }
 
 /// jsonrpsee runs a batch's calls one after another, which would cost each write its own sync.
@@ -134,6 +150,7 @@ impl Rules {
 struct ConcurrentBatches<S> {
     inner: S,
     rules: Arc<Rules>,
+    unread: Unread,
 }
 
 impl<S> RpcServiceT for ConcurrentBatches<S>
@@ -147,8 +164,9 @@ where
 
     fn call<'a>(&self, request: Request<'a>) -> impl Future<Output = MethodResponse> + Send + 'a {
         let (rules, is_losable) = (self.rules.clone(), request.method == self.rules.losable);
+        let (id, unread) = (request.id.clone(), self.unread.clone());
         let replying = self.inner.call(request);
-        async move { rules.deliver(replying.await, is_losable).await }
+        async move { rules.deliver(rules.queue(id, replying.await, &unread), is_losable).await }
     }
 
     fn notification<'a>(
@@ -204,7 +222,7 @@ impl<S: RpcServiceT<MethodResponse = MethodResponse>> ConcurrentBatches<S> {
         if bytes <= SMALL_REPLY_BYTES
             || spent_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= limit
         {
-            return Some(reply);
+            return Some(self.rules.queue(id, reply, &self.unread));
         }
         Some(over_limit(id, format!("the replies of one batch may total {} MiB", limit >> 20)))
     }

@@ -56,6 +56,7 @@ mod tap;
 pub mod testing;
 pub mod tls;
 mod topology;
+mod unread;
 mod web;
 
 pub use codec::{Encoded, MAX_MESSAGE_BYTES};
@@ -70,3 +71,4 @@ pub use peer::{Peer, Replies};
 pub use server::Caller;
 pub use tap::Tap;
 pub use topology::{NodeInfo, Topology};
+pub use unread::Unread;

@@ -104,7 +104,7 @@ impl Node {
     }
 
     /// Starts serving `router` on the public port, with TLS if configured, and with `/ready` and
-    /// `/metrics` added. Requests carry `ConnectInfo<SocketAddr>`. It can be called once.
+    /// `/metrics` added. It can be called once.
     pub fn serve_public(&self, router: Router) -> Result<(), SetupError> {
         let public = self.public.lock().take().ok_or(SetupError::NoPublicListener)?;
         let server =

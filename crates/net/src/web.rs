@@ -2,12 +2,7 @@
 
 use std::{sync::LazyLock, time::Duration};
 
-use axum::{
-    Extension, Json, Router,
-    extract::{ConnectInfo, State},
-    http::StatusCode,
-    routing::get,
-};
+use axum::{Extension, Json, Router, extract::State, http::StatusCode, routing::get};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     server::conn::auto,
@@ -16,10 +11,10 @@ use hyper_util::{
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::either::Either;
+use tokio_util::{either::Either, io::InspectWriter};
 use tower::Layer;
 
-use crate::{Health, listen};
+use crate::{Health, Unread, listen};
 
 /// Buckets for every histogram whose name ends in `_seconds`.
 const SECONDS: &[f64] = &[
@@ -86,15 +81,17 @@ async fn render(State(health): State<Health>) -> String {
 
 /// Serves HTTP/1.1, HTTP/2 and upgrades to WebSocket, for ever.
 pub(crate) async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) {
-    listen::accept(listener, |stream, remote| {
-        let service =
-            TowerToHyperService::new(Extension(ConnectInfo(remote)).layer(router.clone()));
+    let port = Unread::default();
+    listen::accept(listener, |stream, _| {
+        let unread = port.sibling();
+        let service = TowerToHyperService::new(Extension(unread.clone()).layer(router.clone()));
         let tls = tls.clone();
         async move {
             let stream = match tls {
                 Some(tls) => Either::Left(listen::handshake(&tls, stream).await?),
                 None => Either::Right(stream),
             };
+            let stream = InspectWriter::new(stream, move |bytes| unread.written(bytes.len()));
             let mut http = auto::Builder::new(TokioExecutor::new());
             http.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
             http.serve_connection_with_upgrades(TokioIo::new(stream), service).await

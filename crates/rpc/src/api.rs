@@ -24,7 +24,7 @@ use axum::{
     middleware::{from_fn, map_request},
 };
 use jsonrpsee::RpcModule;
-use kestrel_net::{Group, Net, jsonrpc};
+use kestrel_net::{Group, Net, Unread, jsonrpc};
 use kestrel_protocol::{Role, TxHash};
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -54,7 +54,9 @@ pub fn router(shared: Arc<Shared>, net: &Net) -> Router {
 /// jsonrpsee copies a request's extensions into every call of its batch, and no method reads them.
 async fn without_extensions(mut request: Request) -> Request {
     if request.method() == Method::POST {
+        let unread = request.extensions_mut().remove::<Unread>();
         request.extensions_mut().clear();
+        request.extensions_mut().insert(unread.unwrap_or_default());
     }
     request
 }

@@ -7,6 +7,7 @@ use kestrel_net::jsonrpc;
 pub const SERVER: jsonrpc::Limits = jsonrpc::Limits {
     request_bytes: 16 << 20,
     response_bytes: 128 << 20,
+    unread_bytes: 1 << 30,
     batch_calls: 10_000,
     connections: 16_384,
     subscriptions_per_connection: 1_024,
@@ -17,6 +18,8 @@ pub const SERVER: jsonrpc::Limits = jsonrpc::Limits {
 pub const QUEUED_SENDS: usize = 32_768;
 /// A larger transaction counts as several sends, one for each this many bytes.
 pub const SEND_UNIT_BYTES: usize = 4_096;
+/// Towards its sender's quota, a transaction counts once for each this many bytes.
+pub const QUOTA_UNIT_BYTES: usize = 512;
 /// How long a send may wait for its signature check. Past this the door is `busy`.
 pub const CHECK_QUEUE_TIME: Duration = Duration::from_secs(1);
 /// How long the node keeps trying a send before it answers "in doubt".

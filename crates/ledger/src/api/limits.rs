@@ -6,6 +6,7 @@ pub const TRANSPORT: Limits = Limits {
     // Enough for the largest submission, as JSON.
     request_bytes: 32 << 20,
     response_bytes: 64 << 20,
+    unread_bytes: 1 << 30,
     batch_calls: 10_000,
     connections: 8_192,
     subscriptions_per_connection: 64,
@@ -17,6 +18,8 @@ pub const NAME_BYTES: usize = 128;
 pub const UPDATES_PER_PAGE: usize = 10_000;
 pub const UPDATES_PER_DEFAULT_PAGE: usize = 1_000;
 pub const UPDATES_PER_NOTIFICATION: usize = 500;
+/// A notification waits while its connection has more than this to send.
+pub const SUBSCRIBER_BYTES: usize = 256 << 10;
 pub const ALLOCATIONS_PER_PAGE: usize = 1_000;
 pub const ALLOCATIONS_PER_DEFAULT_PAGE: usize = 100;
 /// A filtered listing returns early, with a cursor, after looking at this many.

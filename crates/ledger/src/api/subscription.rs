@@ -7,6 +7,7 @@ use axum::http::Extensions;
 use jsonrpsee::{
     PendingSubscriptionSink, SubscriptionSink, core::SubscriptionResult, types::Params,
 };
+use kestrel_net::Unread;
 use tokio::{
     sync::SemaphorePermit,
     time::{sleep, timeout},
@@ -15,7 +16,7 @@ use tokio::{
 use super::{
     error::Error,
     fields::Fields,
-    limits::UPDATES_PER_NOTIFICATION,
+    limits::{SUBSCRIBER_BYTES, TRANSPORT, UPDATES_PER_NOTIFICATION},
     methods::Read,
     server::{Api, Credential},
     views::{self, render},
@@ -49,10 +50,10 @@ pub async fn serve(
             return Ok(());
         }
     };
-    let sink = pending.accept().await?;
+    let (sink, unread) = (pending.accept().await?, extensions.get().cloned().unwrap_or_default());
     tokio::select! {
         () = sink.closed() => Ok(()),
-        ended = subscription.push(&api, &sink) => ended,
+        ended = subscription.push(&api, &sink, unread) => ended,
     }
 }
 
@@ -72,7 +73,12 @@ async fn open<'a>(
 }
 
 impl Subscription<'_> {
-    async fn push(mut self, api: &Api, sink: &SubscriptionSink) -> SubscriptionResult {
+    async fn push(
+        mut self,
+        api: &Api,
+        sink: &SubscriptionSink,
+        unread: Unread,
+    ) -> SubscriptionResult {
         let mut applied = api.replica.applied();
         loop {
             applied.mark_unchanged();
@@ -90,8 +96,11 @@ impl Subscription<'_> {
                         .await
                     }
                 };
-                sink.send(render(&views::updates(self.party, self.after, &updates, &api.charter)))
-                    .await?;
+                let message =
+                    render(&views::updates(self.party, self.after, &updates, &api.charter));
+                let bytes = message.get().len();
+                unread.wait_for_room(bytes, SUBSCRIBER_BYTES, TRANSPORT.unread_bytes).await;
+                sink.send(message).await?;
                 self.after += updates.len() as u64;
             }
             if self.after >= last {

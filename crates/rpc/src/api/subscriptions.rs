@@ -12,6 +12,7 @@ use std::{future::Future, sync::Arc};
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::Filter;
 use jsonrpsee::{PendingSubscriptionSink, core::SubscriptionResult};
+use kestrel_net::Unread;
 use serde::Deserialize;
 
 use self::sink::{Sink, too_slow};
@@ -43,10 +44,14 @@ enum Subscription {
 type Open = fn(&Shared, &mut Args) -> Result<Subscription>;
 
 fn add(methods: &mut Methods, [start, notification, end]: [&'static str; 3], open: Open) {
-    let added =
-        methods.0.register_subscription(start, notification, end, move |params, sink, api, _| {
-            serve(api, params, sink, open)
-        });
+    let added = methods.0.register_subscription(
+        start,
+        notification,
+        end,
+        move |params, sink, api, extras| {
+            serve(api, params, sink, extras.get().cloned().unwrap_or_default(), open)
+        },
+    );
     added.expect("each method is added once");
 }
 
@@ -95,6 +100,7 @@ async fn serve(
     api: Arc<Api>,
     params: Params,
     pending: PendingSubscriptionSink,
+    unread: Unread,
     open: Open,
 ) -> SubscriptionResult {
     let room = api.subscriptions.try_acquire();
@@ -107,7 +113,7 @@ async fn serve(
             return Ok(());
         }
     };
-    let sink = Sink::new(pending.accept().await?);
+    let sink = Sink::new(pending.accept().await?, unread);
     tokio::select! {
         () = sink.closed() => Ok(()),
         ended = push(&api, subscription, &sink) => Ok(ended?),
