@@ -20,8 +20,12 @@ nonce check, so the natural answer to its resend is `nonce too low`.
 
 A send that passes against local state pays for none of this. A stale pass is harmless, since execution refuses it.
 
-**What is left.** After "in doubt", the first copy can still be on its way while a resend elsewhere is told `busy`. Closing
-that needs the log to remember hashes that it turned away. The API's page tells wallets to keep resending instead.
+**A copy still on its way.** After "in doubt", a resend elsewhere could be told `busy`, and the first copy land afterwards.
+Having the log remember every hash that it turned away would cost a write for each `busy`, just when it is overloaded. A
+deadline on the rpc node's own clock would close the door whenever two clocks were set 5 s apart. So each append carries
+a deadline on the *log's* clock, reckoned from the time in the log's last reply, and the node says "in doubt" only after
+it. This relies on the two clocks' rates over 5 s, not on their setting. It costs one more round trip on the first send
+after a minute of silence. A request delayed between wallet and node is beyond any such rule.
 
 **Found by a test.** jsonrpsee refuses a batch that is too long with code -32010, the very code that means "in doubt". The
 router now applies the batch limit itself.

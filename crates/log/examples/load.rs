@@ -15,7 +15,7 @@ use kestrel_net::{
 };
 use kestrel_protocol::{
     Position, Role,
-    log::{Append, Appended, Locate, SignedTx},
+    log::{Append, AppendBy, Appended, Locate, SignedTx},
 };
 use tokio::time::{Instant, sleep_until};
 
@@ -73,7 +73,8 @@ async fn send(log: &Group, first: u64, raw: &Bytes, due: Instant) -> anyhow::Res
         raw: raw.clone(),
     });
     let settled = Position(first - first % 200_000);
-    let answers = log.call(&Append { txs: txs.collect(), settled }, LIMIT).await?;
-    ensure!(!answers.contains(&Appended::Busy), "the log is busy");
+    let call = AppendBy { append: Append { txs: txs.collect(), settled }, by_ms: u64::MAX };
+    let answers = log.call(&call, LIMIT).await?.answers;
+    ensure!(answers.is_some_and(|answers| !answers.contains(&Appended::Busy)), "the log is busy");
     Ok(due.elapsed())
 }

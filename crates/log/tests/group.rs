@@ -9,7 +9,7 @@ use kestrel_net::{
 };
 use kestrel_protocol::{
     Position, Role,
-    log::{Append, Appended, Entry, FollowLog, Locate, SignedTx},
+    log::{Append, AppendBy, Appended, Entry, FollowLog, Locate, SignedTx},
 };
 use tokio::runtime::{Builder, Runtime};
 
@@ -25,8 +25,9 @@ fn tx(id: u8) -> SignedTx {
     }
 }
 
-fn append(ids: &[u8]) -> Append {
-    Append { txs: ids.iter().copied().map(tx).collect(), settled: Position(0) }
+fn append(ids: &[u8]) -> AppendBy {
+    let append = Append { txs: ids.iter().copied().map(tx).collect(), settled: Position(0) };
+    AppendBy { append, by_ms: u64::MAX }
 }
 
 fn position(answer: Appended) -> Position {
@@ -61,6 +62,9 @@ async fn use_through_a_failover(cluster: &TestCluster, replicas: &mut Vec<(Node,
     let door = cluster.client("rpc-1", Role::Rpc);
     let (log, mut feed) = (door.group(Role::Log), door.feed(FollowLog { from: Position(0) }));
     let first = log.call(&append(&[1, 2]), LIMIT).await.unwrap();
+    let late = AppendBy { by_ms: first.now_ms - 1, ..append(&[4]) };
+    assert_eq!(log.call(&late, LIMIT).await.unwrap().answers, None);
+    let first = first.answers.unwrap();
     assert_eq!(first.into_iter().map(position).collect::<Vec<_>>(), [Position(0), Position(1)]);
 
     while !replicas.iter().all(|(node, _)| node.health.is_ready()) {
@@ -69,7 +73,7 @@ async fn use_through_a_failover(cluster: &TestCluster, replicas: &mut Vec<(Node,
     let leader = log.leader().unwrap();
     let leader = replicas.iter().position(|(node, _)| node.name == leader).unwrap();
     replicas.remove(leader).1.shutdown_background();
-    let second = log.call(&append(&[2, 3, 1, 3]), LIMIT).await.unwrap();
+    let second = log.call(&append(&[2, 3, 1, 3]), LIMIT).await.unwrap().answers.unwrap();
     let third = position(second[1]);
     let known = [Position(1), Position(0), third].map(Appended::Known);
     assert_eq!([second[0], second[2], second[3]], known);

@@ -164,7 +164,7 @@ pub struct Limits {
     pub block_bytes: u64,
     pub block_gas: u64,
     pub block_legs: u32,
-    /// Accepted transactions with no final outcome, for one sender.
+    /// Accepted transactions with no final outcome, for one sender. A large one counts as several.
     pub sender_open: u32,
     /// Open allocations and deposits, for one bank. Every ledger replica has them in memory.
     pub bank_open: u32,

@@ -83,14 +83,30 @@ pub struct Record {
     pub entry: Entry,
 }
 
-/// Appends transactions, each at most once ever. Served by the leader.
+/// Transactions to append, each at most once ever.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
     pub txs: Vec<SignedTx>,
     /// The end of the sender's committed head. The log measures its backlog from the highest it has heard.
     pub settled: Position,
 }
-call!(Append => Vec<Appended>, "/log/Append", &[Role::Rpc]);
+
+/// Appends, unless the log's clock has passed `by_ms`. So once its sender has given up, a copy that
+/// is still on its way can no longer land. Served by the leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AppendBy {
+    pub append: Append,
+    pub by_ms: u64,
+}
+call!(AppendBy => AppendReply, "/log/Append", &[Role::Rpc]);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AppendReply {
+    /// The log's clock, so that no deadline depends on how the sender's is set.
+    pub now_ms: u64,
+    /// `None` if the call came too late, and did nothing.
+    pub answers: Option<Vec<Appended>>,
+}
 
 /// What became of one transaction of an [`Append`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

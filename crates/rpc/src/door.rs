@@ -17,7 +17,10 @@ use kestrel_net::{
 use kestrel_protocol::{Position, TxHash, log::Appended};
 use tokio::sync::Semaphore;
 
-use self::check::Checked;
+use self::{
+    append::{Appender, InDoubt},
+    check::Checked,
+};
 use crate::{
     error::{Error, Result},
     limits::{QUEUED_SENDS, SEND_TIME, SEND_UNIT_BYTES},
@@ -34,7 +37,7 @@ pub struct Door {
     locator: Arc<Locator>,
     room: Semaphore,
     checks: Batcher<(Bytes, Instant), Option<Result<Checked>>>,
-    appends: Batcher<append::Request, Option<Appended>>,
+    appends: Batcher<append::Request, append::Answer>,
 }
 
 impl Door {
@@ -42,9 +45,9 @@ impl Door {
         let node = shared.clone();
         let shape = Shape { queue: QUEUED_SENDS, batch: 256, lanes: 2 * quarter_of_cores() };
         let checks = Batcher::spawn_blocking(shape, move |raws| check::check_all(&node, raws));
-        let node = shared.clone();
+        let appender = Appender::new(shared.clone(), log);
         let shape = Shape { queue: QUEUED_SENDS, batch: 4_096, lanes: 4 };
-        let append = move |txs| append::append_all(node.clone(), log.clone(), txs);
+        let append = move |txs| appender.clone().append_all(txs);
         let appends = Batcher::spawn_overtaking(shape, append::LONGEST_WAIT, append);
         Self { shared, locator, room: Semaphore::new(QUEUED_SENDS), checks, appends }
     }
@@ -72,10 +75,14 @@ impl Door {
             return self.answer_known(hash, position).await;
         }
         match self.appends.submit(append::Request { tx: checked.tx, by: now + SEND_TIME }).await {
-            Ok(Some(Appended::New(_))) => Ok(hash),
-            Ok(Some(Appended::Known(position))) => self.answer_known(hash, position).await,
-            Ok(Some(Appended::Busy)) => Err(Error::Busy("the log's backlog is at its limit")),
-            Ok(None) => Err(Error::InDoubt(hash)),
+            Ok(Ok(Appended::New(_))) => Ok(hash),
+            Ok(Ok(Appended::Known(position))) => self.answer_known(hash, position).await,
+            Ok(Ok(Appended::Busy)) => Err(Error::Busy("the log's backlog is at its limit")),
+            Ok(Err(InDoubt(until))) => {
+                // After this the log takes no copy, so any node's answer to a resend will be true.
+                Box::pin(tokio::time::sleep_until(until.into())).await;
+                Err(Error::InDoubt(hash))
+            }
             Err(Full) => self.turn_away(hash, CROWDED).await,
         }
     }

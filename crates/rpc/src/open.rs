@@ -12,6 +12,7 @@ use kestrel_protocol::{Position, TxHash};
 use rayon::prelude::*;
 
 use crate::{
+    limits::QUOTA_UNIT_BYTES,
     live_block::LiveBlock,
     status::{Grounds, Status},
 };
@@ -36,6 +37,7 @@ pub struct OpenTx {
 
 #[derive(Clone, Copy, Default)]
 pub struct Sender {
+    /// Its open transactions, a large one counting as several.
     pub open: u32,
     /// Where its latest transaction was accepted.
     pub latest: Position,
@@ -88,7 +90,7 @@ impl OpenTxs {
     pub fn accept(&self, tx: &Arc<Tx>) {
         self.txs.insert(tx.hash, OpenTx { tx: tx.clone(), refusing: None, place: None });
         let mut sender = self.senders.entry(tx.sender).or_default();
-        *sender = Sender { open: sender.open + 1, latest: sender.latest.max(tx.position) };
+        *sender = Sender { open: sender.open + weight(tx), latest: sender.latest.max(tx.position) };
     }
 
     pub fn accept_all(&self, txs: &[&Arc<Tx>]) {
@@ -115,7 +117,7 @@ impl OpenTxs {
         for tx in live.txs() {
             if self.txs.remove(&tx.hash).is_some() {
                 self.senders.remove_if_mut(&tx.sender, |_, sender| {
-                    sender.open -= 1;
+                    sender.open -= weight(tx);
                     sender.open == 0
                 });
             }
@@ -125,4 +127,10 @@ impl OpenTxs {
     fn edit(&self, hash: TxHash, edit: impl FnOnce(&mut OpenTx)) {
         edit(&mut self.txs.get_mut(&hash).expect("a transaction is open until its block is final"));
     }
+}
+
+/// Refused transactions are free, and the log's backlog is also limited in bytes. If each counted
+/// once, a single wallet could fill it.
+fn weight(tx: &Tx) -> u32 {
+    tx.raw.len().div_ceil(QUOTA_UNIT_BYTES).max(1) as u32
 }

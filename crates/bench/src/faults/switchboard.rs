@@ -11,7 +11,7 @@ use std::{
 };
 
 use kestrel_net::Tap;
-use kestrel_protocol::{Call, Submission, log::Append};
+use kestrel_protocol::{Call, Submission, log::AppendBy};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,7 @@ use super::disk;
 
 /// Block and transaction submissions, between nodes and on the public endpoints.
 const SUBMISSIONS: [&str; 4] =
-    [Submission::PATH, "harrowgate_commit", Append::PATH, "eth_sendRawTransaction"];
+    [Submission::PATH, "harrowgate_commit", AppendBy::PATH, "eth_sendRawTransaction"];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Interference {
@@ -140,7 +140,7 @@ mod tests {
 
         assert!(tap.cuts("log-2") && !tap.cuts("log-3"));
         let lost = |path| (0..1000).filter(|_| tap.drops_reply(path)).count();
-        assert!((250..350).contains(&lost(Append::PATH)));
+        assert!((250..350).contains(&lost(AppendBy::PATH)));
         assert_eq!(lost(Publish::PATH), 0);
     }
 }

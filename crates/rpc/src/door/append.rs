@@ -5,8 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_net::Group;
-use kestrel_protocol::log::{Append, Appended, SignedTx};
+use kestrel_net::{CallError, Group};
+use kestrel_protocol::log::{Append, AppendBy, Appended, SignedTx};
+use parking_lot::Mutex;
 
 use crate::shared::Shared;
 
@@ -16,6 +17,8 @@ pub const LONGEST_WAIT: Duration = Duration::from_millis(50);
 const CALL_BYTES: usize = 4 << 20;
 /// A call that takes this long may have been sent twice, with its first copy still on the way.
 const RESENT_AFTER: Duration = Duration::from_secs(1);
+/// Clocks drift apart, so an older reading of the log's is not used.
+const READING_LASTS: Duration = Duration::from_secs(60);
 
 pub struct Request {
     pub tx: SignedTx,
@@ -23,49 +26,80 @@ pub struct Request {
     pub by: Instant,
 }
 
-/// `None` means in doubt. That holds even if no attempt left this node, since the bytes may be a
-/// resend of what the log already has.
-pub async fn append_all(
+/// The log may have the transaction, or may take it until this moment. That holds even if no attempt
+/// left this node, since the bytes may be a resend.
+#[derive(Clone, Copy)]
+pub struct InDoubt(pub Instant);
+
+pub type Answer = Result<Appended, InDoubt>;
+
+pub struct Appender {
     shared: Arc<Shared>,
     log: Group,
-    requests: Vec<Request>,
-) -> Vec<Option<Appended>> {
-    let mut answers = Vec::with_capacity(requests.len());
-    let mut requests = requests.into_iter().peekable();
-    while let Some(first) = requests.next() {
-        let (mut bytes, mut by, mut txs) = (first.tx.raw.len(), first.by, vec![first.tx]);
-        while let Some(next) = requests.next_if(|next| bytes + next.tx.raw.len() <= CALL_BYTES) {
-            bytes += next.tx.raw.len();
-            by = by.max(next.by);
-            txs.push(next.tx);
-        }
-        answers.extend(append(&shared, &log, txs, by).await);
-    }
-    answers
+    /// What the log's clock said, and when this node heard it.
+    reading: Mutex<Option<(u64, Instant)>>,
 }
 
-async fn append(
-    shared: &Shared,
-    log: &Group,
-    txs: Vec<SignedTx>,
-    by: Instant,
-) -> Vec<Option<Appended>> {
-    let (count, started) = (txs.len(), Instant::now());
-    let request = Append { txs, settled: shared.progress.heartbeat().end };
-    let answers = log.call(&request, by.saturating_duration_since(started)).await;
-    let now = Instant::now();
-    metrics::histogram!("kestrel_rpc_append_seconds").record(now - started);
-    let answers = answers.inspect_err(|error| tracing::warn!(count, %error, "sends are in doubt"));
-    let Some(answers) = answers.ok().filter(|answers| answers.len() == count) else {
-        return vec![None; count];
-    };
-    let newest = answers.iter().rev().find_map(|answer| match answer {
-        Appended::New(position) => Some(position),
-        _ => None,
-    });
-    if let Some(position) = newest {
-        shared.progress.heard_log(position.next(), now);
+impl Appender {
+    pub fn new(shared: Arc<Shared>, log: Group) -> Arc<Self> {
+        Arc::new(Self { shared, log, reading: Mutex::default() })
     }
-    let is_sure = |answer: &Appended| *answer != Appended::Busy || now - started < RESENT_AFTER;
-    answers.into_iter().map(|answer| Some(answer).filter(is_sure)).collect()
+
+    pub async fn append_all(self: Arc<Self>, requests: Vec<Request>) -> Vec<Answer> {
+        let mut answers = Vec::with_capacity(requests.len());
+        let mut requests = requests.into_iter().peekable();
+        while let Some(first) = requests.next() {
+            let (mut bytes, mut by, mut txs) = (first.tx.raw.len(), first.by, vec![first.tx]);
+            while let Some(next) = requests.next_if(|next| bytes + next.tx.raw.len() <= CALL_BYTES)
+            {
+                bytes += next.tx.raw.len();
+                by = by.max(next.by);
+                txs.push(next.tx);
+            }
+            answers.extend(self.append(txs, by).await);
+        }
+        answers
+    }
+
+    async fn append(&self, txs: Vec<SignedTx>, by: Instant) -> Vec<Answer> {
+        let (count, started, progress) = (txs.len(), Instant::now(), &self.shared.progress);
+        let answers = self.call(Append { txs, settled: progress.heartbeat().end }, by).await;
+        let now = Instant::now();
+        metrics::histogram!("kestrel_rpc_append_seconds").record(now - started);
+        let answers =
+            answers.inspect_err(|error| tracing::warn!(count, %error, "sends are in doubt"));
+        let Some(answers) = answers.ok().filter(|answers| answers.len() == count) else {
+            return vec![Err(InDoubt(by)); count];
+        };
+        let newest = answers.iter().rev().find_map(|answer| match answer {
+            Appended::New(position) => Some(position),
+            _ => None,
+        });
+        if let Some(position) = newest {
+            progress.heard_log(position.next(), now);
+        }
+        let is_sure = |answer: &Appended| *answer != Appended::Busy || now - started < RESENT_AFTER;
+        answers.into_iter().map(|answer| Some(answer).filter(is_sure).ok_or(InDoubt(by))).collect()
+    }
+
+    /// A call that is too late on the log's clock brings back a reading with which to try again.
+    async fn call(&self, append: Append, by: Instant) -> Result<Vec<Appended>, CallError> {
+        let mut call = AppendBy { append, by_ms: 0 };
+        loop {
+            call.by_ms = self.log_time_at(by);
+            let reply = self.log.call(&call, by.saturating_duration_since(Instant::now())).await?;
+            *self.reading.lock() = Some((reply.now_ms, Instant::now()));
+            if let Some(answers) = reply.answers {
+                return Ok(answers);
+            }
+        }
+    }
+
+    /// The least that the log's clock can say at `moment`.
+    fn log_time_at(&self, moment: Instant) -> u64 {
+        let reading = self.reading.lock().filter(|(_, heard)| heard.elapsed() < READING_LASTS);
+        reading.map_or(0, |(then_ms, heard)| {
+            then_ms + moment.saturating_duration_since(heard).as_millis() as u64
+        })
+    }
 }

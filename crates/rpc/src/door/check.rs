@@ -37,7 +37,7 @@ impl Checked {
             let figures = format!("have {} want {max_cost}", account.balance);
             ("insufficient_funds", format!("insufficient funds for gas * price + value: {figures}"))
         } else if shared.open.sender(self.tx.sender).is_some_and(|sender| sender.open >= quota) {
-            let advice = "wait for some to be final";
+            let advice = "a large one counts as several, so wait for some to be final";
             ("sender_quota", format!("this sender has {quota} open transactions; {advice}"))
         } else {
             return Ok(());

@@ -107,6 +107,7 @@ async fn a_node_that_is_behind_is_busy_but_still_knows_a_resend() {
 async fn a_send_with_no_answer_from_the_log_is_in_doubt_and_never_rejected() {
     let (world, rpc) = World::start().await;
     let (lost, unfunded) = (alice().pay(0, PAYEE, 1), Wallet::new(99).pay(0, PAYEE, 1));
+    rpc.send(&bob().pay(0, PAYEE, 1)).await;
     world.stores().loses_replies = true;
     let error = rpc.try_send(&lost).await.unwrap_err();
     assert_eq!((&error["code"], &error["data"]), (&json!(-32010), &json!(lost.hash)));
@@ -164,4 +165,37 @@ async fn the_pending_nonce_counts_what_does_not_fit_in_the_next_block() {
         rpc.send(&alice().pay(nonce, PAYEE, 1)).await;
     }
     assert_eq!(rpc.pending_nonce(alice()).await, hex(5));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_transactions_spend_a_quota_sooner_so_one_wallet_cannot_fill_the_backlog() {
+    let mut params = testing::params();
+    params.limits.sender_open = 100;
+    let (_world, rpc) = World::with(params).await;
+    let bulky = |nonce| {
+        let tx = testing::unsigned(nonce, PAYEE.into(), 0, vec![0; 30_000]);
+        alice().sign(tx)
+    };
+    // With no nonce 0 they will all be refused, and so cost nothing.
+    rpc.send(&bulky(1)).await;
+    rpc.send(&bulky(2)).await;
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(0));
+    assert_eq!(rejection(&rpc, &bulky(3)).await, "sender_quota");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_that_was_in_doubt_cannot_land_after_a_resend_was_turned_away() {
+    let (world, rpc) = World::start().await;
+    rpc.send(&bob().pay(0, PAYEE, 1)).await;
+    let payment = alice().pay(0, PAYEE, 1);
+    world.stores().delayed = Some(Vec::new());
+    assert_eq!(rpc.try_send(&payment).await.unwrap_err()["code"], -32010);
+
+    let copies = world.stores().delayed.take().unwrap();
+    world.stores().backlog_is_full = true;
+    assert_eq!(rejection(&rpc, &payment).await, "busy");
+    world.stores().backlog_is_full = false;
+    assert!(!copies.is_empty());
+    copies.into_iter().for_each(|copy| drop(world.stores().take(copy)));
+    assert!(!world.stores().has(payment.hash));
 }

@@ -1,6 +1,10 @@
 //! A log and a ledger in memory, and a builder that acts only when it is told to.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::{Stream, stream};
 use kestrel_chain::{Block, Chain, Decoded, Mode, testing};
@@ -9,8 +13,8 @@ use kestrel_protocol::{
     Denial, Position, Proof, Proposal, Reason, TxHash,
     ledger::{CheckLegs, CommitBatch, FollowCommits, GetHead, Heartbeat},
     log::{
-        Append, Appended, Cover, Entry, FollowLog, Locate, Located, LogBatch, Note, Record,
-        SignedTx,
+        AppendBy, AppendReply, Appended, Cover, Entry, FollowLog, Locate, Located, LogBatch, Note,
+        Record, SignedTx,
     },
 };
 use parking_lot::Mutex;
@@ -22,6 +26,8 @@ pub struct Stores {
     positions: HashMap<TxHash, Position>,
     commits: Vec<Proposal>,
     builder: Chain,
+    /// The log's clock counts from here, so it is decades from the rpc nodes'.
+    started: Instant,
     /// The log's feed carries nothing from here on, though its leader still answers.
     pub feed_stops_at: Option<Position>,
     /// The log's feed cannot be opened at position 0.
@@ -29,6 +35,8 @@ pub struct Stores {
     pub backlog_is_full: bool,
     /// Appends take effect, but their replies are lost.
     pub loses_replies: bool,
+    /// Appends that are still on their way, while there is a list to put them in.
+    pub delayed: Option<Vec<AppendBy>>,
     pub log_is_down: bool,
     pub ledger_is_down: bool,
     /// Harrowgate's answer to any check of legs.
@@ -43,10 +51,12 @@ impl Stores {
             positions: HashMap::new(),
             commits: Vec::new(),
             builder: Chain::new(params.into(), genesis, Mode::Speculate),
+            started: Instant::now(),
             feed_stops_at: None,
             hides_start: false,
             backlog_is_full: false,
             loses_replies: false,
+            delayed: None,
             log_is_down: false,
             ledger_is_down: false,
             leg_check: None,
@@ -88,6 +98,13 @@ impl Stores {
                 Appended::New(end)
             }
         }
+    }
+
+    pub fn take(&mut self, call: AppendBy) -> AppendReply {
+        self.append_calls += 1;
+        let now_ms = 1 + self.started.elapsed().as_millis() as u64;
+        let answers = call.append.txs.into_iter().map(|tx| self.append(tx));
+        AppendReply { now_ms, answers: (now_ms <= call.by_ms).then(|| answers.collect()) }
     }
 
     pub fn deny(&mut self, hash: TxHash, reason: Reason) {
@@ -156,10 +173,13 @@ fn feed<T>(
 }
 
 pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
-    answer(net, stores, |stores, call: Append| {
+    answer(net, stores, |stores, call: AppendBy| {
         unless(stores.log_is_down)?;
-        stores.append_calls += 1;
-        let answers = call.txs.into_iter().map(|tx| stores.append(tx)).collect();
+        if let Some(delayed) = &mut stores.delayed {
+            delayed.push(call);
+            return Err(CallError::InDoubt("delayed".into()));
+        }
+        let answers = stores.take(call);
         if stores.loses_replies { Err(CallError::InDoubt("lost".into())) } else { Ok(answers) }
     });
     answer(net, stores, |stores, Locate(hashes)| {
