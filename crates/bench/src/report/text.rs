@@ -133,17 +133,19 @@ impl Report {
             worst - self.floor_s,
             self.run.finalized_per_s,
         )?;
-        if self.run.unexplained_refusals > 0 {
-            let count = self.run.unexplained_refusals;
-            writeln!(f, "These figures do not count: {count} refusals are unexplained.")?;
-        }
         for violation in &self.violations {
             let (promise, rule, count) = (violation.promise, violation.rule, violation.count);
             writeln!(f, "VIOLATED {promise:?}, {count} times: {rule}")?;
             violation.examples.iter().try_for_each(|example| writeln!(f, "    {example}"))?;
         }
         self.invalid.iter().try_for_each(|why| writeln!(f, "INVALID: {why}"))?;
+        let unexplained = self.run.unexplained_refusals;
         match (self.passed(), self.checked) {
+            (true, _) if unexplained > 0 => writeln!(
+                f,
+                "VOID: no violation was found, but {unexplained} refusals are unexplained, so \
+                 the latency and rate do not count."
+            ),
             (true, true) => writeln!(f, "PASSED: P1 to P8 held, and both ledgers reconcile."),
             (true, false) => writeln!(f, "DONE: no promise was checked."),
             (false, _) => writeln!(f, "FAILED"),
