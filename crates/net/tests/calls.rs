@@ -163,6 +163,16 @@ async fn large_messages_pass_and_oversized_ones_are_not_sent() {
 }
 
 #[tokio::test]
+async fn a_closed_end_makes_no_more_calls_on_the_connections_that_it_had() {
+    let rig = Rig::start().await;
+    let peer = rig.rpc.peer("log-0");
+    peer.call(&Echo::default(), LONG).await.unwrap();
+    rig.rpc.close();
+    assert!(peer.call(&Echo::default(), LONG).await.is_err());
+    assert_eq!(rig.applied.load(SeqCst), 1);
+}
+
+#[tokio::test]
 async fn a_group_finds_each_new_leader() {
     let mut rig = Rig::start().await;
     assert_eq!(rig.answerer().await, "log-0");

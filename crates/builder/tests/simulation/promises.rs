@@ -54,7 +54,7 @@ pub struct Promises {
     /// From genesis, each derived here from the log and its manifest.
     pub committed: Vec<Arc<Block>>,
     /// The longest wait to see a transaction included for good, from when it and all of its
-    /// sender's earlier nonces were in the log.
+    /// sender's earlier nonces were in the log; or to see one refused that was never parked.
     pub longest_wait_ms: u64,
     runnable_ms: BTreeMap<Address, u64>,
     accepted: BTreeSet<TxHash>,
@@ -238,6 +238,10 @@ impl Promises {
                 Event::Finalized(block) => {
                     for refusal in &block.refusals {
                         assert_eq!(self.refusing.remove(&refusal.tx.hash), Some(refusal.reason));
+                        if refusal.position == refusal.tx.position {
+                            let wait_ms = now_ms.saturating_sub(refusal.tx.stamp_ms);
+                            self.longest_wait_ms = self.longest_wait_ms.max(wait_ms);
+                        }
                     }
                     for tx in &block.txs {
                         assert_eq!(self.refusing.get(&tx.hash), None, "P4: included, yet refusing");

@@ -110,10 +110,12 @@ fn a_freeze_under_five_blocks_keeps_untouched_transactions_in_their_first_order(
     let is_touched = |tx: &&Arc<Tx>| {
         touched.iter().any(|first| first.sender == tx.sender && first.nonce <= tx.nonce)
     };
+    let doomed: Vec<TxHash> = touched.iter().map(|tx| tx.hash).collect();
     world.set_frozen(bank, true);
     // Until the next heartbeat reaches them, builders cannot know.
     world.run_idle(200);
     let rejected_unawares = world.promises.tally.rejected;
+    assert!(rejected_unawares <= 1);
     world.drain();
 
     let promises = world.promises;
@@ -121,6 +123,8 @@ fn a_freeze_under_five_blocks_keeps_untouched_transactions_in_their_first_order(
         in_flight.iter().filter(|tx| !is_touched(tx)).map(|tx| tx.hash).collect();
     let included = promises.committed.iter().flat_map(|block| &block.txs).map(|tx| tx.hash);
     assert_eq!(included.filter(|hash| expected.contains(hash)).collect::<Vec<_>>(), expected);
+    let refusals = promises.committed.iter().flat_map(|block| &block.refusals);
+    assert_eq!(refusals.filter(|refusal| doomed.contains(&refusal.tx.hash)).count(), doomed.len());
     assert!(!touched.is_empty() && !expected.is_empty() && promises.tally.discarded > 0);
     assert_eq!(promises.tally.rejected, rejected_unawares, "a doomed block was submitted");
 }

@@ -12,11 +12,11 @@ use serde::Deserialize;
 
 /// Valid on Cancun, and refused here: three offer more than 2^128 for a unit of gas, which is more
 /// cash than there is, and one is below Prague's floor for calldata (EIP-7623).
-const STRICTER: [&str; 4] = [
-    "V_equals38",
-    "TransactionWithHighGasPrice",
-    "GasLimitPriceProductOverflowtMinusOne",
-    "DataTestSufficientGas2028",
+const STRICTER: [(&str, &str); 4] = [
+    ("V_equals38", "overflow"),
+    ("TransactionWithHighGasPrice", "overflow"),
+    ("GasLimitPriceProductOverflowtMinusOne", "overflow"),
+    ("DataTestSufficientGas2028", "intrinsic gas too low"),
 ];
 
 #[derive(Deserialize)]
@@ -43,7 +43,7 @@ fn the_door_agrees_with_ethereums_transaction_tests() {
     };
     let mut params = Params { chain_id: 1, min_gas_price: 0, ..testing::params() };
     params.limits.tx_gas = u64::MAX;
-    let mut checked = 0;
+    let (mut checked, mut excused) = (0, 0);
     for file in
         entries(&Path::new(&vectors).join("TransactionTests")).flat_map(|group| entries(&group))
     {
@@ -52,13 +52,19 @@ fn the_door_agrees_with_ethereums_transaction_tests() {
         for (name, case) in cases {
             let verdict =
                 ["Cancun", "London"].iter().find_map(|fork| case.result.get(*fork)).unwrap();
-            let expected =
-                verdict.hash.zip(verdict.sender).filter(|_| !STRICTER.contains(&name.as_str()));
+            let expected = verdict.hash.zip(verdict.sender);
+            if let Some((_, why)) = STRICTER.iter().find(|(stricter, _)| *stricter == name) {
+                let error = admit(&params, case.txbytes).unwrap_err().to_string();
+                assert!(expected.is_some() && error.contains(why), "{name}: {error}");
+                excused += 1;
+                continue;
+            }
             assert_eq!(judge(&params, &case.txbytes), expected, "{name}");
             checked += 1;
         }
     }
     assert!(checked > 100, "only {checked} cases");
+    assert_eq!(excused, STRICTER.len());
 }
 
 /// The door's verdict, were it to take transactions signed for no chain, as most cases are.

@@ -31,7 +31,7 @@ async fn the_example_is_safe_and_survives_any_host() {
     for node in &cluster.nodes {
         let config = Config::read(&node.config).unwrap();
         let keys = files::read_text(&config.keys).unwrap();
-        assert_eq!(keys.contains(&cluster.operator_token), node.role == Role::Ledger);
+        assert!(!keys.contains(&cluster.operator_token), "no node is given a token");
     }
     let again = kestrel(home.path(), &["init", "hosts.toml"]).await.succeeded();
     assert!(!again.contains("warning"), "{again}");

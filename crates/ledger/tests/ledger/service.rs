@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, sync::atomic::Ordering};
 use futures::future::join_all;
 use jsonrpsee::{core::client::SubscriptionClientT, rpc_params};
 use kestrel_ledger::rules::token_hash;
+use kestrel_net::CallError;
 use kestrel_protocol::{
     Reason, Role,
     ledger::{CheckLegs, FollowCommits, GetHead, Hold, HoldAnswer, Verdict},
@@ -114,7 +115,8 @@ async fn a_replica_without_a_quorum_is_not_ready_and_serves_no_read_or_heartbeat
     group.partition.0.store(true, Ordering::Relaxed);
     until(|| !group.nodes[0].health.is_ready()).await;
     let alone = group.builder().peer("ledger-1");
-    assert!(alone.stream(&FollowCommits { from: 1 }, PATIENCE).await.is_err());
+    let feed = alone.stream(&FollowCommits { from: 1 }, PATIENCE).await;
+    assert!(matches!(feed, Err(CallError::Unavailable(why)) if why.contains("not in touch")));
     let body = request("getHead", json!([])).to_string();
     let reply: Value = group.post(Some("alder"), body).await.json().await.unwrap();
     assert_eq!(reply["error"]["data"]["reason"], "unavailable");
