@@ -223,11 +223,6 @@ impl Draft {
         self.carried.is_parked(position)
     }
 
-    /// Whether `sender`'s nonces above its next are being refused, because its next one was.
-    pub fn is_blocked(&self, sender: Address) -> bool {
-        self.carried.standing(sender, self.tally.now_ms).blocks(self.nonce(sender))
-    }
-
     pub fn account(&self, address: Address) -> AccountView {
         self.state.peek_account(address)
     }

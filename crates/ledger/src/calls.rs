@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_net::{CallError, Caller, Net};
+use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_protocol::{
     SecretKey, Submission,
     ledger::{CheckLegs, GetConfirmers, GetHead, Hold, HoldAnswer, MAX_HOLD_BATCH, Verdict},
@@ -59,7 +59,7 @@ impl Server {
             unreachable!("a command's reply is of its own kind");
         };
         let chain_id = self.charter.params().chain_id;
-        Ok(off_thread(move || sign_denials(chain_id, &txs, decisions, &self.key)).await)
+        Ok(blocking(move || sign_denials(chain_id, &txs, decisions, &self.key)).await)
     }
 }
 
@@ -79,7 +79,7 @@ pub async fn commit(
     replica.barrier().await?;
     let header = submission.header.clone();
     let basis = replica.read(|ledger, tables| ledger.basis_for(&header, tables));
-    let verdict = match off_thread(move || basis.examine(charter.params(), submission)).await {
+    let verdict = match blocking(move || basis.examine(charter.params(), submission)).await {
         Err(rejection) => Verdict::Rejected(rejection),
         Ok(_) if replica.read(|ledger, tables| ledger.has_committed(&header, tables)) => {
             Verdict::Committed
@@ -95,14 +95,4 @@ pub async fn commit(
         tracing::info!(number = header.number, %rejection, "rejected a submission");
     }
     Ok(verdict)
-}
-
-/// Runs work that takes milliseconds, or waits for a disk, away from the threads that serve sockets.
-pub async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(result) => result,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop this task too.
-        Err(_) => std::future::pending().await,
-    }
 }

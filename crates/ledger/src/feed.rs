@@ -1,7 +1,7 @@
 //! The stream of commits and heartbeats that Kestrel's nodes follow.
 
 use futures::stream;
-use kestrel_net::{CallError, Caller, HEARTBEAT_INTERVAL, Net};
+use kestrel_net::{CallError, Caller, HEARTBEAT_INTERVAL, Net, blocking};
 use kestrel_protocol::ledger::{CommitBatch, FollowCommits, Heartbeat};
 use kestrel_raft::Replica;
 use tokio::{
@@ -9,10 +9,7 @@ use tokio::{
     time::{MissedTickBehavior, interval},
 };
 
-use crate::{
-    calls::off_thread,
-    rules::{Ledger, read_proposal},
-};
+use crate::rules::{Ledger, read_proposal};
 
 /// Even if every manifest is a full block of denials (4 MiB), a batch fits in one message.
 const MAX_COMMITS_PER_BATCH: usize = 16;
@@ -83,7 +80,7 @@ impl Follower {
             let (view, numbers) = (self.replica.view(), from..=heartbeat.number);
             let read = move |number| read_proposal(number, &view);
             commits =
-                off_thread(|| numbers.take(MAX_COMMITS_PER_BATCH).map_while(read).collect()).await;
+                blocking(|| numbers.take(MAX_COMMITS_PER_BATCH).map_while(read).collect()).await;
         }
         self.from = from + commits.len() as u64;
         Ok(CommitBatch { commits, heartbeat })

@@ -87,13 +87,7 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
         let run = Arc::new(run);
         Self::spawn(shape, move |batch| {
             let run = run.clone();
-            async move {
-                match tokio::task::spawn_blocking(move || run(batch)).await {
-                    Ok(replies) => replies,
-                    Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-                    Err(_shutting_down) => std::future::pending().await,
-                }
-            }
+            crate::blocking(move || run(batch))
         })
     }
 

@@ -31,6 +31,8 @@
 //! are made on first use and again after any failure.
 
 pub mod batcher;
+mod blocking;
+mod clock;
 pub mod cluster;
 mod codec;
 pub mod config;
@@ -59,6 +61,8 @@ mod topology;
 mod unread;
 mod web;
 
+pub use blocking::blocking;
+pub use clock::unix_ms;
 pub use codec::{Encoded, MAX_MESSAGE_BYTES};
 pub use config::{Participant, Secrets};
 pub use error::{CallError, SetupError};

@@ -1,6 +1,6 @@
 //! The time that a leader stamps on entries.
 
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 
@@ -18,8 +18,7 @@ fn run_on(anchor: Option<(u64, Instant)>) -> u64 {
 
 impl Clock {
     pub fn now_ms(&self) -> u64 {
-        let wall = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        run_on(*self.anchor.lock()).max(wall.as_millis() as u64)
+        run_on(*self.anchor.lock()).max(kestrel_net::unix_ms())
     }
 
     /// Notes the time of an applied entry.

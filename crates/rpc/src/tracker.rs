@@ -4,10 +4,11 @@
 use std::{
     collections::VecDeque,
     sync::Arc,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use kestrel_chain::{Block, Chain, Event, Step, Tx};
+use kestrel_net::unix_ms;
 use kestrel_protocol::{BlockHash, Position};
 
 use crate::{
@@ -240,8 +241,4 @@ fn cut_stamp(block: &Block, chain: &Chain) -> Option<u64> {
         Step::Cut { stamp_ms } => Some(*stamp_ms),
         _ => None,
     }
-}
-
-pub fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }

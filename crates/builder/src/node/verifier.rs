@@ -62,7 +62,7 @@ fn turns(node: &Node) -> Interval {
     let period_ms = params.block_interval_ms.min(params.proof_ms.0 / 4).max(1);
     let verifiers = topology.of_role(Role::Verifier).count().max(1) as u64;
     let phase_ms = period_ms * topology.rank(&node.name).unwrap_or(0) as u64 / verifiers;
-    let unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let unix_ms = kestrel_net::unix_ms();
     let first = Duration::from_millis((phase_ms + period_ms - unix_ms % period_ms) % period_ms);
     let mut turns =
         tokio::time::interval_at(Instant::now() + first, Duration::from_millis(period_ms));

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_net::blocking;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::start::blocking;
 use super::store::Store;
 use crate::Block;
 

@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kestrel_net::Feed;
+use kestrel_net::{Feed, blocking};
 use kestrel_protocol::Position;
 use kestrel_protocol::log::{Entry, FollowLog, LogBatch, Note, Record};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::inputs::LogInput;
-use super::start::blocking;
 use crate::{Decoded, Mode};
 
 /// The most records in a batch. Larger ones would save under a tenth of a signature's cost.

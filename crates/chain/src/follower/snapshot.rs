@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use kestrel_net::{CallError, Caller, Net, Replies};
+use kestrel_net::{CallError, Caller, Net, Replies, blocking};
 use kestrel_protocol::ledger::FollowCommits;
 use kestrel_protocol::{BlockHash, Position, Role, call};
 use rand::seq::SliceRandom;
@@ -20,7 +20,6 @@ use tokio::time::{sleep, timeout};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use super::image::{self, ImageError, Summary};
-use super::start::blocking;
 use crate::Block;
 
 /// A node sends one snapshot at a time, no faster than this.

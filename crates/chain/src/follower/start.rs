@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::Address;
-use kestrel_net::{Node, SetupError};
+use kestrel_net::{Node, SetupError, blocking};
 use kestrel_protocol::genesis::BulkWallets;
 use kestrel_protocol::{BlockHash, Genesis, Position, Role};
 
@@ -103,14 +103,4 @@ pub fn load_genesis(genesis: &Genesis, folder: &Path) -> Result<Block, StartErro
         return Err(StartError::GenesisHash { stated: genesis.hash, found: block.hash() });
     }
     Ok(block)
-}
-
-/// Runs `work` where it may block. Its panic becomes the caller's.
-pub(super) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
-        Ok(result) => result,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is stopping, and is about to drop the caller.
-        Err(Err(_)) => std::future::pending().await,
-    }
 }

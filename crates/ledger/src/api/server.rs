@@ -13,7 +13,7 @@ use axum::{
     middleware::map_request,
 };
 use jsonrpsee::{RpcModule, types::Params};
-use kestrel_net::{Net, jsonrpc};
+use kestrel_net::{Net, blocking, jsonrpc};
 use kestrel_raft::{Replica, View};
 use metrics::{Histogram, histogram};
 use parking_lot::Mutex;
@@ -29,10 +29,7 @@ use super::{
     subscription,
     writes::Writer,
 };
-use crate::{
-    calls::off_thread,
-    rules::{Charter, Ledger, Party, Refusal, token_hash},
-};
+use crate::rules::{Charter, Ledger, Party, Refusal, token_hash};
 
 const TOKEN_MEMORY: Duration = Duration::from_millis(100);
 
@@ -157,6 +154,6 @@ impl Api {
         let _callers_turn = self.shares.of(Some(caller)).history_readers.acquire().await;
         let _turn = self.history_readers.acquire().await;
         let (view, charter) = (self.replica.view(), self.charter.clone());
-        off_thread(move || reader(&view, &charter)).await
+        blocking(move || reader(&view, &charter)).await
     }
 }

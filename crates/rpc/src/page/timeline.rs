@@ -6,6 +6,7 @@ use std::{
     sync::Arc,
 };
 
+use kestrel_net::unix_ms;
 use kestrel_protocol::{BlockHash, TxHash};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -15,7 +16,6 @@ use crate::{
     history::Times,
     live_block::{BlockStage, LiveBlock},
     shared::Shared,
-    tracker::unix_ms,
     view::View,
 };
 
