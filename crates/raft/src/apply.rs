@@ -164,10 +164,13 @@ impl<M: Machine> Applier<M> {
             return writer.finish();
         }
         let idle = writer.thread.as_ref().is_none_or(JoinHandle::is_finished);
-        let due = idle && writer.started.elapsed() >= CHECKPOINT_INTERVAL;
-        if !due && self.state.read().tables.open_bytes() < MAX_OPEN_BYTES {
+        let state = self.state.read();
+        let intervals = if state.machine.would_checkpoint_slowly() { 2 } else { 1 };
+        let due = idle && writer.started.elapsed() >= CHECKPOINT_INTERVAL * intervals;
+        if !due && state.tables.open_bytes() < MAX_OPEN_BYTES {
             return;
         }
+        drop(state);
         self.checkpoint(&mut writer);
     }
 
@@ -239,11 +242,13 @@ impl<M: Machine> RaftStateMachine<Types> for StateMachine<M> {
         let applier = self.0.clone();
         let apply_all = move || {
             for (entry, responder) in entries {
+                let started = Instant::now();
                 let replies = applier.apply(entry);
                 if let Some(responder) = responder {
                     responder.send(replies);
                 }
                 applier.checkpoint_if_due();
+                metrics::histogram!("kestrel_raft_apply_seconds").record(started.elapsed());
             }
         };
         Ok(spawn_blocking(apply_all).await?)

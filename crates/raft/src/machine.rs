@@ -41,4 +41,10 @@ pub trait Machine: Sized + Send + Sync + 'static {
     /// Each replica calls it a few times a second at moments of its own, so it must not change
     /// any later reply.
     fn checkpoint(&mut self, _tables: &mut dyn Tables) {}
+
+    /// Whether the next few commands will write much of what a checkpoint would have to write at
+    /// once. The checkpoint is then put off, by one interval at most.
+    fn would_checkpoint_slowly(&self) -> bool {
+        false
+    }
 }

@@ -1,5 +1,7 @@
 //! The commit: a block and all its legs, or nothing.
 
+use std::hint::black_box;
+
 use kestrel_protocol::{
     Amount, BlockHeader, Leg, LegKind, Proposal, Reason, Submission,
     ledger::{Rejection, Verdict},
@@ -12,6 +14,8 @@ use super::{
     read_proposal,
     tables::{BASES, PROPOSALS, SUBMISSIONS},
 };
+
+const LEGS_READ_AHEAD: usize = 64;
 
 impl Ledger {
     /// What to examine a block's submission against. For a block that has committed, that is what
@@ -49,12 +53,13 @@ impl Ledger {
         let (number, end) = (submission.header.number, submission.manifest.end);
         let backing_before = self.root.backing;
         // Holding the unheld legs first keeps their allocations open until the last has settled.
-        for leg in &submission.legs {
-            if self.holds.get(leg).is_none() {
-                self.grant(leg, basis.parent.end, 0);
-            }
+        for (_, leg) in self.holds.unheld(&submission.legs).collect::<Vec<_>>() {
+            self.grant(leg, basis.parent.end, 0);
         }
-        submission.legs.iter().for_each(|leg| self.settle(leg, number, tables));
+        for legs in submission.legs.chunks(LEGS_READ_AHEAD) {
+            self.read_ahead(legs);
+            legs.iter().for_each(|leg| self.settle(leg, number, tables));
+        }
         let passed = self.holds.take(|hold| hold.position < end);
         self.release(passed, tables);
         self.denials.forget_before(end, tables);
@@ -93,6 +98,13 @@ impl Ledger {
             .ok_or((index, Reason::InsufficientFunds))
         };
         legs.iter().enumerate().try_fold(self.root.backing, step).map(drop)
+    }
+
+    /// Settling a leg mostly waits for memory. In loops this tight, the waits overlap.
+    fn read_ahead(&self, legs: &[Leg]) {
+        let sources = legs.iter().filter_map(|leg| self.book.open(source(leg)));
+        black_box(sources.filter(|open| open.amount > open.held && !open.ended).count());
+        black_box(legs.iter().filter(|leg| self.holds.has_id(leg.id)).count());
     }
 
     fn settle(&mut self, leg: &Leg, block_number: u64, tables: &mut dyn Tables) {

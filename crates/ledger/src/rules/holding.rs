@@ -61,17 +61,13 @@ impl Ledger {
     pub fn test_legs(&self, legs: &[Leg], tables: &dyn ReadTables) -> Result<(), (usize, Reason)> {
         let mut seen = B256Set::with_capacity_and_hasher(legs.len(), Default::default());
         let mut drawn = B256Map::<Amount>::default();
-        for (index, leg) in legs.iter().enumerate() {
-            if !seen.insert(leg.id) {
-                return Err((index, Reason::AlreadySettled));
-            }
-            if self.holds.get(leg).is_none() {
-                let drawn = drawn.entry(source(leg)).or_default();
-                self.test_unheld(leg, *drawn, tables).map_err(|reason| (index, reason))?;
-                *drawn += leg.amount;
-            }
+        let repeated = legs.iter().position(|leg| !seen.insert(leg.id));
+        for (index, leg) in self.holds.unheld(&legs[..repeated.unwrap_or(legs.len())]) {
+            let drawn = drawn.entry(source(leg)).or_default();
+            self.test_unheld(leg, *drawn, tables).map_err(|reason| (index, reason))?;
+            *drawn += leg.amount;
         }
-        Ok(())
+        repeated.map_or(Ok(()), |index| Err((index, Reason::AlreadySettled)))
     }
 
     fn test_unheld(&self, leg: &Leg, drawn: Amount, tables: &dyn ReadTables) -> Result<(), Reason> {

@@ -73,9 +73,28 @@ impl Holds {
         self.on_id(leg.id).find(|hold| hold.leg == *leg)
     }
 
+    /// The index and value of each of `legs` that is not held. A block's legs were mostly held in
+    /// the same order, so each is first looked for just after the last.
+    pub fn unheld<'a>(&self, legs: &'a [Leg]) -> impl Iterator<Item = (usize, &'a Leg)> {
+        let mut next = None;
+        legs.iter().enumerate().filter(move |(_, leg)| {
+            let guess = next.and_then(|serial| self.at(serial)).filter(|hold| hold.leg == **leg);
+            next = guess.or_else(|| self.get(leg)).map(|hold| hold.serial + 1);
+            next.is_none()
+        })
+    }
+
+    pub fn has_id(&self, id: B256) -> bool {
+        self.by_id.contains_key(&id)
+    }
+
+    fn at(&self, serial: u64) -> Option<&LegHold> {
+        self.pages.get(&(serial / PAGE))?[(serial % PAGE) as usize].as_ref()
+    }
+
     fn on_id(&self, id: B256) -> impl Iterator<Item = &LegHold> {
         let serials = self.by_id.get(&id).into_iter().flatten();
-        serials.filter_map(|serial| self.pages[&(serial / PAGE)][(serial % PAGE) as usize].as_ref())
+        serials.filter_map(|serial| self.at(*serial))
     }
 
     /// Adds a hold, or replaces the one with its serial.

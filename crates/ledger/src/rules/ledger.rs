@@ -166,6 +166,10 @@ impl Machine for Ledger {
         }
     }
 
+    fn would_checkpoint_slowly(&self) -> bool {
+        self.settled.unsaved() > ROWS_SAVED_PER_COMMAND
+    }
+
     fn checkpoint(&mut self, tables: &mut dyn Tables) {
         self.save(usize::MAX, tables);
         self.holds.checkpoint(tables);

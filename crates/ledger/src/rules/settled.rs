@@ -35,6 +35,10 @@ impl Settled {
         self.unsaved.insert(id, settlement);
     }
 
+    pub fn unsaved(&self) -> usize {
+        self.unsaved.len()
+    }
+
     pub fn save(&mut self, most: usize, tables: &mut dyn Tables) {
         for (id, settlement) in std::iter::from_fn(|| self.unsaved.pop()).take(most) {
             tables.put(SETTLED, id.as_slice(), encode(&settlement));

@@ -6,7 +6,7 @@ use std::{
     ops::{Bound, RangeBounds},
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -234,9 +234,11 @@ impl RaftLogStorage<Types> for Log {
     {
         let records: Vec<_> = entries.into_iter().map(|entry| record(&entry)).collect();
         let (last, tally) = (records.last().map(|(id, _)| id.0), self.tally.clone());
+        let started = Instant::now();
         let acknowledge = move || {
             last.inspect(|last| tally.synced_locally(*last));
             callback.io_completed(Ok(()));
+            metrics::histogram!("kestrel_raft_sync_seconds").record(started.elapsed());
         };
         self.write(|files| files.append(records), acknowledge);
         Ok(())
