@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kestrel_protocol::{
     Params, Position, TxHash,
-    log::{Append, Appended, Entry, Located, LogBatch, Note, Record, SignedTx},
+    log::{Append, AppendBy, Appended, Entry, Located, LogBatch, Note, Record, SignedTx},
 };
 use kestrel_raft::{Machine, ReadTables, Table, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
@@ -28,8 +28,9 @@ pub enum Command {
     /// Brings the time, when nothing else does.
     Tick,
     /// An append none of whose hashes lies before this position. It does just what
-    /// [`Command::Append`] would, without reading the disk.
-    Screened(Append, Position),
+    /// [`Command::Append`] would, without reading the disk. If it is late it takes nothing, and
+    /// has no answers.
+    Screened(AppendBy, Position),
 }
 
 pub struct Config {
@@ -98,7 +99,8 @@ impl Machine for Log {
             Command::Append(append) => {
                 self.append(now_ms, append, Position(0), &mut writer, tables)
             }
-            Command::Screened(append, absent_before) => {
+            Command::Screened(AppendBy { by_ms, .. }, _) if now_ms > by_ms => Vec::new(),
+            Command::Screened(AppendBy { append, .. }, absent_before) => {
                 self.append(now_ms, append, absent_before, &mut writer, tables)
             }
             Command::Publish(notes) => {

@@ -53,22 +53,17 @@ fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>) {
     });
 }
 
-async fn append(replica: Replica<Log>, call: AppendBy) -> Result<AppendReply, CallError> {
-    let AppendBy { mut append, by_ms } = call;
+async fn append(replica: Replica<Log>, mut call: AppendBy) -> Result<AppendReply, CallError> {
     if !replica.status().borrow().leading {
         // This is turned away at once, unless the replica has only just been elected.
         replica.propose(Command::Tick).await?;
     }
-    let known = find(&replica, append.txs.iter().map(|tx| tx.hash).collect()).await?;
+    let known = find(&replica, call.append.txs.iter().map(|tx| tx.hash).collect()).await?;
     let mut positions = known.positions.iter();
-    append.txs.retain(|_| positions.next() == Some(&None));
-    // Nothing is awaited between this and the queue, so a later `Locate` is answered after it.
-    if replica.now_ms() > by_ms {
-        return Ok(AppendReply { now_ms: replica.now_ms(), answers: None });
-    }
-    let mut rest = replica.propose(Command::Screened(append, known.end)).await?.into_iter();
+    call.append.txs.retain(|_| positions.next() == Some(&None));
+    let mut rest = replica.propose(Command::Screened(call, known.end)).await?.into_iter();
     let answer = |known: Option<_>| known.map(Appended::Known).or_else(|| rest.next());
-    let answers = Some(known.positions.into_iter().filter_map(answer).collect());
+    let answers = known.positions.into_iter().map(answer).collect();
     Ok(AppendReply { now_ms: replica.now_ms(), answers })
 }
 

@@ -104,7 +104,7 @@ call!(AppendBy => AppendReply, "/log/Append", &[Role::Rpc]);
 pub struct AppendReply {
     /// The log's clock, so that no deadline depends on how the sender's is set.
     pub now_ms: u64,
-    /// `None` if the call came too late, and did nothing.
+    /// `None` if the call came too late, and so took nothing.
     pub answers: Option<Vec<Appended>>,
 }
 

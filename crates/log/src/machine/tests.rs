@@ -130,7 +130,7 @@ proptest! {
                         let then = Position(log.log.end().0.saturating_sub(age));
                         txs.retain(|tx| taken.get(&tx.hash).is_none_or(|&at| at >= then));
                         let append = Append { txs: txs.clone(), settled: Position(settled) };
-                        log.apply(now_ms, Command::Screened(append, then))
+                        log.apply(now_ms, Command::Screened(AppendBy { append, by_ms: now_ms }, then))
                     } else {
                         log.append(now_ms, txs.clone(), settled)
                     };
