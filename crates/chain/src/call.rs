@@ -1,8 +1,11 @@
-//! Trying a transaction on some state without keeping its effects: `eth_call` and `eth_estimateGas`.
+//! Trying a transaction on some state without keeping its effects: calls, estimates and access lists.
 
 use std::convert::Infallible;
 
-use alloy_eips::{eip2930::AccessList, eip7702::SignedAuthorization};
+use alloy_eips::{
+    eip2930::{AccessList, AccessListItem},
+    eip7702::SignedAuthorization,
+};
 use alloy_primitives::{Address, B256, Bytes, U256};
 use kestrel_protocol::{Leg, Params};
 use revm::context::TxEnv;
@@ -91,6 +94,34 @@ pub fn estimate_gas(
         guess = too_little.midpoint(enough).min(too_little * 2);
     }
     Ok(CallOutput { gas: enough, ..first })
+}
+
+/// The accounts and slots that `request` reaches, and the gas that it uses when it lists them.
+pub fn access_list(
+    params: &Params,
+    view: &dyn StateView,
+    request: &CallRequest,
+) -> Result<(AccessList, u64), CallError> {
+    let mut trial = Trial::new(params, view, request)?;
+    let tx = TxEnv { gas_limit: trial.most_gas, ..trial.tx.clone() };
+    // A failure is reported by the second run.
+    let reached = trial.evm.transact(tx).map(|done| done.state).unwrap_or_default();
+    let always_warm = [Some(request.from), request.to, Some(params.operator)];
+    let mut items = Vec::new();
+    for (address, account) in reached {
+        let is_warm =
+            always_warm.contains(&Some(address)) || trial.evm.precompiles.contains(&address);
+        let is_needless = account.is_created() || (is_warm && account.storage.is_empty());
+        if !is_needless {
+            let mut storage_keys: Vec<_> = account.storage.into_keys().map(B256::from).collect();
+            storage_keys.sort();
+            items.push(AccessListItem { address, storage_keys });
+        }
+    }
+    items.sort_by_key(|item| item.address);
+    trial.tx.access_list = AccessList(items);
+    let gas = trial.run(trial.most_gas)?.gas;
+    Ok((trial.tx.access_list, gas))
 }
 
 struct Trial<'a> {

@@ -42,7 +42,7 @@ mod tx;
 mod view;
 
 pub use block::{Block, Receipt, Refusal};
-pub use call::{CallError, CallOutput, CallRequest, call, estimate_gas};
+pub use call::{CallError, CallOutput, CallRequest, access_list, call, estimate_gas};
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use denials::Denials;
 pub use derive::{DeriveError, derive};

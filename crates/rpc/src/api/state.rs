@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use alloy_eips::BlockId;
 use alloy_primitives::{Address, B256, U64, U256};
-use alloy_rpc_types_eth::{EIP1186AccountProofResponse, EIP1186StorageProof, TransactionRequest};
+use alloy_rpc_types_eth::{
+    AccessListResult, EIP1186AccountProofResponse, EIP1186StorageProof, TransactionRequest,
+};
 use alloy_serde::storage::JsonStorageKey;
 use kestrel_chain::{AccountView, Block, CallRequest, StateView};
 use kestrel_protocol::ledger::CheckLegs;
@@ -25,6 +27,7 @@ pub fn register(methods: &mut Methods) {
     methods.add("eth_getProof", proof);
     methods.add("eth_call", call);
     methods.add("eth_estimateGas", estimate_gas);
+    methods.add("eth_createAccessList", access_list);
 }
 
 /// A block whose state this node still has. `pending` gives the tip.
@@ -155,6 +158,15 @@ async fn estimate_gas(api: Arc<Api>, params: Params) -> Result<U64> {
         return Err(Error::LegDenied(reason));
     }
     Ok(U64::from(estimate.gas))
+}
+
+async fn access_list(api: Arc<Api>, params: Params) -> Result<Json> {
+    let (request, id) = trial(&api, &params, BlockId::pending())?;
+    api.read_state(id, move |shared, state| {
+        let (access_list, gas) = kestrel_chain::access_list(&shared.params, state, &request)?;
+        json(&AccessListResult { access_list, gas_used: U256::from(gas), error: None })
+    })
+    .await
 }
 
 /// The parameters of a call or an estimate.

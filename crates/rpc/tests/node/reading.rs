@@ -1,10 +1,12 @@
 //! Blocks, receipts, logs, state and calls, as wallets read them.
 
 use alloy_consensus::{BlockBody, TxEnvelope, proofs};
-use alloy_primitives::{Bytes, keccak256};
+use alloy_primitives::{B256, Bytes, U256, keccak256};
 use alloy_rlp::Encodable;
 use alloy_rpc_types_eth::{Block, EIP1186AccountProofResponse, TransactionReceipt};
+use alloy_sol_types::SolCall;
 use kestrel_chain::testing::{self, BALANCE};
+use kestrel_chain::token_balance_slot;
 use kestrel_protocol::{Reason, gateway, genesis::BulkWallets};
 use serde_json::{Value, from_value, json};
 
@@ -148,4 +150,22 @@ async fn an_estimate_sees_accepted_transactions_and_says_why_it_fails() {
     let reverted = rpc.error("eth_call", leg("0x0")).await;
     assert_eq!(reverted["code"], 3);
     assert!(from_value::<Bytes>(reverted["data"].clone()).unwrap().len() >= 4);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_access_list_names_the_slots_that_a_call_reaches_and_the_gas_that_it_then_uses() {
+    let (world, rpc) = World::start().await;
+    let token = BulkWallets::TOKEN;
+    let input = testing::transferCall { to: PAYEE, value: U256::ONE }.abi_encode();
+    let call =
+        json!([{ "from": alice().address, "to": token, "data": Bytes::from(input.clone()) }]);
+    let listed = rpc.call("eth_createAccessList", call).await;
+    let mut slots = [alice().address, PAYEE].map(|owner| B256::from(token_balance_slot(owner)));
+    slots.sort();
+    assert_eq!(listed["accessList"], json!([{ "address": token, "storageKeys": slots }]));
+
+    let mut tx = testing::unsigned(0, token.into(), 0, input);
+    tx.access_list = from_value(listed["accessList"].clone()).unwrap();
+    rpc.send(&alice().sign(tx)).await;
+    assert_eq!(hex(world.finalize(&rpc).await.header.gas_used), listed["gasUsed"]);
 }
