@@ -40,5 +40,4 @@ None of these was timed alone.
 | alloy's global Keccak cache, since keys are hashed once to read and again to seal | No gain: 870 to 1,540 ms against 710 to 1,850 ms without, run side by side. The noise would hide 20%. |
 | Reading ahead on 8 threads: accounts, and ERC-20 balances guessed from the calldata | The executing thread's CPU fell from about 930 to 615 ms a block, but the total rose to about 1,350 ms, and wall time fell by only 15%. Total CPU matters more when many nodes share a machine. It may pay on dedicated ones. |
 
-Not tried: interleaving a batch of trie lookups on one thread to overlap their cache misses, and hashing several keys
-at once with AVX-512. Both would lower total CPU, and the second would help the seal most.
+Interleaved lookups and eight-lane hashing were [built later](rate-on-dedicated-machines.md).
