@@ -6,6 +6,7 @@
 
 mod append;
 mod check;
+mod patience;
 
 use std::{sync::Arc, time::Instant};
 
@@ -20,6 +21,7 @@ use tokio::sync::Semaphore;
 use self::{
     append::{Appender, InDoubt},
     check::Checked,
+    patience::Patience,
 };
 use crate::{
     error::{Error, Result},
@@ -30,6 +32,7 @@ use crate::{
     workers::quarter_of_cores,
 };
 
+const CHECK_BATCH: usize = 256;
 const CROWDED: &str = "too many sends are waiting at this node";
 
 pub struct Door {
@@ -43,8 +46,13 @@ pub struct Door {
 impl Door {
     pub fn spawn(shared: Arc<Shared>, locator: Arc<Locator>, log: Group) -> Self {
         let node = shared.clone();
-        let shape = Shape { queue: QUEUED_SENDS, batch: 256, lanes: 2 * quarter_of_cores() };
-        let checks = Batcher::spawn_blocking(shape, move |raws| check::check_all(&node, raws));
+        let shape =
+            Shape { queue: QUEUED_SENDS, batch: CHECK_BATCH, lanes: 2 * quarter_of_cores() };
+        let patience = Patience::default();
+        let checks = Batcher::spawn_blocking(shape, move |raws| {
+            let longest_wait = patience.for_batch(Instant::now(), raws.len() < CHECK_BATCH);
+            check::check_all(&node, raws, longest_wait)
+        });
         let appender = Appender::new(shared.clone(), log);
         let shape = Shape { queue: QUEUED_SENDS, batch: 4_096, lanes: 4 };
         let append = move |txs| appender.clone().append_all(txs);

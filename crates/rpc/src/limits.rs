@@ -22,6 +22,8 @@ pub const SEND_UNIT_BYTES: usize = 4_096;
 pub const QUOTA_UNIT_BYTES: usize = 512;
 /// How long a send may wait for its signature check. Past this the door is `busy`.
 pub const CHECK_QUEUE_TIME: Duration = Duration::from_secs(1);
+/// The same, once that queue has not been empty for [`CHECK_QUEUE_TIME`].
+pub const STANDING_QUEUE_TIME: Duration = Duration::from_millis(200);
 /// How long the node keeps trying a send before it answers "in doubt".
 pub const SEND_TIME: Duration = Duration::from_secs(5);
 /// Questions that wait for the log's leader.

@@ -9,7 +9,6 @@ use kestrel_protocol::log::SignedTx;
 
 use crate::{
     error::{Error, Result},
-    limits::CHECK_QUEUE_TIME,
     shared::Shared,
 };
 
@@ -47,12 +46,15 @@ impl Checked {
 }
 
 /// Checks transactions, each with the time at which it arrived. One that has waited too long gets
-/// `None` and costs nothing: its wallet is about to send it again, and checking both copies would
-/// deepen the queue that delayed it.
-pub fn check_all(shared: &Shared, raws: Vec<(Bytes, Instant)>) -> Vec<Option<Result<Checked>>> {
+/// `None` and costs nothing.
+pub fn check_all(
+    shared: &Shared,
+    raws: Vec<(Bytes, Instant)>,
+    longest_wait: Duration,
+) -> Vec<Option<Result<Checked>>> {
     let now = Instant::now();
     let check = |(raw, arrived_at): (Bytes, Instant)| {
-        (now - arrived_at < CHECK_QUEUE_TIME).then(|| check_stateless(shared, raw))
+        (now - arrived_at < longest_wait).then(|| check_stateless(shared, raw))
     };
     let mut all: Vec<_> = raws.into_iter().map(check).collect();
     let tip = shared.view().tip().block.clone();
