@@ -14,8 +14,9 @@ use crate::{Decoded, Mode};
 
 /// The most records in a batch. Larger ones would save under a tenth of a signature's cost.
 const BATCH_RECORDS: usize = 2048;
-/// With no signatures to check, this many take about 0.2 ms, and handing them out takes longer.
+/// Either takes about 0.2 ms, and handing it to another thread would take longer.
 const FEW_RECORDS: usize = 256;
+const FEW_SIGNATURES: usize = 4;
 /// How long a verifier lets a batch grow, since signatures are cheaper together. A proposal ends
 /// the wait, so it delays no block.
 const GATHER_TIME: Duration = Duration::from_secs(1);
@@ -35,11 +36,16 @@ pub(super) async fn decode_log(
     let decode = move |LogBatch { first, records, end }| async move {
         let is_committed = first.0 + records.len() as u64 <= committed.0;
         let mode = if is_committed { Mode::Speculate } else { mode };
-        let is_quick = records.len() <= if mode == Mode::Verify { 4 } else { FEW_RECORDS };
-        let work = move || Decoded::batch(first, records, mode);
-        LogInput { first, records: if is_quick { work() } else { blocking(work).await }, end }
+        let (count, work) = (records.len(), move || Decoded::batch(first, records, mode));
+        let records = match mode {
+            Mode::Verify if count > FEW_SIGNATURES => blocking(|| rayon::scope(|_| work())).await,
+            Mode::Speculate if count > FEW_RECORDS => blocking(work).await,
+            _ => work(),
+        };
+        LogInput { first, records, end }
     };
-    let inputs = batches.map(decode).buffered(rayon::current_num_threads());
+    // Execution shares the threads, and keeps at least half.
+    let inputs = batches.map(decode).buffered(rayon::current_num_threads().div_ceil(2));
     let mut inputs = std::pin::pin!(inputs.take_until(out.closed()));
     while let Some(input) = inputs.next().await {
         let _ = out.send(input).await;

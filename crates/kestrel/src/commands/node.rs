@@ -52,9 +52,11 @@ pub(super) fn run_with(
     }
 
     let (io_threads, compute_threads) = threads(&config)?;
+    let role = config.role;
     rayon::ThreadPoolBuilder::new()
         .num_threads(compute_threads)
         .thread_name(|i| format!("compute-{i}"))
+        .start_handler(move |_| give_way(role))
         .build_global()?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(io_threads)
@@ -104,6 +106,15 @@ fn threads(config: &Config) -> io::Result<(usize, usize)> {
         Role::Rpc => (16, cores),
     };
     Ok((io.min(cores), compute.min(cores)))
+}
+
+/// A verifier has a whole proof's time for its signatures and hashing. So on a shared machine those
+/// threads give way to the work that a wallet is waiting for. Only Linux has a priority for each thread.
+fn give_way(role: Role) {
+    if cfg!(target_os = "linux") && role == Role::Verifier {
+        // Failing leaves the thread as it was.
+        let _ = rustix::process::nice(10);
+    }
 }
 
 fn start_logging() -> anyhow::Result<()> {
