@@ -21,6 +21,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// The JSON-RPC error of a node that cannot tell whether the call took effect.
 const IN_DOUBT: i64 = -32010;
+/// `busy` and `unauthenticated`. They speak of one attempt, and say nothing of an earlier one.
+const TURNED_AWAY: [i64; 2] = [-32005, -32001];
 /// Enough for a transfer, or for one call to the gateway.
 const GAS_LIMIT: u64 = 300_000;
 
@@ -93,21 +95,28 @@ impl JsonRpc {
     ) -> Result<T, ClientError> {
         let body = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
         let (method, mut last) = (method.to_owned(), "there are none".to_owned());
+        let mut is_in_doubt = false;
         for url in urls {
             let mut request = self.http.post(url).json(&body);
             if let Some(token) = token {
                 request = request.bearer_auth(token);
             }
             match async { request.send().await?.json().await }.await {
-                Ok(Response { error: Some(error), .. }) if error.code == IN_DOUBT => {
-                    last = error.message
+                Ok(Response { error: Some(error), .. })
+                    if error.code == IN_DOUBT
+                        || (is_in_doubt && TURNED_AWAY.contains(&error.code)) =>
+                {
+                    (is_in_doubt, last) = (true, error.message);
                 }
                 Ok(Response { error: Some(error), .. }) => return Err(ClientError::Refused(error)),
                 Ok(Response { result, .. }) => {
                     return serde_json::from_value(result)
                         .map_err(|cause| ClientError::Unexpected { method, cause });
                 }
-                Err(error) => last = format!("{:#}", anyhow::Error::from(error)),
+                Err(error) => {
+                    is_in_doubt |= !error.is_connect();
+                    last = format!("{:#}", anyhow::Error::from(error));
+                }
             }
         }
         Err(ClientError::Unreachable { method, last })

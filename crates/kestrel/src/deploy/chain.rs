@@ -92,7 +92,8 @@ impl OpeningTokens {
     pub fn hashes(&self) -> BTreeMap<String, B256> {
         let banks = self.banks.iter().map(|(name, token)| (name.as_str(), token));
         let tokens = banks.chain([("operator", &self.operator), ("builder", &self.builder)]);
-        tokens.map(|(name, token)| (name.to_owned(), token_hash(token))).collect()
+        let issued = tokens.filter(|(_, token)| !token.is_empty());
+        issued.map(|(name, token)| (name.to_owned(), token_hash(token))).collect()
     }
 }
 

@@ -92,3 +92,20 @@ async fn the_operator_freezes_a_bank_changes_confirmers_and_rotates_a_token() {
     run(&devnet, "operator freeze bank-99").await.failed_naming(&["bank-99", "unknown_bank"]);
     run(&devnet, "bank balance").await.failed_naming(&["--as"]);
 }
+
+#[tokio::test]
+async fn a_change_that_one_replica_left_in_doubt_is_not_reported_as_refused_by_the_next() {
+    let mut urls = Vec::new();
+    for code in [-32010, -32005] {
+        let reply = serde_json::json!({ "error": { "code": code, "message": "not now" } });
+        let replica = axum::Router::new().fallback(async move || axum::Json(reply));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        urls.push(format!("http://{}", listener.local_addr().unwrap()));
+        tokio::spawn(axum::serve(listener, replica).into_future());
+    }
+    let home = tempfile::tempdir().unwrap();
+    std::fs::write(home.path().join("token"), "secret").unwrap();
+    let (urls, id) = (urls.join(","), B256::ZERO.to_string());
+    let top_up = ["bank", "--url", &urls, "--token-file", "token", "top-up", &id, "5"];
+    crate::harness::kestrel(home.path(), &top_up).await.failed_naming(&["--command-id"]);
+}
