@@ -32,3 +32,11 @@ router now applies the batch limit itself.
 
 **A resend of a `refusing` transaction returns its hash.** An error would promise that it can never run, and a rebuild can
 still include it.
+
+## Lag is not always overload
+
+The door first closed whenever its node was a block behind. After a 90 s Harrowgate outage at the reference load, a node
+executes 160,000 transactions again, and on a machine shared with 80 verifiers that turned away 4,794 of 214,876 sends.
+With four rival builders it was 3,406 of 89,805. Refusing 1,500 a second does nothing for a node that is busy with a rewind,
+so a lag during which few records arrive now gets five blocks' patience. Under real overload 20,000 arrive in well under one.
+The first version was also patient with a node whose feed had stopped, which an existing test caught.

@@ -20,6 +20,9 @@ pub const SILENCE: Duration = Duration::from_secs(3);
 /// catch up on than others have already carried, so its lag starts again.
 const ABSENCE: Duration = Duration::from_secs(1);
 
+/// Under real overload, this many arrive in well under a block interval.
+const FEW_RECORDS: u64 = 20_000;
+
 /// Ends heard closer together than this share a mark.
 const MARK_SPACING: Duration = Duration::from_millis(50);
 /// Past this many marks the lag is over any threshold, and more add nothing.
@@ -104,6 +107,16 @@ impl Progress {
         oldest.map_or(Duration::ZERO, |at| now.saturating_duration_since(at))
     }
 
+    /// Whether this node has read the log as far as where its lag began, and few records have come
+    /// since. Then it is executing a rewind, or is short of CPU for a moment, and turning sends away
+    /// would not help it.
+    pub fn is_lag_light(&self, read_end: Position) -> bool {
+        let marks = &self.heard.lock().marks;
+        marks.front().zip(marks.back()).is_none_or(|((oldest, _), (newest, _))| {
+            *oldest <= read_end && newest.0 - oldest.0 < FEW_RECORDS
+        })
+    }
+
     pub fn log_reachable(&self, now: Instant) -> bool {
         recent(self.heard.lock().log_at, now)
     }
@@ -136,6 +149,17 @@ mod tests {
         progress.set_applied(Position(20));
         progress.heard_log(Position(20), start + 3 * SECOND);
         assert_eq!(progress.lag(start + 3 * SECOND), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_lag_is_light_only_if_the_log_is_read_and_little_arrives() {
+        let (progress, start) = (Progress::new(Position(0)), Instant::now());
+        progress.heard_log(Position(500_000), start);
+        progress.heard_log(Position(501_500), start + SECOND);
+        assert!(progress.is_lag_light(Position(501_500)));
+        assert!(!progress.is_lag_light(Position(400_000)));
+        progress.heard_log(Position(550_000), start + 2 * SECOND);
+        assert!(!progress.is_lag_light(Position(550_000)));
     }
 
     #[test]

@@ -68,7 +68,11 @@ impl Shared {
     /// Why the door should answer `busy`, if it should.
     pub fn overload(&self, now: Instant) -> Option<&'static str> {
         let reading = self.vitals.lock().reading;
-        reading.overload(&self.params, self.progress.lag(now))
+        reading.overload(
+            &self.params,
+            self.progress.lag(now),
+            self.progress.is_lag_light(reading.read_end),
+        )
     }
 
     pub fn harrowgate_reachable(&self) -> bool {

@@ -163,6 +163,7 @@ impl Tracker {
         let proved_ms = oldest.and_then(|live| live.times.lock().proved_ms);
         let proved = self.view.in_flight.iter().filter(|l| *l.proving.lock() == BlockStage::Proved);
         let reading = Reading {
+            read_end: chain.log_end(),
             draft_txs: draft.txs().len() as u64,
             unsealed_records: if has_work {
                 chain.log_end().0 - chain.tip().manifest.end.0

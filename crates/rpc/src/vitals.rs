@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_protocol::Params;
+use kestrel_protocol::{Params, Position};
 use serde::Serialize;
 
 use crate::{live_block::BlockStage, status::BlockRef};
@@ -12,6 +12,8 @@ use crate::{live_block::BlockStage, status::BlockRef};
 const OVERDUE_TRANSACTIONS: u64 = 200_000;
 /// However short the block interval, a node that lags by less than this is not overloaded.
 const LEAST_LAG: Duration = Duration::from_secs(2);
+/// How many block intervals a [light](crate::progress::Progress::is_lag_light) lag may last.
+const PATIENT_BLOCKS: u32 = 5;
 /// How much longer than the floor the head may stand still before the chain counts as stalled.
 const STALL_MARGIN: Duration = Duration::from_secs(5);
 /// How many superseded blocks `kestrel_getBlockStatus` remembers.
@@ -40,6 +42,8 @@ impl Vitals {
 /// What the driver saw on its last turn.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Reading {
+    /// How far this node has read the log, executed or not.
+    pub read_end: Position,
     pub draft_txs: u64,
     /// Records past the tip, if they leave a block anything to do.
     pub unsealed_records: u64,
@@ -88,11 +92,11 @@ impl Reading {
     }
 
     /// Why the door should answer `busy`, given how far this node lags behind the log.
-    pub fn overload(&self, params: &Params, lag: Duration) -> Option<&'static str> {
+    pub fn overload(&self, params: &Params, lag: Duration, is_light: bool) -> Option<&'static str> {
         let block = Duration::from_millis(params.block_interval_ms).max(LEAST_LAG);
         let unsealed = if self.unsealed_cuts > 1 { self.unsealed_records } else { 0 };
         let unconfirmed = if self.proved_for > block { self.proved_txs } else { 0 };
-        if lag > block {
+        if lag > block * if is_light { PATIENT_BLOCKS } else { 1 } {
             Some("this node is behind the log")
         } else if !self.harrowgate_reachable {
             // Nothing is overloaded, and the log's own backlog limit bounds the wait.
@@ -115,7 +119,7 @@ mod tests {
 
     fn is_busy(reading: Reading, lag_s: u64) -> bool {
         let params = kestrel_net::testing::empty_genesis().0.params;
-        reading.overload(&params, Duration::from_secs(lag_s)).is_some()
+        reading.overload(&params, Duration::from_secs(lag_s), false).is_some()
     }
 
     #[test]
@@ -129,6 +133,14 @@ mod tests {
         let proved = Reading { proved_txs: 300_000, ..healthy() };
         assert!(!is_busy(proved, 0));
         assert!(is_busy(Reading { proved_for: Duration::from_secs(3), ..proved }, 0));
+    }
+
+    #[test]
+    fn a_lag_under_light_traffic_closes_the_door_only_when_it_lasts() {
+        let params = kestrel_net::testing::empty_genesis().0.params;
+        let is_busy =
+            |lag_s| healthy().overload(&params, Duration::from_secs(lag_s), true).is_some();
+        assert!(!is_busy(6) && is_busy(11));
     }
 
     #[test]
