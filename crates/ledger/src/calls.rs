@@ -76,10 +76,21 @@ pub async fn commit(
     charter: Arc<Charter>,
     submission: Submission,
 ) -> Result<Verdict, Error> {
-    replica.barrier().await?;
-    let header = submission.header.clone();
-    let basis = replica.read(|ledger, tables| ledger.basis_for(&header, tables));
-    let verdict = match blocking(move || basis.examine(charter.params(), submission)).await {
+    let (header, submission) = (submission.header.clone(), Arc::new(submission));
+    let examine = || {
+        let basis = replica.read(|ledger, tables| ledger.basis_for(&header, tables));
+        let (charter, submission) = (charter.clone(), submission.clone());
+        blocking(move || basis.examine(charter.params(), Submission::clone(&submission)))
+    };
+    // The machine checks that the basis still stands, so only a rejection needs the newest one.
+    let in_touch = replica.status().borrow().in_touch;
+    let examined = if in_touch && let Ok(examined) = examine().await {
+        Ok(examined)
+    } else {
+        replica.barrier().await?;
+        examine().await
+    };
+    let verdict = match examined {
         Err(rejection) => Verdict::Rejected(rejection),
         Ok(_) if replica.read(|ledger, tables| ledger.has_committed(&header, tables)) => {
             Verdict::Committed
