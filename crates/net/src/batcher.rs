@@ -1,13 +1,16 @@
-//! Gathers single requests into batches, with no timer: whatever arrives while every lane is
+//! Gathers single requests into batches: whatever arrives while every lane is
 //! occupied forms the next batch. A lone request leaves at once, and batches grow with the load.
 
 use std::{future::Future, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use tokio::{
     sync::{Semaphore, mpsc, oneshot},
-    time::timeout,
+    time::sleep,
 };
+
+const WAIT_PER_EXTRA_LANE: Duration = Duration::from_millis(4);
+const LONGEST_WAIT: Duration = Duration::from_millis(50);
 
 /// The bounds of one [`Batcher`].
 pub struct Shape {
@@ -51,19 +54,26 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
         Self { queue }
     }
 
-    /// As [`Batcher::spawn`], for calls whose replies can be lost. While every lane is occupied,
-    /// one more batch still leaves each `longest_wait`, and each is answered as soon as it can be.
-    /// `run` must have a time limit, which is what bounds the batches in flight.
-    pub fn spawn_overtaking<Run, Running>(shape: Shape, longest_wait: Duration, run: Run) -> Self
+    /// As [`Batcher::spawn`], for calls whose replies can be far away or lost. While every lane is
+    /// occupied, up to `extra_lanes` more batches still leave, each after a longer wait. Each batch
+    /// is answered as soon as it can be.
+    pub fn spawn_overtaking<Run, Running>(shape: Shape, extra_lanes: usize, run: Run) -> Self
     where
         Run: Fn(Vec<Request>) -> Running + Send + 'static,
         Running: Future<Output = Vec<Reply>> + Send + 'static,
     {
         let (queue, mut waiting) = mpsc::channel(shape.queue);
-        let lanes = Arc::new(Semaphore::new(shape.lanes));
+        let [lanes, extra] =
+            [shape.lanes, extra_lanes].map(|count| Arc::new(Semaphore::new(count)));
         tokio::spawn(async move {
             loop {
-                let lane = timeout(longest_wait, lanes.clone().acquire_owned()).await;
+                let ahead = (extra_lanes - extra.available_permits()) as u32;
+                let overtake = sleep(LONGEST_WAIT.min(WAIT_PER_EXTRA_LANE * (ahead + 1)));
+                let lane = tokio::select! {
+                    biased;
+                    lane = lanes.clone().acquire_owned() => lane,
+                    lane = overtake.then(|()| extra.clone().acquire_owned()) => lane,
+                };
                 let mut batch = Vec::new();
                 if waiting.recv_many(&mut batch, shape.batch).await == 0 {
                     return;
@@ -137,7 +147,7 @@ mod tests {
             0 => std::future::pending().await,
             _ => batch,
         };
-        let batcher = Batcher::spawn_overtaking(shape, Duration::from_millis(1), run);
+        let batcher = Batcher::spawn_overtaking(shape, 4, run);
         tokio::select! {
             biased;
             _ = join_all([0; 5].map(|lost| batcher.submit(lost))) => panic!("they have no replies"),

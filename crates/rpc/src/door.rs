@@ -56,7 +56,7 @@ impl Door {
         let appender = Appender::new(shared.clone(), log);
         let shape = Shape { queue: QUEUED_SENDS, batch: 4_096, lanes: 4 };
         let append = move |txs| appender.clone().append_all(txs);
-        let appends = Batcher::spawn_overtaking(shape, append::LONGEST_WAIT, append);
+        let appends = Batcher::spawn_overtaking(shape, append::EXTRA_LANES, append);
         Self { shared, locator, room: Semaphore::new(QUEUED_SENDS), checks, appends }
     }
 

@@ -30,6 +30,8 @@ pub const QUEUED_WRITES: usize = 131_072;
 /// Writes in one Raft entry, which keeps each entry to a few milliseconds of applying.
 pub const WRITES_PER_ENTRY: usize = 512;
 pub const ENTRIES_IN_FLIGHT: usize = 2;
+/// More, for when the leader is far away.
+pub const EXTRA_ENTRIES_IN_FLIGHT: usize = 6;
 /// Reads of history that run at once.
 pub const HISTORY_READERS: usize = 4;
 

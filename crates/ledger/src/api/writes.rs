@@ -12,7 +12,7 @@ use serde_json::json;
 use super::{
     error::Error,
     fields::Fields,
-    limits::{ENTRIES_IN_FLIGHT, QUEUED_WRITES, WRITES_PER_ENTRY},
+    limits::{ENTRIES_IN_FLIGHT, EXTRA_ENTRIES_IN_FLIGHT, QUEUED_WRITES, WRITES_PER_ENTRY},
     methods::Change,
     server::{Answer, Api, Credential},
     views::{self, Quantity, render},
@@ -30,7 +30,9 @@ impl Writer {
         let shape =
             Shape { queue: QUEUED_WRITES, batch: WRITES_PER_ENTRY, lanes: ENTRIES_IN_FLIGHT };
         let replica = replica.clone();
-        Self(Batcher::spawn(shape, move |writes| replicate(replica.clone(), writes)))
+        Self(Batcher::spawn_overtaking(shape, EXTRA_ENTRIES_IN_FLIGHT, move |writes| {
+            replicate(replica.clone(), writes)
+        }))
     }
 }
 

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 
 use crate::shared::Shared;
 
-/// How long sends wait behind appends that have had no answer.
-pub const LONGEST_WAIT: Duration = Duration::from_millis(50);
+/// Enough for sends to keep leaving while every reply is lost, until the oldest give up.
+pub const EXTRA_LANES: usize = 128;
 /// The most transaction bytes in one call, well under the log's limit for one entry.
 const CALL_BYTES: usize = 4 << 20;
 /// A call that takes this long may have been sent twice, with its first copy still on the way.
