@@ -17,7 +17,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::path::Path;
 
 use fjall::config::PartitioningPolicy;
@@ -31,7 +31,9 @@ use tally::{KEYS_END, Tally};
 
 /// Bounds what a start has to read back.
 const JOURNAL_BYTES: u64 = 128 << 20;
-const MEMTABLE_BYTES: u64 = 32 << 20;
+/// Replicas write the same rows, so with one size they would all flush and compact at once, and no
+/// quorum could hide the wait for their disks.
+const MEMTABLE_BYTES: Range<u64> = 24 << 20..40 << 20;
 /// fjall's first worker only flushes, and spins for as long as a compaction waits for another.
 const WORKERS: usize = 4;
 
@@ -57,7 +59,7 @@ pub struct Batch<'a> {
 /// from the file for every lookup. So filters and indexes are split below the first level.
 fn options() -> KeyspaceCreateOptions {
     KeyspaceCreateOptions::default()
-        .max_memtable_size(MEMTABLE_BYTES)
+        .max_memtable_size(rand::random_range(MEMTABLE_BYTES))
         .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
         .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
 }

@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    ops::Range,
     sync::Arc,
     thread::JoinHandle,
     time::{Duration, Instant},
@@ -31,7 +32,8 @@ use crate::{
     types::{Entry, LogId, Replies, StoredMembership, Types},
 };
 
-const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(250);
+/// Drawn for each checkpoint, so that replicas do not all sync theirs at once.
+const CHECKPOINT_INTERVAL_MS: Range<u64> = 200..300;
 /// With this much unwritten, applying waits for the disk.
 const MAX_OPEN_BYTES: usize = 128 << 20;
 
@@ -68,11 +70,17 @@ impl<M: Machine> State<M> {
 /// The checkpoint that was started last.
 struct Writer {
     started: Instant,
+    interval: Duration,
     applied: Option<LogId>,
     thread: Option<JoinHandle<()>>,
 }
 
 impl Writer {
+    fn new(applied: Option<LogId>, thread: Option<JoinHandle<()>>) -> Self {
+        let interval = Duration::from_millis(rand::random_range(CHECKPOINT_INTERVAL_MS));
+        Self { started: Instant::now(), interval, applied, thread }
+    }
+
     fn finish(&mut self) {
         if let Some(thread) = self.thread.take() {
             thread.join().expect("writing a checkpoint stops the process or succeeds");
@@ -105,8 +113,7 @@ impl<M: Machine> Applier<M> {
         }
         let state = State::load(&config, disk);
         let applied = watch::Sender::new(Applied::from(&state.at));
-        let writer =
-            Mutex::new(Writer { started: Instant::now(), applied: state.at.applied, thread: None });
+        let writer = Mutex::new(Writer::new(state.at.applied, None));
         tally.applied(state.at.applied, &[]);
         let clock = Clock::default();
         clock.observe(state.at.now_ms);
@@ -166,7 +173,7 @@ impl<M: Machine> Applier<M> {
         let idle = writer.thread.as_ref().is_none_or(JoinHandle::is_finished);
         let state = self.state.read();
         let intervals = if state.machine.would_checkpoint_slowly() { 2 } else { 1 };
-        let due = idle && writer.started.elapsed() >= CHECKPOINT_INTERVAL * intervals;
+        let due = idle && writer.started.elapsed() >= writer.interval * intervals;
         if !due && state.tables.open_bytes() < MAX_OPEN_BYTES {
             return;
         }
@@ -187,7 +194,7 @@ impl<M: Machine> Applier<M> {
             disk.write(&layer, &at).unwrap_or_else(|fatal| fatal.stop());
             log.vouch_for(Applied::from(&at).index);
         });
-        *writer = Writer { started: Instant::now(), applied, thread: Some(thread) };
+        *writer = Writer::new(applied, Some(thread));
     }
 
     /// Gives the present state another place in the log and other members, durably.

@@ -3,7 +3,7 @@
 use std::{
     fmt::Debug,
     io::{self, Read, Write},
-    ops::{Bound, RangeBounds},
+    ops::{Bound, Range, RangeBounds},
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
@@ -25,7 +25,8 @@ use crate::{
     types::{Entry, LogId, Types, Vote},
 };
 
-const FILE_BYTES: usize = 8 << 20;
+/// Replicas differ, so that they do not all pause for a new file at the same entry.
+const FILE_BYTES: Range<usize> = 6 << 20..10 << 20;
 const CACHE_BYTES: usize = 32 << 20;
 /// The size at which an append to a follower is closed.
 const APPEND_BYTES: usize = 2 << 20;
@@ -95,7 +96,7 @@ impl Log {
     /// Reads the log back, dropping a torn last record and refusing a damaged one.
     pub fn open(path: PathBuf, tally: Tally) -> Result<Self, Fatal> {
         let mut config = raft_log::Config::new(path.display());
-        config.wal.chunk_max_size = Some(FILE_BYTES);
+        config.wal.chunk_max_size = Some(rand::random_range(FILE_BYTES));
         config.wal.read_buffer_size = Some(1 << 20);
         // Batches are formed before they get here, so waiting for more would only add latency.
         config.wal.flush_batch_wait = Some(Duration::ZERO);
@@ -146,7 +147,7 @@ impl Log {
     }
 
     /// The indexes of the entries held.
-    pub fn span(&self) -> std::ops::Range<u64> {
+    pub fn span(&self) -> Range<u64> {
         let files = self.files.read();
         let next = <Records as raft_log::Types>::next_log_index;
         next(files.log_state().purged())..next(files.log_state().last())
