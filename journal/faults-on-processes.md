@@ -49,11 +49,11 @@ Three things were fixed.
 Five runs of 300 s with `--random-faults` (seeds 1 to 5, 150 transactions a second) also passed, as did one that
 took away a majority or all of each role in turn.
 
-Three things are known and not fixed.
+Three more were left at the time.
 
 - With seed 5 and 15 s proofs, four blocks in a row got one prover each, just after two builders had been away. One
   of those provers was then cut off, and the head stood still for 13 s. A block never gets its second prover later.
 - After the outage the backlog went into ten blocks at once, each proved twice, and no prover was free for the
   next 10 s. The rule for second copies assumes that proofs end evenly.
-- While the log's replies are lost, an rpc node's four appends in flight wait for them, and new sends queue behind.
-  Losing every reply for 10 s delayed finality by up to 5 s.
+- While the log's replies were lost, new sends queued behind an rpc node's four appends in flight, for up to 5 s.
+  That was [fixed later](cost-of-an-entry.md#lost-replies).

@@ -35,5 +35,23 @@ used 84 CPU-seconds and 7.0 GiB at peak between them. Edits were answered in 0.9
 little on a machine that busy. Edits that waited for holds were seen complete after up to 28 s, though finality took 8.6 s
 at most. The guess is that the bench's reading of updates fell behind, since some of those reads failed; that was not confirmed.
 
-**Not tried.** Storing the submission's bytes as they arrived, in place of encoding them again inside the commit;
-prefetching the legs' allocations; naming held legs by serial, so that the entry is small.
+A wait cannot pass the hold's length in ledger time: a waiting edit bars every renewal, each command first ends lapsed holds, and an idle
+leader sends one within 80 ms. The property test asserts that after each step. The bench times a wait by when it *read* the update, so
+one of 65 s, seen on an overloaded machine, must include its own lag or the ledger's wait for a quorum.
+
+**The machine alone**, with `examples/commit.rs`: 8,000 legs over 200,000 allocations, with 64,000 more held. Dev profile at `opt-level=3`, two pairs side
+by side at a load average near 25. A third of the time was cache misses, in finding each leg's hold three times and its allocation once. A
+quarter was page faults, which the example's tables in memory exaggerate.
+
+| Decode and apply | Least | Median |
+| --- | --- | --- |
+| Before | 15.3, 12.5 ms | 19.0, 16.8 ms |
+| Each hold looked for just after the last, and 64 legs read ahead | 9.2, 8.3 ms | 17.6, 13.4 ms |
+
+A checkpoint also waits now until the commit's rows are saved, since one that fell just after it wrote them all at once.
+
+On a cluster with 12,000 edits/s and 4,000 legs/s, on that machine and one disk, edits then took 14 ms at p50 and 280 ms at p99. 1.6% of entries
+took over 10 ms to apply and 0.3% over 25 ms, so applying does not explain that tail, and other work was running. **The target is still not shown to be met.**
+
+**Not tried.** Storing the submission's bytes as they arrived, in place of encoding them again inside the commit; naming held legs by
+serial, so that the entry is small.

@@ -39,10 +39,8 @@ the same VM at a load average of 50 to 130. Offered 100,000 a second, it took 92
 of 50 million, and 97,000 in the last. The waits (p50 from 19 ms to 4.2 s) followed the machine's load and
 say nothing about the log.
 
-**Memory at this rate is not settled.** That process reached 7.6 GB by about 25 million and peaked at 8.5 GB, under
-the system allocator. One replica alone reached 4.2 GB at 11 million under it, and 2.0 GB at about 8 million under
-mimalloc, which nodes use, still creeping up. Both ran at a load average over 200, where the rate fell below
-50,000 a second. The stated bounds add up to about 1 GB. It needs a quiet machine.
+Memory at this rate first passed 2 GB a replica, against stated bounds of about 1 GB.
+[What a Raft entry costs](cost-of-an-entry.md) has the causes; it now levels off near 850 MB.
 
 Keys are a hash's first 20 bytes, since what compaction writes follows the key's size. A collision takes
 2^80 signatures, as for an Ethereum address, and costs only its maker a transaction.

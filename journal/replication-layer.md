@@ -43,7 +43,8 @@ Batches start 1 ms apart. Without that, each of 3,000 edits a second would cost 
 entry is still dear: at the reference rate each log replica used 0.35 of a core (release build), and about half of that was the
 kernel, mostly waking threads. I tried 3 ms at 3,000/s, three alternating runs each, at a load average near 200. CPU showed no
 difference that the noise let through (20 to 28 s against 19 to 36 s), and p50 fell (8 to 16 ms against 7 to 11 ms). On a machine
-that is not saturated it must add a millisecond or two, so it stays at 1 ms until it is measured on a quiet one.
+that is not saturated it must add a millisecond or two, so it stayed at 1 ms until it was
+[measured on a quieter one](cost-of-an-entry.md).
 
 ## Losing the leader
 
