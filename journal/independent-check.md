@@ -33,3 +33,11 @@ The lesson: a disk fault test is only as good as the variety of files on the dis
 The bound on a bank's wait is checked on the ledger's own stamps: a wait is too long if the ledger stamped other work well
 after the deadline and well before the wait ended. So the check passes on two shared cores, and an outage of Harrowgate
 needs no special case.
+
+## A quiet cluster still changes
+
+On eight machines `nodes_agree` reported that ledger replicas differed. They did not: allocations left by an earlier run
+were expiring between the reads of one replica and the next. Waiting for quiet would take as long as the longest
+lifetime, and leaving out older allocations would compare less. So the statements are read once more at the end, and each
+replica's books are brought forward through the expiries that it had not yet shown. With no expiry nothing changes, and any
+other difference still fails. It passes on a cluster with 70 expiries a second.

@@ -27,7 +27,7 @@ ROOT = Path(__file__).resolve().parents[3]
 def devnet_flags(args: argparse.Namespace) -> list[str]:
     return (
         f"--ledgers {args.replicas} --logs {args.replicas} --builders 2 --provers 4 --rpcs 2"
-        f" --confirmers 2 --verifiers 2 --banks {BANKS + 1} --wallets {WALLETS}"
+        f" --confirmers 2 --verifiers 2 --banks {BANKS + 2} --wallets {WALLETS}"
         f" --block-time 400ms --proof-latency 300ms..1s --hold-time {args.hold}s"
     ).split()
 
@@ -38,10 +38,13 @@ async def play(args: argparse.Namespace, devnet: Devnet, recorder: Recorder) -> 
     stage = scenarios.Stage(devnet, nemesis, recorder, rng, args.seconds, args.hold)
     session = Session(recorder, args.seed, args.hold)
     session.world.bulky_share = args.bulky
+    session.rotate_tokens_of(recorder.cluster["banks"][BANKS]["name"])
 
     async def faults() -> None:
         for name in args.scenarios:
             await scenarios.SCENARIOS[name](stage)
+            await stage.status_says(0, "Running")
+        await stage.audit()
 
     async with asyncio.TaskGroup() as group:
         supervisor = group.create_task(nemesis.supervise())

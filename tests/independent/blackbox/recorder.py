@@ -140,8 +140,10 @@ class Recorder:
     ) -> AsyncIterator[Json]:
         """Records a subscription, and opens it again at any node when it ends or is silent.
 
-        The caller keeps its position up to date in `params`.
+        The caller keeps its position up to date in `params`. Pushes of one subscription share
+        `since`, the time of its answer.
         """
+        topic = params[0] if isinstance(params[0], str) else "updates"
         while True:
             url = self.random.choice(self.endpoints(method))
             request = {"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
@@ -151,11 +153,12 @@ class Recorder:
                 async with socket:
                     await socket.send_json(request)
                     subscribed = "result" in await socket.receive_json(timeout=ATTEMPT_S)
+                    tags = {"url": url, "party": party, "topic": topic, "since": now()}
                     while subscribed:
                         pushed = (await socket.receive_json(timeout=ATTEMPT_S))["params"]
                         if "result" not in pushed:
                             break
-                        self.write("push", url=url, party=party, method=method, **pushed)
+                        self.write("push", **tags, **pushed)
                         yield pushed["result"]
             except (*TRANSPORT_ERRORS, TypeError):
                 pass

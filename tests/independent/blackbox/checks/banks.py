@@ -154,7 +154,11 @@ def banks_see_only_their_own(record: Record) -> Findings:
     """A bank sees and edits only what it owns or receives, and a stranger sees nothing."""
     for call in filter(is_definite, record.lines["call"]):
         party, method, result = call["party"], call["method"], call.get("result")
-        if not method.startswith("harrowgate_") or party in ("operator", "builder"):
+        if (
+            not method.startswith("harrowgate_")
+            or party in ("operator", "builder")
+            or "token" in call
+        ):
             continue
         story = record.stories.get(call["params"][0].get("id"), [])
         if party is None:

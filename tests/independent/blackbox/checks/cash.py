@@ -1,6 +1,7 @@
 """Both ledgers, recomputed: P8."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 
 from blackbox.checks.record import Findings, Record, num
 from blackbox.recorder import Json
@@ -12,6 +13,10 @@ FINAL_STATES = ("revoked", "expired", "spent", "claimed", "cancelled")
 
 def net_deposits(legs: list[Json]) -> int:
     return sum(num(leg["amount"]) * (1 if leg["kind"] == "deposit" else -1) for leg in legs)
+
+
+def cash_of(banks: Iterable[Json]) -> int:
+    return sum(num(bank["free"]) + num(bank["allocated"]) for bank in banks)
 
 
 def wallets_reconcile(record: Record) -> Findings:
@@ -49,14 +54,15 @@ def backing_matches_the_coin(record: Record) -> Findings:
     for call in record.answered("harrowgate_getBacking"):
         if backing.get(num(call["result"]["blockNumber"])) != num(call["result"]["balance"]):
             yield f"a wrong backing: {call}"
+    total = backing[opening["head"]] + cash_of(opening["allBanks"])
+    backings = set(backing.values())
+    for call in record.answered("harrowgate_listBanks"):
+        if total - cash_of(call["result"]["banks"]) not in backings:
+            yield f"the banks' cash adds up with no block's backing: {call}"
     circulating = SUPPLY - record.kestrel["accounts"][opening["gateway"]][0]
     if not balance == num(books["backing"]) == circulating:
         yield f"backing {num(books['backing'])}, circulating {circulating}, computed {balance}"
-    before, after = (
-        num(side["backing"])
-        + sum(num(b["free"]) + num(b["allocated"]) for b in side["banks"].values())
-        for side in (opening, books)
-    )
+    before, after = (num(s["backing"]) + cash_of(s["banks"].values()) for s in (opening, books))
     if before != after:
         yield f"Harrowgate's cash went from {before} to {after}"
 

@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from blackbox.checks.record import Findings, HighWater, Record, num
 from blackbox.recorder import Json, is_definite
 
+COMMITTED = ("latest", "safe", "finalized")
+
 
 def legs_commit_with_their_block(record: Record) -> Findings:
     """P1: a commit settles exactly the legs of its block's successful transactions, in order."""
@@ -80,9 +82,17 @@ def finality_claims(record: Record) -> Iterator[tuple[Json, int, str]]:
     ):
         if call["result"]["status"] in ("0x0", "0x1", "finalized", "refused"):
             yield call, num(call["result"]["blockNumber"]), call["result"]["blockHash"]
-    for push in record.lines["push"]:
-        if push["method"] == "kestrel_subscribe":
-            yield push, num(push["result"]["number"]), push["result"]["hash"]
+    for push in record.pushes["outcomes"] + record.pushes["newHeads"]:
+        yield push, num(push["result"]["number"]), push["result"]["hash"]
+    for push in record.pushes["logs"] + record.pushes["transactionStatus"]:
+        if push["result"].get("status") in (None, "finalized", "refused"):
+            yield push, num(push["result"]["blockNumber"]), push["result"]["blockHash"]
+    # A committed nonce claims the block that used the one before it.
+    used_in = {(tx["sender"], tx["nonce"] + 1): number for number, tx in record.included}
+    for call in record.nonces(*COMMITTED):
+        sender, nonce = call["params"][0], num(call["result"])
+        if nonce != record.opening["accounts"][sender][1]:
+            yield call, used_in[sender, nonce], record.hashes[used_in[sender, nonce]]
 
 
 def finalized_is_committed(record: Record) -> Findings:
@@ -119,6 +129,11 @@ def finalized_never_goes_back(record: Record) -> Findings:
     for call in record.answered("eth_getBlockByNumber"):
         if num(call["result"]["number"]) < (before := claimed[call["url"]].before(call["t0"])):
             yield f"this node had already finalized {before}: {call}"
+    runs_in = {(tx["sender"], tx["nonce"]): number for number, tx in record.included}
+    for call in record.nonces(*COMMITTED):
+        number = runs_in.get((call["params"][0], num(call["result"])))
+        if number and number <= claimed[call["url"]].before(call["t0"]):
+            yield f"this node had already finalized the nonce's block, {number}: {call}"
     for call in (
         record.calls["kestrel_getTransactionStatus"] + record.calls["eth_getTransactionReceipt"]
     ):

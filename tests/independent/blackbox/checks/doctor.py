@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator
 from pathlib import Path
 
-from blackbox.checks import banks, cash, chain, transactions, verdict
+from blackbox.checks import banks, blocks, cash, chain, operator, transactions, verdict
 from blackbox.checks.record import Record, load, num
 from blackbox.recorder import Json
 
@@ -31,11 +31,46 @@ def lies_about_the_chain(record: Record) -> Iterator[Lie]:
     yield chain.finalized_is_committed, block, "hash", OTHER
     yield chain.finalized_never_runs_ahead, first, "number", hex(max(record.hashes))
     yield chain.finalized_never_goes_back, block, "number", "0x0"
+    nonce = record.nonces("latest", "safe", "finalized")[0]
+    last_nonce = record.kestrel["accounts"][nonce["params"][0]][1]
+    yield chain.finalized_never_runs_ahead, nonce, "result", hex(last_nonce)
+    nonce = record.nonces("latest", "safe", "finalized")[-1]
+    yield chain.finalized_never_goes_back, nonce, "result", "0x0"
     forged = next(call for call in record.answered("harrowgate_commit") if call["doctored"])
     yield chain.forgeries_are_rejected, forged["result"], "outcome", "committed"
     forged = next(c for c in record.wound_back if c["expect"] == "leg_mismatch" and "result" in c)
     yield chain.forged_next_blocks_are_rejected, forged["result"], "outcome", "committed"
     yield chain.a_participant_stops_the_chain, record.notes("participant down")[0], "t", 0
+
+
+def lies_about_blocks(record: Record) -> Iterator[Lie]:
+    books = record.kestrel
+    yield blocks.blocks_are_well_formed, books["blocks"][0], "gasUsed", "0x1"
+    yield blocks.blocks_are_well_formed, books["blocks"][-1], "timestamp", "0x1"
+    yield blocks.the_gateway_shows_the_settled_legs, books, "logs", books["logs"][1:]
+    yield blocks.the_gateway_shows_the_settled_legs, books, "runningHash", OTHER
+    heads = max(blocks.subscriptions(record, "newHeads"), key=len)
+    yield blocks.heads_and_logs_are_pushed_once, heads[1], "result", heads[0]["result"]
+    yield blocks.heads_and_logs_are_pushed_once, record.pushes["logs"][0]["result"], "data", "0x"
+    finals = [
+        [
+            push["result"]
+            for push in pushes
+            if push["result"]["status"] == "finalized"
+            and record.first_sent[push["result"]["hash"]] > push["since"]
+        ]
+        for pushes in blocks.subscriptions(record, "transactionStatus")
+    ]
+    final = next(f for f in max(finals, key=len) if f["hash"] in record.accepted)
+    yield blocks.statuses_are_pushed, final, "blockHash", OTHER
+    yield blocks.statuses_are_pushed, final, "status", "proposed"
+
+
+def lies_about_the_operator(record: Record) -> Iterator[Lie]:
+    call = record.answered("harrowgate_getParty")[-1]
+    yield operator.a_rotated_token_stops_at_once, call, "token", 0
+    yield operator.commands_report_the_truth, record.lines["command"][0], "code", 3
+    yield operator.commands_report_the_truth, record.lines["command"][0], "naming", OTHER
 
 
 def lies_about_transactions(record: Record) -> Iterator[Lie]:
@@ -48,7 +83,7 @@ def lies_about_transactions(record: Record) -> Iterator[Lie]:
     yield transactions.a_hash_has_one_outcome, final["result"], "status", "refused"
     turned_away = next(hash_ for hash_, status in statuses.items() if status is None)
     yield transactions.sends_tell_the_truth, statuses, turned_away, statuses[payment]
-    counts = record.answered("eth_getTransactionCount")
+    counts = record.nonces("pending")
     second = [call for call in counts if call["params"] == counts[0]["params"]][1]
     yield transactions.pending_counts_what_is_accepted, second, "result", counts[0]["result"]
     yield transactions.outages_read_unknown, record.notes("outage noticed")[0], "t", 0
@@ -56,7 +91,8 @@ def lies_about_transactions(record: Record) -> Iterator[Lie]:
         refusal = statuses[payment] | {"status": "refused", "reason": reason}
         yield transactions.refusals_have_a_cause, statuses, payment, refusal
     yield transactions.order_is_arrival_order, record.sends[payment][0], "t0", math.inf
-    push = next(push for push in record.lines["push"] if push["method"] == "kestrel_subscribe")
+    yield transactions.the_door_names_each_flaw, record.signed[payment], "flaw", "underpriced"
+    push = record.pushes["outcomes"][0]
     yield transactions.outcomes_are_gap_free, push["result"], "included", OTHER
 
 
@@ -68,6 +104,8 @@ def lies_about_cash(record: Record) -> Iterator[Lie]:
     accepted = record.stories[leg["allocation"]][1]
     yield cash.wallets_reconcile, wallet, 0, wallet[0] + 1
     yield cash.backing_matches_the_coin, books, "backing", hex(num(books["backing"]) + 1)
+    listed = record.answered("harrowgate_listBanks")[0]["result"]["banks"][0]
+    yield cash.backing_matches_the_coin, listed, "free", "0x1"
     yield cash.statements_reconcile, books["updates"], bank, statement[:1] + statement[2:]
     yield cash.statements_reconcile, books["banks"][bank], "free", "0x1"
     for state in ("revoked", "expired", "offered"):
@@ -114,7 +152,8 @@ def lies_about_banks(record: Record) -> Iterator[Lie]:
 def report(path: Path) -> bool:
     """Needs a record of the `outages` scenario, which gives every check something to see."""
     lines = load(path)
-    sources = (lies_about_the_chain, lies_about_transactions, lies_about_cash, lies_about_banks)
+    sources = [lies_about_the_chain, lies_about_blocks, lies_about_transactions]
+    sources += [lies_about_cash, lies_about_banks, lies_about_the_operator]
     lies = [lie for source in sources for lie in source(Record(lines))]
     missed = [check.__name__ for check in verdict.CHECKS if check not in {lie[0] for lie in lies}]
     for check, thing, key, value in lies:

@@ -52,12 +52,18 @@ class Record:
                 self.wound_back.append(line)
             elif line["line"] == "call":
                 self.calls[line["method"]].append(line)
+        self.pushes: dict[str, list[Json]] = defaultdict(list)
+        for push in self.lines["push"]:
+            self.pushes[push["topic"]].append(push)
         self.signed = {tx["hash"]: tx for tx in self.lines["signed"]}
         self.closing = {line["side"]: line["books"] for line in self.lines["closing"]}
 
     def answered(self, method: str) -> list[Json]:
         """Calls that got a result other than null, in the order of their replies."""
         return [call for call in self.calls[method] if call.get("result") is not None]
+
+    def nonces(self, *tags: str) -> list[Json]:
+        return [c for c in self.answered("eth_getTransactionCount") if c["params"][1] in tags]
 
     def notes(self, what: str) -> list[Json]:
         return [note for note in self.lines["note"] if note["what"] == what]

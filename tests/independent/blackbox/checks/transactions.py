@@ -63,13 +63,24 @@ def sends_tell_the_truth(record: Record) -> Findings:
         if any(record.accepted.get(hash_, math.inf) < c["t0"] for c in denials):
             yield f"{hash_} was accepted, then turned away: {told}"
         in_doubt = any(
-            c.get("lost", "unsent") != "unsent" or c.get("error", {}).get("code") == -32010
+            c.get("lost", "unsent") != "unsent"
+            or (c.get("error", {}).get("code") == -32010 and all(d["t0"] < c["t"] for d in denials))
             for c in calls
         )
-        # A copy that was in doubt may yet be logged, but a wallet told "no" must never pay.
+        # A resend after -32010 settles the matter. A copy with no answer at all may yet be logged,
+        # but a wallet told "no" must never pay.
         ran = status and (not in_doubt or status["status"] == "finalized")
         if denials and hash_ not in record.accepted and not refusals and ran:
             yield f"{hash_} was turned away, yet ended as {status}: {told}"
+
+
+def the_door_names_each_flaw(record: Record) -> Findings:
+    """An invalid transaction is turned away by name, and the log never has it."""
+    for hash_, calls in record.sends.items():
+        if flaw := record.signed[hash_]["flaw"]:
+            reasons = {reason_of(call) for call in calls if is_definite(call)}
+            if reasons != {flaw} or record.kestrel["statuses"][hash_]:
+                yield f"{hash_} is {flaw}, and has {record.kestrel['statuses'][hash_]}: {calls}"
 
 
 def pending_counts_what_is_accepted(record: Record) -> Findings:
@@ -78,7 +89,7 @@ def pending_counts_what_is_accepted(record: Record) -> Findings:
     for _, tx in record.included:
         ready[tx["sender"]].append((record.ready[tx["hash"]], tx["nonce"]))
     taken = {sender: HighWater(nonces) for sender, nonces in ready.items()}
-    for call in record.answered("eth_getTransactionCount"):
+    for call in record.nonces("pending"):
         sender = call["params"][0]
         if sender in taken and num(call["result"]) <= (nonce := taken[sender].before(call["t0"])):
             yield f"nonce {nonce} had been accepted: {call}"
@@ -183,9 +194,7 @@ def outcomes_are_gap_free(record: Record) -> Findings:
     for hash_, status in record.kestrel["statuses"].items():
         if status and status["status"] == "refused":
             refused[status["blockNumber"]].add((hash_, status["reason"]))
-    pushes = [
-        push["result"] for push in record.lines["push"] if push["method"] == "kestrel_subscribe"
-    ]
+    pushes = [push["result"] for push in record.pushes["outcomes"]]
     for number, push in enumerate(pushes, record.opening["head"] + 1):
         hashes = blocks.get(hex(number), {}).get("transactions", [])
         wanted = (hex(number), "0x" + "".join(h[2:] for h in hashes), refused[hex(number)])

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
-from blackbox.checks import banks, cash, chain, transactions
+from blackbox.checks import banks, blocks, cash, chain, operator, transactions
 from blackbox.checks.record import Findings, Record, load
 
 Check = Callable[[Record], Findings]
@@ -30,9 +30,14 @@ CHECKS: list[Check] = [
     chain.forgeries_are_rejected,
     chain.forged_next_blocks_are_rejected,
     chain.a_participant_stops_the_chain,
+    blocks.blocks_are_well_formed,
+    blocks.the_gateway_shows_the_settled_legs,
+    blocks.heads_and_logs_are_pushed_once,
+    blocks.statuses_are_pushed,
     transactions.accepted_has_an_outcome,
     transactions.a_hash_has_one_outcome,
     transactions.sends_tell_the_truth,
+    transactions.the_door_names_each_flaw,
     transactions.pending_counts_what_is_accepted,
     transactions.outages_read_unknown,
     transactions.refusals_have_a_cause,
@@ -52,6 +57,8 @@ CHECKS: list[Check] = [
     banks.updates_are_gap_free,
     banks.banks_see_only_their_own,
     banks.a_banks_wait_is_bounded,
+    operator.a_rotated_token_stops_at_once,
+    operator.commands_report_the_truth,
 ]
 
 
@@ -67,6 +74,7 @@ def describe(record: Record) -> None:
     for title, words in (
         ("Outcomes", (status.get("reason", status["status"]) for status in statuses)),
         ("Polled", (call["result"]["status"] for call in polled)),
+        ("Pushed", (push["topic"] for push in record.lines["push"])),
         ("Faults", (note["what"] for note in record.lines["note"])),
     ):
         print(f"{title}:", ", ".join(f"{n} {word}" for word, n in Counter(words).most_common()))

@@ -137,6 +137,12 @@ class Devnet:
         self.nodes = [Node(self.binary, entry) for entry in cluster["nodes"]]
         return cluster
 
+    async def command(self, name: str) -> tuple[int, str]:
+        """Runs one of the operator's commands, for its exit code and output."""
+        line = [str(self.binary), name, "--cluster", str(self.folder)]
+        run = await asyncio.to_thread(subprocess.run, line, capture_output=True, text=True)
+        return run.returncode, run.stdout + run.stderr
+
     def of_role(self, role: str) -> list[Node]:
         return [node for node in self.nodes if node.role == role]
 

@@ -37,6 +37,23 @@ class Stage:
                 raise StallError(f"the head stayed near {start}")
             await asyncio.sleep(0.2)
 
+    async def status_says(self, wanted: int, naming: str) -> None:
+        """Asks until it does, since restarts elsewhere and a busy machine can stall it too."""
+        deadline = now() + PATIENCE_S
+        while True:
+            code, output = await self.devnet.command("status")
+            if (code == wanted and naming in output) or now() > deadline:
+                break
+            await asyncio.sleep(0.5)
+        self.recorder.write("command", code=code, output=output, wanted=wanted, naming=naming)
+
+    async def audit(self) -> None:
+        """It exits with 2 if it could not read the records, which is no verdict."""
+        deadline = now() + PATIENCE_S
+        while (run := await self.devnet.command("audit"))[0] == 2 and now() < deadline:
+            await asyncio.sleep(0.5)
+        self.recorder.write("command", code=run[0], output=run[1], wanted=0, naming="")
+
     async def bounce(self, role: str) -> None:
         """Restarts a role's last node, perhaps wiped, without waiting for it."""
         node = self.devnet.of_role(role)[-1]
@@ -85,7 +102,7 @@ async def harrowgate_away(stage: Stage) -> None:
             raise StallError("the rpc node never noticed the outage")
         await asyncio.sleep(0.2)
     stage.note("outage noticed")
-    await asyncio.sleep(4)
+    await asyncio.gather(asyncio.sleep(4), stage.status_says(1, "a quorum of Harrowgate"))
     stage.note("harrowgate back")
     for node in ledgers:
         node.signal(signal.SIGCONT)
@@ -100,6 +117,7 @@ async def provers_down(stage: Stage) -> None:
     await stage.head_moves()
     await kill(provers)
     await asyncio.sleep(stage.hold_s + 3)
+    await stage.status_says(1, "a prover")
     await stage.bounce("builder")
     await start(provers)
     await stage.head_moves()
@@ -114,6 +132,7 @@ async def participant_down(stage: Stage) -> None:
     # What it has confirmed was accepted before this, so nothing accepted later may commit.
     stage.note("participant down")
     await asyncio.sleep(stage.hold_s + 3)
+    await stage.status_says(1, f"a verifier of {participant}")
     stage.note("removing the participant")
     removal = {"commandId": "remove", "participant": participant}
     await stage.recorder.ask("harrowgate_removeConfirmer", removal, party="operator")

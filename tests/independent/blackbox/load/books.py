@@ -1,7 +1,9 @@
 """Reads everything from every node of a quiet cluster, before the load and after it."""
 
 import asyncio
+from functools import partial
 
+from blackbox.load import expiries
 from blackbox.load.world import World
 from blackbox.recorder import PATIENCE_S, Json, StallError, now
 
@@ -11,6 +13,11 @@ async def balances(world: World, url: str, addresses: list[str], head: int) -> J
     cash = await world.recorder.bulk(url, "eth_getBalance", params)
     nonces = await world.recorder.bulk(url, "eth_getTransactionCount", params)
     return {a: [int(c, 16), int(n, 16)] for a, c, n in zip(addresses, cash, nonces, strict=True)}
+
+
+async def running_hash(world: World, url: str, head: int) -> Json:
+    params = [world.recorder.cluster["gateway"], "0x0", hex(head)]
+    return (await world.recorder.bulk(url, "eth_getStorageAt", [params]))[0]
 
 
 async def reach(world: World, url: str, head: int) -> None:
@@ -41,6 +48,8 @@ async def opening(world: World, addresses: list[str]) -> Json:
         "accounts": await balances(world, url, addresses, head),
         "banks": banks,
         "backing": (await recorder.ask("harrowgate_getBacking", {}, party="operator"))["balance"],
+        "allBanks": (await recorder.ask("harrowgate_listBanks", {}, party="operator"))["banks"],
+        "runningHash": await running_hash(world, url, head),
         "gateway": recorder.cluster["gateway"],
         "operator": recorder.cluster["operator"],
     }
@@ -57,26 +66,39 @@ async def kestrel_books(world: World, url: str, first: Json, head: int) -> Json:
     for receipt in filter(None, receipts):
         receipt["logs"] = len(receipt["logs"])
         del receipt["logsBloom"]
+    searches = [
+        [{"address": first["gateway"], "fromBlock": hex(n), "toBlock": hex(min(n + 9, head))}]
+        for n in numbers[::10]
+    ]
+    logs = await recorder.bulk(url, "eth_getLogs", searches)
     return {
         "accounts": await balances(world, url, [*first["accounts"], world.forwarder], head),
         "blocks": blocks,
+        "logs": [log for found in logs for log in found],
+        "runningHash": await running_hash(world, url, head),
         "statuses": dict(zip(hashes, statuses, strict=True)),
         "receipts": dict(zip(hashes, receipts, strict=True)),
     }
 
 
-async def harrowgate_books(world: World, url: str, first: Json, head: int) -> Json:
-    async def read(method: str, params: list[Json]) -> list[Json]:
-        return await world.recorder.bulk(
-            url, f"harrowgate_{method}", [[p] for p in params], "operator"
-        )
+async def read_all(world: World, url: str, method: str, params: list[Json]) -> list[Json]:
+    return await world.recorder.bulk(url, f"harrowgate_{method}", [[p] for p in params], "operator")
 
+
+async def statements(world: World, url: str, first: Json) -> dict[str, list[Json]]:
+    read = partial(read_all, world, url)
     updates: dict[str, list[Json]] = {bank: [] for bank in world.banks}
     for bank, statement in updates.items():
         after = hex(first["banks"][bank]["seq"])
         while page := (await read("getUpdates", [{"bank": bank, "after": after}]))[0]["updates"]:
             statement += page
             after = page[-1]["seq"]
+    return updates
+
+
+async def harrowgate_books(world: World, url: str, first: Json, head: int) -> Json:
+    read = partial(read_all, world, url)
+    updates = await statements(world, url, first)
     allocations: list[Json] = []
     for bank in world.banks:
         query: Json = {"bank": bank, "role": "owner", "limit": hex(1000)}
@@ -104,5 +126,9 @@ async def closing(world: World, first: Json) -> None:
     for side, read in (("rpc", kestrel_books), ("ledger", harrowgate_books)):
         urls = world.recorder.cluster[side]
         books = [await read(world, url, first, head) for url in urls]
+        if side == "ledger":
+            last = await statements(world, urls[0], first)
+            for replica in books:
+                expiries.bring_forward(replica, last)
         dissent = {url: other for url, other in zip(urls, books, strict=True) if other != books[0]}
         world.recorder.write("closing", side=side, books=books[0], dissent=dissent)

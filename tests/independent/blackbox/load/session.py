@@ -8,12 +8,16 @@ from functools import partial
 
 from blackbox.load import books, ethereum, forger, watchers
 from blackbox.load.banks import Banks
+from blackbox.load.tokens import Tokens
 from blackbox.load.wallets import WALLETS, Intent, Wallet
 from blackbox.load.world import World
 from blackbox.recorder import PATIENCE_S, Json, Recorder, now
 
 BANKS = 6
 LONGEST_LIFETIME_S = 9
+WATCHED_WALLETS = 16
+
+Client = tuple[Callable[[], Awaitable[None]], float]
 
 
 class Session:
@@ -26,11 +30,18 @@ class Session:
         self.hold_s = hold_s
         self.opening: Json = None
         self.stopped = asyncio.Event()
+        self.more_clients: list[Client] = []
+
+    def rotate_tokens_of(self, bank: str) -> None:
+        """This leaves `cluster.json` with a dead token, so it is only for a devnet of our own."""
+        tokens = Tokens(self.world, bank)
+        self.more_clients += [(tokens.rotate, 1.0), *[(tokens.try_recent, 2.0)] * 3]
 
     async def prepare(self) -> None:
         world, cluster = self.world, self.world.recorder.cluster
         accounts = [*self.addresses, cluster["gateway"], cluster["operator"]]
         self.opening = await books.opening(world, accounts)
+        self.opening["watched"] = self.addresses[:WATCHED_WALLETS]
         world.recorder.write("opening", holdMs=int(1000 * self.hold_s), **self.opening)
         await self.banks.open_steady()
         receipt = await self.wallets[0].finalize(Intent(None, 0, ethereum.DEPLOY_FORWARDER))
@@ -56,7 +67,7 @@ class Session:
         """Runs the clients until `until` is done. A pace of 1 is about 500 calls a second."""
         world, first = self.world, self.opening
         cursors = {bank: first["banks"][bank]["seq"] for bank in world.banks}
-        clients: list[tuple[Callable[[], Awaitable[None]], float]] = [
+        clients: list[Client] = [
             *[(partial(wallet.step, self.addresses), 0.8) for wallet in self.wallets],
             *[(self.banks.step, 4.0)] * 32,
             *[(partial(watchers.read_heads, world), 2.0)] * 12,
@@ -64,11 +75,20 @@ class Session:
             *[(partial(watchers.read_cash, world), 2.0)] * 4,
             *[(partial(watchers.page_updates, world, cursors), 4.0)] * 2,
             *[(partial(forger.resubmit, world), 2.0)] * 2,
+            *[(partial(watchers.read_committed_nonce, world), 2.0)] * 4,
+            *[(wallet.send_invalid, 0.5) for wallet in self.wallets[:4]],
             (self.banks.freeze, 0.2),
+            *self.more_clients,
         ]
         async with asyncio.TaskGroup() as group:
             feeds = [watchers.follow_updates(world, b, cursors[b]) for b in world.banks[::3]]
             feeds.append(watchers.follow_outcomes(world, first["head"]))
+            follow = partial(watchers.follow_from_now, world)
+            feeds += [
+                follow("kestrel_subscribe", "transactionStatus", {"senders": first["watched"]}),
+                follow("eth_subscribe", "newHeads"),
+                follow("eth_subscribe", "logs", {"address": first["gateway"]}),
+            ]
             followers = [group.create_task(feed) for feed in feeds]
             for step, per_s in clients:
                 group.create_task(self.client(step, per_s * pace))

@@ -12,6 +12,15 @@ from blackbox.recorder import Json, StallError, now
 WALLETS = 64
 PRICE = 10**9
 BULKY_BYTES = 100_000
+# What to change in a good payment, for each reason that the door must give.
+FLAWS: dict[str, Json] = {
+    "underpriced": {"gasPrice": PRICE - 1},
+    "wrong_chain": {"chainId": 1},
+    "unprotected": {"chainId": None},
+    "intrinsic_gas": {"gas": 20_999},
+    "gas_cap": {"gas": 2**24 + 1},
+    "insufficient_funds": {"value": 2**126},
+}
 
 
 @dataclass
@@ -30,7 +39,7 @@ class Wallet:
         self.nonce = 0
         self.refs: list[bytes] = []
 
-    def sign(self, intent: Intent, nonce: int) -> tuple[str, str]:
+    def sign(self, intent: Intent, nonce: int, flaw: str = "") -> tuple[str, str]:
         world = self.world
         price = PRICE + world.random.randrange(10**6)
         tx: Json = {
@@ -46,10 +55,13 @@ class Wallet:
         tx |= world.random.choice(
             [legacy, {"maxFeePerGas": 2 * price, "maxPriorityFeePerGas": price}]
         )
+        if flaw:
+            tx = {key: value for key, value in tx.items() if "FeePerGas" not in key}
+            tx |= legacy | FLAWS[flaw]
         signed = self.account.sign_transaction(tx)
         hash_ = signed.hash.to_0x_hex()
         line = {"hash": hash_, "sender": self.address, "nonce": nonce, "price": price}
-        line |= {"to": intent.to, "value": intent.value, "legs": intent.legs}
+        line |= {"to": intent.to, "value": intent.value, "legs": intent.legs, "flaw": flaw}
         world.recorder.write("signed", **line)
         world.signed.append(line)
         return hash_, signed.raw_transaction.to_0x_hex()
@@ -61,6 +73,11 @@ class Wallet:
         if "result" in call:
             self.world.accepted.append(hash_)
         return "result" in call
+
+    async def send_invalid(self) -> None:
+        """The nonce is far ahead, so that it is never what is wrong."""
+        flaw = self.world.random.choice(list(FLAWS))
+        await self.send(self.sign(Intent(self.address, 1), self.nonce + 10**6, flaw))
 
     async def read_nonce(self) -> None:
         call = await self.world.recorder.settle("eth_getTransactionCount", self.address, "pending")

@@ -1,6 +1,7 @@
 """Readers of heads, statuses, receipts and feeds."""
 
 from blackbox.load.world import World
+from blackbox.recorder import Json
 
 
 async def read_heads(world: World) -> None:
@@ -13,6 +14,13 @@ async def read_heads(world: World) -> None:
         world.head = int(call["result"]["number"], 16)
 
 
+async def read_committed_nonce(world: World) -> None:
+    """Asks about a recent sender, whose newest transactions are not committed yet."""
+    recorder, tag = world.recorder, world.random.choice(["finalized", "latest", "safe"])
+    await recorder.call("eth_getTransactionCount", world.recent(world.signed, 50)["sender"], tag)
+    await recorder.call("harrowgate_getHead", {}, party="operator")
+
+
 async def read_outcome(world: World) -> None:
     hash_ = world.recent(world.accepted, world.random.choice([2, 100, 300, 100_000]))
     method = "kestrel_getTransactionStatus" if world.chance(0.8) else "eth_getTransactionReceipt"
@@ -22,7 +30,8 @@ async def read_outcome(world: World) -> None:
 
 
 async def read_cash(world: World) -> None:
-    await world.recorder.call("harrowgate_getBacking", {}, party="operator")
+    method = world.random.choice(["harrowgate_getBacking", "harrowgate_listBanks"])
+    await world.recorder.call(method, {}, party="operator")
     await world.recorder.call("harrowgate_getBalance", {}, party=world.random.choice(world.banks))
 
 
@@ -32,6 +41,11 @@ async def page_updates(world: World, cursors: dict[str, int]) -> None:
     call = await world.recorder.call("harrowgate_getUpdates", params, party=bank)
     if updates := call.get("result", {}).get("updates"):
         cursors[bank] = int(updates[-1]["seq"], 16)
+
+
+async def follow_from_now(world: World, method: str, *params: Json) -> None:
+    async for _ in world.recorder.follow(method, list(params)):
+        pass
 
 
 async def follow_updates(world: World, bank: str, after: int) -> None:
