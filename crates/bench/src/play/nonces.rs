@@ -1,6 +1,8 @@
 //! Each wallet's lowest unused nonce, as far as the wallet knows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+
+use alloy_primitives::map::HashMap;
 
 use crate::history::{TxId, WalletId};
 
@@ -14,23 +16,23 @@ struct Wallet {
 
 pub struct Nonces {
     wallets: Vec<Wallet>,
-    /// Nonces below `fresh` whose transaction was refused.
-    vacant: BTreeSet<(WalletId, u64)>,
+    /// Nonces below `fresh` whose transaction was refused. No set is empty.
+    vacant: HashMap<WalletId, BTreeSet<u64>>,
     /// The latest transaction with a nonce that was once vacant, until the nonce is finalized.
-    retaken: BTreeMap<(WalletId, u64), TxId>,
+    retaken: HashMap<(WalletId, u64), TxId>,
 }
 
 impl Nonces {
     pub fn new(opening: &[u64]) -> Self {
         let wallets = opening.iter().map(|&next| Wallet { fresh: next, finalized: next }).collect();
-        Self { wallets, vacant: BTreeSet::new(), retaken: BTreeMap::new() }
+        Self { wallets, vacant: HashMap::default(), retaken: HashMap::default() }
     }
 
     pub fn take(&mut self, wallet: WalletId, tx: TxId) -> u64 {
-        if let Some(&slot) = self.vacant.range((wallet, 0)..=(wallet, u64::MAX)).next() {
-            self.vacant.remove(&slot);
-            self.retaken.insert(slot, tx);
-            return slot.1;
+        if let Some(&nonce) = self.vacant.get(&wallet).and_then(BTreeSet::first) {
+            self.fill(wallet, nonce);
+            self.retaken.insert((wallet, nonce), tx);
+            return nonce;
         }
         let fresh = &mut self.wallets[wallet as usize].fresh;
         std::mem::replace(fresh, *fresh + 1)
@@ -43,15 +45,21 @@ impl Nonces {
 
     pub fn vacate(&mut self, wallet: WalletId, nonce: u64) {
         if nonce >= self.wallets[wallet as usize].finalized {
-            self.vacant.insert((wallet, nonce));
+            self.vacant.entry(wallet).or_default().insert(nonce);
         }
     }
 
     /// A transaction may be finalized after its wallet gave up on it, so the nonce may be vacant.
     pub fn finalize(&mut self, wallet: WalletId, nonce: u64) {
         self.wallets[wallet as usize].finalized = nonce + 1;
-        self.vacant.remove(&(wallet, nonce));
+        self.fill(wallet, nonce);
         self.retaken.remove(&(wallet, nonce));
+    }
+
+    fn fill(&mut self, wallet: WalletId, nonce: u64) {
+        if self.vacant.get_mut(&wallet).is_some_and(|gaps| gaps.remove(&nonce) && gaps.is_empty()) {
+            self.vacant.remove(&wallet);
+        }
     }
 }
 
