@@ -11,12 +11,13 @@ use rayon::prelude::*;
 
 use crate::carried::{Carried, Edit};
 use crate::overlay::Overlay;
+use crate::read_ahead::Reads;
 use crate::{AccountView, Block, Denials, Pending, Receipt, Refusal, Step, Tx, read_ahead};
 
 /// Transactions whose state one thread reads ahead.
 const READS_AT_ONCE: usize = 256;
 /// The most steps to read ahead, so that it is still cached when they execute.
-const STEPS_AHEAD: usize = 2048;
+pub(crate) const STEPS_AHEAD: usize = 2048;
 
 /// The draft took nothing more. Its block must end at [`Draft::end`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -89,22 +90,46 @@ impl Draft {
 
     /// The same as a [`Draft::push`] for each of `steps`, but faster.
     pub fn push_all(&mut self, steps: &[&Step], denials: &Denials) -> Result<(), Full> {
-        steps.chunks(STEPS_AHEAD).try_for_each(|steps| {
-            self.read_ahead(steps);
-            steps.iter().try_for_each(|step| self.push(step, denials))
-        })
+        self.push_first(steps.len(), steps, denials)
     }
 
-    fn read_ahead(&mut self, steps: &[&Step]) {
+    /// Pushes `count` of `steps`. Other threads meanwhile read what the following ones will need.
+    pub(crate) fn push_first(
+        &mut self,
+        count: usize,
+        steps: &[&Step],
+        denials: &Denials,
+    ) -> Result<(), Full> {
+        let parent = self.parent.clone();
+        let (pushed, following) = steps.split_at(count);
+        let mut chunks = pushed.chunks(STEPS_AHEAD).peekable();
+        while let Some(chunk) = chunks.next() {
+            let reads = read(&parent, &self.take_unread(chunk));
+            reads.into_iter().for_each(|reads| self.state.warm(reads));
+
+            let unread = self.take_unread(chunks.peek().unwrap_or(&following));
+            let mut reads = Vec::new();
+            let pushed = rayon::in_place_scope(|scope| {
+                if !unread.is_empty() {
+                    scope.spawn(|_| reads = read(&parent, &unread));
+                }
+                chunk.iter().try_for_each(|step| self.push(step, denials))
+            });
+            reads.into_iter().for_each(|reads| self.state.warm(reads));
+            pushed?;
+        }
+        Ok(())
+    }
+
+    /// The transactions whose state has not been read yet. From now on it counts as read.
+    fn take_unread<'a>(&mut self, steps: &[&'a Step]) -> Vec<&'a Tx> {
         let unread = steps.iter().filter_map(|step| match step {
             Step::Tx(tx) if tx.position >= self.read_to => Some(&**tx),
             _ => None,
         });
         let unread: Vec<_> = unread.collect();
-        self.read_to = self.read_to.max(Position(self.end().0 + steps.len() as u64));
-        let state = &self.parent.state;
-        let reads = unread.par_chunks(READS_AT_ONCE).map(|txs| read_ahead::read(state, txs));
-        reads.collect::<Vec<_>>().into_iter().for_each(|reads| self.state.warm(reads));
+        self.read_to = unread.last().map_or(self.read_to, |tx| tx.position.next());
+        unread
     }
 
     /// Executes the record at [`Draft::end`]. Legs are assumed held unless `denials` says otherwise.
@@ -237,4 +262,8 @@ impl Draft {
         let latest = (self.tally.now_ms / 1000).max(self.parent.header.timestamp);
         self.tally.timestamp.unwrap_or(latest)
     }
+}
+
+fn read(parent: &Block, txs: &[&Tx]) -> Vec<Reads> {
+    txs.par_chunks(READS_AT_ONCE).map(|txs| read_ahead::read(&parent.state, txs)).collect()
 }

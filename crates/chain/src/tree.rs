@@ -27,6 +27,7 @@ pub use event::{Diverged, Event, Invalid};
 pub use forks::{Fork, MAX_DEPTH};
 pub use window::{Decoded, Mode};
 
+use crate::draft::STEPS_AHEAD;
 use crate::{Block, Denials, Draft, Step, derive};
 use forks::Forks;
 use refusals::Refusals;
@@ -436,9 +437,9 @@ impl Chain {
     fn extend_draft(&mut self, to: Position, most_steps: usize) {
         let (from, refused) = (self.draft.end(), self.draft.refusals().len());
         let count = (to.0.saturating_sub(from.0) as usize).min(most_steps);
-        let steps: Vec<_> = self.window.steps_from(from).take(count).collect();
+        let steps: Vec<_> = self.window.steps_from(from).take(count + STEPS_AHEAD).collect();
         // A full draft stops where it is.
-        self.draft.push_all(&steps, &self.denials).ok();
+        self.draft.push_first(count.min(steps.len()), &steps, &self.denials).ok();
         self.refusals.raise(&self.draft.refusals()[refused..], &mut self.events);
     }
 
