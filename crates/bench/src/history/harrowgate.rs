@@ -29,10 +29,14 @@ pub struct Allocation {
 #[serde(rename_all = "snake_case")]
 pub enum AllocationState {
     Offered,
+    // A statement on a cluster that others have used also holds deposits, with their own names.
+    #[serde(alias = "open")]
     Live,
     Closing,
+    #[serde(alias = "cancelled")]
     Revoked,
     Expired,
+    #[serde(alias = "claimed")]
     Spent,
 }
 
