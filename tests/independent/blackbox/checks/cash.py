@@ -20,15 +20,24 @@ def cash_of(banks: Iterable[Json]) -> int:
 
 
 def wallets_reconcile(record: Record) -> Findings:
-    """P8: each balance and nonce on Kestrel is what the included transactions make it."""
+    """P8: each balance and nonce on Kestrel is what the included transactions make it.
+
+    That holds between transactions too: the witness contract saw nothing that was undone.
+    """
     opening = record.opening
     accounts: dict[str, list[int]] = defaultdict(lambda: [0, 0])
     accounts.update({address: list(pair) for address, pair in opening["accounts"].items()})
-    for _, tx in record.included:
+    blocks = {num(block["number"]): block for block in record.kestrel["blocks"]}
+    for number, tx in record.included:
         receipt, sender = record.kestrel["receipts"][tx["hash"]], accounts[tx["sender"]]
         if tx["nonce"] != sender[1]:
             yield f"{tx} ran at nonce {sender[1]}"
         sender[1] += 1
+        if tx["watches"]:
+            clock = number << 64 | num(blocks[number]["timestamp"])
+            truth = accounts[tx["watches"]][0] if num(tx["watches"]) else clock
+            if [num(data) for data in receipt["logs"]] != [truth]:
+                yield f"{tx} saw {receipt['logs']}, and should have seen {truth:#x}"
         payments = [(opening["operator"], num(receipt["gasUsed"]) * tx["price"])]
         if record.succeeded(tx) and tx["legs"]:
             payments.append((opening["gateway"], -net_deposits(tx["legs"])))

@@ -103,6 +103,8 @@ def lies_about_cash(record: Record) -> Iterator[Lie]:
     leg = next(leg for commit in books["commits"] for leg in commit["legs"])
     accepted = record.stories[leg["allocation"]][1]
     yield cash.wallets_reconcile, wallet, 0, wallet[0] + 1
+    witnessed = next(tx["hash"] for _, tx in record.included if tx["watches"])
+    yield cash.wallets_reconcile, record.kestrel["receipts"][witnessed], "logs", [OTHER]
     yield cash.backing_matches_the_coin, books, "backing", hex(num(books["backing"]) + 1)
     listed = record.answered("harrowgate_listBanks")[0]["result"]["banks"][0]
     yield cash.backing_matches_the_coin, listed, "free", "0x1"

@@ -64,7 +64,7 @@ async def kestrel_books(world: World, url: str, first: Json, head: int) -> Json:
     statuses = await recorder.bulk(url, "kestrel_getTransactionStatus", [[h] for h in hashes])
     receipts = await recorder.bulk(url, "eth_getTransactionReceipt", [[h] for h in hashes])
     for receipt in filter(None, receipts):
-        receipt["logs"] = len(receipt["logs"])
+        receipt["logs"] = [log["data"] for log in receipt["logs"]]
         del receipt["logsBloom"]
     searches = [
         [{"address": first["gateway"], "fromBlock": hex(n), "toBlock": hex(min(n + 9, head))}]

@@ -15,7 +15,17 @@ FORWARDER = bytes.fromhex(
     "6024575f5ffd"  # revert if it failed
     "5b60c401600156"  # 0x24: offset += 196, and again
 )
-DEPLOY_FORWARDER = bytes([0x60, len(FORWARDER)]) + bytes.fromhex("8060095f395ff3") + FORWARDER
+# Logs the balance of the address in its input or, for address 0, the block's number and time.
+WITNESS = bytes.fromhex(
+    "5f358015600b57"  # jump if the address is 0
+    "31601356"  # its balance
+    "5b50424360401b17"  # 0x0b: number << 64 | timestamp
+    "5b5f5260205fa000"  # 0x13: log it
+)
+
+
+def deployment(code: bytes) -> bytes:
+    return bytes([0x60, len(code)]) + bytes.fromhex("8060095f395ff3") + code
 
 
 def dev_wallet(index: int) -> LocalAccount:

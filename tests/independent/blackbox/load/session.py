@@ -44,8 +44,12 @@ class Session:
         self.opening["watched"] = self.addresses[:WATCHED_WALLETS]
         world.recorder.write("opening", holdMs=int(1000 * self.hold_s), **self.opening)
         await self.banks.open_steady()
-        receipt = await self.wallets[0].finalize(Intent(None, 0, ethereum.DEPLOY_FORWARDER))
-        world.forwarder = receipt["contractAddress"].lower()
+        world.forwarder = await self.deploy(ethereum.FORWARDER)
+        world.witness = await self.deploy(ethereum.WITNESS)
+
+    async def deploy(self, code: bytes) -> str:
+        receipt = await self.wallets[0].finalize(Intent(None, 0, ethereum.deployment(code)))
+        return str(receipt["contractAddress"].lower())
 
     async def first_withdrawals(self) -> int:
         """Settles two legs in one transaction, and returns their block's number."""

@@ -12,6 +12,7 @@ from blackbox.recorder import Json, StallError, now
 WALLETS = 64
 PRICE = 10**9
 BULKY_BYTES = 100_000
+NOBODY = "0x0"
 # What to change in a good payment, for each reason that the door must give.
 FLAWS: dict[str, Json] = {
     "underpriced": {"gasPrice": PRICE - 1},
@@ -29,6 +30,8 @@ class Intent:
     value: int
     data: bytes = b""
     legs: list[Json] = field(default_factory=list)
+    # The address that the witness contract is asked about.
+    watches: str = ""
 
 
 class Wallet:
@@ -62,6 +65,7 @@ class Wallet:
         hash_ = signed.hash.to_0x_hex()
         line = {"hash": hash_, "sender": self.address, "nonce": nonce, "price": price}
         line |= {"to": intent.to, "value": intent.value, "legs": intent.legs, "flaw": flaw}
+        line["watches"] = intent.watches
         world.recorder.write("signed", **line)
         world.signed.append(line)
         return hash_, signed.raw_transaction.to_0x_hex()
@@ -156,6 +160,14 @@ class Wallet:
         data = ethereum.claim_data(deposit["id"], amount)
         return Intent(self.world.recorder.cluster["gateway"], 0, data, [leg])
 
+    def witness(self) -> Intent:
+        """Reads what others' transactions in flight change, so that a faulty rewind shows."""
+        world, cluster = self.world, self.world.recorder.cluster
+        peer = world.recent(world.signed, 10)["sender"]
+        choices = [peer, peer, cluster["gateway"], cluster["operator"], NOBODY]
+        address = world.random.choice([a for a in choices if a != self.address])
+        return Intent(world.witness, 0, int(address, 16).to_bytes(32, "big"), watches=address)
+
     def next_intent(self, peers: list[str]) -> Intent:
         world = self.world
         deposits = [d for d in world.deposits[-40:] if d["wallet"].lower() == self.address]
@@ -165,6 +177,8 @@ class Wallet:
             return self.withdraw(self.pick_allocation())
         if world.chance(0.12):
             return self.forward()
+        if world.chance(0.25):
+            return self.witness()
         data = world.random.randbytes(BULKY_BYTES if world.chance(world.bulky_share) else 0)
         return Intent(world.random.choice(peers), world.random.randint(1, UNIT), data)
 

@@ -18,6 +18,7 @@ class World:
     # Payments that carry much data, so that the Raft log is compacted within a run.
     bulky_share: float = 0
     forwarder: str = ""
+    witness: str = ""
     # Large, accepted and never edited.
     steady: list[Json] = field(default_factory=list)
     # The newest allocations, as last seen.
