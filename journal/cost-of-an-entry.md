@@ -34,6 +34,9 @@ They were measured together, with the inline rows below, in consecutive runs at 
 The CPU is a fifth less, not the half that I expected. The tails are from one pair of runs, and other work moves them by more
 than this. What is left, by thread: Raft 38%, clients 32%, applying 14%, syncing 13%.
 
+On a quiet machine, the reference workload with 3 confirmers then gave a p99 of 16 ms for accepts and 21 ms for edits, and 10 and 13 ms with the
+data in memory. The log's CPU fell from 50 to 30 s and the ledger's from 73 to 54 s, with other changes in between.
+
 **Argued only**, since the machine was too busy to show a difference:
 
 - Replicas write the same bytes, so they flushed, compacted, checkpointed and began new log files at the same entry. A quorum
@@ -54,7 +57,8 @@ After: 100,000 a second to 20 million, with 780 to 850 MB from 8 million on. Tha
 
 A ledger replica had 350 to 400 MB at 3,000 edits/s with 40,000 allocations, and 620 to 790 MB at 12,000 with 200,000. Beyond the open
 allocations and holds, that is 256 MiB of cache, 32 MiB of Raft log, and a write buffer of up to 40 MiB for each of about six busy tables,
-with the one before it until the next flush. Those are bounds, read from the code; no long run was made here.
+with the one before it until the next flush. Those bounds are read from the code. In 210 s at 12,000 edits/s, three replicas stayed between 580 and
+800 MB from the first minute on.
 
 ## Lost replies
 

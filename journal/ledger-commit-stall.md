@@ -37,7 +37,9 @@ at most. The guess is that the bench's reading of updates fell behind, since som
 
 A wait cannot pass the hold's length in ledger time: a waiting edit bars every renewal, each command first ends lapsed holds, and an idle
 leader sends one within 80 ms. The property test asserts that after each step. The bench times a wait by when it *read* the update, so
-one of 65 s, seen on an overloaded machine, must include its own lag or the ledger's wait for a quorum.
+one of 65 s, seen on an overloaded machine, must include its own lag or the ledger's wait for a quorum. At 25,000 edits/s, 1,264
+waits took 6.0 s at most by the updates' own times, where the bench saw 6.4 s and finality took 6.1 s. One busier run showed 13 s against a finality
+of 6.8 s, but its updates' times were not read, so the lag is still inferred and not observed.
 
 **The machine alone**, with `examples/commit.rs`: 8,000 legs over 200,000 allocations, with 64,000 more held. Dev profile at `opt-level=3`, two pairs side
 by side at a load average near 25. A third of the time was cache misses, in finding each leg's hold three times and its allocation once. A
