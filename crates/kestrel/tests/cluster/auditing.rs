@@ -13,8 +13,8 @@ use crate::harness::{Devnet, coins, outcome, pay};
 type Lie = fn(&mut Value);
 
 /// A payment, a withdrawal, a refused withdrawal and a deposit, each in its own block.
-async fn chain_with_history() -> Devnet {
-    let net = Devnet::start(&[]).await;
+pub async fn chain_with_history(flags: &[&str]) -> Devnet {
+    let net = Devnet::start(flags).await;
     let (client, key) = (&net.client, DEV_KEYS[0]);
     pay(client, key, Address::repeat_byte(9)).await;
     let allocation = client.live_allocation(0, 1, coins(5)).await.unwrap();
@@ -84,7 +84,7 @@ const LIES: &[(&str, &str, Lie)] = &[
 
 #[tokio::test]
 async fn an_audit_passes_and_catches_each_falsified_record() {
-    let mut net = chain_with_history().await;
+    let mut net = chain_with_history(&[]).await;
     let report: Value =
         serde_json::from_str(&net.run(&["audit", "--json"]).await.succeeded()).unwrap();
     let counts = ["included", "refused", "legs"].map(|key| report[key].as_u64().unwrap());

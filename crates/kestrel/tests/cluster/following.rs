@@ -9,7 +9,9 @@ use serde_json::json;
 use crate::harness::{Devnet, coins, eventually, pay};
 
 /// One of each, so nothing is finalized unless all three have recovered.
-const FOLLOWERS: [&str; 3] = ["builder-1", "verifier-1", "rpc-1"];
+pub const FOLLOWERS: [&str; 3] = ["builder-1", "verifier-1", "rpc-1"];
+pub const ONE_OF_EACH: &[&str] =
+    &["--builders", "1", "--confirmers", "1", "--verifiers", "1", "--rpcs", "1"];
 const PAYEE: Address = Address::repeat_byte(0xaa);
 
 /// The finished checkpoints of a node, oldest first.
@@ -22,12 +24,12 @@ fn checkpoints(net: &Devnet, name: &str) -> Vec<PathBuf> {
 }
 
 /// How many times a node has said `words`.
-fn said(net: &Devnet, name: &str, words: &str) -> usize {
+pub fn said(net: &Devnet, name: &str, words: &str) -> usize {
     fs::read_to_string(net.node(name).log_file()).unwrap().matches(words).count()
 }
 
 /// Pays until every follower has two checkpoints.
-async fn pay_until_saved(net: &Devnet, paid: &mut u128) {
+pub async fn pay_until_saved(net: &Devnet, paid: &mut u128) {
     eventually("checkpoints", async || {
         pay(&net.client, DEV_KEYS[0], PAYEE).await;
         *paid += 1;
@@ -54,8 +56,7 @@ async fn restart_all(net: &mut Devnet, paid: u128, damage: impl Fn(&Devnet, &str
 
 #[tokio::test]
 async fn followers_recover_from_any_disk() {
-    let single = ["--builders", "--confirmers", "--verifiers", "--rpcs"].map(|flag| [flag, "1"]);
-    let (mut net, mut paid) = (Devnet::start(single.as_flattened()).await, 0);
+    let (mut net, mut paid) = (Devnet::start(ONE_OF_EACH).await, 0);
     pay_until_saved(&net, &mut paid).await;
 
     restart_all(&mut net, paid, |_, _| {}).await;

@@ -132,7 +132,13 @@ pub struct Devnet {
 impl Devnet {
     /// Starts a small cluster. `flags` add to its flags, or replace them.
     pub async fn start(flags: &[&str]) -> Self {
+        Self::start_on(async |_| (), flags).await
+    }
+
+    /// The same, once `prepare` has put what it likes in the home folder.
+    pub async fn start_on(prepare: impl AsyncFnOnce(&Path), flags: &[&str]) -> Self {
         let (_room, home) = (room().await, TempDir::new().unwrap());
+        prepare(home.path()).await;
         let usual = SMALL.iter().filter(|(flag, _)| !flags.contains(flag));
         let flags: Vec<_> =
             usual.flat_map(|&(flag, value)| [flag, value]).chain(flags.iter().copied()).collect();

@@ -11,4 +11,5 @@ mod mistakes;
 mod operating;
 mod reading;
 mod recovering;
+mod upgrading;
 mod withdrawing;

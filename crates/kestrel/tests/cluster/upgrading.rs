@@ -1,0 +1,144 @@
+//! The folder that an earlier release left behind opens whole, and its chain goes on.
+//!
+//! Never write a release's fixture again to make this pass. Raise the format's version, and migrate.
+
+use std::{fs, path::Path};
+
+use alloy_primitives::{Address, U256};
+use kestrel::{
+    client::{Client, JsonRpc},
+    wallet::DEV_KEYS,
+};
+use kestrel_net::files;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tokio::process::Command;
+
+use crate::{
+    auditing::chain_with_history,
+    following::{FOLLOWERS, ONE_OF_EACH, pay_until_saved, said},
+    harness::{Devnet, coins, outcome, pay},
+};
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+
+/// What the earlier release said to one call. The operator asks those for Harrowgate.
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    method: String,
+    params: Value,
+    result: Value,
+}
+
+/// Every Harrowgate replica, or every rpc node, must give the same result.
+async fn ask(client: &Client, method: &str, params: &Value) -> Value {
+    let cluster = &client.cluster;
+    let is_ledgers = method.starts_with("harrowgate_");
+    let token = is_ledgers.then_some(cluster.operator_token.as_str());
+    let (json_rpc, mut results) = (JsonRpc::new(None).unwrap(), Vec::<Value>::new());
+    for url in if is_ledgers { &cluster.ledger } else { &cluster.rpc } {
+        let result = json_rpc.call(std::slice::from_ref(url), token, method, params.clone());
+        results.push(result.await.unwrap());
+    }
+    results.dedup();
+    assert_eq!(results.len(), 1, "{method}: {results:#?}");
+    results.remove(0)
+}
+
+async fn assert_answers_as_before(net: &Devnet) {
+    let answers: Vec<Answer> = files::read_json(&net.home().join("answers.json")).unwrap();
+    assert!(answers.len() > 20);
+    for Answer { method, params, result } in answers {
+        assert_eq!(ask(&net.client, &method, &params).await, result, "{method} {params}");
+    }
+}
+
+async fn tar(home: &Path, args: &[&str]) {
+    let status = Command::new("tar").current_dir(home).args(args).status().await.unwrap();
+    assert!(status.success());
+}
+
+#[tokio::test]
+async fn the_folders_and_backups_of_release_0_1_open_whole() {
+    let archive = format!("{FIXTURES}/0.1.0.tar.gz");
+    let unpack = async |home: &Path| tar(home, &["-xzf", &archive]).await;
+    let mut net = Devnet::start_on(unpack, ONE_OF_EACH).await;
+    assert_answers_as_before(&net).await;
+    for name in FOLLOWERS {
+        assert_eq!(said(&net, name, "resuming from a checkpoint"), 1, "{name}");
+        assert_eq!(said(&net, name, "discarding") + said(&net, name, "missing blocks"), 0);
+    }
+    let open = json!([{ "bank": "bank-01", "state": "live" }]);
+    let open = ask(&net.client, "harrowgate_listAllocations", &open).await;
+    let allocation = serde_json::from_value(open["allocations"][0]["id"].clone()).unwrap();
+    let (hash, _) =
+        net.client.withdraw(DEV_KEYS[0], allocation, "bank-02", coins(1)).await.unwrap();
+    assert_eq!(outcome(&net.client, hash).await.status, "finalized");
+    net.run(&["audit"]).await.succeeded();
+
+    net.stop().await;
+    net.client.cluster.nodes.iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
+    for name in ["log-1", "ledger-1"] {
+        let config = net.node(name).config.to_str().unwrap();
+        net.run(&["restore", "backup", "--config", config]).await.succeeded();
+    }
+    net.resume(&[]).await;
+    assert_answers_as_before(&net).await;
+    pay(&net.client, DEV_KEYS[0], Address::repeat_byte(9)).await;
+}
+
+#[tokio::test]
+#[ignore = "writes this release's fixture; run it once, at the release"]
+async fn write_the_fixture() {
+    let mut net = chain_with_history(ONE_OF_EACH).await;
+    pay_until_saved(&net, &mut 0).await;
+    let mut answers = Vec::new();
+    for (method, params) in questions(&net.client).await {
+        let result = ask(&net.client, method, &params).await;
+        answers.push(Answer { method: method.into(), params, result });
+    }
+    fs::write(net.home().join("answers.json"), json!(answers).to_string()).unwrap();
+    net.run(&["backup", "backup"]).await.succeeded();
+    net.stop().await;
+
+    // These two come back empty, and so apply every entry of the others' Raft logs.
+    for name in ["log-3", "ledger-3"] {
+        fs::remove_dir_all(&net.node(name).data_dir).unwrap();
+    }
+    let archive = format!("{FIXTURES}/{}.tar.gz", env!("CARGO_PKG_VERSION"));
+    let options =
+        ["--sparse", "--exclude=*.log", "--exclude=cluster.json", "--owner=0", "--group=0"];
+    let contents = ["-czf", &archive, ".kestrel", "backup", "answers.json"];
+    tar(net.home(), &[&options[..], &contents].concat()).await;
+}
+
+/// Calls that between them read every table.
+async fn questions(client: &Client) -> Vec<(&'static str, Value)> {
+    let mut questions = vec![
+        ("harrowgate_listBanks", json!([])),
+        ("harrowgate_getUpdates", json!([])),
+        ("eth_getProof", json!([client.cluster.gateway, ["0x0"], "latest"])),
+    ];
+    for bank in &client.cluster.banks {
+        questions.push(("harrowgate_getUpdates", json!([{ "bank": bank.name }])));
+        questions.push(("harrowgate_listAllocations", json!([{ "bank": bank.name }])));
+    }
+    let head: U256 = client.rpc("eth_blockNumber", json!([])).await.unwrap();
+    for number in (1..=head.to()).map(|number: u64| format!("{number:#x}")) {
+        let commit = json!([{ "number": number }]);
+        let committed = ask(client, "harrowgate_getCommit", &commit).await;
+        for leg in committed["legs"].as_array().unwrap() {
+            let is_claim = leg["kind"] == "deposit";
+            let method =
+                if is_claim { "harrowgate_getDeposit" } else { "harrowgate_getWithdrawal" };
+            questions.push((method, json!([{ "id": leg["id"] }])));
+        }
+        for denial in committed["submission"]["manifest"]["denials"].as_array().unwrap() {
+            questions.push(("kestrel_getTransactionStatus", json!([denial["tx"]])));
+        }
+        questions.push(("harrowgate_getCommit", commit));
+        questions.push(("eth_getBlockByHash", json!([committed["hash"], true])));
+        questions.push(("eth_getBlockReceipts", json!([number])));
+    }
+    questions
+}
