@@ -11,6 +11,7 @@
 
 mod event;
 mod forks;
+mod notes;
 mod refusals;
 mod window;
 
@@ -18,7 +19,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use alloy_primitives::B256;
-use alloy_primitives::map::{B256Set, HashMap};
+use alloy_primitives::map::HashMap;
 use kestrel_protocol::ledger::{CommitBatch, Heartbeat};
 use kestrel_protocol::log::{Cover, Note};
 use kestrel_protocol::{BlockHash, Denial, Params, Position, Proof, Proposal, TxHash, TxLegs};
@@ -38,8 +39,6 @@ use window::Window;
 const STEPS_PER_ADVANCE: usize = 2048;
 /// The most commits that wait for their range of the log.
 const MAX_WAITING_COMMITS: usize = 4096;
-/// How many invalid blocks are remembered.
-const MAX_INVALID: usize = 64;
 
 pub struct Chain {
     params: Arc<Params>,
@@ -307,100 +306,6 @@ impl Chain {
         self.notes.retain(|(position, _)| *position >= end);
         self.denied_at.retain(|_, position| *position >= end);
         self.denials.retain(|denial| self.denied_at.contains_key(&(denial.tx, denial.legs)));
-    }
-
-    fn take_note(&mut self, position: Position, note: Note) {
-        match note {
-            Note::Denial(denial) => {
-                self.take_denial(position, denial);
-            }
-            Note::Proposal { proposal, builder, cover } => {
-                self.take_proposal(position, &proposal, &builder, cover);
-            }
-            Note::Order { block, prover } => self.events.push(Event::Ordered { block, prover }),
-            Note::Proof { block, proof } => {
-                self.prove(block, proof);
-            }
-        }
-    }
-
-    fn take_denial(&mut self, position: Position, denial: Denial) -> bool {
-        let key = (denial.tx, denial.legs);
-        if let Some(at) = self.denied_at.get_mut(&key) {
-            *at = position.max(*at);
-            return false;
-        }
-        if !denial.is_signed_by(self.params.chain_id, &self.params.ledger_key) {
-            return false;
-        }
-        self.denied_at.insert(key, position);
-        self.denials.insert(denial);
-        if self.forks.remove_holders_of(key.0, key.1) {
-            self.choose_branch();
-        }
-        // Denials nearly always concern the newest legs.
-        let denied = self.draft.legs().iter().rfind(|legs| legs.tx == key.0);
-        if let Some(legs) = denied.filter(|legs| legs.digest() == key.1) {
-            self.rewind_draft(legs.position);
-        }
-        true
-    }
-
-    fn take_proposal(&mut self, at: Position, proposal: &Proposal, builder: &str, cover: Cover) {
-        let hash = proposal.header.hash();
-        if self.forks.get(hash).is_none() {
-            let Some(block) = self.check_proposal(at, proposal) else { return };
-            self.forks.insert(block, builder, cover);
-        }
-        self.forks.get_mut(hash).expect("it was just found or added").logged(at, builder, cover);
-        self.choose_branch();
-    }
-
-    /// Derives a proposed block, unless it is stale, doomed, invalid or past the tree's bounds.
-    fn check_proposal(&mut self, at: Position, proposal: &Proposal) -> Option<Arc<Block>> {
-        let Proposal { header, manifest } = proposal;
-        let parent = self.block(header.parent_hash)?.clone();
-        let is_well_formed = header.extra_data[..] == manifest.hash()[..]
-            && (parent.manifest.end..=at).contains(&manifest.end);
-        let is_known_invalid = self.invalid.iter().any(|(hash, _)| *hash == header.hash());
-        if !is_well_formed || is_known_invalid || !self.forks.has_room_under(&parent, &self.head) {
-            return None;
-        }
-        let derived = match self.window.first_forged(parent.manifest.end..manifest.end) {
-            Some(position) => Err(Invalid::ForgedTransaction(position)),
-            None => self.seal_as(proposal).map_or_else(|| self.derive(parent, proposal), Ok),
-        };
-        match derived {
-            Ok(block) if self.is_doomed(&block) => None,
-            Ok(block) => Some(block),
-            Err(cause) => {
-                self.invalid.truncate(MAX_INVALID - 1);
-                self.invalid.push_front((header.hash(), cause));
-                None
-            }
-        }
-    }
-
-    fn is_doomed(&self, block: &Block) -> bool {
-        let denied: B256Set = self.denied_at.keys().map(|(tx, _)| *tx).collect();
-        let mut suspects = block.legs.iter().filter(|legs| denied.contains(&legs.tx));
-        suspects.any(|legs| self.denied_at.contains_key(&(legs.tx, legs.digest())))
-    }
-
-    /// The usual, cheap way to derive a proposal: the draft has already executed its range.
-    fn seal_as(&mut self, proposal: &Proposal) -> Option<Arc<Block>> {
-        let end = proposal.manifest.end;
-        if self.mode != Mode::Speculate || proposal.header.parent_hash != self.tip().header.hash() {
-            return None;
-        }
-        self.extend_draft(end, usize::MAX);
-        let ends_full = self.draft.is_full() && self.draft.end() == end;
-        let may_end =
-            ends_full || (self.draft.end() >= end && self.cut_ends().any(|cut| cut == end));
-        if !may_end || !self.draft.has_work_before(end) {
-            return None;
-        }
-        Some(self.seal_draft(end)).filter(|block| block.header.hash() == proposal.header.hash())
     }
 
     fn derive(&self, parent: Arc<Block>, proposal: &Proposal) -> Result<Arc<Block>, Invalid> {
