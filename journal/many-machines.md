@@ -40,3 +40,10 @@ was an allocation that had expired in between, and each statement was a prefix o
 
 Relays held the leaders' traffic level from 100 processes to 1,000. The only fix was to the bench, whose three
 listeners all sat on the first host.
+
+## The schedule outran a wiped replica again
+
+Seed 2 was run again with 4 confirmers, on the guess that overload was the whole cause. It **failed** in the same minute, and for good.
+Two wiped ledger replicas had been copying for 28 s, and had started again from nothing at an election in between, when the schedule wiped
+a third and rolled back a fourth. With one sound disk of five the group rightly elects nobody. Two things are left undone:
+the schedule should wait for `/ready` and not for 10 s, and a copy of the tables should survive a change of term.
