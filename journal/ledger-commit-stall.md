@@ -13,7 +13,7 @@ is one Raft entry, and edits queue behind it. A stall of 20 ms is 1% of the time
 - Spreading one commit's legs over several entries would remove the stall. It was rejected: a bank's edit could then
   see half a block.
 
-**Measured** with `cargo run --release -p kestrel-ledger --example load -- 200000 12000 8000 24`: three replicas and the
+**Measured** with `cargo run --release -p kestrel-ledger --example ledger_load -- 200000 12000 8000 24`: three replicas and the
 client in one process, 200,000 allocations, 12,000 edits/s. The runs used the dev profile at `opt-level=3`, alternately,
 on a 32-core machine whose load average was 45 to 67 from other work. **The waits are mostly that noise.**
 

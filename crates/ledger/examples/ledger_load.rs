@@ -1,6 +1,6 @@
 //! Times banks' edits on a real group of three while a builder holds and commits legs, with no EVM.
 //!
-//! `cargo run --release -p kestrel-ledger --example load -- ALLOCATIONS EDITS_PER_S LEGS_PER_BLOCK SECONDS`
+//! `cargo run --release -p kestrel-ledger --example ledger_load -- ALLOCATIONS EDITS_PER_S LEGS_PER_BLOCK SECONDS`
 
 #![allow(dead_code)]
 
