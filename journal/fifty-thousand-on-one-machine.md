@@ -66,3 +66,10 @@ An overloaded run had refused 535 good legs as `allocation_insufficient`. The le
 back a leg's unit when one copy was turned away as `busy` while another was in doubt, that copy landed, and a later leg claimed the
 same unit. [The generator's entry](load-generator.md) had guessed this. To test the guess, run 1 was made with that fix taken out, and
 had 48 such refusals. With the fix, run 2 and a smaller run had none, among 413,000 and 284,000 sends in doubt.
+
+## The next design to try (argued, not built)
+
+Read each withdrawal's leg from its calldata on arrival, and ask Harrowgate only whether it would be **denied**, holding
+nothing. A denial names a transaction and a digest of its legs, so a wrong prediction is never used. Nothing need wait for the
+answer: a saturated draft is already a round trip behind the log, so denials would reach it before their transactions, and
+rewinds would vanish just when they hurt. It would not be enough alone. At 645 µs a transaction, 50,000 a second needs all 32 cores.
