@@ -24,3 +24,10 @@ for blocks further up a branch, and submits them when their height comes.
 - "With exactly enough provers nobody waits past the floor." One transaction waited 10.2 s against a floor of
   6.5 s, because it was parked behind its sender's missing nonce. The wait is now counted from when all its
   earlier nonces were in the log, and the slack was tightened from 500 to 350 ms.
+
+## One seed in 10,000
+
+Seed 6889 stalled for good. Both of its two provers had made garbage for the same block while they were faulty, and each
+kept that "proof" for builders that ask late, so they went on giving it after they were healed. A builder that gets a bad
+proof now tells the prover to forget the block. The fix did nothing at first, because the simulated prover, unlike the
+real one, only looked at a cancellation while it had a job. The seed is kept as a test.

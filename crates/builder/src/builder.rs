@@ -13,6 +13,7 @@ use std::sync::Arc;
 use kestrel_chain::{Block, Chain, Decoded, Diverged, Event, Mode};
 use kestrel_protocol::ledger::{CommitBatch, Rejection, Verdict};
 use kestrel_protocol::log::Note;
+use kestrel_protocol::proving::Cancel;
 use kestrel_protocol::{Params, Position};
 
 pub use io::{Conduct, Peers, Place, Reply, Request, Settings, WaitingFor};
@@ -104,6 +105,8 @@ impl Builder {
                     let is_good = self.chain.prove(block, proof);
                     if !is_good && self.chain.fork(block).is_some() {
                         self.provers.distrust(now_ms, &prover);
+                        // Otherwise it would give the same bad proof each time that it is asked.
+                        self.requests.push(Request::Cancel { prover, call: Cancel { block } });
                     }
                 }
             }

@@ -64,8 +64,9 @@ impl Prover {
         (if job == block { Proving::Started } else { Proving::Busy }, is_new)
     }
 
-    /// Says whether the caller must now stop the work.
+    /// Forgets the block, and any proof of it. Says whether the caller must now stop the work.
     pub fn cancel(&mut self, block: BlockHash) -> bool {
+        self.done.retain(|(hash, _)| *hash != block);
         self.job.take_if(|job| *job == block).is_some()
     }
 

@@ -21,7 +21,7 @@ pub enum Proving {
     Done(Proof),
 }
 
-/// Frees a prover that is working on this block.
+/// Makes a prover stop working on this block, and forget any proof of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cancel {
     pub block: BlockHash,

@@ -41,7 +41,10 @@ fn seeds_keep_every_promise_and_finish_once_faults_stop() {
     // Execution has rayon's global pool to itself.
     let pool = rayon::ThreadPoolBuilder::new().build().unwrap();
     let runs: Vec<_> = pool.install(|| {
-        let run_alone = |seed| std::thread::spawn(move || run(seed).promises.tally).join();
+        let run_alone = |seed| {
+            let thread = std::thread::Builder::new().name(format!("seed {seed}"));
+            thread.spawn(move || run(seed).promises.tally).unwrap().join()
+        };
         seeds.into_par_iter().map(|seed| run_alone(seed).map_err(|_| seed)).collect()
     });
     let failed: Vec<_> = runs.iter().filter_map(|run| run.as_ref().err()).collect();
@@ -50,6 +53,12 @@ fn seeds_keep_every_promise_and_finish_once_faults_stop() {
     let total: promises::Tally = runs.into_iter().flatten().sum();
     println!("{total:?}");
     assert!(total.legs > 0 && total.refused > 0 && total.discarded > 0 && total.rejected > 0);
+}
+
+/// Every prover had once made a bad proof of the first block, and kept giving it.
+#[test]
+fn seed_6889_finishes() {
+    assert_eq!(run(6889).promises.open(), 0);
 }
 
 #[test]

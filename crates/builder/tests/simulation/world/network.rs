@@ -180,7 +180,9 @@ impl World {
             }
             Request::Cancel { prover, call } => {
                 let Process::Prover(machine, job) = self.reach(&prover)? else { return None };
-                job.take_if(|_| machine.cancel(call.block));
+                if machine.cancel(call.block) {
+                    *job = None;
+                }
                 Reply::Cancelled
             }
         })
