@@ -7,9 +7,11 @@ built all three policies and ran them. [Performance](../docs/performance.md#leg-
 **Rebuild** fails much sooner than the reference load. At 30 edits a second, a hundredth of it, just ten overtaken legs cost 43
 discarded blocks and doubled the median wait to 31 s. Each loss restarts the whole pipeline, and the block that replaces it takes
 in the backlog, so it has more legs and is more likely to be hit. At 300 the chain committed nothing for 76 s.
+At 3,000 it discarded 207 blocks and committed none until the edits stopped: the livelock, as the model said.
 
-**Budget** keeps the chain at the floor by giving up its purpose. Eight legs in flight for 17 s each is about half a leg a second,
+**Budget** keeps the chain moving by giving up its purpose. Eight legs in flight for 17 s each is about half a leg a second,
 and wallets ask for 120. It settled 64 of 14,000. A larger budget moves it towards `rebuild` (argued; only 8 was run).
+It is not even safe: at 3,000 edits a second, some of its few legs were hit, and it stalled twice for a proof time.
 
 **Hold** settled the same legs at every edit rate and discarded no block. Banks pay, but seldom: at 300 edits a second, 73 of about
 36,000 edits waited, for 9 s on average and never much more than the floor.
