@@ -1,6 +1,7 @@
 //! The builder: a pipeline from the log to Harrowgate, in which every builder may take any step.
 
 mod commit;
+mod conduct;
 mod holds;
 mod io;
 mod outbox;
@@ -14,9 +15,10 @@ use kestrel_chain::{Block, Chain, Decoded, Diverged, Event, Mode};
 use kestrel_protocol::ledger::{CommitBatch, Rejection, Verdict};
 use kestrel_protocol::log::Note;
 use kestrel_protocol::proving::Cancel;
-use kestrel_protocol::{Params, Position};
+use kestrel_protocol::{BlockHash, Params, Position};
 
-pub use io::{Conduct, Peers, Place, Reply, Request, Settings, WaitingFor};
+pub use conduct::Conduct;
+pub use io::{Peers, Place, Reply, Request, Settings, WaitingFor};
 
 use commit::Committer;
 use holds::Holds;
@@ -32,6 +34,8 @@ pub struct Builder {
     log_target: Position,
     turn: Turn,
     holds: Holds,
+    /// The parent of a draft that cannot be sealed until Harrowgate's next answer.
+    awaits_holds_on: Option<BlockHash>,
     provers: Provers,
     committer: Committer,
     outbox: Outbox,
@@ -46,6 +50,7 @@ impl Builder {
             log_target: head.manifest.end,
             turn: Turn::new(&settings.name),
             holds: Holds::new(&params),
+            awaits_holds_on: None,
             provers: Provers::new(&params),
             committer: Committer::new(params.chain_id),
             outbox: Outbox::default(),
@@ -67,7 +72,7 @@ impl Builder {
         let events = self.chain.advance()?;
         events.iter().for_each(|event| self.observe(now_ms, event));
         if !self.chain.is_behind_ledger() {
-            self.turn.update(now_ms, &self.chain, self.conduct);
+            self.turn.update(now_ms, &self.chain, self.conduct.is_in_the_ring());
             self.hold_legs(now_ms);
             self.seal_block(now_ms);
             self.order_proofs(now_ms);
@@ -93,6 +98,7 @@ impl Builder {
     pub fn on_reply(&mut self, now_ms: u64, reply: Reply) {
         match reply {
             Reply::Held(answers) => {
+                self.awaits_holds_on = None;
                 for denial in self.holds.on_answers(now_ms, answers) {
                     if self.chain.deny(denial.clone()) {
                         self.outbox.push(Note::Denial(denial));
@@ -134,7 +140,7 @@ impl Builder {
 
     pub fn set_conduct(&mut self, conduct: Conduct) {
         self.conduct = conduct;
-        self.chain.prefer_own_blocks(conduct == Conduct::Compete);
+        self.chain.prefer_own_blocks(!conduct.is_in_the_ring());
     }
 
     pub fn chain(&self) -> &Chain {
@@ -148,12 +154,12 @@ impl Builder {
 
     /// What the oldest unfinished work waits for.
     pub fn waiting_for(&self) -> WaitingFor {
-        let Some(first) = self.chain.branch().first() else { return self.waiting_for.clone() };
-        let hash = first.header.hash();
-        match self.chain.fork(hash).and_then(|fork| fork.proof) {
+        let Some(first) = self.chain.branch_forks().next() else { return self.waiting_for.clone() };
+        let hash = first.hash();
+        match first.proof {
             Some(_) => self.committer.waiting_for(hash),
             None if self.provers.is_proving(hash) => WaitingFor::Proof,
-            None if self.holds.is_asking() && !first.legs.is_empty() => WaitingFor::Holds,
+            None if self.holds.is_asking() && !first.block.legs.is_empty() => WaitingFor::Holds,
             None => WaitingFor::FreeProver,
         }
     }
@@ -166,7 +172,7 @@ impl Builder {
             Event::Superseded(block) => {
                 // A rival may still be working on a block that is valid but not preferred here.
                 // That goes for one sealed here too, unless every builder prefers the same branch.
-                let (hash, agrees) = (block.header.hash(), self.conduct == Conduct::Cooperate);
+                let (hash, agrees) = (block.header.hash(), self.conduct.is_in_the_ring());
                 if self.chain.fork(hash).is_none_or(|fork| fork.is_own && agrees) {
                     self.provers.abandon(hash);
                 }
@@ -181,14 +187,12 @@ impl Builder {
 
     /// Asks for holds on new legs, and keeps the holds of blocks in flight alive.
     fn hold_legs(&mut self, now_ms: u64) {
-        for block in self.chain.branch() {
-            let hash = block.header.hash();
-            let fork = self.chain.fork(hash).expect("the branch is part of the tree");
-            let is_started = fork.proof.is_some() || self.provers.is_proving(hash);
+        for fork in self.chain.branch_forks() {
+            let is_started = self.provers.has_started(fork);
             if !self.holds.is_covered(now_ms, fork, is_started)
-                && self.turn.is_due(Task::Cover(hash))
+                && self.turn.is_due(Task::Cover(fork.hash()))
             {
-                self.holds.cover(now_ms, block, is_started);
+                self.holds.cover(now_ms, &fork.block, is_started);
             }
         }
         let fresh = self.chain.fresh_legs();
@@ -199,16 +203,9 @@ impl Builder {
 
     /// Finds a prover for each block that has none, oldest first, and watches those at work.
     fn order_proofs(&mut self, now_ms: u64) {
-        let copies = match self.conduct {
-            Conduct::Cooperate => self.settings.provers_per_block,
-            Conduct::Compete => 1,
-        };
-        for block in self.chain.branch() {
-            let hash = block.header.hash();
-            let fork = self.chain.fork(hash).expect("the branch is part of the tree");
-            if fork.proof.is_some() {
-                continue;
-            }
+        let copies = self.conduct.copies(self.settings.provers_per_block);
+        for fork in self.chain.branch_forks().filter(|fork| fork.proof.is_none()) {
+            let (hash, block) = (fork.hash(), &fork.block);
             if self.provers.is_proving(hash) {
                 self.provers.watch(now_ms, &block.header, self.turn.rank(), &mut self.requests);
             } else if !self.holds.is_covered(now_ms, fork, false) {
@@ -223,20 +220,18 @@ impl Builder {
     /// Gathers confirmations for proved blocks, and submits the first when it has them all.
     fn commit_blocks(&mut self, now_ms: u64) {
         self.committer.refresh(now_ms, &self.chain, &mut self.requests);
-        for (depth, block) in self.chain.branch().iter().enumerate() {
-            let hash = block.header.hash();
-            let Some(proof) = self.chain.fork(hash).and_then(|fork| fork.proof) else { continue };
-            let is_next = depth == 0;
+        for (depth, fork) in self.chain.branch_forks().enumerate() {
+            let Some(proof) = fork.proof else { continue };
+            let (hash, is_next) = (fork.hash(), depth == 0);
             if (is_next || self.turn.rank() == 0) && self.turn.is_due(Task::Commit(hash)) {
                 self.committer.gather(now_ms, hash, proof, &mut self.requests);
                 if is_next {
-                    self.committer.submit(now_ms, block, &mut self.requests);
+                    self.committer.submit(now_ms, &fork.block, &mut self.requests);
                 }
             }
         }
         if self.committer.should_propose_again(now_ms) && self.outbox.is_empty() {
-            let forks = self.chain.branch().iter().filter_map(|b| self.chain.fork(b.header.hash()));
-            for fork in forks {
+            for fork in self.chain.branch_forks() {
                 let (builder, cover) = (self.settings.name.clone(), fork.cover);
                 self.outbox.push(Note::Proposal {
                     proposal: fork.block.proposal(),

@@ -171,6 +171,11 @@ impl Chain {
         &self.branch
     }
 
+    /// [`Chain::branch`], with what the log says about each block.
+    pub fn branch_forks(&self) -> impl Iterator<Item = &Fork> {
+        self.forks.along(&self.branch)
+    }
+
     /// The end of the preferred branch, which is the draft's parent.
     pub fn tip(&self) -> &Arc<Block> {
         self.branch.last().unwrap_or(&self.head)

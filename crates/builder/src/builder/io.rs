@@ -30,15 +30,6 @@ pub struct Place {
     pub machine: String,
 }
 
-/// Whether a builder works with the others. Only tests and benchmarks make one compete.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Conduct {
-    #[default]
-    Cooperate,
-    /// Ignores others' proposals, and makes different valid blocks for the same heads.
-    Compete,
-}
-
 #[derive(Clone, Debug)]
 pub enum Request {
     Hold(Hold),

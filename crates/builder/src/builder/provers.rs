@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use kestrel_chain::Fork;
 use kestrel_protocol::proving::{Cancel, Prove, Proving};
 use kestrel_protocol::{BlockHash, BlockHeader, Params, Proof};
 
@@ -96,6 +97,11 @@ impl Provers {
 
     pub fn is_proving(&self, block: BlockHash) -> bool {
         self.slots.values().any(|slot| slot.works_on(block))
+    }
+
+    /// Whether a block is proved, or being proved.
+    pub fn has_started(&self, fork: &Fork) -> bool {
+        fork.proof.is_some() || self.is_proving(fork.hash())
     }
 
     pub fn has_free(&self, now_ms: u64) -> bool {

@@ -5,7 +5,7 @@ use kestrel_protocol::Position;
 use kestrel_protocol::log::Note;
 
 use super::turn::Task;
-use super::{Builder, Conduct, WaitingFor};
+use super::{Builder, WaitingFor};
 
 impl Builder {
     /// Seals and proposes the draft, if it can go to a prover at once.
@@ -21,37 +21,49 @@ impl Builder {
     }
 
     fn choose_end(&mut self, now_ms: u64) -> Result<Position, WaitingFor> {
-        let draft = self.chain.draft();
-        let full_end = draft.is_full().then(|| draft.end());
-        let reached = self.chain.cut_ends().take_while(|end| *end <= draft.end());
-        let mut ends: Vec<_> = reached.chain(full_end).collect();
-        ends.drain(..ends.partition_point(|end| !draft.has_work_before(*end)));
-        if self.conduct == Conduct::Compete && full_end.is_none() {
-            // Each rival spans its own number of cuts.
-            ends = Vec::from_iter(ends.get(self.turn.place() + 1).copied());
-        }
-        if ends.is_empty() {
-            return Err(WaitingFor::Transactions);
-        }
+        let ends = self.possible_ends(now_ms)?;
 
         // When provers are short, blocks grow and the queue does not.
         self.check_branch_is_started(now_ms)?;
         if !self.provers.has_free(now_ms) {
             return Err(WaitingFor::FreeProver);
         }
-        let task = Task::SealChildOf(self.chain.tip().header.hash());
-        if self.is_replaying() || !self.turn.is_due(task) {
+        let parent = self.chain.tip().header.hash();
+        if self.is_replaying() || !self.turn.is_due(Task::SealChildOf(parent)) || ends.is_empty() {
             return Err(WaitingFor::Execution);
         }
 
+        // The legs are looked through once for each answer, not once for each step.
+        if self.awaits_holds_on == Some(parent) && self.holds.is_asking() {
+            return Err(WaitingFor::Holds);
+        }
         let unheld = self.holds.secure(now_ms, self.chain.draft().legs(), false);
         let is_held = |end: &&Position| unheld.is_none_or(|legs| legs.position >= **end);
-        let end = *ends.iter().rfind(is_held).ok_or(WaitingFor::Holds)?;
+        let end = ends.iter().rfind(is_held).copied();
+        self.awaits_holds_on = end.is_none().then_some(parent);
+        end.ok_or(WaitingFor::Holds)
+    }
 
+    /// Where this builder would end the draft if its legs were held, in order. There is nowhere
+    /// while it has reached a cut but must execute as far as the latest.
+    fn possible_ends(&self, now_ms: u64) -> Result<Vec<Position>, WaitingFor> {
+        let draft = self.chain.draft();
+        let full_end = draft.is_full().then(|| draft.end());
+        let reached = self.chain.cut_ends().take_while(|end| *end <= draft.end());
+        let mut ends: Vec<_> = reached.chain(full_end).collect();
+        ends.drain(..ends.partition_point(|end| !draft.has_work_before(*end)));
+        if ends.is_empty() {
+            return Err(WaitingFor::Transactions);
+        }
+        if let (Some(own), None) = (self.conduct.own_ends(&ends, self.turn.place()), full_end) {
+            return if own.is_empty() { Err(WaitingFor::Transactions) } else { Ok(own) };
+        }
         // Part of a backlog may go ahead only on a prover that the coming cuts will not need.
-        let is_latest = Some(end) == full_end || Some(end) == self.chain.cut_ends().next_back();
-        let may_go_ahead = self.conduct == Conduct::Compete || self.provers.can_spare_one(now_ms);
-        if is_latest || may_go_ahead { Ok(end) } else { Err(WaitingFor::Execution) }
+        if !self.provers.can_spare_one(now_ms) {
+            let latest = [full_end, self.chain.cut_ends().next_back()];
+            ends.retain(|end| latest.contains(&Some(*end)));
+        }
+        Ok(ends)
     }
 
     /// Whether so much of the log is unread that it probably holds a proposal for this cut already.
@@ -64,10 +76,8 @@ impl Builder {
         if self.chain.branch().len() >= MAX_DEPTH {
             return Err(WaitingFor::Commit);
         }
-        for block in self.chain.branch() {
-            let hash = block.header.hash();
-            let fork = self.chain.fork(hash).expect("the branch is part of the tree");
-            if fork.proof.is_none() && !self.provers.is_proving(hash) {
+        for fork in self.chain.branch_forks() {
+            if !self.provers.has_started(fork) {
                 return Err(WaitingFor::FreeProver);
             }
             if !self.holds.is_covered(now_ms, fork, true) {

@@ -9,8 +9,6 @@ use std::collections::BTreeMap;
 use kestrel_chain::Chain;
 use kestrel_protocol::BlockHash;
 
-use super::Conduct;
-
 /// Longer than a healthy builder needs for any step on a full block.
 const STAGGER_MS: u64 = 300;
 
@@ -55,18 +53,16 @@ impl Turn {
     }
 
     /// Starts a step. A task that the last step did not ask about is done.
-    pub fn update(&mut self, now_ms: u64, chain: &Chain, conduct: Conduct) {
+    pub fn update(&mut self, now_ms: u64, chain: &Chain, is_in_the_ring: bool) {
         self.now_ms = now_ms;
         self.undone_before = std::mem::take(&mut self.undone);
-        if let Some(tip) = chain.fork(chain.tip().header.hash()) {
+        if let Some(tip) = chain.branch_forks().last() {
             self.last_proposer = Some(tip.builder.clone());
         }
         let first = self.last_proposer.as_ref().map_or(0, |name| self.place_of(name));
         let count = self.builders.len();
-        self.rank = match conduct {
-            Conduct::Cooperate => ((self.place() + count - first % count) % count) as u64,
-            Conduct::Compete => 0,
-        };
+        let ahead = (self.place() + count - first % count) % count;
+        self.rank = if is_in_the_ring { ahead as u64 } else { 0 };
     }
 
     /// Notes that `task` is undone, and says whether this builder should do it.

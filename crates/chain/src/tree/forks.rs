@@ -32,6 +32,10 @@ pub struct Fork {
 }
 
 impl Fork {
+    pub fn hash(&self) -> BlockHash {
+        self.block.header.hash()
+    }
+
     pub(super) fn logged(&mut self, at: Position, builder: &str, cover: Cover) {
         if self.logged_at.is_none() {
             self.logged_at = Some(at);
@@ -57,11 +61,19 @@ impl Forks {
     }
 
     pub fn get(&self, hash: BlockHash) -> Option<&Fork> {
-        self.0.iter().find(|fork| fork.block.header.hash() == hash)
+        self.0.iter().find(|fork| fork.hash() == hash)
     }
 
     pub fn get_mut(&mut self, hash: BlockHash) -> Option<&mut Fork> {
-        self.0.iter_mut().find(|fork| fork.block.header.hash() == hash)
+        self.0.iter_mut().find(|fork| fork.hash() == hash)
+    }
+
+    /// The forks of `branch`, in one pass.
+    pub fn along<'a>(&'a self, branch: &'a [Arc<Block>]) -> impl Iterator<Item = &'a Fork> {
+        let mut rest = self.iter();
+        branch.iter().map(move |block| {
+            rest.find(|fork| fork.hash() == block.header.hash()).expect("a branch is in the tree")
+        })
     }
 
     pub fn has_room_under(&self, parent: &Block, head: &Block) -> bool {
@@ -74,7 +86,7 @@ impl Forks {
         let hash = block.header.hash();
         if self.get(hash).is_none() {
             // The newest block has no children.
-            let is_parent = |fork: &Fork| fork.block.header.hash() == block.header.parent_hash;
+            let is_parent = |fork: &Fork| fork.hash() == block.header.parent_hash;
             if self.0.len() >= MAX_BLOCKS {
                 self.0.pop_if(|newest| !is_parent(newest));
             }
