@@ -6,6 +6,7 @@ mod holds;
 mod io;
 mod outbox;
 mod provers;
+mod screen;
 mod seal;
 mod turn;
 
@@ -15,7 +16,7 @@ use kestrel_chain::{Block, Chain, Decoded, Diverged, Event, Mode};
 use kestrel_protocol::ledger::{CommitBatch, Rejection, Verdict};
 use kestrel_protocol::log::Note;
 use kestrel_protocol::proving::Cancel;
-use kestrel_protocol::{BlockHash, Params, Position};
+use kestrel_protocol::{BlockHash, Denial, Params, Position};
 
 pub use conduct::Conduct;
 pub use io::{Peers, Place, Reply, Request, Settings, WaitingFor};
@@ -24,6 +25,7 @@ use commit::Committer;
 use holds::Holds;
 use outbox::Outbox;
 use provers::Provers;
+use screen::Screener;
 use turn::{Task, Turn};
 
 pub struct Builder {
@@ -33,6 +35,7 @@ pub struct Builder {
     /// Where the log was last heard to end.
     log_target: Position,
     turn: Turn,
+    screener: Screener,
     holds: Holds,
     /// The parent of a draft that cannot be sealed until Harrowgate's next answer.
     awaits_holds_on: Option<BlockHash>,
@@ -49,6 +52,7 @@ impl Builder {
             conduct: Conduct::Cooperate,
             log_target: head.manifest.end,
             turn: Turn::new(&settings.name),
+            screener: Screener::default(),
             holds: Holds::new(&params),
             awaits_holds_on: None,
             provers: Provers::new(&params),
@@ -59,6 +63,7 @@ impl Builder {
             chain: Chain::new(params, head, Mode::Speculate),
             settings,
         };
+        builder.chain.set_heavy_records(builder.settings.heavy_records);
         builder.set_peers(peers);
         builder
     }
@@ -97,13 +102,14 @@ impl Builder {
     /// Every request must get exactly one reply.
     pub fn on_reply(&mut self, now_ms: u64, reply: Reply) {
         match reply {
+            Reply::Screened(denials) => {
+                self.deny(denials);
+                self.screener.on_reply(&mut self.chain);
+            }
             Reply::Held(answers) => {
                 self.awaits_holds_on = None;
-                for denial in self.holds.on_answers(now_ms, answers) {
-                    if self.chain.deny(denial.clone()) {
-                        self.outbox.push(Note::Denial(denial));
-                    }
-                }
+                let denials = self.holds.on_answers(now_ms, answers);
+                self.deny(denials);
             }
             Reply::Published(done) => self.outbox.on_reply(now_ms, done),
             Reply::Proving { prover, block, answer } => {
@@ -185,6 +191,15 @@ impl Builder {
         }
     }
 
+    /// Acts on denials, and tells every follower of those that are new.
+    fn deny(&mut self, denials: Vec<Denial>) {
+        for denial in denials {
+            if self.chain.deny(denial.clone()) {
+                self.outbox.push(Note::Denial(denial));
+            }
+        }
+    }
+
     /// Asks for holds on new legs, and keeps the holds of blocks in flight alive.
     fn hold_legs(&mut self, now_ms: u64) {
         for fork in self.chain.branch_forks() {
@@ -198,6 +213,7 @@ impl Builder {
         let fresh = self.chain.fresh_legs();
         if self.turn.rank() == 0 {
             self.holds.secure(now_ms, fresh, false);
+            self.screener.send(now_ms, &mut self.chain, &mut self.requests);
         }
     }
 

@@ -1,9 +1,38 @@
-//! Reading legs from the gateway's events.
+//! Reading legs from the gateway's events, and foreseeing them from a call to it.
 
-use alloy_primitives::{B256, Log};
-use alloy_sol_types::SolEvent;
-use kestrel_protocol::gateway::{self, Deposit, Withdrawal};
-use kestrel_protocol::{Leg, LegKind};
+use alloy_consensus::Transaction;
+use alloy_primitives::{Address, B256, Log, U256};
+use alloy_sol_types::{SolCall, SolEvent};
+use kestrel_protocol::gateway::{self, Deposit, Withdrawal, claimCall, withdrawCall};
+use kestrel_protocol::{Leg, LegKind, TxLegs};
+
+use crate::Tx;
+
+impl Tx {
+    /// The leg that a direct call to the gateway will make if it succeeds. Legs that contracts make
+    /// show only in execution.
+    pub fn foreseen_legs(&self, chain_id: u64) -> Option<TxLegs> {
+        let call = self.envelope().filter(|call| call.to() == Some(gateway::ADDRESS))?;
+        let leg = if let Ok(withdraw) = withdrawCall::abi_decode(call.input()) {
+            let withdrawCall { reference_, allocation, recipient } = withdraw;
+            let id = gateway::withdrawal_id(chain_id, self.sender, reference_);
+            let amount = call.value().try_into().ok()?;
+            Leg {
+                kind: LegKind::Withdrawal,
+                id,
+                sender: self.sender,
+                allocation,
+                recipient,
+                amount,
+            }
+        } else {
+            let claimCall { deposit: id, amount } = claimCall::abi_decode(call.input()).ok()?;
+            deposit(id, self.sender, amount)?
+        };
+        let fits = leg.recipient.len() <= gateway::MAX_RECIPIENT_BYTES;
+        fits.then(|| TxLegs { tx: self.hash, position: self.position, legs: vec![leg] })
+    }
+}
 
 /// The legs that a transaction's logs record, in order. A reverted call leaves no logs, so no legs.
 pub fn from_logs(logs: &[Log]) -> Vec<Leg> {
@@ -19,13 +48,11 @@ fn from_log(log: &Log) -> Leg {
     } else {
         let Deposit { id, wallet, amount } =
             Deposit::decode_log_data(log).expect("the gateway's own event");
-        Leg {
-            kind: LegKind::Deposit,
-            id,
-            sender: wallet,
-            allocation: B256::ZERO,
-            recipient: String::new(),
-            amount: amount.to(),
-        }
+        deposit(id, wallet, amount).expect("the gateway's own event")
     }
+}
+
+fn deposit(id: B256, sender: Address, amount: U256) -> Option<Leg> {
+    let (allocation, recipient, amount) = (B256::ZERO, String::new(), amount.try_into().ok()?);
+    Some(Leg { kind: LegKind::Deposit, id, sender, allocation, recipient, amount })
 }

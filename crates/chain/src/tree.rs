@@ -1,5 +1,5 @@
 //! The chain as one follower sees it: the committed head, a bounded tree of uncommitted blocks, and
-//! a draft that runs to the end of the log.
+//! a draft that runs to the end of the log, or under heavy load a little short of it.
 //!
 //! [`Chain`] is deterministic. It is fed the log and Harrowgate's commits, and reports [`Event`]s.
 //!
@@ -12,6 +12,7 @@
 mod event;
 mod forks;
 mod notes;
+mod pace;
 mod refusals;
 mod window;
 
@@ -26,11 +27,13 @@ use kestrel_protocol::{BlockHash, Denial, Params, Position, Proof, Proposal, TxH
 
 pub use event::{Diverged, Event, Invalid};
 pub use forks::{Fork, MAX_DEPTH};
+pub use pace::HEAVY_RECORDS;
 pub use window::{Decoded, Mode};
 
 use crate::draft::STEPS_AHEAD;
 use crate::{Block, Denials, Draft, Step, derive};
 use forks::Forks;
+use pace::Pace;
 use refusals::Refusals;
 use window::Window;
 
@@ -59,6 +62,9 @@ pub struct Chain {
     own_blocks_only: bool,
     /// The child of the tip.
     draft: Draft,
+    pace: Pace,
+    /// The furthest that any draft has run. One that is rewound goes back there, whatever its pace.
+    reached: Position,
     /// How many of the draft's legs [`Chain::fresh_legs`] has handed out.
     legs_taken: usize,
     refusals: Refusals,
@@ -80,6 +86,8 @@ impl Chain {
             branch: Vec::new(),
             own_blocks_only: false,
             draft: Draft::new(params.clone(), head.clone()),
+            pace: Pace::default(),
+            reached: head.manifest.end,
             legs_taken: 0,
             refusals: Refusals::default(),
             invalid: VecDeque::new(),
@@ -89,12 +97,14 @@ impl Chain {
         }
     }
 
-    /// Takes records that start at `first`. Those that it already has are skipped.
+    /// Takes records that start at `first`. Those that it already has are skipped. None at all is
+    /// the heartbeat of an idle log.
     ///
     /// # Panics
     /// If `first` is past [`Chain::log_end`]: a feed resumes by position and leaves no gap.
     pub fn on_log(&mut self, first: Position, records: Vec<Decoded>) {
         assert!(first <= self.log_end(), "gap in the log: got {first}, at {}", self.log_end());
+        self.pace.is_log_idle = records.is_empty();
         let known = (self.log_end().0 - first.0) as usize;
         for mut record in records.into_iter().skip(known) {
             if let Some(note) = record.note.take() {
@@ -103,6 +113,7 @@ impl Chain {
             if let (Mode::Speculate, Step::Tx(tx)) = (self.mode, &record.step) {
                 self.events.push(Event::Accepted(tx.clone()));
             }
+            self.pace.arrive(self.log_end(), record.stamp_ms);
             self.window.push(record);
         }
     }
@@ -131,7 +142,7 @@ impl Chain {
                 self.take_note(position, note);
             }
             if self.mode == Mode::Speculate {
-                self.extend_draft(self.log_end(), STEPS_PER_ADVANCE);
+                self.extend_draft(self.horizon(), STEPS_PER_ADVANCE);
                 if !self.draft_is_behind() {
                     self.refusals.settle(&mut self.events);
                 }
@@ -212,6 +223,14 @@ impl Chain {
         self.window.end()
     }
 
+    /// The position before which there is nothing left to execute. A full draft takes no more, and
+    /// a verifier has none.
+    pub fn executed_to(&self) -> Position {
+        let is_stopped = self.mode == Mode::Verify || self.draft.is_full();
+        let is_done = is_stopped && !self.has_work() && !self.is_behind_ledger();
+        if is_done { self.log_end() } else { self.draft.end() }
+    }
+
     /// The next commit that this node needs.
     pub fn next_commit(&self) -> u64 {
         self.head.header.number + 1 + self.commits.len() as u64
@@ -241,6 +260,21 @@ impl Chain {
     pub fn fresh_legs(&mut self) -> &[TxLegs] {
         let from = std::mem::replace(&mut self.legs_taken, self.draft.legs().len());
         &self.draft.legs()[from..]
+    }
+
+    /// Whether the draft is held back from the end of the log, so that it is seldom rewound.
+    pub fn is_load_heavy(&self) -> bool {
+        self.pace.is_heavy(self.log_end())
+    }
+
+    /// Replaces [`HEAVY_RECORDS`].
+    pub fn set_heavy_records(&mut self, records: u64) {
+        self.pace.heavy_records = records;
+    }
+
+    /// Lets a loaded draft run up to `end` at once, because it has the denials to expect there.
+    pub fn set_screened_to(&mut self, end: Position) {
+        self.pace.screened_to = end;
     }
 
     /// Acts on a denial without waiting to see it in the log. Returns whether it was new and signed.
@@ -281,7 +315,13 @@ impl Chain {
     }
 
     fn draft_is_behind(&self) -> bool {
-        self.mode == Mode::Speculate && self.draft.end() < self.log_end() && !self.draft.is_full()
+        self.mode == Mode::Speculate && self.draft.end() < self.horizon() && !self.draft.is_full()
+    }
+
+    /// How far the draft should run for now.
+    fn horizon(&self) -> Position {
+        let may_end = |end: &Position| *end > self.draft.end() || self.draft.has_work_before(*end);
+        self.pace.limit(self.log_end(), self.cut_ends().filter(may_end)).max(self.reached)
     }
 
     fn finalize(&mut self, commit: &Proposal) -> Result<(), Diverged> {
@@ -347,15 +387,20 @@ impl Chain {
     fn extend_draft(&mut self, to: Position, most_steps: usize) {
         let (from, refused) = (self.draft.end(), self.draft.refusals().len());
         let count = (to.0.saturating_sub(from.0) as usize).min(most_steps);
+        if count == 0 {
+            return;
+        }
         let steps: Vec<_> = self.window.steps_from(from).take(count + STEPS_AHEAD).collect();
         // A full draft stops where it is.
         self.draft.push_first(count.min(steps.len()), &steps, &self.denials).ok();
+        self.reached = self.reached.max(self.draft.end());
         self.refusals.raise(&self.draft.refusals()[refused..], &mut self.events);
     }
 
     fn rewind_draft(&mut self, to: Position) {
         let refusals = self.draft.refusals();
         self.refusals.undo(&refusals[refusals.partition_point(|r| r.position < to)..]);
+        metrics::counter!("kestrel_records_rewound_total").increment(self.draft.end().0 - to.0);
         self.draft.rewind(to);
         self.legs_taken = self.legs_taken.min(self.draft.legs().len());
     }

@@ -4,18 +4,22 @@ use std::sync::Arc;
 
 use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_protocol::{
-    SecretKey, Submission,
-    ledger::{CheckLegs, GetConfirmers, GetHead, Hold, HoldAnswer, MAX_HOLD_BATCH, Verdict},
+    Denial, SecretKey, Submission,
+    ledger::{
+        CheckLegs, GetConfirmers, GetHead, Hold, HoldAnswer, MAX_HOLD_BATCH, Screen, Verdict,
+    },
 };
 use kestrel_raft::{Error, ReadTables, Replica};
 use metrics::counter;
 
-use crate::rules::{Charter, Command, Ledger, Reply, sign_denials};
+use crate::rules::{Charter, Command, Ledger, Reply, sign_denials, sign_screened};
 
 pub fn serve(net: &Net, replica: &Replica<Ledger>, charter: &Arc<Charter>, key: SecretKey) {
     let server = Server { replica: replica.clone(), charter: charter.clone(), key: Arc::new(key) };
     let this = server.clone();
     net.handle(move |_: Caller, hold: Hold| this.clone().hold(hold));
+    let this = server.clone();
+    net.handle(move |_: Caller, screen: Screen| this.clone().screen(screen));
     let this = server.clone();
     net.handle(move |_: Caller, submission: Submission| {
         let Server { replica, charter, .. } = this.clone();
@@ -60,6 +64,22 @@ impl Server {
         };
         let chain_id = self.charter.params().chain_id;
         Ok(blocking(move || sign_denials(chain_id, &txs, decisions, &self.key)).await)
+    }
+
+    async fn screen(self, Screen(txs): Screen) -> Result<Vec<Denial>, CallError> {
+        check_batch(txs.len())?;
+        let replica = self.replica.clone();
+        let txs =
+            blocking(move || replica.read(|ledger, tables| ledger.suspects(txs, tables))).await;
+        if txs.is_empty() {
+            return Ok(Vec::new());
+        }
+        let Reply::Screen(reasons) = self.replica.submit(Command::Screen(txs.clone())).await?
+        else {
+            unreachable!("a command's reply is of its own kind");
+        };
+        let chain_id = self.charter.params().chain_id;
+        Ok(blocking(move || sign_screened(chain_id, &txs, reasons, &self.key)).await)
     }
 }
 

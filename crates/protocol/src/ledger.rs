@@ -10,7 +10,7 @@ use crate::{
     call,
 };
 
-/// The most transactions in one [`Hold`] or [`CheckLegs`].
+/// The most transactions in one [`Hold`], [`Screen`] or [`CheckLegs`].
 pub const MAX_HOLD_BATCH: usize = 1024;
 
 /// Holds each transaction's legs, or renews their holds, in order. The answer runs every per-leg
@@ -62,6 +62,12 @@ impl Fallout {
             && (self.has_false_cash || tx.legs.iter().any(|leg| self.senders.contains(&leg.sender)))
     }
 }
+
+/// Asks for the denials of transactions that have not executed yet, and holds nothing. The reply
+/// may leave out any of them. Those in it are remembered, like a [`Hold`]'s.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Screen(pub Vec<TxLegs>);
+call!(Screen => Vec<Denial>, "/ledger/Screen", &[Role::Builder]);
 
 /// Asks whether legs could be held now, and holds nothing. The reply is the first one's failure.
 #[derive(Clone, Debug, Serialize, Deserialize)]

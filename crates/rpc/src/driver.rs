@@ -90,13 +90,7 @@ impl Driver {
     }
 
     fn report(&mut self, chain: &Chain) {
-        // A full draft takes no more, but the rest of the log is known and counted all the same.
-        let is_done = !chain.has_work() && !chain.is_behind_ledger();
-        self.shared.progress.set_applied(if is_done {
-            chain.log_end()
-        } else {
-            chain.draft().end()
-        });
+        self.shared.progress.set_applied(chain.executed_to());
 
         let now = Instant::now();
         let reading = self.tracker.observe(chain, now);

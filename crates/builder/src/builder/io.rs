@@ -2,16 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_protocol::ledger::{Hold, HoldAnswer, Verdict};
+use kestrel_protocol::ledger::{Hold, HoldAnswer, Screen, Verdict};
 use kestrel_protocol::log::Publish;
 use kestrel_protocol::proving::{Cancel, Confirm, Prove, Proving, Unconfirmed};
-use kestrel_protocol::{BlockHash, Confirmation, PublicKey, Submission};
+use kestrel_protocol::{BlockHash, Confirmation, Denial, PublicKey, Submission};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub name: String,
     /// How many provers work on one block while there are provers to spare.
     pub provers_per_block: usize,
+    /// [`kestrel_chain::HEAVY_RECORDS`], unless a test wants heavy load at a low rate.
+    pub heavy_records: u64,
 }
 
 /// The nodes that a builder works with, by name.
@@ -32,6 +34,7 @@ pub struct Place {
 
 #[derive(Clone, Debug)]
 pub enum Request {
+    Screen(Screen),
     Hold(Hold),
     Publish(Publish),
     Prove {
@@ -57,6 +60,7 @@ pub enum Request {
 /// request may still have taken effect.
 #[derive(Clone, Debug)]
 pub enum Reply {
+    Screened(Vec<Denial>),
     Held(Option<Vec<HoldAnswer>>),
     Published(bool),
     Proving {
@@ -84,6 +88,7 @@ impl Request {
     /// The reply to give when no answer came.
     pub fn unanswered(&self) -> Reply {
         match self {
+            Self::Screen(_) => Reply::Screened(Vec::new()),
             Self::Hold(_) => Reply::Held(None),
             Self::Publish(_) => Reply::Published(false),
             Self::Prove { prover, call } => {

@@ -25,6 +25,7 @@ pub async fn perform(net: &Net, request: Request) -> Reply {
 async fn call(net: &Net, request: Request) -> Result<Reply, CallError> {
     let (log, ledger) = (net.group(Role::Log), net.group(Role::Ledger));
     Ok(match request {
+        Request::Screen(call) => Reply::Screened(ledger.call(&call, GROUP_LIMIT).await?),
         Request::Hold(call) => Reply::Held(Some(ledger.call(&call, GROUP_LIMIT).await?)),
         Request::Publish(call) => {
             log.call(&call, GROUP_LIMIT).await?;

@@ -20,7 +20,10 @@ const SLACK_MS: u64 = 350;
 
 fn idle(provers: usize) -> World {
     let proof_ms = (PROOF_MS, PROOF_MS);
-    World::new(1, Shape { builders: 3, provers, proof_ms, has_small_blocks: false })
+    World::new(
+        1,
+        Shape { builders: 3, provers, proof_ms, has_small_blocks: false, is_paced: false },
+    )
 }
 
 fn running(provers: usize) -> World {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use alloy_primitives::{Keccak256, U256, keccak256};
 use kestrel_builder::{Builder, Conduct, Peers, Place, Prover, Settings, StandIn, Verifier};
-use kestrel_chain::{Chain, Event, Mode, testing};
+use kestrel_chain::{Chain, Event, HEAVY_RECORDS, Mode, testing};
 use kestrel_ledger::rules::{self, Ledger};
 use kestrel_log::Log;
 use kestrel_protocol::genesis::COIN;
@@ -36,6 +36,8 @@ pub struct Shape {
     pub proof_ms: (u64, u64),
     /// Small enough that blocks fill up.
     pub has_small_blocks: bool,
+    /// Whether any traffic counts as heavy, so that drafts trail the log and legs are screened.
+    pub is_paced: bool,
 }
 
 impl Shape {
@@ -46,6 +48,7 @@ impl Shape {
             provers: rng.random_range(2..=12),
             proof_ms: (rng.random_range(500..=3_000), rng.random_range(3_000..=5_000)),
             has_small_blocks: rng.random_bool(0.3),
+            is_paced: seed % 4 == 2,
         }
     }
 
@@ -77,6 +80,7 @@ pub struct World {
     /// The rogue builder's submissions.
     pub hoard: Vec<Submission>,
     peers: Peers,
+    heavy_records: u64,
     /// By time of arrival, then by order of sending.
     in_flight: BTreeMap<(u64, u64), Message>,
     sent: u64,
@@ -124,6 +128,7 @@ impl World {
             params: Arc::new(genesis.params),
             in_flight: BTreeMap::new(),
             sent: 0,
+            heavy_records: if shape.is_paced { 1 } else { HEAVY_RECORDS },
             hoard: Vec::new(),
             ledger,
             clients,
@@ -223,7 +228,11 @@ impl World {
         let (params, head) = (self.params.clone(), node.heads[node.heads.len() - 1].clone());
         node.life += 1;
         node.process = Some(if self.peers.builders.contains(&node.name) {
-            let settings = Settings { name: node.name.clone(), provers_per_block: 2 };
+            let settings = Settings {
+                name: node.name.clone(),
+                provers_per_block: 2,
+                heavy_records: self.heavy_records,
+            };
             Process::Builder(Box::new(Builder::new(params, head, settings, &self.peers)))
         } else if let Some(participant) = self.peers.verifiers.get(&node.name) {
             let verifier =
@@ -233,7 +242,9 @@ impl World {
             Process::Prover(Prover::default(), None)
         } else {
             self.promises.on_observer_start();
-            Process::Observer(Box::new(Chain::new(params, head, Mode::Speculate)))
+            let mut chain = Chain::new(params, head, Mode::Speculate);
+            chain.set_heavy_records(self.heavy_records);
+            Process::Observer(Box::new(chain))
         });
     }
 

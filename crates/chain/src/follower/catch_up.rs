@@ -47,10 +47,8 @@ impl CatchUp {
         if !self.is_done
             && let (Some(ledger), Some(log)) = (&*self.ledger.borrow(), &*self.log.borrow())
         {
-            let has_executed = chain.draft().end() >= log.end || !chain.has_work();
             self.is_done = chain.head().header.number >= ledger.number
-                && chain.log_end() >= log.end
-                && has_executed
+                && chain.executed_to() >= log.end
                 && !chain.is_behind_ledger();
         }
         self.is_done

@@ -22,6 +22,7 @@ pub enum Mode {
 /// on arrival and in parallel.
 pub struct Decoded {
     pub(super) step: Step,
+    pub(super) stamp_ms: u64,
     pub(super) note: Option<Box<Note>>,
     is_forged: bool,
 }
@@ -50,7 +51,7 @@ impl Decoded {
             Entry::Note(note) => Some(note),
             Entry::Transaction(_) | Entry::Cut => None,
         };
-        Self { step, note, is_forged }
+        Self { step, stamp_ms: record.stamp_ms, note, is_forged }
     }
 }
 

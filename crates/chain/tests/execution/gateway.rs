@@ -37,6 +37,8 @@ fn a_withdrawal_and_a_claim_make_legs_and_fees_go_to_the_operator() {
         block.legs.iter().map(|tx| &tx.legs[..]).collect::<Vec<_>>(),
         [[withdrawal], [claim]]
     );
+    let foreseen = block.txs.iter().filter_map(|tx| tx.foreseen_legs(7447));
+    assert_eq!(foreseen.collect::<Vec<_>>(), block.legs, "the calldata shows the same legs");
     let fee =
         |index: usize| u128::from(block.receipts[index].gas_used * chain.params.min_gas_price);
     assert_eq!(balance(&block, alice), U256::from(BALANCE - 700 - fee(0)));

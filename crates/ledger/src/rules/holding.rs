@@ -126,8 +126,7 @@ impl Ledger {
         if tx.position < self.root.record.end {
             return Decision::Stale;
         }
-        let denial = (self.denials.get(tx))
-            .or_else(|| self.test_legs(&tx.legs, tables).err().map(|(_, reason)| reason))
+        let denial = (self.objection(tx, tables))
             .or_else(|| self.is_over_budget(tx).then_some(Reason::LegBudget))
             .or_else(|| self.end_short_holds(tx, needed_until_ms, tables));
         if let Some(reason) = denial {
@@ -141,6 +140,11 @@ impl Ledger {
         let longest_ms = self.full_term_ms();
         let terms = tx.legs.iter().map(|leg| self.grant(leg, tx.position, needed_until_ms));
         Decision::Held { until_ms: terms.min().unwrap_or(longest_ms) }
+    }
+
+    /// Why a transaction was denied before, or why its legs could not settle now.
+    pub(super) fn objection(&self, tx: &TxLegs, tables: &dyn ReadTables) -> Option<Reason> {
+        self.denials.get(tx).or_else(|| Some(self.test_legs(&tx.legs, tables).err()?.1))
     }
 
     fn is_over_budget(&self, tx: &TxLegs) -> bool {

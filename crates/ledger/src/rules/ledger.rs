@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use alloy_primitives::B256;
 use kestrel_protocol::{
-    Amount, Position, PublicKey, SecretKey, Submission,
+    Amount, Denial, Position, PublicKey, Reason, SecretKey, Submission, TxLegs,
     gateway::GENESIS_RUNNING_HASH,
-    ledger::{Hold, HoldAnswer, Verdict},
+    ledger::{Hold, HoldAnswer, Screen, Verdict},
 };
 use kestrel_raft::{Machine, ReadTables, Table, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use super::{
     denials::Denials,
     holds::Holds,
     settled::Settled,
-    sign_denials,
+    sign_denials, sign_screened,
     tables::{self, ROOT},
     updates::Feed,
 };
@@ -40,6 +40,7 @@ pub enum Command {
     Writes(Vec<Write>),
     Hold(Hold),
     Commit(Box<Examined>),
+    Screen(Vec<TxLegs>),
 }
 
 /// Each [`Command`] has the reply of the same name.
@@ -49,6 +50,7 @@ pub enum Reply {
     Writes(Vec<Result<Done, Refusal>>),
     Hold(Vec<Decision>),
     Commit(Verdict),
+    Screen(Vec<Option<Reason>>),
 }
 
 /// A bank's cash.
@@ -163,6 +165,7 @@ impl Machine for Ledger {
             }
             Command::Hold(hold) => Reply::Hold(self.hold(&hold, tables)),
             Command::Commit(examined) => Reply::Commit(self.commit(*examined, tables)),
+            Command::Screen(txs) => Reply::Screen(self.screen(&txs, tables)),
         }
     }
 
@@ -190,6 +193,19 @@ impl Ledger {
     ) -> Vec<HoldAnswer> {
         self.advance(now_ms, tables);
         sign_denials(self.charter.params.chain_id, &hold.txs, self.hold(hold, tables), key)
+    }
+
+    /// Does in one step what a replica does with a [`Screen`] call, for a ledger in memory.
+    pub fn answer_screen(
+        &mut self,
+        now_ms: u64,
+        Screen(txs): Screen,
+        key: &SecretKey,
+        tables: &mut dyn Tables,
+    ) -> Vec<Denial> {
+        let txs = self.suspects(txs, tables);
+        self.advance(now_ms, tables);
+        sign_screened(self.charter.params.chain_id, &txs, self.screen(&txs, tables), key)
     }
 
     /// Does in one step what a replica does with a [`Submission`], for a ledger in memory.

@@ -2,8 +2,8 @@
 
 use kestrel_ledger::rules::{Edit, Kind, Refusal, State};
 use kestrel_protocol::{
-    LegPolicy, Position, Reason, TxLegs,
-    ledger::{HoldAnswer, Rejection, Verdict},
+    Denial, LegPolicy, Position, Reason, TxLegs,
+    ledger::{HoldAnswer, Rejection, Screen, Verdict},
 };
 
 use crate::{
@@ -187,4 +187,21 @@ fn under_the_other_policies_edits_break_holds_silently() {
         assert_eq!(world.edit("alder", id, Edit::Revoke).unwrap().state(), State::Revoked);
         assert_eq!((world.ledger.held_count(), world.ledger.heartbeat().holds_epoch), (0, 0));
     }
+}
+
+#[test]
+fn screening_denies_for_good_and_holds_nothing() {
+    let mut world = World::new();
+    let id = world.live(100, None);
+    let [good, bad, also_bad] =
+        [(0, 30), (1, 101), (2, 102)].map(|(n, sum)| tx(n, &[leg(n, id, sum)]));
+    let call = Screen(vec![good, bad.clone(), also_bad]);
+    let denials = world.ledger.answer_screen(world.now_ms, call, &key("ledger"), &mut world.tables);
+    // A sender's later transactions fall with its first.
+    let denial = Denial::sign(CHAIN_ID, &bad, Reason::AllocationInsufficient, &key("ledger"));
+    assert_eq!(denials, std::slice::from_ref(&denial));
+    assert_eq!(world.allocation(id).held, 0);
+
+    world.edit("alder", id, Edit::TopUp(50)).unwrap();
+    assert_eq!(world.ask(bad, 0), HoldAnswer::Denied(denial));
 }

@@ -46,7 +46,9 @@ impl World {
         let node = &self.nodes[to];
         let Some(chain) = node.chain().filter(|_| node.is_reachable(self.now_ms)) else { return };
         let (life, from, number) = (node.life, chain.log_end(), chain.next_commit());
-        if self.weather.log_is_up(self.now_ms) && from < self.log.machine.end() {
+        // Only a draft that trails has any use for the log's heartbeat.
+        let beats = chain.is_load_heavy() && self.now_ms.is_multiple_of(100);
+        if self.weather.log_is_up(self.now_ms) && (from < self.log.machine.end() || beats) {
             self.send(Message::Log { to, life, batch: self.log.read(from) });
         }
         let is_due =
@@ -137,6 +139,12 @@ impl World {
                 self.weather.log_is_up(now_ms).then_some(())?;
                 self.log.apply(now_ms, Command::Publish(call.0));
                 Reply::Published(true)
+            }
+            Request::Screen(call) => {
+                ledger_is_up?;
+                let Store { machine, tables, skew_ms, .. } = &mut self.ledger;
+                let key = testing::ledger_key();
+                Reply::Screened(machine.answer_screen(now_ms + *skew_ms, call, &key, tables))
             }
             Request::Hold(call) => {
                 ledger_is_up?;

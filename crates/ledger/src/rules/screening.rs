@@ -1,0 +1,48 @@
+//! Denying legs that have not executed yet. Nothing is held for them, since they may never run.
+
+use alloy_primitives::map::AddressSet;
+use kestrel_protocol::{Denial, Reason, SecretKey, TxLegs};
+use kestrel_raft::{ReadTables, Tables};
+
+use super::Ledger;
+
+/// The most denials that one call gives. They cost their senders nothing until they are used, so
+/// each sender also gets one at most.
+const MAX_SUSPECTS: usize = 32;
+
+pub fn sign_screened(
+    chain_id: u64,
+    txs: &[TxLegs],
+    reasons: Vec<Option<Reason>>,
+    key: &SecretKey,
+) -> Vec<Denial> {
+    let sign = |(tx, reason): (_, Option<_>)| Some(Denial::sign(chain_id, tx, reason?, key));
+    txs.iter().zip(reasons).filter_map(sign).collect()
+}
+
+impl Ledger {
+    /// The transactions that this replica would deny. Only they are worth replicating.
+    pub fn suspects(&self, txs: Vec<TxLegs>, tables: &dyn ReadTables) -> Vec<TxLegs> {
+        let mut senders = AddressSet::default();
+        let failing = txs.into_iter().filter(|tx| self.screen_tx(tx, tables).is_some());
+        let firsts = failing.filter(|tx| tx.legs.iter().all(|leg| senders.insert(leg.sender)));
+        firsts.take(MAX_SUSPECTS).collect()
+    }
+
+    pub(super) fn screen(
+        &mut self,
+        txs: &[TxLegs],
+        tables: &mut dyn Tables,
+    ) -> Vec<Option<Reason>> {
+        let deny = |tx| {
+            let reason = self.screen_tx(tx, tables)?;
+            self.denials.remember(tx, reason, tables);
+            Some(reason)
+        };
+        txs.iter().map(deny).collect()
+    }
+
+    fn screen_tx(&self, tx: &TxLegs, tables: &dyn ReadTables) -> Option<Reason> {
+        (tx.position >= self.root.record.end).then(|| self.objection(tx, tables))?
+    }
+}
