@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Context;
-use kestrel_net::{Health, Node};
+use kestrel_net::{Health, Node, threads};
 use kestrel_raft::Replica;
 use metrics::gauge;
 use tokio::time::sleep;
@@ -18,6 +18,7 @@ use crate::{
 const IDLE_TICK_MS: u64 = 60;
 /// Also the pause between ticks while a mass expiry is being worked off.
 const TICK_CHECK: Duration = Duration::from_millis(20);
+const BANK_THREADS: usize = 2;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Runs a replica of Harrowgate until it has to stop.
@@ -29,7 +30,12 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let replica = Replica::<Ledger>::start(&node, charter.clone()).await?;
 
     calls::serve(&node.net, &replica, &charter, key);
-    node.serve_public(api::router(&node.net, &replica, &charter))?;
+    {
+        // On threads of their own, banks' requests are never in a queue with builders' calls.
+        let banks = threads::pool("banks", BANK_THREADS)?;
+        let _inside = banks.enter();
+        node.serve_public(api::router(&node.net, &replica, &charter))?;
+    }
     tokio::select! {
         fatal = replica.failed() => Err(fatal.into()),
         never = feed::serve(&node.net, &replica) => never,

@@ -56,7 +56,7 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
 
     /// As [`Batcher::spawn`], for calls whose replies can be far away or lost. While every lane is
     /// occupied, up to `extra_lanes` more batches still leave, each after a longer wait. Each batch
-    /// is answered as soon as it can be.
+    /// is answered as soon as it can be. A request whose caller has gone is left out.
     pub fn spawn_overtaking<Run, Running>(shape: Shape, extra_lanes: usize, run: Run) -> Self
     where
         Run: Fn(Vec<Request>) -> Running + Send + 'static,
@@ -78,7 +78,11 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
                 if waiting.recv_many(&mut batch, shape.batch).await == 0 {
                     return;
                 }
-                let (requests, callers) = batch.into_iter().unzip();
+                let wanted = |(_, caller): &(_, oneshot::Sender<Reply>)| !caller.is_closed();
+                let (requests, callers): (_, Vec<_>) = batch.into_iter().filter(wanted).unzip();
+                if callers.is_empty() {
+                    continue;
+                }
                 let running = run(requests);
                 tokio::spawn(async move {
                     answer(callers, running.await);
@@ -153,6 +157,16 @@ mod tests {
             _ = join_all([0; 5].map(|lost| batcher.submit(lost))) => panic!("they have no replies"),
             reply = batcher.submit(7) => assert_eq!(reply, Ok(7)),
         }
+    }
+
+    #[tokio::test]
+    async fn a_request_whose_caller_has_gone_is_not_run() {
+        let shape = Shape { queue: 100, batch: 8, lanes: 1 };
+        let batcher = Batcher::spawn_overtaking(shape, 1, async |batch: Vec<u32>| {
+            vec![batch.iter().sum::<u32>(); batch.len()]
+        });
+        assert_eq!(batcher.submit(1).now_or_never(), None);
+        assert_eq!(batcher.submit(2).await, Ok(2));
     }
 
     #[tokio::test]

@@ -9,7 +9,7 @@ use axum::{
     Json, Router,
     body::{Body, HttpBody, to_bytes},
     extract::Request as HttpRequest,
-    http::{Method, StatusCode},
+    http::{Extensions, Method, StatusCode},
     response::{IntoResponse, Response},
 };
 use futures::future::join_all;
@@ -23,7 +23,7 @@ use jsonrpsee::{
         },
         stop_channel,
     },
-    types::{ErrorObject, Id, SubscriptionId},
+    types::{ErrorObject, ErrorObjectOwned, Id, SubscriptionId},
 };
 use tower::Service;
 
@@ -52,6 +52,35 @@ pub struct Limits {
     pub socket_buffer: u32,
 }
 
+/// Decides when a request may start. A batch starts whole, or is refused whole.
+pub trait Gate: Send + Sync + 'static {
+    /// It is kept until the request is answered.
+    type Pass: Send;
+
+    fn is_gated(method: &str) -> bool;
+
+    /// Waits on behalf of a request with one or more gated `calls`.
+    fn enter(
+        &self,
+        extensions: &Extensions,
+        calls: usize,
+    ) -> impl Future<Output = Result<Self::Pass, ErrorObjectOwned>> + Send;
+}
+
+struct Open;
+
+impl Gate for Open {
+    type Pass = ();
+
+    fn is_gated(_: &str) -> bool {
+        false
+    }
+
+    async fn enter(&self, _: &Extensions, _: usize) -> Result<(), ErrorObjectOwned> {
+        Ok(())
+    }
+}
+
 /// Serves `methods` over HTTP and WebSocket. A [`Tap`](crate::Tap) may lose the reply to any request
 /// that holds a call of the method `losable`.
 pub fn router(
@@ -59,6 +88,17 @@ pub fn router(
     limits: Limits,
     net: &Net,
     losable: &'static str,
+) -> Router {
+    gated_router(methods, limits, net, losable, Arc::new(Open))
+}
+
+/// As [`router`], behind a [`Gate`].
+pub fn gated_router(
+    methods: impl Into<Methods>,
+    limits: Limits,
+    net: &Net,
+    losable: &'static str,
+    gate: Arc<impl Gate>,
 ) -> Router {
     let config = ServerConfig::builder()
         .max_request_body_size(limits.request_bytes)
@@ -71,7 +111,7 @@ pub fn router(
         .set_message_buffer_capacity(limits.socket_buffer)
         .set_id_provider(HexIds)
         .build();
-    let rules = Arc::new(Rules { net: net.clone(), losable, limits });
+    let rules = Arc::new(Rules { net: net.clone(), losable, limits, gate });
     let builder = Server::builder().set_config(config).to_service_builder();
     let (methods, (stop, running)) = (methods.into(), stop_channel());
     Router::new().fallback(move |mut request: HttpRequest| async move {
@@ -121,13 +161,20 @@ impl IdProvider for HexIds {
     }
 }
 
-struct Rules {
+struct Rules<G> {
+    gate: Arc<G>,
     net: Net,
     losable: &'static str,
     limits: Limits,
 }
 
-impl Rules {
+impl<G: Gate> Rules<G> {
+    async fn enter(&self, calls: &[&Request<'_>]) -> Result<Option<G::Pass>, ErrorObjectOwned> {
+        let mut gated = calls.iter().filter(|call| G::is_gated(&call.method));
+        let Some(first) = gated.next() else { return Ok(None) };
+        self.gate.enter(&first.extensions, 1 + gated.count()).await.map(Some)
+    }
+
     async fn deliver(&self, reply: MethodResponse, is_losable: bool) -> MethodResponse {
         if is_losable && self.net.drops_reply(self.losable) {
             std::future::pending().await
@@ -146,14 +193,19 @@ impl Rules {
 }
 
 /// jsonrpsee runs a batch's calls one after another, which would cost each write its own sync.
-#[derive(Clone)]
-struct ConcurrentBatches<S> {
+struct ConcurrentBatches<S, G> {
     inner: S,
-    rules: Arc<Rules>,
+    rules: Arc<Rules<G>>,
     unread: Unread,
 }
 
-impl<S> RpcServiceT for ConcurrentBatches<S>
+impl<S: Clone, G> Clone for ConcurrentBatches<S, G> {
+    fn clone(&self) -> Self {
+        Self { inner: self.inner.clone(), rules: self.rules.clone(), unread: self.unread.clone() }
+    }
+}
+
+impl<S, G: Gate> RpcServiceT for ConcurrentBatches<S, G>
 where
     S: RpcServiceT<MethodResponse = MethodResponse, NotificationResponse = MethodResponse>,
     S: Clone + Send + Sync + 'static,
@@ -163,10 +215,15 @@ where
     type BatchResponse = MethodResponse;
 
     fn call<'a>(&self, request: Request<'a>) -> impl Future<Output = MethodResponse> + Send + 'a {
-        let (rules, is_losable) = (self.rules.clone(), request.method == self.rules.losable);
-        let (id, unread) = (request.id.clone(), self.unread.clone());
-        let replying = self.inner.call(request);
-        async move { rules.deliver(rules.queue(id, replying.await, &unread), is_losable).await }
+        let Self { inner, rules, unread } = self.clone();
+        let (id, is_losable) = (request.id.clone(), request.method == rules.losable);
+        async move {
+            let reply = match rules.enter(&[&request]).await {
+                Ok(_pass) => inner.call(request).await,
+                Err(refusal) => MethodResponse::error(id.clone(), refusal),
+            };
+            rules.deliver(rules.queue(id, reply, &unread), is_losable).await
+        }
     }
 
     fn notification<'a>(
@@ -185,13 +242,20 @@ where
             if calls > this.rules.limits.batch_calls as usize {
                 return batch_too_long(this.rules.limits);
             }
-            let answers = batch.into_iter().map(|entry| this.answer(entry, &spent_bytes));
+            let requests = batch.iter().flatten().filter_map(|entry| match entry {
+                BatchEntry::Call(request) => Some(request),
+                BatchEntry::Notification(_) => None,
+            });
+            let pass = this.rules.enter(&requests.collect::<Vec<_>>()).await;
+            let refusal = pass.as_ref().err();
+            let answers = batch.into_iter().map(|entry| this.answer(entry, refusal, &spent_bytes));
             let mut replies = BatchResponseBuilder::new_with_limit(usize::MAX);
             for reply in join_all(answers.collect::<Vec<_>>()).await.into_iter().flatten() {
                 if let Err(too_large) = replies.append(reply) {
                     return too_large;
                 }
             }
+            drop(pass);
             if replies.is_empty() && calls > 0 {
                 return MethodResponse::notification();
             }
@@ -200,11 +264,12 @@ where
     }
 }
 
-impl<S: RpcServiceT<MethodResponse = MethodResponse>> ConcurrentBatches<S> {
+impl<S: RpcServiceT<MethodResponse = MethodResponse>, G: Gate> ConcurrentBatches<S, G> {
     /// Makes one call of a batch, and swaps its reply for an error once the batch's are too large.
     async fn answer<'a>(
         &self,
         entry: Result<BatchEntry<'a>, BatchEntryErr<'a>>,
+        refusal: Option<&ErrorObjectOwned>,
         spent_bytes: &AtomicUsize,
     ) -> Option<MethodResponse> {
         let request = match entry {
@@ -216,6 +281,9 @@ impl<S: RpcServiceT<MethodResponse = MethodResponse>> ConcurrentBatches<S> {
             }
         };
         let id = request.id.clone();
+        if let Some(refusal) = refusal {
+            return Some(MethodResponse::error(id, refusal.borrow()));
+        }
         let reply = self.inner.call(request).await;
         let (bytes, limit) =
             (reply.as_json().get().len(), self.rules.limits.response_bytes as usize);

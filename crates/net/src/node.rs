@@ -15,7 +15,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::{
     Health, Net, Secrets, SetupError, Tap,
     config::{Config, Keys, genesis_digest},
-    data_dir, files, group_thread, listen, tls, topology, web,
+    data_dir, files, listen, threads, tls, topology, web,
 };
 
 /// A node whose files are checked, whose data folder is locked and whose ports are open.
@@ -81,7 +81,7 @@ impl Node {
         let health = Health::new(&name, role);
         let ops = web::serve(ops, None, web::ops(&health));
         let net = Net::new(&keys.identity, topology, tap)?;
-        let group_thread = matches!(role, Role::Log | Role::Ledger).then(group_thread::start);
+        let group_thread = matches!(role, Role::Log | Role::Ledger).then(threads::for_group);
         let group_thread = group_thread.transpose().map_err(SetupError::Thread)?;
         net.listen(&keys.identity, calls, group_thread.clone().map(|thread| (role, thread)))?;
         tokio::spawn(net.link.closed.clone().run_until_cancelled_owned(async move {

@@ -18,9 +18,9 @@ use tonic::{Status, body::Body, server::Grpc};
 use crate::{
     CallError, MAX_MESSAGE_BYTES, Net, Replies, Tap,
     codec::{Encoded, Postcard},
-    group_thread, listen,
+    listen,
     peer::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, LAST_RESORT, STREAM_WINDOW_BYTES},
-    tap, tls,
+    tap, threads, tls,
 };
 
 /// Calls in progress on one connection. Further ones wait at the caller.
@@ -179,7 +179,7 @@ async fn serve_connection(
     let Some((_, thread)) = group.filter(|(own, _)| *own == role) else {
         return serve_calls(net, stream, name, role).await;
     };
-    group_thread::adopt(&thread, stream.get_mut().0)?;
+    threads::adopt(&thread, stream.get_mut().0)?;
     AbortOnDropHandle::new(thread.spawn(serve_calls(net, stream, name, role))).await?
 }
 

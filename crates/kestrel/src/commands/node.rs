@@ -100,7 +100,7 @@ fn threads(config: &Config) -> io::Result<(usize, usize)> {
     let (io, compute) = match config.role {
         Role::Prover | Role::Operator => (1, 1),
         Role::Log => (4, 4),
-        Role::Ledger => (8, 4),
+        Role::Ledger => (2, 4),
         Role::Builder => (4, cores),
         Role::Verifier => (2, cores),
         Role::Rpc => (16, cores),

@@ -1,5 +1,7 @@
 //! Every bound on what a client may ask.
 
+use std::time::Duration;
+
 use kestrel_net::jsonrpc::Limits;
 
 pub const TRANSPORT: Limits = Limits {
@@ -32,6 +34,15 @@ pub const WRITES_PER_ENTRY: usize = 512;
 pub const ENTRIES_IN_FLIGHT: usize = 2;
 /// More, for when the leader is far away.
 pub const EXTRA_ENTRIES_IN_FLIGHT: usize = 6;
+/// Banks' requests start while fewer writes than this are running on the replica. So this, and
+/// not the length of any line, is what a builder's hold or commit can find ahead of it.
+pub const RUNNING_WRITES: usize = 2_048;
+/// A bank may have this many running, however full the replica is.
+pub const ASSURED_WRITES: usize = 32;
+/// A bank's line is served newest first once its oldest request has waited this long.
+pub const STALE_LINE: Duration = Duration::from_millis(250);
+/// After this in the line, the answer is `busy`.
+pub const LONGEST_TURN_WAIT: Duration = Duration::from_secs(3);
 /// Reads of history that run at once.
 pub const HISTORY_READERS: usize = 4;
 

@@ -58,6 +58,10 @@ pub enum Change {
 }
 
 impl Change {
+    pub fn is_named(method: &str) -> bool {
+        Self::VARIANTS.iter().any(|change| <&str>::from(change) == method)
+    }
+
     pub fn allows(self, party: Party) -> bool {
         match self {
             Self::CreateAllocation

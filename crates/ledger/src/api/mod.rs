@@ -8,6 +8,7 @@ mod reads;
 mod server;
 mod shares;
 mod subscription;
+mod turns;
 mod views;
 mod writes;
 

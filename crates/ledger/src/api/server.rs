@@ -12,7 +12,10 @@ use axum::{
     http::{Extensions, header::AUTHORIZATION},
     middleware::map_request,
 };
-use jsonrpsee::{RpcModule, types::Params};
+use jsonrpsee::{
+    RpcModule,
+    types::{ErrorObjectOwned, Params},
+};
 use kestrel_net::{Net, blocking, jsonrpc};
 use kestrel_raft::{Replica, View};
 use metrics::{Histogram, histogram};
@@ -27,6 +30,7 @@ use super::{
     methods::{COMMIT, Change, NOTIFICATION, Read, SUBSCRIBE, UNSUBSCRIBE},
     shares::{Share, Shares},
     subscription,
+    turns::{Turn, Turns},
     writes::Writer,
 };
 use crate::rules::{Charter, Ledger, Party, Refusal, token_hash};
@@ -47,18 +51,21 @@ pub struct Api {
     /// Tokens that were valid a moment ago, and when.
     recent_tokens: Mutex<B256Map<(Party, Instant)>>,
     shares: Shares,
+    turns: Turns,
     history_readers: Semaphore,
 }
 
 pub fn router(net: &Net, replica: &Replica<Ledger>, charter: &Arc<Charter>) -> Router {
-    let mut module = RpcModule::new(Api {
+    let api = Arc::new(Api {
         replica: replica.clone(),
         charter: charter.clone(),
         writer: Writer::spawn(replica),
         recent_tokens: Mutex::default(),
         shares: Shares::new(charter),
+        turns: Turns::default(),
         history_readers: Semaphore::new(HISTORY_READERS),
     });
+    let mut module = RpcModule::from_arc(api.clone());
     for &method in Read::VARIANTS {
         register(&mut module, method.into(), move |api, credential, params| async move {
             api.read(method, credential, &params).await
@@ -75,7 +82,7 @@ pub fn router(net: &Net, replica: &Replica<Ledger>, charter: &Arc<Charter>) -> R
     module
         .register_subscription(SUBSCRIBE, NOTIFICATION, UNSUBSCRIBE, subscription::serve)
         .expect("method names differ");
-    jsonrpc::router(module, TRANSPORT, net, COMMIT).layer(map_request(read_token))
+    jsonrpc::gated_router(module, TRANSPORT, net, COMMIT, api).layer(map_request(read_token))
 }
 
 fn register<F: Future<Output = Answer> + Send>(
@@ -108,6 +115,25 @@ async fn read_token(mut request: Request) -> Request {
 impl Credential {
     pub fn of(extensions: &Extensions) -> Result<Self, Error> {
         extensions.get().copied().ok_or(Refusal::Unauthenticated.into())
+    }
+}
+
+impl jsonrpc::Gate for Api {
+    type Pass = Option<Turn>;
+
+    fn is_gated(method: &str) -> bool {
+        Change::is_named(method)
+    }
+
+    async fn enter(
+        &self,
+        extensions: &Extensions,
+        writes: usize,
+    ) -> Result<Option<Turn>, ErrorObjectOwned> {
+        match Credential::of(extensions).and_then(|credential| self.likely_party(credential)) {
+            Ok(Party::Bank(bank)) => Ok(Some(self.turns.take(bank, writes).await?)),
+            _ => Ok(None),
+        }
     }
 }
 

@@ -31,9 +31,27 @@ impl Writer {
             Shape { queue: QUEUED_WRITES, batch: WRITES_PER_ENTRY, lanes: ENTRIES_IN_FLIGHT };
         let replica = replica.clone();
         Self(Batcher::spawn_overtaking(shape, EXTRA_ENTRIES_IN_FLIGHT, move |writes| {
-            replicate(replica.clone(), writes)
+            answer(replica.clone(), writes)
         }))
     }
+}
+
+/// Replicates the writes that are new. A resend of one that has applied costs one read.
+async fn answer(replica: Replica<Ledger>, mut writes: Vec<Write>) -> Vec<Result<Done, Error>> {
+    // A replica that is cut off cannot tell whether a token still stands.
+    if !replica.status().borrow().in_touch {
+        return replicate(replica, writes).await;
+    }
+    let view = replica.view();
+    let known: Vec<_> = writes.iter().map(|write| write.first_outcome(&view)).collect();
+    drop(view);
+    let mut outcomes = known.iter();
+    writes.retain(|_| outcomes.next().is_some_and(Option::is_none));
+    let mut rest =
+        if writes.is_empty() { Vec::new() } else { replicate(replica, writes).await }.into_iter();
+    let answer =
+        |known: Option<Result<Done, _>>| known.map(|done| Ok(done?)).or_else(|| rest.next());
+    known.into_iter().filter_map(answer).collect()
 }
 
 async fn replicate(replica: Replica<Ledger>, writes: Vec<Write>) -> Vec<Result<Done, Error>> {

@@ -2,7 +2,7 @@
 
 use alloy_primitives::{Address, B256};
 use kestrel_protocol::{Amount, PublicKey};
-use kestrel_raft::{Tables, decode, encode};
+use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -108,13 +108,23 @@ pub enum Refusal {
 
 type Outcome = Result<Done, Refusal>;
 
+impl Write {
+    /// The answer to this write, if its command ID has been used. It never changes.
+    pub fn first_outcome(&self, tables: &dyn ReadTables) -> Option<Outcome> {
+        let (action, outcome): (Action, Outcome) = decode(&tables.get(COMMANDS, &self.key())?);
+        Some(if action == self.action { outcome } else { Err(Refusal::CommandIdReused) })
+    }
+
+    fn key(&self) -> Vec<u8> {
+        self.party.key(self.command_id.as_bytes())
+    }
+}
+
 impl Ledger {
     pub(super) fn write(&mut self, write: &Write, tables: &mut dyn Tables) -> Outcome {
-        let key = write.party.key(write.command_id.as_bytes());
         // Before the token, because a forwarded write may arrive twice with a rotation between.
-        if let Some(row) = tables.get(COMMANDS, &key) {
-            let (action, outcome): (Action, Outcome) = decode(&row);
-            return if action == write.action { outcome } else { Err(Refusal::CommandIdReused) };
+        if let Some(outcome) = write.first_outcome(tables) {
+            return outcome;
         }
         if self.authenticate(write.token_hash) != Some(write.party) {
             return Err(Refusal::Unauthenticated);
@@ -124,7 +134,7 @@ impl Ledger {
             Party::Operator => self.act_for_operator(&write.action, tables),
             Party::Builder => Err(Refusal::Forbidden),
         };
-        tables.put(COMMANDS, &key, encode(&(&write.action, &outcome)));
+        tables.put(COMMANDS, &write.key(), encode(&(&write.action, &outcome)));
         outcome
     }
 

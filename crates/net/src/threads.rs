@@ -1,8 +1,4 @@
-//! The thread on which a replica talks to the others of its group.
-//!
-//! One Raft entry passes through a dozen tasks, each with microseconds of work. On a pool, most of
-//! those steps wake another thread, which costs more than the work. On one thread they cost nothing,
-//! and no client's request can stand in their way.
+//! Threads that are set apart for one kind of caller. They end with the runtime that started them.
 
 use std::{io, thread};
 
@@ -12,13 +8,25 @@ use tokio::{
     sync::oneshot,
 };
 
-/// Starts the thread. It ends with the caller's runtime.
-pub(crate) fn start() -> io::Result<Handle> {
-    let runtime = Builder::new_current_thread().enable_all().thread_name("apply").build()?;
+/// Starts the thread on which a replica talks to the others of its group.
+///
+/// One Raft entry passes through a dozen tasks, each with microseconds of work. On a pool, most of
+/// those steps wake another thread, which costs more than the work. On one thread they cost nothing,
+/// and no client's request can stand in their way.
+pub(crate) fn for_group() -> io::Result<Handle> {
+    start(Builder::new_current_thread().thread_name("apply"), "group")
+}
+
+pub fn pool(name: &str, threads: usize) -> io::Result<Handle> {
+    start(Builder::new_multi_thread().worker_threads(threads).thread_name(name), name)
+}
+
+fn start(runtime: &mut Builder, name: &str) -> io::Result<Handle> {
+    let runtime = runtime.enable_all().build()?;
     let handle = runtime.handle().clone();
     let (stop, stopped) = oneshot::channel::<()>();
     let run = move || runtime.block_on(stopped).unwrap_or(());
-    let running = Running(Some((stop, thread::Builder::new().name("group".into()).spawn(run)?)));
+    let running = Running(Some((stop, thread::Builder::new().name(name.into()).spawn(run)?)));
     tokio::spawn(async move {
         let _running = running;
         std::future::pending::<()>().await
