@@ -81,6 +81,7 @@ impl Builder {
             self.hold_legs(now_ms);
             self.seal_block(now_ms);
             self.order_proofs(now_ms);
+            self.order_late_copies(now_ms);
             self.commit_blocks(now_ms);
         }
         self.holds.send(now_ms, &mut self.requests);
@@ -123,6 +124,7 @@ impl Builder {
                 }
             }
             Reply::Cancelled => {}
+            Reply::Job { prover, answer } => self.provers.on_job(now_ms, &prover, answer),
             Reply::Confirmers { epoch, confirmers } => {
                 self.committer.on_confirmers(now_ms, epoch, confirmers);
             }
@@ -231,6 +233,26 @@ impl Builder {
             }
         }
         self.provers.tidy(now_ms, &mut self.requests);
+    }
+
+    /// Gives a spare prover to a block that is short of one: the newest, which has most to lose.
+    fn order_late_copies(&mut self, now_ms: u64) {
+        let copies = self.conduct.copies(self.settings.provers_per_block);
+        if !self.provers.can_spare_one(now_ms) {
+            return;
+        }
+        let mut newest = None;
+        for fork in self.chain.branch_forks() {
+            if !self.provers.has_started(fork) {
+                return; // A first prover comes before any copy.
+            }
+            if fork.proof.is_none() && self.provers.lacks_a_copy(now_ms, fork.hash(), copies) {
+                newest = Some(fork).filter(|fork| self.holds.is_covered(now_ms, fork, false));
+            }
+        }
+        if let Some(fork) = newest.filter(|fork| self.turn.is_due(Task::Copy(fork.hash()))) {
+            self.provers.order(now_ms, &fork.block.header, copies, &mut self.requests);
+        }
     }
 
     /// Gathers confirmations for proved blocks, and submits the first when it has them all.

@@ -28,6 +28,11 @@ pub struct Cancel {
 }
 call!(Cancel => (), "/prover/Cancel", &[Role::Builder]);
 
+/// Asks a prover which block it is working on, if any.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetJob;
+call!(GetJob => Option<BlockHash>, "/prover/GetJob", &[Role::Builder]);
+
 /// Asks a verifier to confirm a block that was proposed in the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Confirm {

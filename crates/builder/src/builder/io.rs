@@ -45,6 +45,10 @@ pub enum Request {
         prover: String,
         call: Cancel,
     },
+    /// Asks a prover that fell silent what it is working on.
+    Job {
+        prover: String,
+    },
     /// Reads the confirming participants, as of this epoch or later.
     Confirmers {
         epoch: u64,
@@ -69,6 +73,10 @@ pub enum Reply {
         answer: Option<Proving>,
     },
     Cancelled,
+    Job {
+        prover: String,
+        answer: Option<Option<BlockHash>>,
+    },
     Confirmers {
         epoch: u64,
         confirmers: Option<BTreeMap<String, PublicKey>>,
@@ -95,6 +103,7 @@ impl Request {
                 Reply::Proving { prover: prover.clone(), block: call.header.hash(), answer: None }
             }
             Self::Cancel { .. } => Reply::Cancelled,
+            Self::Job { prover } => Reply::Job { prover: prover.clone(), answer: None },
             Self::Confirmers { epoch } => Reply::Confirmers { epoch: *epoch, confirmers: None },
             Self::Confirm { verifier, call } => {
                 Reply::Confirmed { verifier: verifier.clone(), block: call.block, answer: None }

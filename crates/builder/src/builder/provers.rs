@@ -1,42 +1,27 @@
 //! Which prover is working on which block, and which to ask next.
 //!
 //! Provers announce their work in the log, so every builder has the same table and picks the same
-//! provers for a block. A builder talks only to the provers of blocks in flight.
+//! provers for a block. A builder talks only to the provers of blocks in flight, and to
+//! those that have stopped answering it.
+
+mod slot;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use kestrel_chain::Fork;
-use kestrel_protocol::proving::{Cancel, Prove, Proving};
+use kestrel_protocol::proving::{Cancel, Proving};
 use kestrel_protocol::{BlockHash, BlockHeader, Params, Proof};
 
 use super::{Place, Request};
+use slot::{Job, Slot};
 
 /// How often the first-ranked builder asks a working prover whether it is alive, or done.
 const WATCH_MS: u64 = 250;
 const STANDBY_WATCH_MS: u64 = 1_000;
-/// How long a prover is left alone after saying that it is busy, not answering, or returning garbage.
-const BUSY_REST_MS: u64 = 100;
-const SILENT_REST_MS: u64 = 500;
-const GARBAGE_REST_MS: u64 = 60_000;
-/// How long after failing a prover is picked last, and not counted on.
-const SUSPECT_MS: u64 = 20_000;
+/// A proof this near its end is neither copied nor cancelled.
+const NEARLY_DONE_MS: u64 = 500;
 /// How many blocks that need no proof are remembered, against orders that are announced late.
 const MAX_CLOSED: usize = 512;
-
-#[derive(Default)]
-struct Slot {
-    place: Place,
-    job: Option<Job>,
-    is_asked: bool,
-    rests_until_ms: u64,
-    suspect_until_ms: u64,
-}
-
-struct Job {
-    block: BlockHash,
-    started_ms: u64,
-    heard_ms: u64,
-}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Closed {
@@ -49,33 +34,6 @@ pub struct Provers {
     block_interval_ms: u64,
     longest_proof_ms: u64,
     closed: VecDeque<(BlockHash, Closed)>,
-}
-
-impl Slot {
-    fn works_on(&self, block: BlockHash) -> bool {
-        self.job.as_ref().is_some_and(|job| job.block == block)
-    }
-
-    fn is_free(&self, now_ms: u64) -> bool {
-        self.job.is_none() && !self.is_asked && now_ms >= self.rests_until_ms
-    }
-
-    fn note_job(&mut self, now_ms: u64, block: BlockHash) {
-        let same_job = self.job.as_ref().filter(|job| job.block == block);
-        let started_ms = same_job.map_or(now_ms, |job| job.started_ms);
-        self.job = Some(Job { block, started_ms, heard_ms: now_ms });
-    }
-
-    fn ask(&mut self, name: &str, now_ms: u64, header: &BlockHeader) -> Request {
-        self.note_job(now_ms, header.hash());
-        self.is_asked = true;
-        Request::Prove { prover: name.to_owned(), call: Prove { header: header.clone() } }
-    }
-
-    fn fail(&mut self, now_ms: u64, rest_ms: u64) {
-        self.rests_until_ms = now_ms + rest_ms;
-        self.suspect_until_ms = self.rests_until_ms + SUSPECT_MS;
-    }
 }
 
 impl Provers {
@@ -96,7 +54,7 @@ impl Provers {
     }
 
     pub fn is_proving(&self, block: BlockHash) -> bool {
-        self.slots.values().any(|slot| slot.works_on(block))
+        self.slots.values().any(|slot| slot.job_on(block).is_some())
     }
 
     /// Whether a block is proved, or being proved.
@@ -110,7 +68,7 @@ impl Provers {
 
     /// Whether one more prover can be taken now, and every cut until it is back still find one free.
     pub fn can_spare_one(&self, now_ms: u64) -> bool {
-        let trusted = self.slots.values().filter(|slot| now_ms >= slot.suspect_until_ms);
+        let trusted = self.slots.values().filter(|slot| slot.suspicion(now_ms) == 0);
         let mut free_at_ms: Vec<_> = trusted
             .map(|slot| slot.job.as_ref().map_or(0, |job| job.started_ms + self.longest_proof_ms))
             .collect();
@@ -122,7 +80,14 @@ impl Provers {
         })
     }
 
-    /// Gives a block to up to `copies` provers as far apart as can be. A copy beyond the first is
+    /// Whether a block has fewer than `copies` provers, and enough proving left to be worth another.
+    pub fn lacks_a_copy(&self, now_ms: u64, block: BlockHash, copies: usize) -> bool {
+        let jobs = || self.slots.values().filter_map(|slot| slot.job_on(block));
+        jobs().count() < copies
+            && jobs().all(|job| has_long_to_go(now_ms, job, self.longest_proof_ms))
+    }
+
+    /// Brings a block up to `copies` provers, as far apart as can be. A copy beyond the first is
     /// ordered only while every later block would still find a prover free.
     pub fn order(
         &mut self,
@@ -131,8 +96,9 @@ impl Provers {
         copies: usize,
         out: &mut Vec<Request>,
     ) {
-        let mut places = Vec::new();
-        for copy in 0..copies {
+        let working = self.slots.values().filter(|slot| slot.job_on(header.hash()).is_some());
+        let mut places: Vec<_> = working.map(|slot| slot.place.clone()).collect();
+        for copy in places.len()..copies {
             if copy > 0 && !self.can_spare_one(now_ms) {
                 break;
             }
@@ -150,7 +116,7 @@ impl Provers {
         let turn = usize::from(u16::from_be_bytes([block[0], block[1]]));
         let free = self.slots.iter().enumerate().filter(|(_, (_, slot))| slot.is_free(now_ms));
         let best = free.min_by_key(|(place, (_, slot))| {
-            let suspicion = slot.suspect_until_ms.saturating_sub(now_ms);
+            let suspicion = slot.suspicion(now_ms);
             let shares_site = avoid.iter().any(|other| other.site == slot.place.site);
             (suspicion, avoid.contains(&slot.place), shares_site, (place + turn) % count)
         });
@@ -161,27 +127,29 @@ impl Provers {
     pub fn watch(&mut self, now_ms: u64, header: &BlockHeader, rank: u64, out: &mut Vec<Request>) {
         let period_ms = if rank == 0 { WATCH_MS } else { STANDBY_WATCH_MS };
         for (name, slot) in &mut self.slots {
-            let Some(job) = slot.job.as_ref().filter(|job| job.block == header.hash()) else {
-                continue;
-            };
+            let Some(job) = slot.job_on(header.hash()) else { continue };
             if !slot.is_asked && now_ms >= job.heard_ms + period_ms {
                 out.push(slot.ask(name, now_ms, header));
             }
         }
     }
 
-    /// Cancels work on abandoned blocks, and frees provers whose work is over.
+    /// Cancels work that nobody needs, frees provers whose work is over, and looks for silent ones.
     pub fn tidy(&mut self, now_ms: u64, out: &mut Vec<Request>) {
         for (name, slot) in &mut self.slots {
-            let Some(Job { block, heard_ms, .. }) = slot.job else { continue };
+            out.extend(slot.probe(name, now_ms));
+            let Some(job @ Job { block, .. }) = slot.job else { continue };
             let closed = self.closed.iter().find(|(hash, _)| *hash == block).map(|(_, why)| *why);
-            if closed == Some(Closed::Abandoned) {
+            // A copy that started late is still at work when the block is proved.
+            let is_late = closed.is_some() && has_long_to_go(now_ms, job, self.longest_proof_ms);
+            if closed == Some(Closed::Abandoned) || is_late {
                 if slot.is_asked {
                     continue; // The cancellation must not overtake the order.
                 }
                 out.push(Request::Cancel { prover: name.clone(), call: Cancel { block } });
             }
-            if closed.is_some() || now_ms > heard_ms + self.longest_proof_ms + STANDBY_WATCH_MS {
+            if closed.is_some() || now_ms > job.heard_ms + self.longest_proof_ms + STANDBY_WATCH_MS
+            {
                 slot.job = None;
             }
         }
@@ -201,24 +169,23 @@ impl Provers {
         block: BlockHash,
         answer: Option<Proving>,
     ) -> Option<Proof> {
-        let slot = self.slots.get_mut(prover)?;
-        slot.is_asked = false;
-        if answer != Some(Proving::Started) {
-            slot.job.take_if(|job| job.block == block);
+        self.slots.get_mut(prover)?.on_answer(now_ms, block, answer);
+        match answer? {
+            Proving::Done(proof) => Some(proof),
+            Proving::Started | Proving::Busy => None,
         }
-        match answer {
-            Some(Proving::Started) => slot.suspect_until_ms = 0,
-            Some(Proving::Done(proof)) => return Some(proof),
-            Some(Proving::Busy) => slot.rests_until_ms = now_ms + BUSY_REST_MS,
-            None => slot.fail(now_ms, SILENT_REST_MS),
+    }
+
+    pub fn on_job(&mut self, now_ms: u64, prover: &str, answer: Option<Option<BlockHash>>) {
+        if let Some(slot) = self.slots.get_mut(prover) {
+            slot.on_probe(now_ms, answer);
         }
-        None
     }
 
     /// The prover returned a proof that does not verify.
     pub fn distrust(&mut self, now_ms: u64, prover: &str) {
         if let Some(slot) = self.slots.get_mut(prover) {
-            slot.fail(now_ms, GARBAGE_REST_MS);
+            slot.distrust(now_ms);
         }
     }
 
@@ -240,6 +207,10 @@ impl Provers {
         self.closed.truncate(MAX_CLOSED - 1);
         self.closed.push_front((block, why));
     }
+}
+
+fn has_long_to_go(now_ms: u64, job: Job, longest_proof_ms: u64) -> bool {
+    now_ms + NEARLY_DONE_MS < job.started_ms + longest_proof_ms
 }
 
 #[cfg(test)]

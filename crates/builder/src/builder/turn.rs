@@ -18,6 +18,7 @@ pub enum Task {
     SealChildOf(BlockHash),
     Cover(BlockHash),
     Prove(BlockHash),
+    Copy(BlockHash),
     Commit(BlockHash),
 }
 

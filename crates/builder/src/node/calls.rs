@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_net::{CallError, Net};
 use kestrel_protocol::Role;
 use kestrel_protocol::ledger::{GetConfirmers, Verdict};
-use kestrel_protocol::proving::Unconfirmed;
+use kestrel_protocol::proving::{GetJob, Unconfirmed};
 
 use crate::{Reply, Request};
 
@@ -38,6 +38,10 @@ async fn call(net: &Net, request: Request) -> Result<Reply, CallError> {
         Request::Cancel { prover, call } => {
             net.peer(&prover).call(&call, PEER_LIMIT).await?;
             Reply::Cancelled
+        }
+        Request::Job { prover } => {
+            let answer = Some(net.peer(&prover).call(&GetJob, PEER_LIMIT).await?);
+            Reply::Job { prover, answer }
         }
         Request::Confirmers { epoch } => {
             let confirmers = Some(ledger.call(&GetConfirmers, GROUP_LIMIT).await?);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use kestrel_net::{Health, Net, Node};
 use kestrel_protocol::log::{Note, Publish};
-use kestrel_protocol::proving::{Cancel, Prove};
+use kestrel_protocol::proving::{Cancel, GetJob, Prove};
 use kestrel_protocol::{BlockHeader, Role};
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
@@ -43,6 +43,8 @@ pub async fn run_prover(node: Node) -> anyhow::Result<()> {
         }
         std::future::ready(Ok(answer))
     });
+    let shop = workshop.clone();
+    node.net.handle(move |_, GetJob| std::future::ready(Ok(shop.state.lock().0.job())));
     node.net.handle(move |_, Cancel { block }| {
         let (prover, task) = &mut *workshop.state.lock();
         if prover.cancel(block) {

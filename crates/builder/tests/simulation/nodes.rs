@@ -27,6 +27,8 @@ pub struct Node {
     pub heads: Vec<Arc<Block>>,
     pub restarts_at_ms: u64,
     pub paused_until_ms: u64,
+    /// It is executing, so it takes no step, but it still answers.
+    pub slow_until_ms: u64,
     pub cut_off_until_ms: u64,
     /// A builder's link to the provers alone.
     pub no_provers_until_ms: u64,
@@ -43,6 +45,7 @@ impl Node {
             heads: vec![genesis],
             restarts_at_ms: 0,
             paused_until_ms: 0,
+            slow_until_ms: 0,
             cut_off_until_ms: 0,
             no_provers_until_ms: 0,
             competes_until_ms: 0,

@@ -1,5 +1,8 @@
 //! Particular failures, and what each may cost in simulated time.
 
+mod provers;
+mod stragglers;
+
 use std::sync::Arc;
 
 use alloy_primitives::B256;
@@ -19,11 +22,12 @@ const FLOOR_MS: u64 = PROOF_MS + 1_000;
 const SLACK_MS: u64 = 350;
 
 fn idle(provers: usize) -> World {
+    with_builders(3, provers)
+}
+
+fn with_builders(builders: usize, provers: usize) -> World {
     let proof_ms = (PROOF_MS, PROOF_MS);
-    World::new(
-        1,
-        Shape { builders: 3, provers, proof_ms, has_small_blocks: false, is_paced: false },
-    )
+    World::new(1, Shape { builders, provers, proof_ms, has_small_blocks: false, is_paced: false })
 }
 
 fn running(provers: usize) -> World {
@@ -35,6 +39,16 @@ fn running(provers: usize) -> World {
 fn kill(world: &mut World, name: &str) {
     let node = world.node(name);
     (node.process, node.restarts_at_ms) = (None, u64::MAX);
+}
+
+fn restart(world: &mut World, name: &str) {
+    world.node(name).restarts_at_ms = 0;
+}
+
+#[track_caller]
+fn assert_waits_at_most(world: &World, most_ms: u64) {
+    let longest_ms = world.promises.longest_wait_ms;
+    assert!(longest_ms <= most_ms, "a wait of {longest_ms} ms, where {most_ms} is allowed");
 }
 
 fn finish(mut world: World) -> World {
@@ -187,14 +201,20 @@ fn catching_up_leaves_a_prover_for_each_coming_cut() {
     assert!(longest_wait_ms <= FLOOR_MS + SLACK_MS, "{longest_wait_ms}");
 }
 
-/// Sends what `spoil` signs, in one go, and then a good withdrawal of the whole allocation.
-fn assert_a_good_leg_settles_after(spoil: impl Fn(B256, Amount) -> Vec<SignedTx>) {
-    let (mut world, amount) = (idle(14), 100);
+/// An accepted allocation from the first bank to itself, which never expires.
+fn lasting_allocation(world: &mut World, amount: Amount) -> B256 {
     let bank = world.ledger.charter().bank(BANKS[0]).unwrap();
     let offer =
         Action::CreateAllocation { recipient: bank, amount, drawer: None, expires_at_ms: None };
     let Some(Done::Allocation(id, _)) = world.write(Party::Bank(bank), offer) else { panic!() };
     world.write(Party::Bank(bank), Action::Edit(id, Edit::Accept)).unwrap();
+    id
+}
+
+/// Sends what `spoil` signs, in one go, and then a good withdrawal of the whole allocation.
+fn assert_a_good_leg_settles_after(spoil: impl Fn(B256, Amount) -> Vec<SignedTx>) {
+    let (mut world, amount) = (idle(14), 100);
+    let id = lasting_allocation(&mut world, amount);
     world.run_idle(1_000);
 
     spoil(id, amount).into_iter().for_each(|tx| world.send_after(0, Message::Transaction(tx)));

@@ -79,6 +79,8 @@ pub struct World {
     pub trace: Keccak256,
     /// The rogue builder's submissions.
     pub hoard: Vec<Submission>,
+    /// While this is `Some`, the first builder's submissions end up here, and get no answer.
+    pub stuck: Option<Vec<Submission>>,
     peers: Peers,
     heavy_records: u64,
     /// By time of arrival, then by order of sending.
@@ -130,6 +132,7 @@ impl World {
             sent: 0,
             heavy_records: if shape.is_paced { 1 } else { HEAVY_RECORDS },
             hoard: Vec::new(),
+            stuck: None,
             ledger,
             clients,
             peers,
@@ -213,7 +216,8 @@ impl World {
             {
                 self.start(index);
             }
-            if self.now_ms >= self.nodes[index].paused_until_ms {
+            let node = &self.nodes[index];
+            if self.now_ms >= node.paused_until_ms.max(node.slow_until_ms) {
                 self.step(index);
                 self.feed(index);
             }

@@ -61,9 +61,14 @@ impl World {
     pub(super) fn request(&mut self, from: usize, request: Request) {
         let node = &self.nodes[from];
         let life = node.life;
-        let is_for_prover = matches!(request, Request::Prove { .. } | Request::Cancel { .. });
-        let is_cut = self.now_ms < node.cut_off_until_ms
+        let is_for_prover =
+            matches!(request, Request::Prove { .. } | Request::Cancel { .. } | Request::Job { .. });
+        let mut is_cut = self.now_ms < node.cut_off_until_ms
             || (is_for_prover && self.now_ms < node.no_provers_until_ms);
+        if let (0, Request::Submit(submission), Some(stuck)) = (from, &request, &mut self.stuck) {
+            stuck.push((**submission).clone());
+            is_cut = true;
+        }
         if !is_cut && self.weather.strikes(self.now_ms, &mut self.rng) {
             // A copy that lands long after its sender has moved on, or died.
             let delay_ms = self.rng.random_range(0..20_000);
@@ -185,6 +190,10 @@ impl World {
                     self.send(Message::Note(Note::Order { block, prover: prover.clone() }));
                 }
                 Reply::Proving { prover, block, answer: Some(answer) }
+            }
+            Request::Job { prover } => {
+                let Process::Prover(machine, _) = self.reach(&prover)? else { return None };
+                Reply::Job { answer: Some(machine.job()), prover }
             }
             Request::Cancel { prover, call } => {
                 let Process::Prover(machine, job) = self.reach(&prover)? else { return None };

@@ -1,0 +1,120 @@
+//! What a builder knows of one prover.
+
+use kestrel_protocol::proving::{Prove, Proving};
+use kestrel_protocol::{BlockHash, BlockHeader};
+
+use crate::{Place, Request};
+
+/// How long a prover is left alone after saying that it is busy, or returning garbage.
+const BUSY_REST_MS: u64 = 100;
+const GARBAGE_REST_MS: u64 = 60_000;
+/// How long after that garbage still has it picked last, and not counted on.
+const SUSPECT_MS: u64 = 20_000;
+/// How soon a silent prover is asked again whether it is there.
+const PROBE_MS: u64 = 250;
+/// How long a silent prover gets no order. After that it gets one if no other is free.
+const SILENT_REST_MS: u64 = 20_000;
+/// How long a prover that is found idle after a silence gets no order. If it was the builder that
+/// was cut off, that is time for the other provers to say which blocks they have.
+const RETURN_REST_MS: u64 = 1_000;
+
+#[derive(Default)]
+pub struct Slot {
+    pub place: Place,
+    pub job: Option<Job>,
+    /// Whether a call awaits its answer. There is one at a time.
+    pub is_asked: bool,
+    silence: Option<Silence>,
+    rests_until_ms: u64,
+    suspect_until_ms: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Job {
+    pub block: BlockHash,
+    pub started_ms: u64,
+    pub heard_ms: u64,
+}
+
+/// A prover did not answer. Either it or this builder may be the one that is away.
+struct Silence {
+    since_ms: u64,
+    probe_at_ms: u64,
+    /// What it was working on, and still is if it was only out of reach.
+    job: Option<Job>,
+}
+
+impl Slot {
+    pub fn job_on(&self, block: BlockHash) -> Option<Job> {
+        self.job.filter(|job| job.block == block)
+    }
+
+    pub fn is_free(&self, now_ms: u64) -> bool {
+        let silent_until_ms = self.silence.as_ref().map_or(0, |s| s.since_ms + SILENT_REST_MS);
+        self.job.is_none() && !self.is_asked && now_ms >= self.rests_until_ms.max(silent_until_ms)
+    }
+
+    /// The higher, the later it is picked. A prover is counted on only at zero.
+    pub fn suspicion(&self, now_ms: u64) -> u64 {
+        if self.silence.is_some() { u64::MAX } else { self.suspect_until_ms.saturating_sub(now_ms) }
+    }
+
+    pub fn note_job(&mut self, now_ms: u64, block: BlockHash) {
+        let started_ms = self.job_on(block).map_or(now_ms, |job| job.started_ms);
+        self.job = Some(Job { block, started_ms, heard_ms: now_ms });
+    }
+
+    pub fn ask(&mut self, name: &str, now_ms: u64, header: &BlockHeader) -> Request {
+        self.note_job(now_ms, header.hash());
+        self.is_asked = true;
+        Request::Prove { prover: name.to_owned(), call: Prove { header: header.clone() } }
+    }
+
+    pub fn on_answer(&mut self, now_ms: u64, block: BlockHash, answer: Option<Proving>) {
+        self.is_asked = false;
+        let ended = self.job.take_if(|job| job.block == block && answer != Some(Proving::Started));
+        self.silence = answer.is_none().then_some(Silence {
+            since_ms: now_ms,
+            probe_at_ms: now_ms + PROBE_MS,
+            job: ended,
+        });
+        match answer {
+            Some(Proving::Started) => self.suspect_until_ms = 0,
+            Some(Proving::Busy) => self.rest(now_ms + BUSY_REST_MS),
+            Some(Proving::Done(_)) | None => {}
+        }
+    }
+
+    /// Asks a silent prover whether it is there, if it is time to.
+    pub fn probe(&mut self, name: &str, now_ms: u64) -> Option<Request> {
+        self.silence.as_ref().filter(|silence| !self.is_asked && now_ms >= silence.probe_at_ms)?;
+        self.is_asked = true;
+        Some(Request::Job { prover: name.to_owned() })
+    }
+
+    pub fn on_probe(&mut self, now_ms: u64, answer: Option<Option<BlockHash>>) {
+        self.is_asked = false;
+        let Some(mut silence) = self.silence.take() else { return };
+        match answer {
+            Some(Some(block)) => {
+                self.job = self.job_on(block).or(silence.job);
+                self.note_job(now_ms, block);
+            }
+            Some(None) => self.rest(now_ms + RETURN_REST_MS),
+            None => {
+                silence.probe_at_ms = now_ms + PROBE_MS;
+                self.silence = Some(silence);
+            }
+        }
+    }
+
+    /// It returned a proof that does not verify.
+    pub fn distrust(&mut self, now_ms: u64) {
+        self.rest(now_ms + GARBAGE_REST_MS);
+        self.suspect_until_ms = self.rests_until_ms + SUSPECT_MS;
+    }
+
+    fn rest(&mut self, until_ms: u64) {
+        self.rests_until_ms = self.rests_until_ms.max(until_ms);
+    }
+}

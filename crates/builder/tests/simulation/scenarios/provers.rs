@@ -1,0 +1,100 @@
+//! Provers that die, return or cannot be reached.
+
+use kestrel_protocol::BlockHash;
+
+use super::*;
+
+/// The names of the provers that are working on a block.
+fn provers_of(world: &World, block: BlockHash) -> Vec<String> {
+    let working = world.nodes.iter().filter(
+        |node| matches!(&node.process, Some(Process::Prover(p, _)) if p.job() == Some(block)),
+    );
+    working.map(|node| node.name.clone()).collect()
+}
+
+fn tip(world: &mut World) -> BlockHash {
+    world.node("observer").chain().unwrap().tip().hash()
+}
+
+fn names(provers: std::ops::Range<usize>) -> impl Iterator<Item = String> {
+    provers.map(|n| format!("prover-{n}"))
+}
+
+/// Runs until a new block has been with its provers for 200 ms.
+fn next_block(world: &mut World) -> BlockHash {
+    let before = tip(world);
+    while tip(world) == before {
+        world.run_with_load(20);
+    }
+    world.run_with_load(200);
+    tip(world)
+}
+
+#[test]
+fn a_block_that_started_on_one_prover_gets_a_second_once_one_is_spare() {
+    let mut world = idle(20);
+    names(6..20).for_each(|name| kill(&mut world, &name));
+    world.run_with_load(25_000);
+    let block = next_block(&mut world);
+    let [first] = &provers_of(&world, block)[..] else { panic!("provers were to be short") };
+
+    names(6..20).for_each(|name| restart(&mut world, &name));
+    world.run_with_load(2_000);
+    assert_eq!(provers_of(&world, block).len(), 2);
+    world.run_with_load(PROOF_MS - 2_600);
+    world.promises.longest_wait_ms = 0;
+    kill(&mut world, first);
+    // The copy started at most 2.2 s after the first. A new proof would have lost 5.1 s.
+    assert_waits_at_most(&finish(world), FLOOR_MS + SLACK_MS + 2_200);
+}
+
+#[test]
+fn a_lost_twin_is_replaced_and_the_late_copy_stops_when_the_block_is_proved() {
+    let mut world = running(16);
+    let block = next_block(&mut world);
+    let lost = provers_of(&world, block).remove(0);
+    kill(&mut world, &lost);
+    world.run_with_load(1_500);
+    assert_eq!(provers_of(&world, block).len(), 2);
+    world.run_with_load(PROOF_MS - 1_500);
+    assert!(provers_of(&world, block).is_empty());
+    assert_waits_at_most(&finish(world), FLOOR_MS + SLACK_MS);
+}
+
+#[test]
+fn a_builder_that_was_cut_off_finds_its_provers_again_and_repeats_no_proof() {
+    let mut world = with_builders(1, 16);
+    world.run_with_load(10_500);
+    let block = next_block(&mut world);
+    let before = provers_of(&world, block);
+    world.node("builder-0").cut_off_until_ms = world.now_ms + 3_000;
+    world.run_with_load(5_000);
+    assert_eq!(provers_of(&world, block), before);
+    let block = next_block(&mut world);
+    assert_eq!(provers_of(&world, block).len(), 2);
+    let world = finish(world);
+    assert_eq!(world.promises.tally.proofs, 2 * world.promises.tally.blocks);
+}
+
+#[test]
+fn a_builder_that_cannot_reach_provers_costs_one_stagger_and_no_block() {
+    let mut world = running(16);
+    world.node("builder-0").no_provers_until_ms = u64::MAX;
+    let world = finish(world);
+    assert_eq!(world.promises.tally.discarded, 0);
+    assert_waits_at_most(&world, FLOOR_MS + SLACK_MS + 300);
+}
+
+#[test]
+fn with_every_prover_down_the_head_stands_and_moves_one_proof_after_they_return() {
+    let mut world = running(14);
+    names(0..14).for_each(|name| kill(&mut world, &name));
+    world.run_with_load(1_000);
+    let stuck_at = world.promises.tally.blocks;
+    world.run_with_load(25_000);
+    assert_eq!(world.promises.tally.blocks, stuck_at);
+    names(0..14).for_each(|name| restart(&mut world, &name));
+    world.run_with_load(PROOF_MS + 2_000 + SLACK_MS);
+    assert!(world.promises.tally.blocks > stuck_at);
+    finish(world);
+}

@@ -1,0 +1,120 @@
+//! Nodes and messages that come late.
+
+use kestrel_protocol::Submission;
+use kestrel_protocol::ledger::{Rejection, Verdict};
+
+use super::*;
+
+/// Runs until the first builder has sent a submission, which stays in the network like all its
+/// later ones.
+fn stuck_submission(world: &mut World) -> Submission {
+    world.stuck = Some(Vec::new());
+    loop {
+        world.run_with_load(20);
+        if let Some(submission) = world.stuck.as_mut().and_then(Vec::pop) {
+            return submission;
+        }
+    }
+}
+
+fn knows(world: &mut World, node: &str, submission: &Submission) -> bool {
+    world.node(node).chain().unwrap().block(submission.header.hash()).is_some()
+}
+
+#[test]
+fn a_submission_that_arrives_after_its_builder_died_is_final_everywhere() {
+    let mut world = with_builders(1, 14);
+    let submission = stuck_submission(&mut world);
+    kill(&mut world, "builder-0");
+    world.run_with_load(3_000);
+    assert_eq!(world.submit(submission.clone()), Verdict::Committed);
+    world.run_idle(200);
+    assert_eq!(world.node("observer").chain().unwrap().head().hash(), submission.header.hash());
+    world.stuck = None;
+    restart(&mut world, "builder-0");
+    finish(world);
+}
+
+#[test]
+fn a_submission_that_was_rejected_once_and_given_up_can_still_commit() {
+    let mut world = with_builders(1, 14);
+    let id = lasting_allocation(&mut world, 1);
+    world.send(Message::Transaction(Wallet::new(0).withdraw(0, B256::ZERO, id, BANKS[0], 1)));
+    world.run_idle(2_000);
+    let submission = stuck_submission(&mut world);
+    let bank = world.ledger.charter().bank(BANKS[0]).unwrap();
+    world.set_frozen(bank, true);
+    let verdict = world.submit(submission.clone());
+    assert!(matches!(verdict, Verdict::Rejected(Rejection::LegFailed { .. })), "{verdict:?}");
+    world.run_idle(1_000);
+    assert!(!knows(&mut world, "builder-0", &submission));
+    assert!(!knows(&mut world, "observer", &submission));
+
+    world.set_frozen(bank, false);
+    assert_eq!(world.submit(submission), Verdict::Committed);
+    world.stuck = None;
+    finish(world);
+}
+
+#[test]
+fn when_a_rivals_block_wins_the_height_the_loser_is_rejected_and_nothing_is_lost() {
+    let mut world = with_builders(2, 20);
+    world.node("builder-1").competes_until_ms = u64::MAX;
+    let loser = stuck_submission(&mut world);
+    assert_eq!(world.node("observer").chain().unwrap().branch()[0].hash(), loser.header.hash());
+    world.run_with_load(FLOOR_MS);
+    assert_ne!(world.promises.committed[1].hash(), loser.header.hash());
+    assert!(matches!(world.submit(loser), Verdict::Rejected(_)));
+    world.stuck = None;
+    world.heal();
+    assert!(finish(world).promises.tally.discarded > 0);
+}
+
+#[test]
+fn a_builder_that_wakes_from_a_pause_longer_than_a_hold_disturbs_nothing() {
+    let mut world = running(16);
+    world.node("builder-0").paused_until_ms = world.now_ms + 20_000;
+    world.run_with_load(20_000);
+    let world = finish(world);
+    let tally = world.promises.tally;
+    assert_eq!((tally.discarded, tally.rejected, tally.proofs), (0, 0, 2 * tally.blocks));
+    assert_waits_at_most(&world, FLOOR_MS + SLACK_MS + 300);
+}
+
+#[test]
+fn a_builder_and_a_verifier_that_start_far_behind_disturb_nothing_and_then_carry_the_chain() {
+    let (mut world, late) = (with_builders(2, 16), ["builder-1", "verifier-alder-2"]);
+    late.iter().for_each(|name| kill(&mut world, name));
+    world.run_with_load(40_000);
+    late.iter().for_each(|name| restart(&mut world, name));
+    world.run_with_load(3_000);
+    assert_waits_at_most(&world, FLOOR_MS + SLACK_MS);
+    ["builder-0", "verifier-alder-1"].iter().for_each(|name| kill(&mut world, name));
+    let world = finish(world);
+    let tally = world.promises.tally;
+    assert_eq!((tally.discarded, tally.rejected, tally.proofs), (0, 0, 2 * tally.blocks));
+    assert_waits_at_most(&world, FLOOR_MS + SLACK_MS + 300);
+}
+
+/// Longer than every stagger, every time limit on a call, and a proof.
+#[test]
+fn a_block_that_is_slow_to_execute_on_every_node_is_waited_for_and_proved_once() {
+    const SLOW_MS: u64 = 7_000;
+    fn slow_down(world: &mut World, is_verifier: bool) {
+        let executing = world.nodes.iter_mut().filter(|node| node.chain().is_some());
+        for node in executing.filter(|node| node.name.starts_with("verifier") == is_verifier) {
+            node.slow_until_ms = world.now_ms + SLOW_MS;
+        }
+    }
+    // Builders and rpc nodes execute it on arrival, and verifiers once it is proposed.
+    let mut world = running(16);
+    slow_down(&mut world, false);
+    world.run_with_load(SLOW_MS);
+    slow_down(&mut world, true);
+    let world = finish(world);
+    let tally = world.promises.tally;
+    assert_eq!((tally.discarded, tally.rejected), (0, 0));
+    assert!(tally.proofs <= 2 * tally.blocks, "{tally:?}");
+    assert!(world.promises.longest_wait_ms > 2 * SLOW_MS);
+    assert_waits_at_most(&world, 2 * SLOW_MS + FLOOR_MS - PROOF_MS + SLACK_MS);
+}
