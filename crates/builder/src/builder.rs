@@ -233,6 +233,7 @@ impl Builder {
             }
         }
         self.provers.tidy(now_ms, &mut self.requests);
+        self.provers.probe(now_ms, &self.chain, &mut self.requests);
     }
 
     /// Gives a spare prover to a block that is short of one: the newest, which has most to lose.

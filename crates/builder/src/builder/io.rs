@@ -45,7 +45,7 @@ pub enum Request {
         prover: String,
         call: Cancel,
     },
-    /// Asks a prover that fell silent what it is working on.
+    /// Asks a prover what it is working on.
     Job {
         prover: String,
     },

@@ -8,7 +8,7 @@ mod slot;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kestrel_chain::Fork;
+use kestrel_chain::{Chain, Fork};
 use kestrel_protocol::proving::{Cancel, Proving};
 use kestrel_protocol::{BlockHash, BlockHeader, Params, Proof};
 
@@ -134,24 +134,31 @@ impl Provers {
         }
     }
 
-    /// Cancels work that nobody needs, frees provers whose work is over, and looks for silent ones.
+    /// Cancels work that nobody needs, and frees provers whose work is over.
     pub fn tidy(&mut self, now_ms: u64, out: &mut Vec<Request>) {
         for (name, slot) in &mut self.slots {
-            out.extend(slot.probe(name, now_ms));
             let Some(job @ Job { block, .. }) = slot.job else { continue };
-            let closed = self.closed.iter().find(|(hash, _)| *hash == block).map(|(_, why)| *why);
+            let Some((_, why)) = self.closed.iter().find(|(hash, _)| *hash == block) else {
+                continue;
+            };
             // A copy that started late is still at work when the block is proved.
-            let is_late = closed.is_some() && has_long_to_go(now_ms, job, self.longest_proof_ms);
-            if closed == Some(Closed::Abandoned) || is_late {
+            if *why == Closed::Abandoned || has_long_to_go(now_ms, job, self.longest_proof_ms) {
                 if slot.is_asked {
                     continue; // The cancellation must not overtake the order.
                 }
                 out.push(Request::Cancel { prover: name.clone(), call: Cancel { block } });
             }
-            if closed.is_some() || now_ms > job.heard_ms + self.longest_proof_ms + STANDBY_WATCH_MS
-            {
-                slot.job = None;
-            }
+            slot.job = None;
+        }
+    }
+
+    /// Asks after the provers that nobody watches: silent ones, and those that work for a rival.
+    /// The log does not say when a rival cancels, as it will at once if its block has left the tree.
+    pub fn probe(&mut self, now_ms: u64, chain: &Chain, out: &mut Vec<Request>) {
+        for (name, slot) in &mut self.slots {
+            let is_alive = slot.job.is_some_and(|job| chain.fork(job.block).is_some());
+            let job_ms = if is_alive { 2 * STANDBY_WATCH_MS } else { WATCH_MS };
+            out.extend(slot.probe(name, now_ms, job_ms));
         }
     }
 

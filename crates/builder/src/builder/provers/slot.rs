@@ -85,25 +85,30 @@ impl Slot {
         }
     }
 
-    /// Asks a silent prover whether it is there, if it is time to.
-    pub fn probe(&mut self, name: &str, now_ms: u64) -> Option<Request> {
-        self.silence.as_ref().filter(|silence| !self.is_asked && now_ms >= silence.probe_at_ms)?;
-        self.is_asked = true;
-        Some(Request::Job { prover: name.to_owned() })
+    /// Asks what it is working on, if it is silent or its job has not been heard of for `job_ms`.
+    pub fn probe(&mut self, name: &str, now_ms: u64, job_ms: u64) -> Option<Request> {
+        let silent_ms = self.silence.as_ref().map(|silence| silence.probe_at_ms);
+        let due_ms = silent_ms.or(self.job.map(|job| job.heard_ms + job_ms))?;
+        (!self.is_asked && now_ms >= due_ms).then(|| {
+            self.is_asked = true;
+            Request::Job { prover: name.to_owned() }
+        })
     }
 
     pub fn on_probe(&mut self, now_ms: u64, answer: Option<Option<BlockHash>>) {
         self.is_asked = false;
-        let Some(mut silence) = self.silence.take() else { return };
+        let silence = self.silence.take();
+        let job = self.job.take().or(silence.as_ref().and_then(|silence| silence.job));
         match answer {
             Some(Some(block)) => {
-                self.job = self.job_on(block).or(silence.job);
+                self.job = job;
                 self.note_job(now_ms, block);
             }
-            Some(None) => self.rest(now_ms + RETURN_REST_MS),
+            Some(None) if silence.is_some() => self.rest(now_ms + RETURN_REST_MS),
+            Some(None) => {}
             None => {
-                silence.probe_at_ms = now_ms + PROBE_MS;
-                self.silence = Some(silence);
+                let since_ms = silence.map_or(now_ms, |silence| silence.since_ms);
+                self.silence = Some(Silence { since_ms, probe_at_ms: now_ms + PROBE_MS, job });
             }
         }
     }

@@ -98,3 +98,13 @@ fn with_every_prover_down_the_head_stands_and_moves_one_proof_after_they_return(
     assert!(world.promises.tally.blocks > stuck_at);
     finish(world);
 }
+
+#[test]
+fn provers_that_three_rivals_give_up_are_used_again_so_the_rivals_cost_no_time() {
+    let mut world = with_builders(4, 16);
+    world.run_with_load(10_500);
+    (1..4).for_each(|n| world.node(&format!("builder-{n}")).competes_until_ms = u64::MAX);
+    let world = finish(world);
+    assert!(world.promises.tally.proofs > 3 * world.promises.tally.blocks, "they did not compete");
+    assert_waits_at_most(&world, FLOOR_MS + SLACK_MS);
+}
