@@ -8,6 +8,7 @@ use strum::VariantArray;
 
 use super::{
     Spread,
+    commits::{self, FaultFigures},
     edits::{self, EditFigures},
     refusals::{self, Class, Refusal},
     spread::worst_window,
@@ -64,7 +65,7 @@ pub struct Report {
     pub status_queries: usize,
     pub resends: usize,
     pub sends_in_doubt: usize,
-    pub faults: Vec<Event>,
+    pub faults: Vec<FaultFigures>,
     pub notes: BTreeMap<String, u64>,
 }
 
@@ -144,13 +145,14 @@ impl Report {
         }
         let mut phases: Vec<_> =
             spans.par_iter().map(|(sent, length)| facts.figures(sent, *length)).collect();
+        let commits = commits::first_heard(history);
         let blocks_committed = history.blocks.len().max(history.commits.len());
         Self {
             version: FORMAT_VERSION,
             floor_s: workload.floor().as_secs_f64(),
             run: phases.remove(0),
             proofs_per_block: usage.proofs_started as f64 / blocks_committed.max(1) as f64,
-            max_commit_gap_s: longest_commit_gap(history).as_secs_f64(),
+            max_commit_gap_s: commits::longest_gap(&commits).as_secs_f64(),
             wait_breakdown: stages::breakdown(history),
             unexplained_examples: facts.unexplained_examples(),
             legs_without_allocation: history.legs_without_allocation,
@@ -165,7 +167,10 @@ impl Report {
             phases,
             blocks_committed,
             usage,
-            faults,
+            faults: faults
+                .into_iter()
+                .map(|event| FaultFigures::new(event, zero, &commits))
+                .collect(),
         }
     }
 
@@ -173,23 +178,6 @@ impl Report {
     pub fn passed(&self) -> bool {
         self.violations.is_empty() && self.invalid.is_empty()
     }
-}
-
-/// The longest time between first hearing of one commit and of the next, from either ledger. It
-/// ends with the last outcome: after that the chain has nothing to do.
-fn longest_commit_gap(history: &History) -> Duration {
-    let last_busy = history.blocks.iter().rposition(|block| block.ours().next().is_some());
-    let heard = history.blocks[..last_busy.map_or(0, |last| last + 1)].iter().map(|block| {
-        let read =
-            history.heads.get(history.heads.partition_point(|read| read.number < block.number));
-        read.map_or(block.seen, |read| read.answered.min(block.seen))
-    });
-    heard
-        .clone()
-        .zip(heard.skip(1))
-        .map(|(earlier, later)| later - earlier)
-        .max()
-        .unwrap_or_default()
 }
 
 impl Facts<'_> {
