@@ -33,6 +33,8 @@ use crate::{
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
 pub(crate) const FRAME_BYTES: u32 = 256 << 10;
+/// Names HTTP/2 in the handshake of a connection that must stay off a group's thread.
+pub(crate) const BULK: &[u8] = b"kestrel-bulk";
 pub(crate) const LAST_RESORT: &str = "kestrel-last-resort";
 
 /// After a failed dial, calls fail at once for this long.
@@ -53,11 +55,18 @@ pub struct Peer {
     name: Arc<str>,
     link: Arc<Link>,
     dial: Arc<Mutex<Option<Dial>>>,
+    is_bulk: bool,
 }
 
 impl Peer {
     pub(crate) fn new(name: &str, link: Arc<Link>) -> Self {
-        Self { name: name.into(), link, dial: Arc::default() }
+        Self { name: name.into(), link, dial: Arc::default(), is_bulk: false }
+    }
+
+    /// The same node over a new connection, which it never serves on its group's thread. A large
+    /// transfer there holds up no other call.
+    pub fn for_bulk(&self) -> Self {
+        Self { dial: Arc::default(), is_bulk: true, ..self.clone() }
     }
 
     pub fn name(&self) -> &str {
@@ -157,7 +166,7 @@ impl Peer {
                 Some(Err((failed_at, _))) => failed_at.elapsed() >= REDIAL_AFTER,
             });
             slot.get_or_insert_with(|| {
-                let dial = dial(self.link.clone(), self.name.clone());
+                let dial = dial(self.link.clone(), self.name.clone(), self.is_bulk);
                 let dial = dial.map(|result| result.map_err(|e| (Instant::now(), e.to_string())));
                 let dial = dial.boxed().shared();
                 // It carries on when its callers give up, so short calls still get a connection.
@@ -173,6 +182,7 @@ impl Peer {
 async fn dial(
     link: Arc<Link>,
     name: Arc<str>,
+    is_bulk: bool,
 ) -> Result<SendRequest<Body>, Box<dyn Error + Send + Sync>> {
     if link.closed.is_cancelled() {
         return Err("this node has stopped".into());
@@ -181,7 +191,11 @@ async fn dial(
     let stream = timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await??;
     stream.set_nodelay(true)?;
     let server_name = ServerName::try_from(name.to_string())?;
-    let stream = timeout(HANDSHAKE_TIMEOUT, link.connector.connect(server_name, stream)).await??;
+    let handshake = match is_bulk {
+        true => link.connector.with_alpn(vec![BULK.to_vec()]).connect(server_name, stream),
+        false => link.connector.connect(server_name, stream),
+    };
+    let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
     let (sender, connection) = http2::Builder::new(Tasks(link.closed.clone()))
         .timer(TokioTimer::new())
         .initial_stream_window_size(STREAM_WINDOW_BYTES)

@@ -19,7 +19,7 @@ use crate::{
     CallError, MAX_MESSAGE_BYTES, Net, Replies, Tap,
     codec::{Encoded, Postcard},
     listen,
-    peer::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, LAST_RESORT, STREAM_WINDOW_BYTES},
+    peer::{BULK, CONNECTION_WINDOW_BYTES, FRAME_BYTES, LAST_RESORT, STREAM_WINDOW_BYTES},
     tap, threads, tls,
 };
 
@@ -176,7 +176,8 @@ async fn serve_connection(
     let mut stream = listen::handshake(&acceptor, stream).await?;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let (name, role) = certificate.and_then(tls::subject).ok_or("the certificate has no role")?;
-    let Some((_, thread)) = group.filter(|(own, _)| *own == role) else {
+    let is_bulk = stream.get_ref().1.alpn_protocol() == Some(BULK);
+    let Some((_, thread)) = group.filter(|(own, _)| *own == role && !is_bulk) else {
         return serve_calls(net, stream, name, role).await;
     };
     threads::adopt(&thread, stream.get_mut().0)?;

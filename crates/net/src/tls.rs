@@ -106,7 +106,7 @@ impl Identity {
             .with_client_cert_verifier(callers.build().map_err(bad)?)
             .with_single_cert(chain, key)
             .map_err(bad)?;
-        config.alpn_protocols = vec![b"h2".to_vec()];
+        config.alpn_protocols = vec![b"h2".to_vec(), crate::peer::BULK.to_vec()];
         Ok(Arc::new(config).into())
     }
 
