@@ -5,6 +5,8 @@
 //! - A batch is atomic across tables, and synced before [`Batch::commit`] returns.
 //! - [`Store::open`] gives the state after some batch, with every earlier batch in every table, or
 //!   fails with [`Error::Damaged`].
+//! - A copy, made by [`Store::image`], a [`Pool`] and [`Blank::fill`], is such a state too. Each of
+//!   its bytes is checked against a checksum from when the source first wrote it.
 //!
 //! # Crash recovery
 //!
@@ -13,6 +15,9 @@
 //! one, or leave one ahead of the rest. The marks in `tally` show both.
 
 mod error;
+mod files;
+mod image;
+mod pool;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -22,11 +27,15 @@ use std::path::Path;
 
 use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode, Readable};
+use parking_lot::RwLock;
 
 pub use error::Error;
+pub use files::{FileId, FileReader, Files};
 /// A key or a value. Up to 20 bytes lie inline, so a small row costs no allocation, and most
 /// comparisons follow no pointer.
 pub use fjall::Slice;
+pub use image::{Blank, Image, Listing};
+pub use pool::{Arriving, Pool};
 use tally::{KEYS_END, Tally};
 
 /// Bounds what a start has to read back.
@@ -40,6 +49,9 @@ const WORKERS: usize = 4;
 /// Tables are named by their place in the list given to [`Store::open`]. A key must not start with
 /// 40 bytes of 0xff.
 pub struct Store {
+    /// Taken between two batches. fjall lets a snapshot into the batch that it is applying if a
+    /// flush or a compaction ends meanwhile.
+    latest: RwLock<fjall::Snapshot>,
     tables: Vec<Keyspace>,
     tally: Tally,
     db: Database,
@@ -67,6 +79,7 @@ fn options() -> KeyspaceCreateOptions {
 impl Store {
     /// Opens or makes the store. A later release may add names at the end of the list.
     pub fn open(path: &Path, names: &[&str], cache_bytes: u64) -> Result<Self, Error> {
+        image::check_versions(path)?;
         let db = Database::builder(path)
             .cache_size(cache_bytes)
             .max_journaling_size(JOURNAL_BYTES)
@@ -75,7 +88,12 @@ impl Store {
         let tables = names.iter().map(|name| db.keyspace(name, options));
         let tables: Vec<_> = tables.collect::<fjall::Result<_>>()?;
         let tally = Tally::check(db.keyspace(tally::TABLE, options)?, &tables)?;
-        Ok(Self { tables, tally, db })
+        Ok(Self { latest: RwLock::new(db.snapshot()), tables, tally, db })
+    }
+
+    /// The named tables, and the tally's.
+    fn keyspaces(&self) -> impl Iterator<Item = &Keyspace> {
+        self.tables.iter().chain([&self.tally.record])
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -83,7 +101,7 @@ impl Store {
     }
 
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot(self.db.snapshot())
+        Snapshot(self.latest.read().clone())
     }
 
     pub fn get(&self, at: &Snapshot, table: usize, key: &[u8]) -> Result<Option<Slice>, Error> {
@@ -113,7 +131,10 @@ impl Store {
     ) -> Result<(), Error> {
         let mut ingestion = self.tables[table].start_ingestion()?;
         rows.try_for_each(|(key, value)| ingestion.write(key, value))?;
-        Ok(ingestion.finish()?)
+        ingestion.finish()?;
+        let mut marks = self.batch();
+        marks.is_touched[table] = true;
+        marks.commit()
     }
 }
 
@@ -129,6 +150,9 @@ impl Batch<'_> {
     }
 
     pub fn commit(self) -> Result<(), Error> {
-        self.store.tally.commit(self.writes, &self.store.tables, &self.is_touched)
+        let Store { latest, tables, tally, db } = self.store;
+        let _paused = tally.commit(self.writes, tables, &self.is_touched)?;
+        *latest.write() = db.snapshot();
+        Ok(())
     }
 }

@@ -17,7 +17,7 @@ pub const TABLE: &str = "#tally";
 pub const KEYS_END: [u8; 40] = [0xff; 40];
 
 pub struct Tally {
-    record: Keyspace,
+    pub record: Keyspace,
     counts: Mutex<Vec<u64>>,
 }
 
@@ -42,12 +42,18 @@ impl Tally {
         Ok(Self { record, counts: Mutex::new(counts) })
     }
 
+    /// Holds back every batch until the result is dropped.
+    pub fn pause(&self) -> impl Drop {
+        self.counts.lock()
+    }
+
+    /// Commits `writes` with their marks. The next batch waits until the result is dropped.
     pub fn commit(
         &self,
         mut writes: OwnedWriteBatch,
         tables: &[Keyspace],
         is_touched: &[bool],
-    ) -> Result<(), Error> {
+    ) -> Result<impl Drop, Error> {
         // After a failed commit fjall takes no other, so the counts need no undoing.
         let mut counts = self.counts.lock();
         for (index, table) in tables.iter().enumerate().filter(|(index, _)| is_touched[*index]) {
@@ -60,6 +66,7 @@ impl Tally {
         }
         let row: Vec<_> = counts.iter().flat_map(|count| count.to_be_bytes()).collect();
         writes.insert(&self.record, TABLE, row);
-        Ok(writes.commit()?)
+        writes.commit()?;
+        Ok(counts)
     }
 }

@@ -1,11 +1,12 @@
 use std::fs::{self, File};
 use std::ops::Bound::Unbounded;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Error, Slice, Store};
+use crate::{Blank, Error, FileId, Files, Image, Pool, Slice, Store};
 
 const BULK: usize = 0;
 const SMALL: usize = 1;
@@ -82,4 +83,152 @@ fn a_hole_in_an_old_journal_is_noticed_at_every_start() {
             assert!(matches!(open(folder.path()), Err(Error::Damaged(_))));
         }
     }
+}
+
+fn flip_a_bit(path: &Path, place: impl FnOnce(usize) -> usize) {
+    let mut bytes = fs::read(path).unwrap();
+    let place = place(bytes.len());
+    bytes[place] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+fn carry(image: &Image, id: FileId, pool: &Pool) -> Result<(), Error> {
+    let (mut from, mut to) = (image.files.read(id)?.unwrap(), pool.receive(id)?);
+    while let Some(piece) = from.next_piece()? {
+        to.write(&piece)?;
+    }
+    to.finish()
+}
+
+/// Returns the copy, and how many files it had to fetch.
+fn copy(image: &Image, own: &Files, home: &Path) -> (Store, usize) {
+    let (folder, pool) = (home.join("store"), Pool(home.join("pool")));
+    let missing = pool.prepare(&image.listing, own).unwrap();
+    missing.iter().for_each(|id| carry(image, *id, &pool).unwrap());
+    let blank = Blank::create(&folder, &["bulk", "small"]).unwrap();
+    (blank.fill(&image.listing, &pool, 1 << 20).unwrap(), missing.len())
+}
+
+#[test]
+fn an_image_is_one_state_whatever_is_written_and_compacted_meanwhile() {
+    let folder = tempfile::tempdir().unwrap();
+    let (source, done) = (open(&folder.path().join("source")).unwrap(), AtomicBool::new(false));
+    write(&source, 0..5, 1_000);
+    let images: Vec<_> = std::thread::scope(|scope| {
+        let batches = (5..).take_while(|_| !done.load(Relaxed));
+        scope.spawn(|| batches.for_each(|number| write(&source, number..number + 1, 1_000)));
+        let images = (0..6).map(|_| (rows(&source)[0], source.image().unwrap())).collect();
+        done.store(true, Relaxed);
+        images
+    });
+    source.keyspaces().for_each(|table| table.major_compact().unwrap());
+    for (number, (at_least, image)) in images.iter().enumerate() {
+        let home = folder.path().join(number.to_string());
+        let (store, _) = copy(image, &Files::default(), &home);
+        let [bulk, small] = rows(&store);
+        assert!(bulk == small && bulk >= *at_least);
+        // What it writes must count as newer than what it copied, also after a restart.
+        write(&store, 0..1, 7);
+        write(&store, u32::MAX - 1..u32::MAX, 7);
+        drop(store);
+        let store = open(&home.join("store")).unwrap();
+        assert_eq!(store.get(&store.snapshot(), BULK, &[0; 4]).unwrap().unwrap().len(), 7);
+        assert_eq!(rows(&store), [bulk + 1; 2]);
+    }
+}
+
+#[test]
+fn an_old_copy_fetches_only_the_files_that_it_lacks_or_has_damaged() {
+    let folder = tempfile::tempdir().unwrap();
+    let source = open(&folder.path().join("source")).unwrap();
+    write(&source, 0..5, 10_000);
+    let image = source.image().unwrap();
+    let (old, fetched) = copy(&image, &Files::default(), &folder.path().join("old"));
+    assert_eq!(fetched, 3);
+    let own = old.files().unwrap();
+    assert_eq!(copy(&image, &own, &folder.path().join("same")).1, 0);
+
+    let largest = own.ids().max_by_key(|id| id.bytes).unwrap();
+    flip_a_bit(own.path(largest).unwrap(), |bytes| bytes / 2);
+    let (mended, fetched) = copy(&image, &own, &folder.path().join("mended"));
+    assert_eq!(fetched, 1);
+    assert!(mended.range(&mended.snapshot(), BULK, (Unbounded, Unbounded)).all(|row| row.is_ok()));
+}
+
+#[test]
+fn a_flipped_bit_fails_both_ends_of_a_copy() {
+    let folder = tempfile::tempdir().unwrap();
+    let (source, pool) = (open(&folder.path().join("a")).unwrap(), Pool(folder.path().join("b")));
+    write(&source, 0..5, 10_000);
+    let image = source.image().unwrap();
+    let id = pool.prepare(&image.listing, &Files::default()).unwrap()[0];
+    let path = image.files.path(id).unwrap();
+    flip_a_bit(path, |bytes| bytes / 2);
+    assert!(matches!(carry(&image, id, &pool), Err(Error::Damaged(_))));
+
+    let mut arriving = pool.receive(id).unwrap();
+    arriving.write(&fs::read(path).unwrap()).unwrap();
+    assert!(matches!(arriving.finish(), Err(Error::Damaged(_))));
+    assert!(!pool.has(id));
+}
+
+/// One bit there can make a whole file's rows seem newer than those that replaced them.
+#[test]
+fn any_flipped_bit_in_a_tables_list_of_files_is_noticed() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = open(folder.path()).unwrap();
+    write(&store, 0..5, 10);
+    store.image().unwrap();
+    let table = store.tables[BULK].path().to_owned();
+    drop(store);
+    drop(open(folder.path()).unwrap());
+    let current = fs::read(table.join("current")).unwrap();
+    let list = table.join(format!("v{}", current[0]));
+    for place in 0..list.metadata().unwrap().len() as usize {
+        flip_a_bit(&list, |_| place);
+        assert!(matches!(open(folder.path()), Err(Error::Damaged(_))), "byte {place}");
+        flip_a_bit(&list, |_| place);
+    }
+    assert_eq!(rows(&open(folder.path()).unwrap()), [5; 2]);
+}
+
+#[test]
+fn a_snapshot_never_shows_half_a_batch() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, done) = (open(folder.path()).unwrap(), AtomicBool::new(false));
+    let running = || !done.load(Relaxed);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for number in 0..20_u8 {
+                let mut batch = store.batch();
+                (0..20_000_u32)
+                    .for_each(|key| batch.insert(BULK, key.to_be_bytes().into(), [number].into()));
+                batch.commit().unwrap();
+            }
+            done.store(true, Relaxed);
+        });
+        // The end of any compaction is what lets fjall's readers into the batch being applied.
+        scope.spawn(|| {
+            store.ingest(SMALL, [([1].into(), Slice::empty())].into_iter()).unwrap();
+            while running() {
+                store.tables[SMALL].major_compact().unwrap();
+            }
+        });
+        while running() {
+            let at = store.snapshot();
+            let [first, last] = [0, 19_999_u32].map(|key| store.get(&at, BULK, &key.to_be_bytes()));
+            assert_eq!(first.unwrap(), last.unwrap());
+        }
+    });
+}
+
+#[test]
+fn the_loss_of_a_table_that_was_only_ever_ingested_is_noticed() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = open(folder.path()).unwrap();
+    store.ingest(BULK, [([1].into(), Slice::empty())].into_iter()).unwrap();
+    let table = store.tables[BULK].path().to_owned();
+    drop(store);
+    fs::remove_file(table.join("current")).unwrap();
+    assert!(matches!(open(folder.path()), Err(Error::Damaged(_))));
 }

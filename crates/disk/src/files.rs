@@ -1,0 +1,95 @@
+//! The files that hold a store's rows. None changes once it is written.
+
+use std::any::Any;
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use fjall::{AbstractTree, Keyspace};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::{Error, Store};
+
+const PIECE_BYTES: u64 = 256 << 10;
+
+/// Names a file by its content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileId {
+    /// Of the whole file, taken as it was written.
+    pub(crate) checksum: u128,
+    pub bytes: u64,
+}
+
+/// Files that stay on disk for as long as this lives, even if the store has done with them.
+#[derive(Default)]
+pub struct Files {
+    paths: HashMap<FileId, PathBuf>,
+    pins: Vec<Box<dyn Any + Send + Sync>>,
+}
+
+impl Files {
+    /// Adds a table's present files. Returns the number of that version of the table, and each
+    /// file's number in it.
+    pub(crate) fn pin(&mut self, table: &Keyspace) -> Result<(u64, Vec<(u64, FileId)>), Error> {
+        let (version, mut files) = (table.tree.current_version(), Vec::new());
+        for file in version.iter_tables() {
+            let bytes = file.path.metadata()?.len();
+            let id = FileId { checksum: file.checksum().into_u128(), bytes };
+            self.paths.insert(id, file.path.to_path_buf());
+            files.push((file.id(), id));
+        }
+        let number = version.id();
+        self.pins.push(Box::new(version));
+        Ok((number, files))
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = FileId> {
+        self.paths.keys().copied()
+    }
+
+    pub(crate) fn path(&self, id: FileId) -> Option<&Path> {
+        self.paths.get(&id).map(PathBuf::as_path)
+    }
+
+    /// `None` if the file is not one of these.
+    pub fn read(&self, id: FileId) -> Result<Option<FileReader>, Error> {
+        self.path(id).map(|path| FileReader::open(path, id)).transpose()
+    }
+}
+
+impl Store {
+    /// The files as they are now. They lack the latest batches, which an image has too.
+    pub fn files(&self) -> Result<Files, Error> {
+        let mut files = Files::default();
+        self.keyspaces().try_for_each(|table| files.pin(table).map(drop))?;
+        Ok(files)
+    }
+}
+
+/// A file, piece by piece. It ends with an error if the file no longer matches its checksum.
+pub struct FileReader {
+    file: File,
+    path: PathBuf,
+    id: FileId,
+    hasher: Box<Xxh3Default>,
+}
+
+impl FileReader {
+    pub(crate) fn open(path: &Path, id: FileId) -> Result<Self, Error> {
+        Ok(Self { file: File::open(path)?, path: path.to_owned(), id, hasher: Box::default() })
+    }
+
+    pub fn next_piece(&mut self) -> Result<Option<Vec<u8>>, Error> {
+        let mut piece = Vec::with_capacity(PIECE_BYTES as usize);
+        if (&self.file).take(PIECE_BYTES).read_to_end(&mut piece)? > 0 {
+            self.hasher.update(&piece);
+            return Ok(Some(piece));
+        }
+        match self.hasher.digest128() == self.id.checksum {
+            true => Ok(None),
+            false => Err(Error::checksum(&self.path)),
+        }
+    }
+}

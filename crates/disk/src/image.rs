@@ -1,0 +1,146 @@
+//! A store as a set of files that never change, and a new store made from those files.
+//!
+//! fjall has no call for either, so this module knows how a table's folder is laid out: `current`
+//! names a version and has its checksum, `vN` lists that version's files, and they are `tables/N`.
+//! Journals are never copied. An image is taken when every batch has left them for the files.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use fjall::{Keyspace, PersistMode};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::{Error, FileId, Files, Pool, Store};
+
+const CURRENT: &str = "current";
+const FILES: &str = "tables";
+const POLL: Duration = Duration::from_millis(5);
+
+/// The state after one batch.
+pub struct Image {
+    pub listing: Listing,
+    pub files: Files,
+}
+
+/// All of an image but its files' contents.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listing(Vec<(Version, Vec<(u64, FileId)>)>);
+
+impl Listing {
+    pub fn files(&self) -> impl Iterator<Item = FileId> {
+        self.0.iter().flat_map(|(_, files)| files).map(|(_, id)| *id)
+    }
+}
+
+/// Which files a table consists of, in fjall's encoding.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Version {
+    number: u64,
+    current: Vec<u8>,
+    list: Vec<u8>,
+}
+
+impl Version {
+    /// Reads a table's version and checks its checksum, which fjall writes but never reads.
+    fn read(folder: &Path) -> Result<Self, Error> {
+        let current = fs::read(folder.join(CURRENT))?;
+        let number = current.first_chunk().copied().map_or(0, u64::from_le_bytes);
+        let path = folder.join(format!("v{number}"));
+        let list = fs::read(&path)?;
+        match current.get(8..24) == Some(&xxh3_128(&list).to_le_bytes()) {
+            true => Ok(Self { number, current, list }),
+            false => Err(Error::checksum(&path)),
+        }
+    }
+
+    fn write(&self, folder: &Path) -> Result<(), Error> {
+        for (name, bytes) in [(CURRENT, &self.current), (&format!("v{}", self.number), &self.list)]
+        {
+            let mut file = File::create(folder.join(name))?;
+            file.write_all(bytes)?;
+            file.sync_all()?;
+        }
+        Ok(())
+    }
+}
+
+/// Checks the version of each table of a store that is not open, if there is a store.
+pub(crate) fn check_versions(store: &Path) -> Result<(), Error> {
+    let tables = fs::read_dir(store.join("keyspaces")).into_iter().flatten().flatten();
+    let mut made = tables.map(|table| table.path()).filter(|table| table.join(CURRENT).exists());
+    made.try_for_each(|table| Version::read(&table).map(drop))
+}
+
+impl Store {
+    /// Takes an image. Batches wait while the last few of them are written out as files.
+    pub fn image(&self) -> Result<Image, Error> {
+        self.flush()?;
+        let _paused = self.tally.pause();
+        self.flush()?;
+        // No version from now on is deleted while this is held.
+        let _versions = self.db.snapshot();
+        let mut files = Files::default();
+        let mut list = |table: &Keyspace| loop {
+            let (number, pinned) = files.pin(table)?;
+            let version = Version::read(table.path())?;
+            // Otherwise a compaction has just ended. With no new batches, they soon run out.
+            if version.number == number {
+                break Ok((version, pinned));
+            }
+        };
+        let listing = self.keyspaces().map(&mut list).collect::<Result<_, Error>>()?;
+        Ok(Image { listing: Listing(listing), files })
+    }
+
+    fn flush(&self) -> Result<(), Error> {
+        self.keyspaces().try_for_each(|table| table.rotate_memtable().map(drop))?;
+        while self.keyspaces().any(|table| table.sealed_memtable_count() > 0) {
+            // This is how a flush that has failed shows.
+            self.db.persist(PersistMode::Buffer)?;
+            std::thread::sleep(POLL);
+        }
+        Ok(())
+    }
+}
+
+/// A new store, closed, whose tables are to be replaced. It keeps its own settings.
+pub struct Blank {
+    path: PathBuf,
+    names: Vec<&'static str>,
+    folders: Vec<PathBuf>,
+}
+
+impl Blank {
+    pub fn create(path: &Path, names: &[&'static str]) -> Result<Self, Error> {
+        let store = Store::open(path, names, 1 << 20)?;
+        let folders = store.keyspaces().map(|table| table.path().to_owned()).collect();
+        Ok(Self { path: path.to_owned(), names: names.to_vec(), folders })
+    }
+
+    /// Opens it as the image that `listing` describes, with every file synced. They must all be in
+    /// `pool`, which keeps them.
+    pub fn fill(self, listing: &Listing, pool: &Pool, cache_bytes: u64) -> Result<Store, Error> {
+        if listing.0.len() != self.folders.len() {
+            return Err(Error::Damaged("the image has other tables".into()));
+        }
+        let fill_table = |folder: &Path, (version, files): &(Version, Vec<(u64, FileId)>)| {
+            let home = folder.join(FILES);
+            for (number, id) in files {
+                fs::hard_link(pool.path(*id), home.join(number.to_string()))?;
+            }
+            version.write(folder)?;
+            [&home, folder].iter().try_for_each(|dir| Ok::<_, Error>(File::open(dir)?.sync_all()?))
+        };
+        // Side by side, the tables' syncs share their waits.
+        std::thread::scope(|scope| {
+            let tables = self.folders.iter().zip(&listing.0);
+            let filling: Vec<_> =
+                tables.map(|(folder, table)| scope.spawn(|| fill_table(folder, table))).collect();
+            filling.into_iter().try_for_each(|table| table.join().expect("it does not panic"))
+        })?;
+        Store::open(&self.path, &self.names, cache_bytes)
+    }
+}
