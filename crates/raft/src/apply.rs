@@ -201,15 +201,23 @@ impl<M: Machine> Applier<M> {
     pub fn jump(&self, to: LogId, membership: StoredMembership) {
         let mut state = self.state.write();
         (state.at.applied, state.at.membership) = (Some(to), membership);
+        let applied = Applied::from(&state.at);
         drop(state);
         self.tally.applied(Some(to), &[]);
+        self.publish(applied);
+        self.checkpoint_now();
+    }
+
+    /// Returns once all that has been applied is on disk.
+    pub fn checkpoint_now(&self) {
         let mut writer = self.writer.lock();
         self.checkpoint(&mut writer);
         writer.finish();
     }
 
     fn install(&self, disk: Disk) {
-        self.writer.lock().finish();
+        let mut writer = self.writer.lock();
+        writer.finish();
         self.folder.select(&disk, false).unwrap_or_else(|fatal| fatal.stop());
         let state = State::load(&self.config, disk);
         self.tally.applied(state.at.applied, &[]);
@@ -217,11 +225,13 @@ impl<M: Machine> Applier<M> {
         let replaced = std::mem::replace(&mut *self.state.write(), state);
         replaced.tables.disk().keep(false);
         self.publish(applied);
+        // Deleting large tables takes seconds.
+        std::thread::spawn(|| drop(replaced));
     }
 }
 
-/// Tables that have arrived from a leader. A leader's own snapshot is only a position, since a
-/// follower fetches the rows for itself.
+/// Tables that have arrived from another member. A leader's own snapshot is only a position, since
+/// a follower fetches the files for itself.
 pub type Arrived = Option<Disk>;
 
 pub fn snapshot(at: Checkpoint, tables: Arrived) -> SnapshotOf<Types, Arrived> {

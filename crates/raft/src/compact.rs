@@ -19,8 +19,8 @@ const MAX_KEPT_FOR_COPY_BYTES: u64 = 16 << 30;
 /// Time for a follower to load a copy and ask for the entries after it.
 const AFTER_COPY: Duration = Duration::from_secs(30);
 
-/// When a follower last took a piece of this replica's tables. A copy that is only offered holds
-/// nothing back, since the follower may be away for good.
+/// When a member last said that its copy is moving. Every replica heeds it, since any may lead when
+/// the copy ends. A copy that is only ordered holds nothing back: its member may be away for good.
 #[derive(Clone, Default)]
 pub struct CatchUps(Arc<Mutex<Option<Instant>>>);
 

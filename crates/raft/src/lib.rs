@@ -22,7 +22,7 @@
 //!
 //! A replica loads its machine from the last checkpoint, drops a torn last record from its log,
 //! and applies the rest as the leader confirms it. If the leader no longer has the entries that it
-//! needs, it copies the leader's tables. It answers no client until it has rejoined.
+//! needs, it copies another member's tables: see `copy`. It answers no client until it has rejoined.
 
 pub mod admin;
 mod apply;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tokio::{sync::watch, time::timeout};
+use tokio::{sync::watch, task::spawn_blocking, time::timeout};
 
 use crate::{
     Applied, Error, Fatal, Machine, ReadTables, Status, View,
@@ -11,6 +11,7 @@ use crate::{
     encode,
     propose::{PATIENCE, Proposer},
     queue::{Done, MAX_COMMAND_BYTES, Pace},
+    store::disk::Disk,
     tally::Tally,
     types::Types,
 };
@@ -62,11 +63,15 @@ impl<M: Machine> Replica<M> {
         self.until(|applied| applied.index >= entry.index).await
     }
 
-    /// A barrier that also waits for the next checkpoint to reach the disk.
-    pub(crate) async fn durable_barrier(&self) -> Result<(), Error> {
-        self.barrier().await?;
-        let index = self.0.applier.applied.borrow().index;
-        self.until(|_| Applied::from(&self.0.applier.durable()).index >= index).await
+    /// The tables on disk, once they have entry `index` and all else that is applied by then.
+    pub(crate) async fn disk_with(&self, index: u64) -> Result<Arc<Disk>, Error> {
+        self.until(|applied| applied.index >= index).await?;
+        let applier = self.0.applier.clone();
+        let synced = spawn_blocking(move || {
+            applier.checkpoint_now();
+            applier.disk()
+        });
+        Ok(synced.await.expect("a checkpoint stops the process or succeeds"))
     }
 
     async fn until(&self, reached: impl Fn(Applied) -> bool) -> Result<(), Error> {

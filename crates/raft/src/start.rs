@@ -9,7 +9,8 @@ use tokio::{sync::watch, task::spawn_blocking};
 use crate::{
     Fatal, Machine, Replica, Status,
     apply::{Applier, StateMachine},
-    compact::{self, CatchUps},
+    compact,
+    copy::Copies,
     found,
     propose::Proposer,
     rejoin::Nonce,
@@ -85,14 +86,15 @@ impl<M: Machine> Replica<M> {
             Proposer::start(raft.clone(), applier.clone(), tally.clone(), net, status.clone())
         };
         let replica = Self(Arc::new(Parts { raft, applier, proposer, tally, status, failure }));
-        let catch_ups = CatchUps::default();
-        server::serve(replica.clone(), &node.net, node.role, catch_ups.clone());
+        let copies = Copies::new(node, &replica);
+        server::serve(replica.clone(), &node.net, node.role, copies.clone());
 
         let (this, health) = (replica.clone(), node.health.clone());
         tokio::spawn(async move {
             let stopped = tokio::select! {
                 stopped = status::run(&this, &set_status, &health) => stopped,
-                stopped = compact::run(&this, &log, &catch_ups, min_kept_log_bytes) => stopped,
+                stopped = compact::run(&this, &log, &copies.catch_ups, min_kept_log_bytes) => stopped,
+                never = copies.tidy(&set_status) => never,
                 never = this.0.proposer.tick(&this.0.raft, &this.0.applier) => never,
             };
             set_status.send_replace(Status::default());

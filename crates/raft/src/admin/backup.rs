@@ -5,23 +5,31 @@ use std::{
     io::{self, BufReader, BufWriter, Read, Write},
     os::unix::fs::OpenOptionsExt,
     path::Path,
+    sync::Arc,
+    time::Duration,
 };
 
-use futures::TryStreamExt;
+use futures::{Stream, TryStreamExt};
 use kestrel_net::{CallError, Net, Replies};
 use kestrel_protocol::{BlockHash, Role};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::{sync::mpsc, task::spawn_blocking};
+use tokio_stream::wrappers::ReceiverStream;
 
 use super::AdminError;
 use crate::{
-    Machine, copy, encode,
+    Machine, encode,
     store::{
-        disk::Chunk,
-        folder::{FORMAT, Folder, Schema, sync_dir},
+        disk::{Chunk, Disk},
+        folder::{Folder, Schema, sync_dir},
     },
+    wire::{calls::FetchTables, client::unless_silent},
 };
 
 const MAGIC: &[u8] = b"kestrel backup\n";
+const CHUNKS_AHEAD: usize = 4;
+/// A backup that is silent for this long has broken off.
+const SILENCE: Duration = Duration::from_secs(15);
 
 /// Whose data a backup holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,15 +58,23 @@ fn read_frame<T: DeserializeOwned>(file: &mut impl Read) -> io::Result<T> {
     postcard::from_bytes(&bytes).map_err(|_| damaged())
 }
 
+/// A replica's side of a backup.
+pub(crate) fn rows(disk: Arc<Disk>) -> impl Stream<Item = Chunk> {
+    let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
+    spawn_blocking(move || disk.export(|chunk| sender.blocking_send(chunk)));
+    ReceiverStream::new(chunks)
+}
+
 async fn fetch_from_any(
     net: &Net,
     role: Role,
     schema: Schema,
 ) -> Result<Replies<Chunk>, CallError> {
     let mut last_error = CallError::Unavailable(format!("the topology lists no {role}"));
+    let fetch = FetchTables { formats: schema.formats() };
     for node in net.topology().of_role(role) {
-        match copy::fetch(&net.peer(&node.name), schema, true).await {
-            Ok(chunks) => return Ok(chunks),
+        match net.peer(&node.name).stream(&fetch, SILENCE).await {
+            Ok(chunks) => return Ok(unless_silent(chunks, SILENCE)),
             Err(error) => last_error = error,
         }
     }
@@ -74,7 +90,7 @@ pub async fn backup<M: Machine>(net: &Net, origin: Origin, path: &Path) -> Resul
     let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&partial);
     let mut file = BufWriter::new(file.map_err(failed)?);
     file.write_all(MAGIC).map_err(failed)?;
-    write_frame(&mut file, &(FORMAT, M::FORMAT)).map_err(failed)?;
+    write_frame(&mut file, &Schema::of::<M>().formats()).map_err(failed)?;
     write_frame(&mut file, &origin).map_err(failed)?;
     while let Some(chunk) = chunks.try_next().await? {
         write_frame(&mut file, &chunk).map_err(failed)?;

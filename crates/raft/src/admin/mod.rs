@@ -1,6 +1,6 @@
 //! What an operator does to a group: replace a member, back it up, restore it, recover it by force.
 
-mod backup;
+pub(crate) mod backup;
 mod error;
 pub(crate) mod members;
 mod recover;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kestrel_disk::{Error, Slice, Snapshot, Store};
+use kestrel_disk::{Blank, Error, Files, Image, Listing, Pool, Slice, Snapshot, Store};
 use serde::{Deserialize, Serialize};
 
 use super::{folder::Schema, view::Layer};
@@ -17,7 +17,7 @@ use crate::{
 };
 
 const CACHE_BYTES: u64 = 256 << 20;
-/// The size at which a chunk of a copy is closed.
+/// The size at which a chunk of a backup is closed.
 const CHUNK_BYTES: usize = 1 << 20;
 
 /// No table can have this name, since it is not lower-case letters.
@@ -31,7 +31,7 @@ pub struct Checkpoint {
     pub membership: StoredMembership,
 }
 
-/// A piece of a copy of the tables. Rows come in order, table by table.
+/// A piece of a backup. Rows come in order, table by table.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Chunk {
     Rows {
@@ -64,7 +64,7 @@ impl Drop for Home {
     }
 }
 
-fn fatal(path: &Path, error: Error) -> Fatal {
+pub fn fatal(path: &Path, error: Error) -> Fatal {
     match error {
         Error::Io(error) => Fatal::io(path, &error),
         Error::Damaged(cause) => Fatal::damaged(path, cause),
@@ -74,10 +74,34 @@ fn fatal(path: &Path, error: Error) -> Fatal {
     }
 }
 
+fn names(schema: Schema) -> Vec<&'static str> {
+    schema.tables.iter().map(|table| table.0).chain([CHECKPOINT]).collect()
+}
+
+/// Tables that wait for another replica's files. They are deleted when dropped.
+pub struct BlankDisk {
+    store: Blank,
+    tables: usize,
+    home: Home,
+}
+
+impl BlankDisk {
+    pub fn create(path: PathBuf, schema: Schema) -> Result<Self, Error> {
+        let home = Home { path, keep: false.into() };
+        let store = Blank::create(&home.path, &names(schema))?;
+        Ok(Self { store, tables: schema.tables.len(), home })
+    }
+
+    pub fn fill(self, listing: &Listing, pool: &Pool) -> Result<Disk, Error> {
+        let Self { store, tables, home } = self;
+        Ok(Disk { store: store.fill(listing, pool, CACHE_BYTES)?, tables, home })
+    }
+}
+
 impl Disk {
     pub fn open(path: PathBuf, schema: Schema) -> Result<Self, Fatal> {
-        let names: Vec<_> = schema.tables.iter().map(|table| table.0).chain([CHECKPOINT]).collect();
-        let store = Store::open(&path, &names, CACHE_BYTES).map_err(|error| fatal(&path, error))?;
+        let store = Store::open(&path, &names(schema), CACHE_BYTES);
+        let store = store.map_err(|error| fatal(&path, error))?;
         Ok(Self { store, tables: schema.tables.len(), home: Home { path, keep: true.into() } })
     }
 
@@ -98,7 +122,16 @@ impl Disk {
         self.store.snapshot()
     }
 
-    fn or_stop<T>(&self, result: Result<T, Error>) -> T {
+    pub fn files(&self) -> Files {
+        self.or_stop(self.store.files())
+    }
+
+    /// The last checkpoint, as files.
+    pub fn image(&self) -> Image {
+        self.or_stop(self.store.image())
+    }
+
+    pub fn or_stop<T>(&self, result: Result<T, Error>) -> T {
         result.unwrap_or_else(|error| fatal(self.path(), error).stop())
     }
 

@@ -3,7 +3,8 @@
 //! ```text
 //! manifest.json   formats, and which tables are current
 //! wal/            the Raft log and the vote
-//! tables-N/       the machine's tables; a snapshot arrives as another N
+//! tables-N/       the machine's tables; a copy or a backup becomes another N
+//! incoming/       the files of a copy that have arrived so far
 //! ```
 
 use std::{
@@ -33,6 +34,11 @@ pub struct Schema {
 impl Schema {
     pub fn of<M: Machine>() -> Self {
         Self { format: M::FORMAT, tables: M::TABLES }
+    }
+
+    /// Replication's format, and the machine's.
+    pub fn formats(&self) -> (u32, u32) {
+        (FORMAT, self.format)
     }
 
     /// Refuses data at `path` that was written in other formats.
@@ -71,6 +77,15 @@ impl Folder {
         self.path.join("wal")
     }
 
+    pub fn incoming(&self) -> PathBuf {
+        self.path.join("incoming")
+    }
+
+    /// An unused path for tables.
+    pub fn new_tables(&self) -> PathBuf {
+        self.path.join(format!("{TABLES_PREFIX}{:016x}", rand::random::<u64>()))
+    }
+
     /// Whether a replica has ever started here.
     pub fn is_used(&self) -> bool {
         self.path.join(MANIFEST).exists()
@@ -105,8 +120,7 @@ impl Folder {
 
     /// Empty tables, which are deleted when dropped unless they have been selected.
     pub fn stage(&self) -> Result<Disk, Fatal> {
-        let name = format!("{TABLES_PREFIX}{:016x}", rand::random::<u64>());
-        let disk = Disk::open(self.path.join(name), self.schema)?;
+        let disk = Disk::open(self.new_tables(), self.schema)?;
         disk.keep(false);
         Ok(disk)
     }

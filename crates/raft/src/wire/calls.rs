@@ -1,6 +1,7 @@
 //! The calls between the replicas of one group.
 
 use bytes::Bytes;
+use kestrel_disk::{FileId, Listing};
 use kestrel_protocol::{Role, call};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest, VoteResponse,
@@ -17,7 +18,6 @@ use crate::{
 
 /// The server also checks that the caller is of its own group.
 const REPLICAS: &[Role] = &[Role::Log, Role::Ledger];
-const REPLICAS_AND_OPERATOR: &[Role] = &[Role::Log, Role::Ledger, Role::Operator];
 
 /// A reply, with the standing that its sender had before it acted on the request.
 #[derive(Serialize, Deserialize)]
@@ -74,21 +74,54 @@ pub struct AskVote {
 }
 call!(AskVote => Answer<VoteResponse<Types>>, "/raft/Vote", REPLICAS);
 
-/// Tells a follower that is behind the leader's log to fetch the leader's tables. The reply, which
+/// Tells a follower that is behind the leader's log to copy some member's tables. The reply, which
 /// is the follower's vote, comes once they are installed.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct OfferTables(pub Vote);
-call!(OfferTables => Vote, "/raft/OfferTables", REPLICAS);
+pub struct OrderCopy {
+    pub vote: Vote,
+    /// The leader takes the reply to mean that the follower has this entry.
+    pub at_least: u64,
+}
+call!(OrderCopy => Vote, "/raft/OrderCopy", REPLICAS);
 
-/// Streams a copy of the tables that holds everything acknowledged before the call.
+/// Asks what a copy from this member would take. It costs the member nothing.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Survey;
+call!(Survey => Holdings, "/raft/Survey", REPLICAS);
+
+#[derive(Serialize, Deserialize)]
+pub struct Holdings {
+    pub leading: bool,
+    pub applied: u64,
+    pub files: Vec<FileId>,
+}
+
+/// Has a member keep the files of one checkpoint for the caller, and list them.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Borrow {
+    /// The caller's formats, which the server's must equal.
+    pub formats: (u32, u32),
+    pub at_least: u64,
+}
+call!(Borrow => Listing, "/raft/Borrow", REPLICAS);
+
+/// Streams one borrowed file.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FetchFile(pub FileId);
+call!(FetchFile => Bytes, "/raft/FetchFile", REPLICAS);
+
+/// Says that the caller's copy is moving, and that it will need the entries after it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct KeepLog;
+call!(KeepLog => (), "/raft/KeepLog", REPLICAS);
+
+/// Streams the rows of tables that hold everything acknowledged before the call.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FetchTables {
     /// The caller's formats, which the server's must equal.
     pub formats: (u32, u32),
-    /// Whether to wait for a barrier first. Without it, the copy is the last checkpoint.
-    pub fresh: bool,
 }
-call!(FetchTables => Chunk, "/raft/FetchTables", REPLICAS_AND_OPERATOR);
+call!(FetchTables => Chunk, "/raft/FetchTables", &[Role::Operator]);
 
 /// Commands that a follower took, for the leader to put in one entry.
 #[derive(Clone, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::{FutureExt, Stream, StreamExt, future::BoxFuture, stream::BoxStream};
-use kestrel_net::{CallError, Net, Peer};
+use kestrel_net::{CallError, Net, Peer, Replies};
 use openraft::{
     RaftNetworkFactory, RaftNetworkV2,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
@@ -17,7 +17,7 @@ use openraft::{
 use tokio::time::timeout;
 
 use super::{
-    calls::{Answer, Append, Appended, AskVote, Heartbeat, OfferTables},
+    calls::{Answer, Append, Appended, AskVote, Heartbeat, OrderCopy},
     notices,
 };
 use crate::{
@@ -42,6 +42,14 @@ fn unreachable(error: CallError) -> Unreachable<Types> {
 
 fn gave_up(waiting_for: &str) -> RPCError<Types> {
     unreachable(CallError::Unavailable(format!("gave up waiting for {waiting_for}"))).into()
+}
+
+/// `replies`, with an error in place of any that takes longer than `limit`.
+pub fn unless_silent<T: Send + 'static>(replies: Replies<T>, limit: Duration) -> Replies<T> {
+    let stalled = |_| CallError::Unavailable("the stream has stalled".into());
+    tokio_stream::StreamExt::timeout(replies, limit)
+        .map(move |reply| reply.map_err(stalled)?)
+        .boxed()
 }
 
 /// Whether a log holds only the first entry, which no leader wrote.
@@ -113,11 +121,10 @@ impl Link {
             Append(request)
         });
         let answers = self.peer.duplex(appends, ANSWER_LIMIT).await.map_err(unreachable)?;
-        let answers = tokio_stream::StreamExt::timeout(answers, STREAM_SILENCE);
-        let counted = answers.then(move |answer| {
+        let counted = unless_silent(answers, STREAM_SILENCE).then(move |answer| {
             let leader = leader.get().copied();
             async move {
-                let answer = answer.map_err(|_| gave_up("a sync"))?.map_err(unreachable)?;
+                let answer = answer.map_err(unreachable)?;
                 self.count(leader.ok_or_else(|| gave_up("a request"))?, answer).await
             }
         });
@@ -176,14 +183,15 @@ impl RaftNetworkV2<Types> for Link {
     async fn full_snapshot(
         &mut self,
         vote: Vote,
-        _: SnapshotOf<Types, Arrived>,
+        snapshot: SnapshotOf<Types, Arrived>,
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let offer = OfferTables(vote);
+        let at_least = snapshot.meta.last_log_id.map_or(0, |last| last.index);
+        let order = OrderCopy { vote, at_least };
         tokio::select! {
             closed = cancel => Err(closed.into()),
-            vote = self.peer.call(&offer, COPY_LIMIT) => {
+            vote = self.peer.call(&order, COPY_LIMIT) => {
                 Ok(SnapshotResponse::new(vote.map_err(unreachable)?))
             }
         }

@@ -10,16 +10,16 @@ use tokio::sync::{Mutex, mpsc};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
 use super::calls::{
-    Answer, Append, Appended, AskVote, FetchTables, Forward, Heartbeat, OfferTables,
+    Answer, Append, Appended, AskVote, Borrow, FetchFile, FetchTables, Forward, Heartbeat, KeepLog,
+    OrderCopy, Survey,
 };
 use crate::{
     Machine, Replica,
-    admin::{ListMembers, members},
+    admin::{ListMembers, backup, members},
     apply,
-    compact::CatchUps,
-    copy, encode,
+    copy::{Copies, lend},
+    encode,
     rejoin::is_new_ballot,
-    store::disk::Chunk,
     types::{Types, Vote},
 };
 
@@ -31,22 +31,17 @@ struct Server<M: Machine> {
     replica: Replica<M>,
     net: Net,
     role: Role,
-    catch_ups: CatchUps,
+    copies: Copies,
     /// Votes are judged one at a time, so that no ballot is found new twice.
     voting: Mutex<()>,
-    /// One copy of the tables arrives at a time.
-    copying: Mutex<()>,
 }
 
-pub fn serve<M: Machine>(replica: Replica<M>, net: &Net, role: Role, catch_ups: CatchUps) {
-    let (voting, copying) = Default::default();
-    let server = Arc::new(Server { replica, net: net.clone(), role, catch_ups, voting, copying });
+pub fn serve<M: Machine>(replica: Replica<M>, net: &Net, role: Role, copies: Copies) {
+    let voting = Mutex::default();
+    let server = Arc::new(Server { replica, net: net.clone(), role, copies, voting });
     server.handle(|server, _, asked: AskVote| async move { server.vote(asked).await });
     server.handle(|server, _, Heartbeat(request)| async move {
         Ok(server.replica.0.raft.append_entries(request).await.map_err(stopped)?.into())
-    });
-    server.handle(|server, leader, OfferTables(vote)| async move {
-        server.install(&leader.name, vote).await
     });
     server.handle(|server, _, Forward(commands, pace)| async move {
         let done = server.replica.0.proposer.lead(commands, pace).await;
@@ -60,9 +55,32 @@ pub fn serve<M: Machine>(replica: Replica<M>, net: &Net, role: Role, catch_ups: 
     net.handle_duplex(move |caller, appends| {
         std::future::ready(appender.admit(&caller).map(|()| appender.append(appends)))
     });
-    net.handle_stream(move |caller, fetch| {
-        let server = server.clone();
-        async move { server.export(caller, fetch).await }
+    serve_copies(&server);
+}
+
+fn serve_copies<M: Machine>(server: &Arc<Server<M>>) {
+    server.handle(|server, _, order| async move { server.install(order).await });
+    server.handle(|server, _, Survey| async move { lend::holdings(&server.replica).await });
+    server.handle(|server, caller, Borrow { formats, at_least }| async move {
+        server.check_formats(&caller, formats)?;
+        server.copies.loans.lend(caller.name, server.replica.disk_with(at_least).await?).await
+    });
+    server.handle(|server, _, KeepLog| async move {
+        server.copies.catch_ups.progressed();
+        Ok(())
+    });
+    let lender = server.clone();
+    server.net.handle_stream(move |caller, FetchFile(file)| {
+        std::future::ready(lender.copies.loans.send(&caller.name, file))
+    });
+    let exporter = server.clone();
+    server.net.handle_stream(move |caller, FetchTables { formats }| {
+        let server = exporter.clone();
+        async move {
+            server.check_formats(&caller, formats)?;
+            server.replica.barrier().await?;
+            Ok(backup::rows(server.replica.disk_with(0).await?).map(Ok))
+        }
     });
 }
 
@@ -122,36 +140,20 @@ impl<M: Machine> Server<M> {
             .map(|(result, standing)| Ok(Answer { standing, reply: result?.into() }))
     }
 
-    async fn install(&self, leader: &str, vote: Vote) -> Result<Vote, CallError> {
-        let _turn = self.copying.lock().await;
-        tracing::info!(leader, "too far behind for the log; copying the leader's tables");
-        let folder = self.replica.0.applier.folder.clone();
-        let chunks = copy::fetch(&self.net.peer(leader), folder.schema, false).await?;
-        let (disk, at) = copy::receive(folder, chunks).await?;
-        if at.applied.is_some_and(|last| last.leader_id > vote.leader_id) {
-            return Err(CallError::Unavailable(format!("{leader} no longer leads")));
+    async fn install(&self, order: OrderCopy) -> Result<Vote, CallError> {
+        let disk = self.copies.fetcher.fetch(order.at_least).await?;
+        let at = disk.checkpoint(&disk.snapshot());
+        if at.applied.is_some_and(|last| last.leader_id > order.vote.leader_id) {
+            return Err(stopped("the copy is from after the caller's time as leader"));
         }
         let snapshot = apply::snapshot(at, Some(disk));
-        Ok(self.replica.0.raft.install_full_snapshot(vote, snapshot).await.map_err(stopped)?.vote)
+        let installed = self.replica.0.raft.install_full_snapshot(order.vote, snapshot).await;
+        Ok(installed.map_err(stopped)?.vote)
     }
 
-    async fn export(
-        &self,
-        caller: Caller,
-        fetch: FetchTables,
-    ) -> Result<impl Stream<Item = Result<Chunk, CallError>> + use<M>, CallError> {
-        self.admit(&caller)?;
-        let applier = &self.replica.0.applier;
-        let (replication, machine) = fetch.formats;
-        let formats =
-            applier.folder.schema.check(caller.name.as_ref().as_ref(), replication, machine);
-        formats.map_err(|mismatch| CallError::Invalid(mismatch.to_string()))?;
-        if fetch.fresh {
-            self.replica.durable_barrier().await?;
-        }
-        let follower = (caller.role == self.role).then(|| self.catch_ups.clone());
-        Ok(copy::send(applier.disk())
-            .inspect(move |_| follower.iter().for_each(CatchUps::progressed))
-            .map(Ok))
+    fn check_formats(&self, caller: &Caller, formats: (u32, u32)) -> Result<(), CallError> {
+        let schema = self.replica.0.applier.folder.schema;
+        let same = schema.check(caller.name.as_ref().as_ref(), formats.0, formats.1);
+        same.map_err(|mismatch| CallError::Invalid(mismatch.to_string()))
     }
 }

@@ -20,29 +20,29 @@ fn files_under(folder: &Path) -> Vec<PathBuf> {
     files
 }
 
-fn files_named(group: &Group, member: usize, part: &str) -> Vec<PathBuf> {
+pub fn files_named(group: &Group, member: usize, part: &str) -> Vec<PathBuf> {
     let mut files = files_under(&group.data(member));
     files.retain(|file| file.to_string_lossy().contains(part));
     files
 }
 
-fn change_file(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+pub fn change_file(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(path).unwrap();
     change(&mut bytes);
     fs::write(path, bytes).unwrap();
 }
 
 /// Writes until a member has dropped the start of its log.
-async fn outrun_the_log(group: &Group, member: usize) {
+pub async fn outrun_the_log(group: &Group, member: usize) {
     let first = files_named(group, member, ".wal").remove(0);
     group.client.put(300, 40_000).await;
     eventually("the log to be compacted", async || (!first.exists()).then_some(())).await;
 }
 
-async fn outrun_every_log(group: &Group) {
+pub async fn outrun_every_log(group: &Group) {
     let first = |member| files_named(group, member, ".wal").remove(0);
     let firsts: Vec<_> = group.running().into_iter().map(first).collect();
-    outrun_the_log(group, 0).await;
+    outrun_the_log(group, group.running()[0]).await;
     let compacted = async || firsts.iter().all(|first| !first.exists()).then_some(());
     eventually("every log to be compacted", compacted).await;
 }
@@ -110,7 +110,7 @@ async fn an_emptied_leader_copies_the_tables_under_load_and_can_restart_from_the
     group.wipe(emptied);
     group.start(emptied);
     tokio::join!(group.client.put(2000, 1000), group.verify());
-    assert!(group.output(emptied).contains("copying the leader's tables"));
+    assert!(group.output(emptied).contains("copied the tables"));
     group.kill(emptied);
     group.start(emptied);
     group.verify().await;

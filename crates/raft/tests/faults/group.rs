@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
-use crate::member::{CONFIG_VARIABLE, List, Look, Put, Seen, cut_marker};
+use crate::member::{CONFIG_VARIABLE, List, Look, Put, Seen, cut_marker, midway_marker};
 
 /// Only a hang takes this long.
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -185,6 +185,14 @@ impl Group {
 
     pub fn cut_off(&self, member: usize) {
         fs::write(cut_marker(self.dir.path(), &name(member)), "").unwrap();
+    }
+
+    /// Starts a member that needs a copy, and cuts it off when it has part of one.
+    pub async fn start_and_cut_off_midway(&mut self, member: usize) {
+        let midway = midway_marker(self.dir.path(), &name(member));
+        fs::write(&midway, "").unwrap();
+        self.start(member);
+        eventually("part of a copy", async || (!midway.exists()).then_some(())).await;
     }
 
     pub fn heal(&self, member: usize) {

@@ -1,6 +1,7 @@
 //! Faults done to real replica processes. Each test ends by reading back, from every member, all
 //! that was acknowledged.
 
+mod copies;
 mod crashes;
 mod disks;
 mod group;

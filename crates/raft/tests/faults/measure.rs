@@ -6,7 +6,10 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use tokio::time::{interval, sleep};
 
-use crate::group::{Client, Group};
+use crate::{
+    group::{Client, Group},
+    member::BALLAST_BYTES,
+};
 
 /// Starts `per_s` commands a second whatever the replies do, and returns their waits in order.
 async fn load(client: &Client, per_s: u32, bytes: usize, seconds: u32) -> Vec<Duration> {
@@ -68,5 +71,36 @@ async fn losing_the_leader() {
             }
         }
         println!("{fault}: longest wait through a follower {longest:.0?}");
+    }
+}
+
+/// `COPY_MB` sets the size of the tables. The three members need four times that on disk.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "a measurement"]
+async fn from_an_empty_disk_to_voting() {
+    let megabytes: usize = std::env::var("COPY_MB").map_or(1000, |text| text.parse().unwrap());
+    let mut group = Group::of(3).await;
+    let client = group.client.clone();
+    for _ in 0..megabytes / 8 {
+        client.put(8, BALLAST_BYTES).await;
+    }
+    for _ in 0..3 {
+        sleep(Duration::from_secs(10)).await;
+        let (leader, followers) = group.roles().await;
+        client.aim_at(leader);
+        group.kill(followers[0]);
+        group.wipe(followers[0]);
+        let (started, mut longest) = (Instant::now(), Duration::ZERO);
+        group.start(followers[0]);
+        while client.look(followers[0]).await.is_none_or(|seen| seen.recovering) {
+            let sent = Instant::now();
+            client.put(1, 200).await;
+            longest = longest.max(sent.elapsed());
+        }
+        println!(
+            "{megabytes} MB: {:.1?}; longest write meanwhile {longest:.0?}",
+            started.elapsed()
+        );
+        group.verify().await;
     }
 }

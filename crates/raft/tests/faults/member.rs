@@ -14,8 +14,12 @@ use serde::{Deserialize, Serialize};
 pub const CONFIG_VARIABLE: &str = "KESTREL_TEST_REPLICA";
 const KEPT_LOG_BYTES: u64 = 1 << 20;
 
+/// Padding this large is stored as rows of the ledger's usual size, which nothing reads.
+pub const BALLAST_BYTES: usize = 1_000_000;
+
 const PLACES: Table = Table("places");
 const HISTORY: Table = Table("history");
+const BALLAST: Table = Table("ballast");
 const COUNTERS: Table = Table("counters");
 
 /// Gives `id` the next place, unless it has one.
@@ -53,19 +57,26 @@ impl Machine for Numbering {
     type Command = Put;
     type Reply = u64;
     const FORMAT: u32 = 1;
-    const TABLES: &[Table] = &[PLACES, HISTORY, COUNTERS];
+    const TABLES: &[Table] = &[PLACES, HISTORY, COUNTERS, BALLAST];
 
     fn load((): &(), tables: &dyn ReadTables) -> Self {
         let (next, last_ms) = tables.get(COUNTERS, b"all").map_or((0, 0), |all| decode(&all));
         Self { next, last_ms }
     }
 
-    fn apply(&mut self, now_ms: u64, put: Put, tables: &mut dyn Tables) -> u64 {
+    fn apply(&mut self, now_ms: u64, mut put: Put, tables: &mut dyn Tables) -> u64 {
         assert!(now_ms >= std::mem::replace(&mut self.last_ms, now_ms), "time went back");
         if let Some(place) = tables.get(PLACES, &put.id.to_le_bytes()) {
             return decode(&place);
         }
         tables.put(PLACES, &put.id.to_le_bytes(), encode(&self.next));
+        if put.padding.len() >= BALLAST_BYTES {
+            let padding = std::mem::take(&mut put.padding);
+            for (row, number) in padding.chunks(200).zip(0_u32..) {
+                let key = [&self.next.to_be_bytes()[..], &number.to_be_bytes()].concat();
+                tables.put(BALLAST, &key, padding.slice_ref(row));
+            }
+        }
         tables.put(HISTORY, &self.next.to_be_bytes(), encode(&put));
         self.next += 1;
         self.next - 1
@@ -80,6 +91,19 @@ impl Machine for Numbering {
 struct CutOff {
     dir: PathBuf,
     name: String,
+    data: PathBuf,
+}
+
+/// While this exists, the member is cut off as soon as a file of a copy has arrived. There are
+/// more files than streams, so some have not been asked for by then.
+pub fn midway_marker(dir: &Path, name: &str) -> PathBuf {
+    dir.join(format!("{name}.midway"))
+}
+
+/// The whole files that a member has of a copy.
+pub fn arrived(data: &Path) -> Vec<PathBuf> {
+    let entries = data.join("raft/incoming").read_dir().into_iter().flatten().flatten();
+    entries.map(|entry| entry.path()).filter(|path| path.extension().is_none()).collect()
 }
 
 pub fn cut_marker(dir: &Path, name: &str) -> PathBuf {
@@ -88,6 +112,10 @@ pub fn cut_marker(dir: &Path, name: &str) -> PathBuf {
 
 impl Tap for CutOff {
     fn cuts(&self, peer: &str) -> bool {
+        let midway = midway_marker(&self.dir, &self.name);
+        if midway.exists() && !arrived(&self.data).is_empty() {
+            std::fs::rename(midway, cut_marker(&self.dir, &self.name)).ok();
+        }
         peer.starts_with("log")
             && [peer, &self.name].iter().any(|n| cut_marker(&self.dir, n).exists())
     }
@@ -99,7 +127,11 @@ impl Tap for CutOff {
 
 async fn run(path: &Path) -> Result<(), Box<dyn std::error::Error>> {
     let config = Config::read(path)?;
-    let tap = CutOff { dir: path.parent().unwrap().into(), name: config.name.clone() };
+    let tap = CutOff {
+        dir: path.parent().unwrap().into(),
+        name: config.name.clone(),
+        data: config.data_dir.clone(),
+    };
     let node = Node::open(&config, Some(Arc::new(tap)))?;
     let replica = Replica::<Numbering>::start_keeping(&node, (), KEPT_LOG_BYTES).await?;
     let this = replica.clone();

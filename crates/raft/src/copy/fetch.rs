@@ -1,0 +1,208 @@
+//! The side of a copy that needs it.
+
+use std::{
+    collections::HashSet,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures::{TryStreamExt, future::join_all};
+use kestrel_disk::{Error, FileId, Listing, Pool};
+use kestrel_net::{CallError, Net, Node, Peer};
+use kestrel_protocol::Role;
+use parking_lot::Mutex;
+use tokio::{runtime::Handle, task::spawn_blocking, time::sleep};
+
+use super::source::Sources;
+use crate::{
+    Machine,
+    apply::Applier,
+    store::{
+        disk::{BlankDisk, Disk, fatal},
+        folder::Folder,
+    },
+    wire::{
+        calls::{Borrow, FetchFile, KeepLog, Survey},
+        client::unless_silent,
+        server::stopped,
+    },
+};
+
+/// Each has its own connection, so that encrypting, hashing and syncing go on side by side.
+const STREAMS: usize = 4;
+const SURVEY_LIMIT: Duration = Duration::from_millis(300);
+/// A source that needs longer goes on writing its files, and is quicker the next time.
+const BORROW_LIMIT: Duration = Duration::from_secs(4);
+const SILENCE: Duration = Duration::from_secs(2);
+const KEEP_LOG_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Fetcher {
+    net: Net,
+    role: Role,
+    folder: Folder,
+    pool: Pool,
+    own_tables: Box<dyn Fn() -> Arc<Disk> + Send + Sync>,
+    /// Orders come on the group's thread, where a copy has no place.
+    runtime: Handle,
+    /// Held for the whole of an attempt.
+    sources: Arc<tokio::sync::Mutex<Sources>>,
+    last_piece: Mutex<Option<Instant>>,
+}
+
+impl Fetcher {
+    pub fn new<M: Machine>(node: &Node, applier: Arc<Applier<M>>) -> Self {
+        Self {
+            net: node.net.clone(),
+            role: node.role,
+            folder: applier.folder.clone(),
+            pool: Pool(applier.folder.incoming()),
+            own_tables: Box::new(move || applier.disk()),
+            runtime: Handle::current(),
+            sources: Arc::default(),
+            last_piece: Mutex::default(),
+        }
+    }
+
+    /// Makes one attempt at tables that have applied entry `at_least`. It goes on if the caller
+    /// gives up, as a deposed leader does, and the next attempt then has little left to fetch.
+    pub async fn fetch(self: &Arc<Self>, at_least: u64) -> Result<Disk, CallError> {
+        let (this, mut sources) = (self.clone(), self.sources.clone().lock_owned().await);
+        let attempt = async move {
+            let source = match sources.current() {
+                Some(source) => source,
+                None => this.choose(&mut sources, at_least).await?,
+            };
+            let copied = this.copy(&this.net.peer(&source), at_least).await;
+            if let Err(error) = &copied {
+                tracing::info!(source, %error, "the copy was interrupted");
+                sources.failed(*this.last_piece.lock(), Instant::now());
+            }
+            copied
+        };
+        self.runtime.spawn(attempt).await.map_err(stopped)?
+    }
+
+    /// Deletes what earlier attempts have left, unless one is under way.
+    pub async fn forget(self: &Arc<Self>) {
+        if let Ok(mut sources) = self.sources.try_lock() {
+            *sources = Sources::default();
+            self.on_disk(|this| this.pool.clear()).await.ok();
+        }
+    }
+
+    fn others(&self) -> Vec<Peer> {
+        let topology = self.net.topology();
+        let others = topology.of_role(self.role).filter(|node| node.name != self.net.name());
+        others.map(|node| self.net.peer(&node.name).for_bulk()).collect()
+    }
+
+    /// Runs `work` off the runtime. Damage is in what arrived, and fails only the attempt.
+    async fn on_disk<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, CallError> {
+        let this = self.clone();
+        spawn_blocking(move || work(&this)).await.map_err(stopped)?.map_err(|error| match error {
+            Error::Damaged(cause) => stopped(cause),
+            other => fatal(&self.folder.path, other).stop(),
+        })
+    }
+
+    async fn choose(
+        self: &Arc<Self>,
+        sources: &mut Sources,
+        at_least: u64,
+    ) -> Result<String, CallError> {
+        let survey = |peer: Peer| async move {
+            let holdings = peer.call(&Survey, SURVEY_LIMIT).await.ok()?;
+            Some((peer.name().to_owned(), holdings))
+        };
+        let members = join_all(self.others().into_iter().map(survey)).await;
+        let members: Vec<_> = members.into_iter().flatten().collect();
+        let files = members.iter().flat_map(|(_, holdings)| holdings.files.clone());
+        let mut arrived: HashSet<_> = files.collect();
+        let look = move |this: &Self| {
+            arrived.retain(|file| this.pool.has(*file));
+            Ok((arrived, (this.own_tables)().files().ids().collect()))
+        };
+        let (arrived, own) = self.on_disk(look).await?;
+        let source = sources.choose(members, at_least, [&arrived, &own], Instant::now());
+        source.ok_or_else(|| stopped("no member that is far enough on has answered"))
+    }
+
+    async fn copy(self: &Arc<Self>, source: &Peer, at_least: u64) -> Result<Disk, CallError> {
+        let started = Instant::now();
+        let blank =
+            self.on_disk(|this| BlankDisk::create(this.folder.new_tables(), this.folder.schema));
+        let (blank, gathered) = tokio::join!(blank, self.gather(source, at_least));
+        let (blank, (listing, fetched_bytes)) = (blank?, gathered?);
+        let bytes: u64 = listing.files().map(|file| file.bytes).sum();
+        let disk = self.on_disk(move |this| {
+            blank.fill(&listing, &this.pool).inspect_err(|_| drop(this.pool.clear()))
+        });
+        let disk = disk.await?;
+        let (source, took) = (source.name(), started.elapsed());
+        tracing::info!(source, bytes, fetched_bytes, ?took, "copied the tables");
+        Ok(disk)
+    }
+
+    /// Gets all of a checkpoint's files into the pool. Returns also how many bytes that took.
+    async fn gather(
+        self: &Arc<Self>,
+        source: &Peer,
+        at_least: u64,
+    ) -> Result<(Listing, u64), CallError> {
+        let borrow = Borrow { formats: self.folder.schema.formats(), at_least };
+        let listing = source.for_bulk().call(&borrow, BORROW_LIMIT).await?;
+        let prepare = move |this: &Self| {
+            Ok((this.pool.prepare(&listing, &(this.own_tables)().files())?, listing))
+        };
+        let (mut missing, listing) = self.on_disk(prepare).await?;
+        let bytes = missing.iter().map(|file| file.bytes).sum();
+        tracing::info!(source = source.name(), bytes, "too far behind for the log; copying tables");
+        // The largest go first, so that the streams end together.
+        missing.sort_by_key(|file| file.bytes);
+        let missing = Arc::new(Mutex::new(missing));
+        let stream = |_| tokio::spawn(self.clone().drain(source.for_bulk(), missing.clone()));
+        tokio::select! {
+            streams = join_all((0..STREAMS).map(stream)) => {
+                streams.into_iter().try_for_each(|stream| stream.map_err(stopped)?)?;
+            }
+            never = self.keep_logs() => never,
+        }
+        Ok((listing, bytes))
+    }
+
+    /// Fetches files until none is left, or until this or another stream has failed.
+    async fn drain(
+        self: Arc<Self>,
+        source: Peer,
+        missing: Arc<Mutex<Vec<FileId>>>,
+    ) -> Result<(), CallError> {
+        for file in std::iter::from_fn(|| missing.lock().pop()) {
+            self.fetch_file(&source, file).await.inspect_err(|_| missing.lock().clear())?;
+        }
+        Ok(())
+    }
+
+    async fn fetch_file(self: &Arc<Self>, source: &Peer, id: FileId) -> Result<(), CallError> {
+        let mut pieces = unless_silent(source.stream(&FetchFile(id), SILENCE).await?, SILENCE);
+        let mut file = self.on_disk(move |this| this.pool.receive(id)).await?;
+        while let Some(piece) = pieces.try_next().await? {
+            *self.last_piece.lock() = Some(Instant::now());
+            file = self.on_disk(move |_| file.write(&piece).map(|()| file)).await?;
+        }
+        self.on_disk(|_| file.finish()).await
+    }
+
+    /// Has every member keep the entries that follow the copy.
+    async fn keep_logs(&self) -> ! {
+        let members = self.others();
+        loop {
+            for member in members.clone() {
+                tokio::spawn(async move { member.call(&KeepLog, KEEP_LOG_INTERVAL).await });
+            }
+            sleep(KEEP_LOG_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Copies of the tables, and whatever can interrupt one.
+
+use crate::{
+    disks::{change_file, files_named, outrun_every_log},
+    group::{Group, eventually},
+    member::arrived,
+};
+
+const STARTED: &str = "copying tables";
+const FINISHED: &str = "copied the tables";
+
+/// The value of `field` in the last line in which `member` said `what`.
+fn reported(group: &Group, member: usize, what: &str, field: &str) -> String {
+    let output = group.output(member);
+    let line = output.lines().rfind(|line| line.contains(what)).unwrap();
+    let value = line.split(' ').find_map(|word| word.strip_prefix(field)?.strip_prefix('='));
+    value.unwrap().trim_matches('"').to_owned()
+}
+
+fn source(group: &Group, member: usize, what: &str) -> usize {
+    reported(group, member, what, "source").trim_start_matches("log-").parse().unwrap()
+}
+
+/// A group of five in which a follower has lost its disk, and is not yet running again.
+async fn with_an_emptied_follower() -> (Group, usize) {
+    let mut group = Group::of(5).await;
+    outrun_every_log(&group).await;
+    let emptied = group.roles().await.1[0];
+    group.kill(emptied);
+    group.wipe(emptied);
+    (group, emptied)
+}
+
+#[tokio::test]
+async fn a_copy_goes_on_after_an_election_and_a_restart() {
+    let (mut group, emptied) = with_an_emptied_follower().await;
+    group.start_and_cut_off_midway(emptied).await;
+    let leader = group.leader().await;
+    group.kill(emptied);
+    assert!(!group.output(emptied).contains(FINISHED));
+
+    group.signal(leader, "STOP");
+    eventually("an election", async || (group.leader().await != leader).then_some(())).await;
+    group.signal(leader, "CONT");
+    group.heal(emptied);
+    group.start(emptied);
+    group.verify().await;
+    let [fetched, all] = ["fetched_bytes", "bytes"]
+        .map(|field| reported(&group, emptied, FINISHED, field).parse::<u64>().unwrap());
+    assert!(fetched < all, "it fetched again what it had");
+    let tidy = async || arrived(&group.data(emptied)).is_empty().then_some(());
+    eventually("the arrived files to be let go", tidy).await;
+}
+
+#[tokio::test]
+async fn a_copy_outlives_its_source() {
+    let (mut group, emptied) = with_an_emptied_follower().await;
+    group.start_and_cut_off_midway(emptied).await;
+    let first = source(&group, emptied, STARTED);
+    group.signal(first, "STOP");
+    group.heal(emptied);
+    group.client.put(100, 100).await;
+    eventually("it to answer", async || group.client.try_read(emptied).await.ok()).await;
+    assert_ne!(source(&group, emptied, FINISHED), first);
+    group.signal(first, "CONT");
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn a_source_with_a_flipped_bit_stops_and_the_copy_comes_from_another() {
+    let (mut group, emptied) = with_an_emptied_follower().await;
+    group.start_and_cut_off_midway(emptied).await;
+    group.kill(emptied);
+    let damaged = source(&group, emptied, STARTED);
+    let files = files_named(&group, damaged, "/tables/").into_iter();
+    change_file(&files.max_by_key(|file| file.metadata().unwrap().len()).unwrap(), |bytes| {
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 4;
+    });
+    group.heal(emptied);
+    group.start(emptied);
+    assert!(group.stopped(damaged).await.contains("does not match its checksum"));
+    group.verify().await;
+    assert_ne!(source(&group, emptied, FINISHED), damaged);
+}
