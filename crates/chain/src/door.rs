@@ -71,6 +71,11 @@ pub fn admit(params: &Params, raw: Bytes) -> Result<Admitted, DoorError> {
     Ok(Admitted { tx: SignedTx { hash: keccak256(&raw), sender, key, raw }, envelope, max_cost })
 }
 
+/// [`admit`] for each transaction.
+pub fn admit_all(params: &Params, raws: Vec<Bytes>) -> Vec<Result<Admitted, DoorError>> {
+    raws.into_iter().map(|raw| admit(params, raw)).collect()
+}
+
 pub(crate) fn max_cost(tx: &TxEnvelope) -> U256 {
     (U256::from(tx.gas_limit()) * U256::from(tx.max_fee_per_gas())).saturating_add(tx.value())
 }

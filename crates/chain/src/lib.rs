@@ -46,7 +46,7 @@ pub use call::{CallError, CallOutput, CallRequest, access_list, call, estimate_g
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use denials::Denials;
 pub use derive::{DeriveError, derive};
-pub use door::{Admitted, DoorError, admit};
+pub use door::{Admitted, DoorError, admit, admit_all};
 pub use draft::{Draft, Full};
 pub use genesis::{GenesisError, genesis_block, token_balance_slot};
 pub use legs::from_logs as legs_from_logs;

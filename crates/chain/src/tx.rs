@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use alloy_consensus::{Signed, Transaction, TxEnvelope, TxLegacy, transaction::SignerRecoverable};
 use alloy_eips::eip2718::{Decodable2718, Eip2718Error};
-use alloy_primitives::{Address, Bytes, keccak256};
+use alloy_primitives::{Address, Bytes, U256, keccak256};
 use kestrel_protocol::log::{Entry, Record, SignedTx};
 use kestrel_protocol::{Position, TxHash};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,11 @@ impl Tx {
     /// The decoded transaction. Every included transaction has one.
     pub fn envelope(&self) -> Option<TxEnvelope> {
         decode(&self.raw).ok()
+    }
+
+    /// The most that it can take from its sender: the value, and all the gas at the highest price.
+    pub fn max_cost(&self) -> U256 {
+        self.envelope().map_or(U256::ZERO, |envelope| crate::door::max_cost(&envelope))
     }
 
     /// Whether the hash and the sender that the log carries are those of the bytes.

@@ -1,6 +1,7 @@
 //! The JSON-RPC methods, and the server that carries them over HTTP and WebSocket.
 
 mod blocks;
+mod bulk;
 mod fees;
 mod filters;
 mod kestrel;
@@ -21,7 +22,7 @@ use axum::{
     Router,
     extract::Request,
     http::Method,
-    middleware::{from_fn, map_request},
+    middleware::{from_fn, from_fn_with_state, map_request},
 };
 use jsonrpsee::RpcModule;
 use kestrel_net::{Group, Net, Unread, jsonrpc};
@@ -31,7 +32,7 @@ use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
 use tower_http::cors::CorsLayer;
 
-use self::{filters::Filters, memo::HeadMemo, params::Args};
+use self::{bulk::Bulk, filters::Filters, memo::HeadMemo, params::Args};
 use crate::{
     door::Door,
     error::{Error, Result},
@@ -45,8 +46,10 @@ use crate::{
 const SEND: &str = "eth_sendRawTransaction";
 
 pub fn router(shared: Arc<Shared>, net: &Net) -> Router {
-    let methods = Methods::all(shared, net);
-    let router = jsonrpc::router(methods, limits::SERVER, net, SEND).layer(from_fn(page::serve));
+    let api = Arc::new(Api::spawn(shared, net));
+    let router = jsonrpc::router(Methods::all(api.clone(), net), limits::SERVER, net, SEND)
+        .layer(from_fn(page::serve))
+        .layer(from_fn_with_state(Bulk::new(api, net.clone()), bulk::serve));
     // The node holds no keys and takes no cookies, so a page from any origin may call it.
     router.layer(map_request(without_extensions)).layer(CorsLayer::permissive())
 }
@@ -111,8 +114,9 @@ fn json(value: &impl Serialize) -> Result<Json> {
 struct Methods(RpcModule<Api>);
 
 impl Methods {
-    fn all(shared: Arc<Shared>, net: &Net) -> RpcModule<Api> {
-        let mut methods = Self(RpcModule::new(Api::spawn(shared.clone(), net)));
+    fn all(api: Arc<Api>, net: &Net) -> RpcModule<Api> {
+        let shared = api.shared.clone();
+        let mut methods = Self(RpcModule::from_arc(api));
         methods.add(SEND, send);
         methods.add_plain("eth_chainId", |shared| U64::from(shared.params.chain_id));
         methods.add_plain("net_version", |shared| shared.params.chain_id.to_string());
@@ -158,15 +162,5 @@ impl Methods {
 async fn send(api: Arc<Api>, params: Params) -> Result<TxHash> {
     let raw: Bytes = Args::new(&params).required("transaction")?;
     drop(params);
-    let sent = api.door.send(raw).await;
-    if let Err(error) = &sent {
-        let reason = match error {
-            Error::Rejected { reason, .. } => reason,
-            Error::AlreadyRefused { .. } => "refused",
-            Error::InDoubt(_) => "in_doubt",
-            _ => "busy",
-        };
-        metrics::counter!("kestrel_rpc_sends_failed_total", "reason" => reason).increment(1);
-    }
-    sent
+    api.door.send_all(vec![raw]).await.remove(0)
 }

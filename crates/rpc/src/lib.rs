@@ -4,7 +4,8 @@
 //! wallet -> api -> door ------------------> LOG ----+
 //!            |  \-> locator (asks the leader)       |      HARROWGATE's commits
 //!            |                                      v        v
-//!            +-- reads <- view, open, pending <- tracker <- driver (one thread, owns the Chain)
+//!            +-- reads <- view, open <- publisher <----- driver (one thread, owns the Chain)
+//!            +-- asks -> pending -> driver, between its turns
 //!            +-- reads <- history (disk) <- writer, backfill
 //!            +-- pushes <- watchers, view
 //! ```
@@ -40,9 +41,11 @@ mod open;
 mod page;
 mod pending;
 mod progress;
+mod publisher;
 mod shared;
 mod status;
 mod tracker;
+mod turn;
 mod view;
 mod vitals;
 mod watchers;

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use alloy_primitives::Address;
+use futures::future::join_all;
 use kestrel_chain::AccountView;
 use kestrel_net::{
     Group,
@@ -21,7 +22,7 @@ use crate::{
 
 /// Two lanes bound what a flood of queries at one node can cost the log's leader.
 const LOOKUPS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 4_096, lanes: 2 };
-/// Small batches, because the driver waits while one is read.
+/// Small batches, because the driver reads them.
 const DRAFT_READS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 256, lanes: 1 };
 
 /// What the log's leader said about a hash.
@@ -35,7 +36,7 @@ pub struct Place {
 pub struct Locator {
     shared: Arc<Shared>,
     lookups: Batcher<Option<TxHash>, Option<Place>>,
-    draft_reads: Batcher<Address, AccountView>,
+    draft_reads: Batcher<Address, Option<AccountView>>,
 }
 
 impl Locator {
@@ -44,9 +45,8 @@ impl Locator {
         let lookups =
             Batcher::spawn(LOOKUPS, move |hashes| locate_all(node.clone(), log.clone(), hashes));
         let node = shared.clone();
-        let draft_reads = Batcher::spawn_blocking(DRAFT_READS, move |addresses: Vec<Address>| {
-            node.pending.accounts(&addresses)
-        });
+        let draft_reads =
+            Batcher::spawn(DRAFT_READS, move |addresses| read_all(node.clone(), addresses));
         Self { shared, lookups, draft_reads }
     }
 
@@ -75,7 +75,7 @@ impl Locator {
     /// An account as the draft has it now.
     pub async fn draft_account(&self, address: Address) -> Result<AccountView> {
         let account = self.draft_reads.submit(address).await;
-        account.map_err(|Full| Error::Busy("too many queries are waiting at this node"))
+        account.ok().flatten().ok_or(Error::Busy("too many queries are waiting at this node"))
     }
 
     /// `None` only if the log has never accepted the hash.
@@ -89,6 +89,20 @@ impl Locator {
             },
         };
         Ok(Some(status.reported(self.shared.harrowgate_reachable())))
+    }
+
+    /// [`Self::status`] for each hash. Those in memory share one look at the head.
+    pub async fn statuses(&self, hashes: &[TxHash]) -> Vec<Result<Option<Status>>> {
+        let (head, reachable) = (self.shared.head_number(), self.shared.harrowgate_reachable());
+        let in_memory = |hash: &TxHash| {
+            let status = self.shared.open.read(*hash, |open| open.status(head));
+            Ok(status.map(|status| status.reported(reachable)))
+        };
+        let mut statuses: Vec<_> = hashes.iter().map(in_memory).collect();
+        let rest = statuses.iter_mut().zip(hashes).filter(|(found, _)| matches!(found, Ok(None)));
+        let rest = rest.map(|(found, hash)| async move { *found = self.status(*hash).await });
+        join_all(rest.collect::<Vec<_>>()).await;
+        statuses
     }
 
     /// The status of a transaction that the log has at `position`.
@@ -121,6 +135,14 @@ impl Locator {
             }
             _ => gap.map(|()| None),
         }
+    }
+}
+
+async fn read_all(shared: Arc<Shared>, addresses: Vec<Address>) -> Vec<Option<AccountView>> {
+    let count = addresses.len();
+    match shared.pending.accounts(addresses).await {
+        Ok(accounts) => accounts.into_iter().map(Some).collect(),
+        Err(_) => vec![None; count],
     }
 }
 

@@ -1,10 +1,10 @@
 //! Starts the parts of an rpc node, and stops when one of them fails.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
 use kestrel_chain::{
-    Mode,
+    Chain, Mode,
     follower::{self, Follower, Options},
 };
 use kestrel_net::Node;
@@ -14,6 +14,8 @@ use crate::{
     api,
     driver::Driver,
     history::{History, backfill, writer},
+    pending,
+    publisher::{Publisher, QUEUED_TURNS},
     shared::Shared,
 };
 
@@ -26,12 +28,21 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
 
     let options = Options { mode: Mode::Speculate, latest_start: history.last()? };
     let Follower { head, inputs, checkpoints } = follower::start(&node, options).await?;
-    let shared = Arc::new(Shared::new(node.genesis.params.clone().into(), head, history)?);
+    let (params, (pending, questions)) = (Arc::new(node.genesis.params.clone()), pending::pair());
+    let chain = Chain::new(params.clone(), head.clone(), Mode::Speculate);
+    let shared = Arc::new(Shared::new(params, head, history, pending)?);
     backfill::serve(&node.net, shared.clone());
 
     let (writer, writing) = writer::pair(shared.clone(), checkpoints);
     let (caught_up, ready) = oneshot::channel();
-    let driver = Driver::new(shared.clone(), inputs, writer, node.health.clone(), caught_up);
+    let (turns, taken) = mpsc::sync_channel(QUEUED_TURNS);
+    let driver = Driver { shared: shared.clone(), chain, inputs, questions, turns };
+    let (health, caught_up) = (node.health.clone(), Some(caught_up));
+    let publisher = Publisher { shared: shared.clone(), writer, health, caught_up };
+    let publishing = spawn_thread("publisher", move |_| {
+        publisher.run(taken);
+        Ok(())
+    })?;
     let driving = spawn_thread("driver", move |is_wanted| driver.run(is_wanted))?;
     let writing = spawn_thread("history", move |_| writing.run().context(in_folder))?;
 
@@ -43,7 +54,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         }
         Ok(())
     };
-    tokio::try_join!(writing, driving, serving, backfill::fill(&node, &shared))?;
+    tokio::try_join!(writing, driving, publishing, serving, backfill::fill(&node, &shared))?;
     Ok(())
 }
 

@@ -5,11 +5,10 @@
 
 use std::sync::Arc;
 
-use alloy_primitives::{Address, map::DefaultHashBuilder};
+use alloy_primitives::{Address, U256, map::DefaultHashBuilder};
 use dashmap::DashMap;
 use kestrel_chain::Tx;
 use kestrel_protocol::{Position, TxHash};
-use rayon::prelude::*;
 
 use crate::{
     limits::QUOTA_UNIT_BYTES,
@@ -17,10 +16,8 @@ use crate::{
     status::{Grounds, Status},
 };
 
-/// Enough that growing one shard never holds up the driver for long.
+/// Enough that growing one shard never holds up the publisher for long.
 const SHARDS: usize = 256;
-/// Each edit misses the cache, so the driver shares out runs of at least this many.
-const EDITS_PER_THREAD: usize = 512;
 
 pub struct OpenTxs {
     txs: DashMap<TxHash, OpenTx, DefaultHashBuilder>,
@@ -41,6 +38,17 @@ pub struct Sender {
     pub open: u32,
     /// Where its latest transaction was accepted.
     pub latest: Position,
+    /// No open transaction has a higher nonce.
+    pub top_nonce: u64,
+    /// No open transaction can cost 2 to this power.
+    cost_bits: u16,
+}
+
+impl Sender {
+    /// At least what its open transactions can cost together.
+    pub fn most_spent(&self) -> U256 {
+        U256::from(self.open).saturating_shl(self.cost_bits.into())
+    }
 }
 
 impl OpenTx {
@@ -89,12 +97,14 @@ impl OpenTxs {
 
     pub fn accept(&self, tx: &Arc<Tx>) {
         self.txs.insert(tx.hash, OpenTx { tx: tx.clone(), refusing: None, place: None });
+        let cost_bits = tx.max_cost().bit_len() as u16;
         let mut sender = self.senders.entry(tx.sender).or_default();
-        *sender = Sender { open: sender.open + weight(tx), latest: sender.latest.max(tx.position) };
-    }
-
-    pub fn accept_all(&self, txs: &[&Arc<Tx>]) {
-        txs.par_iter().with_min_len(EDITS_PER_THREAD).for_each(|tx| self.accept(tx));
+        *sender = Sender {
+            open: sender.open + weight(tx),
+            latest: sender.latest.max(tx.position),
+            top_nonce: sender.top_nonce.max(tx.nonce),
+            cost_bits: sender.cost_bits.max(cost_bits),
+        };
     }
 
     pub fn set_refusing(&self, hash: TxHash, grounds: Option<Grounds>) {
@@ -102,10 +112,9 @@ impl OpenTxs {
     }
 
     pub fn place_in(&self, live: &Arc<LiveBlock>) {
-        let txs: Vec<_> = (0..).zip(live.txs()).collect();
-        txs.into_par_iter().with_min_len(EDITS_PER_THREAD).for_each(|(index, tx)| {
+        for (index, tx) in (0..).zip(live.txs()) {
             self.edit(tx.hash, |entry| entry.place = Some((live.clone(), index)));
-        });
+        }
     }
 
     pub fn take_out_of(&self, live: &LiveBlock) {

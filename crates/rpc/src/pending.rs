@@ -1,7 +1,8 @@
 //! Reads the draft, which is the state after every transaction accepted so far.
 //!
-//! The driver writes the draft under a lock. A reader takes that lock for a few lookups or one copy,
-//! and never executes under it, so a slow call cannot stall the chain.
+//! The driver owns the draft, and answers questions between its turns. A question is a few lookups
+//! or one copy, and never executes anything, so neither a slow call nor a reader that has lost its
+//! core can stall the chain.
 
 use std::{
     collections::BTreeSet,
@@ -11,16 +12,27 @@ use std::{
 
 use alloy_primitives::{Address, map::HashMap};
 use kestrel_chain::{AccountView, Chain, Step};
-use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::error::{Error, Result};
 
 /// Copies are spaced by this many times what the last one cost, which caps the driver's loss.
 const COPY_SPACING: u32 = 10;
 const LONGEST_SPACING: Duration = Duration::from_millis(500);
+/// The most questions between two turns. Whoever has another waits for room.
+const QUESTIONS: usize = 64;
 
+type Question = Box<dyn FnOnce(&Chain) + Send>;
+
+/// The readers' end.
 pub struct Pending {
-    chain: RwLock<Chain>,
+    questions: mpsc::Sender<Question>,
     latest: Mutex<Option<Snapshot>>,
 }
+
+/// The driver's end.
+pub struct Questions(mpsc::Receiver<Question>);
 
 struct Snapshot {
     state: Arc<kestrel_chain::Pending>,
@@ -28,68 +40,72 @@ struct Snapshot {
     next_at: Instant,
 }
 
+pub fn pair() -> (Pending, Questions) {
+    let (questions, waiting) = mpsc::channel(QUESTIONS);
+    (Pending { questions, latest: Mutex::default() }, Questions(waiting))
+}
+
+impl Questions {
+    pub fn answer_waiting(&mut self, chain: &Chain) {
+        let waiting = std::iter::from_fn(|| self.0.try_recv().ok());
+        waiting.take(QUESTIONS).for_each(|question| question(chain));
+    }
+
+    pub async fn answer_forever(&mut self, chain: &Chain) {
+        while let Some(question) = self.0.recv().await {
+            question(chain);
+        }
+    }
+}
+
 impl Pending {
-    pub fn new(chain: Chain) -> Self {
-        Self { chain: RwLock::new(chain), latest: Mutex::default() }
-    }
-
-    /// For the driver alone.
-    pub fn drive(&self) -> RwLockWriteGuard<'_, Chain> {
-        self.chain.write()
-    }
-
-    /// The accounts, unless the driver keeps the draft for longer than `patience`.
-    pub fn try_accounts(
+    async fn ask<T: Send + 'static>(
         &self,
-        addresses: &[Address],
+        read: impl FnOnce(&Chain) -> T + Send + 'static,
+    ) -> Result<T> {
+        let (asker, answer) = oneshot::channel();
+        let question = move |chain: &Chain| {
+            if !asker.is_closed() {
+                let _ = asker.send(read(chain));
+            }
+        };
+        // If the driver has stopped, the question is dropped, and that shows in the answer.
+        let _ = self.questions.send(Box::new(question)).await;
+        answer.await.map_err(|_| Error::Unavailable("this node is stopping".into()))
+    }
+
+    /// The accounts, unless the driver's turn lasts longer than `patience`.
+    pub async fn try_accounts(
+        &self,
+        addresses: Vec<Address>,
         patience: Duration,
     ) -> Option<Vec<AccountView>> {
-        let chain = self.chain.try_read_for(patience)?;
-        Some(addresses.iter().map(|address| chain.draft().account(*address)).collect())
+        let read = move |chain: &Chain| {
+            addresses.iter().map(|address| chain.draft().account(*address)).collect()
+        };
+        tokio::time::timeout(patience, self.ask(read)).await.ok()?.ok()
     }
 
     /// The accounts, with nonces that also count what a full draft has had to leave in the log.
-    /// This blocks while the driver works.
-    pub fn accounts(&self, addresses: &[Address]) -> Vec<AccountView> {
-        let chain = self.chain.read();
-        let draft = chain.draft();
-        let mut left_out: HashMap<Address, BTreeSet<u64>> = HashMap::default();
-        if draft.is_full() {
-            let parked = |sender| draft.parked_by(sender).map(|tx| tx.nonce).collect();
-            left_out.extend(addresses.iter().map(|sender| (*sender, parked(*sender))));
-            for step in chain.steps_from(draft.end()) {
-                if let Step::Tx(tx) = step
-                    && let Some(nonces) = left_out.get_mut(&tx.sender)
-                {
-                    nonces.insert(tx.nonce);
-                }
-            }
-        }
-        let account = |address: &Address| {
-            let mut account = draft.account(*address);
-            while left_out.get(address).is_some_and(|nonces| nonces.contains(&account.nonce)) {
-                account.nonce += 1;
-            }
-            account
-        };
-        addresses.iter().map(account).collect()
+    pub async fn accounts(&self, addresses: Vec<Address>) -> Result<Vec<AccountView>> {
+        self.ask(move |chain| read_accounts(chain, &addresses)).await
     }
 
     /// A copy of the draft's state, taken after `asked_at`. This blocks.
-    pub fn snapshot(&self, asked_at: Instant) -> Arc<kestrel_chain::Pending> {
+    pub fn snapshot(&self, asked_at: Instant) -> Result<Arc<kestrel_chain::Pending>> {
         let mut latest = self.latest.lock();
         if let Some(latest) = &*latest {
             if latest.taken_at >= asked_at {
-                return latest.state.clone();
+                return Ok(latest.state.clone());
             }
             std::thread::sleep(latest.next_at.saturating_duration_since(Instant::now()));
         }
-        let chain = self.chain.read();
-        let (taken_at, state) = (Instant::now(), Arc::new(chain.draft().pending()));
-        drop(chain);
-        let next_at = taken_at + (taken_at.elapsed() * COPY_SPACING).min(LONGEST_SPACING);
-        *latest = Some(Snapshot { state: state.clone(), taken_at, next_at });
-        state
+        let copy = |chain: &Chain| {
+            let (taken_at, state) = (Instant::now(), Arc::new(chain.draft().pending()));
+            let next_at = taken_at + (taken_at.elapsed() * COPY_SPACING).min(LONGEST_SPACING);
+            Snapshot { state, taken_at, next_at }
+        };
+        Ok(latest.insert(futures::executor::block_on(self.ask(copy))?).state.clone())
     }
 
     /// Frees the copy if no call has needed one lately, since it keeps an old block alive.
@@ -98,4 +114,28 @@ impl Pending {
             latest.take_if(|latest| now > latest.next_at + LONGEST_SPACING);
         }
     }
+}
+
+fn read_accounts(chain: &Chain, addresses: &[Address]) -> Vec<AccountView> {
+    let draft = chain.draft();
+    let mut left_out: HashMap<Address, BTreeSet<u64>> = HashMap::default();
+    if draft.is_full() {
+        let parked = |sender| draft.parked_by(sender).map(|tx| tx.nonce).collect();
+        left_out.extend(addresses.iter().map(|sender| (*sender, parked(*sender))));
+        for step in chain.steps_from(draft.end()) {
+            if let Step::Tx(tx) = step
+                && let Some(nonces) = left_out.get_mut(&tx.sender)
+            {
+                nonces.insert(tx.nonce);
+            }
+        }
+    }
+    let account = |address: &Address| {
+        let mut account = draft.account(*address);
+        while left_out.get(address).is_some_and(|nonces| nonces.contains(&account.nonce)) {
+            account.nonce += 1;
+        }
+        account
+    };
+    addresses.iter().map(account).collect()
 }

@@ -1,8 +1,8 @@
-//! What the driver publishes and request handlers read.
+//! What the publisher writes and request handlers read.
 
 use std::{sync::Arc, time::Instant};
 
-use kestrel_chain::{Block, Chain, Mode};
+use kestrel_chain::Block;
 use kestrel_protocol::Params;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -37,6 +37,7 @@ impl Shared {
         params: Arc<Params>,
         head: Arc<Block>,
         history: History,
+        pending: Pending,
     ) -> Result<Self, HistoryError> {
         let live = LiveBlock::new(head.clone(), BlockStage::Proved, Times::default());
         if head.header.number == 0 {
@@ -48,12 +49,12 @@ impl Shared {
             started_from: head.header.number,
             views: watch::Sender::new(Arc::new(View::new(live))),
             progress: Progress::new(head.manifest.end),
-            pending: Pending::new(Chain::new(params.clone(), head, Mode::Speculate)),
             watchers: Arc::default(),
             vitals: Mutex::default(),
             params,
             open,
             history,
+            pending,
         })
     }
 

@@ -7,15 +7,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_chain::{Block, Chain, Event, Step, Tx};
+use kestrel_chain::{Block, Event, Tx};
 use kestrel_net::unix_ms;
-use kestrel_protocol::{BlockHash, Position};
+use kestrel_protocol::BlockHash;
 
 use crate::{
     history::Times,
     live_block::{BlockStage, LiveBlock},
     shared::Shared,
     status::{Stage, Status},
+    turn::{Proposed, Turn},
     view::View,
     vitals::Reading,
     watchers::Change,
@@ -49,11 +50,11 @@ impl Tracker {
     }
 
     /// Applies events in order, and returns the blocks that they finalized.
-    pub fn apply(&mut self, events: &[Event], chain: &Chain) -> Vec<Arc<LiveBlock>> {
+    pub fn apply(&mut self, turn: &Turn) -> Vec<Arc<LiveBlock>> {
         let mut finalized = Vec::new();
         let alike =
             |a: &Event, b: &Event| matches!((a, b), (Event::Accepted(_), Event::Accepted(_)));
-        for run in events.chunk_by(alike) {
+        for run in turn.events.chunk_by(alike) {
             match &run[0] {
                 Event::Accepted(_) => self.accept(run.iter().filter_map(|event| match event {
                     Event::Accepted(tx) => Some(tx),
@@ -67,7 +68,7 @@ impl Tracker {
                     self.shared.open.set_refusing(tx.hash, None);
                     self.announce(Status::Accepted, [tx].into_iter());
                 }
-                Event::Proposed(block) => self.propose(block, chain),
+                Event::Proposed(block) => self.propose(block, turn.proposals[&block.hash()]),
                 Event::Superseded(block) => self.supersede(block),
                 Event::Ordered { block, .. } => self.order(*block),
                 Event::Proved(block) => self.prove(*block),
@@ -78,20 +79,19 @@ impl Tracker {
     }
 
     fn accept<'a>(&self, txs: impl Iterator<Item = &'a Arc<Tx>> + Clone) {
-        self.shared.open.accept_all(&Vec::from_iter(txs.clone()));
+        txs.clone().for_each(|tx| self.shared.open.accept(tx));
         self.push(Status::Accepted.reported(self.harrowgate_reachable), txs);
     }
 
-    fn propose(&mut self, block: &Arc<Block>, chain: &Chain) {
-        let hash = block.header.hash();
-        let proving = match chain.fork(hash) {
-            Some(fork) if fork.proof.is_some() => BlockStage::Proved,
-            _ if self.early_orders.contains(&hash) => BlockStage::Proving,
-            _ => BlockStage::Proposed,
+    fn propose(&mut self, block: &Arc<Block>, Proposed { is_proved, cut_ms }: Proposed) {
+        let proving = match is_proved {
+            true => BlockStage::Proved,
+            false if self.early_orders.contains(&block.hash()) => BlockStage::Proving,
+            false => BlockStage::Proposed,
         };
         let now_ms = self.now_ms();
         let times = Times {
-            cut_ms: cut_stamp(block, chain),
+            cut_ms,
             proposed_ms: now_ms,
             proved_ms: now_ms.filter(|_| proving == BlockStage::Proved),
             finalized_ms: None,
@@ -152,30 +152,16 @@ impl Tracker {
         evicted
     }
 
-    /// Takes the pipeline's reading, and tells subscribers if Harrowgate has gone or come back.
-    pub fn observe(&mut self, chain: &Chain, now: Instant) -> Reading {
-        let (draft, progress) = (chain.draft(), &self.shared.progress);
-        let has_work = draft.has_work_before(draft.end());
-        if !has_work && self.view.in_flight.is_empty() {
+    /// Completes the driver's reading, and tells subscribers if Harrowgate has gone or come back.
+    pub fn observe(&mut self, of_draft: Reading, now: Instant) -> Reading {
+        let progress = &self.shared.progress;
+        if of_draft.unsealed_records == 0 && self.view.in_flight.is_empty() {
             self.moved_at = now;
         }
         let oldest = self.view.in_flight.front();
         let proved_ms = oldest.and_then(|live| live.times.lock().proved_ms);
         let proved = self.view.in_flight.iter().filter(|l| *l.proving.lock() == BlockStage::Proved);
         let reading = Reading {
-            read_end: chain.log_end(),
-            draft_txs: draft.txs().len() as u64,
-            unsealed_records: if has_work {
-                chain.log_end().0 - chain.tip().manifest.end.0
-            } else {
-                0
-            },
-            unsealed_cuts: chain
-                .cut_ends()
-                .rev()
-                .take(2)
-                .filter(|e| draft.has_work_before(*e))
-                .count(),
             oldest: oldest.map(|live| *live.proving.lock()),
             proved_for: Duration::from_millis(
                 proved_ms.map_or(0, |at| unix_ms().saturating_sub(at)),
@@ -184,6 +170,7 @@ impl Tracker {
             standing_for: now - self.moved_at,
             harrowgate_reachable: progress.harrowgate_reachable(now),
             log_reachable: progress.log_reachable(now),
+            ..of_draft
         };
         self.shared.vitals.lock().reading = reading;
         if std::mem::replace(&mut self.harrowgate_reachable, reading.harrowgate_reachable)
@@ -233,13 +220,4 @@ impl Tracker {
 
 fn change(tx: &Tx, status: Status) -> Change {
     Change { hash: tx.hash, sender: tx.sender, status }
-}
-
-/// The stamp of the cut at which a block ends, while the chain still has that part of the log.
-fn cut_stamp(block: &Block, chain: &Chain) -> Option<u64> {
-    let last = Position(block.manifest.end.0.checked_sub(1)?);
-    match (last >= chain.head().manifest.end).then(|| chain.steps_from(last).next())?? {
-        Step::Cut { stamp_ms } => Some(*stamp_ms),
-        _ => None,
-    }
 }

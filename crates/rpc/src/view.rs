@@ -1,4 +1,4 @@
-//! The blocks in memory at one moment. The driver publishes a new view for each change, and a
+//! The blocks in memory at one moment. The tracker publishes a new view for each change, and a
 //! request that reads one view sees one head.
 
 use std::{collections::VecDeque, sync::Arc};

@@ -14,8 +14,10 @@ use crate::{
     status::StatusReply,
 };
 
+pub const STATUS: &str = "kestrel_getTransactionStatus";
+
 pub fn register(methods: &mut Methods) {
-    methods.add("kestrel_getTransactionStatus", transaction_status);
+    methods.add(STATUS, transaction_status);
     methods.add("kestrel_getBlockStatus", block_status);
     methods.add_plain("kestrel_getPipeline", pipeline);
 }

@@ -61,7 +61,7 @@ impl Api {
             let asked_at = Instant::now();
             return self
                 .workers
-                .run(move || read(&shared, &*shared.pending.snapshot(asked_at)))
+                .run(move || read(&shared, &*shared.pending.snapshot(asked_at)?))
                 .await;
         }
         let block = block_with_state(&shared, id)?;

@@ -15,6 +15,7 @@ use crate::shared::Shared;
 pub const EXTRA_LANES: usize = 128;
 /// The most transaction bytes in one call, well under the log's limit for one entry.
 const CALL_BYTES: usize = 4 << 20;
+const CALL_TRANSACTIONS: usize = 4_096;
 /// A call that takes this long may have been sent twice, with its first copy still on the way.
 const RESENT_AFTER: Duration = Duration::from_secs(1);
 /// Clocks drift apart, so an older reading of the log's is not used.
@@ -50,7 +51,8 @@ impl Appender {
         let mut requests = requests.into_iter().peekable();
         while let Some(first) = requests.next() {
             let (mut bytes, mut by, mut txs) = (first.tx.raw.len(), first.by, vec![first.tx]);
-            while let Some(next) = requests.next_if(|next| bytes + next.tx.raw.len() <= CALL_BYTES)
+            while txs.len() < CALL_TRANSACTIONS
+                && let Some(next) = requests.next_if(|next| bytes + next.tx.raw.len() <= CALL_BYTES)
             {
                 bytes += next.tx.raw.len();
                 by = by.max(next.by);

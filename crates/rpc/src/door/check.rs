@@ -3,12 +3,13 @@
 use std::time::{Duration, Instant};
 
 use alloy_consensus::Transaction;
-use alloy_primitives::{Address, Bytes, U256};
-use kestrel_chain::{AccountView, StateView, admit};
+use alloy_primitives::{Bytes, U256};
+use kestrel_chain::{AccountView, Admitted, Block, DoorError, StateView, admit_all};
 use kestrel_protocol::log::SignedTx;
 
 use crate::{
     error::{Error, Result},
+    open::Sender,
     shared::Shared,
 };
 
@@ -16,17 +17,52 @@ use crate::{
 /// What it lets through wrongly is then refused by execution, with the same reason.
 const DRAFT_PATIENCE: Duration = Duration::from_millis(5);
 
+/// `None` if the send waited too long to be checked.
+pub type Check = Option<Result<Checked>>;
+
 /// A transaction that passed the stateless checks.
 pub struct Checked {
     pub tx: SignedTx,
     nonce: u64,
     max_cost: U256,
-    /// Whether it failed against this node's state, which may be out of date.
-    pub is_suspect: bool,
+    pub verdict: Verdict,
+}
+
+/// How a transaction stands against this node's state, which may be out of date.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Clear,
+    /// It passes at the tip, but its sender's later transactions may have taken its nonce or funds.
+    Doubtful,
+    Suspect,
 }
 
 impl Checked {
     pub fn against(&self, shared: &Shared, account: &AccountView) -> Result<()> {
+        self.against_sender(shared, account, shared.open.sender(self.tx.sender))
+    }
+
+    /// Judges without the draft, so that few sends cost the driver anything.
+    fn at_tip(&self, shared: &Shared, tip: &Block) -> Verdict {
+        let (account, sender) = (tip.account(self.tx.sender), shared.open.sender(self.tx.sender));
+        let is_clear_of = |sender: Sender| {
+            sender.latest < tip.manifest.end
+                || (self.nonce > sender.top_nonce
+                    && sender.most_spent().saturating_add(self.max_cost) <= account.balance)
+        };
+        match self.against_sender(shared, &account, sender) {
+            Err(_) => Verdict::Suspect,
+            Ok(()) if sender.is_none_or(is_clear_of) => Verdict::Clear,
+            Ok(()) => Verdict::Doubtful,
+        }
+    }
+
+    fn against_sender(
+        &self,
+        shared: &Shared,
+        account: &AccountView,
+        sender: Option<Sender>,
+    ) -> Result<()> {
         let Self { nonce, max_cost, .. } = self;
         let quota = shared.params.limits.sender_open;
         let (reason, message) = if *nonce < account.nonce {
@@ -35,7 +71,7 @@ impl Checked {
         } else if *max_cost > account.balance {
             let figures = format!("have {} want {max_cost}", account.balance);
             ("insufficient_funds", format!("insufficient funds for gas * price + value: {figures}"))
-        } else if shared.open.sender(self.tx.sender).is_some_and(|sender| sender.open >= quota) {
+        } else if sender.is_some_and(|sender| sender.open >= quota) {
             let advice = "a large one counts as several, so wait for some to be final";
             ("sender_quota", format!("this sender has {quota} open transactions; {advice}"))
         } else {
@@ -51,33 +87,34 @@ pub fn check_all(
     shared: &Shared,
     raws: Vec<(Bytes, Instant)>,
     longest_wait: Duration,
-) -> Vec<Option<Result<Checked>>> {
-    let now = Instant::now();
-    let check = |(raw, arrived_at): (Bytes, Instant)| {
-        (now - arrived_at < longest_wait).then(|| check_stateless(shared, raw))
+) -> Vec<Check> {
+    let (now, tip) = (Instant::now(), shared.view().tip().block.clone());
+    let is_timely = |(_, arrived_at): &&(Bytes, Instant)| now - *arrived_at < longest_wait;
+    let timely = raws.iter().filter(is_timely).map(|(raw, _)| raw.clone());
+    let judge = |admitted: Result<Admitted, DoorError>| {
+        let Admitted { tx, envelope, max_cost } = admitted.map_err(|error| Error::Rejected {
+            reason: error.code(),
+            message: error.to_string(),
+        })?;
+        let checked = Checked { tx, nonce: envelope.nonce(), max_cost, verdict: Verdict::Clear };
+        Ok(Checked { verdict: checked.at_tip(shared, &tip), ..checked })
     };
-    let mut all: Vec<_> = raws.into_iter().map(check).collect();
-    let tip = shared.view().tip().block.clone();
-    // The tip is read without a lock, and is enough for a sender with nothing in the draft.
-    let in_draft =
-        |sender| shared.open.sender(sender).is_some_and(|s| s.latest >= tip.manifest.end);
-    let (drafted, settled): (Vec<&mut Checked>, Vec<&mut Checked>) =
-        all.iter_mut().flatten().flatten().partition(|checked| in_draft(checked.tx.sender));
-
-    let senders: Vec<Address> = drafted.iter().map(|checked| checked.tx.sender).collect();
-    let accounts =
-        (!senders.is_empty()).then(|| shared.pending.try_accounts(&senders, DRAFT_PATIENCE));
-    let mut accounts = accounts.flatten().unwrap_or_default().into_iter();
-    for checked in drafted.into_iter().chain(settled) {
-        let account = accounts.next().unwrap_or_else(|| tip.account(checked.tx.sender));
-        checked.is_suspect = checked.against(shared, &account).is_err();
-    }
-    all
+    let mut checks = admit_all(&shared.params, timely.collect()).into_iter().map(judge);
+    raws.iter().map(|send| is_timely(&send).then(|| checks.next()).flatten()).collect()
 }
 
-fn check_stateless(shared: &Shared, raw: Bytes) -> Result<Checked> {
-    let admitted = admit(&shared.params, raw)
-        .map_err(|error| Error::Rejected { reason: error.code(), message: error.to_string() })?;
-    let (nonce, max_cost) = (admitted.envelope.nonce(), admitted.max_cost);
-    Ok(Checked { tx: admitted.tx, nonce, max_cost, is_suspect: false })
+/// Judges against the draft whatever the tip did not clear. If the driver is busy, the tip's verdict
+/// stands, and a doubtful transaction gets the benefit.
+pub async fn settle_doubts(shared: &Shared, checks: &mut [Check]) {
+    let all = checks.iter_mut().flatten().flatten();
+    let unclear: Vec<_> = all.filter(|checked| checked.verdict != Verdict::Clear).collect();
+    if unclear.is_empty() {
+        return;
+    }
+    let senders = unclear.iter().map(|checked| checked.tx.sender).collect();
+    let accounts = shared.pending.try_accounts(senders, DRAFT_PATIENCE).await;
+    for (checked, account) in unclear.into_iter().zip(accounts.unwrap_or_default()) {
+        checked.verdict =
+            checked.against(shared, &account).map_or(Verdict::Suspect, |()| Verdict::Clear);
+    }
 }

@@ -11,7 +11,7 @@ use kestrel_chain::follower::Checkpoints;
 use super::{History, HistoryError};
 use crate::{live_block::LiveBlock, shared::Shared};
 
-/// Blocks that may wait for the disk. Past this the driver waits, lags, and the door closes.
+/// Blocks that may wait for the disk. Past this the node lags, and the door closes.
 const QUEUED_BLOCKS: usize = 16;
 
 struct Job {
@@ -19,7 +19,7 @@ struct Job {
     _evicted: Vec<Arc<LiveBlock>>,
 }
 
-/// The driver's end.
+/// The publisher's end.
 pub struct Writer {
     jobs: mpsc::SyncSender<Job>,
     written_below: Arc<AtomicU64>,

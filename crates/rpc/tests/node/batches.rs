@@ -1,0 +1,69 @@
+//! Batches of only sends, or only status queries, take a shorter path and must answer the same.
+
+use alloy_primitives::B256;
+use kestrel_chain::testing::{BALANCE, Wallet};
+use serde_json::{Value, json};
+
+use crate::world::{PAYEE, Rpc, World, alice, bob, request};
+
+const SEND: &str = "eth_sendRawTransaction";
+const STATUS: &str = "kestrel_getTransactionStatus";
+
+async fn assert_same_as_singly(rpc: &Rpc, calls: Vec<Value>) -> Value {
+    let together = rpc.post(json!(calls).to_string()).await;
+    assert_eq!(together.as_array().map(Vec::len), Some(calls.len()));
+    for (index, call) in calls.iter().enumerate() {
+        assert_eq!(together[index], rpc.post(call.to_string()).await, "{call}");
+    }
+    together
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_gets_the_answers_that_its_calls_would_get_singly() {
+    let (world, rpc) = World::start().await;
+    let old = bob().pay(0, PAYEE, 1);
+    rpc.send(&old).await;
+    world.finalize(&rpc).await;
+
+    let mut txs: Vec<_> = (0..150).map(|nonce| alice().pay(nonce, PAYEE, 1)).collect();
+    let unfunded = Wallet::new(99).pay(0, PAYEE, 1);
+    txs.splice(70..70, [old, bob().pay(0, PAYEE, 2), unfunded, txs[0].clone()]);
+    let mut sends: Vec<_> =
+        (0..).zip(&txs).map(|(id, tx)| request(id, SEND, json!([tx.raw]))).collect();
+    sends.push(json!({ "jsonrpc": "2.0", "id": "a \"name\"", "method": SEND, "params": ["0x02"] }));
+    let answers = assert_same_as_singly(&rpc, sends).await;
+    assert_eq!(answers[153]["result"], json!(txs[153].hash));
+    assert_eq!(answers[71]["error"]["data"]["reason"], "nonce_too_low");
+
+    let hashes = txs[68..74].iter().map(|tx| tx.hash).chain([B256::ZERO]);
+    let queries = (0..).zip(hashes).map(|(id, hash)| request(id, STATUS, json!([hash]))).collect();
+    let statuses = assert_same_as_singly(&rpc, queries).await;
+    assert_eq!(statuses[2]["result"]["status"], "finalized");
+    assert_eq!(statuses[6].get("result"), Some(&Value::Null));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flawed_call_spoils_only_itself() {
+    let (_world, rpc) = World::start().await;
+    for (nonce, flawed) in (0..).zip([json!(["0xzz"]), json!([]), json!([7])]) {
+        let good = alice().pay(nonce, PAYEE, 1);
+        let calls = vec![request(0, SEND, json!([good.raw])), request(1, SEND, flawed)];
+        let answers = assert_same_as_singly(&rpc, calls).await;
+        assert_eq!(answers[0]["result"], json!(good.hash));
+        assert_eq!(answers[1]["error"]["code"], -32602);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn funds_that_the_draft_has_spent_are_not_counted() {
+    let (_world, rpc) = World::start().await;
+    rpc.send(&alice().pay(0, PAYEE, BALANCE / 10 * 9)).await;
+    rpc.pending_nonce(alice()).await;
+    // The door gives the benefit of the doubt while the driver is busy, so one try may slip through.
+    let mut reasons = Vec::new();
+    for extra in 0..20 {
+        let sent = rpc.try_send(&alice().pay(1, PAYEE, BALANCE / 5 + extra)).await;
+        reasons.extend(sent.err().map(|error| error["data"]["reason"].clone()));
+    }
+    assert!(!reasons.is_empty() && reasons.iter().all(|reason| reason == "insufficient_funds"));
+}
