@@ -4,9 +4,10 @@ use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_eips::eip2718::{EIP4844_TX_TYPE_ID, Eip2718Error};
 use alloy_primitives::{Address, Bytes, U256, keccak256};
 use kestrel_protocol::{Params, log::SignedTx};
+use kestrel_state::keccak_each;
 use revm::primitives::eip3860::MAX_INITCODE_SIZE;
 
-use crate::{evm, signatures, tx};
+use crate::{evm, recovery::recover_keys, tx};
 
 /// A transaction that passed the stateless checks.
 #[derive(Clone, Debug)]
@@ -64,16 +65,25 @@ impl DoorError {
 
 /// Checks everything that needs no state, the cheapest first, and recovers the sender.
 pub fn admit(params: &Params, raw: Bytes) -> Result<Admitted, DoorError> {
-    let envelope = check(params, &raw)?;
-    let key = signatures::recover_key(&envelope).ok_or(DoorError::BadSignature)?;
-    let sender = Address::from_raw_public_key(&key.0);
-    let max_cost = max_cost(&envelope);
-    Ok(Admitted { tx: SignedTx { hash: keccak256(&raw), sender, key, raw }, envelope, max_cost })
+    admit_all(params, vec![raw]).remove(0)
 }
 
-/// [`admit`] for each transaction.
+/// [`admit`] for each transaction, which costs much less than one by one.
 pub fn admit_all(params: &Params, raws: Vec<Bytes>) -> Vec<Result<Admitted, DoorError>> {
-    raws.into_iter().map(|raw| admit(params, raw)).collect()
+    let envelopes: Vec<_> = raws.iter().map(|raw| check(params, raw)).collect();
+    let checked = envelopes.iter().flatten();
+    let signatures = checked.clone().map(|envelope| *envelope.signature());
+    let digests = checked.map(|envelope| envelope.signature_hash());
+    let keys = recover_keys(&Vec::from_iter(signatures.zip(digests)));
+    let senders = keccak_each(keys.iter().map(|key| key.unwrap_or_default()));
+    let mut signers = keys.into_iter().zip(senders.into_iter().map(Address::from_word));
+    let admit = |(raw, envelope): (Bytes, Result<TxEnvelope, DoorError>)| {
+        let envelope = envelope?;
+        let Some((Some(key), sender)) = signers.next() else { return Err(DoorError::BadSignature) };
+        let (hash, max_cost) = (keccak256(&raw), max_cost(&envelope));
+        Ok(Admitted { tx: SignedTx { hash, sender, key, raw }, envelope, max_cost })
+    };
+    raws.into_iter().zip(envelopes).map(admit).collect()
 }
 
 pub(crate) fn max_cost(tx: &TxEnvelope) -> U256 {

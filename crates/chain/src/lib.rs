@@ -33,6 +33,7 @@ mod genesis;
 mod legs;
 mod overlay;
 mod read_ahead;
+mod recovery;
 mod signatures;
 mod standing;
 #[cfg(feature = "test-utils")]

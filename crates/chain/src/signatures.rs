@@ -9,25 +9,15 @@
 //! The logged key is only a hint. It never decides that a transaction is forged: when a sum fails,
 //! the caller recovers each sender.
 
-use alloy_consensus::{TxEnvelope, crypto::SECP256K1N_HALF};
+use alloy_consensus::crypto::SECP256K1N_HALF;
 use alloy_primitives::{Address, B512, U256, keccak256};
 use ark_ec::{PrimeGroup, VariableBaseMSM};
 use ark_ff::{BigInt, PrimeField, Zero, batch_inversion};
 use ark_secp256k1::{Affine, Fq, Fr, Projective};
 use kestrel_protocol::log::SignedTx;
-use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
-use secp256k1::{Message, PublicKey};
+use secp256k1::PublicKey;
 
 use crate::tx::decode;
-
-/// The signer's public key, unless the signature is invalid or its `s` is high (EIP-2).
-pub(crate) fn recover_key(tx: &TxEnvelope) -> Option<B512> {
-    let signature = Some(tx.signature()).filter(|signature| signature.s() <= SECP256K1N_HALF)?;
-    let parity = if signature.v() { RecoveryId::One } else { RecoveryId::Zero };
-    let signature = RecoverableSignature::from_compact(&signature.as_bytes()[..64], parity).ok()?;
-    let key = signature.recover_ecdsa(Message::from_digest(tx.signature_hash().0)).ok()?;
-    Some(coordinates(key))
-}
 
 /// True only if [`Tx::is_authentic`](crate::Tx::is_authentic) holds for every transaction.
 /// False says nothing about any one of them.
@@ -82,7 +72,7 @@ fn sum_is_zero(equations: &[Equation]) -> bool {
         == Projective::generator() * of_generator + Projective::msm_unchecked(&keys, &of_keys)
 }
 
-fn coordinates(key: PublicKey) -> B512 {
+pub(crate) fn coordinates(key: PublicKey) -> B512 {
     B512::from_slice(&key.serialize_uncompressed()[1..])
 }
 
@@ -96,7 +86,7 @@ fn point(coordinates: B512) -> Option<Affine> {
 }
 
 /// `None` unless `value` is below the field's modulus.
-fn element<F: PrimeField<BigInt = BigInt<4>>>(value: U256) -> Option<F> {
+pub(crate) fn element<F: PrimeField<BigInt = BigInt<4>>>(value: U256) -> Option<F> {
     F::from_bigint(BigInt(value.into_limbs()))
 }
 

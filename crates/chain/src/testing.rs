@@ -89,7 +89,7 @@ impl Wallet {
         let signature = self.sign_hash(tx.signature_hash());
         let raw = Bytes::from(TxEnvelope::from(tx.into_signed(signature)).encoded_2718());
         let envelope = crate::tx::decode(&raw).ok();
-        let key = envelope.as_ref().and_then(crate::signatures::recover_key).unwrap_or_default();
+        let key = envelope.as_ref().and_then(crate::recovery::recover_key).unwrap_or_default();
         SignedTx { hash: keccak256(&raw), sender: self.address, key, raw }
     }
 

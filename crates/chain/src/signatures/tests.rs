@@ -61,7 +61,7 @@ fn signatures_that_recovery_refuses_fail() {
         assert_forged(&[resigned(tx, |sig| Signature::new(r, sig.s(), sig.v()))]);
     }
     let high_s = resigned(tx, |sig| Signature::new(sig.r(), order - sig.s(), !sig.v()));
-    assert_eq!(recover_key(&decode(&high_s.raw).unwrap()), None);
+    assert_eq!(crate::recovery::recover_key(&decode(&high_s.raw).unwrap()), None);
     assert_forged(&[high_s]);
 }
 

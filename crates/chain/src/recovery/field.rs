@@ -1,0 +1,233 @@
+//! Arithmetic modulo secp256k1's prime, on eight numbers at once.
+//!
+//! A number is five limbs. The multiplier reads only 52 bits of each, so every operation leaves the
+//! first four below 2⁵², and the last below 2⁴⁸ + 2¹². The number may then exceed the prime a little.
+
+use std::arch::x86_64::__m512i;
+use std::ops::{Add, Mul, Sub};
+
+use alloy_primitives::U256;
+use pulp::cast;
+
+pulp::simd_type! {
+    /// Proof that this processor has the instructions.
+    pub struct Ifma {
+        avx: "avx512f",
+        ifma: "avx512ifma",
+    }
+}
+
+pub const LANES: usize = 8;
+const LIMB_MASK: u64 = (1 << 52) - 1;
+const TOP_MASK: u64 = (1 << 48) - 1;
+/// 2²⁵⁶ modulo the prime.
+const WRAP: u64 = 0x1_0000_03d1;
+const PRIME: Limbs = [(1 << 52) - WRAP, LIMB_MASK, LIMB_MASK, LIMB_MASK, TOP_MASK];
+
+/// One number, lowest limb first.
+pub type Limbs = [u64; 5];
+
+pub fn limbs(number: U256) -> Limbs {
+    std::array::from_fn(|at| (number >> (52 * at)).as_limbs()[0] & LIMB_MASK)
+}
+
+/// The operations are fast only when inlined into [`Ifma::vectorize`].
+#[derive(Clone, Copy)]
+pub struct Numbers {
+    pub simd: Ifma,
+    limbs: [__m512i; 5],
+}
+
+impl Ifma {
+    #[inline(always)]
+    fn splat(self, word: u64) -> __m512i {
+        cast([word; LANES])
+    }
+
+    #[inline(always)]
+    fn add(self, a: __m512i, b: __m512i) -> __m512i {
+        self.avx._mm512_add_epi64(a, b)
+    }
+
+    /// Adds `a·b` to two neighbouring columns.
+    #[inline(always)]
+    fn add_product(self, columns: &mut [__m512i; 10], at: usize, a: __m512i, b: __m512i) {
+        columns[at] = self.ifma._mm512_madd52lo_epu64(columns[at], a, b);
+        columns[at + 1] = self.ifma._mm512_madd52hi_epu64(columns[at + 1], a, b);
+    }
+
+    #[inline(always)]
+    fn product(self, a: [__m512i; 5], b: [__m512i; 5]) -> [__m512i; 10] {
+        let mut columns = [self.splat(0); 10];
+        for (i, a) in a.into_iter().enumerate() {
+            for (j, b) in b.into_iter().enumerate() {
+                self.add_product(&mut columns, i + j, a, b);
+            }
+        }
+        columns
+    }
+
+    /// Moves all but 52 bits of each limb into the next.
+    #[inline(always)]
+    fn carry(self, mut limbs: [__m512i; 5]) -> [__m512i; 5] {
+        for at in 0..4 {
+            limbs[at + 1] = self.add(limbs[at + 1], self.avx._mm512_srli_epi64::<52>(limbs[at]));
+            limbs[at] = self.avx._mm512_and_si512(limbs[at], self.splat(LIMB_MASK));
+        }
+        limbs
+    }
+
+    /// Takes limbs below 2⁶³.
+    #[inline(always)]
+    fn numbers(self, mut limbs: [__m512i; 5]) -> Numbers {
+        let wraps = self.avx._mm512_srli_epi64::<48>(limbs[4]);
+        limbs[4] = self.avx._mm512_and_si512(limbs[4], self.splat(TOP_MASK));
+        limbs[0] = self.ifma._mm512_madd52lo_epu64(limbs[0], wraps, self.splat(WRAP));
+        Numbers { simd: self, limbs: self.carry(limbs) }
+    }
+
+    /// Takes the columns of a product. The upper five have the weight 2²⁶⁰.
+    #[inline(always)]
+    fn reduce(self, mut columns: [__m512i; 10]) -> Numbers {
+        let upper = self.carry([columns[5], columns[6], columns[7], columns[8], columns[9]]);
+        let weight = self.splat(WRAP << 4);
+        columns[5] = self.splat(0);
+        for (at, limb) in upper.into_iter().enumerate() {
+            self.add_product(&mut columns, at, limb, weight);
+        }
+        let left_over = columns[5];
+        self.add_product(&mut columns, 0, left_over, weight);
+        self.numbers([columns[0], columns[1], columns[2], columns[3], columns[4]])
+    }
+}
+
+impl Numbers {
+    #[inline(always)]
+    pub fn new(simd: Ifma, lanes: [&Limbs; LANES]) -> Self {
+        let mut limbs = [[0; LANES]; 5];
+        for (lane, number) in lanes.into_iter().enumerate() {
+            for at in 0..5 {
+                limbs[at][lane] = number[at];
+            }
+        }
+        Self { simd, limbs: cast(limbs) }
+    }
+
+    #[inline(always)]
+    pub fn splat(simd: Ifma, number: Limbs) -> Self {
+        Self::new(simd, [&number; LANES])
+    }
+
+    #[inline(always)]
+    pub fn lane(&self, lane: usize) -> Limbs {
+        let limbs: [[u64; LANES]; 5] = cast(self.limbs);
+        [limbs[0][lane], limbs[1][lane], limbs[2][lane], limbs[3][lane], limbs[4][lane]]
+    }
+
+    /// Takes `other`'s number in each lane whose bit is set.
+    #[inline(always)]
+    pub fn or_in(mut self, lanes: u8, other: Self) -> Self {
+        for (limb, other) in self.limbs.iter_mut().zip(other.limbs) {
+            *limb = self.simd.avx._mm512_mask_blend_epi64(lanes, *limb, other);
+        }
+        self
+    }
+
+    /// Multiplies by 2 to the power `BITS`, which is below 11.
+    #[inline(always)]
+    pub fn shifted<const BITS: u32>(mut self) -> Self {
+        for limb in &mut self.limbs {
+            *limb = self.simd.avx._mm512_slli_epi64::<BITS>(*limb);
+        }
+        self.simd.numbers(self.limbs)
+    }
+
+    #[inline(always)]
+    pub fn square(self) -> Self {
+        let Self { simd, limbs } = self;
+        let mut columns = [simd.splat(0); 10];
+        for i in 0..5 {
+            for j in i + 1..5 {
+                simd.add_product(&mut columns, i + j, limbs[i], limbs[j]);
+            }
+        }
+        for column in &mut columns {
+            *column = simd.add(*column, *column);
+        }
+        for (at, limb) in limbs.into_iter().enumerate() {
+            simd.add_product(&mut columns, 2 * at, limb, limb);
+        }
+        simd.reduce(columns)
+    }
+}
+
+/// Raises each to the power (p + 1) / 4, which gives a square's root. One squaring is a long chain of
+/// carries, so `N` side by side take little longer than one.
+pub fn roots<const N: usize>(x1: [Numbers; N]) -> [Numbers; N] {
+    // `xn` is the power whose exponent is n ones.
+    let x2 = extend(x1, 1, &x1);
+    let x3 = extend(x2, 1, &x1);
+    let x6 = extend(x3, 3, &x3);
+    let x11 = extend(extend(x6, 3, &x3), 2, &x2);
+    let x22 = extend(x11, 11, &x11);
+    let x44 = extend(x22, 22, &x22);
+    let x88 = extend(x44, 44, &x44);
+    let x223 = extend(extend(extend(x88, 88, &x88), 44, &x44), 3, &x3);
+    let one = [Numbers::splat(x1[0].simd, [1, 0, 0, 0, 0]); N];
+    extend(extend(extend(x223, 23, &x22), 6, &x2), 2, &one)
+}
+
+/// Squares each number `bits` times, and multiplies it by its `tail`.
+#[inline(never)]
+fn extend<const N: usize>(mut all: [Numbers; N], bits: u32, tails: &[Numbers; N]) -> [Numbers; N] {
+    tails[0].simd.vectorize(
+        #[inline(always)]
+        || {
+            for _ in 0..bits {
+                for numbers in &mut all {
+                    *numbers = numbers.square();
+                }
+            }
+            for (numbers, tail) in all.iter_mut().zip(tails) {
+                *numbers = *numbers * *tail;
+            }
+            all
+        },
+    )
+}
+
+impl Add for Numbers {
+    type Output = Self;
+
+    #[inline(always)]
+    fn add(mut self, other: Self) -> Self {
+        for (limb, other) in self.limbs.iter_mut().zip(other.limbs) {
+            *limb = self.simd.add(*limb, other);
+        }
+        self.simd.numbers(self.limbs)
+    }
+}
+
+impl Sub for Numbers {
+    type Output = Self;
+
+    /// Adds twice the prime first, so that no limb goes below zero.
+    #[inline(always)]
+    fn sub(self, other: Self) -> Self {
+        let Self { simd, mut limbs } = self;
+        for at in 0..5 {
+            let raised = simd.add(limbs[at], simd.splat(PRIME[at] + PRIME[at]));
+            limbs[at] = simd.avx._mm512_sub_epi64(raised, other.limbs[at]);
+        }
+        simd.numbers(limbs)
+    }
+}
+
+impl Mul for Numbers {
+    type Output = Self;
+
+    #[inline(always)]
+    fn mul(self, other: Self) -> Self {
+        self.simd.reduce(self.simd.product(self.limbs, other.limbs))
+    }
+}

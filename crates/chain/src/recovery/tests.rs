@@ -1,0 +1,87 @@
+use alloy_primitives::{U256, keccak256};
+use ark_ff::PrimeField;
+use ark_secp256k1::Fr;
+
+use super::*;
+
+const ORDER: U256 = U256::from_limbs(Fr::MODULUS.0);
+
+fn random(seed: u64, part: u8) -> U256 {
+    keccak256([&seed.to_be_bytes()[..], &[part]].concat()).into()
+}
+
+/// About half name a point, and so are some key's signature.
+fn arbitrary(seed: u64) -> Signed {
+    let signature = Signature::new(random(seed, 0), random(seed, 1) >> 1, random(seed, 2).bit(0));
+    (signature, random(seed, 3).into())
+}
+
+fn assert_agrees_with_the_library(all: &[Signed]) {
+    for (signed, key) in all.iter().zip(recover_keys(all)) {
+        let expected = recover_alone(signed).filter(|_| signed.0.s() <= SECP256K1N_HALF);
+        assert_eq!(key, expected, "{signed:?}");
+    }
+}
+
+#[test]
+fn batches_of_any_size_give_the_librarys_keys() {
+    let all: Vec<_> = (0..40).map(arbitrary).collect();
+    (0..all.len()).for_each(|count| assert_agrees_with_the_library(&all[..count]));
+}
+
+/// `KESTREL_SIGNATURES` sets how many are tried.
+#[test]
+fn the_lanes_leave_the_library_only_invalid_signatures() {
+    if side_by_side(&Vec::from_iter((0..64).map(arbitrary))).iter().all(Option::is_none) {
+        #[cfg(target_arch = "x86_64")]
+        assert!(!field::Ifma::is_available());
+        return eprintln!("skipped: this processor has no AVX-512 IFMA");
+    }
+    let count = std::env::var("KESTREL_SIGNATURES").map_or(10_000, |text| text.parse().unwrap());
+    for first in (0..count).step_by(500) {
+        let all: Vec<_> = (first..first + 500).map(arbitrary).collect();
+        assert_eq!(side_by_side(&all), all.iter().map(recover_alone).collect::<Vec<_>>());
+    }
+}
+
+/// With `r` the generator's `x`, small quotients make the sum meet equal and opposite points.
+#[test]
+fn extreme_scalars_and_colliding_points_give_the_librarys_keys() {
+    let generator = U256::from_limbs(ark_secp256k1::G_GENERATOR_X.into_bigint().0);
+    let power = |bits: usize| U256::ONE << bits;
+    let mut values =
+        vec![U256::ZERO, U256::MAX, ORDER, SECP256K1N_HALF, SECP256K1N_HALF + U256::ONE];
+    for small in [1, 2, 16, 17, 32].map(U256::from).into_iter().chain([128, 255].map(power)) {
+        for value in [small, small - U256::ONE, small.mul_mod(generator, ORDER)] {
+            values.extend([value, ORDER - value]);
+        }
+    }
+    for r in [generator, U256::ZERO, U256::ONE, ORDER - U256::from(2), ORDER, ORDER + U256::from(2)]
+    {
+        let with = |s: U256| values.iter().map(move |z| (s, B256::from(*z)));
+        for parity in [false, true] {
+            let all = values.iter().flat_map(|s| with(*s));
+            let all: Vec<_> = all.map(|(s, z)| (Signature::new(r, s, parity), z)).collect();
+            assert_agrees_with_the_library(&all);
+        }
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn arithmetic_is_right_for_the_fullest_and_emptiest_limbs() {
+    use batch::from_limbs;
+    use field::{Ifma, Limbs, Numbers};
+
+    let Some(simd) = Ifma::try_new() else { return eprintln!("skipped: no AVX-512 IFMA") };
+    let fullest: Limbs =
+        [(1 << 52) - 1, (1 << 52) - 1, (1 << 52) - 1, (1 << 52) - 1, (1 << 48) + 4095];
+    let pattern = |bits: usize| std::array::from_fn(|at| fullest[at] * (bits >> at & 1) as u64);
+    for (a, b) in (0..32).flat_map(|a| (0..32).map(move |b| (pattern(a), pattern(b)))) {
+        let ([x, y], [p, q]) = ([a, b].map(|n| Numbers::splat(simd, n)), [a, b].map(from_limbs));
+        let eight = from_limbs([8, 0, 0, 0, 0]);
+        let results = [x + y, x - y, x * y, x.square(), x.shifted::<3>()].map(|all| all.lane(7));
+        assert_eq!(results.map(from_limbs), [p + q, p - q, p * q, p * p, p * eight]);
+        assert!(results.iter().all(|limbs| limbs.iter().zip(fullest).all(|(n, most)| *n <= most)));
+    }
+}
