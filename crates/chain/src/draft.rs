@@ -7,16 +7,13 @@ use std::sync::Arc;
 
 use alloy_primitives::Address;
 use kestrel_protocol::{Denial, Params, Position, TxLegs};
-use rayon::prelude::*;
 
 use crate::carried::{Carried, Edit};
 use crate::overlay::Overlay;
-use crate::read_ahead::Reads;
+use crate::read_ahead::ReadAhead;
 use crate::{AccountView, Block, Denials, Pending, Receipt, Refusal, Step, Tx, read_ahead};
 
-/// Transactions whose state one thread reads ahead.
-const READS_AT_ONCE: usize = 256;
-/// The most steps to read ahead, so that it is still cached when they execute.
+/// The most steps to read ahead.
 pub(crate) const STEPS_AHEAD: usize = 2048;
 
 /// The draft took nothing more. Its block must end at [`Draft::end`].
@@ -39,8 +36,7 @@ pub struct Draft {
     tally: Tally,
     /// One for each transaction and cut pushed.
     marks: Vec<Mark>,
-    /// The state that steps before this position need has been read. A rewind keeps it.
-    read_to: Position,
+    ahead: ReadAhead,
 }
 
 /// A draft's scalars, which a rewind restores by copying.
@@ -71,18 +67,20 @@ struct Mark {
 
 impl Draft {
     pub fn new(params: Arc<Params>, parent: Arc<Block>) -> Self {
+        // Blocks resemble their parents, and growing a large list stalls execution.
+        let expected = parent.txs.len() + parent.txs.len() / 8;
         Self {
-            state: Overlay::new(parent.clone()),
+            state: Overlay::new(parent.clone(), expected),
             carried: parent.carried.clone(),
             carried_undo: Vec::new(),
-            txs: Vec::new(),
-            receipts: Vec::new(),
+            txs: Vec::with_capacity(expected),
+            receipts: Vec::with_capacity(expected),
             legs: Vec::new(),
             refusals: Vec::new(),
             denials: Vec::new(),
             tally: Tally { end: parent.manifest.end, ..Tally::default() },
-            marks: Vec::new(),
-            read_to: parent.manifest.end,
+            marks: Vec::with_capacity(expected),
+            ahead: ReadAhead::default(),
             params,
             parent,
         }
@@ -104,32 +102,21 @@ impl Draft {
         let (pushed, following) = steps.split_at(count);
         let mut chunks = pushed.chunks(STEPS_AHEAD).peekable();
         while let Some(chunk) = chunks.next() {
-            let reads = read(&parent, &self.take_unread(chunk));
-            reads.into_iter().for_each(|reads| self.state.warm(reads));
+            let unread = self.ahead.take_unread(chunk);
+            self.ahead.keep(read_ahead::read(&parent.state, &unread));
 
-            let unread = self.take_unread(chunks.peek().unwrap_or(&following));
+            let unread = self.ahead.take_unread(chunks.peek().unwrap_or(&following));
             let mut reads = Vec::new();
             let pushed = rayon::in_place_scope(|scope| {
                 if !unread.is_empty() {
-                    scope.spawn(|_| reads = read(&parent, &unread));
+                    scope.spawn(|_| reads = read_ahead::read(&parent.state, &unread));
                 }
                 chunk.iter().try_for_each(|step| self.push(step, denials))
             });
-            reads.into_iter().for_each(|reads| self.state.warm(reads));
+            self.ahead.keep(reads);
             pushed?;
         }
         Ok(())
-    }
-
-    /// The transactions whose state has not been read yet. From now on it counts as read.
-    fn take_unread<'a>(&mut self, steps: &[&'a Step]) -> Vec<&'a Tx> {
-        let unread = steps.iter().filter_map(|step| match step {
-            Step::Tx(tx) if tx.position >= self.read_to => Some(&**tx),
-            _ => None,
-        });
-        let unread: Vec<_> = unread.collect();
-        self.read_to = unread.last().map_or(self.read_to, |tx| tx.position.next());
-        unread
     }
 
     /// Executes the record at [`Draft::end`]. Legs are assumed held unless `denials` says otherwise.
@@ -140,6 +127,9 @@ impl Draft {
         match step {
             Step::Tx(tx) => {
                 assert_eq!(tx.position, self.end(), "steps are pushed in log order");
+                if let Some(reads) = self.ahead.due(tx.position) {
+                    self.state.warm(reads);
+                }
                 self.mark();
                 self.advance(tx.stamp_ms, Some(tx), denials);
             }
@@ -262,8 +252,4 @@ impl Draft {
         let latest = (self.tally.now_ms / 1000).max(self.parent.header.timestamp);
         self.tally.timestamp.unwrap_or(latest)
     }
-}
-
-fn read(parent: &Block, txs: &[&Tx]) -> Vec<Reads> {
-    txs.par_chunks(READS_AT_ONCE).map(|txs| read_ahead::read(&parent.state, txs)).collect()
 }

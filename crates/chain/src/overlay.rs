@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use alloy_primitives::map::{AddressMap, B256Map, HashMap};
+use alloy_primitives::map::{AddressMap, B256Map, DefaultHashBuilder, FbBuildHasher};
 use alloy_primitives::{Address, B256, Bytes, U256};
+use indexmap::IndexMap;
 use kestrel_state::{AccountChange, Changes, State, Storage};
 use revm::state::Bytecode;
 
@@ -34,9 +35,10 @@ impl<T> Cached<T> {
     }
 }
 
+/// What an entry held before a write, by its index.
 enum Undo {
-    Account(Address, AccountView),
-    Slot(Address, U256, U256),
+    Account(usize, AccountView),
+    Slot(usize, U256),
     Code,
 }
 
@@ -44,8 +46,10 @@ enum Undo {
 #[derive(Default)]
 pub(crate) struct Overlay {
     parent: Option<Arc<Block>>,
-    accounts: AddressMap<Cached<AccountView>>,
-    slots: HashMap<(Address, U256), Cached<U256>>,
+    /// Entries lie in the order in which they were read ahead, so execution walks memory forwards.
+    /// None is ever removed.
+    accounts: IndexMap<Address, Cached<AccountView>, FbBuildHasher<20>>,
+    slots: IndexMap<(Address, U256), Cached<U256>, DefaultHashBuilder>,
     /// The parent's storage tries, which spares hashing and finding the contract for each slot.
     parent_storage: AddressMap<Storage>,
     /// Analysed code. Its key is its hash, so an entry cannot go stale.
@@ -55,12 +59,12 @@ pub(crate) struct Overlay {
 }
 
 impl Overlay {
-    pub fn new(parent: Arc<Block>) -> Self {
-        // Blocks resemble their parents, and growing a large map stalls execution.
-        let expected = parent.txs.len();
+    /// With room for about `expected` transactions.
+    pub fn new(parent: Arc<Block>, expected: usize) -> Self {
         Self {
-            accounts: HashMap::with_capacity_and_hasher(expected, Default::default()),
-            slots: HashMap::with_capacity_and_hasher(expected, Default::default()),
+            accounts: IndexMap::with_capacity_and_hasher(2 * expected, Default::default()),
+            slots: IndexMap::with_capacity_and_hasher(expected, Default::default()),
+            undo: Vec::with_capacity(5 * expected),
             parent: Some(parent),
             ..Self::default()
         }
@@ -96,7 +100,8 @@ impl Overlay {
     }
 
     pub fn account(&mut self, address: Address) -> AccountView {
-        self.cached_account(address).value
+        let index = self.index_of(address);
+        self.accounts[index].value
     }
 
     pub fn storage(&mut self, address: Address, slot: U256) -> U256 {
@@ -120,9 +125,10 @@ impl Overlay {
         }
     }
 
-    fn cached_account(&mut self, address: Address) -> &mut Cached<AccountView> {
-        let parent = self.parent.as_ref().expect("only a draft's overlay is read");
-        self.accounts.entry(address).or_insert_with(|| Cached::read(parent.account(address)))
+    fn index_of(&mut self, address: Address) -> usize {
+        self.accounts.get_index_of(&address).unwrap_or_else(|| {
+            self.accounts.insert_full(address, Cached::read(self.parent().account(address))).0
+        })
     }
 
     fn cached_slot(&mut self, address: Address, slot: U256) -> &mut Cached<U256> {
@@ -140,11 +146,12 @@ impl Overlay {
         address: Address,
         change: impl FnOnce(&mut AccountView),
     ) -> AccountView {
-        let cached = self.cached_account(address);
+        let index = self.index_of(address);
+        let cached = &mut self.accounts[index];
         let mut account = cached.value;
         change(&mut account);
         let before = cached.write(account);
-        self.undo.push(Undo::Account(address, before));
+        self.undo.push(Undo::Account(index, before));
         before
     }
 
@@ -174,9 +181,10 @@ impl Overlay {
         }
         for (slot, value) in account.storage.into_iter().filter(|(_, value)| value.is_changed()) {
             let entry = self.slots.entry((address, slot));
+            let index = entry.index();
             let old =
                 entry.or_insert(Cached::read(value.original_value)).write(value.present_value);
-            self.undo.push(Undo::Slot(address, slot, old));
+            self.undo.push(Undo::Slot(index, old));
         }
         (before, after)
     }
@@ -189,12 +197,8 @@ impl Overlay {
     pub fn rewind(&mut self, len: usize) {
         for undo in self.undo.drain(len..).rev() {
             match undo {
-                Undo::Account(address, old) => {
-                    self.accounts.entry(address).and_modify(|cached| cached.restore(old));
-                }
-                Undo::Slot(address, slot, old) => {
-                    self.slots.entry((address, slot)).and_modify(|cached| cached.restore(old));
-                }
+                Undo::Account(index, old) => self.accounts[index].restore(old),
+                Undo::Slot(index, old) => self.slots[index].restore(old),
                 Undo::Code => drop(self.new_code.pop()),
             }
         }

@@ -3,26 +3,69 @@
 //! One lookup in a large trie is a chain of cache misses. Many together overlap theirs, and can be
 //! shared among threads. What is read only fills the draft's cache, so a wrong guess changes nothing.
 
+use std::collections::VecDeque;
+
 use alloy_consensus::Transaction;
 use alloy_primitives::map::AddressMap;
 use alloy_primitives::{Address, U256, keccak256};
+use kestrel_protocol::Position;
 use kestrel_state::{State, Storage, keccak_each};
+use rayon::prelude::*;
 
-use crate::{AccountView, Tx};
+use crate::{AccountView, Step, Tx};
 
 /// The selector of ERC-20's `transfer(address,uint256)`.
 const TRANSFER: [u8; 4] = [0xa9, 0x05, 0x9c, 0xbb];
 /// A token's balances are looked for among this many of its first variables.
 const VARIABLES: u8 = 8;
 
+/// The transactions of one [`Reads`]. Their values fit in a core's own cache.
+const READS_AT_ONCE: usize = 128;
+
+/// What has been read for steps that have not executed. A rewind leaves it as it is.
+#[derive(Default)]
+pub(crate) struct ReadAhead {
+    read_to: Position,
+    waiting: VecDeque<Reads>,
+}
+
+impl ReadAhead {
+    /// The transactions whose state has not been read yet. From now on it counts as read.
+    pub fn take_unread<'a>(&mut self, steps: &[&'a Step]) -> Vec<&'a Tx> {
+        let txs = steps.iter().filter_map(|step| match step {
+            Step::Tx(tx) => Some(&**tx),
+            _ => None,
+        });
+        let mut unread: Vec<_> = txs.collect();
+        unread.drain(..unread.partition_point(|tx| tx.position < self.read_to));
+        self.read_to = unread.last().map_or(self.read_to, |tx| tx.position.next());
+        unread
+    }
+
+    pub fn keep(&mut self, reads: Vec<Reads>) {
+        self.waiting.extend(reads);
+    }
+
+    /// The values for the transactions from `position` on. They are handed over at the last moment,
+    /// so that they are still in the processor's cache when they are used.
+    pub fn due(&mut self, position: Position) -> Option<Reads> {
+        self.waiting.pop_front_if(|reads| reads.first <= position)
+    }
+}
+
 /// Values of one state.
 pub(crate) struct Reads {
+    first: Position,
     pub accounts: Vec<(Address, AccountView)>,
     pub slots: Vec<((Address, U256), U256)>,
 }
 
+pub(crate) fn read(state: &State, txs: &[&Tx]) -> Vec<Reads> {
+    txs.par_chunks(READS_AT_ONCE).map(|txs| read_some(state, txs)).collect()
+}
+
 /// The senders, the recipients, and both balances of each token transfer.
-pub(crate) fn read(state: &State, txs: &[&Tx]) -> Reads {
+fn read_some(state: &State, txs: &[&Tx]) -> Reads {
     let mut addresses = Vec::with_capacity(2 * txs.len());
     let mut holders = AddressMap::<Vec<Address>>::default();
     for tx in txs {
@@ -47,7 +90,11 @@ pub(crate) fn read(state: &State, txs: &[&Tx]) -> Reads {
         let balances = balances(&state.storage_of(&token), holders);
         balances.into_iter().map(move |(slot, value)| ((token, slot), value))
     });
-    Reads { accounts: addresses.iter().copied().zip(accounts).collect(), slots: slots.collect() }
+    Reads {
+        first: txs[0].position,
+        accounts: addresses.iter().copied().zip(accounts).collect(),
+        slots: slots.collect(),
+    }
 }
 
 /// Solidity keeps a mapping's entry at the hash of its key and the variable's number. The balances
