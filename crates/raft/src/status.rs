@@ -29,11 +29,13 @@ pub struct Status {
     pub in_touch: bool,
     /// The name of the node that seems to lead.
     pub leader: Option<String>,
+    /// It rises with each election that this replica starts or hears of.
+    pub term: u64,
 }
 
 impl Default for Status {
     fn default() -> Self {
-        Self { leading: false, recovering: true, in_touch: false, leader: None }
+        Self { leading: false, recovering: true, in_touch: false, leader: None, term: 0 }
     }
 }
 
@@ -50,12 +52,13 @@ impl Status {
             recovering,
             in_touch,
             leader: leader.map(|member| member.name.clone()),
+            term: raft.current_term,
         }
     }
 
     fn report(&self, health: &Health) {
-        let Self { leading, recovering, in_touch, leader } = self;
-        tracing::info!(leading, recovering, in_touch, leader, "replica status changed");
+        let Self { leading, recovering, in_touch, leader, term } = self;
+        tracing::info!(leading, recovering, in_touch, leader, term, "replica status changed");
         health.set_ready(*in_touch);
         health.set("leader", leading);
         health.set("recovering", recovering);

@@ -8,3 +8,4 @@ mod group;
 mod measure;
 mod member;
 mod operations;
+mod returning;

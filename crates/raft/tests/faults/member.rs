@@ -44,6 +44,7 @@ pub struct Seen {
     pub leading: bool,
     pub recovering: bool,
     pub in_touch: bool,
+    pub term: u64,
 }
 
 /// The next place lives in memory between checkpoints.
@@ -150,8 +151,8 @@ async fn run(path: &Path) -> Result<(), Box<dyn std::error::Error>> {
     });
     let status = replica.status();
     node.net.handle(move |_, Look| {
-        let kestrel_raft::Status { leading, recovering, in_touch, .. } = *status.borrow();
-        std::future::ready(Ok(Seen { leading, recovering, in_touch }))
+        let kestrel_raft::Status { leading, recovering, in_touch, term, .. } = *status.borrow();
+        std::future::ready(Ok(Seen { leading, recovering, in_touch, term }))
     });
     Err(replica.failed().await.into())
 }

@@ -108,3 +108,13 @@ fn provers_that_three_rivals_give_up_are_used_again_so_the_rivals_cost_no_time()
     assert!(world.promises.tally.proofs > 3 * world.promises.tally.blocks, "they did not compete");
     assert_waits_at_most(&world, FLOOR_MS + SLACK_MS);
 }
+
+#[test]
+fn a_block_that_every_prover_once_spoiled_is_proved_when_they_are_mended() {
+    let mut world = idle(2);
+    names(0..2).for_each(|name| world.node(&name).garbage_until_ms = u64::MAX);
+    world.run_with_load(4 * PROOF_MS);
+    assert_eq!(world.promises.tally.blocks, 0);
+    world.heal();
+    world.drain();
+}
