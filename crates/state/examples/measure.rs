@@ -60,15 +60,25 @@ fn main() {
         empty.apply(&token).with_wallets(&wallets, rich)
     })];
     let blocks: Vec<_> = (0..VERSIONS).map(|_| random_block(&wallets, leaves, rng)).collect();
-    for name in ["apply, keeping 12 versions", "apply, keeping 24 versions"] {
-        measure(name, VERSIONS, || {
-            blocks.iter().for_each(|block| versions.push(versions.last().unwrap().apply(block)));
+    measure("apply, keeping 12 versions", VERSIONS, || {
+        blocks.iter().for_each(|block| versions.push(versions.last().unwrap().apply(block)));
+    });
+    for _ in 0..3 {
+        measure("apply, and free the oldest", VERSIONS, || {
+            for block in &blocks {
+                versions.push(versions.last().unwrap().apply(block));
+                versions.remove(0);
+            }
         });
     }
     let (state, parent) = (&versions[VERSIONS], &versions[VERSIONS - 1]);
     let picks: Vec<_> = (0..1_000_000).map(|_| *wallets.choose(rng).unwrap()).collect();
     measure("1,000,000 account reads", 1, || {
         picks.iter().filter_map(|w| black_box(state.account(w))).count()
+    });
+
+    measure("the same, 512 together", 1, || {
+        picks.chunks(512).for_each(|wallets| drop(black_box(state.wallets(wallets))));
     });
 
     for (name, base) in [("delta", parent), ("image", &empty)] {
@@ -78,7 +88,7 @@ fn main() {
         std::mem::forget(measure(&name, 1, || base.read_delta(bytes.as_slice()).unwrap()));
     }
     let txs = vec![[7u8; 150]; 100_000];
-    measure("root of 100,000 transactions", 1, || {
-        ordered_root(&txs, |tx, out| out.extend_from_slice(tx))
+    measure("root of 100,000 transactions", 10, || {
+        (0..10).for_each(|_| _ = ordered_root(&txs, |tx, out| out.extend_from_slice(tx)));
     });
 }

@@ -1,7 +1,7 @@
 //! Accounts, their storage, and changes to both.
 
 use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256, keccak256};
-use alloy_rlp::Encodable;
+use alloy_rlp::{EMPTY_LIST_CODE, EMPTY_STRING_CODE};
 use alloy_trie::EMPTY_ROOT_HASH;
 use triomphe::Arc;
 
@@ -124,13 +124,25 @@ pub(crate) fn storage_of(account: Option<&AccountLeaf>) -> Storage {
 
 impl Value for AccountLeaf {
     fn with_bytes(&self, use_bytes: impl FnOnce(&[u8])) {
-        with_rlp(&self.account(), use_bytes);
+        let Account { nonce, balance, storage_root, code_hash } = self.account();
+        let mut rlp = Backwards::default();
+        for hash in [code_hash, storage_root] {
+            rlp.put(&hash.0, 32);
+            rlp.put(&[EMPTY_STRING_CODE + 32], 1);
+        }
+        rlp.put_number(&balance);
+        rlp.put_number(&U256::from(nonce));
+        // The list is always between 56 and 255 bytes long.
+        rlp.put(&[EMPTY_LIST_CODE + 56, rlp.bytes().len() as u8], 2);
+        use_bytes(rlp.bytes());
     }
 }
 
 impl Value for U256 {
     fn with_bytes(&self, use_bytes: impl FnOnce(&[u8])) {
-        with_rlp(self, use_bytes);
+        let mut rlp = Backwards::default();
+        rlp.put_number(self);
+        use_bytes(rlp.bytes());
     }
 }
 
@@ -140,12 +152,37 @@ impl Value for Bytes {
     }
 }
 
-fn with_rlp(value: &impl Encodable, use_bytes: impl FnOnce(&[u8])) {
-    /// An account: a list header, a nonce, and three 32-byte strings.
-    const MAX_BYTES: usize = 2 + 9 + 3 * 33;
-    let mut buffer = [0; MAX_BYTES];
-    let mut unused = buffer.as_mut_slice();
-    value.encode(&mut unused);
-    let len = MAX_BYTES - unused.len();
-    use_bytes(&buffer[..len]);
+/// RLP written from its end, so that every copy has a known size.
+struct Backwards {
+    buffer: [u8; Self::ROOM],
+    start: usize,
+}
+
+impl Default for Backwards {
+    fn default() -> Self {
+        Self { buffer: [0; Self::ROOM], start: Self::ROOM }
+    }
+}
+
+impl Backwards {
+    /// A list header and four strings of 32 bytes.
+    const ROOM: usize = 2 + 4 * 33;
+
+    /// Puts the last `len` of `bytes` in front.
+    fn put<const N: usize>(&mut self, bytes: &[u8; N], len: usize) {
+        self.buffer[self.start - N..self.start].copy_from_slice(bytes);
+        self.start -= len;
+    }
+
+    fn put_number(&mut self, number: &U256) {
+        let len = number.byte_len();
+        self.put(&number.to_be_bytes::<32>(), len);
+        if len != 1 || number.bit(7) {
+            self.put(&[EMPTY_STRING_CODE + len as u8], 1);
+        }
+    }
+
+    fn bytes(&self) -> &[u8] {
+        &self.buffer[self.start..]
+    }
 }

@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use alloy_primitives::{B256, keccak256};
-use alloy_rlp::{EMPTY_STRING_CODE, Encodable, Header};
+use alloy_rlp::{EMPTY_LIST_CODE, EMPTY_STRING_CODE, Encodable};
 
 use crate::keccak::Messages;
 
-/// The most bytes in a branch with no value: a 3-byte header, 16 hashes and an empty string.
-pub(crate) const MAX_BRANCH_BYTES: usize = 3 + 16 * 33 + 1;
+/// The most bytes that a branch's children take.
+const MAX_SLOTS_BYTES: usize = 16 * 33;
 
 pub(crate) fn nibble(key: &[u8], depth: usize) -> usize {
     let byte = key[depth / 2];
@@ -31,14 +31,16 @@ pub(crate) fn runs<T>(mut items: &[T], nibble: impl Fn(&T) -> usize) -> impl Ite
     })
 }
 
-/// A node's hash, or its RLP if that is shorter than a hash.
+/// A node as its parent's RLP has it: its hash as a string, or its own RLP if that is shorter.
 #[derive(Clone, Copy)]
-pub(crate) struct Reference {
-    len: u8,
-    bytes: [u8; 32],
-}
+pub(crate) struct Reference([u8; 33]);
+
+const HASH_CODE: u8 = EMPTY_STRING_CODE + 32;
 
 impl Reference {
+    /// Stands in until a new node is hashed. No RLP list starts with a zero.
+    pub const BLANK: Self = Self([0; 33]);
+
     /// The reference to the node that `encode` writes.
     pub fn to(encode: impl FnOnce(&mut Vec<u8>)) -> Self {
         thread_local!(static BUFFER: std::cell::Cell<Vec<u8>> = const { std::cell::Cell::new(Vec::new()) });
@@ -64,13 +66,12 @@ impl Reference {
     }
 
     fn new(rlp: &[u8], hash: impl FnOnce() -> B256) -> Self {
-        let mut reference = Self { len: rlp.len().min(32) as u8, bytes: [0; 32] };
-        if reference.is_hash() {
-            reference.bytes = hash().0;
-        } else {
-            reference.bytes[..rlp.len()].copy_from_slice(rlp);
+        let mut bytes = [HASH_CODE; 33];
+        match rlp.len() {
+            len @ ..32 => bytes[..len].copy_from_slice(rlp),
+            _ => bytes[1..].copy_from_slice(&hash().0),
         }
-        reference
+        Self(bytes)
     }
 
     /// The reference to this branch from the start of `path`, which leads to it.
@@ -82,26 +83,24 @@ impl Reference {
         }
     }
 
-    pub fn is_hash(&self) -> bool {
-        self.len == 32
+    pub fn is_blank(&self) -> bool {
+        self.0[0] == 0
     }
 
     /// The trie's root, if this refers to its top node, which is hashed however short it is.
     pub fn root(&self) -> B256 {
-        if self.is_hash() { self.bytes.into() } else { keccak256(&self.bytes[..self.len.into()]) }
+        match self.0 {
+            [HASH_CODE, hash @ ..] => hash.into(),
+            _ => keccak256(&self.0[..self.length()]),
+        }
     }
 
     fn length(&self) -> usize {
-        usize::from(self.len) + usize::from(self.is_hash())
+        if self.0[0] == HASH_CODE { 33 } else { 1 + usize::from(self.0[0] - EMPTY_LIST_CODE) }
     }
 
     fn encode(&self, out: &mut Vec<u8>) {
-        if self.is_hash() {
-            out.push(EMPTY_STRING_CODE + 32);
-            out.extend_from_slice(&self.bytes);
-        } else {
-            out.extend_from_slice(&self.bytes[..self.len.into()]);
-        }
+        out.extend_from_slice(&self.0[..self.length()]);
     }
 }
 
@@ -114,14 +113,14 @@ pub(crate) struct Path<'a> {
 impl Path<'_> {
     /// Writes a leaf at the end of this path, which runs to the end of its key.
     pub fn encode_leaf(&self, value: &[u8], out: &mut Vec<u8>) {
-        Header { list: true, payload_length: self.length() + value.length() }.encode(out);
+        encode_header(EMPTY_LIST_CODE, self.length() + value.length(), out);
         let mut rest = self.encode_flags(0x20, out);
         out.extend_from_slice(&self.key[rest.next().map_or(self.key.len(), |at| at / 2)..]);
-        value.encode(out);
+        encode_string(value, out);
     }
 
     pub fn encode_extension(&self, branch: &Reference, out: &mut Vec<u8>) {
-        Header { list: true, payload_length: self.length() + branch.length() }.encode(out);
+        encode_header(EMPTY_LIST_CODE, self.length() + branch.length(), out);
         for at in self.encode_flags(0x00, out).step_by(2) {
             out.push((nibble(self.key, at) << 4 | nibble(self.key, at + 1)) as u8);
         }
@@ -132,7 +131,7 @@ impl Path<'_> {
     fn encode_flags(&self, flags: u8, out: &mut Vec<u8>) -> Range<usize> {
         let Range { start, end } = self.nibbles;
         if self.nibbles.len() > 1 {
-            Header { list: false, payload_length: 1 + self.nibbles.len() / 2 }.encode(out);
+            encode_header(EMPTY_STRING_CODE, 1 + self.nibbles.len() / 2, out);
         }
         if self.nibbles.len().is_multiple_of(2) {
             out.push(flags);
@@ -151,15 +150,42 @@ impl Path<'_> {
     }
 }
 
-pub(crate) fn encode_branch(children: &[Option<&Reference>; 16], value: &[u8], out: &mut Vec<u8>) {
-    out.reserve(MAX_BRANCH_BYTES);
-    let slots: usize = children.iter().map(|child| child.map_or(1, Reference::length)).sum();
-    Header { list: true, payload_length: slots + value.length() }.encode(out);
-    for child in children {
-        match child {
-            Some(child) => child.encode(out),
-            None => out.push(EMPTY_STRING_CODE),
+/// `children` are the occupied slots, in order.
+pub(crate) fn encode_branch<'a>(
+    children: impl Iterator<Item = (usize, &'a Reference)>,
+    value: &[u8],
+    out: &mut Vec<u8>,
+) {
+    let (mut slots, mut extra) = ([EMPTY_STRING_CODE; MAX_SLOTS_BYTES], 0);
+    for (slot, child) in children {
+        // A copy of a known size needs no call.
+        match child.length() {
+            33 => slots[slot + extra..][..33].copy_from_slice(&child.0),
+            len => slots[slot + extra..][..len].copy_from_slice(&child.0[..len]),
+        }
+        extra += child.length() - 1;
+    }
+    encode_header(EMPTY_LIST_CODE, 16 + extra + value.length(), out);
+    out.extend_from_slice(&slots[..16 + extra]);
+    encode_string(value, out);
+}
+
+/// alloy's encoders write through a trait object, which cost more than hashing the node.
+fn encode_header(code: u8, len: usize, out: &mut Vec<u8>) {
+    match len {
+        ..56 => out.push(code + len as u8),
+        56..256 => out.extend_from_slice(&[code + 56, len as u8]),
+        _ => {
+            let digits = &len.to_be_bytes()[len.leading_zeros() as usize / 8..];
+            out.push(code + 55 + digits.len() as u8);
+            digits.iter().for_each(|digit| out.push(*digit));
         }
     }
-    value.encode(out);
+}
+
+fn encode_string(bytes: &[u8], out: &mut Vec<u8>) {
+    if !matches!(bytes, [..EMPTY_STRING_CODE]) {
+        encode_header(EMPTY_STRING_CODE, bytes.len(), out);
+    }
+    out.extend_from_slice(bytes);
 }

@@ -1,12 +1,19 @@
 //! Keccak-256 of many messages, eight at a time on processors with AVX-512.
 
+use std::cell::Cell;
+
 use alloy_primitives::{B256, keccak256};
 
 #[cfg(target_arch = "x86_64")]
 mod lanes;
 
+/// The largest buffer that a thread keeps for its next messages.
+const SPARE_BYTES: usize = 1 << 20;
+
+thread_local!(static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+
 /// Messages laid end to end, to be hashed together.
-pub struct Messages {
+pub(crate) struct Messages {
     bytes: Vec<u8>,
     ends: Vec<usize>,
 }
@@ -17,12 +24,15 @@ impl Messages {
         items: impl IntoIterator<Item = T>,
         mut write: impl FnMut(T, &mut Vec<u8>),
     ) -> Self {
-        let mut bytes = Vec::new();
-        let ends = items.into_iter().map(|item| {
+        let items = items.into_iter();
+        let expected = items.size_hint().0;
+        let (mut bytes, mut ends) = (SPARE.take(), Vec::with_capacity(expected));
+        bytes.clear();
+        for item in items {
             write(item, &mut bytes);
-            bytes.len()
-        });
-        Self { ends: ends.collect(), bytes }
+            ends.push(bytes.len());
+        }
+        Self { ends, bytes }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
@@ -36,6 +46,14 @@ impl Messages {
             return lanes::hash_all(simd, self.iter(), self.ends.len());
         }
         self.iter().map(keccak256).collect()
+    }
+}
+
+impl Drop for Messages {
+    fn drop(&mut self) {
+        if self.bytes.capacity() <= SPARE_BYTES {
+            SPARE.set(std::mem::take(&mut self.bytes));
+        }
     }
 }
 

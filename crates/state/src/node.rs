@@ -12,12 +12,18 @@ use crate::encoding::{Path, Reference, encode_branch, nibble};
 /// Nibbles in a key.
 pub(crate) const KEY_NIBBLES: usize = 64;
 
+/// The bytes before a branch's children: its count of owners, its reference and its length. Only
+/// prefetching relies on it.
+const BRANCH_HEAD: usize = size_of::<(usize, Reference, usize)>();
+
 /// What a trie stores.
 pub(crate) trait Value: Clone + Send + Sync {
     /// Lends the bytes that the leaf commits to.
     fn with_bytes(&self, use_bytes: impl FnOnce(&[u8]));
 }
 
+/// The reference comes first, beside the count of owners: copying a parent needs those two alone.
+#[repr(C)]
 pub(crate) struct Leaf<V> {
     reference: Reference,
     pub key: B256,
@@ -36,90 +42,157 @@ pub(crate) enum Node<V> {
 
 const _: () = assert!(size_of::<Option<Node<B256>>>() <= 16);
 
-/// A branch's children, by nibble.
-pub(crate) type Slots<'a, V> = [Option<&'a Node<V>>; 16];
+/// A set of a branch's slots, which yields them in order.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Mask(pub u16);
 
-/// A node whose children are made, and which lacks only its own hash.
-#[expect(clippy::large_enum_variant, reason = "a box would cost an allocation for each branch")]
-pub(crate) enum Unhashed<V> {
-    Leaf {
-        start: usize,
-        key: B256,
-        value: V,
-    },
-    /// At least two children, which differ at nibble `depth`.
-    Branch {
-        start: usize,
-        depth: usize,
-        children: [Option<Node<V>>; 16],
-    },
-    /// Nothing, or a node that needs no hashing.
-    Made(Option<Node<V>>),
+impl Iterator for Mask {
+    type Item = usize;
+
+    fn next(&mut self) -> Option<usize> {
+        let slot = (self.0 != 0).then(|| self.0.trailing_zeros() as usize);
+        self.0 &= self.0.wrapping_sub(1);
+        slot
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.0.count_ones() as usize, Some(self.0.count_ones() as usize))
+    }
 }
 
-impl<V: Value> Unhashed<V> {
-    /// The node at `start` that holds `children`, which differ at nibble `depth`.
-    pub fn join(start: usize, depth: usize, children: [Option<Node<V>>; 16]) -> Self {
-        let mut present = children.iter().flatten();
-        match (present.next(), present.next()) {
-            (only, None) => Self::Made(only.map(|only| only.placed_at(start))),
-            _ => Self::Branch { start, depth, children },
+impl ExactSizeIterator for Mask {}
+
+impl Mask {
+    pub fn has(self, slot: usize) -> bool {
+        self.0 & (1 << slot) != 0
+    }
+}
+
+/// A branch's children.
+pub(crate) struct Slots<'a, V> {
+    pub mask: Mask,
+    pub nodes: &'a [Node<V>],
+}
+
+impl<'a, V: Value> Slots<'a, V> {
+    /// `node` seen as a branch at `depth`: its children if it forks there, else itself alone.
+    pub fn of(node: Option<&'a Node<V>>, depth: usize) -> Self {
+        let (mask, nodes) = match node {
+            None => (0, &[][..]),
+            Some(node @ Node::Branch { mask, branch, .. }) if node.depth() == depth => {
+                (*mask, &branch.slice)
+            }
+            Some(node) => (1 << nibble(&node.any_key().0, depth), std::slice::from_ref(node)),
+        };
+        Self { mask: Mask(mask), nodes }
+    }
+
+    pub fn get(&self, slot: usize) -> Option<&'a Node<V>> {
+        self.mask.has(slot).then(|| &self.nodes[Mask(self.mask.0 & ((1 << slot) - 1)).len()])
+    }
+}
+
+/// Freeing a branch touches the count of each child, and this lets those cache misses overlap.
+impl<V> Drop for Node<V> {
+    fn drop(&mut self) {
+        if let Self::Branch { branch, .. } = self
+            && ThinArc::strong_count(branch) == 1
+        {
+            branch.slice.iter().for_each(|child| child.prefetch(1));
+        }
+    }
+}
+
+impl<V> Node<V> {
+    /// Asks the processor for the node's first `bytes`, and does not wait for them.
+    fn prefetch(&self, bytes: usize) {
+        let address = match self {
+            Self::Leaf { leaf, .. } => leaf.heap_ptr(),
+            Self::Branch { branch, .. } => branch.heap_ptr(),
+        };
+        for offset in (0..bytes).step_by(64).chain([bytes - 1]) {
+            prefetch(address.cast::<i8>().wrapping_add(offset));
         }
     }
 
-    pub fn hash_all(nodes: Vec<Self>) -> Vec<Option<Node<V>>> {
-        let references = Reference::to_each(&nodes, Self::encode);
-        nodes.into_iter().zip(references).map(|(node, reference)| node.make(reference)).collect()
+    /// Fetches what is needed to give this node a new parent.
+    pub fn prefetch_reference(&self) {
+        self.prefetch(size_of::<usize>() + size_of::<Reference>());
     }
 
-    fn encode(&self, out: &mut Vec<u8>) {
-        match self {
-            Self::Leaf { start, key, value } => encode_leaf(*start, key, value, out),
-            Self::Branch { children, .. } => {
-                encode_slots(&children.each_ref().map(Option::as_ref), out);
-            }
-            Self::Made(_) => {}
-        }
+    pub fn prefetch_all(&self) {
+        self.prefetch(match self {
+            Self::Leaf { .. } => size_of::<(usize, Leaf<V>)>(),
+            Self::Branch { mask, .. } => BRANCH_HEAD + Mask(*mask).len() * size_of::<Self>(),
+        });
     }
+}
 
-    fn make(self, mut reference: Reference) -> Option<Node<V>> {
-        match self {
-            Self::Leaf { start, key, value } => {
-                let leaf = Arc::new(Leaf { reference, key, value });
-                Some(Node::Leaf { start: start as u8, leaf })
-            }
-            Self::Branch { start, depth, children } => {
-                if start < depth {
-                    let key = &children.iter().flatten().next()?.any_key().0;
-                    reference = reference.behind(&Path { key, nibbles: start..depth });
-                }
-                let mask = (0..16).fold(0, |mask, i| mask | u16::from(children[i].is_some()) << i);
-                let mut present = children.into_iter().flatten();
-                let packed =
-                    (0..mask.count_ones()).map(|_| present.next().expect("the mask counts them"));
-                let branch = ThinArc::from_header_and_iter(reference, packed);
-                Some(Node::Branch { start: start as u8, depth: depth as u8, mask, branch })
-            }
-            Self::Made(node) => node,
-        }
+fn prefetch(address: *const i8) {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(sse) = pulp::core_arch::x86::Sse::try_new() {
+        sse._mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address);
     }
+    let _ = address;
 }
 
 impl<V: Value> Node<V> {
+    /// A leaf that is yet to go through [`Node::hash_new`].
+    pub fn leaf(start: usize, key: B256, value: V) -> Self {
+        let leaf = Arc::new(Leaf { reference: Reference::BLANK, key, value });
+        Self::Leaf { start: start as u8, leaf }
+    }
+
+    /// The node at `start` whose children, one for each slot of `mask`, differ at nibble `depth`.
+    /// It is yet to go through [`Node::hash_new`].
+    pub fn join(
+        start: usize,
+        depth: usize,
+        mask: Mask,
+        mut children: impl ExactSizeIterator<Item = Self>,
+    ) -> Option<Self> {
+        if children.len() < 2 {
+            return children.next().map(|only| only.placed_at(start));
+        }
+        let branch = ThinArc::from_header_and_iter(Reference::BLANK, children);
+        Some(Self::Branch { start: start as u8, depth: depth as u8, mask: mask.0, branch })
+    }
+
+    /// Hashes together those that were just made. Their children must have been hashed.
+    pub fn hash_new(nodes: &mut [Option<Self>]) {
+        let new = nodes.iter_mut().flatten().filter(|node| node.reference().is_blank());
+        let new = Vec::from_iter(new);
+        let references = Reference::to_each(&new, |node, out| node.encode(out));
+        new.into_iter().zip(references).for_each(|(node, own)| node.set_reference(own));
+    }
+
+    fn set_reference(&mut self, own: Reference) {
+        const UNSHARED: &str = "a node is hashed before it is shared";
+        let reference = self.extension().map_or(own, |path| own.behind(&path));
+        match self {
+            Self::Leaf { leaf, .. } => Arc::get_mut(leaf).expect(UNSHARED).reference = reference,
+            Self::Branch { branch, .. } => branch.with_arc_mut(|branch| {
+                *Arc::get_mut(branch).expect(UNSHARED).header_mut() = reference;
+            }),
+        }
+    }
+
     /// This node as the child of a branch that forks just above `start`.
+    #[inline]
     pub fn placed_at(&self, start: usize) -> Self {
-        let moved = match self {
-            _ if self.start() == start => return self.clone(),
-            Self::Leaf { leaf, .. } => {
-                Unhashed::Leaf { start, key: leaf.key, value: leaf.value.clone() }
+        if self.start() == start { self.clone() } else { self.moved_to(start) }
+    }
+
+    #[cold]
+    fn moved_to(&self, start: usize) -> Self {
+        let mut moved = [match self {
+            Self::Leaf { leaf, .. } => Some(Self::leaf(start, leaf.key, leaf.value.clone())),
+            Self::Branch { mask, branch, .. } => {
+                Self::join(start, self.depth(), Mask(*mask), branch.slice.iter().cloned())
             }
-            Self::Branch { .. } => {
-                let children = self.slots_at(self.depth()).map(Option::<&Self>::cloned);
-                Unhashed::Branch { start, depth: self.depth(), children }
-            }
-        };
-        let reference = Reference::to(|out| moved.encode(out));
-        moved.make(reference).expect("a node stays one when it moves")
+        }];
+        Self::hash_new(&mut moved);
+        moved[0].take().expect("a node stays one when it moves")
     }
 
     pub fn start(&self) -> usize {
@@ -168,46 +241,56 @@ impl<V: Value> Node<V> {
 
     /// The child under which `key` would lie. The nibbles that a branch skips are not compared.
     pub fn child(&self, key: &B256) -> Option<&Self> {
-        let Self::Branch { depth, mask, branch, .. } = self else { return None };
-        let bit = 1 << nibble(&key.0, usize::from(*depth));
-        (mask & bit != 0).then(|| &branch.slice[(mask & (bit - 1)).count_ones() as usize])
+        let (branch, index) = self.place_of(key)?;
+        Some(&branch.slice[index])
     }
 
-    /// This node seen as a branch at `depth`: its children if it forks there, else itself alone.
-    pub fn slots_at(&self, depth: usize) -> Slots<'_, V> {
-        let mut slots = [None; 16];
-        match self {
-            Self::Branch { mask, branch, .. } if self.depth() == depth => {
-                let present = (0..16).filter(|i| mask & (1 << i) != 0);
-                present.zip(&branch.slice).for_each(|(i, child)| slots[i] = Some(child));
+    /// Fetches what [`Node::child`] will read, or the whole of a leaf.
+    pub fn prefetch_toward(&self, key: &B256) {
+        match self.place_of(key) {
+            Some((branch, index)) => {
+                let head = branch.heap_ptr().cast::<i8>().wrapping_add(BRANCH_HEAD);
+                prefetch(head.wrapping_sub(1));
+                prefetch(head.wrapping_add(index * size_of::<Self>()));
             }
-            _ => slots[nibble(&self.any_key().0, depth)] = Some(self),
+            None => self.prefetch_all(),
         }
-        slots
+    }
+
+    fn place_of(&self, key: &B256) -> Option<(&ThinArc<Reference, Self>, usize)> {
+        let Self::Branch { depth, mask, branch, .. } = self else { return None };
+        let bit = 1 << nibble(&key.0, usize::from(*depth));
+        (mask & bit != 0).then(|| (branch, Mask(mask & (bit - 1)).len()))
+    }
+
+    /// The nibbles that a branch skips, if there are any.
+    fn extension(&self) -> Option<Path<'_>> {
+        (self.as_leaf().is_none() && self.start() < self.depth())
+            .then(|| Path { key: &self.any_key().0, nibbles: self.start()..self.depth() })
+    }
+
+    /// Leaves out the extension.
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Leaf { leaf, .. } => {
+                let path = Path { key: &leaf.key.0, nibbles: self.start()..KEY_NIBBLES };
+                leaf.value.with_bytes(|bytes| path.encode_leaf(bytes, out));
+            }
+            Self::Branch { mask, branch, .. } => {
+                encode_branch(Mask(*mask).zip(branch.slice.iter().map(Self::reference)), &[], out);
+            }
+        }
     }
 
     /// The RLP of what Ethereum has here: the extension, if there is one, and the node itself.
     pub fn rlp(&self) -> (Option<Bytes>, Bytes) {
         let mut own = Vec::new();
-        match self.as_leaf() {
-            Some(leaf) => encode_leaf(self.start(), &leaf.key, &leaf.value, &mut own),
-            None => encode_slots(&self.slots_at(self.depth()), &mut own),
-        }
-        let extension = (self.as_leaf().is_none() && self.start() < self.depth()).then(|| {
+        self.encode(&mut own);
+        let extension = self.extension().map(|path| {
             let mut rlp = Vec::new();
-            Path { key: &self.any_key().0, nibbles: self.start()..self.depth() }
-                .encode_extension(&Reference::to(|out| out.extend_from_slice(&own)), &mut rlp);
+            path.encode_extension(&Reference::to(|out| out.extend_from_slice(&own)), &mut rlp);
             rlp.into()
         });
         (extension, own.into())
     }
-}
-
-fn encode_leaf(start: usize, key: &B256, value: &impl Value, out: &mut Vec<u8>) {
-    let path = Path { key: &key.0, nibbles: start..KEY_NIBBLES };
-    value.with_bytes(|bytes| path.encode_leaf(bytes, out));
-}
-
-fn encode_slots<V: Value>(slots: &Slots<'_, V>, out: &mut Vec<u8>) {
-    encode_branch(&slots.map(|slot| slot.map(Node::reference)), &[], out);
 }

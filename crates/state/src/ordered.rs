@@ -76,11 +76,9 @@ fn references<K: AsRef<[u8]> + Sync, T: Sync>(
         if tree.further.is_empty() {
             return tree.path.encode_leaf(&value, out);
         }
-        let mut children = [None; 16];
-        for (child, reference) in made.by_ref().take(tree.children().count()) {
-            children[nibble(child.path.key, tree.path.nibbles.end)] = Some(reference);
-        }
-        encode_branch(&children, &value, out);
+        let children = made.by_ref().take(tree.children().count());
+        let slot = |child: &Subtree<K, T>| nibble(child.path.key, tree.path.nibbles.end);
+        encode_branch(children.map(|(child, reference)| (slot(child), reference)), &value, out);
     });
     let placed = |(own, tree): (Reference, &Subtree<K, T>)| {
         if tree.further.is_empty() { own } else { own.behind(&tree.path) }

@@ -9,6 +9,9 @@ use crate::account::{Account, AccountChange, AccountLeaf, Changes, Storage, stor
 use crate::trie::{PARALLEL_CHANGES, Trie};
 use crate::{keccak_each, reaper};
 
+/// Fewer keys than this are sorted on one thread.
+const PARALLEL_SORT: usize = 4096;
+
 /// Every account, slot and piece of code at one moment. Cloning copies a pointer, and dropping
 /// the last clone frees its memory in the background. The default is the empty state.
 #[derive(Clone, Default)]
@@ -103,8 +106,11 @@ impl std::fmt::Debug for State {
 }
 
 fn changed_account(old: Option<&AccountLeaf>, change: &AccountChange) -> AccountLeaf {
-    let slots = by_key(&change.storage, |(slot, value)| (slot.to_be_bytes::<32>(), *value));
-    let storage = storage_of(old.filter(|_| !change.wipe_storage)).write(&slots);
+    let mut storage = storage_of(old.filter(|_| !change.wipe_storage));
+    if !change.storage.is_empty() {
+        storage = storage
+            .write(&by_key(&change.storage, |(slot, value)| (slot.to_be_bytes::<32>(), *value)));
+    }
     AccountLeaf::new(change.nonce, change.balance, change.code_hash, storage)
 }
 
@@ -113,23 +119,22 @@ fn by_key<'a, T: Sync, N: AsRef<[u8]>, C: Send>(
     items: &'a [T],
     named: impl Fn(&'a T) -> (N, C) + Sync + Send,
 ) -> Vec<(B256, C)> {
-    let keyed = |some: &'a [T]| {
-        let keys = keccak_each(some.iter().rev().map(|item| named(item).0));
-        keys.into_iter().zip(some.iter().rev().map(|item| named(item).1))
+    let hashed = |some: &'a [T]| keccak_each(some.iter().map(|item| named(item).0));
+    let keys = match items.len() {
+        ..PARALLEL_CHANGES => hashed(items),
+        _ => Vec::from_par_iter(items.par_chunks(PARALLEL_CHANGES).map(hashed)).concat(),
     };
-    // Comparing as two integers is faster than comparing as bytes, and gives the same order.
-    let order = |(key, _): &(B256, C)| {
-        let halves = key.0.as_chunks::<16>().0;
-        (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+    // Moving a key's first 8 bytes is cheaper than moving the item, and they nearly always decide.
+    let prefixes = keys.iter().map(|key| u64::from_be_bytes(key.as_chunks().0[0]));
+    let mut order = Vec::from_iter(prefixes.zip(0usize..));
+    let compare = |a: &(u64, usize), b: &(u64, usize)| {
+        a.0.cmp(&b.0).then_with(|| (keys[a.1], b.1).cmp(&(keys[b.1], a.1)))
     };
-    let mut sorted: Vec<_>;
-    if items.len() >= PARALLEL_CHANGES {
-        sorted = items.par_rchunks(PARALLEL_CHANGES).flat_map_iter(keyed).collect();
-        sorted.par_sort_by_key(order);
-    } else {
-        sorted = keyed(items).collect();
-        sorted.sort_by_key(order);
+    match items.len() {
+        ..PARALLEL_SORT => order.sort_unstable_by(compare),
+        _ => order.par_sort_unstable_by(compare),
     }
-    sorted.dedup_by_key(|(key, _)| *key);
-    sorted
+    order.dedup_by(|a, b| a.0 == b.0 && keys[a.1] == keys[b.1]);
+    let order = order.par_iter().with_min_len(PARALLEL_SORT);
+    order.map(|&(_, at)| (keys[at], named(&items[at]).1)).collect()
 }

@@ -4,10 +4,13 @@ use alloy_primitives::{B256, Bytes};
 use alloy_trie::EMPTY_ROOT_HASH;
 
 use crate::encoding::{nibble, runs, shared_nibbles};
-use crate::node::{KEY_NIBBLES, Node, Slots, Unhashed, Value};
+use crate::node::{KEY_NIBBLES, Mask, Node, Slots, Value};
 
 /// Fewer changes than this stay on one thread: handing them out would cost more than they do.
 pub(crate) const PARALLEL_CHANGES: usize = 512;
+
+/// Nodes that two tries' comparison fetches together.
+const PAIRS_AT_ONCE: usize = 32;
 
 #[derive(Clone)]
 pub(crate) struct Trie<V>(Option<Node<V>>);
@@ -44,12 +47,11 @@ impl<V: Value> Trie<V> {
         while std::mem::take(&mut is_descending) {
             for (node, key) in nodes.iter_mut().zip(keys) {
                 if let Some(branch @ Node::Branch { .. }) = *node {
-                    *node = branch.child(key);
+                    *node = branch.child(key).inspect(|child| child.prefetch_toward(key));
                     is_descending = true;
                 }
             }
         }
-        prefetch(nodes.iter().copied().flatten());
         let leaves = nodes.into_iter().map(|node| node.and_then(Node::as_leaf));
         leaves.zip(keys).map(|(leaf, key)| Some(&leaf.filter(|l| l.key == *key)?.value)).collect()
     }
@@ -97,7 +99,7 @@ impl<V: Value> Trie<V> {
         base: &Self,
         mut visit: impl FnMut(&B256, Option<&V>, Option<&V>) -> Result<(), E>,
     ) -> Result<(), E> {
-        diff(base.0.as_ref(), self.0.as_ref(), 0, &mut visit)
+        diff(&Vec::from_iter(Pair::new(base.0.as_ref(), self.0.as_ref(), 0)), &mut visit)
     }
 }
 
@@ -120,6 +122,29 @@ impl<V: Value, C> Subtree<'_, V, C> {
             None => shared_nibbles(first, last),
         }
     }
+
+    /// Appends its old children, with `made` in the `changed` slots, and returns their slots.
+    fn children(
+        &self,
+        (depth, changed): (usize, Mask),
+        made: &mut impl Iterator<Item = Option<Node<V>>>,
+        children: &mut Vec<Node<V>>,
+    ) -> Mask {
+        let old = Slots::of(self.old, depth);
+        let mut mask = Mask(old.mask.0 | changed.0);
+        let mut nodes = old.nodes.iter();
+        for slot in mask {
+            let node = if old.mask.has(slot) { nodes.next() } else { None };
+            match node.filter(|_| !changed.has(slot)) {
+                Some(kept) => children.push(kept.placed_at(depth + 1)),
+                None => match made.next().expect("each changed slot was rebuilt") {
+                    Some(new) => children.push(new),
+                    None => mask.0 &= !(1 << slot),
+                },
+            }
+        }
+        mask
+    }
 }
 
 /// Rebuilds subtrees a level at a time, so that each level is fetched together and hashed together.
@@ -130,39 +155,43 @@ fn update<V: Value, C: Sync>(
     if let Some(made) = in_halves(level, |tree| tree.changes.len(), |half| update(half, change)) {
         return made;
     }
-    let mut below = Vec::new();
-    let shape = |tree: &Subtree<'_, V, C>| (tree.depth(), 0u16);
-    let mut shapes: Vec<_> = level.iter().map(shape).collect();
-    for (tree, (depth, changed)) in level.iter().zip(&mut shapes).filter(|(_, s)| s.0 < KEY_NIBBLES)
-    {
-        let slots = slots_at(tree.old, *depth);
-        prefetch(slots.into_iter().flatten());
-        for changes in runs(tree.changes, |(key, _)| nibble(&key.0, *depth)) {
-            let slot = nibble(&changes[0].0.0, *depth);
-            *changed |= 1 << slot;
-            below.push(Subtree { old: slots[slot], start: *depth + 1, changes });
+    let (mut below, mut shapes) =
+        (Vec::with_capacity(2 * level.len()), Vec::with_capacity(level.len()));
+    let mut old_children = 0;
+    for tree in level {
+        let (depth, mut changed) = (tree.depth(), Mask(0));
+        if depth < KEY_NIBBLES {
+            let slots = Slots::of(tree.old, depth);
+            old_children += slots.nodes.len();
+            slots.nodes.iter().for_each(Node::prefetch_reference);
+            for changes in runs(tree.changes, |(key, _)| nibble(&key.0, depth)) {
+                let slot = nibble(&changes[0].0.0, depth);
+                changed.0 |= 1 << slot;
+                let old = slots.get(slot).inspect(|old| old.prefetch_all());
+                below.push(Subtree { old, start: depth + 1, changes });
+            }
         }
+        shapes.push((depth, changed));
     }
     let mut made = update(&below, change).into_iter();
-    let unhashed =
-        level.iter().zip(shapes).map(|(&Subtree { old, start, changes }, (depth, changed))| {
-            if depth == KEY_NIBBLES {
-                let (key, only) = &changes[0];
-                let value = change(old.and_then(Node::as_leaf).map(|leaf| &leaf.value), only);
-                return value.map_or(Unhashed::Made(None), |value| Unhashed::Leaf {
-                    start,
-                    key: *key,
-                    value,
-                });
-            }
-            let slots = slots_at(old, depth);
-            let children = std::array::from_fn(|slot| match changed & (1 << slot) {
-                0 => slots[slot].map(|node| node.placed_at(depth + 1)),
-                _ => made.next().expect("each changed slot was rebuilt"),
-            });
-            Unhashed::join(start, depth, children)
-        });
-    Unhashed::hash_all(unhashed.collect())
+    // Counting a node's new owner waits for every earlier write, and a write to a new node is a
+    // cache miss. So all the counting comes first.
+    let mut children = Vec::with_capacity(old_children + below.len());
+    for (tree, shape) in level.iter().zip(&mut shapes).filter(|(_, shape)| shape.0 < KEY_NIBBLES) {
+        shape.1 = tree.children(*shape, &mut made, &mut children);
+    }
+    let mut children = children.into_iter();
+    let nodes = level.iter().zip(shapes).map(|(tree, (depth, mask))| {
+        if depth < KEY_NIBBLES {
+            return Node::join(tree.start, depth, mask, children.by_ref().take(mask.len()));
+        }
+        let (key, only) = &tree.changes[0];
+        let value = change(tree.old.and_then(Node::as_leaf).map(|leaf| &leaf.value), only)?;
+        Some(Node::leaf(tree.start, *key, value))
+    });
+    let mut nodes = Vec::from_iter(nodes);
+    Node::hash_new(&mut nodes);
+    nodes
 }
 
 /// Shares a large level between two threads. `None` if the caller should do it whole.
@@ -183,38 +212,60 @@ pub(crate) fn in_halves<T: Sync, R: Send>(
     Some(made)
 }
 
-fn diff<V: Value, E>(
-    old: Option<&Node<V>>,
-    new: Option<&Node<V>>,
+/// What two tries have under one slot, where they do not share it.
+#[derive(Clone)]
+struct Pair<'a, V> {
+    old: Option<&'a Node<V>>,
+    new: Option<&'a Node<V>>,
     start: usize,
+}
+
+impl<'a, V: Value> Pair<'a, V> {
+    fn new(old: Option<&'a Node<V>>, new: Option<&'a Node<V>>, start: usize) -> Option<Self> {
+        if old.zip(new).map_or(old.or(new).is_none(), |(old, new)| old.is(new)) {
+            return None;
+        }
+        old.into_iter().chain(new).for_each(Node::prefetch_all);
+        Some(Self { old, new, start })
+    }
+
+    /// The nibble at which their keys first differ.
+    fn depth(&self) -> usize {
+        let Some((old, new)) = self.old.zip(self.new) else {
+            return self.old.or(self.new).map_or(KEY_NIBBLES, Node::depth);
+        };
+        match old.depth().min(new.depth()) {
+            depth if depth == self.start => depth,
+            depth => depth.min(shared_nibbles(&old.any_key().0, &new.any_key().0)),
+        }
+    }
+}
+
+/// Opens a few pairs at a time, so that their children are fetched together.
+fn diff<V: Value, E>(
+    pairs: &[Pair<V>],
     visit: &mut impl FnMut(&B256, Option<&V>, Option<&V>) -> Result<(), E>,
 ) -> Result<(), E> {
-    let (node, depth) = match (old, new) {
-        (None, None) => return Ok(()),
-        (Some(node), None) | (None, Some(node)) => (node, node.depth()),
-        (Some(old), Some(new)) if old.is(new) => return Ok(()),
-        (Some(old), Some(new)) => match old.depth().min(new.depth()) {
-            depth if depth == start => (new, depth),
-            depth => (new, depth.min(shared_nibbles(&old.any_key().0, &new.any_key().0))),
-        },
-    };
-    if depth == KEY_NIBBLES {
-        let [old, new] =
-            [old, new].map(|node| node.and_then(Node::as_leaf).map(|leaf| &leaf.value));
-        return visit(node.any_key(), old, new);
+    let mut below = Vec::new();
+    for pairs in pairs.chunks(PAIRS_AT_ONCE) {
+        below.clear();
+        for pair in pairs {
+            match pair.depth() {
+                // A leaf waits its turn behind the branches that come before it.
+                KEY_NIBBLES if !below.is_empty() => below.push(pair.clone()),
+                KEY_NIBBLES => {
+                    let [old, new] = [pair.old, pair.new].map(|node| node.and_then(Node::as_leaf));
+                    let key = &new.or(old).expect("a pair has a node").key;
+                    visit(key, old.map(|leaf| &leaf.value), new.map(|leaf| &leaf.value))?;
+                }
+                depth => {
+                    let (old, new) = (Slots::of(pair.old, depth), Slots::of(pair.new, depth));
+                    let pair = |slot| Pair::new(old.get(slot), new.get(slot), depth + 1);
+                    below.extend(Mask(old.mask.0 | new.mask.0).filter_map(pair));
+                }
+            }
+        }
+        diff(&below, visit)?;
     }
-    let pairs = slots_at(old, depth).into_iter().zip(slots_at(new, depth));
-    let mut pairs = pairs.filter(|pair| !matches!(pair, (Some(old), Some(new)) if old.is(new)));
-    prefetch(pairs.clone().flat_map(|(old, new)| old.into_iter().chain(new)));
-    pairs.try_for_each(|(old, new)| diff(old, new, depth + 1, visit))
-}
-
-fn slots_at<V: Value>(node: Option<&Node<V>>, depth: usize) -> Slots<'_, V> {
-    node.map_or([None; 16], |node| node.slots_at(depth))
-}
-
-/// Reads a byte of each node. These cache misses overlap, whereas the work that follows would
-/// wait for one after another.
-fn prefetch<'a, V: Value + 'a>(nodes: impl Iterator<Item = &'a Node<V>>) {
-    std::hint::black_box(nodes.filter(|node| node.reference().is_hash()).count());
+    Ok(())
 }

@@ -71,8 +71,12 @@ fn absorb(simd: V4, sponges: &mut Sponges, starting: u8, blocks: &[[u64; LANES];
     for (word, block) in a.iter_mut().zip(blocks) {
         *word = avx._mm512_xor_si512(*word, cast(*block));
     }
-    for constant in ROUND_CONSTANTS {
-        round(simd, &mut a, constant);
+    // Within a pass the words change names, and need not change registers.
+    for [first, second, third, fourth] in ROUND_CONSTANTS.as_chunks().0 {
+        round(simd, &mut a, *first);
+        round(simd, &mut a, *second);
+        round(simd, &mut a, *third);
+        round(simd, &mut a, *fourth);
     }
     *sponges = cast(a);
 }
