@@ -9,6 +9,7 @@
 //!   rewinds the draft. Their transactions are still in the log, so they flow back in order.
 //! - A committed block that is not in the tree is derived from its manifest.
 
+mod drafting;
 mod event;
 mod forks;
 mod notes;
@@ -22,24 +23,20 @@ use std::sync::Arc;
 use alloy_primitives::B256;
 use alloy_primitives::map::HashMap;
 use kestrel_protocol::ledger::{CommitBatch, Heartbeat};
-use kestrel_protocol::log::{Cover, Note};
-use kestrel_protocol::{BlockHash, Denial, Params, Position, Proof, Proposal, TxHash, TxLegs};
+use kestrel_protocol::log::Note;
+use kestrel_protocol::{BlockHash, Denial, Params, Position, Proof, Proposal, TxHash};
 
 pub use event::{Diverged, Event, Invalid};
 pub use forks::{Fork, MAX_DEPTH};
 pub use pace::HEAVY_RECORDS;
 pub use window::{Decoded, Mode};
 
-use crate::draft::STEPS_AHEAD;
 use crate::{Block, Denials, Draft, Step, derive};
 use forks::Forks;
 use pace::Pace;
 use refusals::Refusals;
 use window::Window;
 
-/// The most steps that one [`Chain::advance`] executes into the draft, so that a commit or a
-/// denial never waits long behind a backlog.
-const STEPS_PER_ADVANCE: usize = 2048;
 /// The most commits that wait for their range of the log.
 const MAX_WAITING_COMMITS: usize = 4096;
 
@@ -142,10 +139,7 @@ impl Chain {
                 self.take_note(position, note);
             }
             if self.mode == Mode::Speculate {
-                self.extend_draft(self.horizon(), STEPS_PER_ADVANCE);
-                if !self.draft_is_behind() {
-                    self.refusals.settle(&mut self.events);
-                }
+                self.advance_draft();
             }
         }
         Ok(std::mem::take(&mut self.events))
@@ -192,11 +186,6 @@ impl Chain {
         self.branch.last().unwrap_or(&self.head)
     }
 
-    /// The block being executed. It stays empty in [`Mode::Verify`].
-    pub fn draft(&self) -> &Draft {
-        &self.draft
-    }
-
     /// The head or an uncommitted block.
     pub fn block(&self, hash: BlockHash) -> Option<&Arc<Block>> {
         let uncommitted = self.forks.get(hash).map(|fork| &fork.block);
@@ -221,14 +210,6 @@ impl Chain {
     /// The next log position that this node needs.
     pub fn log_end(&self) -> Position {
         self.window.end()
-    }
-
-    /// The position before which there is nothing left to execute. A full draft takes no more, and
-    /// a verifier has none.
-    pub fn executed_to(&self) -> Position {
-        let is_stopped = self.mode == Mode::Verify || self.draft.is_full();
-        let is_done = is_stopped && !self.has_work() && !self.is_behind_ledger();
-        if is_done { self.log_end() } else { self.draft.end() }
     }
 
     /// The next commit that this node needs.
@@ -256,38 +237,9 @@ impl Chain {
         self.window.steps_from(from)
     }
 
-    /// The legs that the draft has executed since the last call, including any executed again.
-    pub fn fresh_legs(&mut self) -> &[TxLegs] {
-        let from = std::mem::replace(&mut self.legs_taken, self.draft.legs().len());
-        &self.draft.legs()[from..]
-    }
-
-    /// Whether the draft is held back from the end of the log, so that it is seldom rewound.
-    pub fn is_load_heavy(&self) -> bool {
-        self.pace.is_heavy(self.log_end())
-    }
-
-    /// Replaces [`HEAVY_RECORDS`].
-    pub fn set_heavy_records(&mut self, records: u64) {
-        self.pace.heavy_records = records;
-    }
-
-    /// Lets a loaded draft run up to `end` at once, because it has the denials to expect there.
-    pub fn set_screened_to(&mut self, end: Position) {
-        self.pace.screened_to = end;
-    }
-
     /// Acts on a denial without waiting to see it in the log. Returns whether it was new and signed.
     pub fn deny(&mut self, denial: Denial) -> bool {
         self.take_denial(self.log_end(), denial)
-    }
-
-    /// Seals the draft at `end`, a cut or the place where it is full, and makes it the tip.
-    pub fn seal(&mut self, end: Position, builder: &str, cover: Cover) -> Arc<Block> {
-        let block = self.seal_draft(end);
-        self.forks.insert(block.clone(), builder, cover).is_own = true;
-        self.choose_branch();
-        block
     }
 
     /// Records a proof of an uncommitted block. Returns whether the block has a good proof now.
@@ -312,16 +264,6 @@ impl Chain {
 
     fn commit_is_ready(&self) -> bool {
         self.commits.front().is_some_and(|commit| commit.manifest.end <= self.log_end())
-    }
-
-    fn draft_is_behind(&self) -> bool {
-        self.mode == Mode::Speculate && self.draft.end() < self.horizon() && !self.draft.is_full()
-    }
-
-    /// How far the draft should run for now.
-    fn horizon(&self) -> Position {
-        let may_end = |end: &Position| *end > self.draft.end() || self.draft.has_work_before(*end);
-        self.pace.limit(self.log_end(), self.cut_ends().filter(may_end)).max(self.reached)
     }
 
     fn finalize(&mut self, commit: &Proposal) -> Result<(), Diverged> {
@@ -382,41 +324,5 @@ impl Chain {
             self.refusals.adopt(block, &mut self.events);
             self.events.push(Event::Proposed(block.clone()));
         }
-    }
-
-    fn extend_draft(&mut self, to: Position, most_steps: usize) {
-        let (from, refused) = (self.draft.end(), self.draft.refusals().len());
-        let count = (to.0.saturating_sub(from.0) as usize).min(most_steps);
-        if count == 0 {
-            return;
-        }
-        let steps: Vec<_> = self.window.steps_from(from).take(count + STEPS_AHEAD).collect();
-        // A full draft stops where it is.
-        self.draft.push_first(count.min(steps.len()), &steps, &self.denials).ok();
-        self.reached = self.reached.max(self.draft.end());
-        self.refusals.raise(&self.draft.refusals()[refused..], &mut self.events);
-    }
-
-    fn rewind_draft(&mut self, to: Position) {
-        let refusals = self.draft.refusals();
-        self.refusals.undo(&refusals[refusals.partition_point(|r| r.position < to)..]);
-        metrics::counter!("kestrel_records_rewound_total").increment(self.draft.end().0 - to.0);
-        self.draft.rewind(to);
-        self.legs_taken = self.legs_taken.min(self.draft.legs().len());
-    }
-
-    fn seal_draft(&mut self, end: Position) -> Arc<Block> {
-        if end < self.draft.end() {
-            self.rewind_draft(end);
-        }
-        Arc::new(self.replace_draft().seal())
-    }
-
-    /// Starts an empty draft on the tip, and returns the old one.
-    fn replace_draft(&mut self) -> Draft {
-        let empty = Draft::new(self.params.clone(), self.tip().clone());
-        self.refusals.undo(self.draft.refusals());
-        self.legs_taken = 0;
-        std::mem::replace(&mut self.draft, empty)
     }
 }

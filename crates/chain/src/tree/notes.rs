@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use alloy_primitives::map::B256Set;
 use kestrel_protocol::log::{Cover, Note};
 use kestrel_protocol::{Denial, Position, Proposal};
 
@@ -86,9 +85,7 @@ impl Chain {
     }
 
     fn is_doomed(&self, block: &Block) -> bool {
-        let denied: B256Set = self.denied_at.keys().map(|(tx, _)| *tx).collect();
-        let mut suspects = block.legs.iter().filter(|legs| denied.contains(&legs.tx));
-        suspects.any(|legs| self.denied_at.contains_key(&(legs.tx, legs.digest())))
+        block.legs.iter().any(|legs| self.denials.of(legs).is_some())
     }
 
     /// The usual, cheap way to derive a proposal: the draft has already executed its range.
