@@ -107,6 +107,10 @@ impl Folder {
                 }
                 Disk::open(path, self.schema)?
             }
+            // The log is opened only once there is a manifest. Going on would delete the tables.
+            None if self.wal().read_dir().is_ok_and(|mut files| files.next().is_some()) => {
+                return Err(Fatal::damaged(&self.path.join(MANIFEST), "the file is missing"));
+            }
             None => {
                 let disk = self.stage()?;
                 self.select(&disk, false)?;
@@ -162,6 +166,8 @@ impl Folder {
         let mut file = File::create(&draft)?;
         file.write_all(&serde_json::to_vec_pretty(manifest)?)?;
         file.sync_all()?;
+        // The tables that it names must not be lost in a power cut that it survives.
+        sync_dir(&self.path)?;
         fs::rename(draft, self.path.join(MANIFEST))?;
         // The folder itself may be new, so its own entry is synced too.
         self.path.ancestors().take(2).filter(|dir| dir.is_dir()).try_for_each(sync_dir)

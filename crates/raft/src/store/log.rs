@@ -28,6 +28,9 @@ use crate::{
 /// Replicas differ, so that they do not all pause for a new file at the same entry.
 const FILE_BYTES: Range<usize> = 6 << 20..10 << 20;
 const CACHE_BYTES: usize = 32 << 20;
+/// Just long enough to take the writes that queued up during the last sync. With no wait at all,
+/// `raft-log` syncs each of them by itself.
+const GATHER_FOR: Duration = Duration::from_micros(20);
 /// The size at which an append to a follower is closed.
 const APPEND_BYTES: usize = 2 << 20;
 
@@ -98,10 +101,14 @@ impl Log {
         let mut config = raft_log::Config::new(path.display());
         config.wal.chunk_max_size = Some(rand::random_range(FILE_BYTES));
         config.wal.read_buffer_size = Some(1 << 20);
-        // Batches are formed before they get here, so waiting for more would only add latency.
-        config.wal.flush_batch_wait = Some(Duration::ZERO);
+        config.wal.flush_batch_wait = Some(GATHER_FOR);
         config.log_cache_capacity = Some(CACHE_BYTES);
-        let files = RaftLog::open(Arc::new(config)).map_err(|error| Fatal::io(&path, &error))?;
+        // A process that was killed may have left records unsynced, and Raft will vouch for them.
+        let synced = RaftLog::open(Arc::new(config)).and_then(|mut files| {
+            files.flush(true, None)?;
+            files.wait_worker_idle().map(|()| files)
+        });
+        let files = synced.map_err(|error| Fatal::io(&path, &error))?;
         Ok(Self { files: Arc::new(RwLock::new(files)), path: path.into(), tally })
     }
 
@@ -253,5 +260,28 @@ impl RaftLogStorage<Types> for Log {
     async fn purge(&mut self, upto: LogId) -> io::Result<()> {
         self.write(|files| files.purge(Field(upto)), || ());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+    use crate::rejoin::Nonce;
+
+    #[test]
+    fn a_start_syncs_and_writes_that_queue_behind_a_sync_share_the_next() {
+        let dir = tempfile::tempdir().unwrap();
+        let log = Log::open(dir.path().into(), Tally::new(0, Nonce(0))).unwrap();
+        let syncs = || log.files.read().stat().flush_metrics.sync_batch_count;
+        assert_eq!(syncs(), 1);
+
+        let (release, slow_disk) = mpsc::channel();
+        log.write(|_| Ok(()), move || slow_disk.recv().unwrap());
+        (0..500).for_each(|number| log.write(|files| files.save_user_data(Some(number)), || ()));
+        release.send(()).unwrap();
+        log.files.read().wait_worker_idle().unwrap();
+        assert!(syncs() < 400, "{} syncs", syncs());
     }
 }
