@@ -23,6 +23,8 @@ use crate::{Machine, Replica, Status, compact::CatchUps};
 use fetch::Fetcher;
 use lend::Loans;
 
+/// Between a file's thread and its connection. On a busy machine each hand-over waits for a core.
+const PIECES_AHEAD: usize = 32;
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// This replica's part in copies, both its own and other members'.

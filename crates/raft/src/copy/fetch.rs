@@ -6,14 +6,15 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use futures::{TryStreamExt, future::join_all};
 use kestrel_disk::{Error, FileId, Listing, Pool};
 use kestrel_net::{CallError, Net, Node, Peer};
 use kestrel_protocol::Role;
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, task::spawn_blocking, time::sleep};
+use tokio::{runtime::Handle, sync::mpsc, task::spawn_blocking, time::sleep};
 
-use super::source::Sources;
+use super::{PIECES_AHEAD, source::Sources};
 use crate::{
     Machine,
     apply::Applier,
@@ -187,12 +188,22 @@ impl Fetcher {
 
     async fn fetch_file(self: &Arc<Self>, source: &Peer, id: FileId) -> Result<(), CallError> {
         let mut pieces = unless_silent(source.stream(&FetchFile(id), SILENCE).await?, SILENCE);
-        let mut file = self.on_disk(move |this| this.pool.receive(id)).await?;
-        while let Some(piece) = pieces.try_next().await? {
-            *self.last_piece.lock() = Some(Instant::now());
-            file = self.on_disk(move |_| file.write(&piece).map(|()| file)).await?;
-        }
-        self.on_disk(|_| file.finish()).await
+        let (sender, mut arrived) = mpsc::channel::<Bytes>(PIECES_AHEAD);
+        let receive = async move {
+            while let Some(piece) = pieces.try_next().await? {
+                *self.last_piece.lock() = Some(Instant::now());
+                sender.send(piece).await.map_err(stopped)?;
+            }
+            Ok(())
+        };
+        let write = self.on_disk(move |this| {
+            let mut file = this.pool.receive(id)?;
+            std::iter::from_fn(|| arrived.blocking_recv())
+                .try_for_each(|piece| file.write(&piece))?;
+            file.finish()
+        });
+        let (received, written) = tokio::join!(receive, write);
+        received.and(written)
     }
 
     /// Has every member keep the entries that follow the copy.

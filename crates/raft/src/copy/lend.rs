@@ -7,12 +7,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{Stream, stream};
+use futures::Stream;
 use kestrel_disk::{FileId, Files, Listing};
 use kestrel_net::CallError;
 use parking_lot::Mutex;
-use tokio::task::spawn_blocking;
+use tokio::{sync::mpsc, task::spawn_blocking};
+use tokio_stream::wrappers::ReceiverStream;
 
+use super::PIECES_AHEAD;
 use crate::{
     Machine, Replica,
     store::disk::Disk,
@@ -58,12 +60,16 @@ impl Loans {
     ) -> Result<impl Stream<Item = Result<Bytes, CallError>> + use<>, CallError> {
         let ended = || stopped("the file is not on loan");
         let loan = self.0.lock().get(borrower).cloned().ok_or_else(ended)?;
-        let file = loan.disk.or_stop(loan.files.read(id)).ok_or_else(ended)?;
-        Ok(stream::try_unfold((file, loan), |(mut file, loan)| async move {
-            *loan.used.lock() = Instant::now();
-            let read = move || Some((loan.disk.or_stop(file.next_piece())?.into(), (file, loan)));
-            spawn_blocking(read).await.map_err(stopped)
-        }))
+        let mut file = loan.disk.or_stop(loan.files.read(id)).ok_or_else(ended)?;
+        let (sender, pieces) = mpsc::channel(PIECES_AHEAD);
+        spawn_blocking(move || {
+            while let Some(piece) = loan.disk.or_stop(file.next_piece())
+                && sender.blocking_send(Ok(piece.into())).is_ok()
+            {
+                *loan.used.lock() = Instant::now();
+            }
+        });
+        Ok(ReceiverStream::new(pieces))
     }
 
     pub fn end_idle(&self) {
