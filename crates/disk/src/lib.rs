@@ -83,6 +83,8 @@ impl Store {
         let db = Database::builder(path)
             .cache_size(cache_bytes)
             .max_journaling_size(JOURNAL_BYTES)
+            // Large rows are mostly hashes and signatures.
+            .journal_compression(fjall::CompressionType::None)
             .worker_threads(WORKERS)
             .open()?;
         let tables = names.iter().map(|name| db.keyspace(name, options));
@@ -123,17 +125,22 @@ impl Store {
         Batch { store: self, writes, is_touched: vec![false; self.tables.len()] }
     }
 
-    /// Fills an empty table, much faster than batches would. The rows come in order of key.
+    /// Writes to one table, whole or not at all, much faster than batches would. The rows come in
+    /// order of key, and `None` deletes one.
     pub fn ingest(
         &self,
         table: usize,
-        mut rows: impl Iterator<Item = (Slice, Slice)>,
+        mut rows: impl Iterator<Item = (Slice, Option<Slice>)>,
     ) -> Result<(), Error> {
         let mut ingestion = self.tables[table].start_ingestion()?;
-        rows.try_for_each(|(key, value)| ingestion.write(key, value))?;
+        rows.try_for_each(|(key, value)| match value {
+            Some(value) => ingestion.write(key, value),
+            None => ingestion.write_tombstone(key),
+        })?;
         ingestion.finish()?;
         let mut marks = self.batch();
-        marks.is_touched[table] = true;
+        // Further marks would show nothing more, and each would become a file to compact.
+        marks.is_touched[table] = !self.tally.has_marked(table);
         marks.commit()
     }
 }

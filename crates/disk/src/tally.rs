@@ -42,6 +42,10 @@ impl Tally {
         Ok(Self { record, counts: Mutex::new(counts) })
     }
 
+    pub fn has_marked(&self, table: usize) -> bool {
+        self.counts.lock()[table] > 0
+    }
+
     /// Holds back every batch until the result is dropped.
     pub fn pause(&self) -> impl Drop {
         self.counts.lock()

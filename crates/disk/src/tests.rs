@@ -209,7 +209,7 @@ fn a_snapshot_never_shows_half_a_batch() {
         });
         // The end of any compaction is what lets fjall's readers into the batch being applied.
         scope.spawn(|| {
-            store.ingest(SMALL, [([1].into(), Slice::empty())].into_iter()).unwrap();
+            store.ingest(SMALL, [([1].into(), Some(Slice::empty()))].into_iter()).unwrap();
             while running() {
                 store.tables[SMALL].major_compact().unwrap();
             }
@@ -226,7 +226,7 @@ fn a_snapshot_never_shows_half_a_batch() {
 fn the_loss_of_a_table_that_was_only_ever_ingested_is_noticed() {
     let folder = tempfile::tempdir().unwrap();
     let store = open(folder.path()).unwrap();
-    store.ingest(BULK, [([1].into(), Slice::empty())].into_iter()).unwrap();
+    store.ingest(BULK, [([1].into(), Some(Slice::empty()))].into_iter()).unwrap();
     let table = store.tables[BULK].path().to_owned();
     drop(store);
     fs::remove_file(table.join("current")).unwrap();

@@ -19,6 +19,9 @@ pub trait Machine: Sized + Send + Sync + 'static {
     const FORMAT: u32;
     /// Every table that the machine uses.
     const TABLES: &'static [Table];
+    /// Those of them that are read only by key, except at [`Machine::load`]. A write to one costs
+    /// far less. But a range of it is slow, and a [`View`](crate::View) may show its later rows.
+    const UNORDERED: &'static [Table] = &[];
 
     /// Rebuilds the machine from a checkpoint, at start and after a snapshot arrives. The tables
     /// are empty if nothing was ever applied.

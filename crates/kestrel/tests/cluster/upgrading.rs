@@ -64,6 +64,11 @@ async fn the_folders_and_backups_of_release_0_1_open_whole() {
     let unpack = async |home: &Path| tar(home, &["-xzf", &archive]).await;
     let mut net = Devnet::start_on(unpack, ONE_OF_EACH).await;
     assert_answers_as_before(&net).await;
+    for name in ["log-1", "ledger-1"] {
+        let manifest = net.node(name).data_dir.join("raft/manifest.json");
+        let manifest: Value = files::read_json(&manifest).unwrap();
+        assert_eq!(manifest["replication_format"], 2, "the earlier release must now refuse it");
+    }
     for name in FOLLOWERS {
         assert_eq!(said(&net, name, "resuming from a checkpoint"), 1, "{name}");
         assert_eq!(said(&net, name, "discarding") + said(&net, name, "missing blocks"), 0);

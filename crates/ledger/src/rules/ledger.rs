@@ -134,6 +134,7 @@ impl Machine for Ledger {
 
     const FORMAT: u32 = 1;
     const TABLES: &'static [Table] = tables::ALL;
+    const UNORDERED: &'static [Table] = tables::UNORDERED;
 
     fn load(charter: &Arc<Charter>, tables: &dyn ReadTables) -> Self {
         let (root, last_updates): (Root, Vec<u64>) = match tables.get(ROOT, ROOT_KEY) {

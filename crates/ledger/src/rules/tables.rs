@@ -42,5 +42,7 @@ pub const ALL: &[Table] = &[
     BASES,
 ];
 
+pub const UNORDERED: &[Table] = &[OPEN, ENDED, SETTLED, COMMANDS];
+
 /// The lowest key of any table, for reading all of one.
 pub const FIRST_KEY: &[u8] = &[0];

@@ -129,7 +129,7 @@ pub fn restore<M: Machine>(
             [found, origin].map(|o| format!("the {} of chain {}", o.role, o.genesis));
         return Err(AdminError::backup(path, format!("a backup of {found}, not of {wanted}")));
     }
-    folder.schema.check(path, replication, machine)?;
+    folder.schema.check_stored(path, replication, machine)?;
 
     let (disk, mut read_error) = (folder.stage()?, None);
     let chunks =

@@ -22,6 +22,8 @@ const CHUNK_BYTES: usize = 1 << 20;
 
 /// No table can have this name, since it is not lower-case letters.
 const CHECKPOINT: &str = "#checkpoint";
+/// The newest rows of unordered tables, as `staged` lays them out.
+const PAGES: &str = "#pages";
 
 /// The point in the Raft log that the tables stand at.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +46,7 @@ pub enum Chunk {
 
 pub struct Disk {
     store: Store,
-    /// How many tables the machine has. The checkpoint's comes after them.
+    /// How many tables the machine has. The checkpoint's comes after them, then the pages'.
     tables: usize,
     // Last, so that the files are closed before they are deleted.
     home: Home,
@@ -75,7 +77,7 @@ pub fn fatal(path: &Path, error: Error) -> Fatal {
 }
 
 fn names(schema: Schema) -> Vec<&'static str> {
-    schema.tables.iter().map(|table| table.0).chain([CHECKPOINT]).collect()
+    schema.tables.iter().map(|table| table.0).chain([CHECKPOINT, PAGES]).collect()
 }
 
 /// Tables that wait for another replica's files. They are deleted when dropped.
@@ -135,6 +137,15 @@ impl Disk {
         result.unwrap_or_else(|error| fatal(self.path(), error).stop())
     }
 
+    pub fn pages(&self) -> usize {
+        self.tables + 1
+    }
+
+    /// The tables that a backup has rows of.
+    fn backed_up(&self) -> impl Iterator<Item = usize> {
+        (0..self.tables).chain([self.pages()])
+    }
+
     pub fn checkpoint(&self, at: &Snapshot) -> Checkpoint {
         let record = self.get(at, self.tables, CHECKPOINT.as_bytes());
         record.map(|record| decode(&record)).unwrap_or_default()
@@ -163,13 +174,18 @@ impl Disk {
             }
         }
         batch.insert(self.tables, CHECKPOINT.into(), Slice::new(&encode(checkpoint)));
-        batch.commit().map_err(|error| fatal(self.path(), error))
+        batch.commit().map_err(|error| fatal(self.path(), error))?;
+        for (table, full) in &layer.full {
+            let filed = self.store.ingest(*table, full.read().sorted());
+            filed.map_err(|error| fatal(self.path(), error))?;
+        }
+        Ok(())
     }
 
     /// Hands `sink` a copy of the last checkpoint, until it returns an error.
     pub fn export<E>(&self, mut sink: impl FnMut(Chunk) -> Result<(), E>) -> Result<(), E> {
         let at = self.snapshot();
-        for table in 0..self.tables {
+        for table in self.backed_up() {
             let (mut rows, mut bytes) = (Vec::new(), 0);
             for (key, value) in self.range(&at, table, (Bound::Unbounded, Bound::Unbounded)) {
                 bytes += key.len() + value.len();
@@ -189,14 +205,15 @@ impl Disk {
     /// Fills empty tables from a copy. `None` if the copy breaks off before its end.
     pub fn import(&self, chunks: impl Iterator<Item = Chunk>) -> Result<Option<Checkpoint>, Fatal> {
         let mut chunks = chunks.peekable();
-        for index in 0..self.tables {
+        for index in self.backed_up() {
             let of_table =
                 |chunk: &Chunk| matches!(chunk, Chunk::Rows { table, .. } if *table == index);
             let rows = std::iter::from_fn(|| match chunks.next_if(of_table)? {
                 Chunk::Rows { rows, .. } => Some(rows),
                 Chunk::End(_) => None,
             });
-            let rows = rows.flatten().map(|(key, value)| (Slice::new(&key), Slice::new(&value)));
+            let rows =
+                rows.flatten().map(|(key, value)| (Slice::new(&key), Some(Slice::new(&value))));
             self.store.ingest(index, rows).map_err(|error| fatal(self.path(), error))?;
         }
         let Some(Chunk::End(checkpoint)) = chunks.next() else { return Ok(None) };

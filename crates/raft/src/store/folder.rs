@@ -19,7 +19,9 @@ use super::disk::Disk;
 use crate::{Fatal, Machine, Table};
 
 /// The version of the layout, the Raft entries and the checkpoint record.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
+/// It had no pages of staged rows, and so is also a valid case of [`FORMAT`].
+const FORMAT_WITHOUT_PAGES: u32 = 1;
 
 const MANIFEST: &str = "manifest.json";
 const TABLES_PREFIX: &str = "tables-";
@@ -41,7 +43,13 @@ impl Schema {
         (FORMAT, self.format)
     }
 
-    /// Refuses data at `path` that was written in other formats.
+    /// Refuses data at `path` that this release cannot read.
+    pub fn check_stored(&self, path: &Path, replication: u32, machine: u32) -> Result<(), Fatal> {
+        let replication = if replication == FORMAT_WITHOUT_PAGES { FORMAT } else { replication };
+        self.check(path, replication, machine)
+    }
+
+    /// Refuses any formats but those that this release writes.
     pub fn check(&self, path: &Path, replication: u32, machine: u32) -> Result<(), Fatal> {
         let formats = [("replication", replication, FORMAT), ("table", machine, self.format)];
         match formats.into_iter().find(|(_, found, known)| found != known) {
@@ -96,14 +104,19 @@ impl Folder {
         fs::create_dir_all(self.wal()).map_err(|error| Fatal::io(&self.path, &error))?;
         let disk = match self.read_manifest()? {
             Some(manifest) => {
-                self.schema.check(
+                self.schema.check_stored(
                     &self.path,
                     manifest.replication_format,
                     manifest.table_format,
                 )?;
-                let path = self.path.join(manifest.tables);
+                let path = self.path.join(&manifest.tables);
                 if !path.is_dir() {
                     return Err(Fatal::damaged(&path, "the folder is missing"));
+                }
+                if manifest.replication_format != FORMAT {
+                    // From here on an older release would miss rows, so it must refuse the folder.
+                    let raised = Manifest { replication_format: FORMAT, ..manifest };
+                    self.write_manifest(&raised).map_err(|error| Fatal::io(&self.path, &error))?;
                 }
                 Disk::open(path, self.schema)?
             }

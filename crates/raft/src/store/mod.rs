@@ -3,4 +3,5 @@
 pub mod disk;
 pub mod folder;
 pub mod log;
+mod staged;
 pub mod view;
