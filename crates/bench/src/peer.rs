@@ -82,7 +82,7 @@ async fn open(rpc: &Endpoints, clock: Clock, wallets: u32) -> anyhow::Result<His
     let wallets = dev_addresses(wallets);
     let last = json!([wallets.last(), "latest"]);
     if rpc.read::<U256>(None, "eth_getBalance", last).await?.is_zero() {
-        eprintln!("Funding {} wallets with anvil_setBalance", wallets.len());
+        anstream::eprintln!("Funding {} wallets with anvil_setBalance", wallets.len());
         let params = |wallet: &Address| json!([wallet, U256::from(1_000_000 * COIN)]);
         let funded = rpc.read_each::<_, Value>("anvil_setBalance", &wallets, params).await;
         funded.context("the development wallets have no funds at this node")?;

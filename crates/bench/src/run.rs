@@ -94,7 +94,7 @@ fn run_on(
     let api = Api::new(cluster, Clock::start())?;
     let runner = Arc::new(runtime.block_on(prepare_faults(options, workload, cluster_file))?);
 
-    eprintln!("Reading {} wallets' balances", workload.population.wallets);
+    anstream::eprintln!("Reading {} wallets' balances", workload.population.wallets);
     let history = runtime.block_on(open_books(&api, workload))?;
     let (news, heard) = mpsc::channel();
     let listeners = feeds::listen(&api, &history.opening, news);
@@ -140,7 +140,7 @@ fn start_devnet(
     if options.random_faults.is_some() || faults::needs_tap(&options.workload.faults) {
         flags.push("--tapped".into());
     }
-    eprintln!("Starting a cluster in {}", dir.display());
+    anstream::eprintln!("Starting a cluster in {}", dir.display());
     let Options { kestrel_exe, workload, flood, .. } = options;
     Devnet::start(kestrel_exe, dir, &flags, workload, flood.wallets(), interrupted)
 }
@@ -226,7 +226,7 @@ fn play(
     runner: &Arc<Runner>,
     options: &Options,
 ) -> anyhow::Result<Conditions> {
-    eprintln!("Creating {} allocations", workload.population.allocations);
+    anstream::eprintln!("Creating {} allocations", workload.population.allocations);
     let ready = player.set_up(workload)?;
     let mut meter = Meter::new(api.clone());
     runtime.block_on(meter.read());
@@ -235,7 +235,7 @@ fn play(
     let start = api.clock.instant(zero).into();
     let faults = Beside::spawn(|stopped| play_faults(runner.clone(), start, stopped));
 
-    eprintln!("Playing for {:?}", workload.duration());
+    anstream::eprintln!("Playing for {:?}", workload.duration());
     let (tally, setting) = (Tally::default(), player.history.setting.clone());
     let flood = options.flood.clone().play(
         api.clone(),
@@ -257,7 +257,7 @@ fn play(
     let sample = player.resolve_doubts(deadline)?;
     let usage = meter.end(runtime)?;
 
-    eprintln!("Reconciling");
+    anstream::eprintln!("Reconciling");
     close_books(runtime, api, player, sample)?;
     let (faults, invalid) = faults.end(runtime)?;
     let mut conditions = Conditions { usage, faults, invalid, ..Conditions::at(zero) };
@@ -281,13 +281,19 @@ async fn play_faults(
 ) -> (Vec<faults::Event>, Vec<String>) {
     let mut events = Vec::new();
     let report = |event| {
-        eprintln!("{event}");
+        anstream::eprintln!("{event}");
         events.push(event);
     };
     let played =
         tokio::select! { played = runner.run(start, report) => played, _ = stopped => Ok(()) };
     let invalid = played.err().map(describe);
-    (events, invalid.into_iter().inspect(|why| eprintln!("The run is invalid: {why}")).collect())
+    (
+        events,
+        invalid
+            .into_iter()
+            .inspect(|why| anstream::eprintln!("The run is invalid: {why}"))
+            .collect(),
+    )
 }
 
 /// Reads both ledgers while the clients go on listening, to be sure that nothing moves meanwhile.

@@ -14,6 +14,9 @@
 //! so a command that was interrupted can simply be run again. Nodes have no orderly shutdown: they
 //! recover from a kill, so that is how they are stopped.
 
+// The standard macros panic on a closed pipe.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod audit;
 pub mod cli;
 pub mod client;

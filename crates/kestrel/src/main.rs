@@ -1,7 +1,8 @@
 //! The `kestrel` command.
 
-use std::process::ExitCode;
+use std::{io, process::ExitCode};
 
+use anstream::eprintln;
 use clap::Parser;
 use kestrel::cli::Cli;
 
@@ -19,9 +20,19 @@ fn keep_freed_memory() {
     unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, 30_000) }
 }
 
+/// A listing stops when its reader does, as under `head`. Every other command prints through
+/// `anstream`, which ignores a closed pipe, and so finishes its work.
+fn is_closed_pipe(error: &anyhow::Error) -> bool {
+    let bare = error.chain().next().and_then(|error| error.downcast_ref::<io::Error>());
+    bare.is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+}
+
 fn main() -> ExitCode {
     keep_freed_memory();
     Cli::parse().run().unwrap_or_else(|error| {
+        if is_closed_pipe(&error) {
+            return ExitCode::SUCCESS;
+        }
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })

@@ -169,7 +169,7 @@ impl Player {
         let every_s = if std::io::stderr().is_terminal() { 2 } else { 10 };
         self.next_progress = self.next_progress + Duration::from_secs(every_s);
         let Counts { open, finalized, refused } = self.wallets.counts;
-        eprintln!(
+        anstream::eprintln!(
             "{:>5} s  head {:<5} finalized {finalized:<9} refused {refused:<7} open {open:<8} edits waiting {}",
             (now - self.zero).as_secs(),
             self.history.heads.last().map_or(0, |head| head.number),

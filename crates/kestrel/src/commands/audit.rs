@@ -4,6 +4,7 @@ use std::{io::IsTerminal, process::ExitCode};
 
 use super::cluster_arg::ClusterArg;
 use crate::{audit::audit, client::Client};
+use anstream::{eprint, eprintln, print, println};
 
 /// Replay the log against Harrowgate's commits from genesis, and check the promises
 ///

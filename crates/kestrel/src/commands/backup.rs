@@ -6,6 +6,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
+use anstream::println;
 use anyhow::{Context, bail, ensure};
 use kestrel_ledger::rules::Ledger;
 use kestrel_log::Log;

@@ -8,6 +8,7 @@ use std::{
     process::ExitCode,
 };
 
+use anstream::{eprintln, print};
 use anyhow::Context;
 use clap::{builder::ArgGroup, value_parser};
 use kestrel_bench::{Abuse, Flood, Options, Target, workload::Workload};
@@ -169,7 +170,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some(file) = history_file {
         file.save(|out| history.write(out))?;
     }
-    write!(std::io::stdout(), "\n{report}")?;
+    print!("\n{report}");
     if let Some(dir) = scratch.filter(|_| !report.passed()) {
         eprintln!("The chain and the nodes' logs are kept in {}", dir.keep().display());
     }

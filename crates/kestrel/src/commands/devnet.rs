@@ -6,6 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use anstream::println;
 use anyhow::{Context, bail};
 use kestrel_net::cluster::{Cluster, ClusterNode};
 use tokio::signal::unix::{SignalKind, signal};

@@ -6,6 +6,7 @@ use std::{
 };
 
 use alloy_primitives::B256;
+use anstream::{print, println};
 use anyhow::Context;
 use kestrel_net::{
     cluster::{Cluster, ClusterNode},

@@ -2,6 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
+use anstream::println;
 use anyhow::bail;
 use kestrel_ledger::rules::Ledger;
 use kestrel_log::Log;

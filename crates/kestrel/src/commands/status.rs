@@ -2,6 +2,7 @@
 
 use std::{path::PathBuf, process::ExitCode};
 
+use anstream::{print, println};
 use kestrel_net::cluster::{self, Cluster};
 
 use crate::{client::Client, report::Report};

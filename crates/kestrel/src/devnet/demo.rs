@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256, Bytes, U256};
+use anstream::println;
 use anyhow::{Context, ensure};
 use kestrel_protocol::genesis::COIN;
 use serde_json::{Value, json};

@@ -1,21 +1,18 @@
 //! `kestrel init`, and changing a deployment while it runs.
 
-use std::path::Path;
+use std::fs;
 
 use alloy_primitives::{Address, U256};
 use kestrel::{client::Client, wallet::DEV_KEYS};
-use kestrel_net::{cluster::Cluster, config::Config, files, lifeline::Lifeline, ports::Ports};
+use kestrel_net::{config::Config, files};
 use kestrel_protocol::{Genesis, Role};
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::harness::{KESTREL, coins, kestrel, pay, room, until_ready};
-
-pub async fn init(home: &Path, description: &str) -> Cluster {
-    std::fs::write(home.join("hosts.toml"), description).unwrap();
-    kestrel(home, &["init", "hosts.toml"]).await.succeeded();
-    Cluster::read(&home.join("deployment")).unwrap()
-}
+use crate::{
+    harness::{coins, kestrel, pay},
+    hosts::{Hosts, REPLICAS, WORKERS, init},
+};
 
 #[tokio::test]
 async fn the_example_is_safe_and_survives_any_host() {
@@ -40,52 +37,20 @@ async fn the_example_is_safe_and_survives_any_host() {
 
 #[tokio::test]
 async fn nodes_join_and_leave_a_running_deployment() {
-    let (_room, home) = (room().await, TempDir::new().unwrap());
-    let ports = Ports::reserve(31).unwrap();
-    let base = ports.to_vec()[0];
-    let core = format!(
-        r#"chain = {{ block_time = "200ms", proof_latency = "300ms", dev_accounts = true }}
-        [[host]]
-        name = "core"
-        base_port = {base}
-        ledgers = 1
-        logs = 1
-        "#
-    );
-    let workers = |name| {
-        format!(
-            r#"[[host]]
-            name = "{name}"
-            base_port = {base}
-            rpc_tls = true
-            builders = 1
-            provers = 1
-            rpcs = 1
-            verifiers = ["alder"]
-            "#
-        )
-    };
-    let lifeline = Lifeline::new().unwrap();
-    let start = async |cluster: &Cluster, host: &str| {
-        let nodes: Vec<_> = cluster.nodes.iter().filter(|node| node.host == host).collect();
-        let spawn = |node| lifeline.spawn(KESTREL.as_ref(), "node", node).unwrap();
-        let children: Vec<_> = nodes.iter().copied().map(spawn).collect();
-        for node in nodes {
-            until_ready(&Client::new(cluster.clone()).unwrap(), node).await;
-        }
-        children
-    };
-    let payee = Address::repeat_byte(0xaa);
+    let (hosts, payee) = (Hosts::new().await, Address::repeat_byte(0xaa));
+    let workers = format!("{WORKERS}\nrpc_tls = true");
+    let [core, old, new] = [("core", REPLICAS), ("old", &workers), ("new", &workers)];
 
-    let cluster = init(home.path(), &(core.clone() + &workers("old"))).await;
-    let (_core, old) = (start(&cluster, "core").await, start(&cluster, "old").await);
+    let cluster = hosts.init(&[core, old]).await;
+    let _core = hosts.start(&cluster, "core").await;
+    let leaving = hosts.start(&cluster, "old").await;
     assert!(cluster.rpc[0].starts_with("https://"));
     pay(&Client::new(cluster).unwrap(), DEV_KEYS[0], payee).await;
 
-    let cluster = init(home.path(), &(core.clone() + &workers("new") + &workers("old"))).await;
-    let _new = start(&cluster, "new").await;
-    let cluster = init(home.path(), &(core + &workers("new"))).await;
-    drop(old);
+    let cluster = hosts.init(&[core, new, old]).await;
+    let _new = hosts.start(&cluster, "new").await;
+    let cluster = hosts.init(&[core, new]).await;
+    drop(leaving);
     assert_eq!(
         cluster.of_role(Role::Builder).map(|node| &node.name).collect::<Vec<_>>(),
         ["builder-2"]
@@ -94,4 +59,37 @@ async fn nodes_join_and_leave_a_running_deployment() {
     pay(&client, DEV_KEYS[0], payee).await;
     let balance: U256 = client.rpc("eth_getBalance", json!([payee, "latest"])).await.unwrap();
     assert_eq!(balance, coins(2));
+}
+
+/// `init` gives Harrowgate a certificate only beyond loopback, so here it borrows the rpc node's.
+#[tokio::test]
+async fn harrowgate_serves_https_and_only_to_a_client_that_trusts_it() {
+    let hosts = Hosts::new().await;
+    let workers = format!("{WORKERS}\nrpc_tls = true");
+    let cluster = hosts.init(&[("core", REPLICAS), ("workers", &workers)]).await;
+    let [ledger, rpc] = [Role::Ledger, Role::Rpc].map(|role| cluster.of_role(role).next().unwrap());
+    let borrowed = Config::read(&rpc.config).unwrap().public.unwrap().tls.unwrap();
+    let tls = format!("\n[public.tls]\n{}", toml::to_string(&borrowed).unwrap());
+    fs::write(&ledger.config, fs::read_to_string(&ledger.config).unwrap() + &tls).unwrap();
+    let _core = hosts.start(&cluster, "core").await;
+
+    let stranger = TempDir::new().unwrap();
+    let stranger =
+        init(stranger.path(), &format!("[[host]]\nname = 'x'\n{REPLICAS}\n{WORKERS}")).await;
+    let given = [
+        ("token", &cluster.operator_token),
+        ("ours", &cluster.authority),
+        ("theirs", &stranger.authority),
+    ];
+    given.iter().for_each(|(name, text)| fs::write(hosts.home().join(name), text).unwrap());
+    let freeze = async |url: &str, authority: &str| {
+        let connection = ["--url", url, "--ca", authority, "--token-file", "token"];
+        let command = ["operator", "--json", "freeze", &cluster.banks[0].name];
+        kestrel(hosts.home(), &[&command[..], &connection].concat()).await
+    };
+    let (clear, secure) = (&cluster.ledger[0], cluster.ledger[0].replace("http:", "https:"));
+    let (untrusted, unencrypted) = tokio::join!(freeze(&secure, "theirs"), freeze(clear, "ours"));
+    untrusted.failed_naming(&["certificate"]);
+    unencrypted.failed_naming(&[clear]);
+    assert!(freeze(&secure, "ours").await.succeeded().contains(r#""frozen": true"#));
 }

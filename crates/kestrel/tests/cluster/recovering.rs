@@ -4,13 +4,11 @@ use std::fs;
 
 use alloy_primitives::{Address, U256};
 use kestrel::{client::Client, wallet::DEV_KEYS};
-use kestrel_net::{cluster::Cluster, lifeline::Lifeline, ports::Ports};
 use serde_json::json;
-use tempfile::TempDir;
 
 use crate::{
-    deploying::init,
-    harness::{Devnet, KESTREL, coins, kestrel, pay, room, until_ready},
+    harness::{Devnet, coins, kestrel, pay},
+    hosts::{Hosts, REPLICAS, WORKERS},
 };
 
 const PAYEE: Address = Address::repeat_byte(0xaa);
@@ -70,46 +68,24 @@ async fn the_ledger_is_forced_back_from_its_one_surviving_disk() {
 
 #[tokio::test]
 async fn the_only_replicas_move_to_another_host_while_the_chain_runs() {
-    let (_room, home) = (room().await, TempDir::new().unwrap());
-    let ports = Ports::reserve(31).unwrap();
-    let base = ports.to_vec()[0];
-    let workers = format!(
-        r#"chain = {{ block_time = "200ms", proof_latency = "300ms", dev_accounts = true }}
-        [[host]]
-        name = "workers"
-        base_port = {base}
-        builders = 1
-        provers = 1
-        rpcs = 1
-        verifiers = ["alder"]
-        "#
-    );
-    let replicas =
-        |name| format!("[[host]]\nname = '{name}'\nbase_port = {base}\nledgers = 1\nlogs = 1\n");
-    let lifeline = Lifeline::new().unwrap();
-    let start = |cluster: &Cluster, host: &str| -> Vec<_> {
-        let nodes = cluster.nodes.iter().filter(|node| node.host == host);
-        nodes.map(|node| lifeline.spawn(KESTREL.as_ref(), "node", node).unwrap()).collect()
-    };
-
-    let cluster = init(home.path(), &(workers.clone() + &replicas("old"))).await;
-    let (_workers, old) = (start(&cluster, "workers"), start(&cluster, "old"));
+    let hosts = Hosts::new().await;
+    let layout = [("workers", WORKERS), ("old", REPLICAS), ("new", REPLICAS)];
+    let cluster = hosts.init(&layout[..2]).await;
+    let (_workers, old) =
+        tokio::join!(hosts.start(&cluster, "workers"), hosts.start(&cluster, "old"));
     let client = Client::new(cluster).unwrap();
-    for node in &client.cluster.nodes {
-        until_ready(&client, node).await;
-    }
     pay(&client, DEV_KEYS[0], PAYEE).await;
 
-    let cluster = init(home.path(), &(workers + &replicas("old") + &replicas("new"))).await;
-    let _new = start(&cluster, "new");
+    let cluster = hosts.init(&layout).await;
+    let _new = hosts.spawn(&cluster, "new");
     for [old, new] in [["log-1", "log-2"], ["ledger-1", "ledger-2"]] {
         let replace = ["replica", "replace", old, new, "--cluster", "deployment"];
-        kestrel(home.path(), &replace).await.succeeded();
+        kestrel(hosts.home(), &replace).await.succeeded();
     }
     for mut child in old {
         child.kill().await.unwrap();
     }
-    let list = kestrel(home.path(), &["replica", "list", "--cluster", "deployment"]).await;
+    let list = kestrel(hosts.home(), &["replica", "list", "--cluster", "deployment"]).await;
     let list = list.succeeded();
     assert!(list.contains("ledger-2") && list.contains("log-2") && !list.contains("-1"), "{list}");
     pay(&client, DEV_KEYS[0], PAYEE).await;

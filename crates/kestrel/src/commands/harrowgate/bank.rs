@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use alloy_primitives::{Address, B256, U64};
+use anstream::eprintln;
 use anyhow::{Context, bail, ensure};
 use serde_json::{Value, json};
 

@@ -6,6 +6,7 @@ use std::{
 };
 
 use alloy_primitives::U64;
+use anstream::eprintln;
 use anyhow::{Context, ensure};
 use serde_json::{Value, json};
 

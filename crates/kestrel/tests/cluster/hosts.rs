@@ -1,0 +1,64 @@
+//! A deployment that `kestrel init` lays out, with all its hosts on loopback.
+
+use std::path::Path;
+
+use kestrel::client::Client;
+use kestrel_net::{cluster::Cluster, lifeline::Lifeline, ports::Ports};
+use tempfile::TempDir;
+use tokio::{process::Child, sync::SemaphorePermit};
+
+use crate::harness::{KESTREL, kestrel, room, until_ready};
+
+pub const REPLICAS: &str = "ledgers = 1\nlogs = 1";
+pub const WORKERS: &str = "builders = 1\nprovers = 1\nrpcs = 1\nverifiers = ['alder']";
+
+const QUICK_CHAIN: &str =
+    "chain = { block_time = '200ms', proof_latency = '300ms', dev_accounts = true }";
+
+pub async fn init(home: &Path, description: &str) -> Cluster {
+    std::fs::write(home.join("hosts.toml"), description).unwrap();
+    kestrel(home, &["init", "hosts.toml"]).await.succeeded();
+    Cluster::read(&home.join("deployment")).unwrap()
+}
+
+/// Dropping it ends every node that it started.
+pub struct Hosts {
+    lifeline: Lifeline,
+    ports: Ports,
+    home: TempDir,
+    _room: SemaphorePermit<'static>,
+}
+
+impl Hosts {
+    pub async fn new() -> Self {
+        let (_room, home) = (room().await, TempDir::new().unwrap());
+        Self { lifeline: Lifeline::new().unwrap(), ports: Ports::reserve(31).unwrap(), home, _room }
+    }
+
+    pub fn home(&self) -> &Path {
+        self.home.path()
+    }
+
+    /// Lays out these hosts, each a name and the rest of its table. It can be called again.
+    pub async fn init(&self, hosts: &[(&str, &str)]) -> Cluster {
+        let base = self.ports.to_vec()[0];
+        let host =
+            |(name, rest): &_| format!("[[host]]\nname = '{name}'\nbase_port = {base}\n{rest}\n");
+        let hosts: String = hosts.iter().map(host).collect();
+        init(self.home(), &format!("{QUICK_CHAIN}\n{hosts}")).await
+    }
+
+    /// Starts one host's nodes, without waiting for them.
+    pub fn spawn(&self, cluster: &Cluster, host: &str) -> Vec<Child> {
+        let nodes = cluster.nodes.iter().filter(|node| node.host == host);
+        nodes.map(|node| self.lifeline.spawn(KESTREL.as_ref(), "node", node).unwrap()).collect()
+    }
+
+    pub async fn start(&self, cluster: &Cluster, host: &str) -> Vec<Child> {
+        let (children, client) = (self.spawn(cluster, host), Client::new(cluster.clone()).unwrap());
+        for node in cluster.nodes.iter().filter(|node| node.host == host) {
+            until_ready(&client, node).await;
+        }
+        children
+    }
+}
