@@ -266,8 +266,8 @@ mod tests {
             live.disk().write(&layer, &Default::default()).unwrap();
             if crashes && round % 3 == 0 {
                 home = dir.path().join(round.to_string());
-                let mut chunks = Vec::new();
-                live.disk().export(|chunk| Ok::<_, ()>(chunks.extend([chunk]))).unwrap();
+                let (sink, chunks) = std::sync::mpsc::channel();
+                live.disk().export(move |chunk| sink.send(chunk)).unwrap();
                 open(&home, &[]).disk().import(chunks.into_iter()).unwrap().unwrap();
             }
             if crashes {
