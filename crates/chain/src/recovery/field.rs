@@ -22,7 +22,8 @@ const LIMB_MASK: u64 = (1 << 52) - 1;
 const TOP_MASK: u64 = (1 << 48) - 1;
 /// 2²⁵⁶ modulo the prime.
 const WRAP: u64 = 0x1_0000_03d1;
-const PRIME: Limbs = [(1 << 52) - WRAP, LIMB_MASK, LIMB_MASK, LIMB_MASK, TOP_MASK];
+const TWICE_PRIME: Limbs =
+    [2 * ((1 << 52) - WRAP), 2 * LIMB_MASK, 2 * LIMB_MASK, 2 * LIMB_MASK, 2 * TOP_MASK];
 
 /// One number, lowest limb first.
 pub type Limbs = [u64; 5];
@@ -216,7 +217,7 @@ impl Sub for Numbers {
     fn sub(self, other: Self) -> Self {
         let Self { simd, mut limbs } = self;
         for at in 0..5 {
-            let raised = simd.add(limbs[at], simd.splat(PRIME[at] + PRIME[at]));
+            let raised = simd.add(limbs[at], simd.splat(TWICE_PRIME[at]));
             limbs[at] = simd.avx._mm512_sub_epi64(raised, other.limbs[at]);
         }
         simd.numbers(limbs)
