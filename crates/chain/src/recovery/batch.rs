@@ -82,7 +82,7 @@ fn recover_lanes(simd: Ifma, jobs: [Job; LANES], y: Numbers) -> [Projective; LAN
     let mut multiples = r.multiples(MULTIPLES_OF_R);
     let plain = by_lane(&multiples);
     let beta = Numbers::splat(simd, limbs(BETA));
-    simd.vectorize(
+    simd.run(
         #[inline(always)]
         || {
             for points in &mut multiples {

@@ -32,7 +32,7 @@ pub fn limbs(number: U256) -> Limbs {
     std::array::from_fn(|at| (number >> (52 * at)).as_limbs()[0] & LIMB_MASK)
 }
 
-/// The operations are fast only when inlined into [`Ifma::vectorize`].
+/// The operations are fast only when inlined into [`Ifma::run`].
 #[derive(Clone, Copy)]
 pub struct Numbers {
     pub simd: Ifma,
@@ -40,6 +40,13 @@ pub struct Numbers {
 }
 
 impl Ifma {
+    /// Compiles `work` for these instructions. The bound matters: given straight to `vectorize`, a
+    /// closure is called through a shim that is not inlined, and runs thirty times slower.
+    #[inline(always)]
+    pub fn run<T>(self, work: impl FnOnce() -> T) -> T {
+        self.vectorize(work)
+    }
+
     #[inline(always)]
     fn splat(self, word: u64) -> __m512i {
         cast([word; LANES])
@@ -181,7 +188,7 @@ pub fn roots<const N: usize>(x1: [Numbers; N]) -> [Numbers; N] {
 /// Squares each number `bits` times, and multiplies it by its `tail`.
 #[inline(never)]
 fn extend<const N: usize>(mut all: [Numbers; N], bits: u32, tails: &[Numbers; N]) -> [Numbers; N] {
-    tails[0].simd.vectorize(
+    tails[0].simd.run(
         #[inline(always)]
         || {
             for _ in 0..bits {

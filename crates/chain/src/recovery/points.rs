@@ -49,7 +49,7 @@ impl Points {
     #[inline(never)]
     fn double(&self) -> Self {
         let Self { x, y, z } = *self;
-        x.simd.vectorize(
+        x.simd.run(
             #[inline(always)]
             || {
                 let (xx, yy, yz) = (x.square(), y.square(), y * z);
@@ -63,7 +63,7 @@ impl Points {
 
     #[inline(never)]
     fn add(&self, other: &Self) -> Self {
-        self.x.simd.vectorize(
+        self.x.simd.run(
             #[inline(always)]
             || {
                 let (zz1, zz2) = (self.z.square(), other.z.square());
@@ -119,7 +119,7 @@ fn signed_digit(scalar: u128, bit: u32, width: u32) -> i32 {
 
 /// Adds up the terms, which share their doublings. A lane whose scalars are all 0 gets `z = 0`.
 pub fn sum(simd: Ifma, terms: &[Term]) -> Points {
-    simd.vectorize(
+    simd.run(
         #[inline(always)]
         || {
             let (mut sum, mut started) = (Points::new(simd, [&[[0; 5]; 3]; LANES]), 0);
