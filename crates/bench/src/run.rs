@@ -36,8 +36,8 @@ use crate::{
     workload::{Fault, Workload},
 };
 
-/// The generator's threads for the network. One more plays the load.
-const NETWORK_THREADS: usize = 3;
+/// The generator's threads for signing and the network. One more plays the load.
+const NETWORK_THREADS: usize = 4;
 /// How long a delayed copy of a send gets to arrive, after the last fault is undone.
 const SETTLING_TIME: Duration = Duration::from_secs(2);
 /// How long the feeds get to reach the closing books.

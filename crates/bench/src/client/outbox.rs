@@ -20,6 +20,7 @@ const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// The first copy's answer still counts for this long.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 const MAX_BATCH_CALLS: usize = 1000;
+const USUAL_CALL_BYTES: usize = 448;
 
 /// How one kind of call is sent.
 #[derive(Clone)]
@@ -90,53 +91,75 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
     /// if the call is no longer needed. Needs a Tokio context.
     pub fn flush(&mut self, mut write: impl FnMut(u32, &mut Vec<u8>) -> bool) {
         for _ in 0..self.waiting.len().div_ceil(MAX_BATCH_CALLS) {
-            if self.requests >= self.lane.max_requests {
-                return;
-            }
-            let piling_up = self.waiting.len() >= MAX_BATCH_CALLS;
-            let Some(node) = self.endpoints.pick(self.turn, piling_up) else { return };
-            self.turn = node + 1;
-            let (body, calls) = self.batch(node, &mut write);
-            if !calls.is_empty() {
-                self.requests += 1;
-                self.spawn(node, body, calls);
-            }
+            let Some((node, mut calls)) = self.next_batch() else { return };
+            let mut body = Vec::with_capacity(calls.len() * USUAL_CALL_BYTES);
+            calls.retain(|&call| append(&mut body, call, |out| write(call, out)));
+            self.spawn(node, calls, move |_| body);
         }
     }
 
-    fn batch(
+    /// As [`Self::flush`], for calls that are costly to write. `prepare` only gathers what a call
+    /// needs, and `write` runs on a network thread, just before the batch leaves.
+    pub fn flush_later<Parts: Send + 'static>(
         &mut self,
-        node: usize,
-        write: &mut impl FnMut(u32, &mut Vec<u8>) -> bool,
-    ) -> (Vec<u8>, Vec<u32>) {
+        mut prepare: impl FnMut(u32) -> Option<Parts>,
+        write: impl FnMut(u32, Parts, &mut Vec<u8>) + Clone + Send + 'static,
+    ) {
+        for _ in 0..self.waiting.len().div_ceil(MAX_BATCH_CALLS) {
+            let Some((node, mut calls)) = self.next_batch() else { return };
+            let (mut all, mut write) = (Vec::with_capacity(calls.len()), write.clone());
+            calls.retain(|&call| prepare(call).map(|parts| all.push(parts)).is_some());
+            self.spawn(node, calls, move |calls| {
+                let mut body = Vec::with_capacity(calls.len() * USUAL_CALL_BYTES);
+                for (&call, parts) in calls.iter().zip(all) {
+                    append(&mut body, call, |out| {
+                        write(call, parts, out);
+                        true
+                    });
+                }
+                body
+            });
+        }
+    }
+
+    /// A node, and the calls for it.
+    fn next_batch(&mut self) -> Option<(usize, Vec<u32>)> {
+        if self.requests >= self.lane.max_requests {
+            return None;
+        }
+        let node = self.endpoints.pick(self.turn, self.waiting.len() >= MAX_BATCH_CALLS)?;
+        self.turn = node + 1;
         let size = self.waiting.len().min(MAX_BATCH_CALLS);
-        let (mut body, mut calls) = (Vec::with_capacity(size * 448), Vec::with_capacity(size));
+        let mut calls = Vec::with_capacity(size);
         for _ in 0..size {
-            let Some(Waiting { call, avoid }) = self.waiting.pop_front() else { break };
+            let Waiting { call, avoid } = self.waiting.pop_front()?;
             if avoid == Some(node as u16) {
                 // It gives up its wish, in case no other node works.
                 self.waiting.push_back(Waiting { call, avoid: None });
-                continue;
-            }
-            let start = body.len();
-            body.push(if calls.is_empty() { b'[' } else { b',' });
-            write!(body, r#"{{"jsonrpc":"2.0","id":{call},"#).expect("a Vec takes any write");
-            if write(call, &mut body) {
-                body.push(b'}');
-                calls.push(call);
             } else {
-                body.truncate(start);
+                calls.push(call);
             }
         }
-        body.push(b']');
-        (body, calls)
+        Some((node, calls))
     }
 
-    fn spawn(&self, node: usize, body: Vec<u8>, calls: Vec<u32>) {
+    /// `write` gives the batch without its closing bracket.
+    fn spawn(
+        &mut self,
+        node: usize,
+        calls: Vec<u32>,
+        write: impl FnOnce(&[u32]) -> Vec<u8> + Send + 'static,
+    ) {
+        if calls.is_empty() {
+            return;
+        }
+        self.requests += 1;
         let (endpoints, token) = (self.endpoints.clone(), self.lane.token.clone());
         let (reporter, clock, asked) = (self.reporter.clone(), self.clock, self.clock.now());
         // A report fails to send only when the run is over.
         tokio::spawn(async move {
+            let mut body = write(&calls);
+            body.push(b']');
             let batch = (body.into(), calls.len());
             let mut post =
                 std::pin::pin!(endpoints.post(node, token.as_deref(), batch, GIVE_UP_AFTER));
@@ -203,4 +226,18 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
         }
         hear(Heard::Nothing { call, doubt });
     }
+}
+
+/// Adds a call to a batch, unless `write` returns false.
+fn append(body: &mut Vec<u8>, call: u32, write: impl FnOnce(&mut Vec<u8>) -> bool) -> bool {
+    let start = body.len();
+    body.push(if start == 0 { b'[' } else { b',' });
+    write!(body, r#"{{"jsonrpc":"2.0","id":{call},"#).expect("a Vec takes any write");
+    let is_needed = write(body);
+    if is_needed {
+        body.push(b'}')
+    } else {
+        body.truncate(start)
+    }
+    is_needed
 }

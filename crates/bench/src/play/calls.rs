@@ -6,7 +6,6 @@ use alloy_sol_types::SolCall;
 use kestrel_protocol::{Reason, gateway};
 use serde::Deserialize;
 
-use super::Signer;
 use crate::{
     client::RpcError,
     history::{Answer, DoorRefusal, History, Payment, Status, TxId},
@@ -72,7 +71,7 @@ pub fn read_status(reply: Option<StatusReply>) -> Status {
     }
 }
 
-fn unsigned(history: &History, id: TxId) -> TxEip1559 {
+pub fn unsigned(history: &History, id: TxId) -> TxEip1559 {
     let (tx, setting) = (history.tx(id), &history.setting);
     let amount = setting.transfer_amount(id);
     let (to, value, gas_limit, input) = match tx.payment {
@@ -100,17 +99,6 @@ fn unsigned(history: &History, id: TxId) -> TxEip1559 {
         access_list: Default::default(),
         input,
     }
-}
-
-pub fn write_send(
-    signer: &Signer,
-    history: &History,
-    id: TxId,
-    raw: &mut Vec<u8>,
-    out: &mut Vec<u8>,
-) {
-    signer.sign(history.tx(id).sender.into(), &unsigned(history, id), raw);
-    write_call("eth_sendRawTransaction", raw, out);
 }
 
 /// Writes a call whose one parameter is `bytes`.

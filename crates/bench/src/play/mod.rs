@@ -1,4 +1,5 @@
-//! Wallets and banks at work. One thread owns all their state and the history; Tokio only moves bytes.
+//! Wallets and banks at work. One thread owns all their state and the history; Tokio signs and
+//! moves bytes.
 
 mod allocations;
 mod arrivals;
@@ -6,6 +7,7 @@ mod banks;
 mod calls;
 mod nonces;
 mod player;
+mod polling;
 mod ranks;
 mod setup;
 mod signer;

@@ -16,7 +16,7 @@ use super::{
     arrivals::{Arrivals, Intent, Planned},
     banks::Banks,
     setup::BadAllocations,
-    wallets::{Counts, LegEnd, Wallets},
+    wallets::{Arriving, Counts, LegEnd, Wallets},
 };
 use crate::{
     client::{Endpoints, feeds::News, sample},
@@ -44,6 +44,8 @@ pub struct Player {
     pub banks: Banks,
     pub(super) bad: BadAllocations,
     news: Receiver<News>,
+    /// Later news waits for this.
+    arriving: Option<Arriving>,
     interrupted: Arc<AtomicBool>,
     seeds: SmallRng,
     ticks: u64,
@@ -79,6 +81,7 @@ impl Player {
             statements_reach: Time::MIN,
             clock,
             bad: BadAllocations::default(),
+            arriving: None,
             ticks: 0,
             gather: (1, 5),
             zero: Time::MAX,
@@ -93,7 +96,7 @@ impl Player {
 
     /// Whether every transaction has an outcome, and every edit an answer.
     pub fn is_answered(&self) -> bool {
-        self.wallets.counts.open == 0 && self.banks.unanswered == 0
+        self.wallets.counts.open == 0 && self.arriving.is_none() && self.banks.unanswered == 0
     }
 
     /// Changes whenever a transaction is finalized or an edit is answered.
@@ -112,7 +115,7 @@ impl Player {
             self.banks.flush(&self.history);
         }
         if self.ticks.is_multiple_of(POLL_TICKS) {
-            self.wallets.flush_polls(&self.history);
+            self.wallets.flush_polls(&mut self.history, began);
         }
         std::thread::sleep(Time::from_ms(began.ms()) + TICK - self.clock.now());
 
@@ -142,10 +145,16 @@ impl Player {
 
     fn take_news(&mut self) {
         let history = &mut self.history;
-        for news in self.news.try_iter() {
+        self.arriving =
+            self.arriving.take().and_then(|block| self.wallets.finalized(history, block));
+        while self.arriving.is_none()
+            && let Ok(news) = self.news.try_recv()
+        {
             match news {
                 News::Finalized { seen, outcomes } => {
-                    self.wallets.finalized(history, seen, &outcomes)
+                    let included = Vec::with_capacity(outcomes.included.len() / 32);
+                    self.arriving =
+                        self.wallets.finalized(history, Arriving { seen, outcomes, included });
                 }
                 News::Report(report) => history.reports.push(report),
                 News::Refusing { seen, refusal } => self.wallets.refusing(history, seen, &refusal),
@@ -198,7 +207,7 @@ impl Player {
         let load = &phase.load;
         let wallets = self.history.wallets.len() as u32;
         let mut arrivals = Arrivals::new(phase, before, wallets, &mut self.seeds);
-        self.wallets.polls_per_s = load.polls_per_s;
+        self.wallets.polling.per_s = load.polls_per_s;
         self.banks.allocations.set_exponent(load.allocation_zipf);
         // A request costs far more than a call, so a busy client gathers for longer.
         self.gather = (

@@ -1,17 +1,21 @@
 //! The wallets: they sign, send, poll, and learn how each transaction ended.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
+use alloy_consensus::TxEip1559;
 use alloy_primitives::{B256, keccak256};
 use hashbrown::HashTable;
 use kestrel_protocol::{Reason, TxHash};
-use rand::{Rng, rngs::SmallRng};
-use rand_distr::Exp1;
+use rand::rngs::SmallRng;
 
 use super::{
     Signer,
-    calls::{StatusReply, read_answer, read_status, write_call, write_send},
+    calls::{StatusReply, read_answer, read_status, unsigned, write_call},
     nonces::Nonces,
+    polling::Polling,
     timers::Timers,
 };
 use crate::{
@@ -28,6 +32,8 @@ use crate::{
 const RESEND_DELAY: Duration = Duration::from_secs(1);
 /// Beyond this many waiting queries, new ones are skipped and counted.
 const MAX_WAITING_POLLS: usize = 100_000;
+/// A large block is taken in over several ticks, so that sends keep to their schedule.
+const OUTCOMES_PER_TICK: usize = 2_048;
 const REVERTED: u32 = 1 << 31;
 
 /// What a wallet keeps about a transaction, besides the history.
@@ -43,10 +49,18 @@ struct Tracked {
     decided: bool,
 }
 
+type Signed = (TxId, TxHash);
+
 enum Task {
     Send(TxId),
     Resend { tx: TxId, node: u16 },
-    Poll(TxId),
+}
+
+/// A finalized block, and as much of it as has been taken in.
+pub struct Arriving {
+    pub seen: Time,
+    pub outcomes: Box<Outcomes>,
+    pub included: Vec<Inclusion>,
 }
 
 /// What a good leg's end means for its allocation.
@@ -65,14 +79,15 @@ pub struct Counts {
 
 pub struct Wallets {
     pub counts: Counts,
-    pub polls_per_s: f64,
+    pub polling: Polling,
     pub leg_ends: Vec<LegEnd>,
-    signer: Signer,
+    signer: Arc<Signer>,
+    /// Network threads sign. Each reports a hash here before any node can have heard of it.
+    signed: (mpsc::Sender<Signed>, mpsc::Receiver<Signed>),
     nonces: Nonces,
     tracked: Vec<Tracked>,
     by_hash: HashTable<TxId>,
     timers: Timers<Task>,
-    rng: SmallRng,
     sends: Outbox<B256>,
     resends: Outbox<B256>,
     polls: Outbox<StatusReply>,
@@ -95,14 +110,14 @@ impl Wallets {
         let refuses: fn(&RpcError) -> bool = |e| e.is_verdict() || e.code == RpcError::BUSY;
         Self {
             counts: Counts::default(),
-            polls_per_s: 0.0,
+            polling: Polling::new(rng, clock.now()),
             leg_ends: Vec::new(),
-            signer: Signer::default(),
+            signer: Arc::default(),
+            signed: mpsc::channel(),
             nonces: Nonces::new(&history.nonces),
             tracked: Vec::with_capacity(history.txs.capacity()),
             by_hash: HashTable::with_capacity(history.txs.capacity()),
             timers: Timers::default(),
-            rng,
             sends: Outbox::new(rpc.clone(), lane(256, true, refuses), clock),
             resends: Outbox::new(rpc.clone(), lane(32, true, refuses), clock),
             polls: Outbox::new(rpc.clone(), lane(32, false, |_| false), clock),
@@ -149,38 +164,56 @@ impl Wallets {
     }
 
     pub fn flush_sends(&mut self, history: &mut History, now: Time) {
-        let mut raw = Vec::new();
-        self.sends.flush(|id, out| {
-            if history.tx(id).answer.is_some() || self.tracked[id as usize].decided {
-                return false;
+        let (signer, signed, mut raw) = (self.signer.clone(), self.signed.0.clone(), Vec::new());
+        let write = move |id, (sender, tx, is_first): (WalletId, TxEip1559, bool), out: &mut _| {
+            signer.sign(sender.into(), &tx, &mut raw);
+            if is_first {
+                // This fails only when the run is over.
+                signed.send((id, keccak256(&raw))).ok();
             }
-            write_send(&self.signer, history, id, &mut raw, out);
-            if history.tx(id).sent.is_none() {
-                let tx = &mut history.txs[id as usize];
-                (tx.hash, tx.sent) = (keccak256(&raw), Some(now));
-                let bucket_of = |&id: &TxId| bucket(&history.tx(id).hash);
-                self.by_hash.insert_unique(bucket_of(&id), id, bucket_of);
+            write_call("eth_sendRawTransaction", &raw, out);
+        };
+        let prepare = |id| {
+            let tx = &mut history.txs[id as usize];
+            if tx.answer.is_some() || self.tracked[id as usize].decided {
+                return None;
             }
-            true
-        });
-        self.resends.flush(|id, out| {
-            write_send(&self.signer, history, id, &mut raw, out);
-            true
-        });
+            let is_first = tx.sent.is_none();
+            tx.sent.get_or_insert(now);
+            Some((tx.sender, unsigned(history, id), is_first))
+        };
+        self.sends.flush_later(prepare, write.clone());
+        let again = |id| Some((history.tx(id).sender, unsigned(history, id), false));
+        self.resends.flush_later(again, write);
     }
 
-    pub fn flush_polls(&mut self, history: &History) {
-        let write = |id, out: &mut Vec<u8>| {
-            write_call("kestrel_getTransactionStatus", history.tx(id).hash.as_slice(), out);
-            true
+    /// Call it after taking in an answer or an outcome, and before reading it.
+    fn learn_hashes(&mut self, history: &mut History) {
+        for (id, hash) in self.signed.1.try_iter() {
+            history.txs[id as usize].hash = hash;
+            self.by_hash.insert_unique(bucket(&hash), id, |&id| bucket(&history.tx(id).hash));
+        }
+    }
+
+    pub fn flush_polls(&mut self, history: &mut History, now: Time) {
+        let due = self.polling.due(now, |tx| self.tracked[tx as usize].open);
+        let room = MAX_WAITING_POLLS.saturating_sub(self.polls.waiting());
+        due.iter().take(room).for_each(|&tx| self.polls.push(tx, None));
+        if due.len() > room {
+            let skipped = (due.len() - room) as u64;
+            history.note("a status query was skipped, as too many were waiting", skipped);
+        }
+        let write = |_, hash: TxHash, out: &mut _| {
+            write_call("kestrel_getTransactionStatus", hash.as_slice(), out);
         };
-        self.polls.flush(write);
-        self.inquiries.flush(write);
+        self.polls.flush_later(|id| Some(history.tx(id).hash), write);
+        self.inquiries.flush_later(|id| Some(history.tx(id).hash), write);
     }
 
     pub fn receive(&mut self, history: &mut History, now: Time) {
         let mut sends = Vec::new();
         self.sends.receive(|heard| sends.push(heard));
+        self.learn_hashes(history);
         for heard in sends {
             match heard {
                 Heard::Nothing { call, doubt } => history.txs[call as usize].in_doubt |= doubt,
@@ -198,7 +231,7 @@ impl Wallets {
         });
         self.receive_statuses(history);
         while let Some(tasks) = self.timers.due(now) {
-            tasks.into_iter().for_each(|task| self.run(history, task, now));
+            tasks.into_iter().for_each(|task| self.run(task));
         }
     }
 
@@ -224,27 +257,10 @@ impl Wallets {
         }
     }
 
-    fn run(&mut self, history: &mut History, task: Task, now: Time) {
+    fn run(&mut self, task: Task) {
         match task {
             Task::Send(tx) => self.sends.push(tx, None),
             Task::Resend { tx, node } => self.resends.push(tx, Some(node.into())),
-            Task::Poll(tx) if self.tracked[tx as usize].open => {
-                if self.polls.waiting() < MAX_WAITING_POLLS {
-                    self.polls.push(tx, None);
-                } else {
-                    history.note("a status query was skipped, as too many were waiting", 1);
-                }
-                self.poll_later(tx, now);
-            }
-            Task::Poll(_) => {}
-        }
-    }
-
-    fn poll_later(&mut self, tx: TxId, now: Time) {
-        let wait_s = self.rng.sample::<f64, _>(Exp1) / self.polls_per_s;
-        if let Ok(wait) = Duration::try_from_secs_f64(wait_s) {
-            // Rounding to 10 ms keeps the timers few.
-            self.timers.set(Time::from_ms(((now + wait).ms() + 5) / 10 * 10), Task::Poll(tx));
         }
     }
 
@@ -278,7 +294,7 @@ impl Wallets {
                 let task = Task::Resend { tx: id, node: node as u16 };
                 self.timers.set(tx.sent.unwrap_or(at) + RESEND_DELAY, task);
             }
-            self.poll_later(id, at);
+            self.polling.add(id);
         }
     }
 
@@ -309,6 +325,7 @@ impl Wallets {
     }
 
     pub fn refusing(&mut self, history: &mut History, seen: Time, refusal: &Refusal) {
+        self.learn_hashes(history);
         let Some(id) = self.find(history, &refusal.hash) else { return };
         if history.tx(id).refusing.is_none() {
             history.txs[id as usize].refusing = Some(seen);
@@ -316,11 +333,14 @@ impl Wallets {
         }
     }
 
-    pub fn finalized(&mut self, history: &mut History, seen: Time, outcomes: &Outcomes) {
+    /// Takes in more of a block, and returns it unless that was the last of it.
+    pub fn finalized(&mut self, history: &mut History, block: Arriving) -> Option<Arriving> {
+        self.learn_hashes(history);
+        let Arriving { seen, outcomes, mut included } = block;
         let hashes = outcomes.included.as_chunks::<32>().0;
         let gas = outcomes.gas_used.as_chunks().0.iter().map(|&gas| u32::from_be_bytes(gas));
-        let mut included = Vec::with_capacity(hashes.len());
-        for (hash, gas) in hashes.iter().zip(gas) {
+        let mut rest = hashes.iter().zip(gas).skip(included.len());
+        for (hash, gas) in rest.by_ref().take(OUTCOMES_PER_TICK) {
             let tx = self.find(history, hash.into());
             included.push(Inclusion {
                 tx,
@@ -332,6 +352,9 @@ impl Wallets {
                 self.nonces.finalize(history.tx(id).sender, history.tx(id).nonce);
             }
         }
+        if rest.next().is_some() {
+            return Some(Arriving { seen, outcomes, included });
+        }
         let mut refused = Vec::new();
         for Refusal { hash, reason } in &outcomes.refused {
             let Some(id) = self.find(history, hash) else { continue };
@@ -341,6 +364,7 @@ impl Wallets {
         }
         let (number, times) = (outcomes.number.to(), outcomes.times);
         history.blocks.push(Block { number, seen, included, refused, times });
+        None
     }
 
     fn decide(&mut self, history: &History, id: TxId, finalized: bool) {
