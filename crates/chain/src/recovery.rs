@@ -16,6 +16,7 @@ mod tests;
 
 use alloy_consensus::crypto::SECP256K1N_HALF;
 use alloy_primitives::{B256, B512, Signature};
+use ark_secp256k1::Fq;
 use secp256k1::Message;
 use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
 
@@ -35,6 +36,16 @@ pub(crate) fn recover_keys(all: &[Signed]) -> Vec<Option<B512>> {
 #[cfg(any(test, feature = "test-utils"))]
 pub(crate) fn recover_key(tx: &alloy_consensus::TxEnvelope) -> Option<B512> {
     recover_keys(&[(*tx.signature(), tx.signature_hash())])[0]
+}
+
+/// Each number's square root if it has one, unchecked. Other processors give none at all.
+pub(crate) fn guess_roots(squares: &[Fq]) -> Vec<Fq> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(simd) = field::Ifma::try_new() {
+        return batch::guess_roots(simd, squares);
+    }
+    let _ = squares;
+    Vec::new()
 }
 
 /// Eight lanes take about as long as the library does for one signature.

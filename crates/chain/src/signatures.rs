@@ -1,4 +1,4 @@
-//! Checks many transactions' signatures at once, for about half the cost of recovering each.
+//! Checks many transactions' signatures at once, for about a quarter of the cost of recovering each.
 //!
 //! A signature `(r, s, parity)` on the digest `z` names one point `R`, and recovers to the key `Q`
 //! exactly when `R - (z/s)·G - (r/s)·Q` is zero. The log carries `Q`. So a verifier gives each
@@ -9,23 +9,33 @@
 //! The logged key is only a hint. It never decides that a transaction is forged: when a sum fails,
 //! the caller recovers each sender.
 
-use alloy_consensus::crypto::SECP256K1N_HALF;
-use alloy_primitives::{Address, B512, U256, keccak256};
-use ark_ec::{PrimeGroup, VariableBaseMSM};
-use ark_ff::{BigInt, PrimeField, Zero, batch_inversion};
+mod sum;
+
+use alloy_consensus::{SignableTransaction, crypto::SECP256K1N_HALF};
+use alloy_primitives::{Address, B512, Signature, U256};
+use ark_ec::PrimeGroup;
+use ark_ff::{BigInt, BigInteger, Field, MontFp, PrimeField, Zero, batch_inversion};
 use ark_secp256k1::{Affine, Fq, Fr, Projective};
 use kestrel_protocol::log::SignedTx;
+use kestrel_state::keccak_each;
 use secp256k1::PublicKey;
 
+use crate::recovery::guess_roots;
 use crate::tx::decode;
+
+/// Transactions that are decoded and hashed together.
+const READ_AT_ONCE: usize = 256;
 
 /// True only if [`Tx::is_authentic`](crate::Tx::is_authentic) holds for every transaction.
 /// False says nothing about any one of them.
 pub(crate) fn are_all_authentic<'a>(txs: impl Iterator<Item = &'a SignedTx>) -> bool {
-    txs.map(Equation::of).collect::<Option<Vec<_>>>().is_some_and(|all| sum_is_zero(&all))
+    let txs: Vec<_> = txs.collect();
+    let equations = txs.chunks(READ_AT_ONCE).map(Equation::of_each).collect::<Option<Vec<_>>>();
+    equations.is_some_and(|equations| sum_is_zero(&equations.concat()))
 }
 
 /// `R - (z/s)·G - (r/s)·Q = 0`, where `R` is `one_time_key` and `Q` is `key`.
+#[derive(Clone)]
 struct Equation {
     one_time_key: Affine,
     key: Affine,
@@ -35,41 +45,70 @@ struct Equation {
 }
 
 impl Equation {
-    /// Checks all that recovery would, but for the equation itself.
-    fn of(tx: &SignedTx) -> Option<Self> {
-        if keccak256(&tx.raw) != tx.hash || Address::from_raw_public_key(&tx.key.0) != tx.sender {
+    /// Checks all that recovery would, but for the equations themselves.
+    fn of_each(txs: &[&SignedTx]) -> Option<Vec<Self>> {
+        let hashes = keccak_each(txs.iter().map(|tx| &tx.raw));
+        let senders = keccak_each(txs.iter().map(|tx| tx.key)).into_iter().map(Address::from_word);
+        if !txs.iter().map(|tx| (tx.hash, tx.sender)).eq(hashes.into_iter().zip(senders)) {
             return None;
         }
-        let envelope = decode(&tx.raw).ok()?;
-        let signature = Some(envelope.signature()).filter(|sig| sig.s() <= SECP256K1N_HALF)?;
+        let split = |tx: &&SignedTx| {
+            let envelope = decode(&tx.raw).ok()?;
+            let signature = Some(*envelope.signature()).filter(|sig| sig.s() <= SECP256K1N_HALF)?;
+            Some((signature, envelope.into_typed_transaction().encoded_for_signing()))
+        };
+        let (signatures, signed): (Vec<_>, Vec<_>) =
+            txs.iter().map(split).collect::<Option<_>>()?;
+        let (digests, one_time_keys) = (keccak_each(signed), one_time_keys(&signatures)?);
         let scalar = |value| element::<Fr>(value).filter(|scalar| !scalar.is_zero());
-        let mut compressed = [2 + u8::from(signature.v()); 33];
-        compressed[1..].copy_from_slice(&signature.r().to_be_bytes::<32>());
-        Some(Self {
-            one_time_key: point(coordinates(PublicKey::from_slice(&compressed).ok()?))?,
-            key: point(tx.key)?,
-            r: scalar(signature.r())?,
-            s: scalar(signature.s())?,
-            z: element(envelope.signature_hash().into())?,
-        })
+        let equation = |at: usize| {
+            Some(Self {
+                one_time_key: one_time_keys[at],
+                key: point(txs[at].key)?,
+                r: scalar(signatures[at].r())?,
+                s: scalar(signatures[at].s())?,
+                z: element(digests[at].into())?,
+            })
+        };
+        (0..txs.len()).map(equation).collect()
     }
 }
 
+/// The point that each signature names by its `x` and the parity of its `y`. The door's fast
+/// arithmetic only guesses at `y`: a fault there must not also fool the verifier.
+fn one_time_keys(signatures: &[Signature]) -> Option<Vec<Affine>> {
+    const CURVE_B: Fq = MontFp!("7");
+    let xs: Vec<Fq> = signatures.iter().map(|sig| element(sig.r())).collect::<Option<_>>()?;
+    let squares = xs.iter().map(|x| x.square() * x + CURVE_B);
+    let mut guesses = guess_roots(&Vec::from_iter(squares)).into_iter();
+    let key = |(signature, x): (&Signature, Fq)| {
+        let guessed = guesses.next().and_then(|y| {
+            let point = Affine::new_unchecked(x, Some(y).filter(|y| !y.is_zero())?);
+            let has_parity = y.into_bigint().is_odd() == signature.v();
+            point.is_on_curve().then(|| if has_parity { point } else { -point })
+        });
+        guessed.or_else(|| {
+            let mut compressed = [2 + u8::from(signature.v()); 33];
+            compressed[1..].copy_from_slice(&signature.r().to_be_bytes::<32>());
+            point(coordinates(PublicKey::from_slice(&compressed).ok()?))
+        })
+    };
+    signatures.iter().zip(xs).map(key).collect()
+}
+
 fn sum_is_zero(equations: &[Equation]) -> bool {
-    let weights: Vec<Fr> = equations.iter().map(|_| rand::random::<u128>().into()).collect();
     let mut inverses: Vec<Fr> = equations.iter().map(|equation| equation.s).collect();
     batch_inversion(&mut inverses);
 
-    let (mut of_generator, mut of_keys) = (Fr::zero(), Vec::with_capacity(equations.len()));
-    for ((equation, weight), inverse) in equations.iter().zip(&weights).zip(inverses) {
+    let (mut of_generator, mut terms) = (Fr::zero(), Vec::with_capacity(2 * equations.len()));
+    for (equation, inverse) in equations.iter().zip(inverses) {
+        let weight = Fr::from(rand::random::<u128>());
         let factor = inverse * weight;
         of_generator += factor * equation.z;
-        of_keys.push(factor * equation.r);
+        terms.push((equation.one_time_key, weight.into_bigint()));
+        terms.push((-equation.key, (factor * equation.r).into_bigint()));
     }
-    let (one_time_keys, keys): (Vec<_>, Vec<_>) =
-        equations.iter().map(|equation| (equation.one_time_key, equation.key)).unzip();
-    Projective::msm_unchecked(&one_time_keys, &weights)
-        == Projective::generator() * of_generator + Projective::msm_unchecked(&keys, &of_keys)
+    sum::weighted_sum(&terms) == Projective::generator() * of_generator
 }
 
 pub(crate) fn coordinates(key: PublicKey) -> B512 {

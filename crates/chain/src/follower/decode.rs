@@ -5,15 +5,19 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use kestrel_net::{Feed, blocking};
 use kestrel_protocol::Position;
-use kestrel_protocol::log::{Entry, FollowLog, LogBatch, Note, Record};
+use kestrel_protocol::log::{Entry, FollowLog, LogBatch, Note, Record, SignedTx};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::inputs::LogInput;
 use crate::{Decoded, Mode};
 
-/// The most records in a batch. Larger ones would save under a tenth of a signature's cost.
+/// The most records in a batch.
 const BATCH_RECORDS: usize = 2048;
+/// The same in a verifier. Larger ones would save under a tenth of a signature's cost.
+const BATCH_SIGNATURES: usize = 16_384;
+/// A batch stops growing once its transactions have this many bytes.
+const BATCH_BYTES: usize = 4 << 20;
 /// Either takes about 0.2 ms, and handing it to another thread would take longer.
 const FEW_RECORDS: usize = 256;
 const FEW_SIGNATURES: usize = 4;
@@ -63,11 +67,16 @@ async fn gather(
         None => feed.next().await,
     };
     let deadline = Instant::now() + GATHER_TIME;
-    let mut is_due = mode != Mode::Verify || !has_transaction(&batch.records);
-    let mut seen = 0;
-    while batch.records.len() < BATCH_RECORDS {
+    let mut is_due = mode != Mode::Verify || transactions(&batch.records).next().is_none();
+    let most = if mode == Mode::Verify { BATCH_SIGNATURES } else { BATCH_RECORDS };
+    let (mut seen, mut bytes) = (0, 0);
+    while batch.records.len() < most {
         is_due = is_due || has_proposal(&batch.records[seen..]);
+        bytes += transactions(&batch.records[seen..]).map(|tx| tx.raw.len()).sum::<usize>();
         seen = batch.records.len();
+        if bytes >= BATCH_BYTES {
+            break;
+        }
         let more = match is_due {
             true => feed.try_next(),
             false => timeout_at(deadline, feed.next()).await.ok(),
@@ -76,16 +85,19 @@ async fn gather(
         batch.records.extend(more.records);
         batch.end = more.end;
     }
-    let rest = (batch.records.len() > BATCH_RECORDS).then(|| LogBatch {
-        first: Position(batch.first.0 + BATCH_RECORDS as u64),
-        records: batch.records.split_off(BATCH_RECORDS),
+    let rest = (batch.records.len() > most).then(|| LogBatch {
+        first: Position(batch.first.0 + most as u64),
+        records: batch.records.split_off(most),
         end: batch.end,
     });
     (batch, rest)
 }
 
-fn has_transaction(records: &[Record]) -> bool {
-    records.iter().any(|record| matches!(record.entry, Entry::Transaction(_)))
+fn transactions(records: &[Record]) -> impl Iterator<Item = &SignedTx> {
+    records.iter().filter_map(|record| match &record.entry {
+        Entry::Transaction(tx) => Some(tx),
+        Entry::Note(_) | Entry::Cut => None,
+    })
 }
 
 fn has_proposal(records: &[Record]) -> bool {

@@ -69,6 +69,16 @@ pub fn recover(simd: Ifma, all: &[Signed]) -> Vec<Option<B512>> {
     Projective::normalize_batch(&keys[..all.len()]).into_iter().map(coordinates).collect()
 }
 
+pub fn guess_roots(simd: Ifma, squares: &[Fq]) -> Vec<Fq> {
+    let some = |squares: &[Fq]| {
+        let square = |at: usize| squares.get(at).copied().unwrap_or_default();
+        let set = |set| numbers(simd, std::array::from_fn(|lane| square(set * LANES + lane)));
+        let ys = roots::<ROOTS_AT_ONCE>(std::array::from_fn(set));
+        (0..squares.len()).map(move |at| from_limbs(ys[at / LANES].lane(at % LANES)))
+    };
+    squares.chunks(LANES * ROOTS_AT_ONCE).flat_map(some).collect()
+}
+
 /// `y` may be either root, or no root at all.
 fn recover_lanes(simd: Ifma, jobs: [Job; LANES], y: Numbers) -> [Projective; LANES] {
     let of_r = std::array::from_fn(|lane| {

@@ -1,9 +1,9 @@
 use alloy_consensus::{SignableTransaction, TxEip1559, TxLegacy};
 use alloy_eips::Encodable2718;
-use alloy_primitives::{Bytes, Signature};
-use ark_ec::CurveGroup;
-use ark_ff::{BigInteger, Field};
+use alloy_primitives::{Bytes, keccak256};
+use ark_ec::{CurveGroup, VariableBaseMSM};
 use kestrel_protocol::Position;
+use rand::prelude::*;
 
 use super::*;
 use crate::{Tx, testing::Wallet};
@@ -80,7 +80,7 @@ fn nobody_signs_for_the_zero_point() {
 #[test]
 fn two_errors_that_cancel_each_other_fail() {
     let off_by = |error: Fr| {
-        let equation = Equation::of(&honest()[0]).unwrap();
+        let equation = Equation::of_each(&[&honest()[0]]).unwrap().remove(0);
         Equation { z: equation.z + error, ..equation }
     };
     assert!(sum_is_zero(&[off_by(Fr::zero()), off_by(Fr::zero())]));
@@ -94,5 +94,54 @@ fn a_change_to_any_byte_fails() {
         let mut raw = tx.raw.to_vec();
         raw[at] ^= 1;
         assert!(!are_all_authentic([&with_raw(tx, raw.into())].into_iter()), "byte {at}");
+    }
+}
+
+/// Few distinct points and numbers make buckets in which points double and cancel.
+#[test]
+fn a_weighted_sum_is_the_librarys() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let mut scalar = || Fr::from_le_bytes_mod_order(&rng.random::<[u8; 32]>());
+    let edges = [Fr::zero(), Fr::ONE, -Fr::ONE, Fr::from(u128::MAX)];
+    let scalars: Vec<_> = edges.into_iter().chain((0..300).map(|_| scalar())).collect();
+    let points = scalars[4..].iter().map(|k| (Projective::generator() * k).into_affine());
+    let points: Vec<_> = points.flat_map(|point| [point, -point]).collect();
+    for count in [0, 1, 2, 3, 17, 130, 300, 600, 1100, 2100, 4200, 8200, 17_000, 33_000] {
+        for (few_points, few_scalars) in [(1, 3), (2, 6), (6, 304), (600, 304)] {
+            let mut term = || {
+                let point = *points[..few_points].choose(rng).unwrap();
+                (point, *scalars[..few_scalars].choose(rng).unwrap())
+            };
+            let (points, scalars): (Vec<_>, Vec<_>) = (0..count).map(|_| term()).unzip();
+            let terms = points.iter().zip(&scalars).map(|(p, k)| (*p, k.into_bigint()));
+            let expected = Projective::msm_unchecked(&points, &scalars);
+            assert_eq!(sum::weighted_sum(&Vec::from_iter(terms)), expected, "{count} terms");
+        }
+    }
+}
+
+#[test]
+fn guessed_roots_are_roots() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let mut square = || Fq::from_le_bytes_mod_order(&rng.random::<[u8; 32]>()).square();
+    let squares: Vec<_> = (0..1000).map(|_| square()).collect();
+    let guesses = guess_roots(&squares);
+    if guesses.is_empty() {
+        return eprintln!("skipped: this processor has no AVX-512 IFMA");
+    }
+    let squared = guesses.into_iter().map(|root| root.square());
+    assert_eq!(Vec::from_iter(squared), squares);
+}
+
+#[test]
+fn a_one_time_key_is_the_librarys_or_none() {
+    let prime = U256::from_limbs(Fq::MODULUS.0);
+    for r in (0..40u8).map(U256::from).flat_map(|near| [near, prime - near, prime + near]) {
+        for is_odd in [false, true] {
+            let both = element(r).and_then(Affine::get_ys_from_x_unchecked);
+            let y = both.map(|(a, b)| if a.into_bigint().is_odd() == is_odd { a } else { b });
+            let found = one_time_keys(&[Signature::new(r, U256::ONE, is_odd)]);
+            assert_eq!(found.map(|keys| keys[0].y), y, "{r}");
+        }
     }
 }
