@@ -87,6 +87,17 @@ fn main() {
         let name = format!("read {name} ({} KiB)", bytes.len() >> 10);
         std::mem::forget(measure(&name, 1, || base.read_delta(bytes.as_slice()).unwrap()));
     }
+    let deltas = Vec::from_iter(versions.windows(2).map(|pair| {
+        let mut bytes = Vec::new();
+        pair[1].write_delta(&pair[0], &mut bytes).map(|()| bytes).unwrap()
+    }));
+    measure("read 12 deltas, one by one", 1, || {
+        let read = |state: State, bytes: &Vec<u8>| state.read_delta(bytes.as_slice()).unwrap();
+        deltas.iter().fold(versions[0].clone(), read)
+    });
+    measure("read 12 deltas together", 1, || {
+        versions[0].read_deltas(deltas.iter().map(|bytes| Ok(bytes.as_slice()))).unwrap()
+    });
     let txs = vec![[7u8; 150]; 100_000];
     measure("root of 100,000 transactions", 10, || {
         (0..10).for_each(|_| _ = ordered_root(&txs, |tx, out| out.extend_from_slice(tx)));

@@ -63,7 +63,10 @@ impl<V: Value> Trie<V> {
         changes: &[(B256, C)],
         change: impl Fn(Option<&V>, &C) -> Option<V> + Sync,
     ) -> Self {
-        assert!(changes.is_sorted_by(|a, b| a.0 < b.0), "trie changes are out of order");
+        assert!(
+            changes.is_sorted_by(|a, b| order(&a.0) < order(&b.0)),
+            "trie changes are out of order"
+        );
         if changes.is_empty() {
             return self.clone();
         }
@@ -101,6 +104,11 @@ impl<V: Value> Trie<V> {
     ) -> Result<(), E> {
         diff(&Vec::from_iter(Pair::new(base.0.as_ref(), self.0.as_ref(), 0)), &mut visit)
     }
+}
+
+/// Keys compare faster as two integers than as bytes, and in the same order.
+pub(crate) fn order(key: &B256) -> [u128; 2] {
+    [0, 1].map(|half| u128::from_be_bytes(key.as_chunks().0[half]))
 }
 
 /// What lies under one slot, and the changes to it, of which there is at least one.

@@ -108,6 +108,15 @@ fn random_history(seed: u64, space: u64, steps: usize) {
         model.apply(&changes);
         versions.push((parent.apply(&changes), model));
     }
+    let steps = versions.windows(2).map(|pair| delta(&pair[1].0, &pair[0].0));
+    let steps = Vec::from_iter(steps);
+    let first = rng.random_range(0..steps.len());
+    let inputs = steps[first..].iter().map(|bytes| Ok(bytes.as_slice()));
+    let (merged, model) =
+        (versions[first].0.read_deltas(inputs).unwrap(), &versions[steps.len()].1);
+    assert_eq!(merged.root(), model.root(), "seed {seed}");
+    (0..space.min(30)).for_each(|index| model.check(&merged, address(index), U256::ONE));
+
     for (state, model) in &versions {
         assert_eq!(state.root(), model.root(), "seed {seed}");
         let base = &versions.choose(rng).unwrap().0;
@@ -157,9 +166,9 @@ fn slots_with_a_long_shared_prefix_agree_with_alloy() {
 
 #[test]
 fn bulk_wallets_and_a_large_token_survive_a_stream_of_many_frames() {
-    let wallets: Vec<_> = (1..150_000).map(address).collect();
+    let wallets: Vec<_> = (1..300_000).map(address).collect();
     let wallet = AccountChange { balance: U256::from(7), ..Default::default() };
-    let storage = (0..150_000).map(|slot| (U256::from(slot), U256::from(9))).collect();
+    let storage = (0..500_000).map(|slot| (U256::from(slot), U256::from(9))).collect();
     let token = Changes {
         accounts: vec![(address(0), Some(AccountChange { storage, ..Default::default() }))],
         code: vec![],

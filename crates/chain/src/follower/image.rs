@@ -50,7 +50,7 @@ impl From<&Block> for Base {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Summary {
     /// With none, the whole state follows.
-    base: Option<BlockHash>,
+    pub base: Option<BlockHash>,
     pub checkpoint: Checkpoint,
 }
 

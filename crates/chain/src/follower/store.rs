@@ -11,9 +11,9 @@ use kestrel_net::SetupError;
 
 use super::StartError;
 use super::image::{self, Base, ImageError, Summary, VERSION};
-use crate::Block;
+use crate::{Block, Checkpoint};
 
-/// A byte of delta takes about four times as long to read as a byte of image. A new image is
+/// A byte of delta takes about twice as long to read as a byte of image. A new image is
 /// written when the deltas reach this share of the last, give or take a third so that nodes
 /// do not all write theirs at once.
 const DELTA_SHARE: f64 = 0.25;
@@ -62,13 +62,22 @@ impl Store {
         }
         let mut head = image.map_or_else(genesis, Ok)?;
         let first = head.header.number;
-        for (_, path) in numbered(DELTA).filter(|(number, _)| *number > first) {
+        let deltas = numbered(DELTA).filter(|(number, _)| *number > first);
+        let deltas: Vec<_> = deltas.map(|(_, path)| path).collect();
+        if let Ok(Some(block)) = read_together(&head, &deltas) {
+            head = block;
+            used.extend(&deltas);
+        } else {
             // A delta whose last sync failed may lie between two that follow each other.
-            if let Some((block, bytes)) = read(path, Some(&Base::from(&head)))? {
-                head = block;
-                store.count_delta(bytes);
-                used.push(path);
+            for &path in &deltas {
+                if let Some((block, _)) = read(path, Some(&Base::from(&head)))? {
+                    head = block;
+                    used.push(path);
+                }
             }
+        }
+        for path in deltas.iter().filter(|path| used.contains(path)) {
+            store.count_delta(path.metadata().map_err(SetupError::io(path))?.len());
         }
         for path in files.iter().filter(|path| !used.contains(path)) {
             fs::remove_file(path).map_err(SetupError::io(path))?;
@@ -92,6 +101,11 @@ impl Store {
     /// For a node that starts from a block which did not come from here.
     pub fn without_base(self) -> Self {
         Self::new(self.folder)
+    }
+
+    /// Zero if the chain starts at genesis.
+    pub fn image_bytes(&self) -> u64 {
+        self.image_bytes
     }
 
     pub fn has_base(&self) -> bool {
@@ -144,6 +158,23 @@ fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
 
 fn number(path: &Path, kind: &str) -> Option<u64> {
     path.file_name()?.to_str()?.strip_suffix(kind)?.strip_suffix('.')?.parse().ok()
+}
+
+/// The block that all of `deltas` lead to. It is much faster than reading one at a time, but an
+/// error does not say which of them are good.
+fn read_together(base: &Block, deltas: &[&PathBuf]) -> Result<Option<Block>, ImageError> {
+    let mut last: Option<Checkpoint> = None;
+    let state = base.state.read_deltas(deltas.iter().map(|path| {
+        let mut input = BufReader::new(File::open(path)?);
+        let summary = Summary::read(&mut input).map_err(io::Error::other)?;
+        let before = last.as_ref().map_or(base.hash(), |last| last.proposal.header.hash());
+        if summary.base != Some(before) {
+            return Err(io::Error::other(ImageError::WrongBase));
+        }
+        last = Some(summary.checkpoint);
+        Ok(input)
+    }))?;
+    Ok(last.map(|last| Block::from_checkpoint(last, state)).transpose()?)
 }
 
 /// A file's block and size, or `None` if it is of no use. Another release's file is an error.
