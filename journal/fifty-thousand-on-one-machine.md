@@ -67,7 +67,7 @@ back a leg's unit when one copy was turned away as `busy` while another was in d
 same unit. [The generator's entry](load-generator.md) had guessed this. To test the guess, run 1 was made with that fix taken out, and
 had 48 such refusals. With the fix, run 2 and a smaller run had none, among 413,000 and 284,000 sends in doubt.
 
-## The next design to try (argued, not built)
+## The next design, as it was argued before [it was built](pacing-the-draft.md)
 
 Read each withdrawal's leg from its calldata on arrival, and ask Harrowgate only whether it would be **denied**, holding
 nothing. A denial names a transaction and a digest of its legs, so a wrong prediction is never used. Nothing need wait for the
