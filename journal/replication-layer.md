@@ -12,7 +12,7 @@ snapshots, restarts and backups, which should be written once.
 | **Writes gather in a persistent map; another thread syncs them four times a second** | Chosen. |
 
 The map clones in constant time, so a long read takes a view and never blocks applying. Every checkpoint is synced, so every
-checkpoint is a snapshot: building one costs nothing, a follower's copy and a backup are the same stream, and compaction needs
+checkpoint is a snapshot: building one costs nothing, a follower's copy and a backup were the same stream ([no longer](copying-a-replica.md)), and compaction needs
 no coordination. The first plan synced only before compacting. That left open whether fjall could flush one table ahead of
 its unsynced journal, and four syncs a second were cheaper than finding out.
 
