@@ -9,8 +9,10 @@ use std::collections::BTreeMap;
 use kestrel_chain::Chain;
 use kestrel_protocol::BlockHash;
 
-/// Longer than a healthy builder needs for any step on a full block.
+/// Longer than a healthy builder needs for any step on a small block.
 const STAGGER_MS: u64 = 300;
+/// Large blocks lengthen it. Repeating their steps would double Harrowgate's work on their legs.
+const TXS_PER_STAGGER_MS: usize = 300;
 
 /// A step that some builder must take.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +30,7 @@ pub struct Turn {
     builders: Vec<String>,
     last_proposer: Option<String>,
     rank: u64,
+    stagger_ms: u64,
     now_ms: u64,
     /// When each task was first found undone: those asked about in this step, and in the last.
     undone: BTreeMap<Task, u64>,
@@ -41,6 +44,7 @@ impl Turn {
             builders: vec![name.to_owned()],
             last_proposer: None,
             rank: 0,
+            stagger_ms: STAGGER_MS,
             now_ms: 0,
             undone: BTreeMap::new(),
             undone_before: BTreeMap::new(),
@@ -56,6 +60,8 @@ impl Turn {
     /// Starts a step. A task that the last step did not ask about is done.
     pub fn update(&mut self, now_ms: u64, chain: &Chain, is_in_the_ring: bool) {
         self.now_ms = now_ms;
+        let txs = chain.tip().txs.len().max(chain.draft().txs().len());
+        self.stagger_ms = STAGGER_MS + (txs / TXS_PER_STAGGER_MS) as u64;
         self.undone_before = std::mem::take(&mut self.undone);
         if let Some(tip) = chain.branch_forks().last() {
             self.last_proposer = Some(tip.builder.clone());
@@ -70,7 +76,7 @@ impl Turn {
     pub fn is_due(&mut self, task: Task) -> bool {
         let first_seen_ms = self.undone_before.get(&task).copied().unwrap_or(self.now_ms);
         self.undone.insert(task, first_seen_ms);
-        self.now_ms >= first_seen_ms + self.rank * STAGGER_MS
+        self.now_ms >= first_seen_ms + self.rank * self.stagger_ms
     }
 
     pub fn rank(&self) -> u64 {
