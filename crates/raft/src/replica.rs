@@ -1,6 +1,6 @@
 //! The handle through which a role uses its group.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tokio::{sync::watch, task::spawn_blocking, time::timeout};
@@ -15,6 +15,9 @@ use crate::{
     tally::Tally,
     types::Types,
 };
+
+/// How long a checkpoint is waited for before one is forced, which holds up applying.
+const NEXT_CHECKPOINT: Duration = Duration::from_millis(700);
 
 pub type Raft<M> = openraft::Raft<Types, StateMachine<M>>;
 
@@ -63,15 +66,17 @@ impl<M: Machine> Replica<M> {
         self.until(|applied| applied.index >= entry.index).await
     }
 
-    /// The tables on disk, once they have entry `index` and all else that is applied by then.
+    /// The tables on disk, once they have entry `index`.
     pub(crate) async fn disk_with(&self, index: u64) -> Result<Arc<Disk>, Error> {
         self.until(|applied| applied.index >= index).await?;
         let applier = self.0.applier.clone();
-        let synced = spawn_blocking(move || {
-            applier.checkpoint_now();
-            applier.disk()
-        });
-        Ok(synced.await.expect("a checkpoint stops the process or succeeds"))
+        let is_durable = |_| Applied::from(&applier.durable()).index >= index;
+        // Checkpoints follow entries, and the group may be committing none until this is done.
+        if timeout(NEXT_CHECKPOINT, self.until(is_durable)).await != Ok(Ok(())) {
+            let synced = spawn_blocking(move || applier.checkpoint_now()).await;
+            synced.expect("a checkpoint stops the process or succeeds");
+        }
+        Ok(self.0.applier.disk())
     }
 
     async fn until(&self, reached: impl Fn(Applied) -> bool) -> Result<(), Error> {

@@ -79,7 +79,8 @@ fn serve_copies<M: Machine>(server: &Arc<Server<M>>) {
         async move {
             server.check_formats(&caller, formats)?;
             server.replica.barrier().await?;
-            Ok(backup::rows(server.replica.disk_with(0).await?).map(Ok))
+            let applied = server.replica.applied().borrow().index;
+            Ok(backup::rows(server.replica.disk_with(applied).await?).map(Ok))
         }
     });
 }
