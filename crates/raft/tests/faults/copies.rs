@@ -83,3 +83,18 @@ async fn a_source_with_a_flipped_bit_stops_and_the_copy_comes_from_another() {
     group.verify().await;
     assert_ne!(source(&group, emptied, FINISHED), damaged);
 }
+
+#[tokio::test]
+async fn a_leader_that_keeps_running_refills_every_other_member() {
+    let mut group = Group::of(3).await;
+    outrun_every_log(&group).await;
+    let (_, followers) = group.roles().await;
+    for &member in &followers {
+        group.kill(member);
+        group.wipe(member);
+    }
+    for &member in &followers {
+        group.start(member);
+    }
+    group.verify().await;
+}
