@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::Address;
 use kestrel_net::{Node, SetupError, blocking};
 use kestrel_protocol::genesis::BulkWallets;
-use kestrel_protocol::{BlockHash, Genesis, Position, Role};
+use kestrel_protocol::{BlockHash, Genesis, Position};
 
 use super::catch_up::CatchUp;
 use super::snapshot::{self, GetSnapshot};
@@ -17,12 +17,10 @@ use crate::{Block, GenesisError, Mode, genesis_block};
 
 /// A node that is further behind than this many records looks for a snapshot.
 const LONGEST_REPLAY: u64 = 300_000;
-/// An rpc node replays more, because it has no history of the blocks that it skips.
-const LONGEST_RPC_REPLAY: u64 = 2_000_000;
 /// A snapshot brings this many bytes in the time that replaying a record takes, so a node with a
 /// large state replays more.
 const SNAPSHOT_BYTES_PER_RECORD: u64 = 384;
-/// What a genesis wallet's account and token balance take in a snapshot.
+/// What a genesis wallet's account and token balance take in an image.
 const WALLET_BYTES: u64 = 94;
 /// How long a node with a checkpoint waits to hear how far behind it is.
 const HEAD_WAIT: Duration = Duration::from_secs(2);
@@ -67,11 +65,14 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
     let (store, mut head) =
         blocking(move || Store::open(folder, latest, || load_genesis(&genesis, &genesis_dir)))
             .await?;
+    let wallets = node.genesis.wallets.as_ref().map_or(0, |bulk| bulk.count);
+    let store = store.with_genesis_bytes(wallets * WALLET_BYTES);
     tracing::info!(seconds = began.elapsed().as_secs_f32(), "loaded the state");
 
     node.health.set("waitingFor", "Harrowgate");
     let patience = if head.header.number == 0 { Duration::MAX } else { HEAD_WAIT };
-    let worth_it = Position(head.manifest.end.0 + longest_replay(node, &store));
+    let longest_replay = LONGEST_REPLAY.max(store.image_bytes() / SNAPSHOT_BYTES_PER_RECORD);
+    let worth_it = Position(head.manifest.end.0 + longest_replay);
     let committed = tokio::time::timeout(patience, catch_up.ledger_head()).await;
     let mut is_stored = true;
     if committed.is_ok_and(|committed| committed.end >= worth_it) {
@@ -91,13 +92,6 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
     snapshot::serve(&node.net, checkpoints.newest());
     let inputs = Inputs::spawn(&node.net, &head, options.mode, catch_up);
     Ok(Follower { head, inputs, checkpoints })
-}
-
-fn longest_replay(node: &Node, store: &Store) -> u64 {
-    let wallets = node.genesis.wallets.as_ref().map_or(0, |bulk| bulk.count);
-    let state_bytes = store.image_bytes().max(wallets * WALLET_BYTES);
-    let least = if node.role == Role::Rpc { LONGEST_RPC_REPLAY } else { LONGEST_REPLAY };
-    least.max(state_bytes / SNAPSHOT_BYTES_PER_RECORD)
 }
 
 /// Builds block 0 from a genesis and the wallets' file in `folder`, and checks it against `genesis.hash`.

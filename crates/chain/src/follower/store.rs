@@ -103,7 +103,11 @@ impl Store {
         Self::new(self.folder)
     }
 
-    /// Zero if the chain starts at genesis.
+    /// Counts genesis as an image of this size, if the chain of deltas starts there.
+    pub fn with_genesis_bytes(self, bytes: u64) -> Self {
+        Self { image_bytes: if self.image_bytes == 0 { bytes } else { self.image_bytes }, ..self }
+    }
+
     pub fn image_bytes(&self) -> u64 {
         self.image_bytes
     }
