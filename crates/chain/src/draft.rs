@@ -1,7 +1,7 @@
 //! A block being executed as the log arrives, and rewound when a denial does.
 
 mod rules;
-mod seal;
+pub(crate) mod seal;
 
 use std::sync::Arc;
 

@@ -1,5 +1,7 @@
 //! Wallets, a small genesis and a log in memory, for tests and simulations.
 
+mod traffic;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -12,6 +14,9 @@ use kestrel_protocol::genesis::{BulkWallets, COIN, FORMAT_VERSION};
 use kestrel_protocol::log::SignedTx;
 use kestrel_protocol::{Amount, Genesis, Params, Position, SecretKey, gateway};
 
+pub use traffic::Traffic;
+
+pub use crate::draft::seal::{receipts_root, transactions_root};
 use crate::{Block, Step, Tx, genesis_block};
 
 /// Each wallet's opening balance, in coin and in the development token.

@@ -54,11 +54,11 @@ impl Draft {
     }
 }
 
-fn transactions_root(txs: &[Arc<Tx>]) -> B256 {
+pub fn transactions_root(txs: &[Arc<Tx>]) -> B256 {
     ordered_root(txs, |tx, out| out.extend_from_slice(&tx.raw))
 }
 
-fn receipts_root(txs: &[Arc<Tx>], receipts: &[Receipt]) -> (B256, Bloom) {
+pub fn receipts_root(txs: &[Arc<Tx>], receipts: &[Receipt]) -> (B256, Bloom) {
     let hashes: Vec<_> = receipts.par_chunks(RECEIPTS_AT_ONCE).map(bloom_hashes).collect();
     let mut items = Vec::with_capacity(txs.len());
     for (receipts, hashes) in receipts.chunks(RECEIPTS_AT_ONCE).zip(&hashes) {
