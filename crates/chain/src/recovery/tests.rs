@@ -1,4 +1,4 @@
-use alloy_primitives::{U256, keccak256};
+use alloy_primitives::{U256, keccak256, uint};
 use ark_ff::PrimeField;
 use ark_secp256k1::Fr;
 
@@ -29,7 +29,10 @@ fn batches_of_any_size_give_the_librarys_keys() {
     (0..all.len()).for_each(|count| assert_agrees_with_the_library(&all[..count]));
 }
 
-/// `KESTREL_SIGNATURES` sets how many are tried.
+fn signatures_to_try() -> u64 {
+    std::env::var("KESTREL_SIGNATURES").map_or(10_000, |text| text.parse().unwrap())
+}
+
 #[test]
 fn the_lanes_leave_the_library_only_invalid_signatures() {
     if side_by_side(&Vec::from_iter((0..64).map(arbitrary))).iter().all(Option::is_none) {
@@ -37,8 +40,7 @@ fn the_lanes_leave_the_library_only_invalid_signatures() {
         assert!(!field::Ifma::is_available());
         return eprintln!("skipped: this processor has no AVX-512 IFMA");
     }
-    let count = std::env::var("KESTREL_SIGNATURES").map_or(10_000, |text| text.parse().unwrap());
-    for first in (0..count).step_by(500) {
+    for first in (0..signatures_to_try()).step_by(500) {
         let all: Vec<_> = (first..first + 500).map(arbitrary).collect();
         assert_eq!(side_by_side(&all), all.iter().map(recover_alone).collect::<Vec<_>>());
     }
@@ -83,5 +85,34 @@ fn arithmetic_is_right_for_the_fullest_and_emptiest_limbs() {
         let results = [x + y, x - y, x * y, x.square(), x.shifted::<3>()].map(|all| all.lane(7));
         assert_eq!(results.map(from_limbs), [p + q, p - q, p * q, p * p, p * eight]);
         assert!(results.iter().all(|limbs| limbs.iter().zip(fullest).all(|(n, most)| *n <= most)));
+    }
+}
+
+/// Long runs of ones and zeros, which make carries ripple.
+fn runs(seed: u64, part: u8) -> U256 {
+    let bytes = random(seed, part).to_be_bytes::<32>();
+    let edges = bytes[1..].iter().take(usize::from(bytes[0] % 8));
+    edges.fold(U256::ZERO, |number, edge| number ^ (U256::MAX >> usize::from(*edge)))
+}
+
+/// A wallet chooses `r` and `s`. Through them it steers both multipliers, and the halves of one.
+#[test]
+fn steered_multipliers_give_the_librarys_keys() {
+    const LAMBDA: U256 =
+        uint!(0x5363ad4cc05c30e0a5261c028812645a122e22ea20816678df02967c1b23bd72_U256);
+    let steered = |seed: u64| {
+        let half = |part| match runs(seed, part) >> 128_usize {
+            size if random(seed, part + 1).bit(0) => size,
+            size => ORDER - size,
+        };
+        let of_r = half(4).add_mod(half(6).mul_mod(LAMBDA, ORDER), ORDER);
+        let r = [runs(seed, 0), ORDER.wrapping_sub(runs(seed, 0))][seed as usize % 2];
+        let s = [of_r.mul_mod(r, ORDER), runs(seed, 1), of_r.mul_mod(r, ORDER)][seed as usize % 3];
+        let z = ORDER - runs(seed, 3).mul_mod(r, ORDER);
+        let s = s.reduce_mod(ORDER).min(ORDER - s.reduce_mod(ORDER));
+        (Signature::new(r, s, random(seed, 2).bit(0)), B256::from(z))
+    };
+    for first in (0..signatures_to_try()).step_by(500) {
+        assert_agrees_with_the_library(&Vec::from_iter((first..first + 500).map(steered)));
     }
 }
