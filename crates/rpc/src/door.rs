@@ -191,8 +191,7 @@ impl Door {
         if place.position.is_some() {
             return Ok(place.position);
         }
-        self.locator.reach(place.end).await?;
-        let account = self.locator.draft_account(sender).await?;
+        let account = self.locator.draft_account(sender, place.end).await?;
         let Err(rejection) = checked.against(&self.shared, &account) else { return Ok(None) };
         // A copy may have come in by another door meanwhile, and be what took the nonce.
         let place = self.locator.locate(Some(hash)).await.map_err(|_| Error::InDoubt(hash))?;

@@ -25,6 +25,9 @@ const LOOKUPS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 4_096, lanes: 2 };
 /// Small batches, because the driver reads them.
 const DRAFT_READS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 256, lanes: 1 };
 
+const CROWDED: Error = Error::Busy("too many queries are waiting at this node");
+const BEHIND: Error = Error::Busy("this node is behind the log");
+
 /// What the log's leader said about a hash.
 #[derive(Clone, Copy)]
 pub struct Place {
@@ -36,7 +39,7 @@ pub struct Place {
 pub struct Locator {
     shared: Arc<Shared>,
     lookups: Batcher<Option<TxHash>, Option<Place>>,
-    draft_reads: Batcher<Address, Option<AccountView>>,
+    draft_reads: Batcher<(Address, Position), Option<AccountView>>,
 }
 
 impl Locator {
@@ -45,8 +48,7 @@ impl Locator {
         let lookups =
             Batcher::spawn(LOOKUPS, move |hashes| locate_all(node.clone(), log.clone(), hashes));
         let node = shared.clone();
-        let draft_reads =
-            Batcher::spawn(DRAFT_READS, move |addresses| read_all(node.clone(), addresses));
+        let draft_reads = Batcher::spawn(DRAFT_READS, move |reads| read_all(node.clone(), reads));
         Self { shared, lookups, draft_reads }
     }
 
@@ -55,7 +57,7 @@ impl Locator {
         // The batch has its own limit; this one also covers the wait in the queue.
         match tokio::time::timeout(LOOKUP_TIME, self.lookups.submit(hash)).await {
             Ok(Ok(Some(place))) => Ok(place),
-            Ok(Err(Full)) => Err(Error::Busy("too many queries are waiting at this node")),
+            Ok(Err(Full)) => Err(CROWDED),
             _ => Err(Error::Unavailable("cannot tell: the log cannot be reached".into())),
         }
     }
@@ -63,19 +65,21 @@ impl Locator {
     pub async fn reach(&self, end: Position) -> Result<()> {
         match self.shared.progress.reach(end, CATCH_UP_TIME).await {
             true => Ok(()),
-            false => Err(Error::Busy("this node is behind the log")),
+            false => Err(BEHIND),
         }
     }
 
-    /// Waits until the draft holds everything that any node has accepted so far.
-    pub async fn catch_up(&self) -> Result<()> {
-        self.reach(self.locate(None).await?.end).await
+    /// Waits until the draft holds everything that any node has accepted so far, and says
+    /// where that ends.
+    pub async fn catch_up(&self) -> Result<Position> {
+        let end = self.locate(None).await?.end;
+        self.reach(end).await.map(|()| end)
     }
 
-    /// An account as the draft has it now.
-    pub async fn draft_account(&self, address: Address) -> Result<AccountView> {
-        let account = self.draft_reads.submit(address).await;
-        account.ok().flatten().ok_or(Error::Busy("too many queries are waiting at this node"))
+    /// An account after every record before `end`, and perhaps after later ones.
+    pub async fn draft_account(&self, address: Address, end: Position) -> Result<AccountView> {
+        self.reach(end).await?;
+        self.draft_reads.submit((address, end)).await.map_err(|Full| CROWDED)?.ok_or(BEHIND)
     }
 
     /// `None` only if the log has never accepted the hash.
@@ -138,11 +142,15 @@ impl Locator {
     }
 }
 
-async fn read_all(shared: Arc<Shared>, addresses: Vec<Address>) -> Vec<Option<AccountView>> {
-    let count = addresses.len();
-    match shared.pending.accounts(addresses).await {
-        Ok(accounts) => accounts.into_iter().map(Some).collect(),
-        Err(_) => vec![None; count],
+async fn read_all(
+    shared: Arc<Shared>,
+    reads: Vec<(Address, Position)>,
+) -> Vec<Option<AccountView>> {
+    let (addresses, ends): (Vec<_>, Vec<_>) = reads.into_iter().unzip();
+    let end = ends.iter().copied().max().unwrap_or_default();
+    match shared.pending.accounts(addresses, end).await {
+        Some(accounts) => accounts.into_iter().map(Some).collect(),
+        None => vec![None; ends.len()],
     }
 }
 

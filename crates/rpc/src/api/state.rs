@@ -57,11 +57,11 @@ impl Api {
         let shared = self.shared.clone();
         if id.is_pending() {
             // Without the log there is still a draft to read, though it may be a little old.
-            let _behind = self.locator.catch_up().await;
+            let end = self.locator.catch_up().await.unwrap_or_default();
             let asked_at = Instant::now();
             return self
                 .workers
-                .run(move || read(&shared, &*shared.pending.snapshot(asked_at)?))
+                .run(move || read(&shared, &*shared.pending.snapshot(asked_at, end)?))
                 .await;
         }
         let block = block_with_state(&shared, id)?;
@@ -75,8 +75,8 @@ impl Api {
         let address: Address = args.required("address")?;
         let id: BlockId = args.optional("block")?.unwrap_or_default();
         if id.is_pending() {
-            self.locator.catch_up().await?;
-            return self.locator.draft_account(address).await;
+            let end = self.locator.locate(None).await?.end;
+            return self.locator.draft_account(address, end).await;
         }
         Ok(block_with_state(&self.shared, id)?.account(address))
     }

@@ -5,6 +5,7 @@ mod bad_input;
 mod batches;
 mod reading;
 mod restarting;
+mod rewinding;
 mod sending;
 mod statuses;
 mod stores;

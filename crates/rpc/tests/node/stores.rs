@@ -138,6 +138,12 @@ impl Stores {
         self.settle();
     }
 
+    /// Commits a block that ends at a cut, and whose proposal no follower has read.
+    pub fn commit_unannounced(&mut self, end: Position) {
+        let block = self.builder.seal(end, "builder-1", Cover { until_ms: u64::MAX, epoch: 0 });
+        self.commit(&block);
+    }
+
     fn heartbeat(&self) -> Heartbeat {
         let head = self.commits.last().cloned().unwrap_or_else(|| self.builder.head().proposal());
         let (number, hash) = (head.header.number, head.header.hash());

@@ -1,0 +1,49 @@
+//! A draft that starts again is short of accepted transactions for a while. No read may see that.
+
+use std::cell::Cell;
+
+use futures::future::join_all;
+use kestrel_protocol::log::Entry;
+use serde_json::json;
+
+use crate::world::{PAYEE, World, alice, bob, hex, request};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pending_reads_count_every_accepted_transaction_while_the_draft_starts_again() {
+    let (world, rpc) = World::start().await;
+    let cut_after_payment = |nonce| {
+        let mut stores = world.stores();
+        stores.append(alice().pay(nonce, PAYEE, 0));
+        stores.push(Entry::Cut);
+        stores.end()
+    };
+    let ends: Vec<_> = (0..60).map(cut_after_payment).collect();
+    rpc.send(&bob().pay(0, PAYEE, 7)).await;
+
+    // PUSH20 payee BALANCE PUSH0 MSTORE PUSH1 32 PUSH0 RETURN
+    let payees_balance = json!({ "input": format!("0x73{PAYEE:x}315f5260205ff3") });
+    let reads = [
+        (request(0, "eth_getTransactionCount", json!([bob().address, "pending"])), hex(1)),
+        (request(0, "eth_call", json!([payees_balance, "pending"])), json!(format!("{:#066x}", 7))),
+    ];
+    let is_over = Cell::new(false);
+    let readers = reads.iter().cycle().take(8).map(async |(read, expected)| {
+        while !is_over.get() {
+            let replies = rpc.post(json!(vec![read; 100]).to_string()).await;
+            // A node that is short of CPU may say that it is busy.
+            let mut results = replies.as_array().unwrap().iter().filter_map(|it| it.get("result"));
+            assert_eq!(results.find(|result| *result != expected), None, "{read}");
+        }
+    });
+    let commits = async {
+        for (number, end) in (1..).zip(ends) {
+            world.stores().commit_unannounced(end);
+            rpc.wait_for("eth_blockNumber", json!([]), |head| *head == hex(number)).await;
+        }
+        is_over.set(true);
+    };
+    tokio::join!(join_all(readers), commits);
+    for (read, expected) in &reads {
+        assert_eq!(&rpc.post(read.to_string()).await["result"], expected);
+    }
+}
