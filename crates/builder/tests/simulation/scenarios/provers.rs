@@ -111,10 +111,12 @@ fn provers_that_three_rivals_give_up_are_used_again_so_the_rivals_cost_no_time()
 
 #[test]
 fn a_block_that_every_prover_once_spoiled_is_proved_when_they_are_mended() {
-    let mut world = idle(2);
+    let mut world = with_builders(1, 2);
     names(0..2).for_each(|name| world.node(&name).garbage_until_ms = u64::MAX);
-    world.run_with_load(4 * PROOF_MS);
-    assert_eq!(world.promises.tally.blocks, 0);
+    // With no leg, no lapsed hold can put another block in its place.
+    world.send(Message::Transaction(Wallet::new(0).pay(0, Wallet::new(1).address, 1)));
+    world.run_idle(4 * PROOF_MS);
+    assert_eq!((world.promises.tally.proofs, world.promises.tally.blocks), (2, 0));
     world.heal();
     world.drain();
 }
