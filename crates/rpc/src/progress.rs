@@ -22,6 +22,8 @@ const ABSENCE: Duration = Duration::from_secs(1);
 
 /// Under real overload, this many arrive in well under a block interval.
 const FEW_RECORDS: u64 = 20_000;
+/// How far back arrivals are counted. A lag that only lasts long does not become heavy.
+const RECENTLY: Duration = Duration::from_secs(5);
 
 /// Ends heard closer together than this share a mark.
 const MARK_SPACING: Duration = Duration::from_millis(50);
@@ -38,6 +40,8 @@ pub struct Progress {
 struct Heard {
     marks: VecDeque<(Position, Instant)>,
     log_at: Option<Instant>,
+    /// When it last heard from the log after an absence.
+    returned_at: Option<Instant>,
     heartbeat: Option<(Heartbeat, Instant)>,
 }
 
@@ -76,7 +80,7 @@ impl Progress {
     pub fn heard_log(&self, end: Position, now: Instant) {
         let mut heard = self.heard.lock();
         if heard.was_absent(now) {
-            heard.marks.iter_mut().for_each(|(_, at)| *at = now);
+            heard.returned_at = Some(now);
         }
         heard.log_at = Some(now);
         let spaced = heard.marks.back().is_none_or(|&(last, at)| {
@@ -104,16 +108,18 @@ impl Progress {
     pub fn lag(&self, now: Instant) -> Duration {
         let heard = self.heard.lock();
         let oldest = heard.marks.front().map(|(_, at)| *at).filter(|_| !heard.was_absent(now));
-        oldest.map_or(Duration::ZERO, |at| now.saturating_duration_since(at))
+        let since = oldest.map(|at| heard.returned_at.map_or(at, |returned| at.max(returned)));
+        since.map_or(Duration::ZERO, |at| now.saturating_duration_since(at))
     }
 
     /// Whether this node has read the log as far as where its lag began, and few records have come
-    /// since. Then it is executing a rewind, or is short of CPU for a moment, and turning sends away
+    /// lately. Then it is executing a rewind, or is short of CPU for a moment, and turning sends away
     /// would not help it.
     pub fn is_lag_light(&self, read_end: Position) -> bool {
         let marks = &self.heard.lock().marks;
-        marks.front().zip(marks.back()).is_none_or(|((oldest, _), (newest, _))| {
-            *oldest <= read_end && newest.0 - oldest.0 < FEW_RECORDS
+        marks.front().zip(marks.back()).is_none_or(|((oldest, _), (newest, newest_at))| {
+            let (recent, _) = marks[marks.partition_point(|(_, at)| *at + RECENTLY < *newest_at)];
+            *oldest <= read_end && newest.0 - recent.0 < FEW_RECORDS
         })
     }
 
@@ -160,6 +166,17 @@ mod tests {
         assert!(!progress.is_lag_light(Position(400_000)));
         progress.heard_log(Position(550_000), start + 2 * SECOND);
         assert!(!progress.is_lag_light(Position(550_000)));
+    }
+
+    #[test]
+    fn executing_an_outages_backlog_again_stays_light_at_an_ordinary_rate() {
+        let (progress, start) = (Progress::new(Position(0)), Instant::now());
+        // A long turn of the driver looks like an absence.
+        for seconds in (0..=25).filter(|seconds| *seconds != 20) {
+            let end = Position(160_000 + 1_700 * u64::from(seconds));
+            progress.heard_log(end, start + seconds * SECOND);
+            assert!(progress.is_lag_light(end), "after {seconds} s");
+        }
     }
 
     #[test]

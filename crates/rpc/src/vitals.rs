@@ -12,8 +12,9 @@ use crate::{live_block::BlockStage, status::BlockRef};
 const OVERDUE_TRANSACTIONS: u64 = 200_000;
 /// However short the block interval, a node that lags by less than this is not overloaded.
 const LEAST_LAG: Duration = Duration::from_secs(2);
-/// How many block intervals a [light](crate::progress::Progress::is_lag_light) lag may last.
-const PATIENT_BLOCKS: u32 = 5;
+/// How many block intervals a [light](crate::progress::Progress::is_lag_light) lag may last. On a
+/// node that is short of CPU, the denials after a 90 s outage take half of that to execute.
+const PATIENT_BLOCKS: u32 = 15;
 /// How much longer than the floor the head may stand still before the chain counts as stalled.
 const STALL_MARGIN: Duration = Duration::from_secs(5);
 /// How many superseded blocks `kestrel_getBlockStatus` remembers.
@@ -140,7 +141,7 @@ mod tests {
         let params = kestrel_net::testing::empty_genesis().0.params;
         let is_busy =
             |lag_s| healthy().overload(&params, Duration::from_secs(lag_s), true).is_some();
-        assert!(!is_busy(6) && is_busy(11));
+        assert!(!is_busy(29) && is_busy(31));
     }
 
     #[test]
