@@ -52,7 +52,7 @@ took away a majority or all of each role in turn.
 Three more were left at the time.
 
 - With seed 5 and 15 s proofs, four blocks in a row got one prover each, just after two builders had been away. One
-  of those provers was then cut off, and the head stood still for 13 s. A block never gets its second prover later.
+  of those provers was then cut off, and the head stood still for 13 s. That was [fixed later](keeping-track-of-provers.md).
 - After the outage the backlog went into ten blocks at once, each proved twice, and no prover was free for the
   next 10 s. The rule for second copies assumes that proofs end evenly.
 - While the log's replies were lost, new sends queued behind an rpc node's four appends in flight, for up to 5 s.

@@ -31,3 +31,9 @@ Seed 6889 stalled for good. Both of its two provers had made garbage for the sam
 kept that "proof" for builders that ask late, so they went on giving it after they were healed. A builder that gets a bad
 proof now tells the prover to forget the block. The fix did nothing at first, because the simulated prover, unlike the
 real one, only looked at a cancellation while it had a job. The seed is kept as a test.
+
+A second reading found that change right: the simulated handler now does what the real one does, no assertion moved,
+and storms still lose cancellations. But a seed's story changes whenever the builder sends one message more, and
+seed 6889 now passes with the fix taken out. So the stall has a scenario of its own, which fails without the fix
+and with the old handler. Its first version passed without the fix too: it had legs, and a lapsed hold replaced the
+spoiled block. It now has one payment.
