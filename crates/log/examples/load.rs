@@ -44,7 +44,9 @@ async fn main() -> anyhow::Result<()> {
     let log = cluster.client("rpc-1", Role::Rpc).group(Role::Log);
     log.call(&Locate(Vec::new()), LIMIT).await?;
 
-    let (raw, per_round) = (Bytes::from(vec![1; tx_bytes as usize]), millions * 100_000);
+    // Like signatures, it does not compress.
+    let noise = (0..BATCH * tx_bytes).map(|index| keccak256(index.to_be_bytes())[0]);
+    let (raw, per_round) = (Bytes::from_iter(noise), millions * 100_000);
     for round in 0..10 {
         let start = Instant::now();
         let sends = (0..per_round).step_by(BATCH as usize).map(|sent| {
@@ -66,11 +68,12 @@ async fn main() -> anyhow::Result<()> {
 async fn send(log: &Group, first: u64, raw: &Bytes, due: Instant) -> anyhow::Result<Duration> {
     sleep_until(due).await;
     let hashes = (first..first + BATCH).map(|id| keccak256(id.to_be_bytes()));
-    let txs = hashes.map(|hash| SignedTx {
+    let size = raw.len() / BATCH as usize;
+    let txs = hashes.zip(0..).map(|(hash, index)| SignedTx {
         hash,
         sender: Address::ZERO,
         key: Default::default(),
-        raw: raw.clone(),
+        raw: raw.slice(index * size..(index + 1) * size),
     });
     let settled = Position(first - first % 200_000);
     let call = AppendBy { append: Append { txs: txs.collect(), settled }, by_ms: u64::MAX };

@@ -23,6 +23,12 @@ const MAX_BATCHES_IN_FLIGHT: usize = 32;
 /// How far apart batches start, however urgent. A command that finds the queue idle does not wait.
 const URGENT_SPACING: Duration = Duration::from_millis(1);
 
+/// Routine batches keep their least spacing up to this rate, and above it spread out in proportion.
+const EASY_BYTES_PER_S: f64 = 500_000.0;
+const MOST_SPREAD: f64 = 3.0;
+/// The rate is an average over about this long.
+const RATE_MEMORY: Duration = Duration::from_millis(250);
+
 /// How soon a command must be in an entry, and be applied by the followers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Pace {
@@ -91,18 +97,22 @@ async fn send_batches<R: Send + 'static, F>(
     F: Future<Output = Result<Done<R>, Error>> + Send + 'static,
 {
     let in_flight = Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT));
-    let mut last_sent = Instant::now();
+    let (mut last_sent, mut rate) = (Instant::now(), Rate::default());
     while let Ok(slot) = in_flight.clone().acquire_owned().await
         && let Some(first) = waiting.recv().await
     {
         let (mut bytes, mut pace) = (first.room.num_permits(), first.pace);
         let mut requests = vec![first];
+        let routine_spacing = routine_spacing.mul_f64(rate.spread());
         while bytes < BATCH_BYTES {
             let spacing = if pace == Pace::Routine { routine_spacing } else { URGENT_SPACING };
             let Some(request) = next_before(last_sent + spacing, &mut waiting).await else { break };
             (bytes, pace) = (bytes + request.room.num_permits(), pace.max(request.pace));
             requests.push(request);
         }
+        let routine = requests.iter().filter(|request| request.pace == Pace::Routine);
+        let routine_bytes = routine.flat_map(|request| &request.commands).map(Bytes::len).sum();
+        rate.add(routine_bytes, last_sent.elapsed());
         last_sent = Instant::now();
         let commands = requests.iter().flat_map(|request| request.commands.iter().cloned());
         let sent = send(commands.collect(), pace);
@@ -110,6 +120,22 @@ async fn send_batches<R: Send + 'static, F>(
             answer(requests, sent.await);
             drop(slot);
         });
+    }
+}
+
+/// Routine bytes a second. A batch costs much the same whatever its size, so a light load spends
+/// CPU on short waits, and a heavy one keeps it for the work.
+#[derive(Default)]
+struct Rate(f64);
+
+impl Rate {
+    fn add(&mut self, bytes: usize, since_last: Duration) {
+        let kept = (-since_last.div_duration_f64(RATE_MEMORY)).exp();
+        self.0 = self.0 * kept + bytes as f64 / RATE_MEMORY.as_secs_f64();
+    }
+
+    fn spread(&self) -> f64 {
+        (self.0 / EASY_BYTES_PER_S).clamp(1.0, MOST_SPREAD)
     }
 }
 
@@ -132,5 +158,20 @@ fn answer<R>(requests: Vec<Request<R>>, outcome: Result<Done<R>, Error>) {
         };
         // The caller may have stopped waiting.
         answer.send(own).ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_spread_out_under_a_heavy_load_and_close_up_after_it() {
+        let mut rate = Rate::default();
+        let mut spread_at = |bytes_per_ms| {
+            (0..2_000).for_each(|_| rate.add(bytes_per_ms, Duration::from_millis(1)));
+            (rate.spread() * 10.0).round() / 10.0
+        };
+        assert_eq!([400, 1_000, 20_000, 400].map(&mut spread_at), [1.0, 2.0, MOST_SPREAD, 1.0]);
     }
 }

@@ -42,7 +42,8 @@ pub(crate) fn bounds<'a>(
 
 /// Encodes a value for a table.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    postcard::to_stdvec(value).expect("stored types encode as postcard").into()
+    // Room for most rows, which would otherwise grow through five allocations.
+    postcard::to_io(value, Vec::with_capacity(256)).expect("stored types encode as postcard").into()
 }
 
 /// Decodes what [`encode`] wrote. Checksums and [`crate::Machine::FORMAT`] have vouched for the

@@ -60,7 +60,7 @@ impl Ledger {
             self.read_ahead(legs);
             legs.iter().for_each(|leg| self.settle(leg, number, tables));
         }
-        let passed = self.holds.take(|hold| hold.position < end);
+        let passed = self.holds.take_before(end);
         self.release(passed, tables);
         self.denials.forget_before(end, tables);
         self.root.record =

@@ -32,6 +32,8 @@ type Page = Vec<Option<LegHold>>;
 pub(super) struct Holds {
     /// No page is empty.
     pages: BTreeMap<u64, Page>,
+    /// For each page, a position that none of its holds is before.
+    floors: BTreeMap<u64, Position>,
     /// Serials by leg ID, in order. Rival blocks may hold one ID on different terms.
     by_id: B256Map<SmallVec<[u64; 2]>>,
     unsaved_pages: BTreeSet<u64>,
@@ -102,6 +104,8 @@ impl Holds {
         let (serial, id) = (hold.serial, hold.leg.id);
         self.first_deadline_ms = self.first_deadline_ms.min(hold.until_ms);
         self.unsaved_pages.insert(serial / PAGE);
+        let floor = self.floors.entry(serial / PAGE).or_insert(hold.position);
+        *floor = hold.position.min(*floor);
         let page = self.pages.entry(serial / PAGE).or_insert_with(|| vec![None; PAGE as usize]);
         if page[(serial % PAGE) as usize].replace(hold).is_none() {
             self.by_id.entry(id).or_default().push(serial);
@@ -114,6 +118,7 @@ impl Holds {
         // From the back, where the holds that end last are.
         if page.iter().rev().all(Option::is_none) {
             self.pages.remove(&(serial / PAGE));
+            self.floors.remove(&(serial / PAGE));
         }
         self.unsaved_pages.insert(serial / PAGE);
         let mut rivals = self.by_id.remove(&hold.leg.id).unwrap_or_default();
@@ -133,6 +138,14 @@ impl Holds {
     /// Removes every hold that `ends` picks.
     pub fn take(&mut self, ends: impl Fn(&LegHold) -> bool) -> Vec<LegHold> {
         let ended = self.all().filter(|hold| ends(hold)).map(|hold| hold.serial);
+        ended.collect::<Vec<_>>().into_iter().map(|serial| self.remove(serial)).collect()
+    }
+
+    /// Removes every hold at a position before `end`, without reading those of later blocks.
+    pub fn take_before(&mut self, end: Position) -> Vec<LegHold> {
+        let pages = self.floors.iter().filter(|(_, floor)| **floor < end);
+        let holds = pages.flat_map(|(number, _)| &self.pages[number]).flatten();
+        let ended = holds.filter(|hold| hold.position < end).map(|hold| hold.serial);
         ended.collect::<Vec<_>>().into_iter().map(|serial| self.remove(serial)).collect()
     }
 

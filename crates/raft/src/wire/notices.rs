@@ -2,6 +2,7 @@
 //!
 //! After each commit openraft sends every follower an append with no entries, which doubles the
 //! messages. The next append says all that it would have, so it is dropped if one follows soon.
+//! Nobody waits for a follower to apply a routine entry, so it hears of several commits at once.
 
 use std::time::Duration;
 
@@ -11,11 +12,13 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{
     queue::Pace,
-    types::{Entry, Types},
+    types::{Entry, LogId, Types},
 };
 
-/// A little over the gap between routine entries.
-const LONGEST_WAIT: Duration = Duration::from_millis(6);
+/// A little over the longest gap between routine entries.
+const LONGEST_WAIT: Duration = Duration::from_millis(12);
+/// How seldom a stream of routine entries tells of commits. Each time costs the follower four wake-ups.
+const NEWS_INTERVAL: Duration = Duration::from_millis(15);
 
 type Request = AppendEntriesRequest<Types>;
 
@@ -23,6 +26,8 @@ struct Notices<S> {
     requests: S,
     /// The last urgent entry that the follower was sent and does not know to be committed.
     urgent: Option<u64>,
+    /// The last commit that the follower was told of, and when.
+    told: Option<(Option<LogId>, Instant)>,
 }
 
 /// `requests`, less the commit notices that a later request makes needless.
@@ -30,7 +35,7 @@ pub fn without_needless<S>(requests: S) -> impl Stream<Item = Request>
 where
     S: Stream<Item = Request> + Unpin,
 {
-    let notices = Notices { requests: requests.fuse(), urgent: None };
+    let notices = Notices { requests: requests.fuse(), urgent: None, told: None };
     stream::unfold(notices, async |mut notices| Some((notices.next().await?, notices)))
 }
 
@@ -45,6 +50,15 @@ impl<S: Stream<Item = Request> + Unpin> Notices<S> {
             request = later;
         }
         let newest = request.entries.iter().rfind(|entry| is_urgent(entry));
+        if !request.entries.is_empty()
+            && self.urgent.or(newest.map(|entry| entry.log_id.index)).is_none()
+            && let Some((told, _)) = self.told.filter(|(_, at)| at.elapsed() < NEWS_INTERVAL)
+        {
+            // The notice of this entry's own commit will make up for it, if nothing else does.
+            request.leader_commit = told;
+        } else {
+            self.told = Some((request.leader_commit, Instant::now()));
+        }
         let committed = request.leader_commit.map(|id| id.index);
         self.urgent = newest.map(|entry| entry.log_id.index).or(self.urgent);
         self.urgent.take_if(|urgent| Some(*urgent) <= committed);
@@ -61,7 +75,7 @@ mod tests {
     use openraft::vote::RaftLeaderId;
 
     use super::*;
-    use crate::types::{Batch, LeaderId, LogId, Vote};
+    use crate::types::{Batch, LeaderId, Vote};
 
     fn append(entry: Option<(u64, Pace)>, committed: u64) -> Request {
         let id = |index| LogId::new(LeaderId::new(1, 1), index);
@@ -77,7 +91,24 @@ mod tests {
         }
     }
 
-    #[tokio::test]
+    /// How many entries each request that is sent has, and the commit that it tells of.
+    async fn sent(requests: impl Stream<Item = Request>, count: usize) -> Vec<(usize, u64)> {
+        let sent = without_needless(Box::pin(requests.chain(stream::pending())));
+        let summary = |sent: Request| (sent.entries.len(), sent.leader_commit.unwrap().index);
+        sent.map(summary).take(count).collect().await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn routine_entries_tell_of_commits_now_and_then_and_the_last_is_always_told() {
+        let entries = stream::iter(1..=5).then(async |index| {
+            tokio::time::sleep(NEWS_INTERVAL * 2 / 5).await;
+            append(Some((index, Pace::Routine)), index - 1)
+        });
+        let requests = entries.chain(stream::iter([append(None, 5)]));
+        assert_eq!(sent(requests, 6).await, [(1, 0), (1, 0), (1, 0), (1, 3), (1, 3), (0, 5)]);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_notice_is_dropped_only_for_a_routine_entry_and_only_if_another_append_follows() {
         let requests = [
             append(Some((1, Pace::Routine)), 0),
@@ -87,9 +118,6 @@ mod tests {
             append(Some((3, Pace::Routine)), 2),
             append(None, 3),
         ];
-        let sent = without_needless(stream::iter(requests).chain(stream::pending()));
-        let summary = |sent: Request| (sent.entries.len(), sent.leader_commit.unwrap().index);
-        let sent: Vec<_> = sent.map(summary).take(5).collect().await;
-        assert_eq!(sent, [(1, 0), (1, 1), (0, 2), (1, 2), (0, 3)]);
+        assert_eq!(sent(stream::iter(requests), 5).await, [(1, 0), (1, 1), (0, 2), (1, 2), (0, 3)]);
     }
 }
