@@ -13,7 +13,7 @@ use kestrel_net::{
 };
 use kestrel_protocol::gateway;
 use serde::{Deserialize, de::DeserializeOwned};
-use serde_json::{Value, json};
+use serde_json::{Value, json, value::RawValue};
 
 use crate::wallet;
 
@@ -46,8 +46,7 @@ pub struct RpcError {
 
 #[derive(Deserialize)]
 struct Response {
-    #[serde(default)]
-    result: Value,
+    result: Option<Box<RawValue>>,
     error: Option<RpcError>,
 }
 
@@ -110,7 +109,7 @@ impl JsonRpc {
                 }
                 Ok(Response { error: Some(error), .. }) => return Err(ClientError::Refused(error)),
                 Ok(Response { result, .. }) => {
-                    return serde_json::from_value(result)
+                    return serde_json::from_str(result.as_deref().unwrap_or(RawValue::NULL).get())
                         .map_err(|cause| ClientError::Unexpected { method, cause });
                 }
                 Err(error) => {

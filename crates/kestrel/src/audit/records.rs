@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use alloy_primitives::{B256, U64, U256};
 use anyhow::Context;
+use futures::{Stream, StreamExt, stream};
 use kestrel_chain::Step;
 use kestrel_net::{Feed, Net};
 use kestrel_protocol::{
@@ -11,6 +12,7 @@ use kestrel_protocol::{
     ledger::GetHead,
     log::{FollowLog, Locate},
 };
+use rayon::prelude::*;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
@@ -19,6 +21,7 @@ use crate::client::Client;
 /// How long a store may take to give its next record.
 const PATIENCE: Duration = Duration::from_secs(30);
 const UPDATES_PAGE: u64 = 10_000;
+const PAGES_AHEAD: usize = 4;
 
 #[derive(Clone, Copy, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -47,8 +50,8 @@ pub struct Update {
     pub seq: U64,
     pub kind: String,
     pub amount: U256,
-    #[serde(flatten)]
-    pub balance: Balance,
+    pub free: U256,
+    pub allocated: U256,
     pub id: Option<B256>,
     pub owner: Option<String>,
     pub recipient: Option<String>,
@@ -70,6 +73,7 @@ pub struct ReportedHead {
     pub hash: B256,
 }
 
+#[derive(Clone)]
 pub struct Records {
     client: Client,
     net: Net,
@@ -109,8 +113,23 @@ impl Records {
         Ok(commit.map(|commit| commit.submission))
     }
 
-    pub async fn updates(&self, bank: &str, after: U64) -> anyhow::Result<UpdatePage> {
-        let params = json!({ "bank": bank, "after": after, "limit": U64::from(UPDATES_PAGE) });
+    /// A bank's statement, at least as far as the `last` of its first page.
+    pub async fn statement(
+        &self,
+        bank: &str,
+    ) -> anyhow::Result<impl Stream<Item = anyhow::Result<UpdatePage>>> {
+        let first = self.updates(bank, 0).await?;
+        let starts = (UPDATES_PAGE..first.last.to()).step_by(UPDATES_PAGE as usize);
+        let rest = stream::iter(starts).map(async |after| {
+            let (this, bank) = (self.clone(), bank.to_owned());
+            tokio::spawn(async move { this.updates(&bank, after).await }).await?
+        });
+        Ok(stream::iter([Ok(first)]).chain(rest.buffered(PAGES_AHEAD)))
+    }
+
+    async fn updates(&self, bank: &str, after: u64) -> anyhow::Result<UpdatePage> {
+        let (after, limit) = (U64::from(after), U64::from(UPDATES_PAGE));
+        let params = json!({ "bank": bank, "after": after, "limit": limit });
         self.ledger("harrowgate_getUpdates", params).await
     }
 
@@ -140,8 +159,9 @@ impl LogReader {
         while self.ahead.len() < count {
             let batch = tokio::time::timeout(PATIENCE, self.feed.next()).await;
             let batch = batch.context("the log stopped answering")?;
-            let records = (batch.first.0..).map(Position).zip(&batch.records);
-            self.ahead.extend(records.map(|(position, record)| Step::decode(position, record)));
+            let decode =
+                |(index, record)| Step::decode(Position(batch.first.0 + index as u64), record);
+            self.ahead.par_extend(batch.records.par_iter().enumerate().map(decode));
         }
         Ok(self.ahead.drain(..count).collect())
     }

@@ -128,16 +128,12 @@ async fn check_statements(
     let mut settlements = Settlements::new(&replay.legs, report.blocks);
     for (bank, opening_cash) in &genesis.banks {
         let mut statement = Statement::new(bank, *opening_cash);
-        let mut page = records.updates(bank, statement.seq).await?;
-        let last = page.last;
-        loop {
+        let (mut pages, mut last) = (pin!(records.statement(bank).await?), None);
+        while let Some(page) = pages.try_next().await? {
+            last.get_or_insert(page.last);
             page.updates.iter().for_each(|update| statement.read(update, &mut settlements, report));
-            if statement.seq >= last || page.updates.is_empty() {
-                break;
-            }
-            page = records.updates(bank, statement.seq).await?;
         }
-        if statement.seq < last {
+        if let Some(last) = last.filter(|last| statement.seq < *last) {
             report.find(Check::Cash, format!("{bank}'s updates stop before number {last}"));
         }
     }

@@ -38,7 +38,7 @@ impl<'a> Statement<'a> {
             "deposit_claimed" => self.cash.saturating_sub(update.amount),
             _ => self.cash,
         };
-        let cash = update.balance.free.saturating_add(update.balance.allocated);
+        let cash = update.free.saturating_add(update.allocated);
         if cash != expected {
             report.find(Check::Cash, format!("{row} leaves it {cash} base units, not {expected}"));
         }

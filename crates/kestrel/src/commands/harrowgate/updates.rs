@@ -8,6 +8,7 @@ use std::{
 use alloy_primitives::U64;
 use anstream::eprintln;
 use anyhow::{Context, ensure};
+use rayon::prelude::*;
 use serde_json::{Value, json};
 
 use super::{
@@ -102,10 +103,9 @@ pub async fn print(session: &Session, args: Args) -> anyhow::Result<()> {
             page => page.map_err(explain)?,
         };
         let updates = reader.accept(&page)?;
-        for update in updates {
-            let text = if session.output.json { update.to_string() } else { line(update) };
-            writeln!(io::stdout(), "{text}")?;
-        }
+        let text = if session.output.json { Value::to_string } else { line };
+        let lines: String = updates.par_iter().map(|update| text(update) + "\n").collect();
+        io::stdout().write_all(lines.as_bytes())?;
         if args.follow && updates.len() < PAGE as usize {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
@@ -137,9 +137,9 @@ pub async fn statement(session: &Session, after: u64) -> anyhow::Result<()> {
     csv.write_record(STATEMENT)?;
     while !reader.is_done() {
         let page = reader.fetch().await.map_err(explain)?;
-        for update in reader.accept(&page)? {
-            csv.write_record(STATEMENT.iter().map(|key| as_text(cell(update, key))))?;
-        }
+        let row = |update| Vec::from_iter(STATEMENT.iter().map(|key| as_text(cell(update, key))));
+        let rows: Vec<_> = reader.accept(&page)?.par_iter().map(row).collect();
+        rows.iter().try_for_each(|row| csv.write_record(row))?;
         let written = std::mem::replace(&mut csv, csv::Writer::from_writer(Vec::new()));
         io::stdout().write_all(&written.into_inner()?)?;
     }
