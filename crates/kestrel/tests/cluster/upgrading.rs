@@ -6,7 +6,7 @@ use std::{fs, path::Path};
 
 use alloy_primitives::{Address, U256};
 use kestrel::{
-    client::{Client, JsonRpc},
+    client::{Client, ClientError, JsonRpc},
     wallet::DEV_KEYS,
 };
 use kestrel_net::files;
@@ -17,7 +17,7 @@ use tokio::process::Command;
 use crate::{
     auditing::chain_with_history,
     following::{FOLLOWERS, ONE_OF_EACH, pay_until_saved, said},
-    harness::{Devnet, coins, outcome, pay},
+    harness::{Devnet, coins, eventually, outcome, pay},
 };
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
@@ -37,8 +37,14 @@ async fn ask(client: &Client, method: &str, params: &Value) -> Value {
     let token = is_ledgers.then_some(cluster.operator_token.as_str());
     let (json_rpc, mut results) = (JsonRpc::new(None).unwrap(), Vec::<Value>::new());
     for url in if is_ledgers { &cluster.ledger } else { &cluster.rpc } {
-        let result = json_rpc.call(std::slice::from_ref(url), token, method, params.clone());
-        results.push(result.await.unwrap());
+        let answer = async || {
+            match json_rpc.call(std::slice::from_ref(url), token, method, params.clone()).await {
+                // A group on a starved machine can be between leaders.
+                Err(ClientError::Unreachable { .. }) => None,
+                answer => Some(answer.unwrap()),
+            }
+        };
+        results.push(eventually(&format!("{url} answer {method}"), answer).await);
     }
     results.dedup();
     assert_eq!(results.len(), 1, "{method}: {results:#?}");

@@ -144,3 +144,28 @@ async fn a_flood_from_one_bank_turns_no_other_away() {
         () = asking => {}
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resends_among_new_writes_get_their_own_first_answers() {
+    let group = Group::start().await;
+    let id = group.live().await;
+    let top_ups = async |numbers: Vec<u64>, amount: &str| {
+        let params = |n| json!([{ "commandId": format!("top-{n}"), "id": id, "amount": amount }]);
+        let calls: Vec<_> = numbers.iter().map(|n| request("topUpAllocation", params(n))).collect();
+        loop {
+            let replies = group.post(Some("alder"), json!(calls).to_string()).await;
+            let replies: Vec<Value> = replies.json().await.unwrap();
+            if replies.iter().all(|reply| reply["error"]["data"]["reason"] != "unavailable") {
+                break replies;
+            }
+        }
+    };
+    let first = top_ups((0..100).step_by(2).collect(), "0x1").await;
+    let all = top_ups((0..100).collect(), "0x1").await;
+    assert!(all.iter().step_by(2).eq(&first));
+    let amounts: BTreeSet<_> =
+        all.iter().map(|r| r["result"]["amount"].as_str().unwrap()).collect();
+    assert_eq!(amounts.len(), 100);
+    assert_eq!(top_ups(vec![0], "0x2").await[0]["error"]["data"]["reason"], "command_id_reused");
+    assert_eq!(group.read("alder", "getAllocation", json!({ "id": id })).await["amount"], "0xc8");
+}
