@@ -80,6 +80,7 @@ impl Builder {
             self.turn.update(now_ms, &self.chain, self.conduct.is_in_the_ring());
             self.hold_legs(now_ms);
             self.seal_block(now_ms);
+            self.screen_legs(now_ms);
             self.order_proofs(now_ms);
             self.order_late_copies(now_ms);
             self.commit_blocks(now_ms);
@@ -105,7 +106,7 @@ impl Builder {
         match reply {
             Reply::Screened(denials) => {
                 self.deny(denials);
-                self.screener.on_reply(&mut self.chain);
+                self.screener.on_reply();
             }
             Reply::Held(answers) => {
                 self.awaits_holds_on = None;
@@ -202,6 +203,16 @@ impl Builder {
         }
     }
 
+    /// The leading builder gets denials ahead of its draft. The others trail it.
+    fn screen_legs(&mut self, now_ms: u64) {
+        if self.turn.rank() == 0 {
+            let is_sealing = self.waiting_for == WaitingFor::Holds;
+            self.screener.lead(now_ms, &mut self.chain, is_sealing, &mut self.requests);
+        } else {
+            self.chain.stop_draft_at(None);
+        }
+    }
+
     /// Asks for holds on new legs, and keeps the holds of blocks in flight alive.
     fn hold_legs(&mut self, now_ms: u64) {
         for fork in self.chain.branch_forks() {
@@ -215,7 +226,6 @@ impl Builder {
         let fresh = self.chain.fresh_legs();
         if self.turn.rank() == 0 {
             self.holds.secure(now_ms, fresh, false);
-            self.screener.send(now_ms, &mut self.chain, &mut self.requests);
         }
     }
 

@@ -60,6 +60,8 @@ pub struct Chain {
     /// The child of the tip.
     draft: Draft,
     pace: Pace,
+    /// Overrides the pace.
+    stop: Option<Position>,
     /// The furthest that any draft has run. One that is rewound goes back there, whatever its pace.
     reached: Position,
     /// How many of the draft's legs [`Chain::fresh_legs`] has handed out.
@@ -84,6 +86,7 @@ impl Chain {
             own_blocks_only: false,
             draft: Draft::new(params.clone(), head.clone()),
             pace: Pace::default(),
+            stop: None,
             reached: head.manifest.end,
             legs_taken: 0,
             refusals: Refusals::default(),

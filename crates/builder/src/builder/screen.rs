@@ -10,47 +10,74 @@ use kestrel_protocol::ledger::{MAX_HOLD_BATCH, Screen};
 
 use super::Request;
 
-/// Calls are at least this far apart, so that the draft is let on in batches.
+/// The most steps in a call, which is made when the draft has fewer than this left. Screening
+/// further ahead would give banks' edits more time to break legs that had passed.
+const BATCH_STEPS: u64 = 3_072;
+/// At the end of the log, calls are this far apart, so that the draft is let on in batches.
 const SPACING_MS: u64 = 10;
-/// The most steps that one call looks through.
-const MAX_STEPS: usize = 8 * MAX_HOLD_BATCH;
 
 /// One call is in flight at a time, and none is repeated.
 #[derive(Default)]
 pub struct Screener {
     asked_to: Position,
     is_asking: bool,
+    answered_to: Position,
     next_at_ms: u64,
 }
 
 impl Screener {
-    pub fn send(&mut self, now_ms: u64, chain: &mut Chain, requests: &mut Vec<Request>) {
-        if self.is_asking || now_ms < self.next_at_ms || !chain.is_load_heavy() {
+    /// Keeps the draft to what has been screened, and screens what comes next. While the builder
+    /// `is_sealing`, that stops at the cut, since a seal would undo whatever ran past it.
+    pub fn lead(
+        &mut self,
+        now_ms: u64,
+        chain: &mut Chain,
+        is_sealing: bool,
+        requests: &mut Vec<Request>,
+    ) {
+        if !chain.is_load_heavy() {
+            return chain.stop_draft_at(None);
+        }
+        if !self.is_asking {
+            self.ask(now_ms, chain, is_sealing, requests);
+        }
+        chain.stop_draft_at(Some(self.answered_to));
+    }
+
+    /// The chain has been given the denials, if any came.
+    pub fn on_reply(&mut self) {
+        (self.is_asking, self.answered_to) = (false, self.asked_to);
+    }
+
+    fn ask(&mut self, now_ms: u64, chain: &Chain, is_sealing: bool, requests: &mut Vec<Request>) {
+        let executed = chain.draft().end();
+        let from = self.asked_to.max(executed);
+        // A cut is passed only once the draft has reached it and the builder has let it go by.
+        let cut = chain
+            .cut_ends()
+            .find(|end| *end > from || (*end == from && (is_sealing || executed < from)));
+        let full = Position(from.0 + BATCH_STEPS);
+        let to = cut.map_or(full, |cut| cut.min(full));
+        let is_early = to > chain.log_end() && now_ms < self.next_at_ms;
+        if is_early || from.0 - executed.0 >= BATCH_STEPS {
             return;
         }
-        self.next_at_ms = now_ms + SPACING_MS;
-        self.asked_to = self.asked_to.max(chain.draft().end());
+        (self.asked_to, self.next_at_ms) = (from, now_ms + SPACING_MS);
         let mut txs = Vec::new();
-        for step in chain.steps_from(self.asked_to).take(MAX_STEPS) {
+        for step in chain.steps_from(from) {
+            if self.asked_to == to || txs.len() == MAX_HOLD_BATCH {
+                break;
+            }
             self.asked_to = self.asked_to.next();
             if let Step::Tx(tx) = step {
                 txs.extend(tx.foreseen_legs(chain.params().chain_id));
             }
-            if txs.len() == MAX_HOLD_BATCH {
-                break;
-            }
         }
         if txs.is_empty() {
-            self.on_reply(chain);
+            self.on_reply();
         } else {
             self.is_asking = true;
             requests.push(Request::Screen(Screen(txs)));
         }
-    }
-
-    /// The chain has been given the denials, if any came.
-    pub fn on_reply(&mut self, chain: &mut Chain) {
-        self.is_asking = false;
-        chain.set_screened_to(self.asked_to);
     }
 }

@@ -33,9 +33,10 @@ impl Chain {
         &self.draft.legs()[from..]
     }
 
-    /// Whether the draft is held back from the end of the log, so that it is seldom rewound.
+    /// Whether so much arrives, or waits to be executed, that rewinds are worth avoiding.
     pub fn is_load_heavy(&self) -> bool {
-        self.pace.is_heavy(self.log_end())
+        let backlog = self.log_end().0 - self.draft.end().0;
+        self.pace.is_heavy(self.log_end()) || backlog >= 2 * self.pace.heavy_records
     }
 
     /// Replaces [`HEAVY_RECORDS`](super::HEAVY_RECORDS).
@@ -43,9 +44,9 @@ impl Chain {
         self.pace.heavy_records = records;
     }
 
-    /// Lets a loaded draft run up to `end` at once, because it has the denials to expect there.
-    pub fn set_screened_to(&mut self, end: Position) {
-        self.pace.screened_to = end;
+    /// Has the draft run as far as `end` and no further, or with `None`, at its own pace.
+    pub fn stop_draft_at(&mut self, end: Option<Position>) {
+        self.stop = end;
     }
 
     /// Seals the draft at `end`, a cut or the place where it is full, and makes it the tip.
@@ -70,7 +71,8 @@ impl Chain {
     /// How far the draft should run for now.
     fn horizon(&self) -> Position {
         let may_end = |end: &Position| *end > self.draft.end() || self.draft.has_work_before(*end);
-        self.pace.limit(self.log_end(), self.cut_ends().filter(may_end)).max(self.reached)
+        let paced = || self.pace.limit(self.log_end(), self.cut_ends().filter(may_end));
+        self.stop.unwrap_or_else(|| paced().max(self.reached))
     }
 
     pub(super) fn extend_draft(&mut self, to: Position, most_steps: usize) {

@@ -23,20 +23,13 @@ pub(super) struct Pace {
     pub heavy_records: u64,
     /// The log has had nothing to add since its last record, so the stamps will not move on.
     pub is_log_idle: bool,
-    /// Denials of the steps before this have been asked for, so those need not trail.
-    pub screened_to: Position,
     /// Stamps and their first positions, from the last [`CUT_WAIT_MS`].
     marks: VecDeque<(u64, Position)>,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self {
-            heavy_records: HEAVY_RECORDS,
-            is_log_idle: false,
-            screened_to: Position(0),
-            marks: VecDeque::new(),
-        }
+        Self { heavy_records: HEAVY_RECORDS, is_log_idle: false, marks: VecDeque::new() }
     }
 }
 
@@ -61,7 +54,7 @@ impl Pace {
         if !self.is_heavy(log_end) {
             return log_end;
         }
-        let due = self.first_recent(log_end).max(self.screened_to);
+        let due = self.first_recent(log_end);
         let is_fresh = |end: &Position| self.marks.front().is_some_and(|(_, first)| first < end);
         block_ends.find(is_fresh).map_or(due, |end| end.min(due))
     }
@@ -95,11 +88,8 @@ mod tests {
     }
 
     #[test]
-    fn a_heavily_loaded_draft_trails_except_over_what_was_screened() {
-        let mut heavy = after(3_000, 50);
-        assert_eq!(limit(&heavy, &[]), 140_000);
-        heavy.0.screened_to = Position(149_000);
-        assert_eq!(limit(&heavy, &[]), 149_000);
+    fn a_heavily_loaded_draft_trails() {
+        assert_eq!(limit(&after(3_000, 50), &[]), 140_000);
     }
 
     #[test]
