@@ -130,10 +130,10 @@ impl Store {
     pub fn ingest(
         &self,
         table: usize,
-        mut rows: impl Iterator<Item = (Slice, Option<Slice>)>,
+        rows: impl Iterator<Item = (Slice, Option<Slice>)>,
     ) -> Result<(), Error> {
         let mut ingestion = self.tables[table].start_ingestion()?;
-        rows.try_for_each(|(key, value)| match value {
+        rows.chain([self.tally.ingestion_mark()]).try_for_each(|(key, value)| match value {
             Some(value) => ingestion.write(key, value),
             None => ingestion.write_tombstone(key),
         })?;

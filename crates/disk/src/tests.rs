@@ -67,6 +67,24 @@ fn a_table_flushed_past_the_damage_is_noticed() {
 }
 
 #[test]
+fn a_table_ingested_past_the_damage_is_noticed() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = open(folder.path()).unwrap();
+    let ingest = |key: &str| store.ingest(BULK, [(key.into(), Some(Slice::empty()))].into_iter());
+    ingest("early").unwrap();
+    for number in 0..10_u8 {
+        let mut batch = store.batch();
+        batch.insert(SMALL, [number].into(), vec![number; 1_000].into());
+        batch.commit().unwrap();
+    }
+    ingest("late").unwrap();
+    drop(store);
+    assert_eq!(rows(&open(folder.path()).unwrap()), [2, 10]);
+    cut(&folder.path().join("0.jnl"), 5_000);
+    assert!(matches!(open(folder.path()), Err(Error::Damaged(_))));
+}
+
+#[test]
 fn a_hole_in_an_old_journal_is_noticed_at_every_start() {
     for kept_bytes in [0, 3 << 20] {
         let folder = tempfile::tempdir().unwrap();
