@@ -1,6 +1,7 @@
 // Both APIs answer every kind of bad request with an error, and the chain goes on.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { test } from "node:test";
 import { keccak256, toHex } from "viem";
 import { connect, untilFinal } from "../../examples/typescript/kestrel.ts";
@@ -164,6 +165,7 @@ for (const [url, method] of [
       deep,
       batch(10_001),
       batch(100_001),
+      JSON.stringify(Array(1e6).fill(0)),
     ];
     for (const body of bodies) {
       const { error } = await post(url, body, operatorToken);
@@ -175,6 +177,18 @@ for (const [url, method] of [
     }
   });
 }
+
+test("a batch that is far too long is told the limit on a WebSocket too", async () => {
+  const socket = new WebSocket(net.url.replace("http", "ws"));
+  await once(socket, "open");
+  socket.send(JSON.stringify(Array.from({ length: 200_000 }, () => request("eth_chainId"))));
+  const [{ data }] = await once(socket, "message");
+  socket.close();
+  assert.deepEqual(JSON.parse(data).error, {
+    code: -32005,
+    message: "limit exceeded: a batch may hold 10000 calls",
+  });
+});
 
 test("a payment becomes final during a flood of status queries", async () => {
   const unknown = Array.from({ length: 5000 }, (_, index) =>

@@ -34,8 +34,8 @@ const SMALL_REPLY_BYTES: usize = 1_024;
 /// EIP-1474's code for "limit exceeded".
 const LIMIT_EXCEEDED: i32 = -32005;
 /// jsonrpsee refuses a long batch with -32010, which to our clients means "in doubt". So the limit
-/// is applied here, and jsonrpsee only spares us from parsing a batch this many times too long.
-const UNPARSED_BATCH_FACTOR: u32 = 10;
+/// is applied here, and jsonrpsee only spares us from parsing more items than could all be calls.
+const SHORTEST_CALL: &str = r#"{"jsonrpc":"2.0","method":""},"#;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -104,7 +104,7 @@ pub fn gated_router(
         .max_request_body_size(limits.request_bytes)
         .max_response_body_size(limits.response_bytes)
         .set_batch_request_config(BatchRequestConfig::Limit(
-            limits.batch_calls * UNPARSED_BATCH_FACTOR,
+            limits.request_bytes / SHORTEST_CALL.len() as u32,
         ))
         .max_connections(limits.connections)
         .max_subscriptions_per_connection(limits.subscriptions_per_connection)

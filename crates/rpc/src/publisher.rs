@@ -3,7 +3,7 @@
 
 use std::{
     sync::{Arc, mpsc::Receiver},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use kestrel_net::Health;
@@ -16,6 +16,9 @@ use crate::{
 
 /// Turns that may wait for this thread. Past this the driver waits, lags, and the door closes.
 pub const QUEUED_TURNS: usize = 256;
+/// A node that has caught up may still lag by what arrived meanwhile. Wallets go elsewhere while its
+/// port is shut, but may give up when told `busy`, so it waits this long for its door to open.
+const OPENING_PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Publisher {
     pub shared: Arc<Shared>,
@@ -29,7 +32,7 @@ impl Publisher {
     /// Runs until the driver or the writer stops, and leaves it to that one to report why.
     pub fn run(mut self, turns: Receiver<Turn>) {
         let mut tracker = Tracker::new(self.shared.clone());
-        let mut exported_at = Instant::now();
+        let (mut exported_at, mut caught_up_at) = (Instant::now(), None);
         for turn in turns {
             for block in tracker.apply(&turn) {
                 let evicted = tracker.evict(self.writer.written_below());
@@ -43,8 +46,11 @@ impl Publisher {
             let reading = tracker.observe(turn.reading, now);
             let is_starting = self.caught_up.is_some();
             if is_starting && reading.harrowgate_reachable && turn.has_caught_up {
-                tracker.is_live = true;
-                self.caught_up.take().map(|caught_up| caught_up.send(()));
+                let waited = now - *caught_up_at.get_or_insert(now);
+                if waited >= OPENING_PATIENCE || self.shared.overload(now).is_none() {
+                    tracker.is_live = true;
+                    self.caught_up.take().map(|caught_up| caught_up.send(()));
+                }
             }
             if is_starting || now - exported_at >= TICK {
                 exported_at = now;
