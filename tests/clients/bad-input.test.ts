@@ -1,9 +1,9 @@
 // Both APIs answer every kind of bad request with an error, and the chain goes on.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { test } from "node:test";
 import { keccak256, toHex } from "viem";
+import { getWebSocketRpcClient } from "viem/utils";
 import { connect, untilFinal } from "../../examples/typescript/kestrel.ts";
 import { devKey, post, request, startDevnet } from "../devnet.ts";
 import { PAYEE } from "./fixtures.ts";
@@ -179,10 +179,15 @@ for (const [url, method] of [
 }
 
 test("a batch that is far too long is told the limit on a WebSocket too", async () => {
-  const socket = new WebSocket(net.url.replace("http", "ws"));
-  await once(socket, "open");
+  const { socket } = await getWebSocketRpcClient(net.url.replace("http", "ws"), {
+    reconnect: false,
+    keepAlive: false,
+  });
+  const reply = new Promise<MessageEvent<string>>((resolve) =>
+    socket.addEventListener("message", resolve),
+  );
   socket.send(JSON.stringify(Array.from({ length: 200_000 }, () => request("eth_chainId"))));
-  const [{ data }] = await once(socket, "message");
+  const { data } = await reply;
   socket.close();
   assert.deepEqual(JSON.parse(data).error, {
     code: -32005,

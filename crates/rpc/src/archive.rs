@@ -9,6 +9,7 @@ use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::Log;
 use kestrel_chain::Tx;
 use kestrel_protocol::{BlockHash, BlockHeader, TxHash};
+use rayon::prelude::*;
 
 use crate::{
     error::Result,
@@ -17,6 +18,7 @@ use crate::{
     shared::Shared,
     status::{BlockRef, Status},
     view::View,
+    workers::spread,
 };
 
 /// How many outcomes a scan of a block holds at once.
@@ -79,6 +81,22 @@ impl BlockReader<'_> {
             |index, outcome| convert(index, outcome).map(|item| converted.push(item)),
         )?;
         Ok(converted)
+    }
+
+    /// As [`Self::map`], on several threads, for a conversion that takes microseconds.
+    pub fn map_in_parallel<T: Send>(
+        &self,
+        convert: impl Fn(u32, &Outcome) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        let included = self.summary.included;
+        let page = |page: u32| {
+            let indices = page * PAGE..included.min((page + 1) * PAGE);
+            let outcomes = self.outcomes(indices.clone())?;
+            indices.zip(&outcomes).map(|(index, outcome)| convert(index, outcome)).collect()
+        };
+        let pages = (0..included.div_ceil(PAGE)).into_par_iter().map(page);
+        let pages: Vec<Vec<T>> = spread(|| pages.collect::<Result<_>>())?;
+        Ok(pages.into_iter().flatten().collect())
     }
 
     pub fn tx_hashes(&self) -> Result<Vec<TxHash>> {

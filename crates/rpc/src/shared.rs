@@ -71,7 +71,7 @@ impl Shared {
         let reading = self.vitals.lock().reading;
         reading.overload(
             &self.params,
-            self.progress.lag(now),
+            self.progress.lag(now).saturating_sub(reading.paced_by),
             self.progress.is_lag_light(reading.read_end),
         )
     }

@@ -45,6 +45,8 @@ impl Vitals {
 pub struct Reading {
     /// How far this node has read the log, executed or not.
     pub read_end: Position,
+    /// How much lag the draft may have on purpose.
+    pub paced_by: Duration,
     pub draft_txs: u64,
     /// Records past the tip, if they leave a block anything to do.
     pub unsealed_records: u64,

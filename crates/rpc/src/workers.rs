@@ -1,8 +1,9 @@
 //! The threads for reads that take real work: calls, estimates, log searches and whole blocks.
 //! A flood of them queues here, and so leaves the door and the pushes their share of the machine.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -13,6 +14,16 @@ use crate::{
 /// A quarter of the cores, and at least two.
 pub fn quarter_of_cores() -> usize {
     std::thread::available_parallelism().map_or(2, |cores| (cores.get() / 4).max(2))
+}
+
+/// Runs `work` where its parallel iterators get threads that reads share. The chain's own pool must
+/// never wait behind a read.
+pub fn spread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+        let pool = ThreadPoolBuilder::new().num_threads(quarter_of_cores());
+        pool.thread_name(|index| format!("render-{index}")).build().expect("threads can be started")
+    });
+    POOL.install(work)
 }
 
 pub struct Workers {

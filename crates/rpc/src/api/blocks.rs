@@ -8,7 +8,7 @@ use alloy_rpc_types_eth::{Block, BlockTransactions, Index, Transaction};
 use kestrel_protocol::{BlockHash, TxHash};
 
 use super::{
-    Api, Args, Json, Methods, Params,
+    Api, Args, Json, Methods, Params, json,
     render::{self, ReceiptReply},
 };
 use crate::{
@@ -62,10 +62,12 @@ async fn block(api: Arc<Api>, params: Params, naming: Naming) -> Result<Json> {
     api.work(move |shared| read_block(shared, id, is_full)).await
 }
 
-fn read_block(shared: &Shared, id: BlockId, is_full: bool) -> Result<Option<Block>> {
+fn read_block(shared: &Shared, id: BlockId, is_full: bool) -> Result<Option<Block<Json>>> {
     let Some(block) = shared.block(&shared.view(), id)? else { return Ok(None) };
     let transactions = match is_full {
-        true => BlockTransactions::Full(block.map(|at, outcome| placed(&block, at, outcome))?),
+        true => BlockTransactions::Full(
+            block.map_in_parallel(|at, outcome| json(&placed(&block, at, outcome)?))?,
+        ),
         false => BlockTransactions::Hashes(block.tx_hashes()?),
     };
     Ok(Some(render::block(&block.summary, transactions)))
@@ -90,7 +92,9 @@ async fn block_receipts(api: Arc<Api>, params: Params) -> Result<Json> {
     api.work(move |shared| {
         let block = shared.block(&shared.view(), id)?.filter(|_| !id.is_pending());
         let receipts = |block: BlockReader| {
-            block.map(|index, outcome| render::receipt(outcome, (block.header(), index)))
+            block.map_in_parallel(|at, outcome| {
+                json(&render::receipt(outcome, (block.header(), at))?)
+            })
         };
         block.map(receipts).transpose()
     })

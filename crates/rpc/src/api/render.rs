@@ -27,7 +27,7 @@ pub fn header(summary: &Summary) -> Header {
     }
 }
 
-pub fn block(summary: &Summary, transactions: BlockTransactions<Transaction>) -> Block {
+pub fn block<T>(summary: &Summary, transactions: BlockTransactions<T>) -> Block<T> {
     let withdrawals = summary.header.withdrawals_root.map(|_| Default::default());
     Block { header: header(summary), uncles: Vec::new(), transactions, withdrawals }
 }

@@ -169,3 +169,20 @@ async fn an_access_list_names_the_slots_that_a_call_reaches_and_the_gas_that_it_
     rpc.send(&alice().sign(tx)).await;
     assert_eq!(hex(world.finalize(&rpc).await.header.gas_used), listed["gasUsed"]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_block_of_several_pages_keeps_its_order() {
+    let (world, rpc) = World::start().await;
+    let txs: Vec<_> = (0..2_100).map(|nonce| alice().pay(nonce, PAYEE, 1)).collect();
+    for tx in &txs {
+        world.stores().append(tx.clone());
+    }
+    world.finalize(&rpc).await;
+    let block = rpc.call("eth_getBlockByNumber", json!(["latest", true])).await;
+    let receipts = rpc.call("eth_getBlockReceipts", json!(["latest"])).await;
+    for (list, hash) in [(&block["transactions"], "hash"), (&receipts, "transactionHash")] {
+        let found =
+            list.as_array().unwrap().iter().map(|tx| json!([tx["transactionIndex"], tx[hash]]));
+        assert!(found.eq((0..).zip(&txs).map(|(index, tx)| json!([hex(index), tx.hash]))));
+    }
+}
