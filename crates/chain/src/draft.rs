@@ -11,10 +11,13 @@ use kestrel_protocol::{Denial, Params, Position, TxLegs};
 use crate::carried::{Carried, Edit};
 use crate::overlay::Overlay;
 use crate::read_ahead::ReadAhead;
+use crate::rehearsal::{Rehearsals, Stage};
 use crate::{AccountView, Block, Denials, Pending, Receipt, Refusal, Step, Tx, read_ahead};
 
 /// The most steps to read ahead.
 pub(crate) const STEPS_AHEAD: usize = 2048;
+/// How many steps early the processor is asked for a transaction.
+const PREFETCH_STEPS: usize = 8;
 
 /// The draft took nothing more. Its block must end at [`Draft::end`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,6 +40,8 @@ pub struct Draft {
     /// One for each transaction and cut pushed.
     marks: Vec<Mark>,
     ahead: ReadAhead,
+    /// Those of the transactions that come next.
+    rehearsals: Rehearsals,
 }
 
 /// A draft's scalars, which a rewind restores by copying.
@@ -81,6 +86,7 @@ impl Draft {
             tally: Tally { end: parent.manifest.end, ..Tally::default() },
             marks: Vec::with_capacity(expected),
             ahead: ReadAhead::default(),
+            rehearsals: Rehearsals::default(),
             params,
             parent,
         }
@@ -98,20 +104,27 @@ impl Draft {
         steps: &[&Step],
         denials: &Denials,
     ) -> Result<(), Full> {
-        let parent = self.parent.clone();
+        let (params, parent) = (self.params.clone(), self.parent.clone());
         let (pushed, following) = steps.split_at(count);
         let mut chunks = pushed.chunks(STEPS_AHEAD).peekable();
         while let Some(chunk) = chunks.next() {
+            let stage =
+                Stage { params: &params, parent: &parent, timestamp: self.timestamp_with(chunk) };
             let unread = self.ahead.take_unread(chunk);
-            self.ahead.keep(read_ahead::read(&parent.state, &unread));
+            self.ahead.keep(read_ahead::read(&stage, &unread));
 
             let unread = self.ahead.take_unread(chunks.peek().unwrap_or(&following));
             let mut reads = Vec::new();
             let pushed = rayon::in_place_scope(|scope| {
                 if !unread.is_empty() {
-                    scope.spawn(|_| reads = read_ahead::read(&parent.state, &unread));
+                    scope.spawn(|_| reads = read_ahead::read(&stage, &unread));
                 }
-                chunk.iter().try_for_each(|step| self.push(step, denials))
+                chunk.iter().enumerate().try_for_each(|(index, step)| {
+                    if let Some(Step::Tx(tx)) = chunk.get(index + PREFETCH_STEPS) {
+                        prefetch_tx(tx);
+                    }
+                    self.push(step, denials)
+                })
             });
             self.ahead.keep(reads);
             pushed?;
@@ -127,8 +140,9 @@ impl Draft {
         match step {
             Step::Tx(tx) => {
                 assert_eq!(tx.position, self.end(), "steps are pushed in log order");
-                if let Some(reads) = self.ahead.due(tx.position) {
-                    self.state.warm(reads);
+                if let Some(ahead) = self.ahead.due(tx.position) {
+                    self.state.warm(&ahead.reads);
+                    self.rehearsals = ahead.rehearsals;
                 }
                 self.mark();
                 self.advance(tx.stamp_ms, Some(tx), denials);
@@ -167,6 +181,10 @@ impl Draft {
     /// Undoes every step from `to` on. A position outside the draft counts as its nearer end.
     pub fn rewind(&mut self, to: Position) {
         let to = to.clamp(self.parent.manifest.end, self.end());
+        if self.end().0 - to.0 > STEPS_AHEAD as u64 {
+            // So many are worth rehearsing again.
+            self.ahead = ReadAhead::default();
+        }
         let kept = self.marks.partition_point(|mark| mark.tally.end < to);
         if let Some(mark) = self.marks.drain(kept..).next() {
             self.tally = mark.tally;
@@ -251,5 +269,22 @@ impl Draft {
     fn timestamp(&self) -> u64 {
         let latest = (self.tally.now_ms / 1000).max(self.parent.header.timestamp);
         self.tally.timestamp.unwrap_or(latest)
+    }
+
+    /// What [`Draft::timestamp`] will probably be once `steps` are pushed.
+    fn timestamp_with(&self, steps: &[&Step]) -> u64 {
+        let first = steps.iter().find_map(|step| match step {
+            Step::Tx(tx) => Some(tx.stamp_ms / 1000),
+            _ => None,
+        });
+        self.tally.timestamp.unwrap_or(self.timestamp().max(first.unwrap_or(0)))
+    }
+}
+
+/// Fetches the transaction's fields, and the counts that lie before them.
+fn prefetch_tx(tx: &Arc<Tx>) {
+    let fields = Arc::as_ptr(tx).cast::<i8>();
+    for offset in [-16, 48, size_of::<Tx>() as isize - 1] {
+        kestrel_state::prefetch(fields.wrapping_offset(offset));
     }
 }

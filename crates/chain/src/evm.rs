@@ -7,12 +7,13 @@ use std::sync::LazyLock;
 use alloy_consensus::{Transaction, TxEnvelope, Typed2718};
 use alloy_primitives::{Address, B256, Bytes, Log, U256};
 use kestrel_protocol::{Leg, LegKind, Params, gateway};
+use revm::context::result::{EVMError, HaltReason};
 use revm::context::{BlockEnv, Context, TxEnv};
 use revm::context_interface::{cfg::GasParams, either::Either};
-use revm::handler::{MainnetContext, MainnetEvm};
+use revm::handler::{FrameResult, Handler, MainnetContext, MainnetEvm};
 use revm::primitives::hardfork::SpecId;
 use revm::state::{Account, AccountInfo, Bytecode};
-use revm::{Database, ExecuteEvm, MainBuilder};
+use revm::{Database, MainBuilder};
 
 use crate::AccountView;
 use crate::overlay::Overlay;
@@ -35,6 +36,8 @@ pub(crate) struct Executed {
     /// The price of writing, once each, the slots that it changed.
     pub storage_gas: u64,
     pub logs: Vec<Log>,
+    /// What the operator is still to be paid. `flow` counts it as paid.
+    pub fee: U256,
     pub flow: CashFlow,
     /// Accounts other than the sender whose nonce rose, each with its nonce before.
     pub authorities: Vec<(Address, u64)>,
@@ -67,6 +70,24 @@ impl CashFlow {
     }
 }
 
+/// Ethereum's rules, but the caller pays the operator. Otherwise every transaction would read an
+/// account that the one before it changed, and no [rehearsal](crate::rehearsal) would stand.
+struct FeeUnpaid;
+
+impl Handler for FeeUnpaid {
+    type Evm = Evm<Overlay>;
+    type Error = EVMError<Infallible>;
+    type HaltReason = HaltReason;
+
+    fn reward_beneficiary(
+        &self,
+        _: &mut Self::Evm,
+        _: &mut FrameResult,
+    ) -> Result<(), Self::Error> {
+        Ok(())
+    }
+}
+
 pub(crate) fn new<DB: Database>(db: DB) -> Evm<DB> {
     Context::<BlockEnv, TxEnv, _, _, _, _>::new(db, FORK).build_mainnet()
 }
@@ -82,7 +103,8 @@ pub(crate) fn enter<DB: Database>(evm: &mut Evm<DB>, params: &Params, number: u6
 }
 
 /// Executes a transaction that passed the door's checks, has its sender's next nonce and is funded,
-/// and writes its effects to `state`. `None` means that Ethereum would not take it.
+/// and writes its effects to `state`, all but the [`Executed::fee`]. `None` means that Ethereum would
+/// not take it.
 pub(crate) fn execute(
     params: &Params,
     timestamp: u64,
@@ -90,25 +112,28 @@ pub(crate) fn execute(
     sender: Address,
     tx: &TxEnvelope,
 ) -> Option<Executed> {
-    if let Some(executed) = transfer(params, state, sender, tx) {
+    if let Some(executed) = transfer(state, sender, tx) {
         return Some(executed);
     }
     EVM.with_borrow_mut(|evm| {
         enter(evm, params, state.parent().header.number + 1, timestamp);
         std::mem::swap(&mut evm.ctx.journaled_state.database, state);
-        let result = evm.transact_one(tx_env(sender, tx));
+        evm.ctx.tx = tx_env(sender, tx);
+        let result = FeeUnpaid.run(evm);
         let journal = &mut evm.ctx.journaled_state;
         std::mem::swap(&mut journal.database, state);
 
         // Draining, where revm's `finalize` would take the map, keeps its memory for the next one.
         let touched = journal.inner.state.drain();
         let executed = result.ok().map(|result| {
+            let fee = fee(tx, result.tx_gas_used());
             let mut executed = Executed {
                 success: result.is_success(),
                 gas_used: result.tx_gas_used(),
                 storage_gas: 0,
                 logs: if result.is_success() { result.into_logs() } else { Vec::new() },
-                flow: CashFlow::default(),
+                fee,
+                flow: CashFlow { everyone: fee, gateway: U256::ZERO },
                 authorities: Vec::new(),
             };
             for (address, account) in touched.filter(|(_, account)| account.is_touched()) {
@@ -126,18 +151,17 @@ pub(crate) fn execute(
     })
 }
 
+fn fee(tx: &TxEnvelope, gas_used: u64) -> U256 {
+    U256::from(tx.priority_fee_or_price()) * U256::from(gas_used)
+}
+
 fn storage_gas(account: &Account) -> u64 {
     let changed = account.storage.values().filter(|slot| slot.is_changed());
     changed.map(|slot| if slot.original_value.is_zero() { 22_100 } else { 5_000 }).sum()
 }
 
 /// A plain payment between accounts with no code, which needs no EVM. `None` for anything else.
-fn transfer(
-    params: &Params,
-    state: &mut Overlay,
-    sender: Address,
-    tx: &TxEnvelope,
-) -> Option<Executed> {
+fn transfer(state: &mut Overlay, sender: Address, tx: &TxEnvelope) -> Option<Executed> {
     let to = tx.to()?;
     let plain = tx.input().is_empty()
         && tx.access_list().is_none_or(|list| list.is_empty())
@@ -147,18 +171,18 @@ fn transfer(
     if !plain || state.account(sender).has_code() || state.account(to).has_code() {
         return None;
     }
-    let fee = U256::from(tx.priority_fee_or_price()) * U256::from(TRANSFER_GAS);
+    let fee = fee(tx, TRANSFER_GAS);
     state.update(sender, |account| {
         account.nonce += 1;
         account.balance -= tx.value() + fee;
     });
     state.update(to, |account| account.balance += tx.value());
-    state.update(params.operator, |account| account.balance += fee);
     Some(Executed {
         success: true,
         gas_used: TRANSFER_GAS,
         storage_gas: 0,
         logs: Vec::new(),
+        fee,
         flow: CashFlow::default(),
         authorities: Vec::new(),
     })

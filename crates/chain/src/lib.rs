@@ -34,6 +34,7 @@ mod legs;
 mod overlay;
 mod read_ahead;
 mod recovery;
+mod rehearsal;
 mod signatures;
 mod standing;
 #[cfg(feature = "test-utils")]

@@ -1,5 +1,7 @@
 //! A draft's state: its parent's, with the writes since and the means to undo them.
 
+mod trace;
+
 use std::sync::Arc;
 
 use alloy_primitives::map::{AddressMap, B256Map, DefaultHashBuilder, FbBuildHasher};
@@ -10,6 +12,8 @@ use revm::state::Bytecode;
 
 use crate::read_ahead::Reads;
 use crate::{AccountView, Block, StateView, evm};
+
+pub(crate) use trace::{Span, Trace};
 
 /// A value, and how many writes that have not been undone it has had. With none, it only caches the
 /// parent's value, which makes executing again after a rewind cheap and shows in no block.
@@ -56,6 +60,8 @@ pub(crate) struct Overlay {
     code: B256Map<Bytecode>,
     new_code: Vec<Bytes>,
     undo: Vec<Undo>,
+    /// Set while a transaction is being traced.
+    touched: Option<trace::Touched>,
 }
 
 impl Overlay {
@@ -105,7 +111,8 @@ impl Overlay {
     }
 
     pub fn storage(&mut self, address: Address, slot: U256) -> U256 {
-        self.cached_slot(address, slot).value
+        let index = self.index_of_slot(address, slot);
+        self.slots[index].value
     }
 
     pub fn code(&mut self, hash: B256) -> Bytecode {
@@ -116,28 +123,37 @@ impl Overlay {
     }
 
     /// Caches values of the parent's state.
-    pub fn warm(&mut self, reads: Reads) {
-        for (address, account) in reads.accounts {
+    pub fn warm(&mut self, reads: &Reads) {
+        for &(address, account) in &reads.accounts {
             self.accounts.entry(address).or_insert(Cached::read(account));
         }
-        for (slot, value) in reads.slots {
+        for &(slot, value) in &reads.slots {
             self.slots.entry(slot).or_insert(Cached::read(value));
         }
     }
 
     fn index_of(&mut self, address: Address) -> usize {
-        self.accounts.get_index_of(&address).unwrap_or_else(|| {
+        let index = self.accounts.get_index_of(&address).unwrap_or_else(|| {
             self.accounts.insert_full(address, Cached::read(self.parent().account(address))).0
-        })
+        });
+        if let Some(touched) = &mut self.touched {
+            touched.accounts.push(index);
+        }
+        index
     }
 
-    fn cached_slot(&mut self, address: Address, slot: U256) -> &mut Cached<U256> {
+    fn index_of_slot(&mut self, address: Address, slot: U256) -> usize {
         let parent = self.parent.as_ref().expect("only a draft's overlay is read");
         let entry = self.slots.entry((address, slot));
+        let index = entry.index();
         entry.or_insert_with(|| {
             let storage = self.parent_storage.entry(address);
             Cached::read(storage.or_insert_with(|| parent.state.storage_of(&address)).get(&slot))
-        })
+        });
+        if let Some(touched) = &mut self.touched {
+            touched.slots.push(index);
+        }
+        index
     }
 
     /// Changes one account, and returns what it was.
@@ -180,10 +196,8 @@ impl Overlay {
             self.undo.push(Undo::Code);
         }
         for (slot, value) in account.storage.into_iter().filter(|(_, value)| value.is_changed()) {
-            let entry = self.slots.entry((address, slot));
-            let index = entry.index();
-            let old =
-                entry.or_insert(Cached::read(value.original_value)).write(value.present_value);
+            let index = self.index_of_slot(address, slot);
+            let old = self.slots[index].write(value.present_value);
             self.undo.push(Undo::Slot(index, old));
         }
         (before, after)

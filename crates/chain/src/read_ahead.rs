@@ -2,17 +2,19 @@
 //!
 //! One lookup in a large trie is a chain of cache misses. Many together overlap theirs, and can be
 //! shared among threads. What is read only fills the draft's cache, so a wrong guess changes nothing.
+//! The same threads then [rehearse](crate::rehearsal) the transactions.
 
 use std::collections::VecDeque;
 
-use alloy_consensus::Transaction;
+use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_primitives::map::AddressMap;
 use alloy_primitives::{Address, U256, keccak256};
 use kestrel_protocol::Position;
 use kestrel_state::{State, Storage, keccak_each};
 use rayon::prelude::*;
 
-use crate::{AccountView, Step, Tx};
+use crate::rehearsal::{Rehearsals, Stage};
+use crate::{AccountView, Step, Tx, door};
 
 /// The selector of ERC-20's `transfer(address,uint256)`.
 const TRANSFER: [u8; 4] = [0xa9, 0x05, 0x9c, 0xbb];
@@ -22,11 +24,11 @@ const VARIABLES: u8 = 8;
 /// The transactions of one [`Reads`]. Their values fit in a core's own cache.
 const READS_AT_ONCE: usize = 128;
 
-/// What has been read for steps that have not executed. A rewind leaves it as it is.
+/// What has been read for steps that have not executed. A short rewind leaves it as it is.
 #[derive(Default)]
 pub(crate) struct ReadAhead {
     read_to: Position,
-    waiting: VecDeque<Reads>,
+    waiting: VecDeque<Ahead>,
 }
 
 impl ReadAhead {
@@ -42,35 +44,47 @@ impl ReadAhead {
         unread
     }
 
-    pub fn keep(&mut self, reads: Vec<Reads>) {
-        self.waiting.extend(reads);
+    pub fn keep(&mut self, ahead: Vec<Ahead>) {
+        self.waiting.extend(ahead);
     }
 
     /// The values for the transactions from `position` on. They are handed over at the last moment,
     /// so that they are still in the processor's cache when they are used.
-    pub fn due(&mut self, position: Position) -> Option<Reads> {
-        self.waiting.pop_front_if(|reads| reads.first <= position)
+    pub fn due(&mut self, position: Position) -> Option<Ahead> {
+        self.waiting.pop_front_if(|ahead| ahead.first <= position)
     }
+}
+
+/// What was done ahead for a run of transactions.
+pub(crate) struct Ahead {
+    first: Position,
+    pub reads: Reads,
+    pub rehearsals: Rehearsals,
 }
 
 /// Values of one state.
 pub(crate) struct Reads {
-    first: Position,
     pub accounts: Vec<(Address, AccountView)>,
     pub slots: Vec<((Address, U256), U256)>,
 }
 
-pub(crate) fn read(state: &State, txs: &[&Tx]) -> Vec<Reads> {
-    txs.par_chunks(READS_AT_ONCE).map(|txs| read_some(state, txs)).collect()
+pub(crate) fn read(stage: &Stage, txs: &[&Tx]) -> Vec<Ahead> {
+    let prepare = |txs: &[&Tx]| {
+        let checked =
+            txs.iter().filter_map(|&tx| Some((tx, door::check(stage.params, &tx.raw).ok()?)));
+        let checked: Vec<_> = checked.collect();
+        let reads = read_some(&stage.parent.state, &checked);
+        Ahead { first: txs[0].position, rehearsals: stage.rehearse(&checked, &reads), reads }
+    };
+    txs.par_chunks(READS_AT_ONCE).map(prepare).collect()
 }
 
 /// The senders, the recipients, and both balances of each token transfer.
-fn read_some(state: &State, txs: &[&Tx]) -> Reads {
+fn read_some(state: &State, txs: &[(&Tx, TxEnvelope)]) -> Reads {
     let mut addresses = Vec::with_capacity(2 * txs.len());
     let mut holders = AddressMap::<Vec<Address>>::default();
-    for tx in txs {
+    for (tx, envelope) in txs {
         addresses.push(tx.sender);
-        let Some(envelope) = tx.envelope() else { continue };
         let Some(to) = envelope.to() else { continue };
         match envelope.input().strip_prefix(&TRANSFER).and_then(|words| words.get(12..32)) {
             Some(payee) => {
@@ -90,11 +104,7 @@ fn read_some(state: &State, txs: &[&Tx]) -> Reads {
         let balances = balances(&state.storage_of(&token), holders);
         balances.into_iter().map(move |(slot, value)| ((token, slot), value))
     });
-    Reads {
-        first: txs[0].position,
-        accounts: addresses.iter().copied().zip(accounts).collect(),
-        slots: slots.collect(),
-    }
+    Reads { accounts: addresses.iter().copied().zip(accounts).collect(), slots: slots.collect() }
 }
 
 /// Solidity keeps a mapping's entry at the hash of its key and the variable's number. The balances

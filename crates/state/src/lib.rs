@@ -27,5 +27,6 @@ mod vectors;
 pub use account::{Account, AccountChange, Changes, Storage};
 pub use delta::ReadError;
 pub use keccak::keccak_each;
+pub use node::prefetch;
 pub use ordered::{ordered_root, sorted_root};
 pub use state::State;

@@ -128,7 +128,9 @@ impl<V> Node<V> {
     }
 }
 
-fn prefetch(address: *const i8) {
+/// Asks the processor for the cache line at `address`, and does not wait for it.
+#[inline]
+pub fn prefetch(address: *const i8) {
     #[cfg(target_arch = "x86_64")]
     if let Some(sse) = pulp::core_arch::x86::Sse::try_new() {
         sse._mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address);

@@ -9,6 +9,7 @@ use kestrel_protocol::{Position, Reason, TxLegs};
 use super::Draft;
 use crate::carried::Edit;
 use crate::evm::{self, Executed};
+use crate::rehearsal::Rehearsal;
 use crate::standing::{Standing, heavy_gas};
 use crate::{Denials, Receipt, Refusal, Tx, door, legs};
 
@@ -23,6 +24,13 @@ impl From<Reason> for Dropped {
     fn from(reason: Reason) -> Self {
         Self { reason, wasted_gas: 0 }
     }
+}
+
+/// A transaction that passed the door's checks.
+#[allow(clippy::large_enum_variant, reason = "it only lives on the stack")]
+enum Checked {
+    Rehearsed(Rehearsal),
+    Decoded(TxEnvelope),
 }
 
 impl Draft {
@@ -59,7 +67,9 @@ impl Draft {
     /// Includes, refuses or parks one transaction.
     fn take(&mut self, tx: &Arc<Tx>, denials: &Denials) {
         self.note_work();
-        let Ok(envelope) = door::check(&self.params, &tx.raw) else {
+        let rehearsed = self.rehearsals.take(tx.position).map(Checked::Rehearsed);
+        let decode = || door::check(&self.params, &tx.raw).ok().map(Checked::Decoded);
+        let Some(checked) = rehearsed.or_else(decode) else {
             return self.refuse(tx, Reason::InvalidTransaction);
         };
         let next_nonce = self.state.account(tx.sender).nonce;
@@ -69,7 +79,7 @@ impl Draft {
             self.refuse(tx, Reason::EarlierTransactionRefused);
         } else if tx.nonce > next_nonce || self.is_full() {
             self.park(tx, tx.nonce == next_nonce);
-        } else if let Err(dropped) = self.execute(tx, &envelope, denials) {
+        } else if let Err(dropped) = self.execute(tx, checked, denials) {
             self.set_back(tx, dropped);
         }
     }
@@ -77,16 +87,21 @@ impl Draft {
     fn execute(
         &mut self,
         tx: &Arc<Tx>,
-        envelope: &TxEnvelope,
+        checked: Checked,
         denials: &Denials,
     ) -> Result<(), Dropped> {
         self.standing(tx).check_budgets()?;
-        if self.state.account(tx.sender).balance < door::max_cost(envelope) {
-            return Err(Reason::InsufficientFunds.into());
-        }
         let (before, timestamp) = (self.state.undo_len(), self.timestamp());
-        let executed = evm::execute(&self.params, timestamp, &mut self.state, tx.sender, envelope)
-            .ok_or(Reason::InvalidTransaction)?;
+        let executed = match checked {
+            Checked::Decoded(envelope) => self.run(tx, &envelope)?,
+            Checked::Rehearsed(rehearsal) => {
+                match self.rehearsals.replay(rehearsal, timestamp, &mut self.state) {
+                    Some(executed) => executed,
+                    None => self.run(tx, &tx.envelope().expect("it was rehearsed"))?,
+                }
+            }
+        };
+        self.state.update(self.params.operator, |account| account.balance += executed.fee);
         self.tally.gas += executed.gas_used;
 
         let legs =
@@ -98,6 +113,14 @@ impl Draft {
         self.tally.timestamp = Some(timestamp);
         self.include(tx, executed, legs);
         Ok(())
+    }
+
+    fn run(&mut self, tx: &Tx, envelope: &TxEnvelope) -> Result<Executed, Reason> {
+        if self.state.account(tx.sender).balance < door::max_cost(envelope) {
+            return Err(Reason::InsufficientFunds);
+        }
+        evm::execute(&self.params, self.timestamp(), &mut self.state, tx.sender, envelope)
+            .ok_or(Reason::InvalidTransaction)
     }
 
     /// Decides whether a transaction that Ethereum would take may stay.

@@ -9,6 +9,7 @@ mod gateway;
 mod harness;
 mod probe;
 mod properties;
+mod rehearsing;
 mod sample;
 mod traffic;
 mod vectors;
