@@ -19,6 +19,12 @@ that block, so a commit swaps one pointer. The history's thread removes the entr
 The door needs only a nonce and a balance. For a sender with nothing in the draft it reads the tip, with no lock. For the
 rest it waits 5 ms for the draft and then makes do with the tip.
 
+**Later: no lock at all.** Under that lock the driver waited for any reader that had lost its core, and every send from a sender with
+something in the draft was a reader. The driver also kept the statuses, and waited for the thread pool to do so. Now it owns the chain,
+answers questions between turns, and hands each turn's events to a publisher thread. The door remembers each sender's highest open nonce
+and a bound on its dearest open transaction. A higher nonce with funds at the tip to cover them all needs no question. That leaves only
+sends that are out of order or short of money. Summing exact costs was the alternative, and needed 16 more bytes for each open transaction.
+
 **Considered and dropped: a second thread that finalizes straight from the commit feed.** It would save the wait behind a
 seal. But it runs ahead of the block tree, which may still report that block as superseded, so every event would need a
 "too late" case. One order of events was worth more than those milliseconds.

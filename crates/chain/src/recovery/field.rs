@@ -41,7 +41,7 @@ pub struct Numbers {
 
 impl Ifma {
     /// Compiles `work` for these instructions. The bound matters: given straight to `vectorize`, a
-    /// closure is called through a shim that is not inlined, and runs thirty times slower.
+    /// closure is called through a shim that is not inlined, and runs many times slower.
     #[inline(always)]
     pub fn run<T>(self, work: impl FnOnce() -> T) -> T {
         self.vectorize(work)
