@@ -41,14 +41,12 @@ pub(super) async fn decode_log(
         let is_committed = first.0 + records.len() as u64 <= committed.0;
         let mode = if is_committed { Mode::Speculate } else { mode };
         let (count, work) = (records.len(), move || Decoded::batch(first, records, mode));
-        let records = match mode {
-            Mode::Verify if count > FEW_SIGNATURES => blocking(|| rayon::scope(|_| work())).await,
-            Mode::Speculate if count > FEW_RECORDS => blocking(work).await,
-            _ => work(),
-        };
+        // Not on rayon's threads: one that took a long batch while waiting would hold up a seal.
+        let few = if mode == Mode::Verify { FEW_SIGNATURES } else { FEW_RECORDS };
+        let records = if count > few { blocking(work).await } else { work() };
         LogInput { first, records, end }
     };
-    // Execution shares the threads, and keeps at least half.
+    // Execution keeps at least half the cores.
     let inputs = batches.map(decode).buffered(rayon::current_num_threads().div_ceil(2));
     let mut inputs = std::pin::pin!(inputs.take_until(out.closed()));
     while let Some(input) = inputs.next().await {

@@ -52,11 +52,9 @@ pub(super) fn run_with(
     }
 
     let (io_threads, compute_threads) = threads(&config)?;
-    let role = config.role;
     rayon::ThreadPoolBuilder::new()
         .num_threads(compute_threads)
         .thread_name(|i| format!("compute-{i}"))
-        .start_handler(move |_| give_way(role))
         .build_global()?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(io_threads)
@@ -102,19 +100,11 @@ fn threads(config: &Config) -> io::Result<(usize, usize)> {
         Role::Log => (4, 4),
         Role::Ledger => (2, 4),
         Role::Builder => (4, cores),
-        Role::Verifier => (2, cores),
+        // It has a whole proof's time, so it leaves a shared machine's other cores to the seals.
+        Role::Verifier => (2, 8),
         Role::Rpc => (16, cores),
     };
     Ok((io.min(cores), compute.min(cores)))
-}
-
-/// A verifier has a whole proof's time for its signatures and hashing. So on a shared machine those
-/// threads give way to the work that a wallet is waiting for. Only Linux has a priority for each thread.
-fn give_way(role: Role) {
-    if cfg!(target_os = "linux") && role == Role::Verifier {
-        // Failing leaves the thread as it was.
-        let _ = rustix::process::nice(10);
-    }
 }
 
 fn start_logging() -> anyhow::Result<()> {
