@@ -75,6 +75,7 @@ async fn losing_the_leader() {
 }
 
 /// `COPY_MB` sets the size of the tables. The three members need four times that on disk.
+/// `COPY_TO` names another filesystem for the emptied member, so that it has a disk to itself.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "a measurement"]
 async fn from_an_empty_disk_to_voting() {
@@ -84,15 +85,21 @@ async fn from_an_empty_disk_to_voting() {
     for _ in 0..megabytes / 8 {
         client.put(8, BALLAST_BYTES).await;
     }
+    let emptied = group.roles().await.1[0];
+    let mut own_disk = None;
     for _ in 0..3 {
         sleep(Duration::from_secs(10)).await;
-        let (leader, followers) = group.roles().await;
-        client.aim_at(leader);
-        group.kill(followers[0]);
-        group.wipe(followers[0]);
+        client.aim_at(group.leader().await);
+        group.kill(emptied);
+        group.wipe(emptied);
+        drop(own_disk.take());
+        own_disk = std::env::var_os("COPY_TO").map(|to| tempfile::tempdir_in(to).unwrap());
+        if let Some(folder) = &own_disk {
+            std::os::unix::fs::symlink(folder.path(), group.data(emptied)).unwrap();
+        }
         let (started, mut longest) = (Instant::now(), Duration::ZERO);
-        group.start(followers[0]);
-        while client.look(followers[0]).await.is_none_or(|seen| seen.recovering) {
+        group.start(emptied);
+        while client.look(emptied).await.is_none_or(|seen| seen.recovering) {
             let sent = Instant::now();
             client.put(1, 200).await;
             longest = longest.max(sent.elapsed());
