@@ -32,6 +32,11 @@ prover of 0.1.0 that does not know the call.
 
 A builder that reaches no prover now has none free, so it stops sealing and the next one takes over.
 
+A run that also cut off a participant's only verifier, by mistake, showed a worse effect: 20 blocks were discarded as the
+builder returned. In the simulation, it hears Harrowgate before the log, takes proved blocks for unproved, and asks for holds
+long enough for a new proof; a leg that an edit waits on is then denied. Now only a builder that has a trusted prover
+free, and is not replaying the log, asks for that. That this was the real run's cause is argued, since its logs were not kept.
+
 ## Nobody said when a rival cancelled
 
 Cancellations are not in the log. A builder counted a rival's provers as busy for a whole proof time, although the rival

@@ -10,6 +10,11 @@ verifier each and three replicas a group, on a shared 32-core host that was seve
 | `rival-builders` | 82e7d83, load average 150 to 240 | 0 | 138 |
 | `harrowgate-outage` | 0.1.0 | 0 of 269,889 | 6,164 |
 | `harrowgate-outage` | 82e7d83, load average over 300 | 79 | 6,264 |
+| `rival-builders` | a65b1ff, with the change below | 0 | 140 |
+| `harrowgate-outage` | a65b1ff, load average about 150 | 0 | 6,194 |
+
+The head moved 16.06 s and 15.25 s after Harrowgate's return, in the two runs whose report measures it. The last run
+had more CPU than the one that failed, so the change below rests on its unit test.
 
 ## `busy`
 

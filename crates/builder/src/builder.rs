@@ -215,8 +215,11 @@ impl Builder {
 
     /// Asks for holds on new legs, and keeps the holds of blocks in flight alive.
     fn hold_legs(&mut self, now_ms: u64) {
+        // Asking for time to prove a block can get it denied. That is only for a builder that would
+        // start the proof now: one that was away may have missed it.
+        let can_start = self.provers.has_trusted_free(now_ms) && !self.is_replaying();
         for fork in self.chain.branch_forks() {
-            let is_started = self.provers.has_started(fork);
+            let is_started = !can_start || self.provers.has_started(fork);
             if !self.holds.is_covered(now_ms, fork, is_started)
                 && self.turn.is_due(Task::Cover(fork.hash()))
             {

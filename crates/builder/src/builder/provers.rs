@@ -66,6 +66,10 @@ impl Provers {
         self.slots.values().any(|slot| slot.is_free(now_ms))
     }
 
+    pub fn has_trusted_free(&self, now_ms: u64) -> bool {
+        self.slots.values().any(|slot| slot.is_free(now_ms) && slot.suspicion(now_ms) == 0)
+    }
+
     /// Whether one more prover can be taken now, and every cut until it is back still find one free.
     pub fn can_spare_one(&self, now_ms: u64) -> bool {
         let trusted = self.slots.values().filter(|slot| slot.suspicion(now_ms) == 0);

@@ -67,7 +67,7 @@ impl Builder {
     }
 
     /// Whether so much of the log is unread that it probably holds a proposal for this cut already.
-    fn is_replaying(&self) -> bool {
+    pub(super) fn is_replaying(&self) -> bool {
         const UNREAD_RECORDS: u64 = 10_000;
         self.log_target.0 > self.chain.log_end().0 + UNREAD_RECORDS
     }

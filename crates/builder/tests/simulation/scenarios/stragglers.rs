@@ -118,3 +118,23 @@ fn a_block_that_is_slow_to_execute_on_every_node_is_waited_for_and_proved_once()
     assert!(world.promises.longest_wait_ms > 2 * SLOW_MS);
     assert_waits_at_most(&world, 2 * SLOW_MS + FLOOR_MS - PROOF_MS + SLACK_MS);
 }
+
+#[test]
+fn a_builder_that_missed_a_proof_does_not_have_the_proved_block_denied() {
+    let mut world = with_builders(2, 14);
+    let (id, bank) = (lasting_allocation(&mut world, 1), world.ledger.charter().bank(BANKS[0]));
+    world.send(Message::Transaction(Wallet::new(0).withdraw(0, B256::ZERO, id, BANKS[0], 1)));
+    world.run_idle(2_000);
+    // The hold can no longer be renewed, and by the end of the stall it is too short for a new proof.
+    world.write(Party::Bank(bank.unwrap()), Action::Edit(id, Edit::Revoke)).unwrap();
+    let now_ms = world.now_ms;
+    world.node("builder-0").cut_off_until_ms = now_ms + 8_000;
+    for name in ["verifier-birch-1", "verifier-birch-2"] {
+        world.node(name).cut_off_until_ms = now_ms + 10_000;
+    }
+    world.run_idle(7_900);
+    // It hears from Harrowgate before it hears from the log.
+    world.weather.log_away_until_ms = world.now_ms + 600;
+    world.drain();
+    assert_eq!((world.promises.tally.legs, world.promises.tally.discarded), (1, 0));
+}
