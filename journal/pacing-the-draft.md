@@ -52,8 +52,21 @@ simulation's seeds count any load as heavy.
 
 In the bad run after the change, the machine waited 40 CPU-seconds for its host, against under 6 in the others.
 
+## It collapsed when the leader was late
+
+On dedicated 8-core machines, 100,000 a second offered gave 64,000 carried, while the leading builder rewound 47,000 records a second.
+Once it was a second late, two things failed together. It screened to the end of the log, so banks had seconds in which to break legs
+that had passed: about 200 a second (argued from the edit rate), which is more than the bad legs that screening removes. And its cuts
+were too old to wait at. Each rewind made it later.
+
+So the leader no longer has a pace. Its screener tells the draft where to stop: at the last answer, at most two batches of 3,072 steps
+ahead, and at a cut while the builder waits for that block's holds. It also screens any backlog of 4,000 records, since a closed
+door stops arrivals just when the backlog is largest. Followers kept their pace. One that runs ahead of a late leader is rewound,
+but only in time that it would have spent idle.
+
 ## Wrong guesses
 
+- **That screening earlier is never worse.** See above.
 - **That one trailing time would do for everyone.** An edit can still break a leg between the screen and the hold, about five times
   a second at this load (argued). A follower that trailed only as far as the leader would be rewound by each, so it trails further.
 - **That a denser table would end the overlay's cache misses.** With `IndexMap` in place of `HashMap`, lookups took the same 2,350
