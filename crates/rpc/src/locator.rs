@@ -111,14 +111,19 @@ impl Locator {
 
     /// The status of a transaction that the log has at `position`.
     pub async fn status_at(&self, hash: TxHash, position: Position) -> Result<Status> {
-        let reached = self.reach(position.next()).await;
+        // An open transaction has a status before it runs, and one late answer holds up its batch.
+        let (progress, end) = (&self.shared.progress, position.next());
+        let has_reached = match position >= progress.heartbeat().end {
+            true => progress.read_to(end, CATCH_UP_TIME).await,
+            false => progress.reach(end, CATCH_UP_TIME).await,
+        };
         if let Some(status) = self.shared.local_status(hash)? {
             return Ok(status);
         }
         if position >= self.shared.progress.heartbeat().end {
             return Ok(Status::Accepted);
         }
-        let why = if reached.is_ok() { "is still fetching old blocks" } else { "is behind" };
+        let why = if has_reached { "is still fetching old blocks" } else { "is behind" };
         Err(Error::Unavailable(format!("cannot tell: this node {why}; ask another")))
     }
 

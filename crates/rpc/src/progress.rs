@@ -33,6 +33,8 @@ const MAX_MARKS: usize = 1_024;
 pub struct Progress {
     /// Every record before this position shows in the published view.
     applied: watch::Sender<Position>,
+    /// Every transaction before this has a status. A paced draft may execute it a second later.
+    read: watch::Sender<Position>,
     heard: Mutex<Heard>,
 }
 
@@ -53,7 +55,8 @@ impl Heard {
 
 impl Progress {
     pub fn new(applied: Position) -> Self {
-        Self { applied: watch::Sender::new(applied), heard: Mutex::default() }
+        let [applied, read] = [applied; 2].map(watch::Sender::new);
+        Self { applied, read, heard: Mutex::default() }
     }
 
     pub fn applied(&self) -> Position {
@@ -68,12 +71,16 @@ impl Progress {
 
     /// Waits until every record before `end` is applied. False if that takes longer than `time`.
     pub async fn reach(&self, end: Position, time: Duration) -> bool {
-        if self.applied() >= end {
-            return true;
-        }
-        let mut applied = self.applied.subscribe();
-        let reached = applied.wait_for(|applied| *applied >= end);
-        tokio::time::timeout(time, reached).await.is_ok()
+        reach(&self.applied, end, time).await
+    }
+
+    pub fn set_read(&self, end: Position) {
+        self.read.send_if_modified(|read| std::mem::replace(read, end) != end);
+    }
+
+    /// As [`Self::reach`], for records that are only read.
+    pub async fn read_to(&self, end: Position, time: Duration) -> bool {
+        reach(&self.read, end, time).await
     }
 
     /// The log has records up to `end` at least.
@@ -130,6 +137,10 @@ impl Progress {
     pub fn harrowgate_reachable(&self, now: Instant) -> bool {
         recent(self.heard.lock().heartbeat.map(|(_, at)| at), now)
     }
+}
+
+async fn reach(cursor: &watch::Sender<Position>, end: Position, time: Duration) -> bool {
+    tokio::time::timeout(time, cursor.subscribe().wait_for(|at| *at >= end)).await.is_ok()
 }
 
 fn recent(at: Option<Instant>, now: Instant) -> bool {

@@ -40,6 +40,7 @@ impl Publisher {
                     return;
                 }
             }
+            self.shared.progress.set_read(turn.reading.read_end);
             self.shared.progress.set_applied(turn.executed_to);
 
             let now = Instant::now();
