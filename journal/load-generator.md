@@ -55,3 +55,17 @@ needs a cause in the history, at the right time. The first runs showed two mista
 A client cannot see the log. It can still check that a transaction accepted before another was sent comes first in the chain, if
 "accepted" is taken as the latest acceptance among it and its wallet's lower nonces. Otherwise every parked transaction would look
 like a reordering.
+
+## 100,000 a second
+
+The thread that owns the state spent 10 to 13 µs a transaction at 15,000 a second (`perf`, busy machine), and once fell 12 s behind at
+100,000. Three things left it.
+
+- **Signing** moved to the network task that posts the batch. The objection above was a queue in every latency, but that task was
+  already on the path. It reports each hash before it posts, so no answer or outcome can arrive ahead of its hash.
+- **Poll timers** are gone. Many Poisson processes are one, whose events pick a waiting transaction evenly.
+- **A large block** is taken in 2,048 outcomes at a tick, so sends do not stop for it.
+
+Measured once, offering 100,000 transactions and 12,000 edits a second for 20 s with a load average over 100: that thread spent 3.2 µs a
+transaction and the others 4.8, and sends left a median of 4 ms late (p99 0.3 s). Two thirds were turned away, so there were fewer polls
+and outcomes than a cluster that kept up would give. Splitting the wallets among threads was not needed.
