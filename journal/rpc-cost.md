@@ -81,3 +81,7 @@ wrong still waits up to 2 s for the draft, and holds up its batch, which probabl
 
 **Whole blocks** were the slowest reads, and their profile is flat. About a quarter is jsonrpsee copying the reply and parsing it again.
 Rendering pages on a quarter of the cores took a full block of 30,000 from 7 to 5 µs a transaction, and its receipts from 8.2 to 6.5.
+
+**A restart under load,** once, at 8,000 a second among 1,000,000 wallets, with a load average near 290: serving after 8.0 s. The history
+took 2.0 s to open, the checkpoint 1.8 s, and the replay 4.1 s. That starved run turned 2% away as `busy`. The first two steps could
+overlap, but the history's last block bounds which checkpoint may be used, so that needs a change to the follower's start. Not built.
