@@ -24,4 +24,5 @@ mod commands;
 mod deploy;
 mod devnet;
 mod report;
+mod scheduling;
 pub mod wallet;

@@ -17,6 +17,8 @@ use tokio::{
 };
 use tracing_subscriber::EnvFilter;
 
+use crate::scheduling::wake_promptly;
+
 /// Run one node of any role
 ///
 /// The config comes from `kestrel init` or `kestrel devnet`. The node logs JSON lines to standard
@@ -56,10 +58,14 @@ pub(super) fn run_with(
         .num_threads(compute_threads)
         .thread_name(|i| format!("compute-{i}"))
         .build_global()?;
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(io_threads)
-        .enable_all()
-        .build()?;
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    // A send or an edit passes through a dozen of these threads before it is answered.
+    match config.role {
+        Role::Log | Role::Ledger => wake_promptly(),
+        Role::Rpc => _ = runtime.on_thread_start(wake_promptly),
+        _ => {}
+    }
+    let runtime = runtime.worker_threads(io_threads).enable_all().build()?;
     let ended = runtime.block_on(async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         tokio::spawn(async move {

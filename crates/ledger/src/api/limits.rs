@@ -31,9 +31,10 @@ pub const ALLOCATIONS_SCANNED_PER_PAGE: usize = 10_000;
 pub const QUEUED_WRITES: usize = 131_072;
 /// Writes in one Raft entry, which keeps each entry to a few milliseconds of applying.
 pub const WRITES_PER_ENTRY: usize = 512;
-pub const ENTRIES_IN_FLIGHT: usize = 2;
+/// Enough that a write seldom waits for an earlier one to be answered.
+pub const ENTRIES_IN_FLIGHT: usize = 8;
 /// More, for when the leader is far away.
-pub const EXTRA_ENTRIES_IN_FLIGHT: usize = 6;
+pub const EXTRA_ENTRIES_IN_FLIGHT: usize = 4;
 /// Banks' requests start while fewer writes than this are running on the replica. So this, and
 /// not the length of any line, is what a builder's hold or commit can find ahead of it.
 pub const RUNNING_WRITES: usize = 2_048;
