@@ -21,6 +21,46 @@ the cluster's CPU at the reference load.
 **Result.** In whole runs a verifier now spends 58 to 70 µs a transaction, everything included. Faster hashing came in at the
 same time, so the batch's own share, about 18 µs, is from the table.
 
+## A second pass
+
+In a verifier's profile at 22,000 tx/s, signatures were still about 63% of 65 µs a transaction: the sums 49% and the square root 11%.
+These are µs of CPU a signature, on a machine at a load of 30 to 200, where one binary varies by a third.
+
+| The two sums | Batch of 2,048 | 16,384 | 65,536 |
+| --- | --- | --- | --- |
+| arkworks | 17.5 | 15.2 | 11.0 |
+| halo2curves 0.10 with its assembly, which has batched affine additions | 19.4 | 9.3 | 11.0 |
+
+| The whole check, with hashing and decoding (`cargo bench -p kestrel-chain --bench signatures`) | 2,048 | 16,384 | 65,536 |
+| --- | --- | --- | --- |
+| **Our buckets on arkworks' field** | 12.5 to 14.6 | 10.4 to 13.1 | 10.3 to 13.3 |
+| Our buckets on k256's field | 15.6 | 15.9 | |
+
+What was kept:
+
+- **Batches of 16,384**, and one sum for both sets of points.
+- **Our own buckets, with batched affine additions.** This reverses the verdict above. It is 140 lines with no field arithmetic, and
+  is tested against the library on inputs chosen so that points double and cancel. halo2curves was no faster, is slow on the small batches
+  of an ordinary load, and would be a third curve library. Below 768 terms the inversions cost too much (138 µs at 32 signatures), so arkworks does those.
+- **The square root is a guess.** The door's AVX-512 lanes find it in about 0.5 µs, arkworks squares it again, and libsecp256k1 takes
+  over if it is wrong. That saves what carrying `y` in the log would have, with no new bytes and no new trust.
+- The three hashes of each transaction run eight at a time.
+
+**Wrong guess:** that k256's field would win, since it has no branches and subtracts in 3 ns against 6. Every library multiplied in 19 to 21 ns.
+
+**Not built** (argued). The endomorphism splits a scalar but removes no additions from a bucket method, so it would save under a tenth.
+The sum on the door's lanes would take about 2 µs instead of 8. That is the next gain, and it would put hand-written carries in the check that guards
+the cash, shared with the code that it checks.
+
+**Result.** Signatures are about 30% of a verifier, which spent 39 µs a transaction in a whole run with 4,000,000 wallets at 20,000 tx/s on the same busy machine.
+At 50,000 tx/s with every role on one machine it spent 52, against 71 before (one run each, on a disturbed host).
+
+**Lowering a verifier's priority was a mistake.** Its executing thread waits for the pool at every read-ahead and seal, so on a full machine the
+whole verifier ran at nice 10. One took 51 s to catch up where a builder took 23. With normal priority and eight threads it took 19 s against a builder's 22, at a
+lower rate. Signatures also left that pool, where a thread waiting in a seal could pick up a batch of 170 ms.
+
+## What does not change
+
 **The price** is 65 bytes a transaction in the log, and that a verifier gathers records for up to 1 s. A proposal ends that wait.
 
 **The key is a hint, so no rule of the chain changed.** A sum that fails sends its batch back to plain recovery. A lying door

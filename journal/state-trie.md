@@ -42,3 +42,35 @@ The root of 100,000 transactions of 150 bytes takes 16 to 23 ms.
 **Wrong guess.** The estimate for a large block was 0.4 s of CPU, mostly cache misses. The profile of the whole run has
 31% in Keccak and 28% in the kernel clearing pages that the VM had never touched, which a node that frees as fast as it
 builds should stop paying. Hashing several nodes at once with AVX-512 is the next gain, and was not tried.
+
+## A second pass
+
+Hashing by then ran eight lanes wide, and was only a seventh of an update. The rest was waiting for memory and copying. Measured with
+the same example at 4,000,000 wallets and 200,000 leaves, old and new binaries side by side, three times, at a load of 200 to 400:
+
+| CPU | Before | After |
+| --- | --- | --- |
+| Apply a block and free an old one | 1.18 to 1.59 s | 0.65 to 0.88 s |
+| Write its delta | 0.49 to 0.63 s | 0.11 to 0.30 s |
+| Read it | 1.10 to 1.25 s | 0.56 to 0.66 s |
+| Build genesis | 9.6 to 13.2 s | 6.0 to 7.8 s |
+| Write an image | 2.0 to 2.9 s | 0.9 to 4.9 s |
+| Read an image | 6.9 to 8.0 s | 6.4 to 12.4 s |
+| 1,000,000 reads, 512 together | 0.60 to 0.83 s | 0.53 to 0.63 s |
+
+The image's rows show no sure gain: half of reading one is the kernel clearing fresh pages. The root of a list of transactions did not change.
+
+- **Count owners before writing new nodes.** A copied branch raises the count of about 12 siblings for each changed leaf. Each
+  atomic increment took about 80 ns although its line had been prefetched. The guess is that it waits for earlier stores, and those went to freshly allocated, cold
+  nodes. Doing a level's increments first, together with the next item, took a block from 0.92 s to 0.73 s.
+- **Keccak's rounds are unrolled by four,** which roughly halved the permutation's share. The rolled loop had as many moves as logic instructions.
+- Nodes are built in place and hashed afterwards, instead of passing through a 270-byte enum. A reference is stored as its RLP, beside the count.
+  These, real prefetch instructions, and sorting 8-byte prefixes took a block from 1.2 s to 0.92 s. These steps are from separate runs.
+- Comparing two tries opens 32 pairs of nodes at a time, so that their misses overlap.
+
+**No gain.** Huge pages were already in use: the allocator asks for them, and they held 96% of a verifier's memory. Thin link-time optimisation
+made no difference beyond the noise in the execution benchmark (11.9 and 12.2 s of CPU, against 11.1 and 11.9 s without, side by side). It raised
+the cost of rebuilding only the binary and that benchmark to 10 minutes of CPU, about what building all twelve crates takes without it. Fat LTO was not tried.
+
+**What is left** (argued) is the counts themselves, and the allocator's cold free lists: together about two fifths of an update. Removing them needs nodes that
+are freed by version, not by count, and so unsafe code.

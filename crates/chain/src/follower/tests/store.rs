@@ -89,6 +89,18 @@ fn any_flipped_bit_or_torn_end_falls_back_to_the_block_before() {
     }
 }
 
+/// A delta ends with its root, which only reading them one at a time would look at.
+#[test]
+fn deltas_are_read_as_one_change_and_only_the_last_root_counts() {
+    for (damaged, expected) in [(3, 5), (5, 3)] {
+        let disk = Disk::new(Some(2), &[3, 5]);
+        let mut bytes = fs::read(disk.path(damaged, "delta")).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(disk.path(damaged, "delta"), bytes).unwrap();
+        assert_eq!(disk.restart(u64::MAX), expected);
+    }
+}
+
 #[test]
 fn what_a_crash_leaves_behind_is_cleared() {
     let (disk, older) = (Disk::new(Some(4), &[5]), Disk::new(Some(2), &[3]));
