@@ -54,11 +54,11 @@ draft's cache across a seal.
 
 - **A standing queue at the door is cut from 1 s to 0.2 s.** Wallets resend after 1 s, so under overload nearly every accepted
   send was checked twice. A burst still gets its full second.
-- **A verifier's compute threads run at nice 10.** They start on a proposal, just as rpc nodes and the other builder seal it,
+- **A verifier's compute threads ran at nice 10,** which was [later undone](batch-signatures.md). They start on a proposal, just as rpc nodes and the other builder seal it,
   and have 15 s to spare.
 - **The allocator keeps freed memory for 30 s.** Clearing pages was 10 to 27% of chain threads' samples in run 1, which already
   kept it for 10 s, and under 4% of an rpc driver's in run 4. Much of the first figure is probably growth, before the first commits.
-- **One codegen unit for `chain`** was not timed alone. Link-time optimisation was not tried.
+- **One codegen unit for `chain`** was not timed alone. Link-time optimisation [gained nothing](state-trie.md).
 
 ## 535 legs refused for no visible reason
 
