@@ -28,7 +28,7 @@ use kestrel_protocol::{BlockHash, Denial, Params, Position, Proof, Proposal, TxH
 
 pub use event::{Diverged, Event, Invalid};
 pub use forks::{Fork, MAX_DEPTH};
-pub use pace::HEAVY_RECORDS;
+pub use pace::{CUT_WAIT_MS, HEAVY_RECORDS};
 pub use window::{Decoded, Mode};
 
 use crate::{Block, Denials, Draft, Step, derive};

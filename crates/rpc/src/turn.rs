@@ -3,13 +3,10 @@
 use std::time::Duration;
 
 use alloy_primitives::map::B256Map;
-use kestrel_chain::{Block, Chain, Event, Step};
+use kestrel_chain::{Block, CUT_WAIT_MS, Chain, Event, Step};
 use kestrel_protocol::Position;
 
 use crate::vitals::Reading;
-
-/// Under heavy load a draft waits up to this long at a cut, for its block.
-const PACE: Duration = Duration::from_secs(1);
 
 pub struct Turn {
     pub events: Vec<Event>,
@@ -47,7 +44,7 @@ fn read_draft(chain: &Chain) -> Reading {
     let last_cuts = chain.cut_ends().rev().take(2);
     Reading {
         read_end: chain.log_end(),
-        paced_by: if chain.is_load_heavy() { PACE } else { Duration::ZERO },
+        paced_by: Duration::from_millis(if chain.is_load_heavy() { CUT_WAIT_MS } else { 0 }),
         draft_txs: draft.txs().len() as u64,
         unsealed_records: if draft.has_work_before(draft.end()) { past_tip.max(1) } else { 0 },
         unsealed_cuts: last_cuts.filter(|end| draft.has_work_before(*end)).count(),

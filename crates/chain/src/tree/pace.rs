@@ -14,7 +14,7 @@ pub const HEAVY_RECORDS: u64 = 2_000;
 /// Long enough for the leading builder to execute a transaction, ask about it, and log the answer.
 const TRAIL_MS: u64 = 200;
 /// How long a draft waits at a cut. After that, the block probably ends at a later one.
-const CUT_WAIT_MS: u64 = 1_000;
+pub const CUT_WAIT_MS: u64 = 1_000;
 /// Steps come due in batches of this long, which are cheaper to read ahead.
 const MARK_MS: u64 = 20;
 
