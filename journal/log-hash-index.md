@@ -42,5 +42,7 @@ say nothing about the log.
 Memory at this rate first passed 2 GB a replica, against stated bounds of about 1 GB.
 [What a Raft entry costs](cost-of-an-entry.md) has the causes; it now levels off near 850 MB.
 
+[Rows with random keys](rows-with-random-keys.md) has what writing the index costs now.
+
 Keys are a hash's first 20 bytes, since what compaction writes follows the key's size. A collision takes
 2^80 signatures, as for an Ethereum address, and costs only its maker a transaction.
