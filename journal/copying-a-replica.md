@@ -57,6 +57,15 @@ Seed 2 then passed, unchanged and with 40 confirmers. From start to ready in tha
 For its first three minutes that run had a sixth of the machine, and I then raised its priority. Its worst window is from then: a killed ledger took 26 s to
 replay its journal, two more were wiped meanwhile, and Harrowgate had no quorum for some 10 s.
 
+## A replica that wins an election too early
+
+Seed 4 showed another cost. A ledger that was wiped early caught up from the log, which it stores much faster than it applies. Its log was whole, so it won
+the next election, and then served nobody for 11 s while it applied the rest. A replica with more than 128 committed entries to apply now does not stand. It still votes,
+and it needs no leader to finish them, so some replica always comes to stand.
+
+That replica took 29 s over 80 s of log on a starved host, far longer than any copy of that size. So the log that is kept went from a quarter of the tables to a
+sixteenth, which makes a long absence end in a copy. The ratio is argued from those two speeds, not tuned. Both changes came after the half-hour runs.
+
 ## Why sends were `busy`
 
 Earlier runs turned away 1 to 2%, nearly all in a few bursts. Set beside the schedule, every burst follows a fault on an rpc node. The one that I traced, at 546 s

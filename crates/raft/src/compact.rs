@@ -34,8 +34,8 @@ impl CatchUps {
     }
 }
 
-/// Keeps a log a quarter the size of the tables: the dearer a copy, the longer an absence that
-/// the log alone can make up for.
+/// Keeps a log a sixteenth the size of the tables. To replay a longer one would take more time
+/// than to copy them.
 pub async fn run<M: Machine>(
     replica: &Replica<M>,
     log: &Log,
@@ -52,7 +52,7 @@ pub async fn run<M: Machine>(
         if catch_ups.any() && bytes < MAX_KEPT_FOR_COPY_BYTES {
             continue;
         }
-        let kept_bytes = (tables_bytes / 4).min(MAX_KEPT_BYTES).max(min_kept_bytes);
+        let kept_bytes = (tables_bytes / 16).min(MAX_KEPT_BYTES).max(min_kept_bytes);
         let excess = (entries * bytes.saturating_sub(kept_bytes) / bytes.max(1))
             .max(entries.saturating_sub(MAX_KEPT_ENTRIES));
         if excess > 0 {

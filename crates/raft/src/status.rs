@@ -16,6 +16,9 @@ pub const TICK: Duration = Duration::from_millis(100);
 const IN_TOUCH_FOR: Duration = Duration::from_millis(900);
 /// About a second's worth at the highest rate of batches.
 const MAX_LAG_ENTRIES: u64 = 1024;
+/// A leader serves nobody until it has applied its whole log, so a replica with more than this left
+/// to apply does not stand. It needs no leader to get through them, so one always comes to stand.
+const MAX_BACKLOG_TO_STAND: u64 = 128;
 const POLL: Duration = Duration::from_millis(10);
 
 /// What a replica may do right now.
@@ -75,7 +78,7 @@ pub async fn run<M: Machine>(
     health: &Health,
 ) -> Result<(), Fatal> {
     let (all, mut roles) = (replica.0.raft.metrics(), replica.0.raft.server_metrics());
-    let (mut applied, mut moved) = (None, Instant::now());
+    let (mut applied, mut moved, mut stands) = (None, Instant::now(), true);
     status.borrow().report(health);
     loop {
         {
@@ -86,6 +89,11 @@ pub async fn run<M: Machine>(
                 metrics::gauge!("kestrel_raft_applied_index")
                     .set(applied.map_or(0, |id| id.index) as f64);
                 metrics::gauge!("kestrel_raft_term").set(raft.current_term as f64);
+            }
+            let [done, due] = [applied, raft.local_committed].map(|id| id.map_or(0, |id| id.index));
+            if stands != (due <= done + MAX_BACKLOG_TO_STAND) {
+                stands = !stands;
+                replica.0.raft.runtime_config().elect(stands);
             }
             let moving = moved.elapsed() < IN_TOUCH_FOR;
             let now = Status::judge(&raft, replica.0.tally.standing(), moving);

@@ -3,6 +3,7 @@
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use kestrel_net::{Node, Tap, config::Config};
@@ -51,22 +52,31 @@ pub struct Seen {
 pub struct Numbering {
     next: u64,
     last_ms: u64,
+    slow_marker: PathBuf,
+}
+
+/// While this exists, the member takes a fifth of a second over each command.
+pub fn slow_marker(dir: &Path, name: &str) -> PathBuf {
+    dir.join(format!("{name}.slow"))
 }
 
 impl Machine for Numbering {
-    type Config = ();
+    type Config = PathBuf;
     type Command = Put;
     type Reply = u64;
     const FORMAT: u32 = 1;
     const TABLES: &[Table] = &[PLACES, HISTORY, COUNTERS, BALLAST];
 
-    fn load((): &(), tables: &dyn ReadTables) -> Self {
+    fn load(slow_marker: &PathBuf, tables: &dyn ReadTables) -> Self {
         let (next, last_ms) = tables.get(COUNTERS, b"all").map_or((0, 0), |all| decode(&all));
-        Self { next, last_ms }
+        Self { next, last_ms, slow_marker: slow_marker.clone() }
     }
 
     fn apply(&mut self, now_ms: u64, mut put: Put, tables: &mut dyn Tables) -> u64 {
         assert!(now_ms >= std::mem::replace(&mut self.last_ms, now_ms), "time went back");
+        if self.slow_marker.exists() {
+            std::thread::sleep(Duration::from_millis(200));
+        }
         if let Some(place) = tables.get(PLACES, &put.id.to_le_bytes()) {
             return decode(&place);
         }
@@ -134,7 +144,8 @@ async fn run(path: &Path) -> Result<(), Box<dyn std::error::Error>> {
         data: config.data_dir.clone(),
     };
     let node = Node::open(&config, Some(Arc::new(tap)))?;
-    let replica = Replica::<Numbering>::start_keeping(&node, (), KEPT_LOG_BYTES).await?;
+    let slow = slow_marker(path.parent().unwrap(), &config.name);
+    let replica = Replica::<Numbering>::start_keeping(&node, slow, KEPT_LOG_BYTES).await?;
     let this = replica.clone();
     node.net.handle(move |_, put: Put| {
         let this = this.clone();

@@ -1,10 +1,13 @@
-//! A follower that was away comes back to a healthy leader.
+//! A follower that was away comes back, and must not cost the group its leader.
 
 use std::time::Duration;
 
 use tokio::time::sleep;
 
-use crate::group::{Group, eventually};
+use crate::{
+    group::{Group, eventually, name},
+    member::slow_marker,
+};
 
 /// Time for a follower that hears nothing to try for an election several times.
 const AWAY: Duration = Duration::from_millis(1_500);
@@ -46,4 +49,23 @@ async fn a_follower_that_was_frozen_does_not_depose_the_leader() {
 #[tokio::test]
 async fn a_follower_that_restarts_does_not_depose_the_leader() {
     the_leader_stays(Group::kill, Group::start).await;
+}
+
+#[tokio::test]
+async fn a_replica_with_much_left_to_apply_leaves_elections_to_the_others() {
+    let group = Group::of(3).await;
+    let (mut leader, followers) = group.roles().await;
+    let slow = slow_marker(&group.file(""), &name(followers[0]));
+    std::fs::write(&slow, "").unwrap();
+    for _ in 0..6 {
+        for _ in 0..200 {
+            group.client.put(1, 10).await;
+        }
+        group.signal(leader, "STOP");
+        let successor = group.leader().await;
+        assert_ne!(successor, followers[0]);
+        group.signal(std::mem::replace(&mut leader, successor), "CONT");
+    }
+    std::fs::remove_file(slow).unwrap();
+    group.verify().await;
 }
