@@ -16,7 +16,9 @@ from blackbox.checks import doctor, verdict
 from blackbox.faults import scenarios
 from blackbox.faults.devnet import Devnet
 from blackbox.faults.nemesis import Nemesis
+from blackbox.faults.stage import Stage
 from blackbox.load.books import read_head
+from blackbox.load.crowd import CROWD
 from blackbox.load.session import BANKS, Session
 from blackbox.load.wallets import WALLETS
 from blackbox.recorder import Recorder, StallError
@@ -26,17 +28,25 @@ ROOT = Path(__file__).resolve().parents[3]
 
 def devnet_flags(args: argparse.Namespace) -> list[str]:
     return (
-        f"--ledgers {args.replicas} --logs {args.replicas} --builders 2 --provers 4 --rpcs 2"
-        f" --confirmers 2 --verifiers 2 --banks {BANKS + 2} --wallets {WALLETS}"
-        f" --block-time 400ms --proof-latency 300ms..1s --hold-time {args.hold}s"
+        f"--ledgers {args.replicas} --logs {args.replicas} --builders 2 --rpcs 2"
+        f" --provers {args.provers}"
+        f" --confirmers 2 --verifiers 2 --banks {BANKS + 2} --wallets {WALLETS + CROWD}"
+        f" --block-time 400ms --proof-latency {args.proof} --hold-time {args.hold}s"
     ).split()
+
+
+def session_for(args: argparse.Namespace, recorder: Recorder) -> Session:
+    session = Session(recorder, args.seed, args.hold)
+    if args.crowd:
+        session.add_crowd(args.crowd)
+    return session
 
 
 async def play(args: argparse.Namespace, devnet: Devnet, recorder: Recorder) -> None:
     nemesis = Nemesis(devnet, args.seed, partial(recorder.write, "note"))
     rng = random.Random(args.seed)
-    stage = scenarios.Stage(devnet, nemesis, recorder, rng, args.seconds, args.hold)
-    session = Session(recorder, args.seed, args.hold)
+    session = session_for(args, recorder)
+    stage = Stage(devnet, nemesis, recorder, session, rng, args.seconds, args.hold)
     session.world.bulky_share = args.bulky
     session.rotate_tokens_of(recorder.cluster["banks"][BANKS]["name"])
 
@@ -76,7 +86,7 @@ async def record_devnet(args: argparse.Namespace, folder: Path) -> None:
 
 async def record_cluster(args: argparse.Namespace) -> None:
     recorder = Recorder(json.loads(args.cluster.read_text()), args.record, args.seed)
-    session = Session(recorder, args.seed, args.hold)
+    session = session_for(args, recorder)
     try:
         await session.prepare()
         await session.first_withdrawals()
@@ -95,6 +105,8 @@ def arguments() -> argparse.Namespace:
     run = commands.add_parser("run", help="start a devnet, record it under faults, and check")
     run.add_argument("scenarios", nargs="+", choices=scenarios.SCENARIOS)
     run.add_argument("--replicas", type=int, default=3, help="of the ledger and of the log")
+    run.add_argument("--provers", type=int, default=4)
+    run.add_argument("--proof", default="300ms..1s", help="how long a proof takes")
     run.add_argument("--bulky", type=float, default=0, help="share of payments with 100 kB of data")
     run.add_argument("--dir", type=Path, help="a new folder to keep (default: kept on failure)")
     run.add_argument("--doctor", action="store_true", help="also show that each check can fail")
@@ -107,6 +119,7 @@ def arguments() -> argparse.Namespace:
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--seconds", type=float, default=60)
         command.add_argument("--pace", type=float, default=1, help="1 is about 500 calls a second")
+        command.add_argument("--crowd", type=int, default=0, help="add bursts of this many tx/s")
         command.add_argument("--hold", type=int, default=hold_s, help="the hold time, in seconds")
     check = commands.add_parser("check", help="check a record")
     check.add_argument("record", type=Path)

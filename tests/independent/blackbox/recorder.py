@@ -86,9 +86,39 @@ class Recorder:
             call["lost"] = "cancelled"
             raise
         finally:
-            # A transaction's terms are in its own line.
-            self.write("call", **call | ({"params": [tags["hash"]]} if "hash" in tags else {}))
+            self.write_call(call)
         return call
+
+    async def batch(self, method: str, requests: list[Json]) -> list[Json]:
+        """One attempt at calls of one method. Each has its own line, and the IDs have another."""
+        url = self.random.choice(self.endpoints(method))
+        common = {"t0": now(), "url": url, "party": None, "method": method}
+        numbers = self.random.sample(range(10 * len(requests)), len(requests))
+        ids = [n if n % 3 else f"call {n}" for n in numbers]
+        body = [
+            {"jsonrpc": "2.0", "id": id_, "method": method, "params": request["params"]}
+            for id_, request in zip(ids, requests, strict=True)
+        ]
+        answers, lost = {}, "no reply with its ID"
+        try:
+            replies = await self.post(url, None, body, ATTEMPT_S)
+            self.write("batch", url=url, asked=ids, answered=[reply["id"] for reply in replies])
+            answers = {reply.pop("id"): reply for reply in replies}
+        except aiohttp.ClientConnectorError:
+            return [{"lost": "unsent"} for _ in requests]
+        except TRANSPORT_ERRORS as error:
+            lost = type(error).__name__
+        calls = [
+            common | request | answers.get(id_, {"lost": lost})
+            for id_, request in zip(ids, requests, strict=True)
+        ]
+        for call in calls:
+            self.write_call(call)
+        return calls
+
+    def write_call(self, call: Json) -> None:
+        """A transaction's terms are in its own line, so its bytes are left out."""
+        self.write("call", **call | ({"params": [call["hash"]]} if "hash" in call else {}))
 
     async def settle(
         self, method: str, *params: Json, party: str | None = None, url: str = "", **tags: Json
@@ -149,7 +179,9 @@ class Recorder:
             request = {"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
             try:
                 async with asyncio.timeout(ATTEMPT_S):
-                    socket = await self.session.ws_connect(url, headers=self.headers(party))
+                    socket = await self.session.ws_connect(
+                        url, headers=self.headers(party), max_msg_size=0
+                    )
                 async with socket:
                     await socket.send_json(request)
                     subscribed = "result" in await socket.receive_json(timeout=ATTEMPT_S)

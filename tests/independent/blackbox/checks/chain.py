@@ -95,6 +95,15 @@ def finality_claims(record: Record) -> Iterator[tuple[Json, int, str]]:
             yield call, used_in[sender, nonce], record.hashes[used_in[sender, nonce]]
 
 
+def heads_claimed(record: Record) -> dict[str, HighWater]:
+    """The highest block that each rpc node had called final, at any time."""
+    claims = list(finality_claims(record))
+    return {
+        url: HighWater((call["t"], number) for call, number, _ in claims if call["url"] == url)
+        for url in record.lines["cluster"][0]["rpc"]
+    }
+
+
 def finalized_is_committed(record: Record) -> Findings:
     """P3: what Kestrel calls final is Harrowgate's block at that height, for good."""
     for call, number, hash_ in finality_claims(record):
@@ -121,11 +130,7 @@ def finalized_never_runs_ahead(record: Record) -> Findings:
 
 def finalized_never_goes_back(record: Record) -> Findings:
     """P3: at one node, across restarts, neither the head nor a final outcome is taken back."""
-    claims = list(finality_claims(record))
-    claimed = {
-        url: HighWater((call["t"], number) for call, number, _ in claims if call["url"] == url)
-        for url in record.lines["cluster"][0]["rpc"]
-    }
+    claimed = heads_claimed(record)
     for call in record.answered("eth_getBlockByNumber"):
         if num(call["result"]["number"]) < (before := claimed[call["url"]].before(call["t0"])):
             yield f"this node had already finalized {before}: {call}"

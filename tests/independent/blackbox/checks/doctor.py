@@ -4,7 +4,17 @@ import math
 from collections.abc import Iterator
 from pathlib import Path
 
-from blackbox.checks import banks, blocks, cash, chain, operator, transactions, verdict
+from blackbox.checks import (
+    banks,
+    batches,
+    blocks,
+    cash,
+    chain,
+    drafts,
+    operator,
+    transactions,
+    verdict,
+)
 from blackbox.checks.record import Record, load, num
 from blackbox.recorder import Json
 
@@ -96,6 +106,22 @@ def lies_about_transactions(record: Record) -> Iterator[Lie]:
     yield transactions.outcomes_are_gap_free, push["result"], "included", OTHER
 
 
+def lies_about_batches(record: Record) -> Iterator[Lie]:
+    batch = next(batch for batch in record.lines["batch"] if len(batch["asked"]) > 1)
+    yield batches.batch_replies_keep_their_order, batch, "answered", batch["asked"][::-1]
+    yield batches.batches_answer_as_single_calls, record.lines["comparison"][0], "pure", []
+
+
+def lies_about_drafts(record: Record) -> Iterator[Lie]:
+    counted = next(tx["hash"] for _, tx in record.included if tx["slot"] is not None)
+    yield drafts.storage_is_written_in_order, record.kestrel["receipts"][counted], "logs", ["0x2"]
+    for count in ("0x0", OTHER):
+        read = record.answered("eth_getBalance")[-1]
+        yield drafts.pending_state_has_what_is_accepted, read, "result", count
+    lost, _ = max(drafts.lost_blocks(record), key=lambda pair: len(pair[1]))
+    yield drafts.lost_blocks_keep_their_order, lost, "transactions", lost["transactions"][::-1]
+
+
 def lies_about_cash(record: Record) -> Iterator[Lie]:
     books = record.harrowgate
     wallet = record.kestrel["accounts"][record.included[0][1]["sender"]]
@@ -152,10 +178,11 @@ def lies_about_banks(record: Record) -> Iterator[Lie]:
 
 
 def report(path: Path) -> bool:
-    """Needs a record of the `outages` scenario, which gives every check something to see."""
+    """Needs a record of `outages` and `freeze-in-flight`, so that every check sees something."""
     lines = load(path)
     sources = [lies_about_the_chain, lies_about_blocks, lies_about_transactions]
     sources += [lies_about_cash, lies_about_banks, lies_about_the_operator]
+    sources += [lies_about_batches, lies_about_drafts]
     lies = [lie for source in sources for lie in source(Record(lines))]
     missed = [check.__name__ for check in verdict.CHECKS if check not in {lie[0] for lie in lies}]
     for check, thing, key, value in lies:

@@ -46,10 +46,14 @@ class Record:
         self.calls: dict[str, list[Json]] = defaultdict(list)
         # Calls to a Harrowgate that was wound back after the books were closed.
         self.wound_back: list[Json] = []
+        # Reads of the newest uncommitted block, which claim nothing about finality.
+        self.proposals: list[Json] = []
         for line in lines:
             self.lines[line["line"]].append(line)
             if "expect" in line:
                 self.wound_back.append(line)
+            elif "proposal" in line:
+                self.proposals.append(line)
             elif line["line"] == "call":
                 self.calls[line["method"]].append(line)
         self.pushes: dict[str, list[Json]] = defaultdict(list)
@@ -91,6 +95,16 @@ class Record:
         """Each included transaction with its block's number, in chain order."""
         blocks = self.kestrel["blocks"]
         return [(num(b["number"]), self.signed[h]) for b in blocks for h in b["transactions"]]
+
+    @cached_property
+    def refusals(self) -> dict[str, list[tuple[int, int]]]:
+        """The nonce and the block of each sender's refused transactions."""
+        refusals = defaultdict(list)
+        for hash_, status in self.kestrel["statuses"].items():
+            if status and status["status"] == "refused":
+                tx = self.signed[hash_]
+                refusals[tx["sender"]].append((tx["nonce"], num(status["blockNumber"])))
+        return refusals
 
     def succeeded(self, tx: Json) -> bool:
         return bool(self.kestrel["receipts"][tx["hash"]]["status"] == "0x1")

@@ -116,11 +116,7 @@ class Excuses:
             c["result"]["id"]: c["result"] for c in record.applied if c["method"] in creations
         }
         self.took = {(tx["sender"], tx["nonce"]): number for number, tx in record.included}
-        self.refused = defaultdict(list)
-        for hash_, status in record.kestrel["statuses"].items():
-            if status and status["status"] == "refused":
-                tx = record.signed[hash_]
-                self.refused[tx["sender"]].append((tx["nonce"], num(status["blockNumber"])))
+        self.refused = record.refusals
         statements = record.harrowgate["updates"].items()
         self.thaws = {b: [u for u in s if u["kind"] == "unfrozen"] for b, s in statements}
 

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
-from blackbox.checks import banks, blocks, cash, chain, operator, transactions
+from blackbox.checks import banks, batches, blocks, cash, chain, drafts, operator, transactions
 from blackbox.checks.record import Findings, Record, load
 
 Check = Callable[[Record], Findings]
@@ -43,6 +43,11 @@ CHECKS: list[Check] = [
     transactions.refusals_have_a_cause,
     transactions.order_is_arrival_order,
     transactions.outcomes_are_gap_free,
+    batches.batch_replies_keep_their_order,
+    batches.batches_answer_as_single_calls,
+    drafts.storage_is_written_in_order,
+    drafts.pending_state_has_what_is_accepted,
+    drafts.lost_blocks_keep_their_order,
     cash.wallets_reconcile,
     cash.backing_matches_the_coin,
     cash.statements_reconcile,
@@ -69,6 +74,11 @@ def describe(record: Record) -> None:
     print(
         f"{len(record.lines['call'])} calls, {len(record.applied)} commands applied,"
         f" {len(commits)} blocks, {sum(len(commit['legs']) for commit in commits)} legs"
+    )
+    per_second = Counter(int(time) for time in record.accepted.values())
+    print(
+        f"At most {max(per_second.values())} transactions accepted in a second,"
+        f" {len(drafts.lost_blocks(record))} lost blocks seen"
     )
     polled = record.answered("kestrel_getTransactionStatus")
     for title, words in (

@@ -97,8 +97,16 @@ class Node:
         self.damaged = True
         return f"{path.relative_to(self.data)} at {offset} of {written[path]}"
 
+    def log(self) -> str:
+        return Path(self.entry["config"]).with_name("node.log").read_text(errors="replace")
+
     def last_words(self) -> str:
-        return Path(self.entry["config"]).with_name("node.log").read_text(errors="replace")[-600:]
+        return self.log()[-600:]
+
+    async def metric(self, name: str) -> float:
+        async with aiohttp.request("GET", self.entry["ops"] + "/metrics") as reply:
+            rows = (await reply.text()).splitlines()
+        return sum(float(row.split()[-1]) for row in rows if row.startswith(name))
 
     async def status(self) -> Json:
         timeout = aiohttp.ClientTimeout(total=3)

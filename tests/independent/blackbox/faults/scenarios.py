@@ -2,75 +2,14 @@
 
 import asyncio
 import os
-import random
 import signal
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
 
-from blackbox.faults.devnet import Devnet, Node
-from blackbox.faults.nemesis import Nemesis
+from blackbox.faults import catching_up
+from blackbox.faults.stage import Stage, kill, start
 from blackbox.load.forger import forgeries
-from blackbox.recorder import PATIENCE_S, Recorder, StallError, now
-
-
-@dataclass
-class Stage:
-    devnet: Devnet
-    nemesis: Nemesis
-    recorder: Recorder
-    random: random.Random
-    duration_s: float
-    hold_s: float
-
-    def note(self, what: str) -> None:
-        self.recorder.write("note", what=what)
-
-    async def head(self) -> int:
-        return int(
-            (await self.recorder.ask("harrowgate_getHead", {}, party="operator"))["number"], 16
-        )
-
-    async def head_moves(self) -> None:
-        start, deadline = await self.head(), now() + PATIENCE_S
-        while await self.head() < start + 3:
-            if now() > deadline:
-                raise StallError(f"the head stayed near {start}")
-            await asyncio.sleep(0.2)
-
-    async def status_says(self, wanted: int, naming: str) -> None:
-        """Asks until it does, since restarts elsewhere and a busy machine can stall it too."""
-        deadline = now() + PATIENCE_S
-        while True:
-            code, output = await self.devnet.command("status")
-            if (code == wanted and naming in output) or now() > deadline:
-                break
-            await asyncio.sleep(0.5)
-        self.recorder.write("command", code=code, output=output, wanted=wanted, naming=naming)
-
-    async def audit(self) -> None:
-        """It exits with 2 if it could not read the records, which is no verdict."""
-        deadline = now() + PATIENCE_S
-        while (run := await self.devnet.command("audit"))[0] == 2 and now() < deadline:
-            await asyncio.sleep(0.5)
-        self.recorder.write("command", code=run[0], output=run[1], wanted=0, naming="")
-
-    async def bounce(self, role: str) -> None:
-        """Restarts a role's last node, perhaps wiped, without waiting for it."""
-        node = self.devnet.of_role(role)[-1]
-        await node.kill()
-        if self.random.random() < 0.5:
-            node.wipe()
-        node.start()
-
-
-async def kill(nodes: list[Node]) -> None:
-    await asyncio.gather(*(node.kill() for node in nodes))
-
-
-async def start(nodes: list[Node]) -> None:
-    for node in nodes:
-        node.start()
-    await asyncio.gather(*(node.ready() for node in nodes))
+from blackbox.load.world import UNIT
+from blackbox.recorder import PATIENCE_S, Json, StallError, now
 
 
 async def calm(stage: Stage) -> None:
@@ -140,17 +79,81 @@ async def participant_down(stage: Stage) -> None:
     await start(verifiers)
 
 
+async def blocks_in_flight(stage: Stage, count: int) -> list[Json]:
+    deadline = now() + PATIENCE_S
+    while len(blocks := (await stage.recorder.ask("kestrel_getPipeline"))["blocks"]) < count:
+        if now() > deadline:
+            raise StallError(f"never {count} blocks in flight: {blocks}")
+        await asyncio.sleep(0.1)
+    return list(blocks)
+
+
+async def freeze_in_flight(stage: Stage) -> None:
+    """Banks are frozen under blocks in flight, as often as it takes to lose five at once."""
+    participant = stage.recorder.cluster["confirmers"][0]
+    verifiers = [n for n in stage.devnet.nodes if n.entry.get("participant") == participant]
+    banks, ask = stage.session.banks, stage.recorder.ask
+    for _ in range(20):
+        for node in verifiers:
+            node.signal(signal.SIGSTOP)
+        blocks = await blocks_in_flight(stage, 6)
+        for bank in banks.freezable:
+            await banks.command("operator", "freezeBank", bank=bank)
+        for node in verifiers:
+            node.signal(signal.SIGCONT)
+        await stage.head_moves()
+        for bank in banks.freezable:
+            await banks.command("operator", "unfreezeBank", bank=bank)
+        numbers = [{"number": block["number"]} for block in blocks]
+        while await stage.head() < int(blocks[-1]["number"], 16):
+            await stage.head_moves()
+        commits = [await ask("harrowgate_getCommit", n, party="operator") for n in numbers]
+        if len({b["hash"] for b in blocks} - {commit["hash"] for commit in commits}) >= 5:
+            stage.note("five blocks lost to a freeze")
+            return
+    raise StallError("no freeze cost five blocks, so this scenario tests nothing")
+
+
+async def resends(stage: Stage) -> None:
+    """Harrowgate's leader loses its quorum, while banks send each top-up to every replica."""
+    recorder, world = stage.recorder, stage.session.world
+    ledgers = stage.devnet.of_role("ledger")
+    leads = {node: bool((await node.status()).get("leader")) for node in ledgers}
+    away = sorted(ledgers, key=leads.__getitem__)[: len(ledgers) // 2 + 1]
+    end = now() + stage.duration_s
+
+    async def insist(number: int) -> None:
+        allocation, method = stage.random.choice(world.steady), "harrowgate_topUpAllocation"
+        params = {"commandId": f"insist-{end}-{number}", "id": allocation["id"]}
+        params["amount"] = hex(UNIT + number)
+        async with asyncio.TaskGroup() as group:
+            while now() < end + 3:
+                url = stage.random.choice(recorder.cluster["ledger"])
+                group.create_task(recorder.call(method, params, party=allocation["owner"], url=url))
+                await asyncio.sleep(stage.random.uniform(0, 6))
+        await recorder.settle(method, params, party=allocation["owner"])
+
+    for node in away:
+        node.signal(signal.SIGSTOP)
+    stage.note("no quorum of Harrowgate")
+    async with asyncio.TaskGroup() as group:
+        for number in range(200):
+            group.create_task(insist(number))
+        await asyncio.sleep(stage.duration_s)
+        for node in away:
+            node.signal(signal.SIGCONT)
+        await asyncio.sleep(stage.random.uniform(0, 1))
+        await stage.bounce("ledger")
+    await stage.head_moves()
+
+
 async def old_journal(stage: Stage) -> None:
     """Cuts short a ledger's journal that has a newer one after it, which is no torn last write."""
-    node, recorder = stage.devnet.of_role("ledger")[0], stage.recorder
-    # The last bank is not in the record, and deals only with itself.
-    bank, url = recorder.cluster["banks"][-1]["name"], recorder.cluster["ledger"][0]
-    terms = {"recipient": bank, "amount": "0x1", "drawer": "any"}
+    node = stage.devnet.of_role("ledger")[0]
     for _ in range(200):
         if len(journals := sorted(node.data.rglob("*.jnl"))) > 1:
             break
-        filler = [[terms | {"commandId": stage.random.randbytes(60).hex()}] for _ in range(4000)]
-        await recorder.bulk(url, "harrowgate_createAllocation", filler, bank)
+        await stage.fill_ledger()
     else:
         raise StallError("the ledger never kept two journals, so this scenario tests nothing")
     await asyncio.sleep(2)
@@ -209,5 +212,9 @@ SCENARIOS: dict[str, Callable[[Stage], Awaitable[None]]] = {
     "provers-down": provers_down,
     "participant-down": participant_down,
     "outages": outages,
+    "freeze-in-flight": freeze_in_flight,
+    "resends": resends,
     "old-journal": old_journal,
+    "copies": catching_up.copies,
+    "snapshots": catching_up.snapshots,
 }

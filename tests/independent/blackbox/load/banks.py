@@ -16,6 +16,8 @@ class Banks:
         self.wallets = wallets
         # Numbered by bank, so that different banks use the same command IDs.
         self.counters = {party: itertools.count() for party in [*world.banks, "operator"]}
+        # Half the banks are never frozen, so `bank_frozen` has no excuse there.
+        self.freezable = world.banks[: len(world.banks) // 2]
         self.done: list[tuple[str, str, Json]] = []
 
     async def command(self, party: str, method: str, **params: Json) -> Json:
@@ -137,8 +139,7 @@ class Banks:
         await action()
 
     async def freeze(self) -> None:
-        # Half the banks are never frozen, so `bank_frozen` has no excuse there.
-        bank = self.world.random.choice(self.world.banks[: len(self.world.banks) // 2])
+        bank = self.world.random.choice(self.freezable)
         await self.command("operator", "freezeBank", bank=bank)
         await asyncio.sleep(self.world.random.uniform(0.05, 2))
         await self.command("operator", "unfreezeBank", bank=bank)

@@ -66,13 +66,15 @@ async def kestrel_books(world: World, url: str, first: Json, head: int) -> Json:
     for receipt in filter(None, receipts):
         receipt["logs"] = [log["data"] for log in receipt["logs"]]
         del receipt["logsBloom"]
+    # A search of one block is served however many logs it has.
     searches = [
-        [{"address": first["gateway"], "fromBlock": hex(n), "toBlock": hex(min(n + 9, head))}]
-        for n in numbers[::10]
+        [{"address": first["gateway"], "fromBlock": hex(n), "toBlock": hex(n)}] for n in numbers
     ]
     logs = await recorder.bulk(url, "eth_getLogs", searches)
     return {
-        "accounts": await balances(world, url, [*first["accounts"], world.forwarder], head),
+        "accounts": await balances(
+            world, url, [*first["accounts"], world.forwarder, world.tally], head
+        ),
         "blocks": blocks,
         "logs": [log for found in logs for log in found],
         "runningHash": await running_hash(world, url, head),

@@ -1,9 +1,10 @@
-"""Keys, call data and IDs, as the interface defines them."""
+"""Keys, signatures, call data and IDs, as the interface defines them."""
 
+from coincurve import PrivateKey
 from eth_abi.abi import encode
-from eth_account import Account
-from eth_account.signers.local import LocalAccount
 from eth_utils.crypto import keccak
+
+from blackbox.recorder import Json
 
 # Calls the gateway once for each 196 bytes of its input: a value, then a `withdraw` call.
 # It reverts if any of them does.
@@ -22,16 +23,48 @@ WITNESS = bytes.fromhex(
     "5b50424360401b17"  # 0x0b: number << 64 | timestamp
     "5b5f5260205fa000"  # 0x13: log it
 )
+# Adds one to the slot in its input, then logs and returns the new count.
+TALLY = bytes.fromhex(
+    "5f358054600101"  # slot, count + 1
+    "805f529055"  # keep the count in memory, and store it
+    "60205fa060205ff3"  # log it and return it
+)
 
 
 def deployment(code: bytes) -> bytes:
     return bytes([0x60, len(code)]) + bytes.fromhex("8060095f395ff3") + code
 
 
-def dev_wallet(index: int) -> LocalAccount:
-    key = keccak(b"kestrel-dev-wallet" + index.to_bytes(8, "big"))
-    account: LocalAccount = Account.from_key(key)
-    return account
+def dev_wallet(index: int) -> tuple[PrivateKey, str]:
+    key = PrivateKey(keccak(b"kestrel-dev-wallet" + index.to_bytes(8, "big")))
+    return key, "0x" + keccak(key.public_key.format(compressed=False)[1:])[12:].hex()
+
+
+def rlp(item: Json) -> bytes:
+    if isinstance(item, int):
+        item = item.to_bytes((item.bit_length() + 7) // 8, "big")
+    base, body = (0xC0, b"".join(map(rlp, item))) if isinstance(item, list) else (0x80, item)
+    if base == 0x80 and len(body) == 1 and body[0] < 0x80:
+        return body
+    if len(body) < 56:
+        return bytes([base + len(body)]) + body
+    size = len(body).to_bytes((len(body).bit_length() + 7) // 8, "big")
+    return bytes([base + 55 + len(size)]) + size + body
+
+
+def sign(key: PrivateKey, tx: Json) -> bytes:
+    """A legacy or an EIP-1559 transaction. The usual library is too slow to feed a crowd."""
+    chain, price = tx["chainId"], tx["price"]
+    call = [tx["gas"], bytes.fromhex((tx["to"] or "0x")[2:]), tx["value"], tx["data"]]
+    if tx["legacy"]:
+        prefix, fields = b"", [tx["nonce"], price, *call]
+        signed, v = ([*fields, chain, 0, 0], 35 + 2 * chain) if chain else (fields, 27)
+    else:
+        prefix, fields = b"\x02", [chain, tx["nonce"], price, 2 * price, *call, []]
+        signed, v = fields, 0
+    signature = key.sign_recoverable(keccak(prefix + rlp(signed)), hasher=None)
+    r, s = int.from_bytes(signature[:32]), int.from_bytes(signature[32:64])
+    return prefix + rlp([*fields, v + signature[64], r, s])
 
 
 def withdrawal_id(chain: int, sender: str, ref: bytes) -> str:

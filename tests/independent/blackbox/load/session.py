@@ -6,8 +6,9 @@ import secrets
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from blackbox.load import books, ethereum, forger, watchers
+from blackbox.load import batches, books, ethereum, forger, watchers
 from blackbox.load.banks import Banks
+from blackbox.load.crowd import Crowd
 from blackbox.load.tokens import Tokens
 from blackbox.load.wallets import WALLETS, Intent, Wallet
 from blackbox.load.world import World
@@ -30,6 +31,7 @@ class Session:
         self.hold_s = hold_s
         self.opening: Json = None
         self.stopped = asyncio.Event()
+        self.crowd_addresses: list[str] = []
         self.more_clients: list[Client] = []
 
     def rotate_tokens_of(self, bank: str) -> None:
@@ -37,15 +39,21 @@ class Session:
         tokens = Tokens(self.world, bank)
         self.more_clients += [(tokens.rotate, 1.0), *[(tokens.try_recent, 2.0)] * 3]
 
+    def add_crowd(self, per_s: int) -> None:
+        crowd = Crowd(self.world, per_s)
+        self.crowd_addresses = crowd.addresses
+        self.more_clients.append((crowd.burst, 1.0))
+
     async def prepare(self) -> None:
         world, cluster = self.world, self.world.recorder.cluster
-        accounts = [*self.addresses, cluster["gateway"], cluster["operator"]]
+        accounts = [*self.addresses, *self.crowd_addresses, cluster["gateway"], cluster["operator"]]
         self.opening = await books.opening(world, accounts)
         self.opening["watched"] = self.addresses[:WATCHED_WALLETS]
         world.recorder.write("opening", holdMs=int(1000 * self.hold_s), **self.opening)
         await self.banks.open_steady()
         world.forwarder = await self.deploy(ethereum.FORWARDER)
         world.witness = await self.deploy(ethereum.WITNESS)
+        world.tally = await self.deploy(ethereum.TALLY)
 
     async def deploy(self, code: bytes) -> str:
         receipt = await self.wallets[0].finalize(Intent(None, 0, ethereum.deployment(code)))
@@ -76,6 +84,9 @@ class Session:
             *[(self.banks.step, 4.0)] * 32,
             *[(partial(watchers.read_heads, world), 2.0)] * 12,
             *[(partial(watchers.read_outcome, world), 5.0)] * 16,
+            *[(partial(watchers.read_outcomes, world), 2.0)] * 2,
+            *[(partial(watchers.read_tally, world), 5.0)] * 4,
+            (partial(watchers.read_proposal, world), 6.0),
             *[(partial(watchers.read_cash, world), 2.0)] * 4,
             *[(partial(watchers.page_updates, world, cursors), 4.0)] * 2,
             *[(partial(forger.resubmit, world), 2.0)] * 2,
@@ -117,3 +128,4 @@ class Session:
             while now() < deadline and (await query({"state": "closing"}))["allocations"]:
                 await asyncio.sleep(0.5)
         await books.closing(self.world, self.opening)
+        await batches.compare(self.world)

@@ -3,11 +3,11 @@
 import asyncio
 from dataclasses import dataclass, field
 
-from eth_utils.address import to_checksum_address
+from eth_utils.crypto import keccak
 
-from blackbox.load import ethereum
-from blackbox.load.world import UNIT, World
-from blackbox.recorder import Json, StallError, now
+from blackbox.load import ethereum, watchers
+from blackbox.load.world import HOT_SLOTS, UNIT, World
+from blackbox.recorder import PATIENCE_S, Json, StallError, is_definite, now
 
 WALLETS = 64
 PRICE = 10**9
@@ -15,7 +15,7 @@ BULKY_BYTES = 100_000
 NOBODY = "0x0"
 # What to change in a good payment, for each reason that the door must give.
 FLAWS: dict[str, Json] = {
-    "underpriced": {"gasPrice": PRICE - 1},
+    "underpriced": {"price": PRICE - 1},
     "wrong_chain": {"chainId": 1},
     "unprotected": {"chainId": None},
     "intrinsic_gas": {"gas": 20_999},
@@ -32,13 +32,29 @@ class Intent:
     legs: list[Json] = field(default_factory=list)
     # The address that the witness contract is asked about.
     watches: str = ""
+    # The slot that the tally contract counts in.
+    slot: int | None = None
+
+
+async def send_together(world: World, signed: list[tuple[str, str]]) -> None:
+    """Sends one batch, and then again whatever has no definite answer."""
+    deadline = now() + PATIENCE_S
+    while True:
+        requests = [{"params": [raw], "hash": hash_} for hash_, raw in signed]
+        calls = await world.recorder.batch("eth_sendRawTransaction", requests)
+        world.accepted += [call["hash"] for call in calls if "result" in call]
+        signed = [tx for tx, call in zip(signed, calls, strict=True) if not is_definite(call)]
+        if not signed:
+            return
+        if now() > deadline:
+            raise StallError(f"no definite answer for {signed[0][0]}")
+        await asyncio.sleep(world.random.uniform(0.1, 1))
 
 
 class Wallet:
     def __init__(self, world: World, index: int) -> None:
         self.world = world
-        self.account = ethereum.dev_wallet(index)
-        self.address = self.account.address.lower()
+        self.key, self.address = ethereum.dev_wallet(index)
         self.nonce = 0
         self.refs: list[bytes] = []
 
@@ -51,24 +67,20 @@ class Wallet:
             "gas": 150_000 + 100_000 * len(intent.legs) + 40 * len(intent.data),
             "value": intent.value,
             "data": intent.data,
+            "to": intent.to,
+            "price": price,
+            "legacy": bool(flaw) or world.chance(0.5),
         }
-        if intent.to:
-            tx["to"] = to_checksum_address(intent.to)
-        legacy = {"gasPrice": price}
-        tx |= world.random.choice(
-            [legacy, {"maxFeePerGas": 2 * price, "maxPriorityFeePerGas": price}]
-        )
-        if flaw:
-            tx = {key: value for key, value in tx.items() if "FeePerGas" not in key}
-            tx |= legacy | FLAWS[flaw]
-        signed = self.account.sign_transaction(tx)
-        hash_ = signed.hash.to_0x_hex()
+        raw = ethereum.sign(self.key, tx | FLAWS.get(flaw, {}))
+        hash_ = "0x" + keccak(raw).hex()
         line = {"hash": hash_, "sender": self.address, "nonce": nonce, "price": price}
         line |= {"to": intent.to, "value": intent.value, "legs": intent.legs, "flaw": flaw}
-        line["watches"] = intent.watches
+        line |= {"watches": intent.watches, "slot": intent.slot}
         world.recorder.write("signed", **line)
         world.signed.append(line)
-        return hash_, signed.raw_transaction.to_0x_hex()
+        if len(raw) < 1000 and (flaw or world.chance(0.02)):
+            world.samples[hash_] = "0x" + raw.hex()
+        return hash_, "0x" + raw.hex()
 
     async def send(self, signed: tuple[str, str], delay_s: float = 0) -> bool:
         hash_, raw = signed
@@ -168,6 +180,11 @@ class Wallet:
         address = world.random.choice([a for a in choices if a != self.address])
         return Intent(world.witness, 0, int(address, 16).to_bytes(32, "big"), watches=address)
 
+    def tally(self) -> Intent:
+        """Pays 1 to the tally contract, which counts in a hot slot or a cool one."""
+        slot = self.world.random.randrange(self.world.random.choice([HOT_SLOTS, 5000]))
+        return Intent(self.world.tally, 1, slot.to_bytes(32, "big"), slot=slot)
+
     def next_intent(self, peers: list[str]) -> Intent:
         world = self.world
         deposits = [d for d in world.deposits[-40:] if d["wallet"].lower() == self.address]
@@ -179,6 +196,8 @@ class Wallet:
             return self.forward()
         if world.chance(0.25):
             return self.witness()
+        if world.chance(0.25):
+            return self.tally()
         data = world.random.randbytes(BULKY_BYTES if world.chance(world.bulky_share) else 0)
         return Intent(world.random.choice(peers), world.random.randint(1, UNIT), data)
 
@@ -197,6 +216,11 @@ class Wallet:
         if world.chance(0.1):
             batch.append(batch[0])
         spread_s = 0.2 if len(batch) > 1 else 0
-        await asyncio.gather(*(self.send(s, world.random.uniform(0, spread_s)) for s in batch))
+        if world.chance(0.3):
+            await send_together(world, batch)
+        else:
+            await asyncio.gather(*(self.send(s, world.random.uniform(0, spread_s)) for s in batch))
+        if world.chance(0.3):
+            await watchers.read_tally(world)
         if world.chance(0.03):
             await self.send(batch[0], world.random.uniform(0, 4))

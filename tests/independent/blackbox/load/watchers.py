@@ -1,6 +1,6 @@
 """Readers of heads, statuses, receipts and feeds."""
 
-from blackbox.load.world import World
+from blackbox.load.world import HOT_SLOTS, World
 from blackbox.recorder import Json
 
 
@@ -27,6 +27,29 @@ async def read_outcome(world: World) -> None:
     status = (await world.recorder.call(method, hash_)).get("result") or {}
     if "blockHash" in status and world.chance(0.3):
         await world.recorder.call("kestrel_getBlockStatus", status["blockHash"])
+
+
+async def read_outcomes(world: World) -> None:
+    """A batch of only status queries, about hashes that are new, old or not yet sent."""
+    hashes = [world.recent(world.accepted, window) for window in (2, 100, 100, 5000, 100_000)]
+    hashes.append(world.recent(world.signed, 20)["hash"])
+    await world.recorder.batch("kestrel_getTransactionStatus", [{"params": [h]} for h in hashes])
+
+
+async def read_tally(world: World) -> None:
+    """Asks the pending state, in one of three ways, how often the tally contract was called."""
+    call, slot = world.recorder.call, world.random.randrange(HOT_SLOTS)
+    way = world.random.randrange(3)
+    if way == 0:
+        await call("eth_getBalance", world.tally, "pending", tally=None)
+    elif way == 1:
+        await call("eth_getStorageAt", world.tally, hex(slot), "pending", tally=slot)
+    else:
+        await call("eth_call", {"to": world.tally, "data": f"0x{slot:064x}"}, "pending", tally=slot)
+
+
+async def read_proposal(world: World) -> None:
+    await world.recorder.call("eth_getBlockByNumber", "pending", False, proposal=True)
 
 
 async def read_cash(world: World) -> None:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from blackbox.recorder import Json, Recorder
 
 UNIT = 10**12
+HOT_SLOTS = 2
 
 
 @dataclass
@@ -19,6 +20,7 @@ class World:
     bulky_share: float = 0
     forwarder: str = ""
     witness: str = ""
+    tally: str = ""
     # Large, accepted and never edited.
     steady: list[Json] = field(default_factory=list)
     # The newest allocations, as last seen.
@@ -28,6 +30,8 @@ class World:
     in_flight: list[str] = field(default_factory=list)
     signed: list[Json] = field(default_factory=list)
     accepted: list[str] = field(default_factory=list)
+    # The bytes of some signed transactions, by hash.
+    samples: dict[str, str] = field(default_factory=dict)
     head: int = 0
 
     def chance(self, share: float) -> bool:

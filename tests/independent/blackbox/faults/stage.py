@@ -1,0 +1,79 @@
+"""What a scenario acts on, and the steps that scenarios share."""
+
+import asyncio
+import random
+from dataclasses import dataclass
+
+from blackbox.faults.devnet import Devnet, Node
+from blackbox.faults.nemesis import Nemesis
+from blackbox.load.session import Session
+from blackbox.recorder import PATIENCE_S, Recorder, StallError, now
+
+
+@dataclass
+class Stage:
+    devnet: Devnet
+    nemesis: Nemesis
+    recorder: Recorder
+    session: Session
+    random: random.Random
+    duration_s: float
+    hold_s: float
+
+    def note(self, what: str) -> None:
+        self.recorder.write("note", what=what)
+
+    async def head(self) -> int:
+        return int(
+            (await self.recorder.ask("harrowgate_getHead", {}, party="operator"))["number"], 16
+        )
+
+    async def head_moves(self) -> None:
+        start, deadline = await self.head(), now() + PATIENCE_S
+        while await self.head() < start + 3:
+            if now() > deadline:
+                raise StallError(f"the head stayed near {start}")
+            await asyncio.sleep(0.2)
+
+    async def status_says(self, wanted: int, naming: str) -> None:
+        """Asks until it does, since restarts elsewhere and a busy machine can stall it too."""
+        deadline = now() + PATIENCE_S
+        while True:
+            code, output = await self.devnet.command("status")
+            if (code == wanted and naming in output) or now() > deadline:
+                break
+            await asyncio.sleep(0.5)
+        self.recorder.write("command", code=code, output=output, wanted=wanted, naming=naming)
+
+    async def audit(self) -> None:
+        """It exits with 2 if it could not read the records, which is no verdict."""
+        deadline = now() + PATIENCE_S
+        while (run := await self.devnet.command("audit"))[0] == 2 and now() < deadline:
+            await asyncio.sleep(0.5)
+        self.recorder.write("command", code=run[0], output=run[1], wanted=0, naming="")
+
+    async def fill_ledger(self) -> None:
+        """The last bank is not in the record, and deals only with itself."""
+        cluster = self.recorder.cluster
+        bank, url = cluster["banks"][-1]["name"], cluster["ledger"][0]
+        terms = {"recipient": bank, "amount": "0x1", "drawer": "any"}
+        filler = [[terms | {"commandId": self.random.randbytes(60).hex()}] for _ in range(4000)]
+        await self.recorder.bulk(url, "harrowgate_createAllocation", filler, bank)
+
+    async def bounce(self, role: str) -> None:
+        """Restarts a role's last node, perhaps wiped, without waiting for it."""
+        node = self.devnet.of_role(role)[-1]
+        await node.kill()
+        if self.random.random() < 0.5:
+            node.wipe()
+        node.start()
+
+
+async def kill(nodes: list[Node]) -> None:
+    await asyncio.gather(*(node.kill() for node in nodes))
+
+
+async def start(nodes: list[Node]) -> None:
+    for node in nodes:
+        node.start()
+    await asyncio.gather(*(node.ready() for node in nodes))
