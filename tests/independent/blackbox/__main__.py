@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import gc
 import json
 import os
 import random
@@ -129,6 +130,8 @@ def arguments() -> argparse.Namespace:
 
 def main() -> bool:
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    # A crowd leaves millions of objects, and looking through them would hold up every client.
+    gc.set_threshold(200_000, 50, 1000)
     args = arguments()
     if args.command == "run":
         folder = args.dir or Path(tempfile.mkdtemp(prefix="kestrel-independent-"))

@@ -1,6 +1,7 @@
 """What Harrowgate promises to banks."""
 
 import heapq
+import math
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Hashable
@@ -179,6 +180,20 @@ def banks_see_only_their_own(record: Record) -> Findings:
         yield from (f"on {bank}'s statement: {u}" for u in statement if not concerns(bank, u))
 
 
+def promised_ends(record: Record) -> dict[str, list[tuple[float, int]]]:
+    """Each `closesBy`, with a ledger time by which it was given. It binds no later wait."""
+    clocks = sorted(
+        (c["t0"], num(c["result"]["time"])) for c in record.answered("harrowgate_getHead")
+    )
+    promised = defaultdict(list)
+    for call in record.applied + record.answered("harrowgate_getAllocation"):
+        if "closesBy" in call["result"]:
+            later = bisect_right(clocks, (call["t"], 0))
+            given_by = clocks[later][1] if later < len(clocks) else math.inf
+            promised[call["result"]["id"]].append((given_by, num(call["result"]["closesBy"])))
+    return promised
+
+
 def a_banks_wait_is_bounded(record: Record) -> Findings:
     """An edit waits no longer than the hold time or its `closesBy`, while Harrowgate runs.
 
@@ -187,10 +202,7 @@ def a_banks_wait_is_bounded(record: Record) -> Findings:
     """
     statements = record.harrowgate["updates"].values()
     stamps = sorted(num(update["time"]) for statement in statements for update in statement)
-    promised = defaultdict(list)
-    for call in record.applied + record.answered("harrowgate_getAllocation"):
-        if "closesBy" in call["result"]:
-            promised[call["result"]["id"]].append(num(call["result"]["closesBy"]))
+    promised = promised_ends(record)
     for id_, story in record.stories.items():
         since = None
         for update in story:
@@ -199,7 +211,8 @@ def a_banks_wait_is_bounded(record: Record) -> Findings:
                 since = time
             elif since is not None and update["state"] != "closing":
                 latest = since + record.opening["holdMs"]
-                deadline = max((t for t in promised[id_] if since <= t <= latest), default=latest)
+                ends = [end for given_by, end in promised[id_] if since <= min(given_by, end)]
+                deadline = max((end for end in ends if end <= latest), default=latest)
                 after = bisect_right(stamps, deadline + TICK_MS)
                 if after < len(stamps) and stamps[after] + TICK_MS < time:
                     yield f"closing from {since}, due at {deadline}, and ended by {update}"

@@ -8,7 +8,7 @@ from blackbox.faults.stage import Stage, kill, start
 from blackbox.recorder import PATIENCE_S, StallError, now
 
 # The Raft log is kept to 64 MiB, and a follower replays up to 300,000 records.
-LEDGER_FILLS = 90
+LEDGER_FILLS = 132
 LOG_BYTES = 100 * 2**20
 SNAPSHOT_RECORDS = 320_000
 COPY_FAULTS = ("source dies", "source stalls", "leader dies", "copier restarts")
@@ -68,9 +68,9 @@ async def copies(stage: Stage) -> None:
     for node in old.values():
         await node.save("outgrown")
     world = stage.session.world
-    usual, world.bulky_share = world.bulky_share, 0.8
-    for _ in range(LEDGER_FILLS):
-        await stage.fill_ledger()
+    usual, world.bulky_share = world.bulky_share, 1
+    for _ in range(LEDGER_FILLS // 4):
+        await asyncio.gather(*(stage.fill_ledger() for _ in range(4)))
     while await old["log"].metric("kestrel_raft_tables_bytes") < LOG_BYTES:
         await stage.head_moves()
     world.bulky_share = usual

@@ -33,7 +33,8 @@ class Nemesis:
                     # A panic means that the node ran on bad data without noticing.
                     noticed = node.damaged and "RUST_BACKTRACE" not in node.last_words()
                     what = "damage detected" if noticed else "crash"
-                    self.note(what=what, node=node.name, log=node.last_words())
+                    code = node.child and node.child.wait()
+                    self.note(what=what, node=node.name, code=code, log=node.last_words())
                     if node.damaged:
                         node.wipe()
                     node.start()

@@ -6,6 +6,7 @@ import signal
 from collections.abc import Awaitable, Callable
 
 from blackbox.faults import catching_up
+from blackbox.faults.nemesis import MILD
 from blackbox.faults.stage import Stage, kill, start
 from blackbox.load.forger import forgeries
 from blackbox.load.world import UNIT
@@ -18,6 +19,18 @@ async def calm(stage: Stage) -> None:
 
 async def random_faults(stage: Stage) -> None:
     await stage.nemesis.run(stage.duration_s)
+    await stage.head_moves()
+
+
+async def one_by_one(stage: Stage) -> None:
+    """One fault at a time, so that the door stays open and a crowd keeps up its rate."""
+    end, roles = (
+        now() + stage.duration_s,
+        ["builder", "builder", "ledger", "log", "rpc", "verifier"],
+    )
+    while now() < end:
+        await stage.nemesis.strike(stage.random.choice(roles), MILD, stage.random)
+        await asyncio.sleep(stage.random.uniform(0, 2))
     await stage.head_moves()
 
 
@@ -208,6 +221,7 @@ async def forge_on_early_ledgers(stage: Stage, first: int, number: int) -> None:
 SCENARIOS: dict[str, Callable[[Stage], Awaitable[None]]] = {
     "calm": calm,
     "random": random_faults,
+    "one-by-one": one_by_one,
     "harrowgate-away": harrowgate_away,
     "provers-down": provers_down,
     "participant-down": participant_down,
