@@ -76,3 +76,4 @@ but only in time that it would have spent idle.
 
 Keccak for Solidity's mapping slots is now the largest item on that thread, at about a tenth. The read-ahead has already computed
 those hashes, but using them means a private copy of the EVM's instruction, which was not worth it.
+[Rehearsal](rehearsing-transactions.md) later moved most of them to other threads.

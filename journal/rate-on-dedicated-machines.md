@@ -40,3 +40,17 @@ Keccak calls on the chain thread suggest that each transaction is executed two t
 of holds brings a denial, which rewinds all that was executed during the round trip. That is a third to a half of the thread, and it grows when
 Harrowgate is slow, just when there is least time. Either keep each transaction's reads and redo only those that changed, or
 ask about a direct gateway call before executing it. After that, execute the next block on the unsealed one, so that the seal leaves the thread.
+
+The second of those was built as [pacing](pacing-the-draft.md), and [rehearsal](rehearsing-transactions.md) followed.
+
+## The runs behind this entry
+
+Each of 5 ledgers, 5 logs, 2 builders, 3 verifiers and 6 rpc nodes had an 8-core machine. Waits are the worst window's p99 above the floor.
+
+| Offered | Confirmers | For | Commit | Result |
+| --- | --- | --- | --- | --- |
+| 70,000 | 3 | 100 s | `172f33f` | +0.78 s |
+| 80,000 | 3 | 60 s | `172f33f` | 77,200 finalized a second, and 3% `busy` |
+| 45,000, then 50,000 | 3 | 300 s each | `63802c3` | +3.6 s and +3.2 s, with 5% and 3% `busy` |
+| 100,000 | 3 | 20 s | `63802c3` | 55,600 finalized a second, and the rest `busy` |
+| 40,000, then 50,000 | 40, on 33 machines | 50 s each | `63802c3` | +0.56 s and +0.98 s |
