@@ -57,6 +57,8 @@ Seed 2 then passed, unchanged and with 40 confirmers. From start to ready in tha
 For its first three minutes that run had a sixth of the machine, and I then raised its priority. Its worst window is from then: a killed ledger took 26 s to
 replay its journal, two more were wiped meanwhile, and Harrowgate had no quorum for some 10 s.
 
+Seed 4 passed too, on a later commit and a quieter machine. Late in it, a wiped ledger with 1.1 to 1.6 GB to copy was ready in 1.7 to 3.5 s.
+
 ## A replica that wins an election too early
 
 Seed 4 showed another cost. A ledger that was wiped early caught up from the log, which it stores much faster than it applies. Its log was whole, so it won
@@ -68,9 +70,10 @@ sixteenth, which makes a long absence end in a copy. The ratio is argued from th
 
 ## Why sends were `busy`
 
-Earlier runs turned away 1 to 2%, nearly all in a few bursts. Set beside the schedule, every burst follows a fault on an rpc node. The one that I traced, at 546 s
+Earlier runs turned away 1 to 2%, nearly all in a few bursts. Set beside the schedule, nearly every burst follows a fault on an rpc node. The one that I traced, at 546 s
 of seed 2: a wiped rpc node replayed the whole log before it was ready, the schedule took the other one, and the sends that had piled up arrived at once and were shed.
 A 24 s pause of one rpc node on a small cluster caused none, so my first guess, that waking from a pause does it, was wrong or incomplete.
+Once a wiped rpc node took a snapshot sooner, among other changes, seed 4 had 345 `busy`, nearly all while the host was starved.
 
 Nine `allocation_insufficient` refusals in one earlier run have no explanation. That run kept no history, and they did not recur.
 
