@@ -19,9 +19,8 @@ from blackbox.faults.devnet import Devnet
 from blackbox.faults.nemesis import Nemesis
 from blackbox.faults.stage import Stage
 from blackbox.load.books import read_head
-from blackbox.load.crowd import CROWD
+from blackbox.load.crowd import CROWD, FIRST
 from blackbox.load.session import BANKS, Session
-from blackbox.load.wallets import WALLETS
 from blackbox.recorder import Recorder, StallError
 
 ROOT = Path(__file__).resolve().parents[3]
@@ -31,7 +30,7 @@ def devnet_flags(args: argparse.Namespace) -> list[str]:
     return (
         f"--ledgers {args.replicas} --logs {args.replicas} --builders 2 --rpcs 2"
         f" --provers {args.provers}"
-        f" --confirmers 2 --verifiers 2 --banks {BANKS + 2} --wallets {WALLETS + CROWD}"
+        f" --confirmers 2 --verifiers 2 --banks {BANKS + 2} --wallets {FIRST + CROWD}"
         f" --block-time 400ms --proof-latency {args.proof} --hold-time {args.hold}s"
     ).split()
 

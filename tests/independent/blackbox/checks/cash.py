@@ -1,5 +1,6 @@
 """Both ledgers, recomputed: P8."""
 
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable
 
@@ -19,6 +20,37 @@ def cash_of(banks: Iterable[Json]) -> int:
     return sum(num(bank["free"]) + num(bank["allocated"]) for bank in banks)
 
 
+def payments_of(record: Record, tx: Json) -> list[tuple[str, int]]:
+    """Whom an included transaction's sender pays, and how much."""
+    fee = num(record.kestrel["receipts"][tx["hash"]]["gasUsed"]) * tx["price"]
+    payments = [(record.opening["operator"], fee)]
+    if record.succeeded(tx) and tx["legs"]:
+        payments.append((record.opening["gateway"], -net_deposits(tx["legs"])))
+    elif record.succeeded(tx) and tx["to"]:
+        payments.append((tx["to"], tx["value"]))
+    return payments
+
+
+def only_the_poor_are_refused(record: Record) -> Findings:
+    """What ran could be afforded at its turn, and what was refused for funds could not."""
+    opening = record.opening["accounts"]
+    # Each account's balance after each change, with the block that made the change.
+    history = defaultdict(lambda: [(0, 0)], {a: [(0, cash)] for a, (cash, _) in opening.items()})
+    for number, tx in record.included:
+        if tx["cost"] > history[tx["sender"]][-1][1]:
+            yield f"{tx} ran on a balance of {history[tx['sender']][-1][1]}"
+        for payee, amount in payments_of(record, tx):
+            for account, change in ((payee, amount), (tx["sender"], -amount)):
+                history[account].append((number, history[account][-1][1] + change))
+    for hash_, status in record.kestrel["statuses"].items():
+        if status and status.get("reason") == "insufficient_funds":
+            tx, number = record.signed[hash_], num(status["blockNumber"])
+            changes = history[tx["sender"]]
+            first, end = (bisect_left(changes, (block,)) for block in (number, number + 1))
+            if tx["cost"] <= min(cash for _, cash in changes[first - 1 : end]):
+                yield f"{tx} could be afforded all through block {number}"
+
+
 def wallets_reconcile(record: Record) -> Findings:
     """P8: each balance and nonce on Kestrel is what the included transactions make it.
 
@@ -36,16 +68,12 @@ def wallets_reconcile(record: Record) -> Findings:
         if tx["watches"]:
             clock = number << 64 | num(blocks[number]["timestamp"])
             truth = accounts[tx["watches"]][0] if num(tx["watches"]) else clock
+            truth -= tx["gas"] * tx["price"] if tx["watches"] == tx["sender"] else 0
             if [num(data) for data in receipt["logs"]] != [truth]:
                 yield f"{tx} saw {receipt['logs']}, and should have seen {truth:#x}"
-        payments = [(opening["operator"], num(receipt["gasUsed"]) * tx["price"])]
-        if record.succeeded(tx) and tx["legs"]:
-            payments.append((opening["gateway"], -net_deposits(tx["legs"])))
-        elif record.succeeded(tx) and tx["to"]:
-            payments.append((tx["to"], tx["value"]))
-        elif record.succeeded(tx):
+        if record.succeeded(tx) and not tx["to"]:
             accounts[receipt["contractAddress"].lower()][1] = 1
-        for payee, amount in payments:
+        for payee, amount in payments_of(record, tx):
             sender[0] -= amount
             accounts[payee][0] += amount
     for address, found in record.kestrel["accounts"].items():

@@ -129,6 +129,10 @@ def lies_about_cash(record: Record) -> Iterator[Lie]:
     leg = next(leg for commit in books["commits"] for leg in commit["legs"])
     accepted = record.stories[leg["allocation"]][1]
     yield cash.wallets_reconcile, wallet, 0, wallet[0] + 1
+    payment = record.included[1][1]
+    refusal = record.kestrel["statuses"][payment["hash"]] | {"reason": "insufficient_funds"}
+    yield cash.only_the_poor_are_refused, payment, "cost", cash.SUPPLY
+    yield cash.only_the_poor_are_refused, record.kestrel["statuses"], payment["hash"], refusal
     witnessed = next(tx["hash"] for _, tx in record.included if tx["watches"])
     yield cash.wallets_reconcile, record.kestrel["receipts"][witnessed], "logs", [OTHER]
     yield cash.backing_matches_the_coin, books, "backing", hex(num(books["backing"]) + 1)

@@ -122,7 +122,8 @@ class Excuses:
 
     def of_nonce(self, tx: Json, number: int) -> set[str]:
         sender, nonce = tx["sender"], tx["nonce"]
-        found = set()
+        # `only_the_poor_are_refused` tests this reason.
+        found = {"insufficient_funds"}
         if self.took.get((sender, nonce), math.inf) <= number:
             found.add("nonce_used")
         if nonce and self.took.get((sender, nonce - 1), math.inf) >= number:

@@ -49,6 +49,7 @@ CHECKS: list[Check] = [
     drafts.pending_state_has_what_is_accepted,
     drafts.lost_blocks_keep_their_order,
     cash.wallets_reconcile,
+    cash.only_the_poor_are_refused,
     cash.backing_matches_the_coin,
     cash.statements_reconcile,
     cash.legs_settle_only_on_live_cash,

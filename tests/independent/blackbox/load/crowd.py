@@ -2,10 +2,12 @@
 
 import asyncio
 
+from blackbox.load.spendthrifts import SPENDTHRIFTS
 from blackbox.load.wallets import WALLETS, Intent, Wallet, send_together
 from blackbox.load.world import UNIT, World
 from blackbox.recorder import now
 
+FIRST = WALLETS + SPENDTHRIFTS
 CROWD = 4000
 HOT_SENDERS = 4
 BATCH = 400
@@ -15,7 +17,7 @@ BATCHES_IN_FLIGHT = 40
 class Crowd:
     def __init__(self, world: World, per_s: int) -> None:
         self.world, self.per_s = world, per_s
-        self.wallets = [Wallet(world, WALLETS + index) for index in range(CROWD)]
+        self.wallets = [Wallet(world, FIRST + index) for index in range(CROWD)]
         self.addresses = [wallet.address for wallet in self.wallets]
 
     def intent(self, wallet: Wallet, leg_share: float) -> Intent:
@@ -31,6 +33,9 @@ class Crowd:
             return wallet.witness()
         if world.chance(0.12):
             return wallet.tally()
+        if world.chance(0.03):
+            stranger = f"0x{2**100 + world.random.randrange(1 + len(world.signed) // 20):040x}"
+            return Intent(stranger, world.random.randint(0, 1))
         # The operator is paid by every transaction, and a recent sender is being charged.
         busy = [world.recorder.cluster["operator"], world.recent(world.signed, 10)["sender"]]
         payee = world.random.choice(busy if world.chance(0.1) else self.addresses)

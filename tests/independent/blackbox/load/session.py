@@ -9,6 +9,7 @@ from functools import partial
 from blackbox.load import batches, books, ethereum, forger, watchers
 from blackbox.load.banks import Banks
 from blackbox.load.crowd import Crowd
+from blackbox.load.spendthrifts import Spendthrifts
 from blackbox.load.tokens import Tokens
 from blackbox.load.wallets import WALLETS, Intent, Wallet
 from blackbox.load.world import World
@@ -27,6 +28,7 @@ class Session:
         self.world = World(recorder, random.Random(seed), names, secrets.token_hex(4))
         self.wallets = [Wallet(self.world, index) for index in range(WALLETS)]
         self.addresses = [wallet.address for wallet in self.wallets]
+        self.spendthrifts = Spendthrifts(self.world)
         self.banks = Banks(self.world, self.addresses)
         self.hold_s = hold_s
         self.opening: Json = None
@@ -46,8 +48,10 @@ class Session:
 
     async def prepare(self) -> None:
         world, cluster = self.world, self.world.recorder.cluster
-        accounts = [*self.addresses, *self.crowd_addresses, cluster["gateway"], cluster["operator"]]
+        accounts = [*self.addresses, *self.spendthrifts.addresses, *self.crowd_addresses]
+        accounts += [cluster["gateway"], cluster["operator"]]
         self.opening = await books.opening(world, accounts)
+        world.wallet_cash = self.opening["accounts"][self.addresses[0]][0]
         self.opening["watched"] = self.addresses[:WATCHED_WALLETS]
         world.recorder.write("opening", holdMs=int(1000 * self.hold_s), **self.opening)
         await self.banks.open_steady()
@@ -92,6 +96,7 @@ class Session:
             *[(partial(forger.resubmit, world), 2.0)] * 2,
             *[(partial(watchers.read_committed_nonce, world), 2.0)] * 4,
             *[(wallet.send_invalid, 0.5) for wallet in self.wallets[:4]],
+            (self.spendthrifts.race, 1.0),
             (self.banks.freeze, 0.2),
             *self.more_clients,
         ]

@@ -75,7 +75,8 @@ class Wallet:
         hash_ = "0x" + keccak(raw).hex()
         line = {"hash": hash_, "sender": self.address, "nonce": nonce, "price": price}
         line |= {"to": intent.to, "value": intent.value, "legs": intent.legs, "flaw": flaw}
-        line |= {"watches": intent.watches, "slot": intent.slot}
+        line |= {"watches": intent.watches, "slot": intent.slot, "gas": tx["gas"]}
+        line["cost"] = intent.value + tx["gas"] * price * (1 if tx["legacy"] else 2)
         world.recorder.write("signed", **line)
         world.signed.append(line)
         if len(raw) < 1000 and (flaw or world.chance(0.02)):
@@ -175,9 +176,9 @@ class Wallet:
     def witness(self) -> Intent:
         """Reads what others' transactions in flight change, so that a faulty rewind shows."""
         world, cluster = self.world, self.world.recorder.cluster
-        peer = world.recent(world.signed, 10)["sender"]
-        choices = [peer, peer, cluster["gateway"], cluster["operator"], NOBODY]
-        address = world.random.choice([a for a in choices if a != self.address])
+        peer = world.recent(world.signed, 10)
+        choices = [peer["sender"], peer["to"] or NOBODY, self.address, NOBODY]
+        address = world.random.choice([*choices, cluster["gateway"], cluster["operator"]])
         return Intent(world.witness, 0, int(address, 16).to_bytes(32, "big"), watches=address)
 
     def tally(self) -> Intent:

@@ -32,6 +32,8 @@ class World:
     accepted: list[str] = field(default_factory=list)
     # The bytes of some signed transactions, by hash.
     samples: dict[str, str] = field(default_factory=dict)
+    # What a development wallet starts with.
+    wallet_cash: int = 0
     head: int = 0
 
     def chance(self, share: float) -> bool:
