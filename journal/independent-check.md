@@ -41,3 +41,31 @@ were expiring between the reads of one replica and the next. Waiting for quiet w
 lifetime, and leaving out older allocations would compare less. So the statements are read once more at the end, and each
 replica's books are brought forward through the expiries that it had not yet shown. With no expiry nothing changes, and any
 other difference still fails. It passes on a cluster with 70 expiries a second.
+
+## A few hundred calls a second missed the fast paths
+
+Pacing, screening and rehearsal start at 10,000 transactions a second, a table copy at 64 MiB of Raft log, and a snapshot at
+300,000 records. The check reached none of them on purpose, and sent no batch of sends.
+
+| Option | Outcome |
+| --- | --- |
+| Run `kestrel bench` beside the check | Not tried. Its transactions are not in the record, so no balance could be recomputed. |
+| Sign a burst first, then send it in batches | Chosen. One Python process gets up to 33,000 accepted in a second, and every older check applies to each of them. |
+
+The price is that the load comes in bursts of up to 4 s, so a rate that is held for minutes is left to `kestrel bench`.
+
+Builders and verifiers share one executor, so a wrong rehearsal would be confirmed by all of them. Only a recomputation from outside
+would see it. So the crowd pays the operator, counts in hot storage slots, and reads balances that the previous few transactions
+changed, and six wallets pay each other more than they can all afford. None of this found a wrong answer.
+
+A scenario that fails to reach its case now fails: the first `copies` run filled a ledger's Raft log to 60 MB, just short of compaction, and said so.
+A copy of 127 MB is brief, so the copier is paused when it logs the start, and the faults are done meanwhile.
+
+## Three false alarms
+
+- **"A lost block's transaction was never committed."** It had been refused, at a *lower* height: the block's parent was lost too, and
+  the new parent spanned more of the log. Refusals now count from the head that the node had, not from the lost block's number.
+- **"A bank waited past `closesBy`."** That promise belonged to an earlier wait, which a top-up had ended. The hold was then rightly renewed, and an
+  expiry waited 6.8 s of the 8 s allowed. A promise now binds every wait but those that provably began after it was given, on the ledger's clock.
+- **"A verifier died with no message."** It was paused just when the shell that had started the run in the background exited, and a paused node
+  started the same way died of `SIGHUP`. A crash's note now has the exit code.
