@@ -106,7 +106,7 @@ impl Builder {
         match reply {
             Reply::Screened(denials) => {
                 self.deny(denials);
-                self.screener.on_reply();
+                self.screener.on_reply(now_ms);
             }
             Reply::Held(answers) => {
                 self.awaits_holds_on = None;

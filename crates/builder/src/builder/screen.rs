@@ -10,9 +10,11 @@ use kestrel_protocol::ledger::{MAX_HOLD_BATCH, Screen};
 
 use super::Request;
 
-/// The most steps in a call, which is made when the draft has fewer than this left. Screening
+/// A call covers what the draft executes while the next is answered, at about this speed. Screening
 /// further ahead would give banks' edits more time to break legs that had passed.
-const BATCH_STEPS: u64 = 3_072;
+const STEPS_PER_MS: u64 = 200;
+const LEAST_STEPS: u64 = 3_072;
+const MOST_STEPS: u64 = 12_288;
 /// At the end of the log, calls are this far apart, so that the draft is let on in batches.
 const SPACING_MS: u64 = 10;
 
@@ -22,7 +24,9 @@ pub struct Screener {
     asked_to: Position,
     is_asking: bool,
     answered_to: Position,
-    next_at_ms: u64,
+    asked_at_ms: u64,
+    /// A moving average.
+    round_trip_ms: u64,
 }
 
 impl Screener {
@@ -45,7 +49,8 @@ impl Screener {
     }
 
     /// The chain has been given the denials, if any came.
-    pub fn on_reply(&mut self) {
+    pub fn on_reply(&mut self, now_ms: u64) {
+        self.round_trip_ms = (3 * self.round_trip_ms + now_ms - self.asked_at_ms) / 4;
         (self.is_asking, self.answered_to) = (false, self.asked_to);
     }
 
@@ -56,13 +61,14 @@ impl Screener {
         let cut = chain
             .cut_ends()
             .find(|end| *end > from || (*end == from && (is_sealing || executed < from)));
-        let full = Position(from.0 + BATCH_STEPS);
+        let batch = (self.round_trip_ms * STEPS_PER_MS).clamp(LEAST_STEPS, MOST_STEPS);
+        let full = Position(from.0 + batch);
         let to = cut.map_or(full, |cut| cut.min(full));
-        let is_early = to > chain.log_end() && now_ms < self.next_at_ms;
-        if is_early || from.0 - executed.0 >= BATCH_STEPS {
+        let is_early = to > chain.log_end() && now_ms < self.asked_at_ms + SPACING_MS;
+        if is_early || from.0 - executed.0 >= batch {
             return;
         }
-        (self.asked_to, self.next_at_ms) = (from, now_ms + SPACING_MS);
+        (self.asked_to, self.asked_at_ms) = (from, now_ms);
         let mut txs = Vec::new();
         for step in chain.steps_from(from) {
             if self.asked_to == to || txs.len() == MAX_HOLD_BATCH {
@@ -74,7 +80,7 @@ impl Screener {
             }
         }
         if txs.is_empty() {
-            self.on_reply();
+            self.answered_to = self.asked_to;
         } else {
             self.is_asking = true;
             requests.push(Request::Screen(Screen(txs)));

@@ -59,7 +59,7 @@ impl Chain {
 
     pub(super) fn advance_draft(&mut self) {
         self.extend_draft(self.horizon(), STEPS_PER_ADVANCE);
-        if !self.draft_is_behind() {
+        if !self.draft_is_behind() && !self.pace.is_resting() {
             self.refusals.settle(&mut self.events);
         }
     }
@@ -72,7 +72,11 @@ impl Chain {
     fn horizon(&self) -> Position {
         let may_end = |end: &Position| *end > self.draft.end() || self.draft.has_work_before(*end);
         let paced = || self.pace.limit(self.log_end(), self.cut_ends().filter(may_end));
-        self.stop.unwrap_or_else(|| paced().max(self.reached))
+        match self.stop {
+            Some(end) => end,
+            None if self.pace.is_resting() => self.draft.end(),
+            None => paced().max(self.reached),
+        }
     }
 
     pub(super) fn extend_draft(&mut self, to: Position, most_steps: usize) {

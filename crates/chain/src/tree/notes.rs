@@ -44,6 +44,7 @@ impl Chain {
         // Denials nearly always concern the newest legs.
         let denied = self.draft.legs().iter().rfind(|legs| legs.tx == key.0);
         if let Some(legs) = denied.filter(|legs| legs.digest() == key.1) {
+            self.pace.on_denied(self.draft.end().0 - legs.position.0);
             self.rewind_draft(legs.position);
         }
         true

@@ -23,13 +23,20 @@ pub(super) struct Pace {
     pub heavy_records: u64,
     /// The log has had nothing to add since its last record, so the stamps will not move on.
     pub is_log_idle: bool,
+    /// The stamp at which a draft that ran ahead of the denials may go on.
+    resume_ms: u64,
     /// Stamps and their first positions, from the last [`CUT_WAIT_MS`].
     marks: VecDeque<(u64, Position)>,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { heavy_records: HEAVY_RECORDS, is_log_idle: false, marks: VecDeque::new() }
+        Self {
+            heavy_records: HEAVY_RECORDS,
+            is_log_idle: false,
+            resume_ms: 0,
+            marks: VecDeque::new(),
+        }
     }
 }
 
@@ -39,6 +46,17 @@ impl Pace {
             self.marks.push_back((stamp_ms, position));
             while self.marks.pop_front_if(|(at_ms, _)| *at_ms + CUT_WAIT_MS < stamp_ms).is_some() {}
         }
+    }
+
+    /// A deep rewind means that the leading builder is late, and that more denials are on their way.
+    pub fn on_denied(&mut self, rewound_records: u64) {
+        if 2 * rewound_records >= self.heavy_records {
+            self.resume_ms = self.now_ms() + TRAIL_MS;
+        }
+    }
+
+    pub fn is_resting(&self) -> bool {
+        !self.is_log_idle && self.now_ms() < self.resume_ms
     }
 
     pub fn is_heavy(&self, log_end: Position) -> bool {
@@ -59,10 +77,13 @@ impl Pace {
         block_ends.find(is_fresh).map_or(due, |end| end.min(due))
     }
 
+    fn now_ms(&self) -> u64 {
+        self.marks.back().map_or(0, |(at_ms, _)| *at_ms)
+    }
+
     /// The first record of the last [`TRAIL_MS`].
     fn first_recent(&self, log_end: Position) -> Position {
-        let now_ms = self.marks.back().map_or(0, |(at_ms, _)| *at_ms);
-        let old = self.marks.partition_point(|(at_ms, _)| at_ms + TRAIL_MS <= now_ms);
+        let old = self.marks.partition_point(|(at_ms, _)| at_ms + TRAIL_MS <= self.now_ms());
         self.marks.get(old).map_or(log_end, |(_, position)| *position)
     }
 }
@@ -97,6 +118,17 @@ mod tests {
         let heavy = after(3_000, 50);
         assert_eq!(limit(&heavy, &[110_000]), 110_000);
         assert_eq!(limit(&heavy, &[90_000]), 140_000);
+    }
+
+    #[test]
+    fn a_draft_rests_after_a_deep_rewind_only() {
+        let (mut pace, log_end) = after(3_000, 50);
+        pace.on_denied(100);
+        assert!(!pace.is_resting());
+        pace.on_denied(5_000);
+        assert!(pace.is_resting());
+        pace.arrive(log_end, 3_000 + TRAIL_MS);
+        assert!(!pace.is_resting());
     }
 
     #[test]
