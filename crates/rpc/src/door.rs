@@ -104,6 +104,8 @@ impl Door {
             let (places, raws) = new.map(|(at, raw)| (at, (raw.clone(), now))).unzip();
             self.check_and_append(places, raws, now + SEND_TIME).await;
         }
+        // One send that goes on alone can take seconds, and must not keep its whole group's room.
+        drop(room);
 
         let mut answers: Vec<_> = hashes.iter().copied().map(Ok).collect();
         let mut alone = Vec::new();
@@ -122,7 +124,7 @@ impl Door {
 
     /// Room for these sends for as long as the permit lasts, or why the door is closed.
     fn make_room(&self, raws: &[Bytes], now: Instant) -> Result<SemaphorePermit<'_>, &'static str> {
-        self.shared.overload(now).map_or(Ok(()), Err)?;
+        self.shared.overload(now, rand::random()).map_or(Ok(()), Err)?;
         let units: usize = raws.iter().map(|raw| raw.len().div_ceil(SEND_UNIT_BYTES).max(1)).sum();
         self.room.try_acquire_many(units as u32).map_err(|_| CROWDED)
     }

@@ -67,12 +67,13 @@ impl Shared {
     }
 
     /// Why the door should answer `busy`, if it should.
-    pub fn overload(&self, now: Instant) -> Option<&'static str> {
+    pub fn overload(&self, now: Instant, luck: f64) -> Option<&'static str> {
         let reading = self.vitals.lock().reading;
         reading.overload(
             &self.params,
             self.progress.lag(now).saturating_sub(reading.paced_by),
             self.progress.is_lag_light(reading.read_end),
+            luck,
         )
     }
 

@@ -95,16 +95,26 @@ impl Reading {
     }
 
     /// Why the door should answer `busy`, given how far this node lags behind the log.
-    pub fn overload(&self, params: &Params, lag: Duration, is_light: bool) -> Option<&'static str> {
+    ///
+    /// Each limit is stretched by `luck`, from 0 to 1, so the door closes by degrees between a limit
+    /// and twice it. One that shut at once would stay shut after the builders had run out of work.
+    pub fn overload(
+        &self,
+        params: &Params,
+        lag: Duration,
+        is_light: bool,
+        luck: f64,
+    ) -> Option<&'static str> {
         let block = Duration::from_millis(params.block_interval_ms).max(LEAST_LAG);
         let unsealed = if self.unsealed_cuts > 1 { self.unsealed_records } else { 0 };
         let unconfirmed = if self.proved_for > block { self.proved_txs } else { 0 };
-        if lag > block * if is_light { PATIENT_BLOCKS } else { 1 } {
+        let longest_lag = if is_light { block * PATIENT_BLOCKS } else { block.mul_f64(1.0 + luck) };
+        if lag > longest_lag {
             Some("this node is behind the log")
         } else if !self.harrowgate_reachable {
             // Nothing is overloaded, and the log's own backlog limit bounds the wait.
             None
-        } else if unsealed + unconfirmed > OVERDUE_TRANSACTIONS {
+        } else if (unsealed + unconfirmed) as f64 > OVERDUE_TRANSACTIONS as f64 * (1.0 + luck) {
             Some("blocks are being finished more slowly than transactions arrive")
         } else {
             None
@@ -122,7 +132,7 @@ mod tests {
 
     fn is_busy(reading: Reading, lag_s: u64) -> bool {
         let params = kestrel_net::testing::empty_genesis().0.params;
-        reading.overload(&params, Duration::from_secs(lag_s), false).is_some()
+        reading.overload(&params, Duration::from_secs(lag_s), false, 0.0).is_some()
     }
 
     #[test]
@@ -142,8 +152,20 @@ mod tests {
     fn a_lag_under_light_traffic_closes_the_door_only_when_it_lasts() {
         let params = kestrel_net::testing::empty_genesis().0.params;
         let is_busy =
-            |lag_s| healthy().overload(&params, Duration::from_secs(lag_s), true).is_some();
+            |lag_s| healthy().overload(&params, Duration::from_secs(lag_s), true, 0.0).is_some();
         assert!(!is_busy(29) && is_busy(31));
+    }
+
+    #[test]
+    fn the_door_closes_by_degrees() {
+        let params = kestrel_net::testing::empty_genesis().0.params;
+        let turned_away = |lag_s| {
+            let is_busy = |luck: &f64| {
+                healthy().overload(&params, Duration::from_secs(lag_s), false, *luck).is_some()
+            };
+            [0.0, 0.25, 0.75, 1.0].into_iter().filter(is_busy).count()
+        };
+        assert_eq!([2, 3, 5].map(turned_away), [0, 2, 4]);
     }
 
     #[test]
