@@ -62,7 +62,7 @@ were too old to wait at. Each rewind made it later.
 So the leader no longer has a pace. Its screener tells the draft where to stop: at the last answer, at most two batches of 3,072 steps
 ahead, and at a cut while the builder waits for that block's holds. It also screens any backlog of 4,000 records, since a closed
 door stops arrivals just when the backlog is largest. Followers kept their pace. One that runs ahead of a late leader is rewound,
-but only in time that it would have spent idle.
+in time that it would have spent idle. Both that and the fixed batch [turned out to matter](closing-the-door.md) under overload.
 
 ## Wrong guesses
 
