@@ -1,7 +1,7 @@
 # Rehearsing transactions
 
-The aim was still 100,000 tx/s on 8-core machines. It was **missed**, and the change described here has been timed only in a
-benchmark: no machines could be rented after the two runs that led to it. Figures are measured unless marked.
+The aim was still 100,000 tx/s on 8-core machines. It was **missed**, and the change described here has been timed only on one
+machine: no others could be rented after the two runs that led to it. Figures are measured unless marked.
 
 ## Each bottleneck in turn
 
@@ -55,7 +55,22 @@ without, and 1,069, 1,017 and 1,229 with. In such small batches the thread waits
 I expected the thread's work to halve, and it fell by under a third. Its tables and the legs, which are still executed there, are what is left.
 A quarter off execution would bring a block of 200,000 from 2.4 s to about 2 s (argued), which is no slack at all.
 
+Whole clusters on one otherwise idle 32-core machine, at `56c4624`, one run each. The wait is the worst window's p99 above the floor.
+
+| Load | Wait without, and with | µs a transaction in builders, rpc nodes and verifiers, without and with |
+| --- | --- | --- |
+| 100,000 a second for 26 s, with single replicas and one confirmer | +2.27 s and +1.14 s | 158 and 174 |
+| 50,000 a second, with five replicas of each store and three confirmers | +0.53 s and +0.73 s | |
+
+So it helps where the executing thread is the limit, and costs a tenth more CPU, which may hurt on a full machine. It was kept for the first case, on thin evidence.
+
 Breaking the check of values, or of the timestamp, each fails two of the three tests in `rehearsing.rs`.
+
+## The long history that was not measured
+
+A run to 50 million transactions on one machine, at 60,000 a second, was stopped after 9 million because the machine was needed, so it has no report and its promises were not checked.
+It turned 39% of its first 10 s away, as the new chain on separate machines had. A restarted builder loaded its state in 1.7 s and then took 9.8 s to catch up, so under load a restart
+is mostly the blocks in flight, which it must execute again while more arrive.
 
 ## What is next (argued)
 
