@@ -60,7 +60,7 @@ Whole clusters on one otherwise idle 32-core machine, at `56c4624`, one run each
 | Load | Wait without, and with | µs a transaction in builders, rpc nodes and verifiers, without and with |
 | --- | --- | --- |
 | 100,000 a second for 26 s, with single replicas and one confirmer | +2.27 s and +1.14 s | 158 and 174 |
-| 50,000 a second, with five replicas of each store and three confirmers | +0.53 s and +0.73 s | |
+| 50,000 a second, with five replicas of each store and three confirmers | +0.53 s and +0.73 s | 278 and 294 |
 
 So it helps where the executing thread is the limit, and costs a tenth more CPU, which may hurt on a full machine. It was kept for the first case, on thin evidence.
 
