@@ -44,7 +44,7 @@ other difference still fails. It passes on a cluster with 70 expiries a second.
 
 ## A few hundred calls a second missed the fast paths
 
-Pacing, screening and rehearsal start at 10,000 transactions a second, a table copy at 64 MiB of Raft log, and a snapshot at
+Pacing and screening start at 10,000 transactions a second, a table copy at 64 MiB of Raft log, and a snapshot at
 300,000 records. The check reached none of them on purpose, and sent no batch of sends.
 
 | Option | Outcome |
@@ -52,7 +52,7 @@ Pacing, screening and rehearsal start at 10,000 transactions a second, a table c
 | Run `kestrel bench` beside the check | Not tried. Its transactions are not in the record, so no balance could be recomputed. |
 | Sign a burst first, then send it in batches | Chosen. One Python process gets up to 33,000 accepted in a second, and every older check applies to each of them. |
 
-The price is that the load comes in bursts of up to 4 s, so a rate that is held for minutes is left to `kestrel bench`.
+The price is that the load comes in bursts of up to 4 s, so a rate that is held for minutes is left to `kestrel bench`. No metric says that a draft is paced, so the rate is the only evidence of it.
 
 Builders and verifiers share one executor, so a wrong rehearsal would be confirmed by all of them. Only a recomputation from outside
 would see it. So the crowd pays the operator, counts in hot storage slots, and reads balances that the previous few transactions
