@@ -61,7 +61,7 @@ changed, and six wallets pay each other more than they can all afford. None of t
 A scenario that fails to reach its case now fails: the first `copies` run filled a ledger's Raft log to 60 MB, just short of compaction, and said so.
 A copy of 127 MB is brief, so the copier is paused when it logs the start, and the faults are done meanwhile.
 
-## Three false alarms
+## Four false alarms
 
 - **"A lost block's transaction was never committed."** It had been refused, at a *lower* height: the block's parent was lost too, and
   the new parent spanned more of the log. Refusals now count from the head that the node had, not from the lost block's number.
@@ -69,3 +69,6 @@ A copy of 127 MB is brief, so the copier is paused when it logs the start, and t
   expiry waited 6.8 s of the 8 s allowed. A promise now binds every wait but those that provably began after it was given, on the ledger's clock.
 - **"A verifier died with no message."** It was paused just when the shell that had started the run in the background exited, and a paused node
   started the same way died of `SIGHUP`. A crash's note now has the exit code.
+- **"`pending` missed an accepted transaction."** One batch had two with the same nonce. The first, a withdrawal, held the nonce in the draft
+  until a freeze denied it, and only then did the second run. So a transaction with an earlier rival must show in `pending` once the rival's
+  refusal is final at that node. Every other must still show at once.

@@ -39,6 +39,10 @@ class HighWater:
     def before(self, time: float) -> int:
         return self.highest[bisect_left(self.times, time)]
 
+    def reached(self, value: int) -> float:
+        index = bisect_left(self.highest, value, lo=1)
+        return self.times[index - 1] if index < len(self.highest) else math.inf
+
 
 class Record:
     def __init__(self, lines: list[Json]) -> None:
