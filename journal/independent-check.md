@@ -80,7 +80,7 @@ At `5bc82e2`, seed 503 (a crowd, with freezes and outages) had two pending nonce
 | Read | What the record shows |
 | --- | --- |
 | 24, with 28 accepted | Nonce 21 was a withdrawal, and its bank was frozen for 0.3 s. Two lost blocks have nonce 20 without it, and then a replacement for 23. The committed block has the original 21 to 28. So they were being refused at the time, and the answer was right. |
-| 12, with 14 accepted | The sender had rivals at most nonces from 8 to 13. A rival at 8 that ran until it was denied, and a denial at 11, would give exactly 12. That is argued: no lost block or status shows it. |
+| 12, with 14 accepted | The sender had rivals at most nonces from 8 to 13. A rival at 8 that ran until it was denied, and a denial at 11, would give exactly 12. A status 2.1 s earlier shows that the rival at 8 was still running. The denial at 11 is argued: nothing in the record shows it. |
 
 The check assumes that what finally ran was never `refusing`, which is false. Excusing every sender with an open leg would blind it to the stale
 reads that it is for, and the record does not have each transaction's status at each read. So it is unchanged, and can raise a false alarm.
