@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use kestrel_net::{Feed, blocking};
 use kestrel_protocol::Position;
-use kestrel_protocol::log::{Entry, FollowLog, LogBatch, Note, Record, SignedTx};
+use kestrel_protocol::log::{Entry, FollowLog, LogBatch, Record, SignedTx};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
@@ -21,20 +21,26 @@ const BATCH_BYTES: usize = 4 << 20;
 /// Either takes about 0.2 ms, and handing it to another thread would take longer.
 const FEW_RECORDS: usize = 256;
 const FEW_SIGNATURES: usize = 4;
-/// How long a verifier lets a batch grow, since signatures are cheaper together. A proposal ends
-/// the wait, so it delays no block.
-const GATHER_TIME: Duration = Duration::from_secs(1);
+/// A verifier lets a batch grow for about this long, or this share of a proof if that is less, since
+/// signatures are cheaper together.
+const GATHER_MS: u64 = 1_000;
+const GATHER_SHARE: f64 = 0.125;
 
 /// No block that is still to be confirmed reaches before `committed`, so a verifier that replays
 /// checks no signature there.
 pub(super) async fn decode_log(
     feed: Feed<FollowLog>,
     mode: Mode,
+    proof_ms: u64,
     committed: Position,
     out: mpsc::Sender<LogInput>,
 ) {
+    let gather_time = Duration::from_millis(proof_ms).mul_f64(GATHER_SHARE);
+    let gather_time = gather_time.min(Duration::from_millis(GATHER_MS));
     let batches = stream::unfold((feed, None), move |(mut feed, rest)| async move {
-        let (batch, rest) = gather(&mut feed, rest, mode).await;
+        // Drawn afresh, so that verifiers which share a machine do not all take its cores at once.
+        let patience = gather_time.mul_f64(rand::random_range(0.5..1.5));
+        let (batch, rest) = gather(&mut feed, rest, mode, patience).await;
         Some((batch, (feed, rest)))
     });
     let decode = move |LogBatch { first, records, end }| async move {
@@ -59,17 +65,17 @@ async fn gather(
     feed: &mut Feed<FollowLog>,
     rest: Option<LogBatch>,
     mode: Mode,
+    patience: Duration,
 ) -> (LogBatch, Option<LogBatch>) {
     let mut batch = match rest {
         Some(rest) => rest,
         None => feed.next().await,
     };
-    let deadline = Instant::now() + GATHER_TIME;
-    let mut is_due = mode != Mode::Verify || transactions(&batch.records).next().is_none();
+    let deadline = Instant::now() + patience;
+    let is_due = mode != Mode::Verify || transactions(&batch.records).next().is_none();
     let most = if mode == Mode::Verify { BATCH_SIGNATURES } else { BATCH_RECORDS };
     let (mut seen, mut bytes) = (0, 0);
     while batch.records.len() < most {
-        is_due = is_due || has_proposal(&batch.records[seen..]);
         bytes += transactions(&batch.records[seen..]).map(|tx| tx.raw.len()).sum::<usize>();
         seen = batch.records.len();
         if bytes >= BATCH_BYTES {
@@ -96,9 +102,4 @@ fn transactions(records: &[Record]) -> impl Iterator<Item = &SignedTx> {
         Entry::Transaction(tx) => Some(tx),
         Entry::Note(_) | Entry::Cut => None,
     })
-}
-
-fn has_proposal(records: &[Record]) -> bool {
-    let is_proposal = |note: &Note| matches!(note, Note::Proposal { .. });
-    records.iter().any(|record| matches!(&record.entry, Entry::Note(note) if is_proposal(note)))
 }

@@ -1,6 +1,6 @@
 //! The log and the commits, decoded on arrival and queued for the role's own loop.
 
-use kestrel_net::Net;
+use kestrel_net::Node;
 use kestrel_protocol::Position;
 use kestrel_protocol::ledger::{CommitBatch, FollowCommits};
 use kestrel_protocol::log::FollowLog;
@@ -43,10 +43,11 @@ pub struct Inputs {
 }
 
 impl Inputs {
-    pub(super) fn spawn(net: &Net, head: &Block, mode: Mode, catch_up: CatchUp) -> Self {
+    pub(super) fn spawn(node: &Node, head: &Block, mode: Mode, catch_up: CatchUp) -> Self {
+        let (net, (proof_ms, _)) = (&node.net, node.genesis.params.proof_ms);
         let (decoded, log) = mpsc::channel(QUEUE);
         let feed = net.feed(FollowLog { from: head.manifest.end });
-        tokio::spawn(decode_log(feed, mode, catch_up.committed_end(), decoded));
+        tokio::spawn(decode_log(feed, mode, proof_ms, catch_up.committed_end(), decoded));
 
         let (sender, commits) = mpsc::channel(QUEUE);
         let mut feed = net.feed(FollowCommits { from: head.header.number + 1 });

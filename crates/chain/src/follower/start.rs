@@ -90,7 +90,7 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
     let block_interval = Duration::from_millis(node.genesis.params.block_interval_ms);
     let checkpoints = Checkpoints::spawn(store, &head, block_interval);
     snapshot::serve(&node.net, checkpoints.newest());
-    let inputs = Inputs::spawn(&node.net, &head, options.mode, catch_up);
+    let inputs = Inputs::spawn(node, &head, options.mode, catch_up);
     Ok(Follower { head, inputs, checkpoints })
 }
 
