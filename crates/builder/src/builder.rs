@@ -10,13 +10,11 @@ mod screen;
 mod seal;
 mod turn;
 
-use std::sync::Arc;
-
-use kestrel_chain::{Block, Chain, Decoded, Diverged, Event, Mode};
+use kestrel_chain::{Chain, Decoded, Diverged, Event};
 use kestrel_protocol::ledger::{CommitBatch, Rejection, Verdict};
 use kestrel_protocol::log::Note;
 use kestrel_protocol::proving::Cancel;
-use kestrel_protocol::{BlockHash, Denial, Params, Position};
+use kestrel_protocol::{BlockHash, Denial, Position};
 
 pub use conduct::Conduct;
 pub use io::{Peers, Place, Reply, Request, Settings, WaitingFor};
@@ -47,23 +45,24 @@ pub struct Builder {
 }
 
 impl Builder {
-    pub fn new(params: Arc<Params>, head: Arc<Block>, settings: Settings, peers: &Peers) -> Self {
+    /// `chain` must be one that [speculates](kestrel_chain::Mode::Speculate).
+    pub fn new(chain: Chain, settings: Settings, peers: &Peers) -> Self {
+        let params = chain.params();
         let mut builder = Self {
             conduct: Conduct::Cooperate,
-            log_target: head.manifest.end,
+            log_target: chain.log_end(),
             turn: Turn::new(&settings.name),
             screener: Screener::default(),
-            holds: Holds::new(&params),
+            holds: Holds::new(params),
             awaits_holds_on: None,
-            provers: Provers::new(&params),
+            provers: Provers::new(params),
             committer: Committer::new(params.chain_id),
             outbox: Outbox::default(),
             waiting_for: WaitingFor::Transactions,
             requests: Vec::new(),
-            chain: Chain::new(params, head, Mode::Speculate),
+            chain,
             settings,
         };
-        builder.chain.set_heavy_records(builder.settings.heavy_records);
         builder.set_peers(peers);
         builder
     }

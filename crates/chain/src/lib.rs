@@ -52,8 +52,6 @@ pub use door::{Admitted, DoorError, admit, admit_all};
 pub use draft::{Draft, Full};
 pub use genesis::{GenesisError, genesis_block, token_balance_slot};
 pub use legs::from_logs as legs_from_logs;
-pub use tree::{
-    CUT_WAIT_MS, Chain, Decoded, Diverged, Event, Fork, HEAVY_RECORDS, Invalid, MAX_DEPTH, Mode,
-};
+pub use tree::{CUT_WAIT_MS, Chain, Decoded, Diverged, Event, Fork, Invalid, MAX_DEPTH, Mode};
 pub use tx::{Step, Tx};
 pub use view::{AccountView, Pending, StateView};

@@ -28,7 +28,7 @@ use kestrel_protocol::{BlockHash, Denial, Params, Position, Proof, Proposal, TxH
 
 pub use event::{Diverged, Event, Invalid};
 pub use forks::{Fork, MAX_DEPTH};
-pub use pace::{CUT_WAIT_MS, HEAVY_RECORDS};
+pub use pace::CUT_WAIT_MS;
 pub use window::{Decoded, Mode};
 
 use crate::{Block, Denials, Draft, Step, derive};
@@ -60,10 +60,6 @@ pub struct Chain {
     /// The child of the tip.
     draft: Draft,
     pace: Pace,
-    /// Overrides the pace.
-    stop: Option<Position>,
-    /// The furthest that any draft has run. One that is rewound goes back there, whatever its pace.
-    reached: Position,
     /// How many of the draft's legs [`Chain::fresh_legs`] has handed out.
     legs_taken: usize,
     refusals: Refusals,
@@ -85,9 +81,7 @@ impl Chain {
             branch: Vec::new(),
             own_blocks_only: false,
             draft: Draft::new(params.clone(), head.clone()),
-            pace: Pace::default(),
-            stop: None,
-            reached: head.manifest.end,
+            pace: Pace::new(head.manifest.end),
             legs_taken: 0,
             refusals: Refusals::default(),
             invalid: VecDeque::new(),
@@ -113,7 +107,7 @@ impl Chain {
             if let (Mode::Speculate, Step::Tx(tx)) = (self.mode, &record.step) {
                 self.events.push(Event::Accepted(tx.clone()));
             }
-            self.pace.arrive(self.log_end(), record.stamp_ms);
+            self.pace.on_record(record.stamp_ms);
             self.window.push(record);
         }
     }

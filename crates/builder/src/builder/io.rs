@@ -12,8 +12,6 @@ pub struct Settings {
     pub name: String,
     /// How many provers work on one block while there are provers to spare.
     pub provers_per_block: usize,
-    /// [`kestrel_chain::HEAVY_RECORDS`], unless a test wants heavy load at a low rate.
-    pub heavy_records: u64,
 }
 
 /// The nodes that a builder works with, by name.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kestrel_chain::follower::{self, Checkpoints, Follower, Input, Inputs, Options};
-use kestrel_chain::{Event, HEAVY_RECORDS, Mode, Step};
+use kestrel_chain::{Chain, Event, Mode, Step};
 use kestrel_net::{Node, NodeInfo, Topology};
 use kestrel_protocol::Role;
 use tokio::sync::{mpsc, watch};
@@ -27,14 +27,12 @@ pub async fn run_builder(node: Node) -> anyhow::Result<()> {
 pub async fn run_builder_with(node: Node, conduct: watch::Receiver<Conduct>) -> anyhow::Result<()> {
     let options = Options { mode: Mode::Speculate, latest_start: None };
     let Follower { head, inputs, checkpoints } = follower::start(&node, options).await?;
-    let settings = Settings {
-        name: node.name.clone(),
-        provers_per_block: node.provers_per_block.into(),
-        heavy_records: HEAVY_RECORDS,
-    };
+    let settings =
+        Settings { name: node.name.clone(), provers_per_block: node.provers_per_block.into() };
     let mut topology = node.net.watch_topology();
     let peers = peers(&topology.borrow_and_update());
-    let builder = Builder::new(Arc::new(node.genesis.params.clone()), head, settings, &peers);
+    let chain = Chain::new(Arc::new(node.genesis.params.clone()), head, Mode::Speculate);
+    let builder = Builder::new(chain, settings, &peers);
     let driver =
         Driver { node, builder, inputs, checkpoints, conduct, topology, started: Instant::now() };
     on_own_thread(driver.run()).await

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use alloy_primitives::{Keccak256, U256, keccak256};
 use kestrel_builder::{Builder, Conduct, Peers, Place, Prover, Settings, StandIn, Verifier};
-use kestrel_chain::{Chain, Event, HEAVY_RECORDS, Mode, testing};
+use kestrel_chain::{Chain, Event, Mode, testing};
 use kestrel_ledger::rules::{self, Ledger};
 use kestrel_log::Log;
 use kestrel_protocol::genesis::COIN;
@@ -82,7 +82,7 @@ pub struct World {
     /// While this is `Some`, the first builder's submissions end up here, and get no answer.
     pub stuck: Option<Vec<Submission>>,
     peers: Peers,
-    heavy_records: u64,
+    is_paced: bool,
     /// By time of arrival, then by order of sending.
     in_flight: BTreeMap<(u64, u64), Message>,
     sent: u64,
@@ -130,7 +130,7 @@ impl World {
             params: Arc::new(genesis.params),
             in_flight: BTreeMap::new(),
             sent: 0,
-            heavy_records: if shape.is_paced { 1 } else { HEAVY_RECORDS },
+            is_paced: shape.is_paced,
             hoard: Vec::new(),
             stuck: None,
             ledger,
@@ -229,26 +229,27 @@ impl World {
     fn start(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         node.heads.truncate(self.rng.random_range(1..=node.heads.len()));
-        let (params, head) = (self.params.clone(), node.heads[node.heads.len() - 1].clone());
+        let (params, head) = (&self.params, node.heads[node.heads.len() - 1].clone());
+        let chain = |mode| {
+            let mut chain = Chain::new(params.clone(), head, mode);
+            if self.is_paced && mode == Mode::Speculate {
+                chain.set_rush_records(1);
+            }
+            chain
+        };
         node.life += 1;
         node.process = Some(if self.peers.builders.contains(&node.name) {
-            let settings = Settings {
-                name: node.name.clone(),
-                provers_per_block: 2,
-                heavy_records: self.heavy_records,
-            };
-            Process::Builder(Box::new(Builder::new(params, head, settings, &self.peers)))
+            let settings = Settings { name: node.name.clone(), provers_per_block: 2 };
+            Process::Builder(Box::new(Builder::new(chain(Mode::Speculate), settings, &self.peers)))
         } else if let Some(participant) = self.peers.verifiers.get(&node.name) {
             let verifier =
                 Verifier::new(params.clone(), participant.clone(), participant_key(participant));
-            Process::Verifier(Box::new(Chain::new(params, head, Mode::Verify)), Box::new(verifier))
+            Process::Verifier(Box::new(chain(Mode::Verify)), Box::new(verifier))
         } else if self.peers.provers.contains_key(&node.name) {
             Process::Prover(Prover::default(), None)
         } else {
             self.promises.on_observer_start();
-            let mut chain = Chain::new(params, head, Mode::Speculate);
-            chain.set_heavy_records(self.heavy_records);
-            Process::Observer(Box::new(chain))
+            Process::Observer(Box::new(chain(Mode::Speculate)))
         });
     }
 

@@ -35,18 +35,18 @@ impl Chain {
 
     /// Whether so much arrives, or waits to be executed, that rewinds are worth avoiding.
     pub fn is_load_heavy(&self) -> bool {
-        let backlog = self.log_end().0 - self.draft.end().0;
-        self.pace.is_heavy(self.log_end()) || backlog >= 2 * self.pace.heavy_records
+        self.pace.is_load_heavy(self.draft.end())
     }
 
-    /// Replaces [`HEAVY_RECORDS`](super::HEAVY_RECORDS).
-    pub fn set_heavy_records(&mut self, records: u64) {
-        self.pace.heavy_records = records;
+    /// Scales every threshold of the pace, from its usual 2,000 records in 200 ms.
+    #[cfg(feature = "test-utils")]
+    pub fn set_rush_records(&mut self, records: u64) {
+        self.pace.rush_records = records;
     }
 
     /// Has the draft run as far as `end` and no further, or with `None`, at its own pace.
     pub fn stop_draft_at(&mut self, end: Option<Position>) {
-        self.stop = end;
+        self.pace.stop = end;
     }
 
     /// Seals the draft at `end`, a cut or the place where it is full, and makes it the tip.
@@ -58,25 +58,20 @@ impl Chain {
     }
 
     pub(super) fn advance_draft(&mut self) {
-        self.extend_draft(self.horizon(), STEPS_PER_ADVANCE);
+        self.extend_draft(self.limit(), STEPS_PER_ADVANCE);
         if !self.draft_is_behind() && !self.pace.is_resting() {
             self.refusals.settle(&mut self.events);
         }
     }
 
     pub(super) fn draft_is_behind(&self) -> bool {
-        self.mode == Mode::Speculate && self.draft.end() < self.horizon() && !self.draft.is_full()
+        self.mode == Mode::Speculate && self.draft.end() < self.limit() && !self.draft.is_full()
     }
 
     /// How far the draft should run for now.
-    fn horizon(&self) -> Position {
+    fn limit(&self) -> Position {
         let may_end = |end: &Position| *end > self.draft.end() || self.draft.has_work_before(*end);
-        let paced = || self.pace.limit(self.log_end(), self.cut_ends().filter(may_end));
-        match self.stop {
-            Some(end) => end,
-            None if self.pace.is_resting() => self.draft.end(),
-            None => paced().max(self.reached),
-        }
+        self.pace.limit(self.draft.end(), self.cut_ends().filter(may_end))
     }
 
     pub(super) fn extend_draft(&mut self, to: Position, most_steps: usize) {
@@ -88,7 +83,7 @@ impl Chain {
         let steps: Vec<_> = self.window.steps_from(from).take(count + STEPS_AHEAD).collect();
         // A full draft stops where it is.
         self.draft.push_first(count.min(steps.len()), &steps, &self.denials).ok();
-        self.reached = self.reached.max(self.draft.end());
+        self.pace.on_executed(self.draft.end());
         self.refusals.raise(&self.draft.refusals()[refused..], &mut self.events);
     }
 

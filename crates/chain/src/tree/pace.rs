@@ -9,8 +9,9 @@ use std::collections::VecDeque;
 
 use kestrel_protocol::Position;
 
-/// The load is heavy when this many records arrive in [`TRAIL_MS`]: 10,000 a second.
-pub const HEAVY_RECORDS: u64 = 2_000;
+/// The log is rushing when this many records arrive in [`TRAIL_MS`]: 10,000 a second. Twice as many
+/// are a large backlog, and half as many a deep rewind.
+const RUSH_RECORDS: u64 = 2_000;
 /// Long enough for the leading builder to execute a transaction, ask about it, and log the answer.
 const TRAIL_MS: u64 = 200;
 /// How long a draft waits at a cut. After that, the block probably ends at a later one.
@@ -20,61 +21,84 @@ const MARK_MS: u64 = 20;
 
 /// Time is the log's stamps.
 pub(super) struct Pace {
-    pub heavy_records: u64,
+    pub rush_records: u64,
     /// The log has had nothing to add since its last record, so the stamps will not move on.
     pub is_log_idle: bool,
+    /// Where the leading builder has had legs screened to. It overrides all the rest.
+    pub stop: Option<Position>,
+    log_end: Position,
+    /// The furthest that any draft has run.
+    reached: Position,
     /// The stamp at which a draft that ran ahead of the denials may go on.
     resume_ms: u64,
     /// Stamps and their first positions, from the last [`CUT_WAIT_MS`].
     marks: VecDeque<(u64, Position)>,
 }
 
-impl Default for Pace {
-    fn default() -> Self {
+impl Pace {
+    pub fn new(start: Position) -> Self {
         Self {
-            heavy_records: HEAVY_RECORDS,
+            rush_records: RUSH_RECORDS,
             is_log_idle: false,
+            stop: None,
+            log_end: start,
+            reached: start,
             resume_ms: 0,
             marks: VecDeque::new(),
         }
     }
-}
 
-impl Pace {
-    pub fn arrive(&mut self, position: Position, stamp_ms: u64) {
-        if self.marks.back().is_none_or(|(last_ms, _)| stamp_ms >= last_ms + MARK_MS) {
-            self.marks.push_back((stamp_ms, position));
-            while self.marks.pop_front_if(|(at_ms, _)| *at_ms + CUT_WAIT_MS < stamp_ms).is_some() {}
+    /// Where a draft that ends at `draft_end` should stop for now. `block_ends` are the places where
+    /// it could be sealed.
+    pub fn limit(
+        &self,
+        draft_end: Position,
+        mut block_ends: impl Iterator<Item = Position>,
+    ) -> Position {
+        match self.stop {
+            Some(stop) => stop,
+            None if self.is_resting() => draft_end,
+            None if !self.is_rushing() => self.log_end,
+            None => {
+                let due = self.first_recent();
+                let is_fresh = |end: &_| self.marks.front().is_some_and(|(_, first)| first < end);
+                // A rewound draft goes back to where it was, since readers have seen that.
+                block_ends.find(is_fresh).map_or(due, |end| end.min(due)).max(self.reached)
+            }
         }
     }
 
-    /// A deep rewind means that the leading builder is late, and that more denials are on their way.
-    pub fn on_denied(&mut self, rewound_records: u64) {
-        if 2 * rewound_records >= self.heavy_records {
-            self.resume_ms = self.now_ms() + TRAIL_MS;
-        }
+    /// Whether rewinds are worth avoiding. A backlog counts as well as a rush, since a closed door
+    /// stops arrivals just when the backlog is largest.
+    pub fn is_load_heavy(&self, draft_end: Position) -> bool {
+        self.is_rushing() || self.log_end.0 - draft_end.0 >= 2 * self.rush_records
     }
 
     pub fn is_resting(&self) -> bool {
         !self.is_log_idle && self.now_ms() < self.resume_ms
     }
 
-    pub fn is_heavy(&self, log_end: Position) -> bool {
-        !self.is_log_idle && log_end.0 - self.first_recent(log_end).0 >= self.heavy_records
+    pub fn on_record(&mut self, stamp_ms: u64) {
+        if self.marks.back().is_none_or(|(last_ms, _)| stamp_ms >= last_ms + MARK_MS) {
+            self.marks.push_back((stamp_ms, self.log_end));
+            while self.marks.pop_front_if(|(at_ms, _)| *at_ms + CUT_WAIT_MS < stamp_ms).is_some() {}
+        }
+        self.log_end = self.log_end.next();
     }
 
-    /// Where the draft should stop for now. `block_ends` are the places where it could be sealed.
-    pub fn limit(
-        &self,
-        log_end: Position,
-        mut block_ends: impl Iterator<Item = Position>,
-    ) -> Position {
-        if !self.is_heavy(log_end) {
-            return log_end;
+    pub fn on_executed(&mut self, draft_end: Position) {
+        self.reached = self.reached.max(draft_end);
+    }
+
+    /// A deep rewind means that the leading builder is late, and that more denials are on their way.
+    pub fn on_denied(&mut self, rewound_records: u64) {
+        if 2 * rewound_records >= self.rush_records {
+            self.resume_ms = self.now_ms() + TRAIL_MS;
         }
-        let due = self.first_recent(log_end);
-        let is_fresh = |end: &Position| self.marks.front().is_some_and(|(_, first)| first < end);
-        block_ends.find(is_fresh).map_or(due, |end| end.min(due))
+    }
+
+    fn is_rushing(&self) -> bool {
+        !self.is_log_idle && self.log_end.0 - self.first_recent().0 >= self.rush_records
     }
 
     fn now_ms(&self) -> u64 {
@@ -82,9 +106,9 @@ impl Pace {
     }
 
     /// The first record of the last [`TRAIL_MS`].
-    fn first_recent(&self, log_end: Position) -> Position {
+    fn first_recent(&self) -> Position {
         let old = self.marks.partition_point(|(at_ms, _)| at_ms + TRAIL_MS <= self.now_ms());
-        self.marks.get(old).map_or(log_end, |(_, position)| *position)
+        self.marks.get(old).map_or(self.log_end, |(_, position)| *position)
     }
 }
 
@@ -92,15 +116,17 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// The pace after `for_ms` at `per_ms` records a millisecond, and the end of that log.
-    fn after(for_ms: u64, per_ms: u64) -> (Pace, Position) {
-        let mut pace = Pace::default();
-        (0..for_ms * per_ms).for_each(|at| pace.arrive(Position(at), at / per_ms));
-        (pace, Position(for_ms * per_ms))
+    const DRAFT_END: u64 = 1_000;
+
+    /// The pace after `for_ms` at `per_ms` records a millisecond.
+    fn after(for_ms: u64, per_ms: u64) -> Pace {
+        let mut pace = Pace::new(Position(0));
+        (0..for_ms * per_ms).for_each(|at| pace.on_record(at / per_ms));
+        pace
     }
 
-    fn limit((pace, log_end): &(Pace, Position), block_ends: &[u64]) -> u64 {
-        pace.limit(*log_end, block_ends.iter().copied().map(Position)).0
+    fn limit(pace: &Pace, block_ends: &[u64]) -> u64 {
+        pace.limit(Position(DRAFT_END), block_ends.iter().copied().map(Position)).0
     }
 
     #[test]
@@ -109,32 +135,52 @@ mod tests {
     }
 
     #[test]
-    fn a_heavily_loaded_draft_trails() {
-        assert_eq!(limit(&after(3_000, 50), &[]), 140_000);
+    fn in_a_rush_a_draft_trails_but_goes_back_to_where_it_was() {
+        let mut pace = after(3_000, 50);
+        assert_eq!(limit(&pace, &[]), 140_000);
+        pace.on_executed(Position(145_000));
+        assert_eq!(limit(&pace, &[]), 145_000);
     }
 
     #[test]
     fn it_waits_at_a_cut_for_a_second_at_most() {
-        let heavy = after(3_000, 50);
-        assert_eq!(limit(&heavy, &[110_000]), 110_000);
-        assert_eq!(limit(&heavy, &[90_000]), 140_000);
+        let pace = after(3_000, 50);
+        assert_eq!(limit(&pace, &[110_000]), 110_000);
+        assert_eq!(limit(&pace, &[90_000]), 140_000);
     }
 
     #[test]
     fn a_draft_rests_after_a_deep_rewind_only() {
-        let (mut pace, log_end) = after(3_000, 50);
+        let mut pace = after(3_000, 2);
         pace.on_denied(100);
-        assert!(!pace.is_resting());
+        assert_eq!(limit(&pace, &[]), 6_000);
         pace.on_denied(5_000);
-        assert!(pace.is_resting());
-        pace.arrive(log_end, 3_000 + TRAIL_MS);
-        assert!(!pace.is_resting());
+        assert_eq!(limit(&pace, &[]), DRAFT_END);
+        pace.on_record(3_000 + TRAIL_MS);
+        assert_eq!(limit(&pace, &[]), 6_001);
     }
 
     #[test]
     fn the_end_of_a_burst_runs_once_the_log_is_idle() {
-        let mut heavy = after(3_000, 50);
-        heavy.0.is_log_idle = true;
-        assert_eq!(limit(&heavy, &[110_000]), 150_000);
+        let mut pace = after(3_000, 50);
+        pace.on_denied(5_000);
+        pace.is_log_idle = true;
+        assert_eq!(limit(&pace, &[110_000]), 150_000);
+    }
+
+    #[test]
+    fn a_stop_overrides_the_rest() {
+        let mut pace = after(3_000, 50);
+        pace.on_executed(Position(150_000));
+        pace.on_denied(5_000);
+        pace.stop = Some(Position(120_000));
+        assert_eq!(limit(&pace, &[110_000]), 120_000);
+    }
+
+    #[test]
+    fn the_load_is_heavy_in_a_rush_or_with_a_large_backlog() {
+        assert!(after(3_000, 50).is_load_heavy(Position(150_000)));
+        let is_heavy = |draft_end| after(3_000, 2).is_load_heavy(Position(draft_end));
+        assert_eq!([2_000, 2_001].map(is_heavy), [true, false]);
     }
 }

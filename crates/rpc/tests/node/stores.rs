@@ -82,7 +82,7 @@ impl Stores {
 
     fn settle(&mut self) {
         // Every record has one stamp, so a paced draft would never reach the cut.
-        self.builder.set_heavy_records(u64::MAX);
+        self.builder.set_rush_records(u64::MAX);
         while self.builder.has_work() {
             self.builder.advance().unwrap();
         }
