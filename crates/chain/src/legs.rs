@@ -1,13 +1,10 @@
 //! Reading legs from the gateway's events, and foreseeing them from a call to it.
 
-use std::sync::LazyLock;
-
 use alloy_consensus::Transaction;
 use alloy_primitives::{Address, B256, Log, U256};
 use alloy_sol_types::{SolCall, SolEvent};
 use kestrel_protocol::gateway::{self, Deposit, Withdrawal, claimCall, withdrawCall};
 use kestrel_protocol::{Leg, LegKind, TxLegs};
-use memchr::memmem::Finder;
 
 use crate::Tx;
 
@@ -15,10 +12,6 @@ impl Tx {
     /// The leg that a direct call to the gateway will make if it succeeds. Legs that contracts make
     /// show only in execution.
     pub fn foreseen_legs(&self, chain_id: u64) -> Option<TxLegs> {
-        // Looking for the address costs far less than decoding, and rules most transactions out.
-        static GATEWAY: LazyLock<Finder> =
-            LazyLock::new(|| Finder::new(&gateway::ADDRESS).into_owned());
-        GATEWAY.find(&self.raw)?;
         let call = self.envelope().filter(|call| call.to() == Some(gateway::ADDRESS))?;
         let leg = if let Ok(withdraw) = withdrawCall::abi_decode(call.input()) {
             let withdrawCall { reference_, allocation, recipient } = withdraw;

@@ -164,7 +164,7 @@ impl Log {
     }
 
     pub fn append(&mut self, signed: SignedTx) -> Arc<Tx> {
-        let tx = Arc::new(Tx::new(self.end(), self.now_ms, signed));
+        let tx = Arc::new(Tx::read(self.end(), self.now_ms, signed).0);
         self.steps.push(Step::Tx(tx.clone()));
         tx
     }

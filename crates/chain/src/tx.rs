@@ -6,7 +6,7 @@ use alloy_consensus::{Signed, Transaction, TxEnvelope, TxLegacy, transaction::Si
 use alloy_eips::eip2718::{Decodable2718, Eip2718Error};
 use alloy_primitives::{Address, Bytes, U256, keccak256};
 use kestrel_protocol::log::{Entry, Record, SignedTx};
-use kestrel_protocol::{Position, TxHash};
+use kestrel_protocol::{Position, TxHash, gateway};
 use serde::{Deserialize, Serialize};
 
 /// An accepted transaction. Millions are in flight, so it keeps its bytes and is decoded on demand.
@@ -24,10 +24,11 @@ pub struct Tx {
 }
 
 impl Tx {
-    pub(crate) fn new(position: Position, stamp_ms: u64, signed: SignedTx) -> Self {
+    /// Also says whether it calls the gateway, which only decoding shows.
+    pub(crate) fn read(position: Position, stamp_ms: u64, signed: SignedTx) -> (Self, bool) {
         let SignedTx { hash, sender, raw, .. } = signed;
-        let nonce = decode(&raw).map_or(0, |envelope| envelope.nonce());
-        Self { hash, sender, nonce, position, stamp_ms, raw }
+        let (nonce, to) = decode(&raw).map_or((0, None), |tx| (tx.nonce(), tx.to()));
+        (Self { hash, sender, nonce, position, stamp_ms, raw }, to == Some(gateway::ADDRESS))
     }
 
     /// The decoded transaction. Every included transaction has one.
@@ -73,12 +74,18 @@ pub enum Step {
 impl Step {
     /// Trusts the logged hash and sender; see [`Tx::is_authentic`].
     pub fn decode(position: Position, record: &Record) -> Self {
+        Self::read(position, record).0
+    }
+
+    /// The same, and whether it calls the gateway.
+    pub(crate) fn read(position: Position, record: &Record) -> (Self, bool) {
         match &record.entry {
             Entry::Transaction(signed) => {
-                Self::Tx(Arc::new(Tx::new(position, record.stamp_ms, signed.clone())))
+                let (tx, calls_gateway) = Tx::read(position, record.stamp_ms, signed.clone());
+                (Self::Tx(Arc::new(tx)), calls_gateway)
             }
-            Entry::Cut => Self::Cut { stamp_ms: record.stamp_ms },
-            Entry::Note(_) => Self::Note,
+            Entry::Cut => (Self::Cut { stamp_ms: record.stamp_ms }, false),
+            Entry::Note(_) => (Self::Note, false),
         }
     }
 }

@@ -4,7 +4,7 @@
 //! Legs are read from the calldata. A denial names its legs, so a wrong guess is never used, and
 //! every leg that executes is still put to [`Holds`](super::holds::Holds).
 
-use kestrel_chain::{Chain, Step};
+use kestrel_chain::Chain;
 use kestrel_protocol::Position;
 use kestrel_protocol::ledger::{MAX_HOLD_BATCH, Screen};
 
@@ -68,17 +68,10 @@ impl Screener {
         if is_early || from.0 - executed.0 >= batch {
             return;
         }
-        (self.asked_to, self.asked_at_ms) = (from, now_ms);
-        let mut txs = Vec::new();
-        for step in chain.steps_from(from) {
-            if self.asked_to == to || txs.len() == MAX_HOLD_BATCH {
-                break;
-            }
-            self.asked_to = self.asked_to.next();
-            if let Step::Tx(tx) = step {
-                txs.extend(tx.foreseen_legs(chain.params().chain_id));
-            }
-        }
+        let txs: Vec<_> = chain.foreseen_legs(from..to).take(MAX_HOLD_BATCH).collect();
+        let last_that_fits = txs.get(MAX_HOLD_BATCH - 1);
+        self.asked_to = last_that_fits.map_or(to.min(chain.log_end()), |last| last.position.next());
+        self.asked_at_ms = now_ms;
         if txs.is_empty() {
             self.answered_to = self.asked_to;
         } else {

@@ -31,7 +31,7 @@ fn number(value: impl PrimeField<BigInt = BigInt<4>>) -> U256 {
 /// Recovery must refuse each of them, and so must a batch that is otherwise honest.
 #[track_caller]
 fn assert_forged(forged: &[SignedTx]) {
-    assert!(forged.iter().all(|tx| !Tx::new(Position(0), 0, tx.clone()).is_authentic()));
+    assert!(forged.iter().all(|tx| !Tx::read(Position(0), 0, tx.clone()).0.is_authentic()));
     assert!(!are_all_authentic(honest().iter().chain(forged)));
 }
 

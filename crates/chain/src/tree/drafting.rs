@@ -1,5 +1,6 @@
 //! Running the draft: extending it over the log, rewinding it, and sealing it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_protocol::log::Cover;
@@ -31,6 +32,11 @@ impl Chain {
     pub fn fresh_legs(&mut self) -> &[TxLegs] {
         let from = std::mem::replace(&mut self.legs_taken, self.draft.legs().len());
         &self.draft.legs()[from..]
+    }
+
+    /// The [foreseen legs](crate::Tx::foreseen_legs) of a range of the log.
+    pub fn foreseen_legs(&self, range: Range<Position>) -> impl Iterator<Item = TxLegs> {
+        self.window.gateway_calls(range).filter_map(|tx| tx.foreseen_legs(self.params.chain_id))
     }
 
     /// Whether so much arrives, or waits to be executed, that rewinds are worth avoiding.

@@ -6,8 +6,8 @@ use std::ops::Range;
 use kestrel_protocol::Position;
 use kestrel_protocol::log::{Entry, Note, Record};
 
-use crate::Step;
 use crate::signatures::are_all_authentic;
+use crate::{Step, Tx};
 
 /// How a node follows the chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +25,7 @@ pub struct Decoded {
     pub(super) stamp_ms: u64,
     pub(super) note: Option<Box<Note>>,
     is_forged: bool,
+    calls_gateway: bool,
 }
 
 /// Fewer signatures than this are cheaper to check one by one.
@@ -45,27 +46,30 @@ impl Decoded {
     }
 
     pub fn new(position: Position, record: Record, mode: Mode) -> Self {
-        let step = Step::decode(position, &record);
+        let (step, calls_gateway) = Step::read(position, &record);
         let is_forged = mode == Mode::Verify && matches!(&step, Step::Tx(tx) if !tx.is_authentic());
         let note = match record.entry {
             Entry::Note(note) => Some(note),
             Entry::Transaction(_) | Entry::Cut => None,
         };
-        Self { step, stamp_ms: record.stamp_ms, note, is_forged }
+        Self { step, stamp_ms: record.stamp_ms, note, is_forged, calls_gateway }
     }
 }
 
+#[derive(Default)]
 pub(super) struct Window {
     start: Position,
     steps: VecDeque<Step>,
     /// The position after each cut.
     cut_ends: VecDeque<Position>,
     forged: VecDeque<Position>,
+    /// Kept apart, so that screening touches no other transaction.
+    gateway_calls: VecDeque<Position>,
 }
 
 impl Window {
     pub fn new(start: Position) -> Self {
-        Self { start, steps: VecDeque::new(), cut_ends: VecDeque::new(), forged: VecDeque::new() }
+        Self { start, ..Self::default() }
     }
 
     pub fn len(&self) -> u64 {
@@ -79,6 +83,9 @@ impl Window {
     pub fn push(&mut self, record: Decoded) {
         if record.is_forged {
             self.forged.push_back(self.end());
+        }
+        if record.calls_gateway {
+            self.gateway_calls.push_back(self.end());
         }
         if matches!(record.step, Step::Cut { .. }) {
             self.cut_ends.push_back(self.end().next());
@@ -94,6 +101,15 @@ impl Window {
         self.cut_ends.range(self.cut_ends.partition_point(|end| *end <= start)..).copied()
     }
 
+    pub fn gateway_calls(&self, range: Range<Position>) -> impl Iterator<Item = &Tx> {
+        let index = |position| self.gateway_calls.partition_point(|at| *at < position);
+        let positions = self.gateway_calls.range(index(range.start)..index(range.end));
+        positions.filter_map(|at| match self.steps_from(*at).next()? {
+            Step::Tx(tx) => Some(&**tx),
+            Step::Cut { .. } | Step::Note => None,
+        })
+    }
+
     pub fn first_forged(&self, range: Range<Position>) -> Option<Position> {
         self.forged.iter().copied().find(|position| range.contains(position))
     }
@@ -102,13 +118,14 @@ impl Window {
         self.steps.drain(..(start.0 - self.start.0) as usize);
         self.cut_ends.retain(|end| *end > start);
         self.forged.retain(|position| *position >= start);
+        while self.gateway_calls.pop_front_if(|position| *position < start).is_some() {}
         self.start = start;
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use alloy_primitives::{Address, B512};
+    use alloy_primitives::{Address, B256, B512};
     use kestrel_protocol::log::SignedTx;
 
     use super::*;
@@ -123,6 +140,24 @@ mod tests {
             txs.into_iter().map(|tx| Record { stamp_ms: 0, entry: Entry::Transaction(tx) });
         let decoded = Decoded::batch(Position(0), records.collect(), Mode::Verify);
         (0..decoded.len()).filter(|&at| decoded[at].is_forged).collect()
+    }
+
+    #[test]
+    fn a_range_has_only_its_own_calls_to_the_gateway() {
+        let (mut window, wallet) = (Window::new(Position(0)), Wallet::new(0));
+        for nonce in 0..8 {
+            let tx = match nonce % 2 {
+                0 => wallet.claim(nonce, B256::ZERO, 1),
+                _ => wallet.pay_token(nonce, kestrel_protocol::gateway::ADDRESS, 1),
+            };
+            let record = Record { stamp_ms: 0, entry: Entry::Transaction(tx) };
+            window.push(Decoded::new(window.end(), record, Mode::Speculate));
+        }
+        window.forget_before(Position(1));
+        let calls = |from, to| {
+            Vec::from_iter(window.gateway_calls(Position(from)..Position(to)).map(|tx| tx.nonce))
+        };
+        assert_eq!((calls(0, 6), calls(4, 9), calls(3, 3)), (vec![2, 4], vec![4, 6], vec![]));
     }
 
     #[test]
