@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_protocol::{
-    Denial, SecretKey, Submission,
+    Denial, SecretKey, Submission, TxLegs,
     ledger::{
         CheckLegs, GetConfirmers, GetHead, Hold, HoldAnswer, MAX_HOLD_BATCH, Screen, Verdict,
     },
@@ -12,7 +12,7 @@ use kestrel_protocol::{
 use kestrel_raft::{Error, ReadTables, Replica};
 use metrics::counter;
 
-use crate::rules::{Charter, Command, Ledger, Reply, sign_denials, sign_screened};
+use crate::rules::{Charter, Command, Ledger, Reply, sign_denials};
 
 pub fn serve(net: &Net, replica: &Replica<Ledger>, charter: &Arc<Charter>, key: SecretKey) {
     let server = Server { replica: replica.clone(), charter: charter.clone(), key: Arc::new(key) };
@@ -58,12 +58,7 @@ impl Server {
 
     async fn hold(self, hold: Hold) -> Result<Vec<HoldAnswer>, CallError> {
         check_batch(hold.txs.len())?;
-        let txs = hold.txs.clone();
-        let Reply::Hold(decisions) = self.replica.submit(Command::Hold(hold)).await? else {
-            unreachable!("a command's reply is of its own kind");
-        };
-        let chain_id = self.charter.params().chain_id;
-        Ok(blocking(move || sign_denials(chain_id, &txs, decisions, &self.key)).await)
+        self.decide(hold.txs.clone(), Command::Hold(hold)).await
     }
 
     async fn screen(self, Screen(txs): Screen) -> Result<Vec<Denial>, CallError> {
@@ -74,12 +69,21 @@ impl Server {
         if txs.is_empty() {
             return Ok(Vec::new());
         }
-        let Reply::Screen(reasons) = self.replica.submit(Command::Screen(txs.clone())).await?
-        else {
+        let answers = self.decide(txs.clone(), Command::Screen(txs)).await?;
+        Ok(answers.into_iter().filter_map(HoldAnswer::into_denial).collect())
+    }
+
+    /// Replicates a hold or a screen of `txs`, and signs its denials.
+    async fn decide(
+        self,
+        txs: Vec<TxLegs>,
+        command: Command,
+    ) -> Result<Vec<HoldAnswer>, CallError> {
+        let Reply::Hold(decisions) = self.replica.submit(command).await? else {
             unreachable!("a command's reply is of its own kind");
         };
         let chain_id = self.charter.params().chain_id;
-        Ok(blocking(move || sign_screened(chain_id, &txs, reasons, &self.key)).await)
+        Ok(blocking(move || sign_denials(chain_id, &txs, decisions, &self.key)).await)
     }
 }
 

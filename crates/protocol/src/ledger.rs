@@ -38,6 +38,15 @@ pub enum HoldAnswer {
     Deferred,
 }
 
+impl HoldAnswer {
+    pub fn into_denial(self) -> Option<Denial> {
+        match self {
+            Self::Denied(denial) => Some(denial),
+            Self::Held { .. } | Self::Stale | Self::Deferred => None,
+        }
+    }
+}
+
 /// The transactions that some denials may take down with them.
 ///
 /// A draft runs as if every leg will be held. So a denied sender's later transactions are about to

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use alloy_primitives::B256;
 use kestrel_protocol::{
-    Amount, Denial, Position, PublicKey, Reason, SecretKey, Submission, TxLegs,
+    Amount, Denial, Position, PublicKey, SecretKey, Submission, TxLegs,
     gateway::GENESIS_RUNNING_HASH,
     ledger::{Hold, HoldAnswer, Screen, Verdict},
 };
@@ -18,7 +18,7 @@ use super::{
     denials::Denials,
     holds::Holds,
     settled::Settled,
-    sign_denials, sign_screened,
+    sign_denials,
     tables::{self, ROOT},
     updates::Feed,
 };
@@ -43,14 +43,13 @@ pub enum Command {
     Screen(Vec<TxLegs>),
 }
 
-/// Each [`Command`] has the reply of the same name.
+/// Each [`Command`] has the reply of the same name, and a screen has a hold's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     Tick,
     Writes(Vec<Result<Done, Refusal>>),
     Hold(Vec<Decision>),
     Commit(Verdict),
-    Screen(Vec<Option<Reason>>),
 }
 
 /// A bank's cash.
@@ -166,7 +165,7 @@ impl Machine for Ledger {
             }
             Command::Hold(hold) => Reply::Hold(self.hold(&hold, tables)),
             Command::Commit(examined) => Reply::Commit(self.commit(*examined, tables)),
-            Command::Screen(txs) => Reply::Screen(self.screen(&txs, tables)),
+            Command::Screen(txs) => Reply::Hold(self.screen(&txs, tables)),
         }
     }
 
@@ -206,7 +205,9 @@ impl Ledger {
     ) -> Vec<Denial> {
         let txs = self.suspects(txs, tables);
         self.advance(now_ms, tables);
-        sign_screened(self.charter.params.chain_id, &txs, self.screen(&txs, tables), key)
+        let answers =
+            sign_denials(self.charter.params.chain_id, &txs, self.screen(&txs, tables), key);
+        answers.into_iter().filter_map(HoldAnswer::into_denial).collect()
     }
 
     /// Does in one step what a replica does with a [`Submission`], for a ledger in memory.

@@ -24,7 +24,6 @@ pub use examine::{Basis, ChainRecord, Examined};
 pub use holding::{Decision, sign_denials};
 pub use ledger::{Account, Command, Ledger, Reply};
 pub use queries::{read_listing, read_proposal, read_submission};
-pub use screening::sign_screened;
 pub use settled::Settlement;
 pub use updates::{About, Kind, Recent, Update};
 pub use writes::{Action, Done, Refusal, Write};

@@ -1,24 +1,14 @@
 //! Denying legs that have not executed yet. Nothing is held for them, since they may never run.
 
 use alloy_primitives::map::AddressSet;
-use kestrel_protocol::{Denial, Reason, SecretKey, TxLegs};
+use kestrel_protocol::{Reason, TxLegs};
 use kestrel_raft::{ReadTables, Tables};
 
-use super::Ledger;
+use super::{Decision, Ledger};
 
 /// The most denials that one call gives. They cost their senders nothing until they are used, so
 /// each sender also gets one at most.
 const MAX_SUSPECTS: usize = 32;
-
-pub fn sign_screened(
-    chain_id: u64,
-    txs: &[TxLegs],
-    reasons: Vec<Option<Reason>>,
-    key: &SecretKey,
-) -> Vec<Denial> {
-    let sign = |(tx, reason): (_, Option<_>)| Some(Denial::sign(chain_id, tx, reason?, key));
-    txs.iter().zip(reasons).filter_map(sign).collect()
-}
 
 impl Ledger {
     /// The transactions that this replica would deny. Only they are worth replicating.
@@ -29,17 +19,14 @@ impl Ledger {
         firsts.take(MAX_SUSPECTS).collect()
     }
 
-    pub(super) fn screen(
-        &mut self,
-        txs: &[TxLegs],
-        tables: &mut dyn Tables,
-    ) -> Vec<Option<Reason>> {
-        let deny = |tx| {
-            let reason = self.screen_tx(tx, tables)?;
+    /// Whatever is not denied is deferred until it executes.
+    pub(super) fn screen(&mut self, txs: &[TxLegs], tables: &mut dyn Tables) -> Vec<Decision> {
+        let decide = |tx| {
+            let Some(reason) = self.screen_tx(tx, tables) else { return Decision::Deferred };
             self.denials.remember(tx, reason, tables);
-            Some(reason)
+            Decision::Denied(reason)
         };
-        txs.iter().map(deny).collect()
+        txs.iter().map(decide).collect()
     }
 
     fn screen_tx(&self, tx: &TxLegs, tables: &dyn ReadTables) -> Option<Reason> {
