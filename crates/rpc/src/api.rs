@@ -10,7 +10,6 @@ mod memo;
 mod overview;
 mod params;
 mod render;
-
 mod state;
 mod story;
 mod subscriptions;

@@ -48,7 +48,7 @@ impl Publisher {
             let is_starting = self.caught_up.is_some();
             if is_starting && reading.harrowgate_reachable && turn.has_caught_up {
                 let waited = now - *caught_up_at.get_or_insert(now);
-                if waited >= OPENING_PATIENCE || self.shared.overload(now, 0.0).is_none() {
+                if waited >= OPENING_PATIENCE || !self.shared.is_busy(now) {
                     tracker.is_live = true;
                     self.caught_up.take().map(|caught_up| caught_up.send(()));
                 }
@@ -69,7 +69,7 @@ impl Publisher {
         metrics::gauge!("kestrel_rpc_blocks_in_flight").set(view.in_flight.len() as f64);
         metrics::gauge!("kestrel_rpc_open_transactions").set(shared.open.count() as f64);
         metrics::gauge!("kestrel_rpc_lag_seconds").set(shared.progress.lag(now));
-        metrics::gauge!("kestrel_rpc_busy").set(u8::from(shared.overload(now, 0.0).is_some()));
+        metrics::gauge!("kestrel_rpc_busy").set(u8::from(shared.is_busy(now)));
         metrics::gauge!("kestrel_rpc_stalled").set(u8::from(reading.is_stalled(&shared.params)));
     }
 }

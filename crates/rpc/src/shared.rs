@@ -66,7 +66,12 @@ impl Shared {
         self.views.borrow().head_number()
     }
 
-    /// Why the door should answer `busy`, if it should.
+    /// Whether the door turns any share of sends away.
+    pub fn is_busy(&self, now: Instant) -> bool {
+        self.overload(now, 0.0).is_some()
+    }
+
+    /// Why the door should answer `busy` to a send with this much `luck`, if it should.
     pub fn overload(&self, now: Instant, luck: f64) -> Option<&'static str> {
         let reading = self.vitals.lock().reading;
         reading.overload(

@@ -75,7 +75,7 @@ fn pipeline(shared: &Shared) -> Value {
         "proofsOrdered": U64::from(proofs_ordered),
         "harrowgateReachable": reading.harrowgate_reachable,
         "logReachable": reading.log_reachable,
-        "busy": shared.overload(Instant::now(), 0.0).is_some(),
+        "busy": shared.is_busy(Instant::now()),
         "stalled": reading.is_stalled(&shared.params),
         "waitingFor": reading.waiting_for(),
     })
