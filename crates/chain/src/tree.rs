@@ -236,7 +236,7 @@ impl Chain {
 
     /// Acts on a denial without waiting to see it in the log. Returns whether it was new and signed.
     pub fn deny(&mut self, denial: Denial) -> bool {
-        self.take_denial(self.log_end(), denial)
+        self.take_denial(self.log_end(), denial).is_some()
     }
 
     /// Records a proof of an uncommitted block. Returns whether the block has a good proof now.

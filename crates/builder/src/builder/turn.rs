@@ -59,10 +59,17 @@ impl Turn {
 
     /// Starts a step. A task that the last step did not ask about is done.
     pub fn update(&mut self, now_ms: u64, chain: &Chain, is_in_the_ring: bool) {
+        // Once it is this builder's to seal, its own denials may rewind it to before the cut.
+        let seal = Task::SealChildOf(chain.tip().hash());
+        let is_sealing = self.undone.get(&seal).is_some_and(|since_ms| self.has_waited(*since_ms));
+        self.undone_before = std::mem::take(&mut self.undone);
+        if is_sealing {
+            self.undone_before.insert(seal, 0);
+            self.undone.insert(seal, 0);
+        }
         self.now_ms = now_ms;
         let txs = chain.tip().txs.len().max(chain.draft().txs().len());
         self.stagger_ms = STAGGER_MS + (txs / TXS_PER_STAGGER_MS) as u64;
-        self.undone_before = std::mem::take(&mut self.undone);
         if let Some(tip) = chain.branch_forks().last() {
             self.last_proposer = Some(tip.builder.clone());
         }
@@ -76,7 +83,11 @@ impl Turn {
     pub fn is_due(&mut self, task: Task) -> bool {
         let first_seen_ms = self.undone_before.get(&task).copied().unwrap_or(self.now_ms);
         self.undone.insert(task, first_seen_ms);
-        self.now_ms >= first_seen_ms + self.rank * self.stagger_ms
+        self.has_waited(first_seen_ms)
+    }
+
+    fn has_waited(&self, since_ms: u64) -> bool {
+        self.now_ms >= since_ms + self.rank * self.stagger_ms
     }
 
     pub fn rank(&self) -> u64 {

@@ -15,7 +15,9 @@ impl Chain {
     pub(super) fn take_note(&mut self, position: Position, note: Note) {
         match note {
             Note::Denial(denial) => {
-                self.take_denial(position, denial);
+                if let Some(rewound_records) = self.take_denial(position, denial) {
+                    self.pace.on_denied(rewound_records);
+                }
             }
             Note::Proposal { proposal, builder, cover } => {
                 self.take_proposal(position, &proposal, &builder, cover);
@@ -27,14 +29,15 @@ impl Chain {
         }
     }
 
-    pub(super) fn take_denial(&mut self, position: Position, denial: Denial) -> bool {
+    /// Returns how many records of the draft it undid, if it is new and signed.
+    pub(super) fn take_denial(&mut self, position: Position, denial: Denial) -> Option<u64> {
         let key = (denial.tx, denial.legs);
         if let Some(at) = self.denied_at.get_mut(&key) {
             *at = position.max(*at);
-            return false;
+            return None;
         }
         if !denial.is_signed_by(self.params.chain_id, &self.params.ledger_key) {
-            return false;
+            return None;
         }
         self.denied_at.insert(key, position);
         self.denials.insert(denial);
@@ -43,11 +46,11 @@ impl Chain {
         }
         // Denials nearly always concern the newest legs.
         let denied = self.draft.legs().iter().rfind(|legs| legs.tx == key.0);
+        let end = self.draft.end();
         if let Some(legs) = denied.filter(|legs| legs.digest() == key.1) {
-            self.pace.on_denied(self.draft.end().0 - legs.position.0);
             self.rewind_draft(legs.position);
         }
-        true
+        Some(end.0 - self.draft.end().0)
     }
 
     fn take_proposal(&mut self, at: Position, proposal: &Proposal, builder: &str, cover: Cover) {

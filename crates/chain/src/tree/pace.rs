@@ -90,7 +90,8 @@ impl Pace {
         self.reached = self.reached.max(draft_end);
     }
 
-    /// A deep rewind means that the leading builder is late, and that more denials are on their way.
+    /// A deep rewind by a denial from the log means that the leading builder is late, and that more
+    /// are on their way.
     pub fn on_denied(&mut self, rewound_records: u64) {
         if 2 * rewound_records >= self.rush_records {
             self.resume_ms = self.now_ms() + TRAIL_MS;

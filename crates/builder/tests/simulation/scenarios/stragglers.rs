@@ -21,6 +21,13 @@ fn knows(world: &mut World, node: &str, submission: &Submission) -> bool {
     world.node(node).chain().unwrap().block(submission.header.hash()).is_some()
 }
 
+#[track_caller]
+fn assert_costs_only_a_stagger(world: &World) {
+    let tally = world.promises.tally;
+    assert_eq!((tally.discarded, tally.rejected, tally.proofs), (0, 0, 2 * tally.blocks));
+    assert_waits_at_most(world, FLOOR_MS + SLACK_MS + 300);
+}
+
 #[test]
 fn a_submission_that_arrives_after_its_builder_died_is_final_everywhere() {
     let mut world = with_builders(1, 14);
@@ -75,10 +82,7 @@ fn a_builder_that_wakes_from_a_pause_longer_than_a_hold_disturbs_nothing() {
     let mut world = running(16);
     world.node("builder-0").paused_until_ms = world.now_ms + 20_000;
     world.run_with_load(20_000);
-    let world = finish(world);
-    let tally = world.promises.tally;
-    assert_eq!((tally.discarded, tally.rejected, tally.proofs), (0, 0, 2 * tally.blocks));
-    assert_waits_at_most(&world, FLOOR_MS + SLACK_MS + 300);
+    assert_costs_only_a_stagger(&finish(world));
 }
 
 #[test]
@@ -90,10 +94,24 @@ fn a_builder_and_a_verifier_that_start_far_behind_disturb_nothing_and_then_carry
     world.run_with_load(3_000);
     assert_waits_at_most(&world, FLOOR_MS + SLACK_MS);
     ["builder-0", "verifier-alder-1"].iter().for_each(|name| kill(&mut world, name));
-    let world = finish(world);
-    let tally = world.promises.tally;
-    assert_eq!((tally.discarded, tally.rejected, tally.proofs), (0, 0, 2 * tally.blocks));
-    assert_waits_at_most(&world, FLOOR_MS + SLACK_MS + 300);
+    assert_costs_only_a_stagger(&finish(world));
+}
+
+/// The next builder learns of bad legs only when it takes over, with a whole block executed.
+#[test]
+fn a_builders_death_costs_one_stagger_however_far_denials_rewind_the_next() {
+    let mut world = with_builders(2, 16);
+    world.run_idle(1_000);
+    kill(&mut world, "builder-0");
+    let payer = Wallet::new(1);
+    let bad_leg = Wallet::new(0).withdraw(0, B256::ZERO, B256::ZERO, BANKS[0], 1);
+    let payments = (0..2_500).map(|nonce| payer.pay(nonce, payer.address, 0));
+    for (index, tx) in (0..).zip(std::iter::once(bad_leg).chain(payments)) {
+        world.send_after(20 + index / 3, Message::Transaction(tx));
+    }
+    world.drain();
+    assert_eq!(world.promises.tally.refused, 1);
+    assert_costs_only_a_stagger(&world);
 }
 
 /// Longer than every stagger, every time limit on a call, and a proof.
