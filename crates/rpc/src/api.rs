@@ -10,6 +10,7 @@ mod memo;
 mod overview;
 mod params;
 mod render;
+mod room;
 mod state;
 mod story;
 mod subscriptions;

@@ -49,7 +49,7 @@ pub const RECENT_TRANSACTIONS: usize = 400_000;
 pub const LOG_RANGE_BLOCKS: u64 = 10_000;
 /// Transactions that one log search may read, counting only blocks whose bloom matches.
 pub const LOG_SEARCH_TRANSACTIONS: u64 = 2_000_000;
-/// Logs in one reply. A single block is never refused for this, so no log is out of reach.
+/// Logs in one reply. A single block is never refused for this.
 pub const LOG_RESULTS: usize = 20_000;
 /// Addresses, and topics at each position, in a log filter.
 pub const FILTER_TERMS: usize = 1_000;

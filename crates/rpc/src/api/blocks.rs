@@ -8,8 +8,9 @@ use alloy_rpc_types_eth::{Block, BlockTransactions, Index, Transaction};
 use kestrel_protocol::{BlockHash, TxHash};
 
 use super::{
-    Api, Args, Json, Methods, Params, json,
+    Api, Args, Json, Methods, Params,
     render::{self, ReceiptReply},
+    room::Room,
 };
 use crate::{
     archive::{BlockReader, FoundTx},
@@ -17,6 +18,11 @@ use crate::{
     history::Outcome,
     shared::Shared,
 };
+
+const TRANSACTIONS_ADVICE: &str =
+    "ask for its hashes only, then call eth_getTransactionByHash for them in batches";
+const RECEIPTS_ADVICE: &str = "get its hashes from eth_getBlockByNumber, then call \
+     eth_getTransactionReceipt for them in batches";
 
 pub fn register(methods: &mut Methods) {
     methods.add_plain("eth_blockNumber", |shared| U64::from(shared.head_number()));
@@ -64,9 +70,11 @@ async fn block(api: Arc<Api>, params: Params, naming: Naming) -> Result<Json> {
 
 fn read_block(shared: &Shared, id: BlockId, is_full: bool) -> Result<Option<Block<Json>>> {
     let Some(block) = shared.block(&shared.view(), id)? else { return Ok(None) };
+    let room = Room::new(TRANSACTIONS_ADVICE);
     let transactions = match is_full {
         true => BlockTransactions::Full(
-            block.map_in_parallel(|at, outcome| json(&placed(&block, at, outcome)?))?,
+            block
+                .map_in_parallel(|at, outcome| room.json(&block, &placed(&block, at, outcome)?))?,
         ),
         false => BlockTransactions::Hashes(block.tx_hashes()?),
     };
@@ -91,9 +99,10 @@ async fn block_receipts(api: Arc<Api>, params: Params) -> Result<Json> {
     let id: BlockId = Args::new(&params).required("block")?;
     api.work(move |shared| {
         let block = shared.block(&shared.view(), id)?.filter(|_| !id.is_pending());
+        let room = Room::new(RECEIPTS_ADVICE);
         let receipts = |block: BlockReader| {
             block.map_in_parallel(|at, outcome| {
-                json(&render::receipt(outcome, (block.header(), at))?)
+                room.json(&block, &render::receipt(outcome, (block.header(), at))?)
             })
         };
         block.map(receipts).transpose()

@@ -4,14 +4,16 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use alloy_rpc_types_eth::{Filter, FilterBlockOption, Log};
 
-use super::{Api, Args, Json, Methods, Params, render};
+use super::{Api, Args, Json, Methods, Params, render, room::Room};
 use crate::{
-    archive::number_of,
+    archive::{BlockReader, number_of},
     error::{Error, Result},
-    limits::{FILTER_TERMS, LOG_RANGE_BLOCKS, LOG_RESULTS, LOG_SEARCH_TRANSACTIONS},
+    limits::{FILTER_TERMS, LOG_RANGE_BLOCKS, LOG_RESULTS, LOG_SEARCH_TRANSACTIONS, SERVER},
     shared::Shared,
     view::View,
 };
+
+const ADVICE: &str = "narrow the filter, or call eth_getTransactionReceipt for the block's hashes";
 
 pub fn register(methods: &mut Methods) {
     methods.add("eth_getLogs", get_logs);
@@ -33,7 +35,7 @@ pub fn bounded(filter: Filter) -> Result<Filter> {
 }
 
 /// Every log in the filter's own range, or an error that names a range which fits the limits.
-pub fn search_all(shared: &Shared, filter: &Filter) -> Result<Vec<Log>> {
+pub fn search_all(shared: &Shared, filter: &Filter) -> Result<Vec<Json>> {
     let view = shared.view();
     let (from, to) = range(shared, &view, filter)?.into_inner();
     if to - from >= LOG_RANGE_BLOCKS {
@@ -42,8 +44,9 @@ pub fn search_all(shared: &Shared, filter: &Filter) -> Result<Vec<Log>> {
     match search(shared, &view, filter, from..=to)? {
         (logs, next) if next > to => Ok(logs),
         (_, next) => Err(Error::Limit(format!(
-            "a log search may return {LOG_RESULTS} logs and read {LOG_SEARCH_TRANSACTIONS} \
-             transactions; try the block range [{from:#x}, {:#x}]",
+            "a log search may return {LOG_RESULTS} logs or {} MiB, and read \
+             {LOG_SEARCH_TRANSACTIONS} transactions; try the block range [{from:#x}, {:#x}]",
+            SERVER.response_bytes >> 20,
             next - 1
         ))),
     }
@@ -74,15 +77,15 @@ fn range(shared: &Shared, view: &View, filter: &Filter) -> Result<RangeInclusive
 }
 
 /// The logs of as many whole blocks of `range` as fit the limits, and the first block left out.
-/// The first block always fits.
+/// Only the size of a reply limits the first block.
 pub fn search(
     shared: &Shared,
     view: &View,
     filter: &Filter,
     range: RangeInclusive<u64>,
-) -> Result<(Vec<Log>, u64)> {
+) -> Result<(Vec<Json>, u64)> {
     let (mut logs, mut read_txs, first) = (Vec::new(), 0, *range.start());
-    let mut next = first;
+    let (room, mut next) = (Room::new(ADVICE), first);
     for number in range.take(LOG_RANGE_BLOCKS as usize) {
         let block = shared.finalized(view, number)?;
         if filter.matches_bloom(block.header().logs_bloom) {
@@ -90,21 +93,32 @@ pub fn search(
             if read_txs > LOG_SEARCH_TRANSACTIONS && number > first {
                 break;
             }
-            let before = logs.len();
-            let matches = |log: &_| filter.matches(log);
-            block.scan(
-                |logs| logs.iter().any(matches),
-                |index, outcome| {
-                    logs.extend(render::logs(outcome, (block.header(), index), matches));
-                    Ok(())
-                },
-            )?;
-            if logs.len() > LOG_RESULTS && number > first {
-                logs.truncate(before);
-                break;
+            match in_block(&block, filter, |log| room.json(&block, log)) {
+                Ok(more) if logs.len() + more.len() > LOG_RESULTS && number > first => break,
+                Err(Error::Limit(_)) if number > first => break,
+                more => logs.extend(more?),
             }
         }
         next = number + 1;
     }
     Ok((logs, next))
+}
+
+/// Every log of one block that the filter matches.
+pub fn in_block(
+    block: &BlockReader,
+    filter: &Filter,
+    json: impl Fn(&Log) -> Result<Json>,
+) -> Result<Vec<Json>> {
+    let (mut found, matches) = (Vec::new(), |log: &_| filter.matches(log));
+    if filter.matches_bloom(block.header().logs_bloom) {
+        block.scan(
+            |logs| logs.iter().any(matches),
+            |index, outcome| {
+                let mut logs = render::logs(outcome, (block.header(), index), matches);
+                logs.try_for_each(|log| json(&log).map(|log| found.push(log)))
+            },
+        )?;
+    }
+    Ok(found)
 }

@@ -134,9 +134,7 @@ async fn push(api: &Api, subscription: Subscription, sink: &Sink) -> Result<()> 
             let matching = |number| {
                 let (shared, filter) = (shared.clone(), filter.clone());
                 api.workers.run_patiently(move || {
-                    let (found, _) =
-                        logs::search(&shared, &shared.view(), &filter, number..=number)?;
-                    found.iter().map(json).collect()
+                    logs::in_block(&shared.finalized(&shared.view(), number)?, &filter, json)
                 })
             };
             each_block(shared, from, sink, matching).await

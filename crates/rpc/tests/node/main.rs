@@ -3,6 +3,7 @@
 
 mod bad_input;
 mod batches;
+mod large_blocks;
 mod reading;
 mod restarting;
 mod rewinding;

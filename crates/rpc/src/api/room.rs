@@ -1,0 +1,39 @@
+//! The room in a reply that lists a block's contents. One that cannot be sent is given up as soon as
+//! that shows, with an error that names another way to the same data.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use serde::Serialize;
+
+use super::{Json, json};
+use crate::{
+    archive::BlockReader,
+    error::{Error, Result},
+    limits::SERVER,
+};
+
+/// More than a reply has around its list.
+const WRAPPING_BYTES: usize = 64 << 10;
+
+pub struct Room {
+    used_bytes: AtomicUsize,
+    advice: &'static str,
+}
+
+impl Room {
+    pub fn new(advice: &'static str) -> Self {
+        Self { used_bytes: AtomicUsize::new(WRAPPING_BYTES), advice }
+    }
+
+    /// Renders one item of `block`, or fails with [`Error::Limit`].
+    pub fn json(&self, block: &BlockReader, item: &impl Serialize) -> Result<Json> {
+        let item = json(item)?;
+        let (bytes, limit) = (item.get().len() + 1, SERVER.response_bytes as usize);
+        if self.used_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes > limit {
+            let (number, mib, advice) = (block.header().number, limit >> 20, self.advice);
+            let problem = format!("block {number:#x} does not fit a reply of {mib} MiB; {advice}");
+            return Err(Error::Limit(problem));
+        }
+        Ok(item)
+    }
+}

@@ -1,0 +1,48 @@
+//! A block that no one reply can hold is still within reach.
+
+use alloy_primitives::{TxKind, hex};
+use kestrel_chain::testing::{self, Wallet};
+use kestrel_protocol::log::SignedTx;
+use serde_json::{Value, json};
+
+use crate::world::{PAYEE, World, alice, bob};
+
+/// Makes about 40,000 empty logs, which are 15 MB of JSON.
+fn many_logs(wallet: Wallet, nonce: u64) -> SignedTx {
+    // JUMPDEST PUSH0 PUSH0 LOG0 PUSH2 1000 GAS GT PUSH0 JUMPI
+    let code = hex!("5b 5f 5f a0 6103e8 5a 11 5f 57").to_vec();
+    let mut tx = testing::unsigned(nonce, TxKind::Create, 0, code);
+    tx.gas_limit = testing::params().limits.tx_gas;
+    wallet.sign(tx)
+}
+
+#[track_caller]
+fn assert_advises(error: Value, advice: &str) {
+    let message = error["message"].as_str().unwrap();
+    assert!(error["code"] == -32005 && message.contains(advice), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_block_too_large_for_a_reply_gets_advice_that_works_and_no_filter_skips_it() {
+    let (world, rpc) = World::start().await;
+    let filter = json!([rpc.call("eth_newFilter", json!([{}])).await]);
+    world.stores().append(alice().pay_token(0, PAYEE, 1));
+    world.finalize(&rpc).await;
+    for tx in (0..5).flat_map(|nonce| [many_logs(alice(), nonce + 1), many_logs(bob(), nonce)]) {
+        world.stores().append(tx);
+    }
+    world.finalize(&rpc).await;
+
+    let error = rpc.error("eth_getBlockReceipts", json!(["0x2"])).await;
+    assert_advises(error, "eth_getTransactionReceipt");
+    let block = rpc.call("eth_getBlockByNumber", json!(["0x2", false])).await;
+    let receipt = rpc.call("eth_getTransactionReceipt", json!([block["transactions"][9]])).await;
+    assert!(receipt["logs"].as_array().unwrap().len() > 40_000);
+
+    assert_advises(rpc.error("eth_getLogs", json!([{ "fromBlock": "0x1" }])).await, "[0x1, 0x1]");
+    let changes = rpc.call("eth_getFilterChanges", filter.clone()).await;
+    assert_eq!(changes.as_array().unwrap().len(), 1);
+    for _ in 0..2 {
+        assert_advises(rpc.error("eth_getFilterChanges", filter.clone()).await, "block 0x2");
+    }
+}
