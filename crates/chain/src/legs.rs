@@ -1,10 +1,10 @@
 //! Reading legs from the gateway's events, and foreseeing them from a call to it.
 
-use alloy_consensus::Transaction;
-use alloy_primitives::{Address, B256, Log, U256};
+use alloy_consensus::{Transaction, TxEnvelope};
+use alloy_primitives::{Address, B256, Log};
 use alloy_sol_types::{SolCall, SolEvent};
 use kestrel_protocol::gateway::{self, Deposit, Withdrawal, claimCall, withdrawCall};
-use kestrel_protocol::{Leg, LegKind, TxLegs};
+use kestrel_protocol::{Amount, Leg, LegKind, TxLegs};
 
 use crate::Tx;
 
@@ -12,26 +12,23 @@ impl Tx {
     /// The leg that a direct call to the gateway will make if it succeeds. Legs that contracts make
     /// show only in execution.
     pub fn foreseen_legs(&self, chain_id: u64) -> Option<TxLegs> {
-        let call = self.envelope().filter(|call| call.to() == Some(gateway::ADDRESS))?;
-        let leg = if let Ok(withdraw) = withdrawCall::abi_decode(call.input()) {
-            let withdrawCall { reference_, allocation, recipient } = withdraw;
-            let id = gateway::withdrawal_id(chain_id, self.sender, reference_);
-            let amount = call.value().try_into().ok()?;
-            Leg {
-                kind: LegKind::Withdrawal,
-                id,
-                sender: self.sender,
-                allocation,
-                recipient,
-                amount,
-            }
-        } else {
-            let claimCall { deposit: id, amount } = claimCall::abi_decode(call.input()).ok()?;
-            deposit(id, self.sender, amount)?
-        };
+        let leg = asked_for(chain_id, self.sender, &self.envelope()?)?;
         let fits = leg.recipient.len() <= gateway::MAX_RECIPIENT_BYTES;
         fits.then(|| TxLegs { tx: self.hash, position: self.position, legs: vec![leg] })
     }
+}
+
+/// The leg that a direct call to the gateway asks for, whether or not the gateway would make it.
+pub fn asked_for(chain_id: u64, sender: Address, tx: &TxEnvelope) -> Option<Leg> {
+    tx.to().filter(|to| *to == gateway::ADDRESS)?;
+    if let Ok(withdraw) = withdrawCall::abi_decode(tx.input()) {
+        let withdrawCall { reference_, allocation, recipient } = withdraw;
+        let id = gateway::withdrawal_id(chain_id, sender, reference_);
+        let amount = tx.value().saturating_to();
+        return Some(Leg { kind: LegKind::Withdrawal, id, sender, allocation, recipient, amount });
+    }
+    let claimCall { deposit: id, amount } = claimCall::abi_decode(tx.input()).ok()?;
+    Some(deposit(id, sender, amount.saturating_to()))
 }
 
 /// The legs that a transaction's logs record, in order. A reverted call leaves no logs, so no legs.
@@ -48,11 +45,11 @@ fn from_log(log: &Log) -> Leg {
     } else {
         let Deposit { id, wallet, amount } =
             Deposit::decode_log_data(log).expect("the gateway's own event");
-        deposit(id, wallet, amount).expect("the gateway's own event")
+        deposit(id, wallet, amount.to())
     }
 }
 
-fn deposit(id: B256, sender: Address, amount: U256) -> Option<Leg> {
-    let (allocation, recipient, amount) = (B256::ZERO, String::new(), amount.try_into().ok()?);
-    Some(Leg { kind: LegKind::Deposit, id, sender, allocation, recipient, amount })
+fn deposit(id: B256, sender: Address, amount: Amount) -> Leg {
+    let (allocation, recipient) = Default::default();
+    Leg { kind: LegKind::Deposit, id, sender, allocation, recipient, amount }
 }

@@ -51,7 +51,7 @@ pub use derive::{DeriveError, derive};
 pub use door::{Admitted, DoorError, admit, admit_all};
 pub use draft::{Draft, Full};
 pub use genesis::{GenesisError, genesis_block, token_balance_slot};
-pub use legs::from_logs as legs_from_logs;
+pub use legs::{asked_for as leg_asked_for, from_logs as legs_from_logs};
 pub use tree::{CUT_WAIT_MS, Chain, Decoded, Diverged, Event, Fork, Invalid, MAX_DEPTH, Mode};
 pub use tx::{Step, Tx};
 pub use view::{AccountView, Pending, StateView};

@@ -5,9 +5,8 @@ use std::sync::Arc;
 use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_eips::eip2718::Decodable2718;
 use alloy_primitives::{Address, B256, BloomInput, Log, U64};
-use alloy_sol_types::SolCall;
-use kestrel_chain::{Tx, legs_from_logs};
-use kestrel_protocol::{Leg, LegKind, TxHash, gateway};
+use kestrel_chain::{Tx, leg_asked_for, legs_from_logs};
+use kestrel_protocol::{Leg, TxHash, gateway};
 use serde_json::{Value, json};
 
 use super::{Api, Args, Json, Methods, Params, json};
@@ -85,17 +84,9 @@ fn place_in(live: &LiveBlock, hash: TxHash) -> Option<(u64, Times, Ending)> {
 
 /// The leg that a direct call of the gateway asks for. A refusal leaves no event to read it from.
 fn asked_leg(shared: &Shared, sender: Address, tx: &TxEnvelope) -> Option<Leg> {
-    tx.to().filter(|to| *to == gateway::ADDRESS)?;
-    if let Ok(call) = gateway::withdrawCall::abi_decode(tx.input()) {
-        let id = gateway::withdrawal_id(shared.params.chain_id, sender, call.reference_);
-        let recipient = call.recipient.chars().take(gateway::MAX_RECIPIENT_BYTES).collect();
-        let (allocation, amount) = (call.allocation, tx.value().saturating_to());
-        return Some(Leg { kind: LegKind::Withdrawal, id, sender, allocation, recipient, amount });
-    }
-    let call = gateway::claimCall::abi_decode(tx.input()).ok()?;
-    let (id, amount) = (call.deposit, call.amount.saturating_to());
-    let (allocation, recipient) = Default::default();
-    Some(Leg { kind: LegKind::Deposit, id, sender, allocation, recipient, amount })
+    let leg = leg_asked_for(shared.params.chain_id, sender, tx)?;
+    let recipient = leg.recipient.chars().take(gateway::MAX_RECIPIENT_BYTES).collect();
+    Some(Leg { recipient, ..leg })
 }
 
 /// The transaction that made leg `id`, or else the latest in memory that was refused it. It looks
