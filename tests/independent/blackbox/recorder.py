@@ -6,6 +6,7 @@ import random
 import ssl
 import time
 from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +29,10 @@ class StallError(Exception):
 def now() -> float:
     """Unix seconds that never go back."""
     return time.monotonic() + WALL_OFFSET_S
+
+
+def request(method: str, *params: Json) -> Json:
+    return {"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
 
 
 def is_definite(call: Json) -> bool:
@@ -62,8 +67,8 @@ class Recorder:
 
     async def post(self, url: str, party: str | None, body: Json, limit_s: float) -> Json:
         timeout = aiohttp.ClientTimeout(total=limit_s)
-        request = self.session.post(url, json=body, headers=self.headers(party), timeout=timeout)
-        async with request as reply:
+        sent = self.session.post(url, json=body, headers=self.headers(party), timeout=timeout)
+        async with sent as reply:
             if reply.content_type != "application/json":
                 raise aiohttp.ClientError(f"HTTP {reply.status}")
             return await reply.json()
@@ -74,9 +79,8 @@ class Recorder:
         """One attempt. The line has `result`, `error`, or `lost` if there was no reply."""
         url = url or self.random.choice(self.endpoints(method))
         call = {"t0": now(), "url": url, "party": party, "method": method, "params": params, **tags}
-        body = {"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
         try:
-            reply = await self.post(url, party, body, ATTEMPT_S)
+            reply = await self.post(url, party, request(method, *params), ATTEMPT_S)
             call |= {key: reply[key] for key in ("result", "error") if key in reply}
         except aiohttp.ClientConnectorError:
             call["lost"] = "unsent"
@@ -165,6 +169,21 @@ class Recorder:
                 await asyncio.sleep(0.5)
         return results
 
+    @asynccontextmanager
+    async def subscribe(
+        self, url: str, method: str, params: list[Json], party: str | None = None
+    ) -> AsyncIterator[aiohttp.ClientWebSocketResponse]:
+        """A socket with one subscription. Reading JSON from it once it closes is a `TypeError`."""
+        async with asyncio.timeout(ATTEMPT_S):
+            socket = await self.session.ws_connect(
+                url, headers=self.headers(party), max_msg_size=0, heartbeat=ATTEMPT_S
+            )
+        async with socket:
+            await socket.send_json(request(method, *params))
+            if "result" not in (answer := await socket.receive_json(timeout=ATTEMPT_S)):
+                raise aiohttp.ClientError(answer)
+            yield socket
+
     async def follow(
         self, method: str, params: list[Json], party: str | None = None
     ) -> AsyncIterator[Json]:
@@ -176,22 +195,14 @@ class Recorder:
         topic = params[0] if isinstance(params[0], str) else "updates"
         while True:
             url = self.random.choice(self.endpoints(method))
-            request = {"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
-            try:
-                async with asyncio.timeout(ATTEMPT_S):
-                    socket = await self.session.ws_connect(
-                        url, headers=self.headers(party), max_msg_size=0
-                    )
-                async with socket:
-                    await socket.send_json(request)
-                    subscribed = "result" in await socket.receive_json(timeout=ATTEMPT_S)
+            with suppress(*TRANSPORT_ERRORS, TypeError):
+                async with self.subscribe(url, method, params, party) as socket:
                     tags = {"url": url, "party": party, "topic": topic, "since": now()}
-                    while subscribed:
-                        pushed = (await socket.receive_json(timeout=ATTEMPT_S))["params"]
+                    while True:
+                        async with asyncio.timeout(ATTEMPT_S):
+                            pushed = (await socket.receive_json())["params"]
                         if "result" not in pushed:
                             break
                         self.write("push", **tags, **pushed)
                         yield pushed["result"]
-            except (*TRANSPORT_ERRORS, TypeError):
-                pass
             await asyncio.sleep(0.2)

@@ -81,9 +81,10 @@ def subscriptions(record: Record, topic: str) -> list[list[Json]]:
 
 
 def heads_and_logs_are_pushed_once(record: Record) -> Findings:
-    """A subscription to `newHeads` or `logs` gives an unbroken run of the committed ones."""
+    """A subscription or filter of heads or logs gives an unbroken run of the committed ones."""
     heads = [block["hash"] for block in record.kestrel["blocks"]]
     runs = [(heads, [p["result"]["hash"] for p in s]) for s in subscriptions(record, "newHeads")]
+    runs += [(heads, [p["result"] for p in s]) for s in subscriptions(record, "blockHashes")]
     runs += [
         (record.kestrel["logs"], [p["result"] for p in s]) for s in subscriptions(record, "logs")
     ]

@@ -1,7 +1,7 @@
 """Both ledgers, recomputed: P8."""
 
 from bisect import bisect_left
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from blackbox.checks.record import Findings, Record, num
@@ -31,17 +31,27 @@ def payments_of(record: Record, tx: Json) -> list[tuple[str, int]]:
     return payments
 
 
-def only_the_poor_are_refused(record: Record) -> Findings:
-    """What ran could be afforded at its turn, and what was refused for funds could not."""
+def balance_history(record: Record) -> dict[str, list[tuple[int, int]]]:
+    """Each account's balance after each change, with the block that made the change."""
     opening = record.opening["accounts"]
-    # Each account's balance after each change, with the block that made the change.
     history = defaultdict(lambda: [(0, 0)], {a: [(0, cash)] for a, (cash, _) in opening.items()})
     for number, tx in record.included:
-        if tx["cost"] > history[tx["sender"]][-1][1]:
-            yield f"{tx} ran on a balance of {history[tx['sender']][-1][1]}"
         for payee, amount in payments_of(record, tx):
             for account, change in ((payee, amount), (tx["sender"], -amount)):
                 history[account].append((number, history[account][-1][1] + change))
+    return history
+
+
+def only_the_poor_are_refused(record: Record) -> Findings:
+    """What ran could be afforded at its turn, and what was refused for funds could not."""
+    balances = Counter({a: cash for a, (cash, _) in record.opening["accounts"].items()})
+    for _, tx in record.included:
+        if tx["cost"] > balances[tx["sender"]]:
+            yield f"{tx} ran on a balance of {balances[tx['sender']]}"
+        for payee, amount in payments_of(record, tx):
+            balances[payee] += amount
+            balances[tx["sender"]] -= amount
+    history = balance_history(record)
     for hash_, status in record.kestrel["statuses"].items():
         if status and status.get("reason") == "insufficient_funds":
             tx, number = record.signed[hash_], num(status["blockNumber"])

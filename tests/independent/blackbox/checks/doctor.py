@@ -12,6 +12,9 @@ from blackbox.checks import (
     chain,
     drafts,
     operator,
+    pending,
+    probes,
+    state,
     transactions,
     verdict,
 )
@@ -62,6 +65,7 @@ def lies_about_blocks(record: Record) -> Iterator[Lie]:
     heads = max(blocks.subscriptions(record, "newHeads"), key=len)
     yield blocks.heads_and_logs_are_pushed_once, heads[1], "result", heads[0]["result"]
     yield blocks.heads_and_logs_are_pushed_once, record.pushes["logs"][0]["result"], "data", "0x"
+    yield blocks.heads_and_logs_are_pushed_once, record.pushes["blockHashes"][0], "result", OTHER
     finals = [
         [
             push["result"]
@@ -93,9 +97,6 @@ def lies_about_transactions(record: Record) -> Iterator[Lie]:
     yield transactions.a_hash_has_one_outcome, final["result"], "status", "refused"
     turned_away = next(hash_ for hash_, status in statuses.items() if status is None)
     yield transactions.sends_tell_the_truth, statuses, turned_away, statuses[payment]
-    counts = record.nonces("pending")
-    second = [call for call in counts if call["params"] == counts[0]["params"]][1]
-    yield transactions.pending_counts_what_is_accepted, second, "result", counts[0]["result"]
     yield transactions.outages_read_unknown, record.notes("outage noticed")[0], "t", 0
     for reason in ("allocation_revoked", "nonce_gap", "earlier_transaction_refused"):
         refusal = statuses[payment] | {"status": "refused", "reason": reason}
@@ -104,6 +105,49 @@ def lies_about_transactions(record: Record) -> Iterator[Lie]:
     yield transactions.the_door_names_each_flaw, record.signed[payment], "flaw", "underpriced"
     push = record.pushes["outcomes"][0]
     yield transactions.outcomes_are_gap_free, push["result"], "included", OTHER
+    yield transactions.outcomes_are_gap_free, push["result"], "gasUsed", OTHER
+    refusal = next(status for status in statuses.values() if status and "nextNonce" in status)
+    yield transactions.refusals_give_the_next_nonce, refusal, "nextNonce", OTHER
+    yield transactions.early_nonces_wait, record.lines["refusing"][0], "reason", "nonce_gap"
+
+
+def lies_about_pending(record: Record) -> Iterator[Lie]:
+    counts = record.nonces("pending")
+    second = [call for call in counts if call["params"] == counts[0]["params"]][1]
+    yield pending.pending_counts_what_is_accepted, second, "result", counts[0]["result"]
+    yield pending.pending_counts_nothing_else, second, "result", hex(num(second["result"]) + 1)
+    for count in ("0x0", OTHER):
+        read = record.answered("eth_getBalance")[-1]
+        yield pending.pending_state_has_what_is_accepted, read, "result", count
+    # A refusal excuses a low nonce only if it is of that transaction, at that node, at that time.
+    check, (read, _) = pending.pending_counts_what_is_accepted, pending.low_reads(record)[0]
+    yield check, read, "result", hex(num(read["result"]) - 1)
+    yield check, read, "url", "another node"
+    yield check, read, "t", record.opening["t"]
+    same = [c for c in counts if (c["url"], c["params"]) == (read["url"], read["params"])]
+    yield check, same[-1], "result", read["result"]
+
+
+def lies_about_state(record: Record) -> Iterator[Lie]:
+    reads = record.answered("eth_getProof")
+    told = next(c["result"] for c in reads if num(c["params"][2]) > record.opening["head"])
+    yield state.past_state_is_proven, told, "balance", "0x1"
+    yield state.past_state_is_proven, told, "accountProof", told["accountProof"][1:]
+    yield (
+        state.delegations_follow_the_chain,
+        next(iter(record.kestrel["delegates"].values())),
+        1,
+        OTHER,
+    )
+    called = next(
+        tx["hash"] for _, tx in record.included if tx["to"] in record.kestrel["delegates"]
+    )
+    yield state.delegations_follow_the_chain, record.kestrel["receipts"][called], "logs", [OTHER]
+    told = record.answered("eth_getTransactionByHash")[0]["result"]
+    yield state.transactions_read_back_as_signed, told, "type", "0x3"
+    yield state.transactions_read_back_as_signed, told, "blockHash", OTHER
+    yield probes.limits_give_their_errors, record.lines["limit"][1]["got"], "code", None
+    yield probes.rules_decide_as_stated, record.lines["rule"][0]["got"], "ends", ["ran"] * 2
 
 
 def lies_about_batches(record: Record) -> Iterator[Lie]:
@@ -115,9 +159,6 @@ def lies_about_batches(record: Record) -> Iterator[Lie]:
 def lies_about_drafts(record: Record) -> Iterator[Lie]:
     counted = next(tx["hash"] for _, tx in record.included if tx["slot"] is not None)
     yield drafts.storage_is_written_in_order, record.kestrel["receipts"][counted], "logs", ["0x2"]
-    for count in ("0x0", OTHER):
-        read = record.answered("eth_getBalance")[-1]
-        yield drafts.pending_state_has_what_is_accepted, read, "result", count
     lost, _ = max(drafts.lost_blocks(record), key=lambda pair: len(pair[1]))
     yield drafts.lost_blocks_keep_their_order, lost, "transactions", lost["transactions"][::-1]
 
@@ -140,8 +181,8 @@ def lies_about_cash(record: Record) -> Iterator[Lie]:
     yield cash.backing_matches_the_coin, listed, "free", "0x1"
     yield cash.statements_reconcile, books["updates"], bank, statement[:1] + statement[2:]
     yield cash.statements_reconcile, books["banks"][bank], "free", "0x1"
-    for state in ("revoked", "expired", "offered"):
-        yield cash.legs_settle_only_on_live_cash, accepted, "state", state
+    for ended in ("revoked", "expired", "offered"):
+        yield cash.legs_settle_only_on_live_cash, accepted, "state", ended
     yield cash.legs_keep_to_their_terms, leg, "recipient", "another bank"
     yield cash.legs_keep_to_their_terms, statement[1], "kind", "frozen"
 
@@ -182,11 +223,11 @@ def lies_about_banks(record: Record) -> Iterator[Lie]:
 
 
 def report(path: Path) -> bool:
-    """Needs a record of `outages` and `freeze-in-flight`, so that every check sees something."""
+    """Needs a record of `second-chance`, `freeze-in-flight` and `outages`, for every check."""
     lines = load(path)
     sources = [lies_about_the_chain, lies_about_blocks, lies_about_transactions]
     sources += [lies_about_cash, lies_about_banks, lies_about_the_operator]
-    sources += [lies_about_batches, lies_about_drafts]
+    sources += [lies_about_batches, lies_about_drafts, lies_about_pending, lies_about_state]
     lies = [lie for source in sources for lie in source(Record(lines))]
     missed = [check.__name__ for check in verdict.CHECKS if check not in {lie[0] for lie in lies}]
     for check, thing, key, value in lies:

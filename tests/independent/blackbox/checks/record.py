@@ -110,6 +110,17 @@ class Record:
                 refusals[tx["sender"]].append((tx["nonce"], num(status["blockNumber"])))
         return refusals
 
+    @cached_property
+    def blocks_by_sender(self) -> dict[str, list[int]]:
+        numbers = defaultdict(list)
+        for number, tx in self.included:
+            numbers[tx["sender"]].append(number)
+        return numbers
+
+    def nonce_after(self, sender: str, number: int) -> int:
+        used = bisect_left(self.blocks_by_sender[sender], number + 1)
+        return int(self.opening["accounts"][sender][1]) + used
+
     def succeeded(self, tx: Json) -> bool:
         return bool(self.kestrel["receipts"][tx["hash"]]["status"] == "0x1")
 

@@ -1,13 +1,16 @@
 """What becomes of each transaction: P4, P6 and P7."""
 
 import math
+from bisect import bisect_left
 from collections import defaultdict
+from itertools import accumulate
 
-from blackbox.checks.record import Findings, HighWater, Record, num, reason_of
+from blackbox.checks.record import Findings, Record, num, reason_of
 from blackbox.recorder import Json, is_definite
 
 # The ledger's clock and the recorder's may differ by this much.
 SKEW_S = 5
+CARRY_S, PARKED_BYTES, LEAST_PARKED_BYTES = 30, 32 * 2**20, 256
 
 
 def accepted_has_an_outcome(record: Record) -> Findings:
@@ -81,18 +84,6 @@ def the_door_names_each_flaw(record: Record) -> Findings:
             reasons = {reason_of(call) for call in calls if is_definite(call)}
             if reasons != {flaw} or record.kestrel["statuses"][hash_]:
                 yield f"{hash_} is {flaw}, and has {record.kestrel['statuses'][hash_]}: {calls}"
-
-
-def pending_counts_what_is_accepted(record: Record) -> Findings:
-    """At any node, the pending nonce is past every accepted transaction that went on to run."""
-    ready = defaultdict(list)
-    for _, tx in record.included:
-        ready[tx["sender"]].append((record.ready[tx["hash"]], tx["nonce"]))
-    taken = {sender: HighWater(nonces) for sender, nonces in ready.items()}
-    for call in record.nonces("pending"):
-        sender = call["params"][0]
-        if sender in taken and num(call["result"]) <= (nonce := taken[sender].before(call["t0"])):
-            yield f"nonce {nonce} had been accepted: {call}"
 
 
 def outages_read_unknown(record: Record) -> Findings:
@@ -174,6 +165,30 @@ def refusals_have_a_cause(record: Record) -> Findings:
                 yield f"{tx} was refused with {status}; the record explains only {found}"
 
 
+def refusals_give_the_next_nonce(record: Record) -> Findings:
+    """A refusal's `nextNonce` is one that its sender had during that block."""
+    for hash_, status in record.kestrel["statuses"].items():
+        if status and status["status"] == "refused":
+            sender, number = record.signed[hash_]["sender"], num(status["blockNumber"])
+            least, most = (record.nonce_after(sender, n) for n in (number - 1, number))
+            if not least <= num(status["nextNonce"]) <= most:
+                yield f"the nonce went from {least} to {most} in that block: {hash_}, {status}"
+
+
+def early_nonces_wait(record: Record) -> Findings:
+    """A parked transaction is given its 30 s, unless enough was sent to fill the room for them."""
+    sent = sorted(
+        (t, max(record.signed[h]["size"], LEAST_PARKED_BYTES)) for h, t in record.first_sent.items()
+    )
+    totals = list(accumulate((size for _, size in sent), initial=0))
+    for line in record.lines["refusing"]:
+        waited_s = line["t"] - record.first_sent[line["hash"]]
+        if line["reason"] == "nonce_gap" and waited_s < CARRY_S - SKEW_S:
+            first, end = (bisect_left(sent, (line["t"] - s,)) for s in (2 * CARRY_S, 0))
+            if totals[end] - totals[first] < PARKED_BYTES:
+                yield f"refused after {waited_s:.1f} s: {line}"
+
+
 def order_is_arrival_order(record: Record) -> Findings:
     """P7: a transaction that was accepted and could run precedes any that was sent later."""
     latest_sent, latest = 0.0, ""
@@ -198,3 +213,7 @@ def outcomes_are_gap_free(record: Record) -> Findings:
         told = {(refusal["hash"], refusal["reason"]) for refusal in push["refused"]}
         if (push["number"], push["included"], told) != wanted:
             yield f"block {number} was pushed as {push}"
+        receipts = [record.kestrel["receipts"][hash_] for hash_ in hashes]
+        gas = (num(r["gasUsed"]) | (r["status"] == "0x0") << 31 for r in receipts)
+        if push["gasUsed"] != "0x" + "".join(f"{used:08x}" for used in gas):
+            yield f"block {number} was pushed with other gas than its receipts: {push}"

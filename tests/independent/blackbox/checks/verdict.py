@@ -4,7 +4,19 @@ from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
-from blackbox.checks import banks, batches, blocks, cash, chain, drafts, operator, transactions
+from blackbox.checks import (
+    banks,
+    batches,
+    blocks,
+    cash,
+    chain,
+    drafts,
+    operator,
+    pending,
+    probes,
+    state,
+    transactions,
+)
 from blackbox.checks.record import Findings, Record, load
 
 Check = Callable[[Record], Findings]
@@ -38,15 +50,23 @@ CHECKS: list[Check] = [
     transactions.a_hash_has_one_outcome,
     transactions.sends_tell_the_truth,
     transactions.the_door_names_each_flaw,
-    transactions.pending_counts_what_is_accepted,
     transactions.outages_read_unknown,
     transactions.refusals_have_a_cause,
+    transactions.refusals_give_the_next_nonce,
+    transactions.early_nonces_wait,
     transactions.order_is_arrival_order,
     transactions.outcomes_are_gap_free,
+    pending.pending_counts_what_is_accepted,
+    pending.pending_counts_nothing_else,
+    pending.pending_state_has_what_is_accepted,
+    state.past_state_is_proven,
+    state.delegations_follow_the_chain,
+    state.transactions_read_back_as_signed,
+    probes.limits_give_their_errors,
+    probes.rules_decide_as_stated,
     batches.batch_replies_keep_their_order,
     batches.batches_answer_as_single_calls,
     drafts.storage_is_written_in_order,
-    drafts.pending_state_has_what_is_accepted,
     drafts.lost_blocks_keep_their_order,
     cash.wallets_reconcile,
     cash.only_the_poor_are_refused,
@@ -80,6 +100,11 @@ def describe(record: Record) -> None:
     print(
         f"At most {max(per_second.values())} transactions accepted in a second,"
         f" {len(drafts.lost_blocks(record))} lost blocks seen"
+    )
+    print(
+        f"{len(record.lines['revived'])} provisional refusals seen to end,"
+        f" {len(pending.low_reads(record))} pending nonces that needed one,"
+        f" {sum(nonce for nonce, _ in record.kestrel['delegates'].values())} delegations"
     )
     polled = record.answered("kestrel_getTransactionStatus")
     for title, words in (

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 
 from blackbox.faults import catching_up
 from blackbox.faults.nemesis import MILD
+from blackbox.faults.second_chance import second_chance
 from blackbox.faults.stage import Stage, kill, start
 from blackbox.load.forger import forgeries
 from blackbox.load.world import UNIT
@@ -78,7 +79,7 @@ async def provers_down(stage: Stage) -> None:
 async def participant_down(stage: Stage) -> None:
     """One participant is wholly down for longer than a hold, until the operator removes it."""
     participant = stage.recorder.cluster["confirmers"][-1]
-    verifiers = [n for n in stage.devnet.nodes if n.entry.get("participant") == participant]
+    verifiers = stage.verifiers_of(participant)
     await stage.head_moves()
     await kill(verifiers)
     # What it has confirmed was accepted before this, so nothing accepted later may commit.
@@ -103,8 +104,7 @@ async def blocks_in_flight(stage: Stage, count: int) -> list[Json]:
 
 async def freeze_in_flight(stage: Stage) -> None:
     """Banks are frozen under blocks in flight, as often as it takes to lose five at once."""
-    participant = stage.recorder.cluster["confirmers"][0]
-    verifiers = [n for n in stage.devnet.nodes if n.entry.get("participant") == participant]
+    verifiers = stage.verifiers_of(stage.recorder.cluster["confirmers"][0])
     banks, ask = stage.session.banks, stage.recorder.ask
     for _ in range(20):
         for node in verifiers:
@@ -227,6 +227,7 @@ SCENARIOS: dict[str, Callable[[Stage], Awaitable[None]]] = {
     "participant-down": participant_down,
     "outages": outages,
     "freeze-in-flight": freeze_in_flight,
+    "second-chance": second_chance,
     "resends": resends,
     "old-journal": old_journal,
     "copies": catching_up.copies,

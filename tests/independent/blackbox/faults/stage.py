@@ -23,6 +23,9 @@ class Stage:
     def note(self, what: str) -> None:
         self.recorder.write("note", what=what)
 
+    def verifiers_of(self, participant: str) -> list[Node]:
+        return [n for n in self.devnet.nodes if n.entry.get("participant") == participant]
+
     async def head(self) -> int:
         return int(
             (await self.recorder.ask("harrowgate_getHead", {}, party="operator"))["number"], 16

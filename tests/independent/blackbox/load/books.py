@@ -71,7 +71,10 @@ async def kestrel_books(world: World, url: str, first: Json, head: int) -> Json:
         [{"address": first["gateway"], "fromBlock": hex(n), "toBlock": hex(n)}] for n in numbers
     ]
     logs = await recorder.bulk(url, "eth_getLogs", searches)
+    delegates = await balances(world, url, list(world.delegates), head)
+    codes = await recorder.bulk(url, "eth_getCode", [[a, hex(head)] for a in delegates])
     return {
+        "delegates": {a: [delegates[a][1], c] for a, c in zip(delegates, codes, strict=True)},
         "accounts": await balances(
             world, url, [*first["accounts"], world.forwarder, world.tally], head
         ),

@@ -34,6 +34,8 @@ class Crowd:
         if world.chance(0.12):
             return wallet.tally()
         if world.chance(0.03):
+            return wallet.call_delegate()
+        if world.chance(0.03):
             stranger = f"0x{2**100 + world.random.randrange(1 + len(world.signed) // 20):040x}"
             return Intent(stranger, world.random.randint(0, 1))
         # The operator is paid by every transaction, and a recent sender is being charged.

@@ -6,6 +6,8 @@ from eth_utils.crypto import keccak
 
 from blackbox.recorder import Json
 
+ZERO = "0x" + "00" * 20
+CURVE_ORDER = 2**256 - 0x14551231950B75FC4402DA1732FC9BEBF
 # Calls the gateway once for each 196 bytes of its input: a value, then a `withdraw` call.
 # It reverts if any of them does.
 FORWARDER = bytes.fromhex(
@@ -35,9 +37,13 @@ def deployment(code: bytes) -> bytes:
     return bytes([0x60, len(code)]) + bytes.fromhex("8060095f395ff3") + code
 
 
+def address_of(key: PrivateKey) -> str:
+    return "0x" + keccak(key.public_key.format(compressed=False)[1:])[12:].hex()
+
+
 def dev_wallet(index: int) -> tuple[PrivateKey, str]:
     key = PrivateKey(keccak(b"kestrel-dev-wallet" + index.to_bytes(8, "big")))
-    return key, "0x" + keccak(key.public_key.format(compressed=False)[1:])[12:].hex()
+    return key, address_of(key)
 
 
 def rlp(item: Json) -> bytes:
@@ -52,19 +58,54 @@ def rlp(item: Json) -> bytes:
     return bytes([base + 55 + len(size)]) + size + body
 
 
+def unrlp(data: bytes) -> Json:
+    """The first item in `data`, as bytes or a list."""
+    return split_rlp(data)[0]
+
+
+def split_rlp(data: bytes) -> tuple[Json, bytes]:
+    if data[0] < 0x80:
+        return data[:1], data[1:]
+    start, size = 1, data[0] & 0x3F
+    if size > 55:
+        start += size - 55
+        size = int.from_bytes(data[1:start])
+    body, rest = data[start : start + size], data[start + size :]
+    if data[0] < 0xC0:
+        return body, rest
+    items = []
+    while body:
+        item, body = split_rlp(body)
+        items.append(item)
+    return items, rest
+
+
+def signature(key: PrivateKey, message: bytes) -> tuple[int, int, int]:
+    signed = key.sign_recoverable(keccak(message), hasher=None)
+    return signed[64], int.from_bytes(signed[:32]), int.from_bytes(signed[32:64])
+
+
+def authorization(key: PrivateKey, chain: int, target: str, nonce: int) -> list[Json]:
+    terms = [chain, bytes.fromhex(target[2:]), nonce]
+    return [*terms, *signature(key, b"\x05" + rlp(terms))]
+
+
 def sign(key: PrivateKey, tx: Json) -> bytes:
-    """A legacy or an EIP-1559 transaction. The usual library is too slow to feed a crowd."""
-    chain, price = tx["chainId"], tx["price"]
+    """A transaction of any type. The usual library is too slow to feed a crowd."""
+    chain, price, kind = tx["chainId"], tx["price"], tx["type"]
     call = [tx["gas"], bytes.fromhex((tx["to"] or "0x")[2:]), tx["value"], tx["data"]]
-    if tx["legacy"]:
+    if kind == 0:
         prefix, fields = b"", [tx["nonce"], price, *call]
         signed, v = ([*fields, chain, 0, 0], 35 + 2 * chain) if chain else (fields, 27)
     else:
-        prefix, fields = b"\x02", [chain, tx["nonce"], price, 2 * price, *call, []]
-        signed, v = fields, 0
-    signature = key.sign_recoverable(keccak(prefix + rlp(signed)), hasher=None)
-    r, s = int.from_bytes(signature[:32]), int.from_bytes(signature[32:64])
-    return prefix + rlp([*fields, v + signature[64], r, s])
+        prices = [price] if kind == 1 else [price, tx.get("highestPrice", 2 * price)]
+        last = {3: [price, [b"\x01" + bytes(31)]], 4: [tx.get("authorizations", [])]}.get(kind, [])
+        fields = [chain, tx["nonce"], *prices, *call, tx.get("accessList", []), *last]
+        prefix, signed, v = bytes([kind]), fields, 0
+    parity, r, s = signature(key, prefix + rlp(signed))
+    if tx.get("highS"):
+        parity, s = 1 - parity, CURVE_ORDER - s
+    return prefix + rlp([*fields, v + parity, r, s]) + bytes(tx.get("trailingBytes", 0))
 
 
 def withdrawal_id(chain: int, sender: str, ref: bytes) -> str:

@@ -6,9 +6,10 @@ import secrets
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from blackbox.load import batches, books, ethereum, forger, watchers
+from blackbox.load import batches, books, delegates, ethereum, forger, limits, rules, watchers
 from blackbox.load.banks import Banks
 from blackbox.load.crowd import Crowd
+from blackbox.load.refusals import Refusals
 from blackbox.load.spendthrifts import Spendthrifts
 from blackbox.load.tokens import Tokens
 from blackbox.load.wallets import WALLETS, Intent, Wallet
@@ -28,6 +29,8 @@ class Session:
         self.world = World(recorder, random.Random(seed), names, secrets.token_hex(4))
         self.wallets = [Wallet(self.world, index) for index in range(WALLETS)]
         self.addresses = [wallet.address for wallet in self.wallets]
+        # It sends only when a scenario says so.
+        self.spare = self.wallets.pop()
         self.spendthrifts = Spendthrifts(self.world)
         self.banks = Banks(self.world, self.addresses)
         self.hold_s = hold_s
@@ -58,6 +61,7 @@ class Session:
         world.forwarder = await self.deploy(ethereum.FORWARDER)
         world.witness = await self.deploy(ethereum.WITNESS)
         world.tally = await self.deploy(ethereum.TALLY)
+        delegates.create(world)
 
     async def deploy(self, code: bytes) -> str:
         receipt = await self.wallets[0].finalize(Intent(None, 0, ethereum.deployment(code)))
@@ -90,6 +94,9 @@ class Session:
             *[(partial(watchers.read_outcome, world), 5.0)] * 16,
             *[(partial(watchers.read_outcomes, world), 2.0)] * 2,
             *[(partial(watchers.read_tally, world), 5.0)] * 4,
+            *[(partial(watchers.read_transaction, world), 5.0)] * 2,
+            *[(partial(watchers.read_past, world), 5.0)] * 2,
+            (partial(delegates.read_nonce, world), 8.0),
             (partial(watchers.read_proposal, world), 6.0),
             *[(partial(watchers.read_cash, world), 2.0)] * 4,
             *[(partial(watchers.page_updates, world, cursors), 4.0)] * 2,
@@ -104,16 +111,23 @@ class Session:
             feeds = [watchers.follow_updates(world, b, cursors[b]) for b in world.banks[::3]]
             feeds.append(watchers.follow_outcomes(world, first["head"]))
             follow = partial(watchers.follow_from_now, world)
+            poll = partial(watchers.poll_filter, world)
             feeds += [
                 follow("kestrel_subscribe", "transactionStatus", {"senders": first["watched"]}),
                 follow("eth_subscribe", "newHeads"),
                 follow("eth_subscribe", "logs", {"address": first["gateway"]}),
+                poll("logs", "eth_newFilter", {"address": first["gateway"]}),
+                poll("blockHashes", "eth_newBlockFilter"),
             ]
+            for refusals in (Refusals(world, url) for url in world.recorder.cluster["rpc"]):
+                feeds += [refusals.follow(), refusals.ask_often(), refusals.note_blind_spells()]
             followers = [group.create_task(feed) for feed in feeds]
-            for step, per_s in clients:
-                group.create_task(self.client(step, per_s * pace))
+            running = [group.create_task(self.client(s, per_s * pace)) for s, per_s in clients]
             await until
             self.stopped.set()
+            # The last reads may need a refusal that has yet to be pushed.
+            await asyncio.wait(running)
+            await asyncio.sleep(1)
             for follower in followers:
                 follower.cancel()
 
@@ -134,3 +148,5 @@ class Session:
                 await asyncio.sleep(0.5)
         await books.closing(self.world, self.opening)
         await batches.compare(self.world)
+        await limits.try_all(self.world)
+        await rules.try_all(self.world)

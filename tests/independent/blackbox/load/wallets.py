@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from eth_utils.crypto import keccak
 
-from blackbox.load import ethereum, watchers
+from blackbox.load import delegates, ethereum, watchers
 from blackbox.load.world import HOT_SLOTS, UNIT, World
 from blackbox.recorder import PATIENCE_S, Json, StallError, is_definite, now
 
@@ -13,12 +13,23 @@ WALLETS = 64
 PRICE = 10**9
 BULKY_BYTES = 100_000
 NOBODY = "0x0"
+# The types, as often as each is sent.
+TYPES = [0] * 7 + [1] * 3 + [2] * 8 + [4] * 2
 # What to change in a good payment, for each reason that the door must give.
 FLAWS: dict[str, Json] = {
     "underpriced": {"price": PRICE - 1},
     "wrong_chain": {"chainId": 1},
-    "unprotected": {"chainId": None},
+    "unprotected": {"chainId": None, "type": 0},
     "intrinsic_gas": {"gas": 20_999},
+    "bad_signature": {"highS": True},
+    "undecodable": {"trailingBytes": 1},
+    "oversized": {"data": bytes(128 * 1024), "gas": 2**24},
+    "blob": {"type": 3},
+    "unknown_type": {"type": 5},
+    "tip_above_max_fee": {"type": 2, "highestPrice": PRICE - 1},
+    "initcode_size": {"type": 1, "to": None, "data": bytes(48 * 1024 + 1), "gas": 2**24},
+    "no_authorization": {"type": 4, "authorizations": []},
+    "max_nonce": {"nonce": 2**64 - 1},
     "gas_cap": {"gas": 2**24 + 1},
     "insufficient_funds": {"value": 2**126},
 }
@@ -69,14 +80,21 @@ class Wallet:
             "data": intent.data,
             "to": intent.to,
             "price": price,
-            "legacy": bool(flaw) or world.chance(0.5),
+            "type": world.random.choice(TYPES) if intent.to else 2,
         }
+        if intent.to and world.chance(0.3):
+            tx["accessList"] = [[bytes.fromhex(intent.to[2:]), [bytes(32)]]]
+        count = world.random.randint(1, 2) if tx["type"] == 4 else 0
+        authorizations = [delegates.authorize(world) for _ in range(count)]
+        tx["authorizations"] = [signed for _, signed in authorizations]
         raw = ethereum.sign(self.key, tx | FLAWS.get(flaw, {}))
         hash_ = "0x" + keccak(raw).hex()
         line = {"hash": hash_, "sender": self.address, "nonce": nonce, "price": price}
         line |= {"to": intent.to, "value": intent.value, "legs": intent.legs, "flaw": flaw}
         line |= {"watches": intent.watches, "slot": intent.slot, "gas": tx["gas"]}
-        line["cost"] = intent.value + tx["gas"] * price * (1 if tx["legacy"] else 2)
+        line["cost"] = intent.value + tx["gas"] * price * (1 if tx["type"] < 2 else 2)
+        line |= {"type": tx["type"], "size": len(raw)}
+        line["authorizations"] = [terms for terms, _ in authorizations]
         world.recorder.write("signed", **line)
         world.signed.append(line)
         if len(raw) < 1000 and (flaw or world.chance(0.02)):
@@ -186,6 +204,10 @@ class Wallet:
         slot = self.world.random.randrange(self.world.random.choice([HOT_SLOTS, 5000]))
         return Intent(self.world.tally, 1, slot.to_bytes(32, "big"), slot=slot)
 
+    def call_delegate(self) -> Intent:
+        """Counts in that account's own slot 0, if it is delegated at this transaction's turn."""
+        return Intent(self.world.random.choice(list(self.world.delegates)), 0, bytes(32))
+
     def next_intent(self, peers: list[str]) -> Intent:
         world = self.world
         deposits = [d for d in world.deposits[-40:] if d["wallet"].lower() == self.address]
@@ -199,6 +221,8 @@ class Wallet:
             return self.witness()
         if world.chance(0.25):
             return self.tally()
+        if world.chance(0.25):
+            return self.call_delegate()
         data = world.random.randbytes(BULKY_BYTES if world.chance(world.bulky_share) else 0)
         return Intent(world.random.choice(peers), world.random.randint(1, UNIT), data)
 

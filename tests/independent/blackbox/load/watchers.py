@@ -1,7 +1,10 @@
 """Readers of heads, statuses, receipts and feeds."""
 
+import asyncio
+from contextlib import suppress
+
 from blackbox.load.world import HOT_SLOTS, World
-from blackbox.recorder import Json
+from blackbox.recorder import ATTEMPT_S, TRANSPORT_ERRORS, Json, now, request
 
 
 async def read_heads(world: World) -> None:
@@ -27,6 +30,19 @@ async def read_outcome(world: World) -> None:
     status = (await world.recorder.call(method, hash_)).get("result") or {}
     if "blockHash" in status and world.chance(0.3):
         await world.recorder.call("kestrel_getBlockStatus", status["blockHash"])
+
+
+async def read_transaction(world: World) -> None:
+    hash_ = world.recent(world.accepted, world.random.choice([2, 300, 100_000]))
+    await world.recorder.call("eth_getTransactionByHash", hash_)
+
+
+async def read_past(world: World) -> None:
+    """A block that the node lacks, or no longer has the state of, gives an error."""
+    number = max(0, world.head - world.random.choice([0, 1, 3, 20, 120]))
+    await world.recorder.call(
+        "eth_getProof", world.recent(world.signed, 500)["sender"], [], hex(number)
+    )
 
 
 async def read_outcomes(world: World) -> None:
@@ -69,6 +85,21 @@ async def page_updates(world: World, cursors: dict[str, int]) -> None:
 async def follow_from_now(world: World, method: str, *params: Json) -> None:
     async for _ in world.recorder.follow(method, list(params)):
         pass
+
+
+async def poll_filter(world: World, topic: str, method: str, *params: Json) -> None:
+    """Records a filter's changes as pushes. A lost poll may have taken some, and ends it."""
+    recorder = world.recorder
+    while True:
+        made = await recorder.settle(method, *params)
+        tags = {"url": made["url"], "party": None, "topic": topic, "since": now()}
+        poll = request("eth_getFilterChanges", made.get("result"))
+        with suppress(*TRANSPORT_ERRORS):
+            while "result" in (reply := await recorder.post(made["url"], None, poll, ATTEMPT_S)):
+                for change in reply["result"]:
+                    recorder.write("push", **tags, result=change)
+                await asyncio.sleep(world.random.uniform(0, 2))
+        await asyncio.sleep(0.2)
 
 
 async def follow_updates(world: World, bank: str, after: int) -> None:

@@ -28,6 +28,8 @@ class World:
     deposits: list[Json] = field(default_factory=list)
     # The newest legs' allocations, for edits to aim at.
     in_flight: list[str] = field(default_factory=list)
+    # Each delegating account's key, and a guess at its nonce.
+    delegates: dict[str, Json] = field(default_factory=dict)
     signed: list[Json] = field(default_factory=list)
     accepted: list[str] = field(default_factory=list)
     # The bytes of some signed transactions, by hash.
