@@ -11,19 +11,20 @@ use crate::limits::{CHECK_QUEUE_TIME, STANDING_QUEUE_TIME};
 
 #[derive(Default)]
 pub struct Patience {
-    /// Since when every batch has left sends behind it.
-    standing_since: Mutex<Option<Instant>>,
+    /// The first and the latest of a run of batches that have all left sends behind them.
+    standing: Mutex<Option<(Instant, Instant)>>,
 }
 
 impl Patience {
     /// The longest wait to allow in a batch that starts `now`.
     pub fn for_batch(&self, now: Instant, has_emptied_queue: bool) -> Duration {
-        let mut since = self.standing_since.lock();
-        *since = since.or(Some(now)).filter(|_| !has_emptied_queue);
-        match *since {
-            Some(since) if now - since >= CHECK_QUEUE_TIME => STANDING_QUEUE_TIME,
-            _ => CHECK_QUEUE_TIME,
-        }
+        let mut standing = self.standing.lock();
+        // A full batch may have taken the last send, and that shows only in the pause after it.
+        let unbroken = standing.filter(|(_, latest)| now - *latest < CHECK_QUEUE_TIME);
+        let since = unbroken.map_or(now, |(since, _)| since);
+        *standing = (!has_emptied_queue).then_some((since, now));
+        let has_stood = !has_emptied_queue && now - since >= CHECK_QUEUE_TIME;
+        if has_stood { STANDING_QUEUE_TIME } else { CHECK_QUEUE_TIME }
     }
 }
 
@@ -39,5 +40,12 @@ mod tests {
         let is_short = batches
             .map(|(time, emptied)| patience.for_batch(at(time), emptied) == STANDING_QUEUE_TIME);
         assert_eq!(is_short, [false, false, true, false, false, false]);
+    }
+
+    #[test]
+    fn a_burst_is_not_judged_by_one_that_ended_long_ago_on_a_full_batch() {
+        let (patience, start) = (Patience::default(), Instant::now());
+        patience.for_batch(start, false);
+        assert_eq!(patience.for_batch(start + 10 * CHECK_QUEUE_TIME, false), CHECK_QUEUE_TIME);
     }
 }
