@@ -80,3 +80,40 @@ impl Screener {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use alloy_primitives::B256;
+    use kestrel_chain::testing::{self, Wallet};
+    use kestrel_chain::{Decoded, Mode};
+    use kestrel_protocol::log::{Entry, Record};
+
+    use super::*;
+
+    #[test]
+    fn a_call_that_fills_up_lets_the_draft_on_only_as_far_as_its_last_leg() {
+        let (wallet, count) = (Wallet::new(0), MAX_HOLD_BATCH as u64 + 5);
+        let genesis = testing::genesis(testing::params(), &[wallet.address]).1;
+        let mut chain = Chain::new(Arc::new(testing::params()), genesis, Mode::Speculate);
+        chain.set_rush_records(1);
+        let withdrawal = |nonce| {
+            let tx = wallet.withdraw(nonce, B256::ZERO, B256::ZERO, "birch", 1);
+            let record = Record { stamp_ms: testing::CREATED_MS, entry: Entry::Transaction(tx) };
+            Decoded::new(Position(nonce), record, Mode::Speculate)
+        };
+        chain.on_log(Position(0), (0..count).map(withdrawal).collect());
+
+        let (mut screener, mut requests) = (Screener::default(), Vec::new());
+        let draft_ends = [1, 2, 3].map(|round| {
+            screener.lead(round * SPACING_MS, &mut chain, false, &mut requests);
+            chain.advance().unwrap();
+            screener.on_reply(round * SPACING_MS);
+            chain.draft().end().0
+        });
+        assert_eq!(draft_ends, [0, MAX_HOLD_BATCH as u64, count]);
+        let [Request::Screen(first), Request::Screen(rest)] = &requests[..] else { panic!() };
+        assert!(first.0.iter().chain(&rest.0).map(|legs| legs.position.0).eq(0..count));
+    }
+}

@@ -108,3 +108,36 @@ impl Chain {
         Some(self.seal_draft(end)).filter(|block| block.header.hash() == proposal.header.hash())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::B256;
+    use kestrel_protocol::Reason;
+    use kestrel_protocol::log::{Entry, Record};
+
+    use super::*;
+    use crate::Decoded;
+    use crate::testing::{self, Wallet};
+
+    fn rests_after(deny: impl FnOnce(&mut Chain, Denial)) -> bool {
+        let (wallet, params) = (Wallet::new(0), testing::params());
+        let genesis = testing::genesis(params.clone(), &[wallet.address]).1;
+        let mut chain = Chain::new(Arc::new(params), genesis, Mode::Speculate);
+        chain.set_rush_records(2);
+        let entry = Entry::Transaction(wallet.withdraw(0, B256::ZERO, B256::ZERO, "birch", 1));
+        let record = Record { stamp_ms: testing::CREATED_MS, entry };
+        chain.on_log(Position(0), vec![Decoded::new(Position(0), record, Mode::Speculate)]);
+        chain.advance().unwrap();
+        let (legs, key) = (&chain.draft.legs()[0], testing::ledger_key());
+        let denial = Denial::sign(chain.params.chain_id, legs, Reason::AllocationMissing, &key);
+        deny(&mut chain, denial);
+        chain.advance().unwrap();
+        chain.draft.refusals().is_empty()
+    }
+
+    #[test]
+    fn only_a_denial_from_the_log_makes_the_draft_rest() {
+        assert!(rests_after(|chain, denial| chain.take_note(Position(1), Note::Denial(denial))));
+        assert!(!rests_after(|chain, denial| assert!(chain.deny(denial))));
+    }
+}

@@ -8,7 +8,7 @@ use kestrel_ledger::rules::token_hash;
 use kestrel_net::CallError;
 use kestrel_protocol::{
     Reason, Role,
-    ledger::{CheckLegs, FollowCommits, GetHead, Hold, HoldAnswer, Verdict},
+    ledger::{CheckLegs, FollowCommits, GetHead, Hold, HoldAnswer, Screen, Verdict},
 };
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -64,6 +64,18 @@ async fn a_held_leg_outlasts_a_revocation_and_everyone_hears_of_its_commit() {
     kept["legs"][0]["amount"] = json!("0x1f");
     assert_eq!(group.read("builder", "commit", kept).await["reason"], "leg_mismatch");
     assert!(group.read("operator", "getCommit", json!({ "number": "0x2" })).await.is_null());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_screen_gives_the_denial_that_a_hold_then_repeats() {
+    let group = Group::start().await;
+    let (id, ledger) = (group.live().await, group.builder().group(Role::Ledger));
+    let (bad, good) = (tx(1, &[leg(0, Default::default(), 1)]), tx(2, &[leg(1, id, 1)]));
+    let denials = ledger.call(&Screen(vec![bad.clone(), good]), PATIENCE).await.unwrap();
+    let [denial] = &denials[..] else { panic!("{denials:?}") };
+    assert_eq!((denial.tx, denial.reason), (bad.tx, Reason::AllocationMissing));
+    let answers = ledger.call(&Hold { txs: vec![bad], needed_ms: 0 }, PATIENCE).await;
+    assert_eq!(answers, Ok(vec![HoldAnswer::Denied(denial.clone())]));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
