@@ -59,6 +59,19 @@ At 50,000 tx/s with every role on one machine it spent 52, against 71 before (on
 whole verifier ran at nice 10. One took 51 s to catch up where a builder took 23. With normal priority and eight threads it took 19 s against a builder's 22, at a
 lower rate. Signatures also left that pool, where a thread waiting in a seal could pick up a batch of 170 ms.
 
+## Are our own buckets worth keeping?
+
+A reviewer asked for the library's sum in their place, and the bar was that it cost under 10% more. The same benchmark, built both ways and
+run side by side twice, at a load of 6 to 10. Measured, in µs a transaction for the whole check:
+
+| Batch | 512 | 2,048 | 16,384 |
+| --- | --- | --- | --- |
+| Our buckets | 20.6, 19.2 | 14.7, 14.8 | 11.0, 12.5 |
+| arkworks' `msm_bigint` | 34.7, 24.2 | 22.6, 21.0 | 16.8, 15.6 |
+
+The library costs 25 to 53% more at the size that a loaded verifier uses, so the 140 lines stay. To repeat it, set `FEWEST_TERMS`
+to `usize::MAX`.
+
 ## What does not change
 
 **The price** is 65 bytes a transaction in the log, and that a verifier gathers records for up to 1 s. A proposal ends that wait.

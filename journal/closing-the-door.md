@@ -33,6 +33,23 @@ flatters each by about the same amount. [Performance](../docs/performance.md) ha
   1.5 s, come to that figure. One send that had to be checked against the draft kept the places of its whole group.
 - **Screens.** One call of 3,072 steps was in flight at a time, so a round trip of 50 ms capped the leader at 60,000 a second.
   Sites 20 ms apart would meet the same cap (argued).
+- **Patience.** A queue of signature checks that has stood for 1 s sheds what waits over 0.2 s. A burst that ended exactly on a full
+  batch used to count as standing until the next one came, however much later. A pause of 1 s now ends that.
+
+## Why it still turns sends away afterwards
+
+After 40 s at 110,000 a second, with 58% turned away, the next 15 s at 50,000 had 17% turned away (one run). Nothing in the door
+remembers an overload. The backlog does. All of this section is argued, since that run kept only each phase's totals.
+
+The share turned away is the share by which the backlog exceeds its limit. So 58% means 1.58 times the limit: 116,000 overdue
+transactions too many, or 1.2 s of lag, which is about 55,000. When the offered rate falls only to what the system can carry,
+nothing is spare to work that off, and every one of them must be made up by a send turned away. Of the phase's 750,000 sends that is
+15% or 7%, mostly in the first few seconds. And if a late leader's rewinds keep capacity at the 42,100 that it had under overload, the
+door settles at 16% for good. Either comes near the figure. The share in each second would tell them apart: the first decays, and
+the second is flat.
+
+Either way the backlog stops falling at the limit, where the door is fully open again. So at exactly its capacity the system stays
+2 s or more late, and recovers only when the rate drops below that. A door that drained the backlog would turn more away, not fewer.
 
 ## Not built
 

@@ -30,7 +30,7 @@ to 1 s. Neither costs capacity: a node that falls behind finds denials and propo
 redoes. The log's heartbeat releases the end of a burst, after which no stamp would come.
 
 Trailing alone cannot help the leading builder, since the denials come from its own execution. So it reads each direct call to
-the gateway, and asks Harrowgate to screen the leg. A replica tests the batch against its own state, and replicates only the
+the gateway, which decoding has listed on arrival, and asks Harrowgate to screen the leg. A replica tests the batch against its own state, and replicates only the
 failures, about 1%. The builder executes as far as the last answer. A denial names its legs, so a wrong guess is never used.
 
 A screened denial costs its sender nothing until the transaction executes, which one with a nonce gap never does. So a call gives
@@ -63,6 +63,22 @@ So the leader no longer has a pace. Its screener tells the draft where to stop: 
 ahead, and at a cut while the builder waits for that block's holds. It also screens any backlog of 4,000 records, since a closed
 door stops arrivals just when the backlog is largest. Followers kept their pace. One that runs ahead of a late leader is rewound,
 in time that it would have spent idle. Both that and the fixed batch [turned out to matter](closing-the-door.md) under overload.
+
+## It slowed a takeover
+
+This was found by reading. A builder that takes over from a dead one has executed a whole block with no denial, so its first bad
+leg rewinds it far. It then rested, as if a leader were late. And being short of the cut for one step, it stopped counting its
+stagger, and began another. The second fault is older than resting: any rewind of over 2,048 steps caused it.
+
+Now only a denial from the log causes a rest, and a seal that has come due stays due until the tip changes. These are the longest
+waits in the simulation, with one bad leg before 2,500 payments and a floor of 6,500 ms. No cluster was timed.
+
+| Before | No rest after its own denial | The turn is kept | Both |
+| --- | --- | --- | --- |
+| 7,360 ms | 7,320 ms | 7,040 ms | 7,000 ms |
+
+The log falls idle in that test, which cuts a rest short. Under load it lasts the full 200 ms. A turn that is not yet due still
+starts again at a rewind, since another builder's denial shows that it is alive.
 
 ## Wrong guesses
 
