@@ -57,12 +57,12 @@ def low_reads(record: Record) -> list[tuple[Json, str]]:
 def pending_counts_what_is_accepted(record: Record) -> Findings:
     """The pending nonce stops at an accepted transaction only while that node is refusing it.
 
-    Every lower nonce is used, so it cannot be parked, and there is no other excuse.
+    Every lower nonce is used and its own is free, so it is neither parked nor `nonce_used`.
     """
     refusals = provisional_refusals(record)
     for call, hash_ in low_reads(record):
         known = refusals[call["url"]].get(hash_, [])
-        if not any(refusal.meets(call) for refusal in known):
+        if not any(r.meets(call) and r.reason != "nonce_used" for r in known):
             yield f"{hash_} had been accepted with that nonce, and was refusing {known}: {call}"
 
 
