@@ -1,5 +1,6 @@
 //! A block being executed as the log arrives, and rewound when a denial does.
 
+mod rewind;
 mod rules;
 pub(crate) mod seal;
 
@@ -13,6 +14,7 @@ use crate::overlay::Overlay;
 use crate::read_ahead::ReadAhead;
 use crate::rehearsal::{Rehearsals, Stage};
 use crate::{AccountView, Block, Denials, Pending, Receipt, Refusal, Step, Tx, read_ahead};
+use rewind::{Mark, Repeatable};
 
 /// The most steps to read ahead.
 pub(crate) const STEPS_AHEAD: usize = 2048;
@@ -39,8 +41,9 @@ pub struct Draft {
     tally: Tally,
     /// One for each transaction and cut pushed.
     marks: Vec<Mark>,
+    /// The included transactions that may be repeated after a rewind, in order.
+    repeatable: Vec<Repeatable>,
     ahead: ReadAhead,
-    /// Those of the transactions that come next.
     rehearsals: Rehearsals,
 }
 
@@ -59,17 +62,6 @@ struct Tally {
     legs: u32,
 }
 
-/// The draft as it was before one step.
-struct Mark {
-    tally: Tally,
-    state_undo: usize,
-    carried_undo: usize,
-    txs: usize,
-    legs: usize,
-    refusals: usize,
-    denials: usize,
-}
-
 impl Draft {
     pub fn new(params: Arc<Params>, parent: Arc<Block>) -> Self {
         // Blocks resemble their parents, and growing a large list stalls execution.
@@ -85,6 +77,7 @@ impl Draft {
             denials: Vec::new(),
             tally: Tally { end: parent.manifest.end, ..Tally::default() },
             marks: Vec::with_capacity(expected),
+            repeatable: Vec::with_capacity(expected),
             ahead: ReadAhead::default(),
             rehearsals: Rehearsals::default(),
             params,
@@ -142,7 +135,7 @@ impl Draft {
                 assert_eq!(tx.position, self.end(), "steps are pushed in log order");
                 if let Some(ahead) = self.ahead.due(tx.position) {
                     self.state.warm(&ahead.reads);
-                    self.rehearsals = ahead.rehearsals;
+                    ahead.rehearsals.into_iter().for_each(|run| self.rehearsals.put_last(run));
                 }
                 self.mark();
                 self.advance(tx.stamp_ms, Some(tx), denials);
@@ -164,41 +157,6 @@ impl Draft {
         used.gas + limits.tx_gas > limits.block_gas
             || used.bytes + u64::from(limits.tx_bytes) > limits.block_bytes
             || used.legs + limits.tx_legs > limits.block_legs
-    }
-
-    fn mark(&mut self) {
-        self.marks.push(Mark {
-            tally: self.tally,
-            state_undo: self.state.undo_len(),
-            carried_undo: self.carried_undo.len(),
-            txs: self.txs.len(),
-            legs: self.legs.len(),
-            refusals: self.refusals.len(),
-            denials: self.denials.len(),
-        });
-    }
-
-    /// Undoes every step from `to` on. A position outside the draft counts as its nearer end.
-    pub fn rewind(&mut self, to: Position) {
-        let to = to.clamp(self.parent.manifest.end, self.end());
-        if self.end().0 - to.0 > STEPS_AHEAD as u64 {
-            // So many are worth rehearsing again.
-            self.ahead = ReadAhead::default();
-        }
-        let kept = self.marks.partition_point(|mark| mark.tally.end < to);
-        if let Some(mark) = self.marks.drain(kept..).next() {
-            self.tally = mark.tally;
-            self.state.rewind(mark.state_undo);
-            for edit in self.carried_undo.drain(mark.carried_undo..).rev() {
-                self.carried.apply(edit);
-            }
-            self.txs.truncate(mark.txs);
-            self.receipts.truncate(mark.txs);
-            self.legs.truncate(mark.legs);
-            self.refusals.truncate(mark.refusals);
-            self.denials.truncate(mark.denials);
-        }
-        self.tally.end = to;
     }
 
     pub fn parent(&self) -> &Arc<Block> {

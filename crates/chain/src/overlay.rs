@@ -60,8 +60,17 @@ pub(crate) struct Overlay {
     code: B256Map<Bytecode>,
     new_code: Vec<Bytes>,
     undo: Vec<Undo>,
-    /// Set while a transaction is being traced.
-    touched: Option<trace::Touched>,
+    /// The indices of the entries that have been read or written, in order and with repeats.
+    touched_accounts: Vec<u32>,
+    touched_slots: Vec<u32>,
+}
+
+/// A moment that an overlay can be rewound to.
+#[derive(Clone, Copy)]
+pub(crate) struct Point {
+    undo: usize,
+    touched_accounts: usize,
+    touched_slots: usize,
 }
 
 impl Overlay {
@@ -71,6 +80,8 @@ impl Overlay {
             accounts: IndexMap::with_capacity_and_hasher(2 * expected, Default::default()),
             slots: IndexMap::with_capacity_and_hasher(expected, Default::default()),
             undo: Vec::with_capacity(5 * expected),
+            touched_accounts: Vec::with_capacity(8 * expected),
+            touched_slots: Vec::with_capacity(3 * expected),
             parent: Some(parent),
             ..Self::default()
         }
@@ -136,9 +147,7 @@ impl Overlay {
         let index = self.accounts.get_index_of(&address).unwrap_or_else(|| {
             self.accounts.insert_full(address, Cached::read(self.parent().account(address))).0
         });
-        if let Some(touched) = &mut self.touched {
-            touched.accounts.push(index);
-        }
+        self.touched_accounts.push(index as u32);
         index
     }
 
@@ -150,9 +159,7 @@ impl Overlay {
             let storage = self.parent_storage.entry(address);
             Cached::read(storage.or_insert_with(|| parent.state.storage_of(&address)).get(&slot))
         });
-        if let Some(touched) = &mut self.touched {
-            touched.slots.push(index);
-        }
+        self.touched_slots.push(index as u32);
         index
     }
 
@@ -203,13 +210,22 @@ impl Overlay {
         (before, after)
     }
 
-    pub fn undo_len(&self) -> usize {
-        self.undo.len()
+    pub fn point(&self) -> Point {
+        Point {
+            undo: self.undo.len(),
+            touched_accounts: self.touched_accounts.len(),
+            touched_slots: self.touched_slots.len(),
+        }
     }
 
-    /// Goes back to when [`Overlay::undo_len`] was `len`.
-    pub fn rewind(&mut self, len: usize) {
-        for undo in self.undo.drain(len..).rev() {
+    pub fn rewind(&mut self, to: Point) {
+        self.undo_writes(to);
+        self.touched_accounts.truncate(to.touched_accounts);
+        self.touched_slots.truncate(to.touched_slots);
+    }
+
+    fn undo_writes(&mut self, since: Point) {
+        for undo in self.undo.drain(since.undo..).rev() {
             match undo {
                 Undo::Account(index, old) => self.accounts[index].restore(old),
                 Undo::Slot(index, old) => self.slots[index].restore(old),

@@ -13,7 +13,7 @@ use kestrel_protocol::Position;
 use kestrel_state::{State, Storage, keccak_each};
 use rayon::prelude::*;
 
-use crate::rehearsal::{Rehearsals, Stage};
+use crate::rehearsal::{Run, Stage};
 use crate::{AccountView, Step, Tx, door};
 
 /// The selector of ERC-20's `transfer(address,uint256)`.
@@ -24,7 +24,7 @@ const VARIABLES: u8 = 8;
 /// The transactions of one [`Reads`]. Their values fit in a core's own cache.
 const READS_AT_ONCE: usize = 128;
 
-/// What has been read for steps that have not executed. A short rewind leaves it as it is.
+/// What has been read for steps that have not executed. A rewind leaves it as it is.
 #[derive(Default)]
 pub(crate) struct ReadAhead {
     read_to: Position,
@@ -59,7 +59,7 @@ impl ReadAhead {
 pub(crate) struct Ahead {
     first: Position,
     pub reads: Reads,
-    pub rehearsals: Rehearsals,
+    pub rehearsals: Option<Run>,
 }
 
 /// Values of one state.

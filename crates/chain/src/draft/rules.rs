@@ -91,7 +91,7 @@ impl Draft {
         denials: &Denials,
     ) -> Result<(), Dropped> {
         self.standing(tx).check_budgets()?;
-        let (before, timestamp) = (self.state.undo_len(), self.timestamp());
+        let (before, timestamp) = (self.state.point(), self.timestamp());
         let executed = match checked {
             Checked::Decoded(envelope) => self.run(tx, &envelope)?,
             Checked::Rehearsed(rehearsal) => {
@@ -101,6 +101,7 @@ impl Draft {
                 }
             }
         };
+        let execution = before..self.state.point();
         self.state.update(self.params.operator, |account| account.balance += executed.fee);
         self.tally.gas += executed.gas_used;
 
@@ -111,6 +112,9 @@ impl Draft {
             return Err(Dropped { reason, wasted_gas: executed.gas_used });
         }
         self.tally.timestamp = Some(timestamp);
+        if tx.position == self.end() && legs.legs.is_empty() && executed.authorities.is_empty() {
+            self.keep_repeatable(execution, &executed);
+        }
         self.include(tx, executed, legs);
         Ok(())
     }

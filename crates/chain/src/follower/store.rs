@@ -13,10 +13,9 @@ use super::StartError;
 use super::image::{self, Base, ImageError, Summary, VERSION};
 use crate::{Block, Checkpoint};
 
-/// A byte of delta takes about twice as long to read as a byte of image. A new image is
-/// written when the deltas reach this share of the last, give or take a third so that nodes
-/// do not all write theirs at once.
-const DELTA_SHARE: f64 = 0.25;
+/// A new image is written when the deltas reach this share of the last, give or take a third so
+/// that nodes do not all write theirs at once. Less would shorten a start, and write more.
+const DELTA_SHARE: f64 = 1.0;
 /// A smaller image counts as this large: so few deltas are quick to read.
 const LEAST_IMAGE_BYTES: u64 = 128 << 20;
 const MAX_DELTAS: u64 = 512;

@@ -1,4 +1,4 @@
-//! Recording what a transaction read and wrote in one overlay, and repeating that in another.
+//! Recording what a transaction read and wrote, and repeating that later or in another overlay.
 
 use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
@@ -6,18 +6,10 @@ use std::ops::Range;
 use alloy_primitives::{Address, U256};
 use indexmap::IndexMap;
 
-use super::{Cached, Overlay, Undo};
+use super::{Cached, Overlay, Point, Undo};
 use crate::AccountView;
 
-/// The entries that have been read or written, by index, with repeats.
-#[derive(Default)]
-pub(super) struct Touched {
-    pub accounts: Vec<usize>,
-    pub slots: Vec<usize>,
-}
-
-/// The accesses of a run of transactions, each made on the parent's state.
-#[derive(Default)]
+/// The accesses of a run of transactions.
 pub(crate) struct Trace {
     accounts: Vec<Access<Address, AccountView>>,
     slots: Vec<Access<(Address, U256), U256>>,
@@ -31,8 +23,8 @@ pub(crate) struct Span {
 
 struct Access<K, V> {
     key: K,
-    found: V,
-    written: Option<V>,
+    found: Cached<V>,
+    left: Cached<V>,
 }
 
 impl Trace {
@@ -42,43 +34,36 @@ impl Trace {
 }
 
 impl Overlay {
-    /// Does `work`, adds its accesses to `trace`, and undoes it. The overlay must have no writes.
-    /// `None` if the work gives none, or makes new code, which a trace does not hold.
-    pub fn record<T>(
-        &mut self,
-        trace: &mut Trace,
-        work: impl FnOnce(&mut Self) -> Option<T>,
-    ) -> Option<(T, Span)> {
-        self.touched.get_or_insert_default();
-        let result = work(self).filter(|_| self.new_code.is_empty());
-        let mut touched = self.touched.take().expect("it was just set");
-        let span = Span {
-            accounts: add_writes(&mut trace.accounts, &self.accounts, &mut touched.accounts),
-            slots: add_writes(&mut trace.slots, &self.slots, &mut touched.slots),
-        };
-        self.rewind(0);
-        let accounts = trace.accounts[span.accounts.clone()].iter_mut();
-        for (access, index) in accounts.zip(touched.accounts.drain(..)) {
-            access.found = self.accounts[index].value;
+    /// Rewinds to `since`, and adds to `trace` what was read and written from then on.
+    /// `None` if that made new code, which a trace does not hold.
+    pub fn unwind(&mut self, since: Point, trace: &mut Trace) -> Option<Span> {
+        let code = self.new_code.len();
+        let accounts = distinct(&mut self.touched_accounts[since.touched_accounts..]);
+        let accounts = add_accesses(&mut trace.accounts, &self.accounts, accounts);
+        let slots = distinct(&mut self.touched_slots[since.touched_slots..]);
+        let slots = add_accesses(&mut trace.slots, &self.slots, slots);
+        self.undo_writes(since);
+        let touched = distinct(&mut self.touched_accounts[since.touched_accounts..]);
+        for (access, index) in trace.accounts[accounts.clone()].iter_mut().zip(touched) {
+            access.found = self.accounts[index];
         }
-        for (access, index) in
-            trace.slots[span.slots.clone()].iter_mut().zip(touched.slots.drain(..))
-        {
-            access.found = self.slots[index].value;
+        let touched = distinct(&mut self.touched_slots[since.touched_slots..]);
+        for (access, index) in trace.slots[slots.clone()].iter_mut().zip(touched) {
+            access.found = self.slots[index];
         }
-        self.touched = Some(touched);
-        Some((result?, span))
+        self.rewind(since);
+        (self.new_code.len() == code).then_some(Span { accounts, slots })
     }
 
     /// Makes the writes of `span` if every value that it found is the same here, and otherwise none.
     pub fn replay(&mut self, trace: &Trace, span: Span) -> bool {
-        let before = self.undo.len();
+        let before = self.point();
         let stands = trace.accounts[span.accounts].iter().all(|access| {
-            repeat(access, &mut self.accounts, |index, old| {
-                self.undo.push(Undo::Account(index, old))
-            })
+            let keep_undo = |index, old| self.undo.push(Undo::Account(index, old));
+            repeat(access, &mut self.accounts, &mut self.touched_accounts, keep_undo)
         }) && trace.slots[span.slots].iter().all(|access| {
-            repeat(access, &mut self.slots, |index, old| self.undo.push(Undo::Slot(index, old)))
+            let keep_undo = |index, old| self.undo.push(Undo::Slot(index, old));
+            repeat(access, &mut self.slots, &mut self.touched_slots, keep_undo)
         });
         if !stands {
             self.rewind(before);
@@ -87,33 +72,39 @@ impl Overlay {
     }
 }
 
-/// Adds an access for each of `touched`, which loses its repeats. Their `found` is yet to be set.
-fn add_writes<K: Copy, V: Copy, S>(
+fn distinct(indices: &mut [u32]) -> impl Iterator<Item = usize> {
+    indices.sort_unstable();
+    indices.chunk_by(u32::eq).map(|same| same[0] as usize)
+}
+
+/// Adds an access for each of `touched`. What it `found` is yet to be set.
+fn add_accesses<K: Copy, V: Copy, S>(
     accesses: &mut Vec<Access<K, V>>,
     entries: &IndexMap<K, Cached<V>, S>,
-    touched: &mut Vec<usize>,
+    touched: impl Iterator<Item = usize>,
 ) -> Range<usize> {
-    touched.sort_unstable();
-    touched.dedup();
     let first = accesses.len();
-    accesses.extend(touched.iter().map(|&index| {
-        let (&key, &Cached { value, writes }) = entries.get_index(index).expect("none is removed");
-        Access { key, found: value, written: (writes > 0).then_some(value) }
+    accesses.extend(touched.map(|index| {
+        let (&key, &left) = entries.get_index(index).expect("none is removed");
+        Access { key, found: left, left }
     }));
     first..accesses.len()
 }
 
+/// An entry can be missing only if the access was made on the parent's state, in another overlay.
 fn repeat<K: Copy + Eq + Hash, V: Copy + Eq>(
-    access: &Access<K, V>,
+    Access { key, found, left }: &Access<K, V>,
     entries: &mut IndexMap<K, Cached<V>, impl BuildHasher>,
+    touched: &mut Vec<u32>,
     mut keep_undo: impl FnMut(usize, V),
 ) -> bool {
-    let entry = entries.entry(access.key);
+    let entry = entries.entry(*key);
     let index = entry.index();
-    let cached = entry.or_insert(Cached::read(access.found));
-    let is_same = cached.value == access.found;
-    if let Some(written) = access.written.filter(|_| is_same) {
-        keep_undo(index, cached.write(written));
+    let cached = entry.or_insert(Cached::read(found.value));
+    touched.push(index as u32);
+    let is_same = cached.value == found.value;
+    if is_same && left.writes > found.writes {
+        keep_undo(index, cached.write(left.value));
     }
     is_same
 }
