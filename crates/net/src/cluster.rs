@@ -76,14 +76,21 @@ impl ClusterNode {
 impl Cluster {
     pub const VERSION: u32 = 1;
 
-    /// Reads the file, or the `cluster.json` in a folder.
+    /// Reads the file, or the `cluster.json` in a folder. If it has moved away from the files that
+    /// it names, they are looked for beside it.
     pub fn read(path: &Path) -> Result<Self, SetupError> {
         let path = if path.is_dir() { &path.join("cluster.json") } else { path };
         if !path.exists() {
             let problem = "not found; start `kestrel devnet`, or name a cluster with --cluster";
             return Err(SetupError::file(path, problem));
         }
-        files::read_versioned(path, Self::VERSION)
+        let mut cluster: Self = files::read_versioned(path, Self::VERSION)?;
+        for file in [&mut cluster.genesis, &mut cluster.topology, &mut cluster.operator_keys] {
+            if let Some(name) = file.file_name().filter(|_| !file.exists()) {
+                *file = path.with_file_name(name);
+            }
+        }
+        Ok(cluster)
     }
 
     /// An end for calling nodes as the operator.

@@ -61,6 +61,20 @@ async fn nodes_join_and_leave_a_running_deployment() {
     assert_eq!(balance, coins(2));
 }
 
+#[tokio::test]
+async fn a_deployment_whose_folder_has_moved_can_be_audited_and_backed_up() {
+    let hosts = Hosts::new().await;
+    let mut cluster = hosts.init(&[("all", &format!("{REPLICAS}\n{WORKERS}"))]).await;
+    let moved = hosts.home().join("moved");
+    fs::rename(hosts.home().join("deployment"), &moved).unwrap();
+    for node in &mut cluster.nodes {
+        node.config = moved.join("nodes").join(&node.name).join("config.toml");
+    }
+    let _nodes = hosts.start(&cluster, "all").await;
+    kestrel(hosts.home(), &["audit", "--cluster", "moved"]).await.succeeded();
+    kestrel(&moved, &["backup", "monday", "--cluster", "cluster.json"]).await.succeeded();
+}
+
 /// `init` gives Harrowgate a certificate only beyond loopback, so here it borrows the rpc node's.
 #[tokio::test]
 async fn harrowgate_serves_https_and_only_to_a_client_that_trusts_it() {
