@@ -73,15 +73,48 @@ A copy of 127 MB is brief, so the copier is paused when it logs the start, and t
   until a freeze denied it, and only then did the second run. So a transaction with an earlier rival must show in `pending` once the rival's
   refusal is final at that node. Every other must still show at once.
 
-## One failure that stands
+## A low pending nonce that was right
 
 At `5bc82e2`, seed 503 (a crowd, with freezes and outages) had two pending nonces below transactions that had been accepted and went on to run.
 
 | Read | What the record shows |
 | --- | --- |
 | 24, with 28 accepted | Nonce 21 was a withdrawal, and its bank was frozen for 0.3 s. Two lost blocks have nonce 20 without it, and then a replacement for 23. The committed block has the original 21 to 28. So they were being refused at the time, and the answer was right. |
-| 12, with 14 accepted | The sender had rivals at most nonces from 8 to 13. A rival at 8 that ran until it was denied, and a denial at 11, would give exactly 12. A status 2.1 s earlier shows that the rival at 8 was still running. The denial at 11 is argued: nothing in the record shows it. |
+| 12, with 14 accepted | The sender had rivals at most nonces from 8 to 13. A rival at 8 that ran until it was denied, and a denial at 11, would give exactly 12. No stale prefix of the final history gives 12, since 12 was parked and ran with 11. The denial at 11 is argued: nothing in the record shows it. |
 
-The check assumes that what finally ran was never `refusing`, which is false. Excusing every sender with an open leg would blind it to the stale
-reads that it is for, and the record does not have each transaction's status at each read. So it is unchanged, and can raise a false alarm.
-Subscribing to every `refusing` status at every node would let it be exact.
+The check assumed that what finally ran was never `refusing`, and the documents say otherwise. `second-chance` now makes the second case
+on purpose, and the node pushes `refusing` for the very transaction at which the nonce stops.
+
+The exact rule is short. If the pending nonce is n, every lower nonce is used, so an accepted transaction with nonce n is not parked.
+It must be `refusing` at that node. The work is in knowing when it was.
+
+| Option | Outcome |
+| --- | --- |
+| Excuse every sender with an open leg | Not tried. It would hide the stale reads that the check is for. |
+| Subscribe to every status at every node | Not tried. A crowd would make 150,000 pushes a second (argued), and one Python process is already full. |
+| Allow a push to be late by some fixed time | Not tried. It is a stopwatch, and fails on a busy machine. |
+| Subscribe to `refusing`, and poll those hashes for the end | Chosen. A refusal began after the sending of every transaction that was pushed before it. That bound lay a median 0.06 to 0.14 s before the push, and 0.8 s under a crowd. |
+
+Status polls give a test of the method: in four runs, no poll saw a refusal that was never pushed, or saw one before its bound.
+
+Two wrong guesses:
+
+- **"Every refusal is pushed as it happens."** While Harrowgate is silent the status is `unknown`, and nothing is pushed until it returns. So these blind
+  spells are recorded. A refusal pushed after one counts from its start, and only within one does `pending` state keep the older, looser rule for rivals.
+- **"Any refusal of that transaction is an excuse."** A doctored record got through, because the transaction had just been `refusing` with
+  `nonce_used`. That reason means that the nonce is past it, so it excuses nothing.
+
+## Limits and rare rules
+
+A fresh list of promises showed that the load never sent types 1 and 4, nine of the door's flaws, or anything at a limit. It does now. Two guesses at
+bugs were wrong: a parked transaction does run when an *authorization* uses the nonce before it, and an authorization in a refused or lost transaction leaves no trace.
+Under a crowd few authorizations are valid (102 applied, in 6,035 transactions of type 4), since their nonces are signed seconds ahead.
+
+The first run found three errors that the documents gave wrongly. Too many subscriptions on a connection gets -32006 on both APIs, and too many
+percentiles -32602, where -32005 was stated or implied. Both errors say what is wrong, so the documents and the check were changed, and not the product.
+
+## The upgrade, as written
+
+A deployment of 0.1.0 with 40 nodes was stopped under load, with 2,601 transactions open, and started on `5bc82e2`. The record across the stop passed all 47 checks of the time.
+On a smaller one, a backup by 0.1.0, the upgrade, a restore, a replacement and a forced recovery each worked as documented.
+The first try at the backup failed, because the deployment's folder had been moved and `cluster.json` held absolute paths. Every test had used the folder where `init` left it.
