@@ -80,4 +80,5 @@ for 16,000 legs. Settling a block's legs in slices would end that, but an edit b
   filter in each file, through the cache.
 - All five ledger replicas look up each command ID on disk. Screening it on one, as the log does for hashes, needs a new command.
 - A record is written four times: Raft log, journal, flush and one compaction. The marks that show lost writes make each flushed file overlap the last.
+  [Bytes written](bytes-written.md) takes that up.
 - Touching new memory was 18% of the log's profile in its first 30 s. Without huge pages a replica had 705 MB in place of 998, for the same CPU.

@@ -22,6 +22,15 @@ pub struct FileId {
     pub bytes: u64,
 }
 
+/// The files of one version of a table, each with its number there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Pinned {
+    pub version: u64,
+    pub rows: Vec<(u64, FileId)>,
+    /// `None` unless the table was made append-only.
+    pub blobs: Option<Vec<(u64, FileId)>>,
+}
+
 /// Files that stay on disk for as long as this lives, even if the store has done with them.
 #[derive(Default)]
 pub struct Files {
@@ -30,19 +39,23 @@ pub struct Files {
 }
 
 impl Files {
-    /// Adds a table's present files. Returns the number of that version of the table, and each
-    /// file's number in it.
-    pub(crate) fn pin(&mut self, table: &Keyspace) -> Result<(u64, Vec<(u64, FileId)>), Error> {
-        let (version, mut files) = (table.tree.current_version(), Vec::new());
-        for file in version.iter_tables() {
-            let bytes = file.path.metadata()?.len();
-            let id = FileId { checksum: file.checksum().into_u128(), bytes };
-            self.paths.insert(id, file.path.to_path_buf());
-            files.push((file.id(), id));
-        }
-        let number = version.id();
+    /// Adds a table's present files.
+    pub(crate) fn pin(&mut self, table: &Keyspace) -> Result<Pinned, Error> {
+        let version = table.tree.current_version();
+        let mut add = |number, path: &Path, checksum| {
+            let id = FileId { checksum, bytes: path.metadata()?.len() };
+            self.paths.insert(id, path.to_owned());
+            Ok((number, id))
+        };
+        let rows = version.iter_tables();
+        let rows = rows.map(|file| add(file.id(), &file.path, file.checksum().into_u128()));
+        let rows = rows.collect::<Result<_, Error>>()?;
+        let blobs = version.blob_files.iter();
+        let blobs = blobs.map(|file| add(file.id(), file.path(), file.checksum().into_u128()));
+        let blobs = table.is_kv_separated().then(|| blobs.collect::<Result<_, Error>>());
+        let pinned = Pinned { version: version.id(), rows, blobs: blobs.transpose()? };
         self.pins.push(Box::new(version));
-        Ok((number, files))
+        Ok(pinned)
     }
 
     pub fn ids(&self) -> impl Iterator<Item = FileId> {

@@ -1,8 +1,9 @@
 //! A store as a set of files that never change, and a new store made from those files.
 //!
 //! fjall has no call for either, so this module knows how a table's folder is laid out: `current`
-//! names a version and has its checksum, `vN` lists that version's files, and they are `tables/N`.
-//! Journals are never copied. An image is taken when every batch has left them for the files.
+//! names a version and has its checksum, `vN` lists that version's files, and they are `tables/N`
+//! and `blobs/N`. Journals are never copied. An image is taken when every batch has left them for
+//! the files.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -13,10 +14,12 @@ use fjall::{Keyspace, PersistMode};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Error, FileId, Files, Pool, Store};
+use crate::files::Pinned;
+use crate::{Error, FileId, Files, Pool, Store, Table};
 
 const CURRENT: &str = "current";
-const FILES: &str = "tables";
+const ROWS: &str = "tables";
+const BLOBS: &str = "blobs";
 const POLL: Duration = Duration::from_millis(5);
 
 /// The state after one batch.
@@ -27,12 +30,17 @@ pub struct Image {
 
 /// All of an image but its files' contents.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Listing(Vec<(Version, Vec<(u64, FileId)>)>);
+pub struct Listing(Vec<(Version, Pinned)>);
 
 impl Listing {
     pub fn files(&self) -> impl Iterator<Item = FileId> {
-        self.0.iter().flat_map(|(_, files)| files).map(|(_, id)| *id)
+        let lists = self.0.iter().flat_map(|(_, files)| by_folder(files));
+        lists.flat_map(|(_, files)| files).map(|(_, id)| *id)
     }
+}
+
+fn by_folder(files: &Pinned) -> impl Iterator<Item = (&'static str, &Vec<(u64, FileId)>)> {
+    [(ROWS, &files.rows)].into_iter().chain(files.blobs.iter().map(|blobs| (BLOBS, blobs)))
 }
 
 /// Which files a table consists of, in fjall's encoding.
@@ -71,7 +79,11 @@ impl Version {
 pub(crate) fn check_versions(store: &Path) -> Result<(), Error> {
     let tables = fs::read_dir(store.join("keyspaces")).into_iter().flatten().flatten();
     let mut made = tables.map(|table| table.path()).filter(|table| table.join(CURRENT).exists());
-    made.try_for_each(|table| Version::read(&table).map(drop))
+    made.try_for_each(|table| {
+        // fjall notices lost blob files only if their folder is there.
+        fs::create_dir_all(table.join(BLOBS))?;
+        Version::read(&table).map(drop)
+    })
 }
 
 impl Store {
@@ -84,10 +96,10 @@ impl Store {
         let _versions = self.db.snapshot();
         let mut files = Files::default();
         let mut list = |table: &Keyspace| loop {
-            let (number, pinned) = files.pin(table)?;
+            let pinned = files.pin(table)?;
             let version = Version::read(table.path())?;
             // Otherwise a compaction has just ended. With no new batches, they soon run out.
-            if version.number == number {
+            if version.number == pinned.version {
                 break Ok((version, pinned));
             }
         };
@@ -109,30 +121,48 @@ impl Store {
 /// A new store, closed, whose tables are to be replaced. It keeps its own settings.
 pub struct Blank {
     path: PathBuf,
-    names: Vec<&'static str>,
+    tables: Vec<Table>,
     folders: Vec<PathBuf>,
 }
 
 impl Blank {
-    pub fn create(path: &Path, names: &[&'static str]) -> Result<Self, Error> {
-        let store = Store::open(path, names, 1 << 20)?;
+    pub fn create(path: &Path, tables: &[Table]) -> Result<Self, Error> {
+        let store = Store::open(path, tables, 1 << 20)?;
         let folders = store.keyspaces().map(|table| table.path().to_owned()).collect();
-        Ok(Self { path: path.to_owned(), names: names.to_vec(), folders })
+        Ok(Self { path: path.to_owned(), tables: tables.to_vec(), folders })
     }
 
     /// Opens it as the image that `listing` describes, with every file synced. They must all be in
     /// `pool`, which keeps them.
-    pub fn fill(self, listing: &Listing, pool: &Pool, cache_bytes: u64) -> Result<Store, Error> {
+    pub fn fill(
+        mut self,
+        listing: &Listing,
+        pool: &Pool,
+        cache_bytes: u64,
+    ) -> Result<Store, Error> {
         if listing.0.len() != self.folders.len() {
             return Err(Error::Damaged("the image has other tables".into()));
         }
-        let fill_table = |folder: &Path, (version, files): &(Version, Vec<(u64, FileId)>)| {
-            let home = folder.join(FILES);
-            for (number, id) in files {
-                fs::hard_link(pool.path(*id), home.join(number.to_string()))?;
+        // A table's files open only in a table of the kind that wrote them.
+        let as_listed = |(table, (_, files)): (&Table, &(Version, Pinned))| Table {
+            is_append_only: files.blobs.is_some(),
+            ..*table
+        };
+        let listed: Vec<_> = self.tables.iter().zip(&listing.0).map(as_listed).collect();
+        if listed != self.tables {
+            fs::remove_dir_all(&self.path)?;
+            self = Self::create(&self.path, &listed)?;
+        }
+        let fill_table = |folder: &Path, (version, files): &(Version, Pinned)| {
+            for (name, files) in by_folder(files) {
+                let home = folder.join(name);
+                for (number, id) in files {
+                    fs::hard_link(pool.path(*id), home.join(number.to_string()))?;
+                }
+                File::open(home)?.sync_all()?;
             }
             version.write(folder)?;
-            [&home, folder].iter().try_for_each(|dir| Ok::<_, Error>(File::open(dir)?.sync_all()?))
+            Ok::<_, Error>(File::open(folder)?.sync_all()?)
         };
         // Side by side, the tables' syncs share their waits.
         std::thread::scope(|scope| {
@@ -141,6 +171,6 @@ impl Blank {
                 tables.map(|(folder, table)| scope.spawn(|| fill_table(folder, table))).collect();
             filling.into_iter().try_for_each(|table| table.join().expect("it does not panic"))
         })?;
-        Store::open(&self.path, &self.names, cache_bytes)
+        Store::open(&self.path, &self.tables, cache_bytes)
     }
 }

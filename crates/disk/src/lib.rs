@@ -18,15 +18,15 @@ mod error;
 mod files;
 mod image;
 mod pool;
+mod table;
 mod tally;
 #[cfg(test)]
 mod tests;
 
-use std::ops::{Bound, Range};
+use std::ops::Bound;
 use std::path::Path;
 
-use fjall::config::PartitioningPolicy;
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode, Readable};
+use fjall::{Database, Keyspace, OwnedWriteBatch, PersistMode, Readable};
 use parking_lot::RwLock;
 
 pub use error::Error;
@@ -36,13 +36,11 @@ pub use files::{FileId, FileReader, Files};
 pub use fjall::Slice;
 pub use image::{Blank, Image, Listing};
 pub use pool::{Arriving, Pool};
+pub use table::Table;
 use tally::{KEYS_END, Tally};
 
 /// Bounds what a start has to read back.
 const JOURNAL_BYTES: u64 = 128 << 20;
-/// Replicas write the same rows, so with one size they would all flush and compact at once, and no
-/// quorum could hide the wait for their disks.
-const MEMTABLE_BYTES: Range<u64> = 24 << 20..40 << 20;
 /// fjall's first worker only flushes, and spins for as long as a compaction waits for another.
 const WORKERS: usize = 4;
 
@@ -67,18 +65,9 @@ pub struct Batch<'a> {
     is_touched: Vec<bool>,
 }
 
-/// A whole file's filter outgrows a shard of the cache at a few million keys, and is then read
-/// from the file for every lookup. So filters and indexes are split below the first level.
-fn options() -> KeyspaceCreateOptions {
-    KeyspaceCreateOptions::default()
-        .max_memtable_size(rand::random_range(MEMTABLE_BYTES))
-        .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-        .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-}
-
 impl Store {
-    /// Opens or makes the store. A later release may add names at the end of the list.
-    pub fn open(path: &Path, names: &[&str], cache_bytes: u64) -> Result<Self, Error> {
+    /// Opens or makes the store. A later release may add tables at the end of the list.
+    pub fn open(path: &Path, tables: &[Table], cache_bytes: u64) -> Result<Self, Error> {
         image::check_versions(path)?;
         let db = Database::builder(path)
             .cache_size(cache_bytes)
@@ -87,9 +76,9 @@ impl Store {
             .journal_compression(fjall::CompressionType::None)
             .worker_threads(WORKERS)
             .open()?;
-        let tables = names.iter().map(|name| db.keyspace(name, options));
-        let tables: Vec<_> = tables.collect::<fjall::Result<_>>()?;
-        let tally = Tally::check(db.keyspace(tally::TABLE, options)?, &tables)?;
+        let open = |table: &Table| db.keyspace(table.name, || table.options());
+        let tables: Vec<_> = tables.iter().map(open).collect::<fjall::Result<_>>()?;
+        let tally = Tally::check(open(&Table::plain(tally::TABLE))?, &tables)?;
         Ok(Self { latest: RwLock::new(db.snapshot()), tables, tally, db })
     }
 

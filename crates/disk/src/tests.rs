@@ -1,3 +1,5 @@
+mod blobs;
+
 use std::fs::{self, File};
 use std::ops::Bound::Unbounded;
 use std::path::Path;
@@ -6,13 +8,15 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Blank, Error, FileId, Files, Image, Pool, Slice, Store};
+use crate::{Blank, Error, FileId, Files, Image, Pool, Slice, Store, Table};
 
 const BULK: usize = 0;
 const SMALL: usize = 1;
+const PLAIN: [Table; 2] = [Table::plain("bulk"), Table::plain("small")];
+const APPEND_ONLY: [Table; 2] = [Table::append_only("bulk"), Table::plain("small")];
 
 fn open(path: &Path) -> Result<Store, Error> {
-    Store::open(path, &["bulk", "small"], 1 << 20)
+    Store::open(path, &PLAIN, 1 << 20)
 }
 
 /// Each batch adds a row to each table; those in `BULK` do not compress.
@@ -120,10 +124,14 @@ fn carry(image: &Image, id: FileId, pool: &Pool) -> Result<(), Error> {
 
 /// Returns the copy, and how many files it had to fetch.
 fn copy(image: &Image, own: &Files, home: &Path) -> (Store, usize) {
+    copy_into(&APPEND_ONLY, image, own, home)
+}
+
+fn copy_into(tables: &[Table], image: &Image, own: &Files, home: &Path) -> (Store, usize) {
     let (folder, pool) = (home.join("store"), Pool(home.join("pool")));
     let missing = pool.prepare(&image.listing, own).unwrap();
     missing.iter().for_each(|id| carry(image, *id, &pool).unwrap());
-    let blank = Blank::create(&folder, &["bulk", "small"]).unwrap();
+    let blank = Blank::create(&folder, tables).unwrap();
     (blank.fill(&image.listing, &pool, 1 << 20).unwrap(), missing.len())
 }
 

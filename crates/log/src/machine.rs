@@ -78,6 +78,7 @@ impl Machine for Log {
     const FORMAT: u32 = 2;
     const TABLES: &'static [Table] = &[CHUNKS, HASHES, STATE];
     const UNORDERED: &'static [Table] = &[HASHES];
+    const APPEND_ONLY: &'static [Table] = &[CHUNKS];
 
     fn load(config: &Config, tables: &dyn ReadTables) -> Self {
         let state: State = tables.get(STATE, STATE_KEY).map(|row| decode(&row)).unwrap_or_default();

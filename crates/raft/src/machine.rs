@@ -22,6 +22,8 @@ pub trait Machine: Sized + Send + Sync + 'static {
     /// Those of them that are read only by key, except at [`Machine::load`]. A write to one costs
     /// far less. But a range of it is slow, and a [`View`](crate::View) may show its later rows.
     const UNORDERED: &'static [Table] = &[];
+    /// Those whose rows are never replaced or deleted. Their large values are written less often.
+    const APPEND_ONLY: &'static [Table] = &[];
 
     /// Rebuilds the machine from a checkpoint, at start and after a snapshot arrives. The tables
     /// are empty if nothing was ever applied.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kestrel_disk::{Blank, Error, Files, Image, Listing, Pool, Slice, Snapshot, Store};
+use kestrel_disk::{Blank, Error, Files, Image, Listing, Pool, Slice, Snapshot, Store, Table};
 use serde::{Deserialize, Serialize};
 
 use super::{folder::Schema, view::Layer};
@@ -76,8 +76,11 @@ pub fn fatal(path: &Path, error: Error) -> Fatal {
     }
 }
 
-fn names(schema: Schema) -> Vec<&'static str> {
-    schema.tables.iter().map(|table| table.0).chain([CHECKPOINT, PAGES]).collect()
+fn layout(schema: Schema) -> Vec<Table> {
+    let machine = schema.tables.iter();
+    let machine = machine
+        .map(|table| Table { name: table.0, is_append_only: schema.append_only.contains(table) });
+    machine.chain([CHECKPOINT, PAGES].map(Table::plain)).collect()
 }
 
 /// Tables that wait for another replica's files. They are deleted when dropped.
@@ -90,7 +93,7 @@ pub struct BlankDisk {
 impl BlankDisk {
     pub fn create(path: PathBuf, schema: Schema) -> Result<Self, Error> {
         let home = Home { path, keep: false.into() };
-        let store = Blank::create(&home.path, &names(schema))?;
+        let store = Blank::create(&home.path, &layout(schema))?;
         Ok(Self { store, tables: schema.tables.len(), home })
     }
 
@@ -102,7 +105,7 @@ impl BlankDisk {
 
 impl Disk {
     pub fn open(path: PathBuf, schema: Schema) -> Result<Self, Fatal> {
-        let store = Store::open(&path, &names(schema), CACHE_BYTES);
+        let store = Store::open(&path, &layout(schema), CACHE_BYTES);
         let store = store.map_err(|error| fatal(&path, error))?;
         Ok(Self { store, tables: schema.tables.len(), home: Home { path, keep: true.into() } })
     }

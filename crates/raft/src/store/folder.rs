@@ -31,11 +31,12 @@ const TABLES_PREFIX: &str = "tables-";
 pub struct Schema {
     pub format: u32,
     pub tables: &'static [Table],
+    pub append_only: &'static [Table],
 }
 
 impl Schema {
     pub fn of<M: Machine>() -> Self {
-        Self { format: M::FORMAT, tables: M::TABLES }
+        Self { format: M::FORMAT, tables: M::TABLES, append_only: M::APPEND_ONLY }
     }
 
     /// Replication's format, and the machine's.

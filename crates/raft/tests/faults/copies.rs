@@ -72,7 +72,7 @@ async fn a_source_with_a_flipped_bit_stops_and_the_copy_comes_from_another() {
     group.start_and_cut_off_midway(emptied).await;
     group.kill(emptied);
     let damaged = source(&group, emptied, STARTED);
-    let files = files_named(&group, damaged, "/tables/").into_iter();
+    let files = files_named(&group, damaged, "/keyspaces/").into_iter();
     change_file(&files.max_by_key(|file| file.metadata().unwrap().len()).unwrap(), |bytes| {
         let middle = bytes.len() / 2;
         bytes[middle] ^= 4;

@@ -182,9 +182,10 @@ async fn a_flipped_bit_in_the_tables_journal_is_found() {
     a_flipped_bit_stops_the_replica(group, 0, ".jnl").await;
 }
 
-#[tokio::test]
-async fn a_flipped_bit_in_a_table_is_found() {
+async fn a_flipped_bit_in_a_copied_file_is_found(kind: &str) {
     let mut group = Group::of(3).await;
+    // These are too small for blob files.
+    group.client.put(300, 1_500).await;
     outrun_every_log(&group).await;
     // A copy of the tables goes straight into table files.
     let (_, followers) = group.roles().await;
@@ -192,7 +193,17 @@ async fn a_flipped_bit_in_a_table_is_found() {
     group.wipe(followers[0]);
     group.start(followers[0]);
     group.verify().await;
-    a_flipped_bit_stops_the_replica(group, followers[0], "/tables/").await;
+    a_flipped_bit_stops_the_replica(group, followers[0], kind).await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_a_table_is_found() {
+    a_flipped_bit_in_a_copied_file_is_found("/tables/").await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_a_blob_file_is_found() {
+    a_flipped_bit_in_a_copied_file_is_found("/blobs/").await;
 }
 
 /// A limit on file size stands in for a full disk, since it needs no root.

@@ -66,6 +66,7 @@ impl Machine for Numbering {
     type Reply = u64;
     const FORMAT: u32 = 1;
     const TABLES: &[Table] = &[PLACES, HISTORY, COUNTERS, BALLAST];
+    const APPEND_ONLY: &[Table] = &[HISTORY];
 
     fn load(slow_marker: &PathBuf, tables: &dyn ReadTables) -> Self {
         let (next, last_ms) = tables.get(COUNTERS, b"all").map_or((0, 0), |all| decode(&all));

@@ -1,4 +1,6 @@
-//! The tables. One atomic batch stores a whole block, so a reader finds all of it or none.
+//! The tables. One atomic batch stores a block's summary and whatever else leads to it, so a reader
+//! finds all of it or none. A large block's outcomes are synced just before, and are unreachable
+//! until then. After a crash in between, the block is missing, and is stored again over them.
 
 use std::{
     ops::{Bound::Unbounded, Range},
@@ -6,7 +8,7 @@ use std::{
     sync::atomic::{AtomicU64, Ordering},
 };
 
-use kestrel_disk::{Slice, Store};
+use kestrel_disk::{Slice, Store, Table};
 use kestrel_protocol::{BlockHash, TxHash};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
@@ -15,10 +17,18 @@ use super::{Outcome, Summary};
 
 const FORMAT_VERSION: u32 = 1;
 const CACHE_BYTES: u64 = 64 << 20;
+/// Outcomes of this size are worth a file of their own, which spares writing them to the journal.
+const OWN_FILE_BYTES: usize = if cfg!(test) { 50_000 } else { 8 << 20 };
 const VERSION_KEY: &[u8] = b"version";
 const COMPLETE_KEY: &[u8] = b"complete_below";
 
-const TABLES: [&str; 5] = ["meta", "blocks", "numbers", "outcomes", "index"];
+const TABLES: [Table; 5] = [
+    Table::plain("meta"),
+    Table::plain("blocks"),
+    Table::plain("numbers"),
+    Table::append_only("outcomes"),
+    Table::plain("index"),
+];
 /// Format version and completeness.
 const META: usize = 0;
 /// Block number to [`Summary`].
@@ -99,14 +109,19 @@ impl History {
         let number = summary.header.number;
         let mut batch = self.store.batch();
         let mut places = Vec::with_capacity(summary.outcomes() as usize);
-        let mut outcomes = outcomes.peekable();
+        let (mut outcomes, mut rows) = (outcomes.peekable(), Vec::new());
         while outcomes.peek().is_some() {
             let first = places.len() as u32;
             let chunk: Vec<Outcome> = outcomes.by_ref().take(CHUNK as usize).collect();
             places.extend(chunk.iter().map(|outcome| outcome.hash).zip(first..));
-            batch.insert(OUTCOMES, owned(chunk_key(number, first / CHUNK)), encode(&chunk));
+            rows.push((owned(chunk_key(number, first / CHUNK)), encode(&chunk)));
         }
         assert_eq!(places.len(), summary.outcomes() as usize, "a block is stored whole");
+        if rows.iter().map(|(_, chunk)| chunk.len()).sum::<usize>() >= OWN_FILE_BYTES {
+            self.store.ingest(OUTCOMES, rows.into_iter().map(|(key, chunk)| (key, Some(chunk))))?;
+        } else {
+            rows.into_iter().for_each(|(key, chunk)| batch.insert(OUTCOMES, key, chunk));
+        }
         // In key order, each insert finds its path through the memtable already in the cache.
         places.sort_unstable();
         for (hash, index) in places {
@@ -242,6 +257,37 @@ mod tests {
             let expected = &outcomes[range.start as usize..range.end as usize];
             assert_eq!(history.outcomes(0, range).unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn a_large_block_cut_off_by_a_crash_is_missing_until_it_is_stored_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let history = History::open(folder.path()).unwrap();
+        put(&history, 0, 1);
+        put(&history, 1, 2_000);
+        drop(history);
+        let journal = folder.path().join("0.jnl");
+        let written = std::fs::read(&journal).unwrap();
+        let hash = block(1, 1).1[0].hash;
+        let mut mentions = (0..written.len()).filter(|at| written[*at..].starts_with(&hash[..]));
+        let (in_the_index, again) = (mentions.next().unwrap(), mentions.next());
+        assert_eq!(again, None, "the outcomes went through the journal");
+        std::fs::write(journal, &written[..in_the_index]).unwrap();
+
+        let history = History::open(folder.path()).unwrap();
+        let (summary, outcomes) = block(1, 2_000);
+        assert_eq!(history.complete_below(), 1);
+        assert_eq!(history.place_of(outcomes[0].hash).unwrap(), None);
+        assert_eq!(history.number_of(summary.header.hash()).unwrap(), None);
+        put(&history, 1, 2_000);
+        put(&history, 2, 100);
+        drop(history);
+
+        let history = History::open(folder.path()).unwrap();
+        assert_eq!(history.complete_below(), 3);
+        assert_eq!(history.place_of(outcomes[1_999].hash).unwrap(), Some((1, 1_999)));
+        assert_eq!(history.outcomes(1, 0..2_000).unwrap(), outcomes);
+        assert_eq!(history.outcomes(2, 0..100).unwrap(), block(2, 100).1);
     }
 
     #[test]

@@ -15,7 +15,8 @@ use crate::{
 const TABLES: &[Table] = &[Table("one"), Table("two")];
 
 fn open(path: &Path, unordered: &[Table]) -> LiveTables {
-    let disk = Disk::open(path.into(), Schema { format: 1, tables: TABLES }).unwrap();
+    let disk =
+        Disk::open(path.into(), Schema { format: 1, tables: TABLES, append_only: &[] }).unwrap();
     LiveTables::new(Arc::new(disk), TABLES, unordered)
 }
 
@@ -127,7 +128,9 @@ fn copy(image: &Image, home: &Path) -> Disk {
         std::iter::from_fn(|| from.next_piece().unwrap()).for_each(|it| to.write(&it).unwrap());
         to.finish().unwrap();
     }
-    let blank = BlankDisk::create(home.into(), Schema { format: 1, tables: TABLES }).unwrap();
+    let blank =
+        BlankDisk::create(home.into(), Schema { format: 1, tables: TABLES, append_only: &[] })
+            .unwrap();
     blank.fill(&image.listing, &pool).unwrap()
 }
 
