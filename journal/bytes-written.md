@@ -14,6 +14,9 @@ each, on a busy machine, which accepted 1.95 million before and 2.50 million aft
 | A log replica | 1,210 | 930 | 310 |
 | An rpc node, with about 100 of checkpoints | 790 | 460 | 250 |
 
+Reading is no slower. One range over 100 MB in the page cache, best of five, took 161 ms before and 117 ms after for rows of 300 bytes, which stay in the table,
+67 and 70 ms for rows of 2,100, and 28 ms both times for rows of 18,000.
+
 ## Options
 
 | Option | Verdict |
@@ -31,7 +34,13 @@ each, on a busy machine, which accepted 1.95 million before and 2.50 million aft
 - It does not miss them if their whole folder is gone, and panics at the first read. So a start makes the folder first, and fjall then refuses.
 - It syncs each file but not their folder. ext4, XFS and btrfs sync a new file's name with it. Elsewhere a power cut could lose one, which the next start notices.
 - A table's kind is fixed when it is made. One from 0.1.0 stays as it was, and a copy takes the kind of its source. A restored backup gets the new kind.
+- No checksum covers a table file's list of its blob files. By my reading, damage there stops the node at a compaction, and changes no row.
 - Compaction used to read every value once, and so would find early damage. Now a blob is checked only when it is read or copied.
 
 A table of pointers still rewrites its newest file at each compaction, so such files end at 32 MiB in place of 64. A blob file holds one flush or one large
 block. Either way there are about twice as many files as before for the same bytes, and at worst eight times (argued).
+
+## What is left
+
+The log still writes each record three times: Raft log, journal and flush. Its flushes are as large as before, 24 to 40 MB. The history's `index` is unchanged, and is
+about a third of what the history writes. That share, and the share of the log's `hashes`, will grow in a longer run than these.
