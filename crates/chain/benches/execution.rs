@@ -14,8 +14,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BLOCKS: usize = 8;
 /// As if a denial came back after this many steps, for one transaction in `REWIND_EVERY`.
-const REWIND_DEPTH: u64 = 300;
-const REWIND_EVERY: usize = 1000;
+const REWIND_DEPTH: u64 = 5_000;
+const REWIND_EVERY: usize = 20_000;
 
 /// Returns the time spent on first executions, and on rewinding and executing again.
 fn execute(draft: &mut Draft, log: &Log) -> (Duration, Duration) {
