@@ -23,6 +23,8 @@ pub mod client;
 mod commands;
 mod deploy;
 mod devnet;
+#[cfg(target_os = "linux")]
+mod headroom;
 mod report;
 mod scheduling;
 pub mod wallet;

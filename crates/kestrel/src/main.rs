@@ -14,10 +14,11 @@ const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 
 /// A node frees a block's worth of memory at each commit, and needs as much for the next block.
 /// The allocator would hand it back after 1 s, and the kernel would then have to clear it again.
+/// So it waits ten minutes.
 #[allow(unsafe_code)]
 fn keep_freed_memory() {
     // SAFETY: setting an option needs only that no other thread runs, and none has started.
-    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, 30_000) }
+    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, 600_000) }
 }
 
 /// A listing stops when its reader does, as under `head`. Every other command prints through

@@ -53,15 +53,20 @@ pub(super) fn run_with(
         kestrel_net::lifeline::when_parent_ends(|| std::process::exit(0));
     }
 
+    #[cfg(target_os = "linux")]
+    if matches!(config.role, Role::Builder | Role::Rpc) {
+        crate::headroom::keep()?;
+    }
     let (io_threads, compute_threads) = threads(&config)?;
     rayon::ThreadPoolBuilder::new()
         .num_threads(compute_threads)
         .thread_name(|i| format!("compute-{i}"))
         .build_global()?;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    // A send or an edit passes through a dozen of these threads before it is answered.
+    // A send or an edit passes through a dozen of these threads before it is answered, and a
+    // builder's hand work to each other hundreds of times in a block.
     match config.role {
-        Role::Log | Role::Ledger => wake_promptly(),
+        Role::Log | Role::Ledger | Role::Builder => wake_promptly(),
         Role::Rpc => _ = runtime.on_thread_start(wake_promptly),
         _ => {}
     }
@@ -105,10 +110,11 @@ fn threads(config: &Config) -> io::Result<(usize, usize)> {
         Role::Prover | Role::Operator => (1, 1),
         Role::Log => (4, 4),
         Role::Ledger => (2, 4),
-        Role::Builder => (4, cores),
+        // Idle threads of this pool spin, so more of them would take cores from the other roles.
+        Role::Builder => (4, 16),
         // It has a whole proof's time, so it leaves a shared machine's other cores to the seals.
         Role::Verifier => (2, 8),
-        Role::Rpc => (16, cores),
+        Role::Rpc => (16, 8),
     };
     Ok((io.min(cores), compute.min(cores)))
 }
