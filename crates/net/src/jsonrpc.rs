@@ -52,6 +52,11 @@ pub struct Limits {
     pub socket_buffer: u32,
 }
 
+/// Among a reply's extensions, what to do if a limit puts an error in its place. It is for a call
+/// that would answer differently if it were made again.
+#[derive(Clone)]
+pub struct IfWithheld(pub Arc<dyn Fn() + Send + Sync>);
+
 /// Decides when a request may start. A batch starts whole, or is refused whole.
 pub trait Gate: Send + Sync + 'static {
     /// It is kept until the request is answered.
@@ -188,7 +193,7 @@ impl<G: Gate> Rules<G> {
         if bytes <= SMALL_REPLY_BYTES || unread.admit(bytes, self.limits.unread_bytes) {
             return reply;
         }
-        over_limit(id, "too many replies are waiting to be read; ask again shortly".into())
+        withhold(id, &reply, "too many replies are waiting to be read; ask again shortly".into())
     }
 }
 
@@ -292,8 +297,19 @@ impl<S: RpcServiceT<MethodResponse = MethodResponse>, G: Gate> ConcurrentBatches
         {
             return Some(self.rules.queue(id, reply, &self.unread));
         }
-        Some(over_limit(id, format!("the replies of one batch may total {} MiB", limit >> 20)))
+        Some(withhold(
+            id,
+            &reply,
+            format!("the replies of one batch may total {} MiB", limit >> 20),
+        ))
     }
+}
+
+fn withhold(id: Id, reply: &MethodResponse, limit: String) -> MethodResponse {
+    if let Some(IfWithheld(make_amends)) = reply.extensions().get() {
+        make_amends();
+    }
+    over_limit(id, limit)
 }
 
 fn over_limit(id: Id, limit: String) -> MethodResponse {

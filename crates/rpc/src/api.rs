@@ -24,7 +24,7 @@ use axum::{
     http::Method,
     middleware::{from_fn, from_fn_with_state, map_request},
 };
-use jsonrpsee::RpcModule;
+use jsonrpsee::{IntoResponse, MethodCallback, MethodResponse, RpcModule};
 use kestrel_net::{Group, Net, Unread, jsonrpc};
 use kestrel_protocol::{Role, TxHash};
 use serde::Serialize;
@@ -116,7 +116,7 @@ struct Methods(RpcModule<Api>);
 impl Methods {
     fn all(api: Arc<Api>, net: &Net) -> RpcModule<Api> {
         let shared = api.shared.clone();
-        let mut methods = Self(RpcModule::from_arc(api));
+        let mut methods = Self(RpcModule::from_arc(api.clone()));
         methods.add(SEND, send);
         methods.add_plain("eth_chainId", |shared| U64::from(shared.params.chain_id));
         methods.add_plain("net_version", |shared| shared.params.chain_id.to_string());
@@ -130,7 +130,7 @@ impl Methods {
         state::register(&mut methods);
         fees::register(&mut methods);
         logs::register(&mut methods);
-        filters::register(&mut methods);
+        filters::register(&mut methods, api);
         kestrel::register(&mut methods);
         overview::register(&mut methods, &shared, net);
         story::register(&mut methods);
@@ -148,6 +148,28 @@ impl Methods {
     {
         let added = self.0.register_async_method(name, move |params, api, _| method(api, params));
         added.expect("each method is added once");
+    }
+
+    /// Adds a method whose reply cannot be had again. If a limit withholds one, `amends` is called.
+    fn add_with_amends<Replying: Future<Output = Result<Json>> + Send + 'static>(
+        &mut self,
+        name: &'static str,
+        api: Arc<Api>,
+        method: fn(Arc<Api>, Params) -> Replying,
+        amends: fn(&Api, &Params),
+    ) {
+        let call = MethodCallback::Async(Arc::new(move |id, params, _, most_bytes, _| {
+            let (api, params) = (api.clone(), params.into_owned());
+            let (id, replying) = (id.into_owned(), method(api.clone(), params.clone()));
+            let amends = jsonrpc::IfWithheld(Arc::new(move || amends(&api, &params)));
+            Box::pin(async move {
+                let result = IntoResponse::into_response(replying.await);
+                let mut reply = MethodResponse::response(id, result, most_bytes);
+                reply.extensions_mut().insert(amends);
+                reply
+            })
+        }));
+        self.0.verify_and_insert(name, call).expect("each method is added once");
     }
 
     /// Adds a method that takes no parameters and cannot fail.

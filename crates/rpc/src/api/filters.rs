@@ -15,7 +15,7 @@ use crate::{
     watchers::{Interest, Watch},
 };
 
-pub fn register(methods: &mut Methods) {
+pub fn register(methods: &mut Methods, api: Arc<Api>) {
     methods.add("eth_newFilter", new_log_filter);
     methods.add("eth_newBlockFilter", |api, _| async move {
         api.filters.install(Cursor::Blocks { next: api.shared.head_number() + 1 })
@@ -24,13 +24,10 @@ pub fn register(methods: &mut Methods) {
         api.filters.expire();
         api.filters.install(Cursor::Transactions(api.shared.watchers.watch(Interest::arrivals())?))
     });
-    methods.add("eth_uninstallFilter", |api, params| async move {
-        let id = Args::new(&params).required("filterId")?;
-        Ok(api.filters.0.lock().remove(&id).is_some())
-    });
-    methods.add("eth_getFilterChanges", |api, params| async move {
-        let cursor = api.filters.get(&params)?;
-        api.work(move |shared| cursor.lock().advance(shared)).await
+    methods.add("eth_uninstallFilter", |api, params| async move { api.filters.remove(&params) });
+    methods.add_with_amends("eth_getFilterChanges", api, poll, |api, params| {
+        // The client never sees these changes, so no later poll may seem to follow on from them.
+        api.filters.remove(params).ok();
     });
     methods.add("eth_getFilterLogs", |api, params| async move {
         let cursor = api.filters.get(&params)?;
@@ -78,6 +75,12 @@ impl Filters {
         self.0.lock().retain(|_, filter| now - filter.polled_at < FILTER_IDLE_TIME);
     }
 
+    /// Returns whether it was installed.
+    fn remove(&self, params: &Params) -> Result<bool> {
+        let id: U128 = Args::new(params).required("filterId")?;
+        Ok(self.0.lock().remove(&id).is_some())
+    }
+
     fn get(&self, params: &Params) -> Result<Arc<Mutex<Cursor>>> {
         let id: U128 = Args::new(params).required("filterId")?;
         let mut filters = self.0.lock();
@@ -99,6 +102,11 @@ async fn new_log_filter(api: Arc<Api>, params: Params) -> Result<U128> {
     }
     let next = filter.get_from_block().unwrap_or(0).max(api.shared.head_number() + 1);
     api.filters.install(Cursor::Logs { filter: Box::new(filter), next })
+}
+
+async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
+    let cursor = api.filters.get(&params)?;
+    api.work(move |shared| cursor.lock().advance(shared)).await
 }
 
 impl Cursor {

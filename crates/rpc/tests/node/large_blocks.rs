@@ -5,7 +5,7 @@ use kestrel_chain::testing::{self, Wallet};
 use kestrel_protocol::log::SignedTx;
 use serde_json::{Value, json};
 
-use crate::world::{PAYEE, World, alice, bob};
+use crate::world::{PAYEE, World, alice, bob, request};
 
 /// Makes about 40,000 empty logs, which are 15 MB of JSON.
 fn many_logs(wallet: Wallet, nonce: u64) -> SignedTx {
@@ -45,4 +45,33 @@ async fn a_block_too_large_for_a_reply_gets_advice_that_works_and_no_filter_skip
     for _ in 0..2 {
         assert_advises(rpc.error("eth_getFilterChanges", filter.clone()).await, "block 0x2");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_filter_whose_changes_were_withheld_ends_rather_than_skips_them() {
+    let (world, rpc) = World::start().await;
+    let mut polls = Vec::new();
+    for id in 0..66 {
+        let filter = rpc.call("eth_newFilter", json!([{}])).await;
+        polls.push(request(id, "eth_getFilterChanges", json!([filter])));
+    }
+    // PUSH3 0x100000 PUSH0 LOG0 makes 2 MiB of JSON, so a batch has room for 63 of them.
+    let mut tx = testing::unsigned(0, TxKind::Create, 0, hex!("62100000 5f a0").to_vec());
+    tx.gas_limit = testing::params().limits.tx_gas;
+    world.stores().append(alice().sign(tx));
+    world.finalize(&rpc).await;
+
+    let replies = rpc.post(json!(polls).to_string()).await;
+    let mut withheld = 0;
+    for (poll, reply) in polls.iter().zip(replies.as_array().unwrap()) {
+        let next = rpc.try_call("eth_getFilterChanges", poll["params"].clone()).await;
+        if let Some(logs) = reply["result"].as_array() {
+            assert_eq!((logs.len(), next), (1, Ok(json!([]))));
+        } else {
+            assert_advises(reply["error"].clone(), "the replies of one batch");
+            assert_eq!(next.map_err(|error| error["code"].clone()), Err(json!(-32001)));
+            withheld += 1;
+        }
+    }
+    assert_eq!(withheld, 3);
 }
