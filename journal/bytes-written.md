@@ -32,7 +32,8 @@ Reading is no slower. One range over 100 MB in the page cache, best of five, too
 ## What fjall does not do for blob files
 
 - It does not miss them if their whole folder is gone, and panics at the first read. So a start makes the folder first, and fjall then refuses.
-- It syncs each file but not their folder. ext4, XFS and btrfs sync a new file's name with it. Elsewhere a power cut could lose one, which the next start notices.
+- It syncs each file but not their folder. ext4, XFS and btrfs sync a new file's name with it. An ingestion syncs the folder itself. A flush runs on fjall's own thread, with no hook before its journal goes, so elsewhere a power cut could lose its file, which the next start notices.
+- A start looks for each blob file in a plain list of them all, and each new version of a table writes that list. With a file for each large block, a start takes time as the square of their number (read in its source, not measured).
 - A table's kind is fixed when it is made. One from 0.1.0 stays as it was, and a copy takes the kind of its source. A restored backup gets the new kind.
 - No checksum covers a table file's list of its blob files. By my reading, damage there stops the node at a compaction, and changes no row.
 - Compaction used to read every value once, and so would find early damage. Now a blob is checked only when it is read or copied.

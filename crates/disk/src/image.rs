@@ -19,7 +19,7 @@ use crate::{Error, FileId, Files, Pool, Store, Table};
 
 const CURRENT: &str = "current";
 const ROWS: &str = "tables";
-const BLOBS: &str = "blobs";
+pub(crate) const BLOBS: &str = "blobs";
 const POLL: Duration = Duration::from_millis(5);
 
 /// The state after one batch.

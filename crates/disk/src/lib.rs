@@ -23,6 +23,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 
+use std::fs::File;
 use std::ops::Bound;
 use std::path::Path;
 
@@ -126,6 +127,10 @@ impl Store {
             Some(value) => ingestion.write(key, value),
             None => ingestion.write_tombstone(key),
         })?;
+        if self.tables[table].is_kv_separated() {
+            // Every blob file has its name by now. fjall would sync the files, and not their folder.
+            File::open(self.tables[table].path().join(image::BLOBS))?.sync_all()?;
+        }
         ingestion.finish()?;
         let mut marks = self.batch();
         // Further marks would show nothing more, and each would become a file to compact.
