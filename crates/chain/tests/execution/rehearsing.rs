@@ -1,11 +1,12 @@
-//! A long run of steps is rehearsed on other threads, which must never show in a block.
+//! A long run of steps is rehearsed on other threads, and so is what a rewind undoes. Neither may
+//! ever show in a block.
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, U256};
 use alloy_sol_types::SolCall;
-use kestrel_chain::testing::{OPERATOR, unsigned};
-use kestrel_protocol::Position;
+use kestrel_chain::testing::{OPERATOR, Wallet, unsigned};
+use kestrel_protocol::{Position, Reason};
 
-use crate::harness::{Harness, WALLETS, assert_same};
+use crate::harness::{Harness, REVOKED, WALLETS, assert_same, refused};
 use crate::probe;
 use crate::traffic::Traffic;
 
@@ -72,4 +73,44 @@ fn a_rehearsal_does_not_stand_in_a_block_of_another_time() {
     chain.log.cut(2000);
     commit_both_ways(&mut chain, 0);
     assert_eq!(chain.head.txs.len(), 1);
+}
+
+#[test]
+fn after_a_denial_what_read_the_denied_writes_is_executed_again() {
+    let mut chain = Harness::new();
+    let [owner, first, second, toucher, payer, holder, bystander, _] = *WALLETS;
+    let (probe, payee, fresh) = (owner.address.create(0), Wallet::new(50), Wallet::new(51));
+    let observe = || probe::observeCall {}.abi_encode();
+    let call = |to, value: u128, data: Vec<u8>| probe::Call {
+        to,
+        value: U256::from(value),
+        data: data.into(),
+        mayFail: false,
+    };
+    chain.send(owner.sign(probe::deploy(0)));
+    chain.block();
+
+    // One of the denied sets a slot, and the other pays an account into being.
+    let writes = [call(probe, 0, observe()), call(payee.address, 10u128.pow(18), Vec::new())];
+    let denied = [first, second].into_iter().zip(writes).map(|(wallet, write)| {
+        let calls = vec![write, probe::withdrawal(wallet.address[0], REVOKED, false)];
+        chain.send(wallet.sign(probe::run(0, probe, calls))).hash
+    });
+    let mut expected: Vec<_> = denied.map(|hash| (hash, Reason::AllocationRevoked)).collect();
+    // This one differs by the slot alone, which it finds set or has to set.
+    chain.send(toucher.sign(unsigned(0, probe.into(), 0, observe())));
+    chain.send(holder.pay_token(0, bystander.address, 5));
+    // These differ by an account alone: one that was paid, and one that it paid in turn.
+    expected.push((chain.send(payee.pay(0, fresh.address, 7)).hash, Reason::InsufficientFunds));
+    chain.send(payer.pay(0, fresh.address, 9));
+    // These read only what the token transfer and each other wrote, so they stand both times.
+    chain.send(bystander.pay_token(0, holder.address, 3));
+    chain.send(bystander.pay(1, holder.address, 2));
+    chain.log.cut(2000);
+
+    let rewound_twice = chain.build().seal();
+    let mut never_rewound = chain.draft();
+    chain.fill(&mut never_rewound);
+    assert_same(&rewound_twice, &never_rewound.seal());
+    assert_eq!((refused(&rewound_twice), rewound_twice.txs.len()), (expected, 5));
 }
