@@ -104,6 +104,10 @@ Two wrong guesses:
 - **"Any refusal of that transaction is an excuse."** A doctored record got through, because the transaction had just been `refusing` with
   `nonce_used`. That reason means that the nonce is past it, so it excuses nothing.
 
+The rule still took the node's word, so a refusal made up and then taken back would have hidden a low nonce that the first check caught. Now a
+denial excuses only if the transaction's legs could have had it, and `earlier_transaction_refused` only if an earlier one could have been refused.
+Refusals for funds or the drop budget are still taken on trust, since they depend on drafts that the record does not have.
+
 ## Limits and rare rules
 
 A fresh list of promises showed that the load never sent types 1 and 4, nine of the door's flaws, or anything at a limit. It does now. Two guesses at

@@ -120,10 +120,15 @@ def lies_about_pending(record: Record) -> Iterator[Lie]:
         read = record.answered("eth_getBalance")[-1]
         yield pending.pending_state_has_what_is_accepted, read, "result", count
     # A refusal excuses a low nonce only if it is of that transaction, at that node, at that time.
-    check, (read, _) = pending.pending_counts_what_is_accepted, pending.low_reads(record)[0]
+    check, (read, hash_) = pending.pending_counts_what_is_accepted, pending.low_reads(record)[0]
     yield check, read, "result", hex(num(read["result"]) - 1)
     yield check, read, "url", "another node"
     yield check, read, "t", record.opening["t"]
+    # Nor does one that had no cause.
+    pushes = [x for x in record.lines["refusing"] if (x["url"], x["hash"]) == (read["url"], hash_)]
+    excuses = [push for push in pushes if push["reason"] != "nonce_used"]
+    if len(excuses) == 1:
+        yield check, excuses[0], "reason", "allocation_missing"
     same = [c for c in counts if (c["url"], c["params"]) == (read["url"], read["params"])]
     yield check, same[-1], "result", read["result"]
 

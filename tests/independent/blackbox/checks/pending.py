@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from blackbox.checks.chain import heads_claimed
 from blackbox.checks.record import Findings, Record, num
+from blackbox.checks.transactions import SKEW_S, Excuses
 from blackbox.recorder import Json
 
 
@@ -22,8 +23,31 @@ class Refusal:
         return bool(self.after < call["t"] and call["t0"] < self.before)
 
 
+class Causes:
+    """The node's word is not enough: a refusal that is taken back must have had a cause too."""
+
+    # Lost drafts can bring these about. `early_nonces_wait` tests `nonce_gap`.
+    UNTOLD = ("nonce_used", "nonce_gap", "insufficient_funds", "drop_budget_spent")
+
+    def __init__(self, record: Record) -> None:
+        self.record, self.excuses = record, Excuses(record)
+        # Each sender's lowest nonce that may have been refused for a time.
+        self.doubtful: dict[str, float] = defaultdict(lambda: math.inf)
+        seen = {x["hash"] for x in record.lines["refusing"] if x["reason"] != "nonce_used"}
+        for hash_, tx in record.signed.items():
+            if tx["legs"] or hash_ in seen or hash_ not in record.ready:
+                self.doubtful[tx["sender"]] = min(self.doubtful[tx["sender"]], tx["nonce"])
+
+    def allow(self, hash_: str, reason: str) -> bool:
+        tx, sent_ms = self.record.signed[hash_], 1000 * (self.record.first_sent[hash_] - SKEW_S)
+        if reason == "earlier_transaction_refused":
+            return bool(self.doubtful[tx["sender"]] < tx["nonce"])
+        denials = (self.excuses.of_leg(leg, sent_ms) for leg in tx["legs"])
+        return reason in self.UNTOLD or any(reason in reasons for reasons in denials)
+
+
 def provisional_refusals(record: Record) -> dict[str, dict[str, list[Refusal]]]:
-    """The refusals of transactions that went on to run, by node and hash.
+    """The refusals of transactions that went on to run, by node and hash, if they had a cause.
 
     A push may be late by any time, so its arrival says nothing of when the refusal began. Its
     place does: it began after the sending of every transaction that the node pushed before it.
@@ -31,13 +55,14 @@ def provisional_refusals(record: Record) -> dict[str, dict[str, list[Refusal]]]:
     """
     found: dict[str, dict[str, list[Refusal]]] = defaultdict(dict)
     latest_sent: dict[str, float] = defaultdict(float)
+    causes = Causes(record)
     for line in sorted(record.lines["refusing"] + record.lines["revived"], key=lambda x: x["t"]):
         url, hash_ = line["url"], line["hash"]
         if line["line"] == "revived":
             for refusal in found[url].get(hash_, []):
                 refusal.before = min(refusal.before, line["t"])
             continue
-        if hash_ in record.ready:
+        if hash_ in record.ready and causes.allow(hash_, line["reason"]):
             after = max(latest_sent[url], line["subscribed"] or 0)
             spells = (s for s in record.lines["blind"] if s["url"] == url and s["t"] >= after)
             after = min([after, *(spell["since"] for spell in spells)])
