@@ -2,10 +2,10 @@
 //!
 //! `cargo run --release -p kestrel-ledger --example commit`
 
-#![allow(dead_code)]
-
+#[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/ledger/blocks.rs"]
 mod blocks;
+#[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/ledger/world.rs"]
 mod world;
 

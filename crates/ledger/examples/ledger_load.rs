@@ -2,12 +2,13 @@
 //!
 //! `cargo run --release -p kestrel-ledger --example ledger_load -- ALLOCATIONS EDITS_PER_S LEGS_PER_BLOCK SECONDS`
 
-#![allow(dead_code)]
-
+#[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/ledger/blocks.rs"]
 mod blocks;
+#[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/ledger/group.rs"]
 mod group;
+#[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/ledger/world.rs"]
 mod world;
 

@@ -201,17 +201,7 @@ impl Facts<'_> {
         let accept: Spread =
             accepted.filter(|(at, _)| *at < Time::MAX).map(|(at, from)| at - from).collect();
 
-        let refused =
-            || self.refusals.iter().filter(|r| sent.contains(&self.history.tx(r.tx).scheduled));
-        // A bad leg that was never reported `refusing` counts with its final refusal.
-        let refusing = refused().filter(|refusal| refusal.class == Class::Bad).map(|refusal| {
-            let tx = self.history.tx(refusal.tx);
-            tx.refusing.unwrap_or(refusal.at) - tx.scheduled
-        });
-        let refusing: Spread = refusing.collect();
-        let of_class =
-            |&class: &Class| (class, self.refusal_figures(refused().filter(|r| r.class == class)));
-        let refusals: BTreeMap<_, _> = Class::VARIANTS.iter().map(of_class).collect();
+        let (refusing, refusals) = self.refusals_of(sent);
         let edits = EditFigures::new(self.history, &self.completions, sent);
 
         let (offered, not_accepted) =
@@ -248,6 +238,20 @@ impl Facts<'_> {
             refusals,
             edits,
         }
+    }
+
+    /// The time until a bad leg was reported `refusing`, and the figures for each class.
+    fn refusals_of(&self, sent: &Range<Time>) -> (Spread, BTreeMap<Class, RefusalFigures>) {
+        let refused =
+            || self.refusals.iter().filter(|r| sent.contains(&self.history.tx(r.tx).scheduled));
+        // A bad leg that was never reported `refusing` counts with its final refusal.
+        let refusing = refused().filter(|refusal| refusal.class == Class::Bad).map(|refusal| {
+            let tx = self.history.tx(refusal.tx);
+            tx.refusing.unwrap_or(refusal.at) - tx.scheduled
+        });
+        let of_class =
+            |&class: &Class| (class, self.refusal_figures(refused().filter(|r| r.class == class)));
+        (refusing.collect(), Class::VARIANTS.iter().map(of_class).collect())
     }
 
     /// Transactions a second, between the first and last blocks that a prompt chain would have
