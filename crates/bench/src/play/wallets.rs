@@ -116,7 +116,7 @@ impl Wallets {
             signed: mpsc::channel(),
             nonces: Nonces::new(&history.nonces),
             tracked: Vec::with_capacity(history.txs.capacity()),
-            by_hash: HashTable::with_capacity(history.txs.capacity()),
+            by_hash: touched_table(history.txs.capacity()),
             timers: Timers::default(),
             sends: Outbox::new(rpc.clone(), lane(256, true, refuses), clock),
             resends: Outbox::new(rpc.clone(), lane(32, true, refuses), clock),
@@ -377,4 +377,15 @@ impl Wallets {
             self.close(history, id, finalized);
         }
     }
+}
+
+/// An empty table whose every page has been written. Random keys would do that all at once as the
+/// load starts, which can stall the generator for a second.
+fn touched_table(capacity: usize) -> HashTable<TxId> {
+    let mut table = HashTable::with_capacity(capacity);
+    for place in (0..2 * capacity as u64).step_by(512) {
+        table.insert_unique(place, TxId::default(), |_| unreachable!("it has room"));
+    }
+    table.clear();
+    table
 }
