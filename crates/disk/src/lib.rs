@@ -40,8 +40,9 @@ pub use pool::{Arriving, Pool};
 pub use table::Table;
 use tally::{KEYS_END, Tally};
 
-/// Bounds what a start has to read back.
-const JOURNAL_BYTES: u64 = 128 << 20;
+/// The journal is as large as the cache, within these. It bounds what a start has to read back.
+const LEAST_JOURNAL_BYTES: u64 = 64 << 20;
+const MOST_JOURNAL_BYTES: u64 = 128 << 20;
 /// fjall's first worker only flushes, and spins for as long as a compaction waits for another.
 const WORKERS: usize = 4;
 
@@ -72,7 +73,7 @@ impl Store {
         image::check_versions(path)?;
         let db = Database::builder(path)
             .cache_size(cache_bytes)
-            .max_journaling_size(JOURNAL_BYTES)
+            .max_journaling_size(cache_bytes.clamp(LEAST_JOURNAL_BYTES, MOST_JOURNAL_BYTES))
             // Large rows are mostly hashes and signatures.
             .journal_compression(fjall::CompressionType::None)
             .worker_threads(WORKERS)
