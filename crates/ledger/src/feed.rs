@@ -58,12 +58,11 @@ impl Follower {
     /// A heartbeat says that Harrowgate is alive, so only a replica that knows it may send one.
     fn check_source(&self) -> Result<(), CallError> {
         let status = self.replica.status().borrow().clone();
-        let problem = match (status.in_touch, status.leading && !self.last_resort) {
-            (false, _) => "this replica is not in touch with a leader",
-            (true, true) => "the leader serves followers only as a last resort",
-            (true, false) => return Ok(()),
+        let problem = match status.in_touch {
+            true => status.drawback().filter(|_| !self.last_resort),
+            false => Some("this replica is not in touch with a leader"),
         };
-        Err(CallError::Unavailable(problem.into()))
+        problem.map_or(Ok(()), |problem| Err(CallError::Unavailable(problem.into())))
     }
 
     async fn next(&mut self) -> Result<CommitBatch, CallError> {

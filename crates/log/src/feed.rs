@@ -56,8 +56,8 @@ impl Feed {
         self.status.borrow().in_touch
     }
 
-    pub fn leading(&self) -> bool {
-        self.status.borrow().leading
+    pub fn drawback(&self) -> Option<&'static str> {
+        self.status.borrow().drawback()
     }
 
     pub fn followers(&self) -> usize {

@@ -96,15 +96,14 @@ fn serve_followers(net: &Net, feed: &Arc<Feed>) {
     let feed = feed.clone();
     net.handle_encoded_stream(move |caller: Caller, FollowLog { from }| {
         let feed = feed.clone();
-        // A leader keeps its time for replication, also when it is elected with followers attached.
-        let welcome = move |feed: &Feed| caller.last_resort || !feed.leading();
+        let drawback = move |feed: &Feed| feed.drawback().filter(|_| !caller.last_resort);
         ready(if !feed.in_touch() {
             Err(CallError::Unavailable("this replica is not in touch with a leader".into()))
-        } else if !welcome(&feed) {
-            Err(CallError::Unavailable("the leader serves followers only as a last resort".into()))
+        } else if let Some(drawback) = drawback(&feed) {
+            Err(CallError::Unavailable(drawback.into()))
         } else {
             let batches = feed.clone().follow(caller.role, from);
-            let batches = batches.take_while(move |_| ready(welcome(&feed)));
+            let batches = batches.take_while(move |_| ready(drawback(&feed).is_none()));
             Ok(batches.map(|bytes| Ok(Encoded::from_postcard(bytes))))
         })
     });

@@ -31,6 +31,7 @@ mod compact;
 mod copy;
 mod error;
 mod found;
+mod lateness;
 mod machine;
 mod propose;
 mod queue;

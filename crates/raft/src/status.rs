@@ -9,7 +9,7 @@ use kestrel_net::Health;
 use openraft::{RaftMetrics, async_runtime::WatchReceiver};
 use tokio::sync::watch;
 
-use crate::{Fatal, Machine, Replica, rejoin::Standing, types::Types};
+use crate::{Fatal, Machine, Replica, lateness::Lateness, rejoin::Standing, types::Types};
 
 pub const TICK: Duration = Duration::from_millis(100);
 /// Longer than an election, so that a change of leader does not put every replica out of touch.
@@ -30,6 +30,8 @@ pub struct Status {
     pub recovering: bool,
     /// It has rejoined, is nearly up to date, and has just applied an entry.
     pub in_touch: bool,
+    /// Entries reach it much later than they did.
+    pub late: bool,
     /// The name of the node that seems to lead.
     pub leader: Option<String>,
     /// It rises with each election that this replica starts or hears of.
@@ -38,12 +40,31 @@ pub struct Status {
 
 impl Default for Status {
     fn default() -> Self {
-        Self { leading: false, recovering: true, in_touch: false, leader: None, term: 0 }
+        Self {
+            leading: false,
+            recovering: true,
+            in_touch: false,
+            late: false,
+            leader: None,
+            term: 0,
+        }
     }
 }
 
 impl Status {
-    fn judge(raft: &RaftMetrics<Types>, standing: Standing, moving: bool) -> Self {
+    /// Why followers should read from another replica if they can.
+    pub fn drawback(&self) -> Option<&'static str> {
+        match self {
+            // It keeps its time for replication.
+            Self { leading: true, .. } => Some("the leader serves followers only as a last resort"),
+            Self { late: true, .. } => {
+                Some("this replica is late, and serves only as a last resort")
+            }
+            _ => None,
+        }
+    }
+
+    fn judge(raft: &RaftMetrics<Types>, standing: Standing, moving: bool, late: bool) -> Self {
         let recovering = standing != Standing::Rejoined;
         let [applied, committed] =
             [raft.last_applied, raft.cluster_committed].map(|id| id.map_or(0, |id| id.index));
@@ -54,20 +75,22 @@ impl Status {
             leading: in_touch && own_term && raft.state.is_leader(),
             recovering,
             in_touch,
+            late,
             leader: leader.map(|member| member.name.clone()),
             term: raft.current_term,
         }
     }
 
     fn report(&self, health: &Health) {
-        let Self { leading, recovering, in_touch, leader, term } = self;
-        tracing::info!(leading, recovering, in_touch, leader, term, "replica status changed");
+        let Self { leading, recovering, in_touch, late, leader, term } = self;
+        tracing::info!(leading, recovering, in_touch, late, leader, term, "replica status changed");
         health.set_ready(*in_touch);
         health.set("leader", leading);
         health.set("recovering", recovering);
         metrics::gauge!("kestrel_raft_leading").set(u8::from(*leading));
         metrics::gauge!("kestrel_raft_recovering").set(u8::from(*recovering));
         metrics::gauge!("kestrel_raft_in_touch").set(u8::from(*in_touch));
+        metrics::gauge!("kestrel_raft_late").set(u8::from(*late));
     }
 }
 
@@ -79,6 +102,7 @@ pub async fn run<M: Machine>(
 ) -> Result<(), Fatal> {
     let (all, mut roles) = (replica.0.raft.metrics(), replica.0.raft.server_metrics());
     let (mut applied, mut moved, mut stands) = (None, Instant::now(), true);
+    let mut lateness = Lateness::default();
     status.borrow().report(health);
     loop {
         {
@@ -86,6 +110,7 @@ pub async fn run<M: Machine>(
             raft.running_state.as_ref().map_err(Fatal::raft)?;
             if std::mem::replace(&mut applied, raft.last_applied) != applied {
                 moved = Instant::now();
+                lateness.observe(raft.current_term, replica.applied().borrow().now_ms, moved);
                 metrics::gauge!("kestrel_raft_applied_index")
                     .set(applied.map_or(0, |id| id.index) as f64);
                 metrics::gauge!("kestrel_raft_term").set(raft.current_term as f64);
@@ -96,7 +121,7 @@ pub async fn run<M: Machine>(
                 replica.0.raft.runtime_config().elect(stands);
             }
             let moving = moved.elapsed() < IN_TOUCH_FOR;
-            let now = Status::judge(&raft, replica.0.tally.standing(), moving);
+            let now = Status::judge(&raft, replica.0.tally.standing(), moving, lateness.is_late());
             if *status.borrow() != now {
                 now.report(health);
                 status.send_replace(now);

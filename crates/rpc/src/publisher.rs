@@ -18,7 +18,7 @@ use crate::{
 pub const QUEUED_TURNS: usize = 256;
 /// A node that has caught up may still lag by what arrived meanwhile. Wallets go elsewhere while its
 /// port is shut, but may give up when told `busy`, so it waits this long for its door to open.
-const OPENING_PATIENCE: Duration = Duration::from_secs(3);
+const OPENING_PATIENCE: Duration = Duration::from_secs(15);
 
 pub struct Publisher {
     pub shared: Arc<Shared>,
