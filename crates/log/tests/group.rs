@@ -1,16 +1,20 @@
 //! Three replicas with real sockets and disks, used as the other roles use them.
 
-use std::time::Duration;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use alloy_primitives::{Address, B256};
 use kestrel_net::{
-    Node, Secrets,
+    CallError, Node, Secrets, Tap,
     testing::{TestCluster, empty_genesis},
 };
 use kestrel_protocol::{
     Position, Role,
     log::{Append, AppendBy, Appended, Entry, FollowLog, Locate, SignedTx},
 };
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 const LIMIT: Duration = Duration::from_secs(60);
@@ -38,22 +42,26 @@ fn position(answer: Appended) -> Position {
 }
 
 /// A replica on a runtime of its own, which takes every task and socket with it.
-fn start(cluster: &TestCluster, name: &str) -> (Node, Runtime) {
+fn start(cluster: &TestCluster, name: &str, tap: Option<Arc<dyn Tap>>) -> (Node, Runtime) {
     let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
-    let node = runtime.block_on(cluster.open(name, Secrets::default(), None));
+    let node = runtime.block_on(cluster.open(name, Secrets::default(), tap));
     runtime.spawn(kestrel_log::run(node.clone()));
     (node, runtime)
+}
+
+fn cluster(dir: &tempfile::TempDir) -> TestCluster {
+    let (mut genesis, _) = empty_genesis();
+    genesis.params.block_interval_ms = 100;
+    let mut members = LOGS.map(|name| (name, Role::Log)).to_vec();
+    members.push(("rpc-1", Role::Rpc));
+    TestCluster::new(dir.path(), &genesis, &members)
 }
 
 #[test]
 fn records_hashes_and_cuts_outlive_the_leader() {
     let dir = tempfile::tempdir().unwrap();
-    let (mut genesis, _) = empty_genesis();
-    genesis.params.block_interval_ms = 100;
-    let mut members = LOGS.map(|name| (name, Role::Log)).to_vec();
-    members.push(("rpc-1", Role::Rpc));
-    let cluster = TestCluster::new(dir.path(), &genesis, &members);
-    let mut replicas = Vec::from(LOGS.map(|name| start(&cluster, name)));
+    let cluster = cluster(&dir);
+    let mut replicas = Vec::from(LOGS.map(|name| start(&cluster, name, None)));
     let runtime = Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(use_through_a_failover(&cluster, &mut replicas));
 }
@@ -90,4 +98,49 @@ async fn use_through_a_failover(cluster: &TestCluster, replicas: &mut Vec<(Node,
     assert_eq!(entries[third.0 as usize], Entry::Transaction(tx(3)));
     entries.retain(|entry| *entry != Entry::Cut);
     assert_eq!(entries, [1, 2, 3].map(|id| Entry::Transaction(tx(id))));
+}
+
+/// While it has a time, messages from other replicas pass one by one, more slowly than they come.
+#[derive(Default)]
+struct SlowLink(Mutex<Option<Instant>>);
+
+impl Tap for SlowLink {
+    fn cuts(&self, peer: &str) -> bool {
+        let mut next = self.0.lock();
+        let Some(next) = next.as_mut().filter(|_| LOGS.contains(&peer)) else { return false };
+        let is_early = Instant::now() < *next;
+        if !is_early {
+            *next = Instant::now() + Duration::from_millis(100);
+        }
+        is_early
+    }
+
+    fn drops_reply(&self, _: &str) -> bool {
+        false
+    }
+}
+
+#[test]
+fn a_replica_behind_a_slow_link_sends_followers_elsewhere_until_it_catches_up() {
+    let dir = tempfile::tempdir().unwrap();
+    let (cluster, links) = (cluster(&dir), LOGS.map(|_| Arc::new(SlowLink::default())));
+    let replicas = [0, 1, 2].map(|at| start(&cluster, LOGS[at], Some(links[at].clone())));
+    let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+    let test = async {
+        let door = cluster.client("rpc-1", Role::Rpc);
+        let log = door.group(Role::Log);
+        log.call(&append(&[1]), LIMIT).await.unwrap();
+        let slow = replicas.iter().position(|(node, _)| Some(&node.name) != log.leader().as_ref());
+        let (link, slow) = slow.map(|at| (&links[at], door.peer(LOGS[at]))).unwrap();
+        let follow = async || {
+            log.call(&append(&[1]), LIMIT).await.unwrap();
+            slow.stream(&FollowLog { from: Position(0) }, LIMIT).await.map(drop)
+        };
+        while follow().await.is_err() {}
+        *link.0.lock() = Some(Instant::now());
+        while !matches!(follow().await, Err(CallError::Unavailable(why)) if why.contains("late")) {}
+        *link.0.lock() = None;
+        while follow().await.is_err() {}
+    };
+    runtime.block_on(async { tokio::time::timeout(LIMIT, test).await }).expect("it never happened");
 }
