@@ -8,7 +8,7 @@ use std::{io, time::Duration};
 const INTERVAL: Duration = Duration::from_millis(100);
 /// A node keeps headroom once it is this large, which spares a machine with many small ones.
 const LARGE_NODE_BYTES: u64 = 1 << 30;
-/// The headroom is 512 MiB, about what a block of 200,000 transactions takes.
+/// The headroom is about 512 MiB, which is what a block of 200,000 transactions takes.
 const PIECES: usize = 32;
 const PIECE_BYTES: usize = 16 << 20;
 /// Two keep up with a node that grows by half a gibibyte a second.

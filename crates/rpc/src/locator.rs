@@ -26,7 +26,7 @@ const LOOKUPS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 4_096, lanes: 2 };
 const DRAFT_READS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 256, lanes: 1 };
 
 const CROWDED: Error = Error::Busy("too many queries are waiting at this node");
-const BEHIND: Error = Error::Busy("this node is behind the log");
+pub const BEHIND: Error = Error::Busy("this node is behind the log");
 
 /// What the log's leader said about a hash.
 #[derive(Clone, Copy)]

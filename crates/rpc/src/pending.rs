@@ -22,6 +22,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::{
     error::{Error, Result},
     limits::CATCH_UP_TIME,
+    locator::BEHIND,
 };
 
 /// Copies are spaced by this many times what the last one cost, which caps the driver's loss.
@@ -55,6 +56,12 @@ struct Snapshot {
     executed_to: Position,
     taken_at: Instant,
     next_at: Instant,
+}
+
+impl Snapshot {
+    fn reaching(&self, end: Position) -> Result<Arc<kestrel_chain::Pending>> {
+        (self.executed_to >= end).then(|| self.state.clone()).ok_or(BEHIND)
+    }
 }
 
 pub fn pair() -> (Pending, Questions) {
@@ -127,7 +134,7 @@ impl Pending {
         self.ask(end, read).await.ok()?
     }
 
-    /// A copy of the draft's state, taken after `asked_at` and if possible past `end`. This blocks.
+    /// A copy of the draft's state, taken after `asked_at` and past `end`. This blocks.
     pub fn snapshot(
         &self,
         asked_at: Instant,
@@ -137,7 +144,7 @@ impl Pending {
         if let Some(latest) = &*latest {
             let is_overdue = latest.taken_at >= asked_at + CATCH_UP_TIME;
             if latest.taken_at >= asked_at && (latest.executed_to >= end || is_overdue) {
-                return Ok(latest.state.clone());
+                return latest.reaching(end);
             }
             std::thread::sleep(latest.next_at.saturating_duration_since(Instant::now()));
         }
@@ -146,7 +153,7 @@ impl Pending {
             let next_at = taken_at + (taken_at.elapsed() * COPY_SPACING).min(LONGEST_SPACING);
             Snapshot { state, executed_to: chain.executed_to(), taken_at, next_at }
         };
-        Ok(latest.insert(futures::executor::block_on(self.ask(end, copy))?).state.clone())
+        latest.insert(futures::executor::block_on(self.ask(end, copy))?).reaching(end)
     }
 
     /// Frees the copy if no call has needed one lately, since it keeps an old block alive.

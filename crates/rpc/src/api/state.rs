@@ -48,7 +48,8 @@ fn block_with_state(shared: &Shared, id: BlockId) -> Result<Arc<Block>> {
 }
 
 impl Api {
-    /// Runs `read` on a worker's thread against a block's state, or the draft's for `pending`.
+    /// Runs `read` on a worker's thread against a block's state, or the draft's for `pending`. That
+    /// fails if the node cannot catch up with the log, since its draft may lack accepted transactions.
     async fn read_state<T: Send + 'static>(
         &self,
         id: BlockId,
@@ -56,8 +57,7 @@ impl Api {
     ) -> Result<T> {
         let shared = self.shared.clone();
         if id.is_pending() {
-            // Without the log there is still a draft to read, though it may be a little old.
-            let end = self.locator.catch_up().await.unwrap_or_default();
+            let end = self.locator.catch_up().await?;
             let asked_at = Instant::now();
             return self
                 .workers

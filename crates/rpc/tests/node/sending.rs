@@ -121,6 +121,18 @@ async fn a_send_with_no_answer_from_the_log_is_in_doubt_and_never_rejected() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn without_the_log_pending_state_is_an_error_and_the_head_can_still_be_read() {
+    let (world, rpc) = World::start().await;
+    world.stores().log_is_down = true;
+    let (storage, estimate) = tokio::join!(
+        rpc.error("eth_getStorageAt", json!([PAYEE, "0x0", "pending"])),
+        rpc.error("eth_estimateGas", json!([{ "to": PAYEE }])),
+    );
+    assert_eq!([&storage["code"], &estimate["code"]], [-32002, -32002]);
+    assert_eq!(rpc.call("eth_getCode", json!([PAYEE, "latest"])).await, "0x");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_full_backlog_and_a_spent_quota_turn_sends_away() {
     let mut params = testing::params();
     params.limits.sender_open = 2;
