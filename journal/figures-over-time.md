@@ -17,6 +17,8 @@ Native transfers held 70,000 a second on 87e601b, its highest step, and 90,000 o
 
 ## Two things that 5bc82e2's runs left open
 
+Both guesses below were wrong or half right: see [cheap rewinds](cheap-rewinds.md) and [the tail of an answer](tail-of-an-answer.md#the-real-cause).
+
 - **Short runs flattered 50,000 a second.** For 30 s, 56c4624 was 0.73 s above the floor. For 60 s on another machine, 5bc82e2 was 2.1 to 3.8 s above,
   and each worst window began at 49 or 50 s. That is too regular for noise. Periodic work, such as checkpoints or the filing of staged rows, is the
   guess; it has not been profiled. (87e601b was 2.1 s above for 30 s, at 638 µs a transaction against 541 now.)

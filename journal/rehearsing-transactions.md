@@ -78,3 +78,8 @@ is mostly the blocks in flight, which it must execute again while more arrive.
 - Even at 85,000 the wait was 1.1 s over the floor: about 0.5 s to propose, 0.2 s to commit and 0.2 s to tell. Hashing the transactions and
   receipts as they execute would shorten the first.
 - Touch the memory that 17 s of load will need before the load comes.
+
+## On separate machines
+
+With rehearsal, [cheaper rewinds](cheap-rewinds.md) and [headroom](fresh-memory.md), the same kind of machines carried 100,000 a second for five minutes, with the thread 58% busy
+(in a later run) and blocks proposed 0.3 s after their cuts. Before, the most was 85,000 for 16 s at +1.10 s, and a new chain offered 100,000 finalized 64,200. The changes were not timed apart there.
