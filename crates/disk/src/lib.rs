@@ -40,9 +40,8 @@ pub use pool::{Arriving, Pool};
 pub use table::Table;
 use tally::{KEYS_END, Tally};
 
-/// The journal is as large as the cache, within these. It bounds what a start has to read back.
-const LEAST_JOURNAL_BYTES: u64 = 64 << 20;
-const MOST_JOURNAL_BYTES: u64 = 128 << 20;
+/// Bounds what a start has to read back.
+const JOURNAL_BYTES: u64 = 128 << 20;
 /// fjall's first worker only flushes, and spins for as long as a compaction waits for another.
 const WORKERS: usize = 4;
 
@@ -70,10 +69,20 @@ pub struct Batch<'a> {
 impl Store {
     /// Opens or makes the store. A later release may add tables at the end of the list.
     pub fn open(path: &Path, tables: &[Table], cache_bytes: u64) -> Result<Self, Error> {
+        Self::open_with_journal(path, tables, cache_bytes, JOURNAL_BYTES)
+    }
+
+    /// A smaller journal, down to 64 MiB, means a quicker start and more flushes.
+    pub fn open_with_journal(
+        path: &Path,
+        tables: &[Table],
+        cache_bytes: u64,
+        journal_bytes: u64,
+    ) -> Result<Self, Error> {
         image::check_versions(path)?;
         let db = Database::builder(path)
             .cache_size(cache_bytes)
-            .max_journaling_size(cache_bytes.clamp(LEAST_JOURNAL_BYTES, MOST_JOURNAL_BYTES))
+            .max_journaling_size(journal_bytes)
             // Large rows are mostly hashes and signatures.
             .journal_compression(fjall::CompressionType::None)
             .worker_threads(WORKERS)

@@ -17,6 +17,8 @@ use super::{Outcome, Summary};
 
 const FORMAT_VERSION: u32 = 1;
 const CACHE_BYTES: u64 = 64 << 20;
+/// Under load it holds mostly rows of the index, which are slow to read back at a start.
+const JOURNAL_BYTES: u64 = 64 << 20;
 /// Outcomes of this size are worth a file of their own, which spares writing them to the journal.
 const OWN_FILE_BYTES: usize = if cfg!(test) { 50_000 } else { 8 << 20 };
 const VERSION_KEY: &[u8] = b"version";
@@ -68,11 +70,12 @@ pub struct History {
 impl History {
     /// A damaged history is thrown away, since all of it can be fetched or derived again.
     pub fn open(folder: &Path) -> Result<Self> {
-        let store = match Store::open(folder, &TABLES, CACHE_BYTES) {
+        let open = || Store::open_with_journal(folder, &TABLES, CACHE_BYTES, JOURNAL_BYTES);
+        let store = match open() {
             Err(kestrel_disk::Error::Damaged(cause)) => {
                 tracing::warn!(cause, "the history is damaged, and will be fetched again");
                 std::fs::remove_dir_all(folder).map_err(kestrel_disk::Error::Io)?;
-                Store::open(folder, &TABLES, CACHE_BYTES)?
+                open()?
             }
             opened => opened?,
         };
