@@ -6,6 +6,8 @@ import signal
 from collections.abc import Awaitable, Callable
 
 from blackbox.faults import catching_up
+from blackbox.faults.blobs import damaged_blobs
+from blackbox.faults.missed_records import missed_records
 from blackbox.faults.nemesis import MILD
 from blackbox.faults.second_chance import second_chance
 from blackbox.faults.stage import Stage, kill, start
@@ -228,8 +230,10 @@ SCENARIOS: dict[str, Callable[[Stage], Awaitable[None]]] = {
     "outages": outages,
     "freeze-in-flight": freeze_in_flight,
     "second-chance": second_chance,
+    "missed-records": missed_records,
     "resends": resends,
     "old-journal": old_journal,
+    "damaged-blobs": damaged_blobs,
     "copies": catching_up.copies,
     "snapshots": catching_up.snapshots,
 }

@@ -201,7 +201,10 @@ class Wallet:
 
     def tally(self) -> Intent:
         """Pays 1 to the tally contract, which counts in a hot slot or a cool one."""
-        slot = self.world.random.randrange(self.world.random.choice([HOT_SLOTS, 5000]))
+        rng = self.world.random
+        return self.tally_in(rng.randrange(rng.choice([HOT_SLOTS, 5000])))
+
+    def tally_in(self, slot: int) -> Intent:
         return Intent(self.world.tally, 1, slot.to_bytes(32, "big"), slot=slot)
 
     def call_delegate(self) -> Intent:

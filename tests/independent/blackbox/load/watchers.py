@@ -2,9 +2,12 @@
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 
 from blackbox.load.world import HOT_SLOTS, World
 from blackbox.recorder import ATTEMPT_S, TRANSPORT_ERRORS, Json, now, request
+
+TALLY_WAYS = ("balance", "storage", "call")
 
 
 async def read_heads(world: World) -> None:
@@ -54,11 +57,15 @@ async def read_outcomes(world: World) -> None:
 
 async def read_tally(world: World) -> None:
     """Asks the pending state, in one of three ways, how often the tally contract was called."""
-    call, slot = world.recorder.call, world.random.randrange(HOT_SLOTS)
-    way = world.random.randrange(3)
-    if way == 0:
+    slot = world.random.randrange(HOT_SLOTS)
+    await read_tally_at(world, "", world.random.choice(TALLY_WAYS), slot)
+
+
+async def read_tally_at(world: World, url: str, way: str, slot: int) -> None:
+    call = partial(world.recorder.call, url=url)
+    if way == "balance":
         await call("eth_getBalance", world.tally, "pending", tally=None)
-    elif way == 1:
+    elif way == "storage":
         await call("eth_getStorageAt", world.tally, hex(slot), "pending", tally=slot)
     else:
         await call("eth_call", {"to": world.tally, "data": f"0x{slot:064x}"}, "pending", tally=slot)
