@@ -122,3 +122,29 @@ percentiles -32602, where -32005 was stated or implied. Both errors say what is 
 A deployment of 0.1.0 with 40 nodes was stopped under load, with 2,601 transactions open, and started on `5bc82e2`. The record across the stop passed all 47 checks of the time.
 On a smaller one, a backup by 0.1.0, the upgrade, a restore, a replacement and a forced recovery each worked as documented.
 The first try at the backup failed, because the deployment's folder had been moved and `cluster.json` held absolute paths. Every test had used the folder where `init` left it.
+
+## A stale read that needed no partition
+
+Partitions on real machines found that a node cut off from the log answered `pending` calls and storage reads from its old draft.
+The check for that existed, and no local scenario had set it off. A stale read needs three things at once: a transaction is accepted,
+one node has not got it, and that node cannot reach the log for the 3 s that it tries. Random faults seldom leave the log away for that long.
+
+| Option | Outcome |
+| --- | --- |
+| Only take away the log's quorum | Not tried. Nothing more is accepted then, so a draft is stale only if a record was just on its way. |
+| Only pause the rpc node | Not tried alone. Its sockets go on receiving, and on waking it can reach the log (argued). |
+| A proxy on each link, or network namespaces | Not tried. One means rewriting the devnet's topology, and the other needs privileges that CI may lack. |
+| Pause the node, restart the log, send at the other node, kill the log, wake the node | Chosen, as `missed-records`. The restart closes the paused node's feed. |
+
+With seed 806, a build from before the fix failed `pending_state_has_what_is_accepted` 13 times. `b1721f9` gave -32002 to each call and storage
+read that waited for the log, and passed. No check was changed, and CI's short run now has the scenario.
+
+One surprise: the node that had *accepted* the transaction also answered without it. The log was killed as soon as it had answered, presumably before
+its feed had brought the record back. So a log that dies at the wrong moment was enough, with no partition at all.
+
+## Blob files
+
+Large values moved to blob files, whose contents no start reads. A random flip proves little there, as the damaged replica is wiped 6 s later, perhaps unread.
+`damaged-blobs` makes sure of a reader, and fails if none met the bit. In its one run (seed 807) the log replica stopped with `is damaged`, and
+every follower replayed the log from the others. The rpc node gave an error for one block and the right answer for the rest, but it kept running, and its log
+spoke only of a checksum. So it costs no right answer, but an operator is not told to replace that disk.
