@@ -60,3 +60,6 @@ Either way the backlog stops falling at the limit, where the door is fully open 
 
 The oscillation is smaller, not gone, and a fifth of the machine is still idle under overload. The leader's rewinds grow as
 Harrowgate's answers slow down, and the legs of parked transactions run long after they were screened.
+
+Once [rewinds were cheaper](cheap-rewinds.md) and the disk quieter, capacity under overload was 72,000 a second on a faster machine. The 15 s at 50,000 after 140,000 then turned nothing away,
+and the 30 s after a longer overload 2.6%. That fits either explanation, since 50,000 was no longer near capacity.

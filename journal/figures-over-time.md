@@ -25,3 +25,8 @@ Both guesses below were wrong or half right: see [cheap rewinds](cheap-rewinds.m
 - **The slowest accepts and edits got slower.** At the reference load their p99 was 20 to 23 and 22 to 23 ms on 87e601b, and is 27 to 30 and 34 to 38 ms.
   Other workloads had about 20 and 22 ms on 23fcfa5, and 24 to 29 and 29 to 33 ms on 3147d95. Between those two lie the end of the verifiers' low priority (42cd577)
   and the change that cut the tail on a busy machine (426a711), which are the ones to time apart.
+
+## Half hours of random faults that are no longer current
+
+Seed 2 on `9003530` turned 0.14% away, mostly when one rpc node was lost while the other was catching up, and seed 4 on `59c51a6` 0.013%. Neither broke a promise.
+Their worst windows, 45 and 42 s, came in the first three minutes, when the machine was short of CPU.
