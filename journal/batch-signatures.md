@@ -74,7 +74,7 @@ to `usize::MAX`.
 
 ## What does not change
 
-**The price** is 65 bytes a transaction in the log, and that a verifier gathers records for up to 1 s. A proposal ends that wait.
+**The price** is 65 bytes a transaction in the log, and that a verifier gathers records for up to 1 s. A proposal ended that wait, which [made every verifier wake at once](tail-of-an-answer.md#the-real-cause) and was undone.
 
 **The key is a hint, so no rule of the chain changed.** A sum that fails sends its batch back to plain recovery. A lying door
 can therefore cost a verifier half as much again as before, and cannot get an honest block refused. The sum alone would accept

@@ -40,6 +40,8 @@ Blocks varied twofold, so only the best are comparable. I expected repeats to co
 - **A cache of Keccak results** (alloy's `keccak-cache-global`): 445 against 487 ms at best, inside the noise.
 - **Rehearsals fail more often than was argued.** With receivers drawn as in the workload, about a third have already been paid in the block (argued), not 7%. Rehearsing on the
   draft instead of its parent would halve that, and would stop the executing thread while it happens.
+- **Smaller pools** (16 threads for a builder and 8 for an rpc node, in place of 32) and short time slices for a builder were kept on a profile alone: idle pool threads spun for
+  about 1.3 cores at 100,000 a second. The one run that added only these was worse (+2.8 s, 6% turned away), with its first blocks slowed by [fresh memory](fresh-memory.md). They were never timed apart.
 - The thread's profile is otherwise flat: the overlay's tables 22%, Keccak 9%, and nothing else over 7%.
 
 **It is not cured.** On another machine, three runs at 50,000 were 0.80, 0.55 and 3.6 s above the floor. The last waited 71 CPU-seconds for its host, against 8 and 14.
