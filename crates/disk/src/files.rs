@@ -73,7 +73,7 @@ impl Files {
 }
 
 impl Store {
-    /// The files as they are now. They lack the latest batches, which an image has too.
+    /// The files as they are now. They lack the latest batches, which a snapshot has too.
     pub fn files(&self) -> Result<Files, Error> {
         let mut files = Files::default();
         self.keyspaces().try_for_each(|table| files.pin(table).map(drop))?;

@@ -5,21 +5,21 @@
 //! - A batch is atomic across tables, and synced before [`Batch::commit`] returns.
 //! - [`Store::open`] gives the state after some batch, with every earlier batch in every table, or
 //!   fails with [`Error::Damaged`].
-//! - A copy, made by [`Store::image`], a [`Pool`] and [`Blank::fill`], is such a state too. Each of
-//!   its bytes is checked against a checksum from when the source first wrote it.
+//! - A copy, made by [`Store::file_snapshot`], a [`Pool`] and [`Blank::fill`], is such a state too.
+//!   Each of its bytes is checked against a checksum from when the source first wrote it.
 //!
 //! # Crash recovery
 //!
 //! fjall replays its journals, and takes anything that it cannot parse for a torn end, even in the
 //! middle of an old journal. Tables are flushed at different times, so damage could leave a hole in
-//! one, or leave one ahead of the rest. The marks in `tally` show both.
+//! one, or leave one ahead of the rest. The marks in `batch_marks` show both.
 
+mod batch_marks;
 mod error;
+mod file_snapshot;
 mod files;
-mod image;
 mod pool;
 mod table;
-mod tally;
 #[cfg(test)]
 mod tests;
 
@@ -30,15 +30,15 @@ use std::path::Path;
 use fjall::{Database, Keyspace, OwnedWriteBatch, PersistMode, Readable};
 use parking_lot::RwLock;
 
+use batch_marks::{BatchMarks, KEYS_END};
 pub use error::Error;
+pub use file_snapshot::{Blank, FileSnapshot, Listing};
 pub use files::{FileId, FileReader, Files};
 /// A key or a value. Up to 20 bytes lie inline, so a small row costs no allocation, and most
 /// comparisons follow no pointer.
 pub use fjall::Slice;
-pub use image::{Blank, Image, Listing};
 pub use pool::{Arriving, Pool};
 pub use table::Table;
-use tally::{KEYS_END, Tally};
 
 /// Bounds what a start has to read back.
 const JOURNAL_BYTES: u64 = 128 << 20;
@@ -52,7 +52,7 @@ pub struct Store {
     /// flush or a compaction ends meanwhile.
     latest: RwLock<fjall::Snapshot>,
     tables: Vec<Keyspace>,
-    tally: Tally,
+    batch_marks: BatchMarks,
     db: Database,
 }
 
@@ -79,7 +79,7 @@ impl Store {
         cache_bytes: u64,
         journal_bytes: u64,
     ) -> Result<Self, Error> {
-        image::check_versions(path)?;
+        file_snapshot::check_versions(path)?;
         let db = Database::builder(path)
             .cache_size(cache_bytes)
             .max_journaling_size(journal_bytes)
@@ -89,13 +89,13 @@ impl Store {
             .open()?;
         let open = |table: &Table| db.keyspace(table.name, || table.options());
         let tables: Vec<_> = tables.iter().map(open).collect::<fjall::Result<_>>()?;
-        let tally = Tally::check(open(&Table::plain(tally::TABLE))?, &tables)?;
-        Ok(Self { latest: RwLock::new(db.snapshot()), tables, tally, db })
+        let batch_marks = BatchMarks::check(open(&Table::plain(batch_marks::TABLE))?, &tables)?;
+        Ok(Self { latest: RwLock::new(db.snapshot()), tables, batch_marks, db })
     }
 
-    /// The named tables, and the tally's.
+    /// The named tables, and the batch marks'.
     fn keyspaces(&self) -> impl Iterator<Item = &Keyspace> {
-        self.tables.iter().chain([&self.tally.record])
+        self.tables.iter().chain([&self.batch_marks.record])
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -133,18 +133,20 @@ impl Store {
         rows: impl Iterator<Item = (Slice, Option<Slice>)>,
     ) -> Result<(), Error> {
         let mut ingestion = self.tables[table].start_ingestion()?;
-        rows.chain([self.tally.ingestion_mark()]).try_for_each(|(key, value)| match value {
-            Some(value) => ingestion.write(key, value),
-            None => ingestion.write_tombstone(key),
-        })?;
+        rows.chain([self.batch_marks.ingestion_mark()]).try_for_each(
+            |(key, value)| match value {
+                Some(value) => ingestion.write(key, value),
+                None => ingestion.write_tombstone(key),
+            },
+        )?;
         if self.tables[table].is_kv_separated() {
             // Every blob file has its name by now. fjall would sync the files, and not their folder.
-            File::open(self.tables[table].path().join(image::BLOBS))?.sync_all()?;
+            File::open(self.tables[table].path().join(file_snapshot::BLOBS))?.sync_all()?;
         }
         ingestion.finish()?;
         let mut marks = self.batch();
         // Further marks would show nothing more, and each would become a file to compact.
-        marks.is_touched[table] = !self.tally.has_marked(table);
+        marks.is_touched[table] = !self.batch_marks.has_marked(table);
         marks.commit()
     }
 }
@@ -161,8 +163,8 @@ impl Batch<'_> {
     }
 
     pub fn commit(self) -> Result<(), Error> {
-        let Store { latest, tables, tally, db } = self.store;
-        let _paused = tally.commit(self.writes, tables, &self.is_touched)?;
+        let Store { latest, tables, batch_marks, db } = self.store;
+        let _paused = batch_marks.commit(self.writes, tables, &self.is_touched)?;
         *latest.write() = db.snapshot();
         Ok(())
     }

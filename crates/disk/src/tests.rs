@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Blank, Error, FileId, Files, Image, Pool, Slice, Store, Table};
+use crate::{Blank, Error, FileId, FileSnapshot, Files, Pool, Slice, Store, Table};
 
 const BULK: usize = 0;
 const SMALL: usize = 1;
@@ -114,8 +114,8 @@ fn flip_a_bit(path: &Path, place: impl FnOnce(usize) -> usize) {
     fs::write(path, bytes).unwrap();
 }
 
-fn carry(image: &Image, id: FileId, pool: &Pool) -> Result<(), Error> {
-    let (mut from, mut to) = (image.files.read(id)?.unwrap(), pool.receive(id)?);
+fn carry(snapshot: &FileSnapshot, id: FileId, pool: &Pool) -> Result<(), Error> {
+    let (mut from, mut to) = (snapshot.files.read(id)?.unwrap(), pool.receive(id)?);
     while let Some(piece) = from.next_piece()? {
         to.write(&piece)?;
     }
@@ -123,34 +123,40 @@ fn carry(image: &Image, id: FileId, pool: &Pool) -> Result<(), Error> {
 }
 
 /// Returns the copy, and how many files it had to fetch.
-fn copy(image: &Image, own: &Files, home: &Path) -> (Store, usize) {
-    copy_into(&APPEND_ONLY, image, own, home)
+fn copy(snapshot: &FileSnapshot, own: &Files, home: &Path) -> (Store, usize) {
+    copy_into(&APPEND_ONLY, snapshot, own, home)
 }
 
-fn copy_into(tables: &[Table], image: &Image, own: &Files, home: &Path) -> (Store, usize) {
+fn copy_into(
+    tables: &[Table],
+    snapshot: &FileSnapshot,
+    own: &Files,
+    home: &Path,
+) -> (Store, usize) {
     let (folder, pool) = (home.join("store"), Pool(home.join("pool")));
-    let missing = pool.prepare(&image.listing, own).unwrap();
-    missing.iter().for_each(|id| carry(image, *id, &pool).unwrap());
+    let missing = pool.prepare(&snapshot.listing, own).unwrap();
+    missing.iter().for_each(|id| carry(snapshot, *id, &pool).unwrap());
     let blank = Blank::create(&folder, tables).unwrap();
-    (blank.fill(&image.listing, &pool, 1 << 20).unwrap(), missing.len())
+    (blank.fill(&snapshot.listing, &pool, 1 << 20).unwrap(), missing.len())
 }
 
 #[test]
-fn an_image_is_one_state_whatever_is_written_and_compacted_meanwhile() {
+fn a_snapshot_is_one_state_whatever_is_written_and_compacted_meanwhile() {
     let folder = tempfile::tempdir().unwrap();
     let (source, done) = (open(&folder.path().join("source")).unwrap(), AtomicBool::new(false));
     write(&source, 0..5, 1_000);
-    let images: Vec<_> = std::thread::scope(|scope| {
+    let snapshots: Vec<_> = std::thread::scope(|scope| {
         let batches = (5..).take_while(|_| !done.load(Relaxed));
         scope.spawn(|| batches.for_each(|number| write(&source, number..number + 1, 1_000)));
-        let images = (0..6).map(|_| (rows(&source)[0], source.image().unwrap())).collect();
+        let snapshots =
+            (0..6).map(|_| (rows(&source)[0], source.file_snapshot().unwrap())).collect();
         done.store(true, Relaxed);
-        images
+        snapshots
     });
     source.keyspaces().for_each(|table| table.major_compact().unwrap());
-    for (number, (at_least, image)) in images.iter().enumerate() {
+    for (number, (at_least, snapshot)) in snapshots.iter().enumerate() {
         let home = folder.path().join(number.to_string());
-        let (store, _) = copy(image, &Files::default(), &home);
+        let (store, _) = copy(snapshot, &Files::default(), &home);
         let [bulk, small] = rows(&store);
         assert!(bulk == small && bulk >= *at_least);
         // What it writes must count as newer than what it copied, also after a restart.
@@ -168,15 +174,15 @@ fn an_old_copy_fetches_only_the_files_that_it_lacks_or_has_damaged() {
     let folder = tempfile::tempdir().unwrap();
     let source = open(&folder.path().join("source")).unwrap();
     write(&source, 0..5, 10_000);
-    let image = source.image().unwrap();
-    let (old, fetched) = copy(&image, &Files::default(), &folder.path().join("old"));
+    let snapshot = source.file_snapshot().unwrap();
+    let (old, fetched) = copy(&snapshot, &Files::default(), &folder.path().join("old"));
     assert_eq!(fetched, 3);
     let own = old.files().unwrap();
-    assert_eq!(copy(&image, &own, &folder.path().join("same")).1, 0);
+    assert_eq!(copy(&snapshot, &own, &folder.path().join("same")).1, 0);
 
     let largest = own.ids().max_by_key(|id| id.bytes).unwrap();
     flip_a_bit(own.path(largest).unwrap(), |bytes| bytes / 2);
-    let (mended, fetched) = copy(&image, &own, &folder.path().join("mended"));
+    let (mended, fetched) = copy(&snapshot, &own, &folder.path().join("mended"));
     assert_eq!(fetched, 1);
     assert!(mended.range(&mended.snapshot(), BULK, (Unbounded, Unbounded)).all(|row| row.is_ok()));
 }
@@ -186,11 +192,11 @@ fn a_flipped_bit_fails_both_ends_of_a_copy() {
     let folder = tempfile::tempdir().unwrap();
     let (source, pool) = (open(&folder.path().join("a")).unwrap(), Pool(folder.path().join("b")));
     write(&source, 0..5, 10_000);
-    let image = source.image().unwrap();
-    let id = pool.prepare(&image.listing, &Files::default()).unwrap()[0];
-    let path = image.files.path(id).unwrap();
+    let snapshot = source.file_snapshot().unwrap();
+    let id = pool.prepare(&snapshot.listing, &Files::default()).unwrap()[0];
+    let path = snapshot.files.path(id).unwrap();
     flip_a_bit(path, |bytes| bytes / 2);
-    assert!(matches!(carry(&image, id, &pool), Err(Error::Damaged(_))));
+    assert!(matches!(carry(&snapshot, id, &pool), Err(Error::Damaged(_))));
 
     let mut arriving = pool.receive(id).unwrap();
     arriving.write(&fs::read(path).unwrap()).unwrap();
@@ -204,7 +210,7 @@ fn any_flipped_bit_in_a_tables_list_of_files_is_noticed() {
     let folder = tempfile::tempdir().unwrap();
     let store = open(folder.path()).unwrap();
     write(&store, 0..5, 10);
-    store.image().unwrap();
+    store.file_snapshot().unwrap();
     let table = store.tables[BULK].path().to_owned();
     drop(store);
     drop(open(folder.path()).unwrap());

@@ -19,16 +19,16 @@ use tokio::{sync::watch, task::spawn_blocking};
 
 use crate::{
     Fatal, Machine,
+    bootstrap::is_bootstrapping,
     clock::Clock,
     decode,
-    found::is_founding,
+    quorum::QuorumTracker,
     store::{
         disk::{Checkpoint, Disk},
         folder::Folder,
         log::Log,
         view::LiveTables,
     },
-    tally::Tally,
     types::{Entry, LogId, Replies, StoredMembership, Types},
 };
 
@@ -96,7 +96,7 @@ pub struct Applier<M: Machine> {
     config: M::Config,
     writer: Mutex<Writer>,
     log: Log,
-    tally: Tally,
+    quorum: QuorumTracker,
 }
 
 impl<M: Machine> Applier<M> {
@@ -105,7 +105,7 @@ impl<M: Machine> Applier<M> {
         folder: Folder,
         disk: Disk,
         log: Log,
-        tally: Tally,
+        quorum: QuorumTracker,
     ) -> Result<Self, Fatal> {
         let index = disk.checkpoint(&disk.snapshot()).applied.map(|id| id.index);
         if index < log.vouched_for() {
@@ -114,10 +114,10 @@ impl<M: Machine> Applier<M> {
         let state = State::load(&config, disk);
         let applied = watch::Sender::new(Applied::from(&state.at));
         let writer = Mutex::new(Writer::new(state.at.applied, None));
-        tally.applied(state.at.applied, &[]);
+        quorum.applied(state.at.applied, &[]);
         let clock = Clock::default();
         clock.observe(state.at.now_ms);
-        Ok(Self { state: RwLock::new(state), applied, folder, clock, config, writer, log, tally })
+        Ok(Self { state: RwLock::new(state), applied, folder, clock, config, writer, log, quorum })
     }
 
     pub fn disk(&self) -> Arc<Disk> {
@@ -138,7 +138,7 @@ impl<M: Machine> Applier<M> {
         let mut state = self.state.write();
         let State { machine, tables, at } = &mut *state;
         at.applied = Some(entry.log_id);
-        let mut nonces = Vec::new();
+        let mut boot_ids = Vec::new();
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Membership(membership) => {
@@ -146,10 +146,10 @@ impl<M: Machine> Applier<M> {
             }
             EntryPayload::Normal(batch) => {
                 at.now_ms = at.now_ms.max(batch.clock_ms);
-                nonces = batch.rejoining;
+                boot_ids = batch.rejoining;
             }
         }
-        self.tally.applied(at.applied, &nonces);
+        self.quorum.applied(at.applied, &boot_ids);
         let replies = commands.into_iter().map(|command| machine.apply(at.now_ms, command, tables));
         let replies = Replies::new(replies.collect());
         let applied = Applied::from(&*at);
@@ -165,8 +165,8 @@ impl<M: Machine> Applier<M> {
 
     fn checkpoint_if_due(&self) {
         let mut writer = self.writer.lock();
-        // Until this is on disk, a restart would take the group for one still being founded.
-        if is_founding(writer.applied) {
+        // Until this is on disk, a restart would take the group for one still being bootstrapped.
+        if is_bootstrapping(writer.applied) {
             self.checkpoint(&mut writer);
             return writer.finish();
         }
@@ -203,7 +203,7 @@ impl<M: Machine> Applier<M> {
         (state.at.applied, state.at.membership) = (Some(to), membership);
         let applied = Applied::from(&state.at);
         drop(state);
-        self.tally.applied(Some(to), &[]);
+        self.quorum.applied(Some(to), &[]);
         self.publish(applied);
         self.checkpoint_now();
     }
@@ -220,7 +220,7 @@ impl<M: Machine> Applier<M> {
         writer.finish();
         self.folder.select(&disk, false).unwrap_or_else(|fatal| fatal.stop());
         let state = State::load(&self.config, disk);
-        self.tally.applied(state.at.applied, &[]);
+        self.quorum.applied(state.at.applied, &[]);
         let applied = Applied::from(&state.at);
         let replaced = std::mem::replace(&mut *self.state.write(), state);
         replaced.tables.disk().keep(false);

@@ -4,14 +4,14 @@
 //! | --- | --- |
 //! | The leader orders a copy that reaches at least some entry. | `wire` |
 //! | The member picks a source, if it can a follower whose files it partly has. | `source` |
-//! | The source writes its last checkpoint out as files, and keeps them. | `lend` |
+//! | The source writes its last checkpoint out as files, and keeps them. | `pins` |
 //! | The member fetches those that it lacks, and opens them as its tables. | `fetch` |
 //!
 //! Any member will do as a source, because tables hold only what was committed. Files gather in a
 //! folder that outlives the order, the source and the process, so a second attempt is a short one.
 
 mod fetch;
-pub mod lend;
+pub mod pins;
 mod source;
 
 use std::{sync::Arc, time::Duration};
@@ -21,7 +21,7 @@ use tokio::sync::watch;
 
 use crate::{Machine, Replica, Status, compact::CatchUps};
 use fetch::Fetcher;
-use lend::Loans;
+use pins::Pins;
 
 /// Between a file's thread and its connection. On a busy machine each hand-over waits for a core.
 const PIECES_AHEAD: usize = 32;
@@ -31,21 +31,21 @@ const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Copies {
     pub fetcher: Arc<Fetcher>,
-    pub loans: Loans,
+    pub pins: Pins,
     pub catch_ups: CatchUps,
 }
 
 impl Copies {
     pub fn new<M: Machine>(node: &Node, replica: &Replica<M>) -> Self {
         let fetcher = Arc::new(Fetcher::new(node, replica.0.applier.clone()));
-        Self { fetcher, loans: Loans::default(), catch_ups: CatchUps::default() }
+        Self { fetcher, pins: Pins::default(), catch_ups: CatchUps::default() }
     }
 
     /// Frees the files that copies no longer need.
     pub async fn tidy(&self, status: &watch::Sender<Status>) -> ! {
         loop {
             tokio::time::sleep(TIDY_INTERVAL).await;
-            self.loans.end_idle();
+            self.pins.end_idle();
             if status.borrow().in_touch {
                 self.fetcher.forget().await;
             }

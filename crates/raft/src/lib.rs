@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | `propose`, `queue` | route it to the leader, and batch it into one entry with others |
 //! | `store::log`, `wire` | sync the entry on the leader and stream it to the followers |
-//! | `tally`, `rejoin` | count the acknowledgements under the old-disk rule |
+//! | `quorum`, `rejoin` | count the acknowledgements under the old-disk rule |
 //! | `apply`, `store::view` | run the machine on tables in memory |
 //! | `store::disk`, `compact` | checkpoint the tables, then drop the old end of the log |
 //!
@@ -26,22 +26,22 @@
 
 pub mod admin;
 mod apply;
+mod bootstrap;
 mod clock;
 mod compact;
 mod copy;
 mod error;
-mod found;
 mod lateness;
 mod machine;
 mod propose;
 mod queue;
+mod quorum;
 mod rejoin;
 mod replica;
 mod start;
 mod status;
 mod store;
 mod tables;
-mod tally;
 mod types;
 mod wire;
 

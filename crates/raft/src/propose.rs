@@ -14,10 +14,10 @@ use crate::{
     Error, Machine, Status,
     apply::Applier,
     decode,
-    queue::{Done, Pace, Queue},
+    queue::{Done, Priority, Queue},
+    quorum::QuorumTracker,
     replica::Raft,
     status::TICK,
-    tally::Tally,
     types::Batch,
     wire::calls::Forward,
 };
@@ -41,35 +41,39 @@ impl<M: Machine> Proposer<M> {
     pub fn start(
         raft: Raft<M>,
         applier: Arc<Applier<M>>,
-        tally: Tally,
+        quorum: QuorumTracker,
         net: Net,
         status: watch::Receiver<Status>,
     ) -> Self {
         let leading = status.clone();
-        let to_raft = Queue::start(ENTRY_SPACING, move |commands, pace| {
-            let (clock_ms, rejoining) = (applier.clock.now_ms(), tally.take_rejoining());
-            replicate(raft.clone(), Batch { clock_ms, pace, rejoining, commands }, leading.clone())
+        let to_raft = Queue::start(ENTRY_SPACING, move |commands, priority| {
+            let (clock_ms, rejoining) = (applier.clock.now_ms(), quorum.take_rejoining());
+            replicate(
+                raft.clone(),
+                Batch { clock_ms, priority, rejoining, commands },
+                leading.clone(),
+            )
         });
         let leader = status.clone();
-        let to_leader = Queue::start(FORWARD_SPACING, move |commands, pace| {
-            forward::<M>(net.clone(), Forward(commands, pace), leader.clone())
+        let to_leader = Queue::start(FORWARD_SPACING, move |commands, priority| {
+            forward::<M>(net.clone(), Forward(commands, priority), leader.clone())
         });
         Self { to_raft, to_leader, status }
     }
 
     /// One attempt, as the leader.
-    pub async fn lead(&self, commands: Vec<Bytes>, pace: Pace) -> Outcome<M> {
+    pub async fn lead(&self, commands: Vec<Bytes>, priority: Priority) -> Outcome<M> {
         match &*self.status.borrow() {
             Status { leading: true, .. } => {}
             Status { recovering: true, .. } => return Err(Error::Recovering),
             Status { in_touch: false, .. } => return Err(Error::NoQuorum),
             Status { leader, .. } => return Err(Error::NotLeader { hint: leader.clone() }),
         }
-        self.to_raft.push(commands, pace).await
+        self.to_raft.push(commands, priority).await
     }
 
     /// Attempts through whoever leads, until one succeeds or [`PATIENCE`] runs out.
-    pub async fn anywhere(&self, commands: Vec<Bytes>, pace: Pace) -> Outcome<M> {
+    pub async fn anywhere(&self, commands: Vec<Bytes>, priority: Priority) -> Outcome<M> {
         let (deadline, mut in_doubt) = (Instant::now() + PATIENCE, false);
         loop {
             let Status { leading, recovering, .. } = *self.status.borrow();
@@ -78,7 +82,7 @@ impl<M: Machine> Proposer<M> {
                 (false, true) => &self.to_raft,
                 (false, false) => &self.to_leader,
             };
-            match queue.push(commands.clone(), pace).await {
+            match queue.push(commands.clone(), priority).await {
                 Ok(done) => return Ok(done),
                 Err(Error::InDoubt) => in_doubt = true,
                 Err(Error::Busy) if !in_doubt => return Err(Error::Busy),
@@ -100,7 +104,7 @@ impl<M: Machine> Proposer<M> {
             sleep(TICK / 2).await;
             if raft.is_leader() && !applied.has_changed().unwrap_or(false) {
                 // A tick that fails shows in the status, and the next one tries again.
-                self.to_raft.push(Vec::new(), Pace::Urgent).await.ok();
+                self.to_raft.push(Vec::new(), Priority::Urgent).await.ok();
                 sleep(TICK / 2).await;
             }
         }

@@ -31,7 +31,7 @@ const RATE_MEMORY: Duration = Duration::from_millis(250);
 
 /// How soon a command must be in an entry, and be applied by the followers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Pace {
+pub enum Priority {
     /// It waits for the queue's spacing, and followers hear of its commit with the next entry.
     Routine,
     Urgent,
@@ -52,7 +52,7 @@ impl<R> Done<R> {
 
 struct Request<R> {
     commands: Vec<Bytes>,
-    pace: Pace,
+    priority: Priority,
     answer: oneshot::Sender<Result<Done<R>, Error>>,
     room: OwnedSemaphorePermit,
 }
@@ -66,7 +66,7 @@ impl<R: Send + 'static> Queue<R> {
     /// Starts a queue whose batches go to `send`, until the queue is dropped.
     pub fn start<F>(
         routine_spacing: Duration,
-        send: impl Fn(Vec<Bytes>, Pace) -> F + Send + 'static,
+        send: impl Fn(Vec<Bytes>, Priority) -> F + Send + 'static,
     ) -> Self
     where
         F: Future<Output = Result<Done<R>, Error>> + Send + 'static,
@@ -77,13 +77,13 @@ impl<R: Send + 'static> Queue<R> {
     }
 
     /// Sends `commands` in one batch. With none, it still waits for an entry to commit.
-    pub async fn push(&self, commands: Vec<Bytes>, pace: Pace) -> Result<Done<R>, Error> {
+    pub async fn push(&self, commands: Vec<Bytes>, priority: Priority) -> Result<Done<R>, Error> {
         let bytes = REQUEST_BYTES + commands.iter().map(Bytes::len).sum::<usize>();
         let bytes = u32::try_from(bytes).map_err(|_| Error::Busy)?;
         let room = self.room.clone().try_acquire_many_owned(bytes).map_err(|_| Error::Busy)?;
         let (answer, answered) = oneshot::channel();
         self.requests
-            .send(Request { commands, pace, answer, room })
+            .send(Request { commands, priority, answer, room })
             .map_err(|_| Error::NoQuorum)?;
         answered.await.unwrap_or(Err(Error::InDoubt))
     }
@@ -92,7 +92,7 @@ impl<R: Send + 'static> Queue<R> {
 async fn send_batches<R: Send + 'static, F>(
     mut waiting: mpsc::UnboundedReceiver<Request<R>>,
     routine_spacing: Duration,
-    send: impl Fn(Vec<Bytes>, Pace) -> F,
+    send: impl Fn(Vec<Bytes>, Priority) -> F,
 ) where
     F: Future<Output = Result<Done<R>, Error>> + Send + 'static,
 {
@@ -101,21 +101,23 @@ async fn send_batches<R: Send + 'static, F>(
     while let Ok(slot) = in_flight.clone().acquire_owned().await
         && let Some(first) = waiting.recv().await
     {
-        let (mut bytes, mut pace) = (first.room.num_permits(), first.pace);
+        let (mut bytes, mut priority) = (first.room.num_permits(), first.priority);
         let mut requests = vec![first];
         let routine_spacing = routine_spacing.mul_f64(rate.spread());
         while bytes < BATCH_BYTES {
-            let spacing = if pace == Pace::Routine { routine_spacing } else { URGENT_SPACING };
+            let spacing =
+                if priority == Priority::Routine { routine_spacing } else { URGENT_SPACING };
             let Some(request) = next_before(last_sent + spacing, &mut waiting).await else { break };
-            (bytes, pace) = (bytes + request.room.num_permits(), pace.max(request.pace));
+            (bytes, priority) =
+                (bytes + request.room.num_permits(), priority.max(request.priority));
             requests.push(request);
         }
-        let routine = requests.iter().filter(|request| request.pace == Pace::Routine);
+        let routine = requests.iter().filter(|request| request.priority == Priority::Routine);
         let routine_bytes = routine.flat_map(|request| &request.commands).map(Bytes::len).sum();
         rate.add(routine_bytes, last_sent.elapsed());
         last_sent = Instant::now();
         let commands = requests.iter().flat_map(|request| request.commands.iter().cloned());
-        let sent = send(commands.collect(), pace);
+        let sent = send(commands.collect(), priority);
         tokio::spawn(async move {
             answer(requests, sent.await);
             drop(slot);

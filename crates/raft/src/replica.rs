@@ -10,9 +10,9 @@ use crate::{
     apply::{Applier, StateMachine},
     encode,
     propose::{PATIENCE, Proposer},
-    queue::{Done, MAX_COMMAND_BYTES, Pace},
+    queue::{Done, MAX_COMMAND_BYTES, Priority},
+    quorum::QuorumTracker,
     store::disk::Disk,
-    tally::Tally,
     types::Types,
 };
 
@@ -25,7 +25,7 @@ pub struct Parts<M: Machine> {
     pub raft: Raft<M>,
     pub applier: Arc<Applier<M>>,
     pub proposer: Proposer<M>,
-    pub tally: Tally,
+    pub quorum: QuorumTracker,
     pub status: watch::Receiver<Status>,
     pub failure: watch::Receiver<Option<Fatal>>,
 }
@@ -42,27 +42,27 @@ impl<M: Machine> Clone for Replica<M> {
 impl<M: Machine> Replica<M> {
     /// Replicates a command and returns its reply. Only the leader takes it.
     pub async fn propose(&self, command: M::Command) -> Result<M::Reply, Error> {
-        let pace = pace::<M>(&command);
-        self.0.proposer.lead(vec![checked(command)?], pace).await.map(only_reply)
+        let priority = priority::<M>(&command);
+        self.0.proposer.lead(vec![checked(command)?], priority).await.map(only_reply)
     }
 
     /// Like [`Replica::propose`], on any replica: forwards to the leader and retries through
     /// elections for a few seconds. The command may be applied twice, so it must be idempotent.
     pub async fn submit(&self, command: M::Command) -> Result<M::Reply, Error> {
-        let pace = pace::<M>(&command);
-        self.0.proposer.anywhere(vec![checked(command)?], pace).await.map(only_reply)
+        let priority = priority::<M>(&command);
+        self.0.proposer.anywhere(vec![checked(command)?], priority).await.map(only_reply)
     }
 
     /// Returns once this replica has applied everything acknowledged before the call, so that the
     /// next read is linearizable. Concurrent callers and commands share one entry.
     pub async fn barrier(&self) -> Result<(), Error> {
         let entry =
-            self.0.proposer.anywhere(Vec::new(), Pace::Urgent).await.map_err(
-                |error| match error {
+            self.0.proposer.anywhere(Vec::new(), Priority::Urgent).await.map_err(|error| {
+                match error {
                     Error::InDoubt => Error::NoQuorum,
                     other => other,
-                },
-            )?;
+                }
+            })?;
         self.until(|applied| applied.index >= entry.index).await
     }
 
@@ -133,8 +133,8 @@ impl<M: Machine> Replica<M> {
     }
 }
 
-fn pace<M: Machine>(command: &M::Command) -> Pace {
-    if M::is_routine(command) { Pace::Routine } else { Pace::Urgent }
+fn priority<M: Machine>(command: &M::Command) -> Priority {
+    if M::is_routine(command) { Priority::Routine } else { Priority::Urgent }
 }
 
 fn checked<C: serde::Serialize>(command: C) -> Result<Bytes, Error> {

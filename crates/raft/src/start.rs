@@ -9,15 +9,14 @@ use tokio::{sync::watch, task::spawn_blocking};
 use crate::{
     Fatal, Machine, Replica, Status,
     apply::{Applier, StateMachine},
-    compact,
+    bootstrap, compact,
     copy::Copies,
-    found,
     propose::Proposer,
-    rejoin::Nonce,
+    quorum::QuorumTracker,
+    rejoin::BootId,
     replica::{Parts, Raft},
     status,
     store::{folder::Folder, log::Log},
-    tally::Tally,
     types::member_id,
     wire::{client::Network, server},
 };
@@ -62,15 +61,15 @@ impl<M: Machine> Replica<M> {
         min_kept_log_bytes: u64,
     ) -> Result<Self, Fatal> {
         let id = member_id(&node.name);
-        let tally = Tally::new(id, Nonce(rand::random()));
-        let (log, applier) = open(Folder::of::<M>(&node.data_dir), config, tally.clone()).await?;
+        let quorum = QuorumTracker::new(id, BootId(rand::random()));
+        let (log, applier) = open(Folder::of::<M>(&node.data_dir), config, quorum.clone()).await?;
         if applier.folder.is_forced()? {
-            found::by_force(node, log.clone(), &applier).await?;
+            bootstrap::by_force(node, log.clone(), &applier).await?;
         } else if log.last().or(applier.durable().applied).is_none() {
-            found::from_nothing(node, &log).await?;
+            bootstrap::from_nothing(node, &log).await?;
         }
 
-        let network = Network { net: node.net.clone(), tally: tally.clone() };
+        let network = Network { net: node.net.clone(), quorum: quorum.clone() };
         let machine = StateMachine(applier.clone());
         let thread = node.group_thread.as_ref().expect("a replica is a log or a ledger");
         // Raft's tasks, and the connections that they make, stay where they are started.
@@ -83,9 +82,9 @@ impl<M: Machine> Replica<M> {
         let net = node.net.clone();
         let proposer = {
             let _inside = thread.enter();
-            Proposer::start(raft.clone(), applier.clone(), tally.clone(), net, status.clone())
+            Proposer::start(raft.clone(), applier.clone(), quorum.clone(), net, status.clone())
         };
-        let replica = Self(Arc::new(Parts { raft, applier, proposer, tally, status, failure }));
+        let replica = Self(Arc::new(Parts { raft, applier, proposer, quorum, status, failure }));
         let copies = Copies::new(node, &replica);
         server::serve(replica.clone(), &node.net, node.role, copies.clone());
 
@@ -107,12 +106,12 @@ impl<M: Machine> Replica<M> {
 async fn open<M: Machine>(
     folder: Folder,
     config: M::Config,
-    tally: Tally,
+    quorum: QuorumTracker,
 ) -> Result<(Log, Arc<Applier<M>>), Fatal> {
     let open = move || {
         let disk = folder.open()?;
-        let log = Log::open(folder.wal(), tally.clone())?;
-        Ok((log.clone(), Arc::new(Applier::new(config, folder, disk, log, tally)?)))
+        let log = Log::open(folder.wal(), quorum.clone())?;
+        Ok((log.clone(), Arc::new(Applier::new(config, folder, disk, log, quorum)?)))
     };
     spawn_blocking(open).await.map_err(Fatal::raft)?
 }

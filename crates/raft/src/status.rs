@@ -9,7 +9,7 @@ use kestrel_net::Health;
 use openraft::{RaftMetrics, async_runtime::WatchReceiver};
 use tokio::sync::watch;
 
-use crate::{Fatal, Machine, Replica, lateness::Lateness, rejoin::Standing, types::Types};
+use crate::{Fatal, Machine, Replica, lateness::Lateness, rejoin::RecoveryState, types::Types};
 
 pub const TICK: Duration = Duration::from_millis(100);
 /// Longer than an election, so that a change of leader does not put every replica out of touch.
@@ -64,8 +64,8 @@ impl Status {
         }
     }
 
-    fn judge(raft: &RaftMetrics<Types>, standing: Standing, moving: bool, late: bool) -> Self {
-        let recovering = standing != Standing::Rejoined;
+    fn judge(raft: &RaftMetrics<Types>, recovery: RecoveryState, moving: bool, late: bool) -> Self {
+        let recovering = recovery != RecoveryState::Rejoined;
         let [applied, committed] =
             [raft.last_applied, raft.cluster_committed].map(|id| id.map_or(0, |id| id.index));
         let in_touch = !recovering && moving && applied + MAX_LAG_ENTRIES >= committed;
@@ -121,13 +121,13 @@ pub async fn run<M: Machine>(
                 replica.0.raft.runtime_config().elect(stands);
             }
             let moving = moved.elapsed() < IN_TOUCH_FOR;
-            let now = Status::judge(&raft, replica.0.tally.standing(), moving, lateness.is_late());
+            let now = Status::judge(&raft, replica.0.quorum.recovery(), moving, lateness.is_late());
             if *status.borrow() != now {
                 now.report(health);
                 status.send_replace(now);
             }
         }
-        replica.0.tally.set_membership(roles.borrow_and_update().membership_config.membership());
+        replica.0.quorum.set_membership(roles.borrow_and_update().membership_config.membership());
         if let Ok(changed) = tokio::time::timeout(POLL, roles.changed()).await {
             changed.map_err(|_| Fatal::raft("Raft has shut down"))?;
         }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
-use crate::{queue::Pace, rejoin::Nonce};
+use crate::{queue::Priority, rejoin::BootId};
 
 openraft::declare_raft_types!(
     pub Types: D = Batch, R = Replies, NodeId = MemberId, Node = Member,
@@ -37,9 +37,9 @@ pub struct Member {
 pub struct Batch {
     /// The leader's clock, which may lag an earlier leader's.
     pub clock_ms: u64,
-    pub pace: Pace,
+    pub priority: Priority,
     /// The boots that this entry comes after. Their replicas rejoin when they apply it.
-    pub rejoining: Vec<Nonce>,
+    pub rejoining: Vec<BootId>,
     pub commands: Vec<Bytes>,
 }
 

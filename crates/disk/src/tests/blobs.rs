@@ -27,7 +27,7 @@ fn blob_files(store: &Store) -> Vec<PathBuf> {
 fn closed_copy(home: &Path) -> (PathBuf, Vec<(Slice, Slice)>, PathBuf) {
     let source = open(&home.join("source")).unwrap();
     write(&source, 0..2, LARGE);
-    let (store, _) = copy(&source.image().unwrap(), &Files::default(), home);
+    let (store, _) = copy(&source.file_snapshot().unwrap(), &Files::default(), home);
     (home.join("store"), read(&source).unwrap(), blob_files(&store).remove(0))
 }
 
@@ -38,7 +38,7 @@ fn compaction_leaves_large_values_where_they_are() {
     for round in 0..3 {
         write(&store, round * 4..round * 4 + 2, LARGE);
         write(&store, round * 4 + 2..round * 4 + 4, 10);
-        store.image().unwrap();
+        store.file_snapshot().unwrap();
     }
     let before = (blob_files(&store), read(&store).unwrap());
     assert_eq!((before.0.len(), before.1.len()), (3, 12));
@@ -54,13 +54,13 @@ fn restarts_and_compactions_lose_no_value() {
     for round in 0..6 {
         let store = open(folder.path()).unwrap();
         for _ in 0..2 {
-            store.image().unwrap();
+            store.file_snapshot().unwrap();
             store.tables[BULK].major_compact().unwrap();
         }
         assert_eq!(read(&store).unwrap(), expected);
         write(&store, round..round + 1, LARGE);
         expected = read(&store).unwrap();
-        store.image().unwrap();
+        store.file_snapshot().unwrap();
     }
     assert_eq!(expected.len(), 6);
 }
@@ -71,9 +71,10 @@ fn a_table_of_either_kind_is_copied_whatever_kind_the_receiver_would_make() {
         let folder = tempfile::tempdir().unwrap();
         let source = Store::open(&folder.path().join("source"), &from, 1 << 20).unwrap();
         write(&source, 0..5, LARGE);
-        let (store, _) = copy_into(&to, &source.image().unwrap(), &Files::default(), folder.path());
+        let (store, _) =
+            copy_into(&to, &source.file_snapshot().unwrap(), &Files::default(), folder.path());
         [&source, &store].into_iter().for_each(|store| write(store, 5..9, LARGE));
-        store.image().unwrap();
+        store.file_snapshot().unwrap();
         drop(store);
         let store = Store::open(&folder.path().join("store"), &to, 1 << 20).unwrap();
         assert_eq!(read(&store).unwrap(), read(&source).unwrap());
@@ -86,16 +87,16 @@ fn a_damaged_blob_file_is_not_sent_and_is_fetched_again() {
     let folder = tempfile::tempdir().unwrap();
     let source = open(&folder.path().join("source")).unwrap();
     write(&source, 0..5, LARGE);
-    let image = source.image().unwrap();
-    let (old, _) = copy(&image, &Files::default(), &folder.path().join("old"));
+    let snapshot = source.file_snapshot().unwrap();
+    let (old, _) = copy(&snapshot, &Files::default(), &folder.path().join("old"));
     flip_a_bit(&blob_files(&old)[0], |bytes| bytes / 2);
 
-    let (damaged, pool) = (old.image().unwrap(), Pool(folder.path().join("pool")));
+    let (damaged, pool) = (old.file_snapshot().unwrap(), Pool(folder.path().join("pool")));
     let missing = pool.prepare(&damaged.listing, &Files::default()).unwrap();
     let sent = missing.into_iter().try_for_each(|id| carry(&damaged, id, &pool));
     assert!(matches!(sent, Err(Error::Damaged(_))));
 
-    let (mended, fetched) = copy(&image, &damaged.files, &folder.path().join("mended"));
+    let (mended, fetched) = copy(&snapshot, &damaged.files, &folder.path().join("mended"));
     assert_eq!((read(&mended).unwrap(), fetched), (read(&source).unwrap(), 1));
 }
 

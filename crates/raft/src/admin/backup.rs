@@ -105,8 +105,8 @@ pub async fn backup<M: Machine>(net: &Net, origin: Origin, path: &Path) -> Resul
     Err(AdminError::backup(path, "the copy broke off"))
 }
 
-/// Fills an empty `data_dir` from a backup. Its replica founds the group anew at its next start.
-/// Returns the group's time at the copy, in Unix milliseconds.
+/// Fills an empty `data_dir` from a backup. Its replica bootstraps the group anew at its next
+/// start. Returns the group's time at the copy, in Unix milliseconds.
 pub fn restore<M: Machine>(
     path: &Path,
     origin: Origin,

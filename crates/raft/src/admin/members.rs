@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Machine, Replica,
-    queue::Pace,
+    queue::Priority,
     types::{Member, Types, member_id},
 };
 
@@ -51,7 +51,7 @@ pub enum Replacing {
 }
 
 pub(crate) async fn list<M: Machine>(replica: &Replica<M>) -> Result<Vec<MemberState>, CallError> {
-    replica.0.proposer.lead(Vec::new(), Pace::Urgent).await?;
+    replica.0.proposer.lead(Vec::new(), Priority::Urgent).await?;
     let raft = replica.0.raft.metrics().borrow_watched().clone();
     let voters: BTreeSet<_> = raft.membership_config.voter_ids().collect();
     let state = |(id, member): (_, &Member)| {
@@ -60,7 +60,7 @@ pub(crate) async fn list<M: Machine>(replica: &Replica<M>) -> Result<Vec<MemberS
             name: member.name.clone(),
             leader: *id == raft.id,
             voter: voters.contains(id),
-            rejoined: replica.0.tally.has_rejoined(*id),
+            rejoined: replica.0.quorum.has_rejoined(*id),
             behind: raft
                 .last_log_index
                 .zip(matched)

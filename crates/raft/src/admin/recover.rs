@@ -5,9 +5,9 @@ use std::path::Path;
 use super::AdminError;
 use crate::{
     Machine,
-    rejoin::Nonce,
+    quorum::QuorumTracker,
+    rejoin::BootId,
     store::{folder::Folder, log::Log},
-    tally::Tally,
 };
 
 /// How far a replica got. Of several survivors, the greatest has lost the least.
@@ -24,7 +24,7 @@ pub fn holding<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError> {
         return Err(AdminError::Empty(data_dir.to_owned()));
     }
     let disk = folder.open()?;
-    let log = Log::open(folder.wal(), Tally::new(0, Nonce(0)))?;
+    let log = Log::open(folder.wal(), QuorumTracker::new(0, BootId(0)))?;
     match log.last().max(disk.checkpoint(&disk.snapshot()).applied) {
         Some(last) if last.index > 0 => {
             Ok(Holding { term: last.leader_id.term, index: last.index })
@@ -33,8 +33,8 @@ pub fn holding<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError> {
     }
 }
 
-/// Makes the stopped replica in `data_dir` found its group anew at its next start. Whatever only
-/// other replicas held is lost for good, even if it was acknowledged.
+/// Makes the stopped replica in `data_dir` bootstrap its group anew at its next start. Whatever
+/// only other replicas held is lost for good, even if it was acknowledged.
 pub fn force_recovery<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError> {
     let holding = holding::<M>(data_dir)?;
     Folder::of::<M>(data_dir).set_forced(true)?;

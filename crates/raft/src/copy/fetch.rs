@@ -23,7 +23,7 @@ use crate::{
         folder::Folder,
     },
     wire::{
-        calls::{Borrow, FetchFile, KeepLog, Survey},
+        calls::{FetchFile, KeepLog, PinFiles, Survey},
         client::unless_silent,
         server::stopped,
     },
@@ -33,7 +33,7 @@ use crate::{
 const STREAMS: usize = 4;
 const SURVEY_LIMIT: Duration = Duration::from_millis(300);
 /// A source that needs longer goes on writing its files, and is quicker the next time.
-const BORROW_LIMIT: Duration = Duration::from_secs(4);
+const PIN_LIMIT: Duration = Duration::from_secs(4);
 const SILENCE: Duration = Duration::from_secs(2);
 const KEEP_LOG_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -153,8 +153,8 @@ impl Fetcher {
         source: &Peer,
         at_least: u64,
     ) -> Result<(Listing, u64), CallError> {
-        let borrow = Borrow { formats: self.folder.schema.formats(), at_least };
-        let listing = source.for_bulk().call(&borrow, BORROW_LIMIT).await?;
+        let pin = PinFiles { formats: self.folder.schema.formats(), at_least };
+        let listing = source.for_bulk().call(&pin, PIN_LIMIT).await?;
         let prepare = move |this: &Self| {
             Ok((this.pool.prepare(&listing, &(this.own_tables)().files())?, listing))
         };

@@ -9,7 +9,7 @@ use std::{
     hash::{BuildHasher, RandomState},
 };
 
-use super::{Grant, Nonce, Standing, is_elected, is_new_ballot, is_quorum};
+use super::{BootId, Grant, RecoveryState, is_elected, is_new_ballot, is_quorum};
 
 const MAX_BALLOTS: usize = 3;
 
@@ -20,7 +20,7 @@ enum Rule {
     RejoinAtCommitIndex,
     RejoinAtLeadersLastEntry,
     RejoinAfterHearingFromEveryone,
-    RejoinWithoutNonce,
+    RejoinWithoutBootId,
     CommitByPlainMajority,
     GrantABallotTwice,
 }
@@ -37,7 +37,7 @@ struct Bounds {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Entry {
     ballot: u8,
-    /// It carries the nonces of this many starts, which also tells it from a namesake.
+    /// It carries the boot IDs of this many starts, which also tells it from a namesake.
     boots: u8,
 }
 
@@ -53,13 +53,13 @@ struct Member {
     /// A ballot, and whether it is known to have won.
     vote: (u8, bool),
     log: Vec<Entry>,
-    standing: Standing,
+    recovery: RecoveryState,
     part: Part,
     /// The ballots that are its own, as (term, node) pairs are.
     owns: [bool; MAX_BALLOTS + 1],
     /// What each ballot's owner has heard from it.
     grants: [Option<Grant>; MAX_BALLOTS + 1],
-    acks: [Option<(usize, Standing)>; MAX_BALLOTS + 1],
+    acks: [Option<(usize, RecoveryState)>; MAX_BALLOTS + 1],
 }
 
 impl Member {
@@ -71,18 +71,18 @@ impl Member {
         (self.log.last().map_or(0, |entry| entry.ballot), self.log.len())
     }
 
-    /// Its standing as others count it. Which nonce it has makes no difference to them.
-    fn claim(&self) -> Standing {
-        match self.standing {
-            Standing::Recovering(_) => Standing::Recovering(Nonce(0)),
-            Standing::Rejoined => Standing::Rejoined,
+    /// Its recovery state as others count it. Which boot ID it has makes no difference to them.
+    fn claim(&self) -> RecoveryState {
+        match self.recovery {
+            RecoveryState::Recovering(_) => RecoveryState::Recovering(BootId(0)),
+            RecoveryState::Rejoined => RecoveryState::Rejoined,
         }
     }
 
     fn grant(&mut self, ballot: u8) {
-        let empty = self.log.is_empty() && self.standing != Standing::Rejoined;
+        let empty = self.log.is_empty() && self.recovery != RecoveryState::Rejoined;
         self.vote = (ballot, false);
-        self.grants[self.ballot()] = Some(Grant { standing: self.claim(), empty });
+        self.grants[self.ballot()] = Some(Grant { recovery: self.claim(), empty });
     }
 }
 
@@ -121,7 +121,7 @@ impl Search {
             {
                 step(&|world| append(world, i));
             }
-            if member.standing != Standing::Rejoined {
+            if member.recovery != RecoveryState::Rejoined {
                 self.rejoins(world, i, &mut step);
             }
         }
@@ -169,7 +169,7 @@ impl Search {
     fn restarts(&self, world: &World, i: usize, step: &mut impl FnMut(&dyn Fn(&mut World))) {
         let restart = |world: &mut World| {
             world.boots += 1;
-            world.members[i].standing = Standing::Recovering(Nonce(world.boots.into()));
+            world.members[i].recovery = RecoveryState::Recovering(BootId(world.boots.into()));
             world.members[i].part = Part::Follower;
         };
         if world.boots - u8::from(world.forgot) < self.bounds.restarts {
@@ -196,8 +196,8 @@ impl Search {
     fn rejoins(&self, world: &World, i: usize, step: &mut impl FnMut(&dyn Fn(&mut World))) {
         let member = &world.members[i];
         let applied = member.log.iter().zip(&world.committed).take_while(|(a, b)| a == b);
-        let nonces = |(entry, _): (&Entry, _)| (0..=entry.boots).map(|boot| Nonce(boot.into()));
-        let nonces: Vec<_> = applied.flat_map(nonces).collect();
+        let boot_ids = |(entry, _): (&Entry, _)| (0..=entry.boots).map(|boot| BootId(boot.into()));
+        let boot_ids: Vec<_> = applied.flat_map(boot_ids).collect();
         let leader = world.members.iter().find_map(|other| match other.part {
             Part::Leader { commit } if other.vote == member.vote => Some((&other.log, commit)),
             _ => None,
@@ -207,14 +207,14 @@ impl Search {
                 leader.is_some_and(|(log, commit)| member.log.starts_with(&log[..commit]))
             }
             Rule::RejoinAtLeadersLastEntry => leader.is_some_and(|(log, _)| member.log == *log),
-            Rule::RejoinWithoutNonce => !nonces.is_empty(),
+            Rule::RejoinWithoutBootId => !boot_ids.is_empty(),
             Rule::RejoinAfterHearingFromEveryone => {
                 world.members.iter().all(|other| other.vote <= member.vote)
             }
             _ => false,
         };
-        if early || member.standing.after_applying(&nonces) == Standing::Rejoined {
-            step(&|world| world.members[i].standing = Standing::Rejoined);
+        if early || member.recovery.after_applying(&boot_ids) == RecoveryState::Rejoined {
+            step(&|world| world.members[i].recovery = RecoveryState::Rejoined);
         }
     }
 
@@ -250,7 +250,7 @@ impl Search {
         let leader = &world.members[i];
         let acknowledged = |length: &usize| {
             let acks = world.members.iter().filter_map(|member| member.acks[leader.ballot()]);
-            let acks = acks.filter(|(held, _)| held >= length).map(|(_, standing)| standing);
+            let acks = acks.filter(|(held, _)| held >= length).map(|(_, recovery)| recovery);
             let own = leader.log[length - 1].ballot == leader.vote.0;
             own && match self.rule {
                 Rule::CommitByPlainMajority => acks.count() > self.bounds.members / 2,
@@ -269,15 +269,16 @@ impl Search {
 
     /// The number of states if none is broken, or else the nearest broken one.
     fn run(&self) -> Result<usize, World> {
-        let start = |standing| {
+        let start = |recovery| {
             let (owns, grants, acks) = Default::default();
             let (vote, log, part) = ((0, true), Vec::new(), Part::Follower);
             let members =
-                vec![Member { vote, log, standing, part, owns, grants, acks }; self.bounds.members];
+                vec![Member { vote, log, recovery, part, owns, grants, acks }; self.bounds.members];
             World { members, committed: Vec::new(), boots: 0, forgot: false, broken: false }
         };
-        let mut queue =
-            VecDeque::from([Standing::Rejoined, Standing::Recovering(Nonce(0))].map(start));
+        let mut queue = VecDeque::from(
+            [RecoveryState::Rejoined, RecoveryState::Recovering(BootId(0))].map(start),
+        );
         let (fingerprint, mut seen) = (RandomState::new(), HashSet::new());
         while let Some(world) = queue.pop_front() {
             for next in self.successors(&world) {
@@ -366,8 +367,8 @@ fn hearing_from_everyone_is_not_enough() {
 
 /// It rejoins on an entry from before its start, and misses the later ones.
 #[test]
-fn the_nonce_is_needed() {
-    assert_unsafe(Rule::RejoinWithoutNonce, THREE);
+fn the_boot_id_is_needed() {
+    assert_unsafe(Rule::RejoinWithoutBootId, THREE);
 }
 
 #[test]

@@ -7,7 +7,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use kestrel_disk::{Blank, Error, Files, Image, Listing, Pool, Slice, Snapshot, Store, Table};
+use kestrel_disk::{
+    Blank, Error, FileSnapshot, Files, Listing, Pool, Slice, Snapshot, Store, Table,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{folder::Schema, view::Layer};
@@ -132,8 +134,8 @@ impl Disk {
     }
 
     /// The last checkpoint, as files.
-    pub fn image(&self) -> Image {
-        self.or_stop(self.store.image())
+    pub fn file_snapshot(&self) -> FileSnapshot {
+        self.or_stop(self.store.file_snapshot())
     }
 
     pub fn or_stop<T>(&self, result: Result<T, Error>) -> T {

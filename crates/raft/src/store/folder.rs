@@ -23,7 +23,7 @@ pub const FORMAT: u32 = 2;
 /// It had no pages of staged rows, and so is also a valid case of [`FORMAT`].
 const FORMAT_WITHOUT_PAGES: u32 = 1;
 
-const MANIFEST: &str = "manifest.json";
+const HEADER: &str = "manifest.json";
 const TABLES_PREFIX: &str = "tables-";
 
 /// What the store needs to know of a machine.
@@ -63,11 +63,11 @@ impl Schema {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Manifest {
+struct FolderHeader {
     replication_format: u32,
     table_format: u32,
     tables: String,
-    /// An operator has told this replica to found its group anew.
+    /// An operator has told this replica to bootstrap its group anew.
     forced: bool,
 }
 
@@ -97,33 +97,33 @@ impl Folder {
 
     /// Whether a replica has ever started here.
     pub fn is_used(&self) -> bool {
-        self.path.join(MANIFEST).exists()
+        self.path.join(HEADER).exists()
     }
 
     /// Opens the current tables, or empty ones in a new folder, and deletes any others.
     pub fn open(&self) -> Result<Disk, Fatal> {
         fs::create_dir_all(self.wal()).map_err(|error| Fatal::io(&self.path, &error))?;
-        let disk = match self.read_manifest()? {
-            Some(manifest) => {
+        let disk = match self.read_header()? {
+            Some(header) => {
                 self.schema.check_stored(
                     &self.path,
-                    manifest.replication_format,
-                    manifest.table_format,
+                    header.replication_format,
+                    header.table_format,
                 )?;
-                let path = self.path.join(&manifest.tables);
+                let path = self.path.join(&header.tables);
                 if !path.is_dir() {
                     return Err(Fatal::damaged(&path, "the folder is missing"));
                 }
-                if manifest.replication_format != FORMAT {
+                if header.replication_format != FORMAT {
                     // From here on an older release would miss rows, so it must refuse the folder.
-                    let raised = Manifest { replication_format: FORMAT, ..manifest };
-                    self.write_manifest(&raised).map_err(|error| Fatal::io(&self.path, &error))?;
+                    let raised = FolderHeader { replication_format: FORMAT, ..header };
+                    self.write_header(&raised).map_err(|error| Fatal::io(&self.path, &error))?;
                 }
                 Disk::open(path, self.schema)?
             }
-            // The log is opened only once there is a manifest. Going on would delete the tables.
+            // The log is opened only once there is a header. Going on would delete the tables.
             None if self.wal().read_dir().is_ok_and(|mut files| files.next().is_some()) => {
-                return Err(Fatal::damaged(&self.path.join(MANIFEST), "the file is missing"));
+                return Err(Fatal::damaged(&self.path.join(HEADER), "the file is missing"));
             }
             None => {
                 let disk = self.stage()?;
@@ -145,29 +145,28 @@ impl Folder {
 
     /// Makes `disk` the tables that the next start opens, in one step.
     pub fn select(&self, disk: &Disk, forced: bool) -> Result<(), Fatal> {
-        let manifest = Manifest {
+        let header = FolderHeader {
             replication_format: FORMAT,
             table_format: self.schema.format,
             tables: disk.path().file_name().unwrap_or_default().to_string_lossy().into_owned(),
             forced,
         };
         disk.keep(true);
-        self.write_manifest(&manifest).map_err(|error| Fatal::io(&self.path, &error))
+        self.write_header(&header).map_err(|error| Fatal::io(&self.path, &error))
     }
 
     pub fn is_forced(&self) -> Result<bool, Fatal> {
-        Ok(self.read_manifest()?.is_some_and(|manifest| manifest.forced))
+        Ok(self.read_header()?.is_some_and(|header| header.forced))
     }
 
     pub fn set_forced(&self, forced: bool) -> Result<(), Fatal> {
-        let manifest =
-            self.read_manifest()?.ok_or_else(|| Fatal::damaged(&self.path, "no manifest"))?;
-        self.write_manifest(&Manifest { forced, ..manifest })
+        let header = self.read_header()?.ok_or_else(|| Fatal::damaged(&self.path, "no manifest"))?;
+        self.write_header(&FolderHeader { forced, ..header })
             .map_err(|error| Fatal::io(&self.path, &error))
     }
 
-    fn read_manifest(&self) -> Result<Option<Manifest>, Fatal> {
-        let path = self.path.join(MANIFEST);
+    fn read_header(&self) -> Result<Option<FolderHeader>, Fatal> {
+        let path = self.path.join(HEADER);
         match fs::read(&path) {
             Ok(json) => serde_json::from_slice(&json).map_err(|error| Fatal::damaged(&path, error)),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
@@ -175,14 +174,14 @@ impl Folder {
         }
     }
 
-    fn write_manifest(&self, manifest: &Manifest) -> io::Result<()> {
-        let draft = self.path.join("manifest.draft");
-        let mut file = File::create(&draft)?;
-        file.write_all(&serde_json::to_vec_pretty(manifest)?)?;
+    fn write_header(&self, header: &FolderHeader) -> io::Result<()> {
+        let temporary = self.path.join("manifest.draft");
+        let mut file = File::create(&temporary)?;
+        file.write_all(&serde_json::to_vec_pretty(header)?)?;
         file.sync_all()?;
         // The tables that it names must not be lost in a power cut that it survives.
         sync_dir(&self.path)?;
-        fs::rename(draft, self.path.join(MANIFEST))?;
+        fs::rename(temporary, self.path.join(HEADER))?;
         // The folder itself may be new, so its own entry is synced too.
         self.path.ancestors().take(2).filter(|dir| dir.is_dir()).try_for_each(sync_dir)
     }

@@ -21,7 +21,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     Fatal, decode, encode,
-    tally::Tally,
+    quorum::QuorumTracker,
     types::{Entry, LogId, Types, Vote},
 };
 
@@ -92,12 +92,12 @@ impl raft_log::Types for Records {
 pub struct Log {
     files: Arc<RwLock<RaftLog<Records>>>,
     path: Arc<Path>,
-    tally: Tally,
+    quorum: QuorumTracker,
 }
 
 impl Log {
     /// Reads the log back, dropping a torn last record and refusing a damaged one.
-    pub fn open(path: PathBuf, tally: Tally) -> Result<Self, Fatal> {
+    pub fn open(path: PathBuf, quorum: QuorumTracker) -> Result<Self, Fatal> {
         let mut config = raft_log::Config::new(path.display());
         config.wal.chunk_max_size = Some(rand::random_range(FILE_BYTES));
         config.wal.read_buffer_size = Some(1 << 20);
@@ -109,7 +109,7 @@ impl Log {
             files.wait_worker_idle().map(|()| files)
         });
         let files = synced.map_err(|error| Fatal::io(&path, &error))?;
-        Ok(Self { files: Arc::new(RwLock::new(files)), path: path.into(), tally })
+        Ok(Self { files: Arc::new(RwLock::new(files)), path: path.into(), quorum })
     }
 
     fn or_stop<T>(&self, result: io::Result<T>) -> T {
@@ -241,10 +241,10 @@ impl RaftLogStorage<Types> for Log {
         I::IntoIter: Send,
     {
         let records: Vec<_> = entries.into_iter().map(|entry| record(&entry)).collect();
-        let (last, tally) = (records.last().map(|(id, _)| id.0), self.tally.clone());
+        let (last, quorum) = (records.last().map(|(id, _)| id.0), self.quorum.clone());
         let started = Instant::now();
         let acknowledge = move || {
-            last.inspect(|last| tally.synced_locally(*last));
+            last.inspect(|last| quorum.synced_locally(*last));
             callback.io_completed(Ok(()));
             metrics::histogram!("kestrel_raft_sync_seconds").record(started.elapsed());
         };
@@ -268,12 +268,12 @@ mod tests {
     use std::sync::mpsc;
 
     use super::*;
-    use crate::rejoin::Nonce;
+    use crate::rejoin::BootId;
 
     #[test]
     fn a_start_syncs_and_writes_that_queue_behind_a_sync_share_the_next() {
         let dir = tempfile::tempdir().unwrap();
-        let log = Log::open(dir.path().into(), Tally::new(0, Nonce(0))).unwrap();
+        let log = Log::open(dir.path().into(), QuorumTracker::new(0, BootId(0))).unwrap();
         let syncs = || log.files.read().stat().flush_metrics.sync_batch_count;
         assert_eq!(syncs(), 1);
 

@@ -1,4 +1,4 @@
-//! A replica's folder: the Raft log, the tables, and the manifest that names their formats.
+//! A replica's folder: the Raft log, the tables, and the header that names their formats.
 
 pub mod disk;
 pub mod folder;

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Error,
-    queue::{Done, Pace},
-    rejoin::Standing,
+    queue::{Done, Priority},
+    rejoin::RecoveryState,
     store::disk::Chunk,
     types::{LogId, Types, Vote},
 };
@@ -19,10 +19,10 @@ use crate::{
 /// The server also checks that the caller is of its own group.
 const REPLICAS: &[Role] = &[Role::Log, Role::Ledger];
 
-/// A reply, with the standing that its sender had before it acted on the request.
+/// A reply, with the recovery state that its sender had before it acted on the request.
 #[derive(Serialize, Deserialize)]
 pub struct Answer<T> {
-    pub standing: Standing,
+    pub recovery: RecoveryState,
     pub reply: T,
 }
 
@@ -98,14 +98,14 @@ pub struct Holdings {
 
 /// Has a member keep the files of one checkpoint for the caller, and list them.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Borrow {
+pub struct PinFiles {
     /// The caller's formats, which the server's must equal.
     pub formats: (u32, u32),
     pub at_least: u64,
 }
-call!(Borrow => Listing, "/raft/Borrow", REPLICAS);
+call!(PinFiles => Listing, "/raft/PinFiles", REPLICAS);
 
-/// Streams one borrowed file.
+/// Streams one pinned file.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FetchFile(pub FileId);
 call!(FetchFile => Bytes, "/raft/FetchFile", REPLICAS);
@@ -125,5 +125,5 @@ call!(FetchTables => Chunk, "/raft/FetchTables", &[Role::Operator]);
 
 /// Commands that a follower took, for the leader to put in one entry.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Forward(pub Vec<Bytes>, pub Pace);
+pub struct Forward(pub Vec<Bytes>, pub Priority);
 call!(Forward => Result<Done<Bytes>, Error>, "/raft/Forward", REPLICAS);

@@ -22,8 +22,8 @@ use super::{
 };
 use crate::{
     apply::Arrived,
+    quorum::{QuorumTracker, Round},
     rejoin::Grant,
-    tally::{Round, Tally},
     types::{LeaderId, LogId, Member, MemberId, Types, Vote},
 };
 
@@ -59,15 +59,15 @@ fn is_empty(last: Option<LogId>) -> bool {
 
 pub struct Network {
     pub net: Net,
-    pub tally: Tally,
+    pub quorum: QuorumTracker,
 }
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
     async fn new_client(&mut self, id: MemberId, member: &Member) -> Link {
-        let tally = self.tally.clone();
-        Link { id, peer: self.net.peer(&member.name), tally, heartbeats: false }
+        let quorum = self.quorum.clone();
+        Link { id, peer: self.net.peer(&member.name), quorum, heartbeats: false }
     }
 
     async fn new_heartbeat_client(&mut self, id: MemberId, member: &Member) -> Link {
@@ -79,7 +79,7 @@ impl RaftNetworkFactory<Types> for Network {
 pub struct Link {
     id: MemberId,
     peer: Peer,
-    tally: Tally,
+    quorum: QuorumTracker,
 
     heartbeats: bool,
 }
@@ -87,13 +87,13 @@ pub struct Link {
 impl Link {
     async fn ask(&self, request: VoteRequest<Types>, pre_vote: bool) -> Sent<VoteResponse<Types>> {
         let round = Round { ballot: request.vote.leader_id, pre_vote };
-        self.tally.open_round(round, is_empty(request.last_log_id));
+        self.quorum.open_round(round, is_empty(request.last_log_id));
         let asked = AskVote { request, pre_vote };
-        let Answer { standing, reply } =
+        let Answer { recovery, reply } =
             self.peer.call(&asked, ANSWER_LIMIT).await.map_err(unreachable)?;
         if reply.vote_granted {
-            let grant = Grant { standing, empty: is_empty(reply.last_log_id) };
-            let won = timeout(ANSWER_LIMIT, self.tally.granted(round, self.id, grant)).await;
+            let grant = Grant { recovery, empty: is_empty(reply.last_log_id) };
+            let won = timeout(ANSWER_LIMIT, self.quorum.granted(round, self.id, grant)).await;
             if won != Ok(true) {
                 return Err(gave_up("a quorum of votes"));
             }
@@ -103,8 +103,8 @@ impl Link {
 
     async fn count(&self, leader: LeaderId, answer: Answer<Appended>) -> Sent<AppendResult<Types>> {
         if let Appended::Synced(Some(last)) = answer.reply {
-            self.tally.acknowledged(self.id, last, answer.standing);
-            let countable = self.tally.may_count(leader, last, answer.standing);
+            self.quorum.acknowledged(self.id, last, answer.recovery);
+            let countable = self.quorum.may_count(leader, last, answer.recovery);
             timeout(ANSWER_LIMIT, countable).await.map_err(|_| gave_up("a quorum of syncs"))?;
         }
         Ok(answer.reply.into())
@@ -146,7 +146,7 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Sent<AppendResult<Types>> {
-        assert!(self.heartbeats, "entries must pass the tally");
+        assert!(self.heartbeats, "entries must pass the quorum tracker");
         Ok(self.peer.call(&Heartbeat(request), ANSWER_LIMIT).await.map_err(unreachable)?.into())
     }
 

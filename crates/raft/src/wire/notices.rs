@@ -11,7 +11,7 @@ use openraft::{EntryPayload, raft::AppendEntriesRequest};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
-    queue::Pace,
+    queue::Priority,
     types::{Entry, LogId, Types},
 };
 
@@ -67,7 +67,7 @@ impl<S: Stream<Item = Request> + Unpin> Notices<S> {
 }
 
 fn is_urgent(entry: &Entry) -> bool {
-    !matches!(&entry.payload, EntryPayload::Normal(batch) if batch.pace == Pace::Routine)
+    !matches!(&entry.payload, EntryPayload::Normal(batch) if batch.priority == Priority::Routine)
 }
 
 #[cfg(test)]
@@ -77,10 +77,11 @@ mod tests {
     use super::*;
     use crate::types::{Batch, LeaderId, Vote};
 
-    fn append(entry: Option<(u64, Pace)>, committed: u64) -> Request {
+    fn append(entry: Option<(u64, Priority)>, committed: u64) -> Request {
         let id = |index| LogId::new(LeaderId::new(1, 1), index);
-        let entry = entry.map(|(index, pace)| {
-            let batch = Batch { clock_ms: 0, pace, rejoining: Vec::new(), commands: Vec::new() };
+        let entry = entry.map(|(index, priority)| {
+            let batch =
+                Batch { clock_ms: 0, priority, rejoining: Vec::new(), commands: Vec::new() };
             Entry { log_id: id(index), payload: EntryPayload::Normal(batch) }
         });
         Request {
@@ -102,7 +103,7 @@ mod tests {
     async fn routine_entries_tell_of_commits_now_and_then_and_the_last_is_always_told() {
         let entries = stream::iter(1..=5).then(async |index| {
             tokio::time::sleep(NEWS_INTERVAL * 2 / 5).await;
-            append(Some((index, Pace::Routine)), index - 1)
+            append(Some((index, Priority::Routine)), index - 1)
         });
         let requests = entries.chain(stream::iter([append(None, 5)]));
         assert_eq!(sent(requests, 6).await, [(1, 0), (1, 0), (1, 0), (1, 3), (1, 3), (0, 5)]);
@@ -111,11 +112,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_notice_is_dropped_only_for_a_routine_entry_and_only_if_another_append_follows() {
         let requests = [
-            append(Some((1, Pace::Routine)), 0),
+            append(Some((1, Priority::Routine)), 0),
             append(None, 1),
-            append(Some((2, Pace::Urgent)), 1),
+            append(Some((2, Priority::Urgent)), 1),
             append(None, 2),
-            append(Some((3, Pace::Routine)), 2),
+            append(Some((3, Priority::Routine)), 2),
             append(None, 3),
         ];
         assert_eq!(sent(stream::iter(requests), 5).await, [(1, 0), (1, 1), (0, 2), (1, 2), (0, 3)]);

@@ -10,14 +10,14 @@ use tokio::sync::{Mutex, mpsc};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
 use super::calls::{
-    Answer, Append, Appended, AskVote, Borrow, FetchFile, FetchTables, Forward, Heartbeat, KeepLog,
-    OrderCopy, Survey,
+    Answer, Append, Appended, AskVote, FetchFile, FetchTables, Forward, Heartbeat, KeepLog,
+    OrderCopy, PinFiles, Survey,
 };
 use crate::{
     Machine, Replica,
     admin::{ListMembers, backup, members},
     apply,
-    copy::{Copies, lend},
+    copy::{Copies, pins},
     encode,
     rejoin::is_new_ballot,
     types::{Types, Vote},
@@ -43,8 +43,8 @@ pub fn serve<M: Machine>(replica: Replica<M>, net: &Net, role: Role, copies: Cop
     server.handle(|server, _, Heartbeat(request)| async move {
         Ok(server.replica.0.raft.append_entries(request).await.map_err(stopped)?.into())
     });
-    server.handle(|server, _, Forward(commands, pace)| async move {
-        let done = server.replica.0.proposer.lead(commands, pace).await;
+    server.handle(|server, _, Forward(commands, priority)| async move {
+        let done = server.replica.0.proposer.lead(commands, priority).await;
         Ok(done.map(|done| done.map(|reply| encode(&reply))))
     });
     server.handle(|server, _, ListMembers| async move { members::list(&server.replica).await });
@@ -60,18 +60,18 @@ pub fn serve<M: Machine>(replica: Replica<M>, net: &Net, role: Role, copies: Cop
 
 fn serve_copies<M: Machine>(server: &Arc<Server<M>>) {
     server.handle(|server, _, order| async move { server.install(order).await });
-    server.handle(|server, _, Survey| async move { lend::holdings(&server.replica).await });
-    server.handle(|server, caller, Borrow { formats, at_least }| async move {
+    server.handle(|server, _, Survey| async move { pins::holdings(&server.replica).await });
+    server.handle(|server, caller, PinFiles { formats, at_least }| async move {
         server.check_formats(&caller, formats)?;
-        server.copies.loans.lend(caller.name, server.replica.disk_with(at_least).await?).await
+        server.copies.pins.pin(caller.name, server.replica.disk_with(at_least).await?).await
     });
     server.handle(|server, _, KeepLog| async move {
         server.copies.catch_ups.progressed();
         Ok(())
     });
-    let lender = server.clone();
+    let source = server.clone();
     server.net.handle_stream(move |caller, FetchFile(file)| {
-        std::future::ready(lender.copies.loans.send(&caller.name, file))
+        std::future::ready(source.copies.pins.send(&caller.name, file))
     });
     let exporter = server.clone();
     server.net.handle_stream(move |caller, FetchTables { formats }| {
@@ -108,7 +108,7 @@ impl<M: Machine> Server<M> {
 
     async fn vote(&self, asked: AskVote) -> Result<Answer<VoteResponse<Types>>, CallError> {
         let _turn = self.voting.lock().await;
-        let (raft, standing) = (&self.replica.0.raft, self.replica.0.tally.standing());
+        let (raft, recovery) = (&self.replica.0.raft, self.replica.0.quorum.recovery());
         let AskVote { request, pre_vote } = asked;
         let current = raft.with_raft_state(|state| *state.vote_ref()).await.map_err(stopped)?;
         let reply = if !is_new_ballot(&current.leader_id, &request.vote.leader_id) && !pre_vote {
@@ -118,7 +118,7 @@ impl<M: Machine> Server<M> {
         } else {
             raft.vote(request).await.map_err(stopped)?
         };
-        Ok(Answer { standing, reply })
+        Ok(Answer { recovery, reply })
     }
 
     fn append<S>(
@@ -129,16 +129,16 @@ impl<M: Machine> Server<M> {
         S: Stream<Item = Result<Append, CallError>> + Send + 'static,
     {
         // Raft answers each request once and in order, and takes only a bounded number ahead.
-        let (before, standings) = mpsc::unbounded_channel();
-        let tally = self.replica.0.tally.clone();
+        let (before, states) = mpsc::unbounded_channel();
+        let quorum = self.replica.0.quorum.clone();
         let requests = tokio_stream::StreamExt::map_while(appends, move |append| {
-            before.send(tally.standing()).ok()?;
+            before.send(quorum.recovery()).ok()?;
             Some(append.ok()?.0)
         });
         let results = self.replica.0.raft.stream_append(requests).boxed().map_err(stopped);
         results
-            .zip(UnboundedReceiverStream::new(standings))
-            .map(|(result, standing)| Ok(Answer { standing, reply: result?.into() }))
+            .zip(UnboundedReceiverStream::new(states))
+            .map(|(result, recovery)| Ok(Answer { recovery, reply: result?.into() }))
     }
 
     async fn install(&self, order: OrderCopy) -> Result<Vote, CallError> {

@@ -233,15 +233,15 @@ async fn an_unknown_format_is_refused_by_name() {
 }
 
 #[tokio::test]
-async fn a_lost_manifest_stops_the_replica_and_leaves_its_tables() {
+async fn a_lost_header_stops_the_replica_and_leaves_its_tables() {
     let mut group = Group::of(1).await;
     group.client.put(10, 100).await;
     group.kill(0);
-    let manifest = files_named(&group, 0, "manifest.json").remove(0);
-    fs::rename(&manifest, group.file("kept")).unwrap();
+    let header = files_named(&group, 0, "manifest.json").remove(0);
+    fs::rename(&header, group.file("kept")).unwrap();
     group.start(0);
     assert!(group.stopped(0).await.contains("manifest.json is damaged"));
-    fs::rename(group.file("kept"), manifest).unwrap();
+    fs::rename(group.file("kept"), header).unwrap();
     group.start(0);
     group.verify().await;
 }

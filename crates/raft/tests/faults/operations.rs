@@ -37,7 +37,7 @@ async fn a_leader_is_replaced_under_load() {
     let voters: Vec<_> = members.into_iter().map(|member| (member.name, member.voter)).collect();
     assert_eq!(voters, [others[0], others[1], 3].map(|member| (name(member), true)));
 
-    // The newcomer's vote counts: the group works with it and one founder.
+    // The newcomer's vote counts: the group works with it and one of the first members.
     group.kill(old);
     group.kill(others[0]);
     group.client.put(10, 100).await;

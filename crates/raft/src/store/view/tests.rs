@@ -1,6 +1,6 @@
 use std::path::Path;
 
-use kestrel_disk::{Files, Image, Pool};
+use kestrel_disk::{FileSnapshot, Files, Pool};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::*;
@@ -120,18 +120,18 @@ fn assert_played(live: &LiveTables, rounds: u64) {
     (0..100).for_each(|_| assert_same(rng, live, &expected));
 }
 
-fn copy(image: &Image, home: &Path) -> Disk {
+fn copy(snapshot: &FileSnapshot, home: &Path) -> Disk {
     let pool = Pool(home.with_extension("pool"));
-    for id in pool.prepare(&image.listing, &Files::default()).unwrap() {
+    for id in pool.prepare(&snapshot.listing, &Files::default()).unwrap() {
         let (mut from, mut to) =
-            (image.files.read(id).unwrap().unwrap(), pool.receive(id).unwrap());
+            (snapshot.files.read(id).unwrap().unwrap(), pool.receive(id).unwrap());
         std::iter::from_fn(|| from.next_piece().unwrap()).for_each(|it| to.write(&it).unwrap());
         to.finish().unwrap();
     }
     let blank =
         BlankDisk::create(home.into(), Schema { format: 1, tables: TABLES, append_only: &[] })
             .unwrap();
-    blank.fill(&image.listing, &pool).unwrap()
+    blank.fill(&snapshot.listing, &pool).unwrap()
 }
 
 #[test]
@@ -140,14 +140,14 @@ fn rows_from_before_staging_and_copies_taken_during_filing_stay_right_through_re
     let source = dir.path().join("source");
     play(&mut open(&source, &[]), 0..5);
     let mut live = open(&source, TABLES);
-    let images: Vec<_> = std::thread::scope(|scope| {
+    let snapshots: Vec<_> = std::thread::scope(|scope| {
         let (disk, writer) = (live.disk().clone(), scope.spawn(|| play(&mut live, 5..60)));
-        let image = || (!writer.is_finished()).then(|| disk.image());
-        [disk.image()].into_iter().chain(std::iter::from_fn(image).take(2)).collect()
+        let snapshot = || (!writer.is_finished()).then(|| disk.file_snapshot());
+        [disk.file_snapshot()].into_iter().chain(std::iter::from_fn(snapshot).take(2)).collect()
     });
-    for (number, image) in images.into_iter().enumerate() {
+    for (number, snapshot) in snapshots.into_iter().enumerate() {
         let home = dir.path().join(number.to_string());
-        let disk = copy(&image, &home);
+        let disk = copy(&snapshot, &home);
         disk.keep(true);
         let rounds = disk.checkpoint(&disk.snapshot()).now_ms;
         let mut copied = LiveTables::new(Arc::new(disk), TABLES, TABLES);

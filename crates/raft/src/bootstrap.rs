@@ -14,25 +14,25 @@ use crate::{
     },
 };
 
-/// Marks the author of an entry that founds a group. No member's ID has this bit.
-const FOUNDER: MemberId = 1 << 63;
+/// Marks the author of an entry that bootstraps a group. No member's ID has this bit.
+const BOOTSTRAP_AUTHOR: MemberId = 1 << 63;
 const REPLAY_ENTRIES: u64 = 1024;
 
 /// Whether a replica at this entry has nothing that a leader of the present group wrote.
-pub fn is_founding(last: Option<LogId>) -> bool {
-    last.is_none_or(|last| last.leader_id.node_id & FOUNDER != 0)
+pub fn is_bootstrapping(last: Option<LogId>) -> bool {
+    last.is_none_or(|last| last.leader_id.node_id & BOOTSTRAP_AUTHOR != 0)
 }
 
 /// The nodes of this node's role, and an author for an entry that lists them. Another list gets
 /// another author, so Raft replaces the entry if the leader's differs.
-fn founders(node: &Node) -> Result<(MemberId, Membership), Fatal> {
+fn first_members(node: &Node) -> Result<(MemberId, Membership), Fatal> {
     let mut members = BTreeMap::new();
     for name in node.net.topology().of_role(node.role).map(|peer| &peer.name) {
         if let Some(other) = members.insert(member_id(name), Member { name: name.clone() }) {
             return Err(Fatal::raft(format!("{name} and {} hash alike; rename one", other.name)));
         }
     }
-    let author = FOUNDER | member_id(&format!("{members:?}"));
+    let author = BOOTSTRAP_AUTHOR | member_id(&format!("{members:?}"));
     let voters = vec![members.keys().copied().collect()];
     Ok((author, Membership::new(voters, members).map_err(Fatal::raft)?))
 }
@@ -40,7 +40,7 @@ fn founders(node: &Node) -> Result<(MemberId, Membership), Fatal> {
 /// Writes the first entry, which every member does for itself. openraft's `initialize` would also
 /// start an election with no pre-vote, and so let an emptied replica depose a leader.
 pub async fn from_nothing(node: &Node, log: &Log) -> Result<(), Fatal> {
-    let (node_id, members) = founders(node)?;
+    let (node_id, members) = first_members(node)?;
     let log_id = LogId::new(LeaderId { term: 0, node_id }, 0);
     log.seed(&Entry { log_id, payload: EntryPayload::Membership(members) })
         .await
@@ -67,11 +67,11 @@ pub async fn by_force<M: Machine>(
     let term = now.as_secs().max(known.map_or(0, |leader| leader.term + 1));
     let index = (now.as_micros() as u64).max(end).max(from);
 
-    let (node_id, members) = founders(node)?;
+    let (node_id, members) = first_members(node)?;
     let log_id = LogId::new(LeaderId { term, node_id }, index);
     log.save_vote(&Vote::new(term, node_id)).await.map_err(Fatal::raft)?;
     applier.jump(log_id, StoredMembership::new(Some(log_id), members));
     applier.folder.set_forced(false)?;
-    tracing::warn!(term, index, "founded the group anew from this replica's data");
+    tracing::warn!(term, index, "bootstrapped the group anew from this replica's data");
     Ok(())
 }

@@ -22,7 +22,7 @@ pub const KEYS_END: [u8; 40] = [0xff; 40];
 /// The number of the mark that ingested rows carry.
 const INGESTED: u64 = u64::MAX;
 
-pub struct Tally {
+pub struct BatchMarks {
     pub record: Keyspace,
     counts: Mutex<Vec<u64>>,
 }
@@ -36,7 +36,7 @@ fn sum_of(counts: &[u64]) -> [u8; 8] {
     counts.iter().sum::<u64>().to_be_bytes()
 }
 
-impl Tally {
+impl BatchMarks {
     pub fn check(record: Keyspace, tables: &[Keyspace]) -> Result<Self, Error> {
         let row = record.get(TABLE)?;
         let (recorded, _) = row.as_deref().unwrap_or_default().as_chunks();

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tokio::sync::watch;
 
 use crate::{
-    found::is_founding,
-    rejoin::{Grant, Nonce, Standing, is_elected, is_quorum},
+    bootstrap::is_bootstrapping,
+    rejoin::{BootId, Grant, RecoveryState, is_elected, is_quorum},
     types::{LeaderId, LogId, MemberId, Membership},
 };
 
@@ -28,19 +28,19 @@ struct Votes {
 
 struct Counts {
     me: MemberId,
-    standing: Standing,
+    recovery: RecoveryState,
     /// The voters: two sets while the membership changes, and each needs its quorum.
     configs: Vec<BTreeSet<MemberId>>,
     /// It has applied nothing that a leader wrote.
-    founding: bool,
+    bootstrapping: bool,
     /// The last election and the last pre-vote, whose requests may still be going out beside it.
     votes: [Votes; 2],
     /// Each member's last synced entry, this replica's included.
-    synced: BTreeMap<MemberId, (LogId, Standing)>,
+    synced: BTreeMap<MemberId, (LogId, RecoveryState)>,
     /// The last entry that a quorum is known to have synced.
     safe: Option<LogId>,
     /// Boots heard of since the last batch.
-    rejoining: BTreeMap<MemberId, Nonce>,
+    rejoining: BTreeMap<MemberId, BootId>,
 }
 
 impl Counts {
@@ -51,16 +51,16 @@ impl Counts {
     fn elects(&self, votes: &Votes) -> bool {
         self.in_every_config(|ids| {
             let grants = ids.iter().filter_map(|id| votes.grants.get(id).copied());
-            is_elected(ids.len(), self.founding, grants)
+            is_elected(ids.len(), self.bootstrapping, grants)
         })
     }
 
-    fn record_synced(&mut self, member: MemberId, last: LogId, standing: Standing) {
-        self.synced.insert(member, (last, standing));
+    fn record_synced(&mut self, member: MemberId, last: LogId, recovery: RecoveryState) {
+        self.synced.insert(member, (last, recovery));
         let quorum_holds = |entry: &LogId| {
             let holder = |id: &MemberId| {
-                let (last, standing) = self.synced.get(id)?;
-                (last.leader_id == entry.leader_id && last >= entry).then_some(*standing)
+                let (last, recovery) = self.synced.get(id)?;
+                (last.leader_id == entry.leader_id && last >= entry).then_some(*recovery)
             };
             self.in_every_config(|ids| is_quorum(ids.len(), ids.iter().filter_map(holder)))
         };
@@ -69,17 +69,17 @@ impl Counts {
     }
 }
 
-/// This replica's standing, and the answers that it has had as candidate or leader.
+/// This replica's recovery state, and the answers that it has had as candidate or leader.
 #[derive(Clone)]
-pub struct Tally(watch::Sender<Counts>);
+pub struct QuorumTracker(watch::Sender<Counts>);
 
-impl Tally {
-    pub fn new(me: MemberId, boot: Nonce) -> Self {
+impl QuorumTracker {
+    pub fn new(me: MemberId, boot: BootId) -> Self {
         Self(watch::Sender::new(Counts {
             me,
-            standing: Standing::Recovering(boot),
+            recovery: RecoveryState::Recovering(boot),
             configs: Vec::new(),
-            founding: false,
+            bootstrapping: false,
             votes: Default::default(),
             synced: BTreeMap::new(),
             safe: None,
@@ -87,8 +87,8 @@ impl Tally {
         }))
     }
 
-    pub fn standing(&self) -> Standing {
-        self.0.borrow().standing
+    pub fn recovery(&self) -> RecoveryState {
+        self.0.borrow().recovery
     }
 
     pub fn set_membership(&self, membership: &Membership) {
@@ -103,35 +103,35 @@ impl Tally {
             .borrow()
             .synced
             .get(&member)
-            .is_some_and(|(_, standing)| *standing == Standing::Rejoined)
+            .is_some_and(|(_, recovery)| *recovery == RecoveryState::Rejoined)
     }
 
-    /// Notes how far this replica has applied, and that entry's nonces, which may let it rejoin.
-    pub fn applied(&self, last: Option<LogId>, nonces: &[Nonce]) {
+    /// Notes how far this replica has applied, and that entry's boot IDs, which may let it rejoin.
+    pub fn applied(&self, last: Option<LogId>, boot_ids: &[BootId]) {
         self.0.send_if_modified(|counts| {
-            counts.founding = is_founding(last);
-            counts.standing = counts.standing.after_applying(nonces);
-            !nonces.is_empty()
+            counts.bootstrapping = is_bootstrapping(last);
+            counts.recovery = counts.recovery.after_applying(boot_ids);
+            !boot_ids.is_empty()
         });
     }
 
-    /// The nonces for a leader's next batch.
-    pub fn take_rejoining(&self) -> Vec<Nonce> {
-        let mut nonces = Vec::new();
+    /// The boot IDs for a leader's next batch.
+    pub fn take_rejoining(&self) -> Vec<BootId> {
+        let mut boot_ids = Vec::new();
         self.0.send_if_modified(|counts| {
-            nonces.extend(std::mem::take(&mut counts.rejoining).into_values());
-            if let Standing::Recovering(own) = counts.standing {
-                nonces.push(own);
+            boot_ids.extend(std::mem::take(&mut counts.rejoining).into_values());
+            if let RecoveryState::Recovering(own) = counts.recovery {
+                boot_ids.push(own);
             }
             false
         });
-        nonces
+        boot_ids
     }
 
     /// Starts counting a round, unless it or a later one has started.
     pub fn open_round(&self, round: Round, empty: bool) {
         self.0.send_modify(|counts| {
-            let own = Grant { standing: counts.standing, empty };
+            let own = Grant { recovery: counts.recovery, empty };
             let votes = &mut counts.votes[usize::from(round.pre_vote)];
             if votes.ballot < Some(round.ballot) {
                 *votes = Votes { ballot: Some(round.ballot), grants: BTreeMap::new() };
@@ -159,26 +159,26 @@ impl Tally {
 
     /// Counts this replica's own sync.
     pub fn synced_locally(&self, last: LogId) {
-        self.0.send_modify(|counts| counts.record_synced(counts.me, last, counts.standing));
+        self.0.send_modify(|counts| counts.record_synced(counts.me, last, counts.recovery));
     }
 
     /// Counts a follower's acknowledgement of everything up to `last`.
-    pub fn acknowledged(&self, follower: MemberId, last: LogId, standing: Standing) {
+    pub fn acknowledged(&self, follower: MemberId, last: LogId, recovery: RecoveryState) {
         self.0.send_modify(|counts| {
-            counts.record_synced(follower, last, standing);
-            if let Standing::Recovering(nonce) = standing {
-                counts.rejoining.insert(follower, nonce);
+            counts.record_synced(follower, last, recovery);
+            if let RecoveryState::Recovering(boot_id) = recovery {
+                counts.rejoining.insert(follower, boot_id);
             }
         });
     }
 
     /// Waits until `leader`'s Raft may count that acknowledgement.
-    pub async fn may_count(&self, leader: LeaderId, last: LogId, standing: Standing) {
+    pub async fn may_count(&self, leader: LeaderId, last: LogId, recovery: RecoveryState) {
         // Raft never commits an earlier leader's entry by counting acknowledgements.
         let inherited = last.leader_id != leader;
         let mut counts = self.0.subscribe();
         let countable = counts.wait_for(|counts| {
-            let both_rejoined = [standing, counts.standing] == [Standing::Rejoined; 2];
+            let both_rejoined = [recovery, counts.recovery] == [RecoveryState::Rejoined; 2];
             inherited || both_rejoined || counts.safe >= Some(last)
         });
         // The sender is `self`, so the wait cannot fail.

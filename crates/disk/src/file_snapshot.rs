@@ -2,7 +2,7 @@
 //!
 //! fjall has no call for either, so this module knows how a table's folder is laid out: `current`
 //! names a version and has its checksum, `vN` lists that version's files, and they are `tables/N`
-//! and `blobs/N`. Journals are never copied. An image is taken when every batch has left them for
+//! and `blobs/N`. Journals are never copied. A snapshot is taken when every batch has left them for
 //! the files.
 
 use std::fs::{self, File};
@@ -23,12 +23,12 @@ pub(crate) const BLOBS: &str = "blobs";
 const POLL: Duration = Duration::from_millis(5);
 
 /// The state after one batch.
-pub struct Image {
+pub struct FileSnapshot {
     pub listing: Listing,
     pub files: Files,
 }
 
-/// All of an image but its files' contents.
+/// All of a snapshot but its files' contents.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Listing(Vec<(Version, Pinned)>);
 
@@ -87,10 +87,10 @@ pub(crate) fn check_versions(store: &Path) -> Result<(), Error> {
 }
 
 impl Store {
-    /// Takes an image. Batches wait while the last few of them are written out as files.
-    pub fn image(&self) -> Result<Image, Error> {
+    /// Takes a snapshot. Batches wait while the last few of them are written out as files.
+    pub fn file_snapshot(&self) -> Result<FileSnapshot, Error> {
         self.flush()?;
-        let _paused = self.tally.pause();
+        let _paused = self.batch_marks.pause();
         self.flush()?;
         // No version from now on is deleted while this is held.
         let _versions = self.db.snapshot();
@@ -104,7 +104,7 @@ impl Store {
             }
         };
         let listing = self.keyspaces().map(&mut list).collect::<Result<_, Error>>()?;
-        Ok(Image { listing: Listing(listing), files })
+        Ok(FileSnapshot { listing: Listing(listing), files })
     }
 
     fn flush(&self) -> Result<(), Error> {
@@ -132,8 +132,8 @@ impl Blank {
         Ok(Self { path: path.to_owned(), tables: tables.to_vec(), folders })
     }
 
-    /// Opens it as the image that `listing` describes, with every file synced. They must all be in
-    /// `pool`, which keeps them.
+    /// Opens it as the snapshot that `listing` describes, with every file synced. They must all be
+    /// in `pool`, which keeps them.
     pub fn fill(
         mut self,
         listing: &Listing,
@@ -141,7 +141,7 @@ impl Blank {
         cache_bytes: u64,
     ) -> Result<Store, Error> {
         if listing.0.len() != self.folders.len() {
-            return Err(Error::Damaged("the image has other tables".into()));
+            return Err(Error::Damaged("the snapshot has other tables".into()));
         }
         // A table's files open only in a table of the kind that wrote them.
         let as_listed = |(table, (_, files)): (&Table, &(Version, Pinned))| Table {
