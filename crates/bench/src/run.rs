@@ -13,7 +13,7 @@ use std::{
 
 use alloy_primitives::U64;
 use anyhow::{Context, ensure};
-use kestrel_net::cluster::Cluster;
+use kestrel_node::cluster::Cluster;
 use serde_json::json;
 use tokio::{
     runtime::Runtime,

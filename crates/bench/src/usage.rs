@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use alloy_primitives::U64;
 use futures::StreamExt;
-use kestrel_net::cluster::ClusterNode;
+use kestrel_node::cluster::ClusterNode;
 use nix::sys::{
     resource::{UsageWho, getrusage},
     time::TimeValLike,

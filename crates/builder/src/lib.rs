@@ -1,6 +1,6 @@
-//! Builders, provers and verifiers: everything between a cut in the log and a commit on Harrowgate.
+//! Builders and provers: everything between a cut in the log and a commit on Harrowgate.
 //!
-//! [`Builder`], [`Prover`] and [`Verifier`] are deterministic state machines; `node` gives them
+//! [`Builder`] and [`Prover`] are deterministic state machines; `node` gives them
 //! clocks and sockets. The whole pipeline is [`Builder::step`].
 //!
 //! # Invariants
@@ -10,19 +10,16 @@
 //! - A proof is ordered only for a block whose legs, and whose ancestors' legs, are all held for
 //!   longer than a proof takes.
 //! - A reply to a submission is advice. A block is final only when the commit feed says so.
-//! - A verifier confirms only a block that it derived from the log for itself.
 //!
 //! # Crash recovery
 //!
-//! None of the three keeps anything that cannot be recomputed. A restarted builder or verifier reads
+//! Neither keeps anything that cannot be recomputed. A restarted builder reads
 //! the blocks in flight, their provers and their proofs back from the log.
 
 mod builder;
 mod node;
 mod prover;
-mod verifier;
 
 pub use builder::{Builder, Conduct, Peers, Place, Reply, Request, Settings, WaitingFor};
-pub use node::{run_builder, run_builder_with, run_prover, run_verifier};
+pub use node::{run_builder, run_builder_with, run_prover};
 pub use prover::{ProofSystem, Prover, StandIn};
-pub use verifier::Verifier;

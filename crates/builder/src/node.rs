@@ -1,22 +1,8 @@
-//! Clocks and sockets around the three state machines.
+//! Clocks and sockets around the two state machines.
 
 mod builder;
 mod calls;
 mod prover;
-mod verifier;
 
 pub use builder::{run_builder, run_builder_with};
 pub use prover::run_prover;
-pub use verifier::run_verifier;
-
-/// Runs a loop that executes blocks, and so must not hold up the tasks that serve sockets.
-async fn on_own_thread(
-    role: impl Future<Output = anyhow::Result<()>> + Send + 'static,
-) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Handle::current();
-    let (done, outcome) = tokio::sync::oneshot::channel();
-    std::thread::Builder::new()
-        .name("chain".into())
-        .spawn(move || done.send(runtime.block_on(role)))?;
-    outcome.await?
-}

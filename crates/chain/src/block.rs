@@ -11,7 +11,7 @@ use kestrel_protocol::{
 };
 use kestrel_state::State;
 
-use crate::carried::Carried;
+use crate::cross_block::Carried;
 use crate::{AccountView, StateView, Tx};
 
 /// How far back `BLOCKHASH` reaches.

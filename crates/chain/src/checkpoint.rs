@@ -6,7 +6,7 @@ use kestrel_state::State;
 use serde::{Deserialize, Serialize};
 
 use crate::Block;
-use crate::carried::{Carried, Edit};
+use crate::cross_block::{Carried, Edit};
 
 /// Everything but the state that a block's child needs. Whoever stores it adds a format version.
 #[derive(Clone, Debug, Serialize, Deserialize)]

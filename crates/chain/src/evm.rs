@@ -71,7 +71,7 @@ impl CashFlow {
 }
 
 /// Ethereum's rules, but the caller pays the operator. Otherwise every transaction would read an
-/// account that the one before it changed, and no [rehearsal](crate::rehearsal) would stand.
+/// account that the one before it changed, and no [rehearsal](crate::speculation) would stand.
 struct FeeUnpaid;
 
 impl Handler for FeeUnpaid {

@@ -14,7 +14,7 @@ use revm::primitives::eip7825::TX_GAS_LIMIT_CAP;
 
 use crate::Block;
 use crate::block::blank_header;
-use crate::carried::Carried;
+use crate::cross_block::Carried;
 
 const GATEWAY_CODE: &str = include_str!("../../../contracts/compiled/Gateway.hex");
 const TOKEN_CODE: &str = include_str!("../../../contracts/compiled/DevToken.hex");

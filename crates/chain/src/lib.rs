@@ -1,4 +1,4 @@
-//! Deriving blocks from the log, and following the chain.
+//! Deriving blocks from the log.
 //!
 //! A block is a range of the log. A [`Draft`] executes that range one [`Step`] at a time, and
 //! [`derive`] is the same draft run to a manifest's end, so building, replaying and verifying share
@@ -21,26 +21,23 @@
 
 mod block;
 mod call;
-mod carried;
 mod checkpoint;
+mod cross_block;
 mod denials;
 mod derive;
-mod door;
-mod draft;
 mod evm;
-pub mod follower;
 mod genesis;
 mod legs;
 mod overlay;
+mod pending;
 mod read_ahead;
-mod recovery;
-mod rehearsal;
-mod signatures;
-mod standing;
+mod sender_limits;
+mod speculation;
 #[cfg(feature = "test-utils")]
 pub mod testing;
 mod tree;
 mod tx;
+mod validate;
 mod view;
 
 pub use block::{Block, Receipt, Refusal};
@@ -48,10 +45,10 @@ pub use call::{CallError, CallOutput, CallRequest, access_list, call, estimate_g
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use denials::Denials;
 pub use derive::{DeriveError, derive};
-pub use door::{Admitted, DoorError, admit, admit_all};
-pub use draft::{Draft, Full};
 pub use genesis::{GenesisError, genesis_block, token_balance_slot};
 pub use legs::{asked_for as leg_asked_for, from_logs as legs_from_logs};
+pub use pending::{Draft, Full};
 pub use tree::{CUT_WAIT_MS, Chain, Decoded, Diverged, Event, Fork, Invalid, MAX_DEPTH, Mode};
 pub use tx::{Step, Tx};
+pub use validate::{Admitted, DoorError, admit, admit_all};
 pub use view::{AccountView, Pending, StateView};

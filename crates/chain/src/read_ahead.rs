@@ -2,19 +2,20 @@
 //!
 //! One lookup in a large trie is a chain of cache misses. Many together overlap theirs, and can be
 //! shared among threads. What is read only fills the draft's cache, so a wrong guess changes nothing.
-//! The same threads then [rehearse](crate::rehearsal) the transactions.
+//! The same threads then [rehearse](crate::speculation) the transactions.
 
 use std::collections::VecDeque;
 
 use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_primitives::map::AddressMap;
 use alloy_primitives::{Address, U256, keccak256};
+use kestrel_crypto::keccak_each;
 use kestrel_protocol::Position;
-use kestrel_state::{State, Storage, keccak_each};
+use kestrel_state::{State, Storage};
 use rayon::prelude::*;
 
-use crate::rehearsal::{Run, Stage};
-use crate::{AccountView, Step, Tx, door};
+use crate::speculation::{Run, Stage};
+use crate::{AccountView, Step, Tx, validate};
 
 /// The selector of ERC-20's `transfer(address,uint256)`.
 const TRANSFER: [u8; 4] = [0xa9, 0x05, 0x9c, 0xbb];
@@ -71,7 +72,7 @@ pub(crate) struct Reads {
 pub(crate) fn read(stage: &Stage, txs: &[&Tx]) -> Vec<Ahead> {
     let prepare = |txs: &[&Tx]| {
         let checked =
-            txs.iter().filter_map(|&tx| Some((tx, door::check(stage.params, &tx.raw).ok()?)));
+            txs.iter().filter_map(|&tx| Some((tx, validate::check(stage.params, &tx.raw).ok()?)));
         let checked: Vec<_> = checked.collect();
         let reads = read_some(&stage.parent.state, &checked);
         Ahead { first: txs[0].position, rehearsals: stage.rehearse(&checked, &reads), reads }

@@ -16,7 +16,7 @@ use kestrel_protocol::{Amount, Genesis, Params, Position, SecretKey, gateway};
 
 pub use traffic::Traffic;
 
-pub use crate::draft::seal::{receipts_root, transactions_root};
+pub use crate::pending::seal::{receipts_root, transactions_root};
 use crate::{Block, Step, Tx, genesis_block};
 
 /// Each wallet's opening balance, in coin and in the development token.
@@ -93,8 +93,8 @@ impl Wallet {
     {
         let signature = self.sign_hash(tx.signature_hash());
         let raw = Bytes::from(TxEnvelope::from(tx.into_signed(signature)).encoded_2718());
-        let envelope = crate::tx::decode(&raw).ok();
-        let key = envelope.as_ref().and_then(crate::recovery::recover_key).unwrap_or_default();
+        let envelope = kestrel_protocol::tx::decode(&raw).ok();
+        let key = envelope.as_ref().and_then(kestrel_crypto::recover_key).unwrap_or_default();
         SignedTx { hash: keccak256(&raw), sender: self.address, key, raw }
     }
 

@@ -9,12 +9,12 @@
 //!   rewinds the draft. Their transactions are still in the log, so they flow back in order.
 //! - A committed block that is not in the tree is derived from its manifest.
 
-mod drafting;
 mod event;
-mod forks;
 mod notes;
 mod pace;
+mod pending;
 mod refusals;
+mod uncommitted;
 mod window;
 
 use std::collections::VecDeque;
@@ -27,14 +27,14 @@ use kestrel_protocol::log::Note;
 use kestrel_protocol::{BlockHash, Denial, Params, Position, Proof, Proposal, TxHash};
 
 pub use event::{Diverged, Event, Invalid};
-pub use forks::{Fork, MAX_DEPTH};
 pub use pace::CUT_WAIT_MS;
+pub use uncommitted::{Fork, MAX_DEPTH};
 pub use window::{Decoded, Mode};
 
 use crate::{Block, Denials, Draft, Step, derive};
-use forks::Forks;
 use pace::Pace;
 use refusals::Refusals;
+use uncommitted::Forks;
 use window::Window;
 
 /// The most commits that wait for their range of the log.

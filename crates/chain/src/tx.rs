@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use alloy_consensus::{Signed, Transaction, TxEnvelope, TxLegacy, transaction::SignerRecoverable};
-use alloy_eips::eip2718::{Decodable2718, Eip2718Error};
+use alloy_consensus::{Transaction, TxEnvelope, transaction::SignerRecoverable};
 use alloy_primitives::{Address, Bytes, U256, keccak256};
 use kestrel_protocol::log::{Entry, Record, SignedTx};
-use kestrel_protocol::{Position, TxHash, gateway};
+use kestrel_protocol::{Position, TxHash, gateway, tx::decode};
 use serde::{Deserialize, Serialize};
 
 /// An accepted transaction. Millions are in flight, so it keeps its bytes and is decoded on demand.
@@ -38,7 +37,7 @@ impl Tx {
 
     /// The most that it can take from its sender: the value, and all the gas at the highest price.
     pub fn max_cost(&self) -> U256 {
-        self.envelope().map_or(U256::ZERO, |envelope| crate::door::max_cost(&envelope))
+        self.envelope().map_or(U256::ZERO, |envelope| crate::validate::max_cost(&envelope))
     }
 
     /// Whether the hash and the sender that the log carries are those of the bytes.
@@ -46,17 +45,6 @@ impl Tx {
     pub fn is_authentic(&self) -> bool {
         let signed = |tx: TxEnvelope| tx.recover_signer().is_ok_and(|found| found == self.sender);
         keccak256(&self.raw) == self.hash && self.envelope().is_none_or(signed)
-    }
-}
-
-/// Decodes the one canonical encoding of a transaction, so that it cannot have two hashes.
-pub(crate) fn decode(raw: &[u8]) -> Result<TxEnvelope, Eip2718Error> {
-    match raw.first() {
-        // alloy would take a legacy transaction behind a type byte of 0.
-        Some(0) => Err(Eip2718Error::UnexpectedType(0)),
-        // Directly, because the envelope hides why a legacy transaction does not decode.
-        Some(0x80..) => Ok(Signed::<TxLegacy>::decode_2718_exact(raw)?.into()),
-        _ => TxEnvelope::decode_2718_exact(raw),
     }
 }
 

@@ -6,7 +6,7 @@ use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, B256, Bytes, U64, U128, U256};
 use alloy_sol_types::SolCall;
 use futures::{StreamExt, stream};
-use kestrel_net::{
+use kestrel_node::{
     Status,
     cluster::{Cluster, ClusterNode},
     survey,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use alloy_primitives::{B256, U64};
-use kestrel_net::survey::{NodeReport, State, confirmers, missing};
+use kestrel_node::survey::{NodeReport, State, confirmers, missing};
 use kestrel_protocol::Role;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};

@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Context;
-use kestrel_net::{Health, Node, threads};
+use kestrel_net::threads;
+use kestrel_node::{Health, Node};
 use kestrel_raft::Replica;
 use metrics::gauge;
 use tokio::time::sleep;

@@ -9,8 +9,9 @@ use std::time::Duration;
 use alloy_primitives::{Address, Bytes, keccak256};
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use kestrel_net::{
-    Group, Secrets,
+use kestrel_net::Group;
+use kestrel_node::{
+    Secrets,
     testing::{TestCluster, empty_genesis},
 };
 use kestrel_protocol::{

@@ -3,7 +3,8 @@
 use std::{future::ready, sync::Arc, time::Duration};
 
 use futures::StreamExt;
-use kestrel_net::{CallError, Caller, Encoded, Net, Node};
+use kestrel_net::{CallError, Caller, Encoded, Net};
+use kestrel_node::Node;
 use kestrel_protocol::{
     TxHash,
     log::{AppendBy, AppendReply, Appended, FollowLog, Locate, Located, Publish},

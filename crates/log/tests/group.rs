@@ -6,8 +6,9 @@ use std::{
 };
 
 use alloy_primitives::{Address, B256};
-use kestrel_net::{
-    CallError, Node, Secrets, Tap,
+use kestrel_net::{CallError, Tap};
+use kestrel_node::{
+    Node, Secrets,
     testing::{TestCluster, empty_genesis},
 };
 use kestrel_protocol::{

@@ -41,7 +41,7 @@ pub fn read_versioned<T: DeserializeOwned>(path: &Path, known: u32) -> Result<T,
     read_json(path)
 }
 
-pub(crate) fn check_version(path: &Path, found: u32, known: u32) -> Result<(), SetupError> {
+pub fn check_version(path: &Path, found: u32, known: u32) -> Result<(), SetupError> {
     if found == known {
         Ok(())
     } else {

@@ -16,7 +16,7 @@ const BACKLOG: u32 = 4096;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// `key` is the config key that set the address, for the error.
-pub(crate) fn bind(address: SocketAddr, key: &'static str) -> Result<TcpListener, SetupError> {
+pub fn bind(address: SocketAddr, key: &'static str) -> Result<TcpListener, SetupError> {
     let listen = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
@@ -31,10 +31,7 @@ pub(crate) fn bind(address: SocketAddr, key: &'static str) -> Result<TcpListener
 }
 
 /// Serves each connection in its own task, for ever.
-pub(crate) async fn accept<F>(
-    listener: TcpListener,
-    serve: impl Fn(TcpStream, SocketAddr) -> F,
-) -> !
+pub async fn accept<F>(listener: TcpListener, serve: impl Fn(TcpStream, SocketAddr) -> F) -> !
 where
     F: Future<Output: Send> + Send + 'static,
 {
@@ -59,9 +56,6 @@ where
     }
 }
 
-pub(crate) async fn handshake(
-    tls: &TlsAcceptor,
-    stream: TcpStream,
-) -> io::Result<TlsStream<TcpStream>> {
+pub async fn handshake(tls: &TlsAcceptor, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
     tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await?
 }

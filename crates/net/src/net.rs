@@ -48,7 +48,8 @@ impl Net {
         Self::new(identity, watch::channel(Arc::new(topology)).1, None)
     }
 
-    pub(crate) fn new(
+    /// A node's end, which serves calls once it has been told to [`listen`](Self::listen).
+    pub fn new(
         identity: &Identity,
         topology: watch::Receiver<Arc<Topology>>,
         tap: Option<Arc<dyn Tap>>,
@@ -60,15 +61,21 @@ impl Net {
         Ok(Self { link, routes: Routes::default(), peers: Arc::default(), leaders: Arc::default() })
     }
 
-    pub(crate) fn listen(
+    /// Serves calls on `listener`. Those from nodes of `group`'s role run on its thread.
+    pub fn listen(
         &self,
         identity: &Identity,
         listener: TcpListener,
         group: Option<(Role, Handle)>,
     ) -> Result<(), SetupError> {
         let server = crate::server::serve(self.clone(), listener, identity.acceptor()?, group);
-        tokio::spawn(self.link.closed.clone().run_until_cancelled_owned(server));
+        self.spawn(server);
         Ok(())
+    }
+
+    /// Runs `task` until it ends or this end is [closed](Self::close).
+    pub fn spawn(&self, task: impl Future<Output: Send> + Send + 'static) {
+        tokio::spawn(self.link.closed.clone().run_until_cancelled_owned(task));
     }
 
     /// This node's name.

@@ -23,9 +23,9 @@ use tonic::{body::Body, client::Grpc, metadata::MetadataValue};
 use crate::{
     CallError, MAX_MESSAGE_BYTES,
     codec::{self, Postcard},
+    faults,
     listen::HANDSHAKE_TIMEOUT,
     net::{Link, Tasks},
-    tap,
 };
 
 /// A stream's window covers 100 ms at 80 MB/s. A connection's is far larger, so that a stream that
@@ -139,7 +139,7 @@ impl Peer {
         let path = PathAndQuery::from_static(C::PATH);
         let exchange = async {
             let response = grpc.streaming(request, path, Postcard::<C::Reply>::default()).await;
-            tap::pass(&self.link.tap, &self.name).await;
+            faults::pass(&self.link.tap, &self.name).await;
             response
         };
         let replies =
@@ -149,7 +149,7 @@ impl Peer {
 
     /// Holds each item back for as long as a tap cuts this peer off.
     fn tapped<T: Send + 'static>(&self, items: BoxStream<'static, T>) -> BoxStream<'static, T> {
-        tap::hold(items, self.link.tap.clone(), self.name.clone())
+        faults::hold(items, self.link.tap.clone(), self.name.clone())
     }
 
     fn silent(&self) -> CallError {
@@ -157,7 +157,7 @@ impl Peer {
     }
 
     async fn connection(&self) -> Result<SendRequest<Body>, String> {
-        tap::pass(&self.link.tap, &self.name).await;
+        faults::pass(&self.link.tap, &self.name).await;
         let dial = {
             let mut slot = self.dial.lock();
             slot.take_if(|dial| match dial.peek() {

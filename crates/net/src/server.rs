@@ -18,9 +18,9 @@ use tonic::{Status, body::Body, server::Grpc};
 use crate::{
     CallError, MAX_MESSAGE_BYTES, Net, Replies, Tap,
     codec::{Encoded, Postcard},
-    listen,
+    faults, listen,
     peer::{BULK, CONNECTION_WINDOW_BYTES, FRAME_BYTES, LAST_RESORT, STREAM_WINDOW_BYTES},
-    tap, threads, tls,
+    threads, tls,
 };
 
 /// Calls in progress on one connection. Further ones wait at the caller.
@@ -111,9 +111,9 @@ impl Routes {
                 async move {
                     let name = caller.name.clone();
                     let requests = request.into_inner().map(|request| Ok(request?)).boxed();
-                    let requests = tap::hold(requests, tap.clone(), name.clone());
+                    let requests = faults::hold(requests, tap.clone(), name.clone());
                     let replies = handler(caller, requests).await;
-                    tap::pass(&tap, &name).await;
+                    faults::pass(&tap, &name).await;
                     let send = move |reply| send(reply, tap.clone(), name.clone());
                     Ok::<_, Status>(tonic::Response::new(replies?.then(send)))
                 }
@@ -145,7 +145,7 @@ async fn send<T>(
     tap: Option<Arc<dyn Tap>>,
     caller: Arc<str>,
 ) -> Result<bytes::Bytes, Status> {
-    tap::pass(&tap, &caller).await;
+    faults::pass(&tap, &caller).await;
     Ok(reply?.0)
 }
 

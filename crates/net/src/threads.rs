@@ -13,7 +13,7 @@ use tokio::{
 /// One Raft entry passes through a dozen tasks, each with microseconds of work. On a pool, most of
 /// those steps wake another thread, which costs more than the work. On one thread they cost nothing,
 /// and no client's request can stand in their way.
-pub(crate) fn for_group() -> io::Result<Handle> {
+pub fn for_group() -> io::Result<Handle> {
     start(Builder::new_current_thread().thread_name("apply"), "group")
 }
 

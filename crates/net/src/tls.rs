@@ -3,7 +3,7 @@
 //! A certificate's common name and first DNS name are the node's name, and its organisational unit
 //! is the role. Callers check the name of the node that they dialled, not its address.
 
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc};
 
 use kestrel_protocol::Role;
 use rcgen::{
@@ -21,7 +21,15 @@ use tokio_rustls::{
     },
 };
 
-use crate::{SetupError, config::TlsFiles, files};
+use crate::{SetupError, files};
+
+/// A PEM certificate chain and its key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
 
 /// Issues identities. Whoever holds it can add any node, so no node does.
 #[derive(Clone, Serialize, Deserialize)]
@@ -119,7 +127,7 @@ impl Identity {
 }
 
 /// TLS for a public endpoint, which asks its clients for no certificate.
-pub(crate) fn public_acceptor(paths: &TlsFiles) -> Result<TlsAcceptor, SetupError> {
+pub fn public_acceptor(paths: &TlsFiles) -> Result<TlsAcceptor, SetupError> {
     let (certificate, key) = (files::read_text(&paths.certificate)?, files::read_text(&paths.key)?);
     let config = parse(&certificate, &key).and_then(|(chain, key)| {
         ServerConfig::builder_with_provider(provider())

@@ -91,7 +91,7 @@ impl Topology {
 }
 
 /// Reads the file, and again whenever it changes. A bad edit is logged and leaves the last good one.
-pub(crate) fn watch(path: PathBuf) -> Result<watch::Receiver<Arc<Topology>>, SetupError> {
+pub fn watch(path: PathBuf) -> Result<watch::Receiver<Arc<Topology>>, SetupError> {
     let modified = |path: &Path| path.metadata().and_then(|m| Ok((m.modified()?, m.len()))).ok();
     let mut seen = modified(&path);
     let (sender, receiver) = watch::channel(Arc::new(Topology::read(&path)?));

@@ -11,9 +11,11 @@ use std::{
 use alloy_primitives::Bytes;
 use futures::{StreamExt, stream};
 use kestrel_net::{
-    CallError, Caller, HEARTBEAT_INTERVAL, MAX_MESSAGE_BYTES, Net, Node, Secrets, Tap,
+    CallError, Caller, HEARTBEAT_INTERVAL, MAX_MESSAGE_BYTES, Net, Tap, tls::Authority,
+};
+use kestrel_node::{
+    Node, Secrets,
     testing::{TestCluster, empty_genesis},
-    tls::Authority,
 };
 use kestrel_protocol::{
     Position, Role, call,
@@ -120,7 +122,8 @@ async fn only_the_named_roles_of_this_deployment_get_through() {
     ));
 
     let mut foreign = Authority::generate().unwrap().issue("rpc", Role::Rpc).unwrap();
-    let ours = kestrel_net::config::Keys::read(&rig.cluster.config("rpc", Secrets::default()).keys);
+    let ours =
+        kestrel_node::config::Keys::read(&rig.cluster.config("rpc", Secrets::default()).keys);
     foreign.authority = ours.unwrap().identity.authority;
     assert!(call(Net::client(&foreign, rig.cluster.topology.clone()).unwrap()).await.is_err());
     assert_eq!(rig.applied.load(SeqCst), 1);

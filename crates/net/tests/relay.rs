@@ -7,8 +7,9 @@ use std::{
 };
 
 use futures::stream;
-use kestrel_net::{
-    Caller, Net, Secrets,
+use kestrel_net::{Caller, Net};
+use kestrel_node::{
+    Secrets,
     testing::{TestCluster, empty_genesis},
 };
 use kestrel_protocol::{

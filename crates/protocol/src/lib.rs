@@ -23,6 +23,7 @@ mod leg;
 pub mod log;
 pub mod proving;
 mod reason;
+pub mod tx;
 
 pub use attest::{Confirmation, Denial, Proof};
 pub use block::{BlockHash, BlockHeader, GatewayProof, Manifest, Proposal, Submission};

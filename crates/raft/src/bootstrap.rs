@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::SystemTime};
 
-use kestrel_net::Node;
+use kestrel_node::Node;
 use openraft::{EntryPayload, RaftLogReader, storage::RaftLogStorage};
 
 use crate::{

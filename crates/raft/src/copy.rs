@@ -16,7 +16,7 @@ mod source;
 
 use std::{sync::Arc, time::Duration};
 
-use kestrel_net::Node;
+use kestrel_node::Node;
 use tokio::sync::watch;
 
 use crate::{Machine, Replica, Status, compact::CatchUps};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_net::Node;
+use kestrel_node::Node;
 use openraft::SnapshotPolicy;
 use tokio::{sync::watch, task::spawn_blocking};
 

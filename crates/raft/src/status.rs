@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use kestrel_net::Health;
+use kestrel_node::Health;
 use openraft::{RaftMetrics, async_runtime::WatchReceiver};
 use tokio::sync::watch;
 

@@ -25,7 +25,8 @@ use axum::{
     middleware::{from_fn, from_fn_with_state, map_request},
 };
 use jsonrpsee::{IntoResponse, MethodCallback, MethodResponse, RpcModule};
-use kestrel_net::{Group, Net, Unread, jsonrpc};
+use kestrel_admission::{Unread, jsonrpc};
+use kestrel_net::{Group, Net};
 use kestrel_protocol::{Role, TxHash};
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -34,11 +35,10 @@ use tower_http::cors::CorsLayer;
 
 use self::{bulk::Bulk, filters::Filters, memo::HeadMemo, params::Args};
 use crate::{
-    door::Door,
     error::{Error, Result},
-    limits,
-    locator::Locator,
-    page,
+    limits, page,
+    read::locator::Locator,
+    send::Door,
     shared::Shared,
     workers::Workers,
 };

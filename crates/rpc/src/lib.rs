@@ -27,26 +27,16 @@
 //! Harrowgate reported after it started, so `finalized` never goes back.
 
 mod api;
-mod archive;
-
-mod door;
-mod driver;
 mod error;
+mod follow;
 mod history;
 mod limits;
-mod live_block;
-mod locator;
 mod node;
-mod open;
 mod page;
-mod pending;
-mod progress;
-mod publisher;
+mod read;
+mod send;
 mod shared;
 mod status;
-mod tracker;
-mod turn;
-mod view;
 mod vitals;
 mod watchers;
 mod workers;

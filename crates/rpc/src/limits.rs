@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_net::jsonrpc;
+use kestrel_admission::jsonrpc;
 
 pub const SERVER: jsonrpc::Limits = jsonrpc::Limits {
     request_bytes: 16 << 20,

@@ -3,19 +3,19 @@
 use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
-use kestrel_chain::{
-    Chain, Mode,
-    follower::{self, Follower, Options},
-};
-use kestrel_net::Node;
+use kestrel_chain::{Chain, Mode};
+use kestrel_follower::{Follower, Options};
+use kestrel_node::Node;
 use tokio::sync::oneshot;
 
 use crate::{
     api,
-    driver::Driver,
+    follow::{
+        driver::Driver,
+        publisher::{Publisher, QUEUED_TURNS},
+    },
     history::{History, backfill, writer},
-    pending,
-    publisher::{Publisher, QUEUED_TURNS},
+    read::pending,
     shared::Shared,
 };
 
@@ -27,7 +27,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let history = history.context(in_folder.clone())?;
 
     let options = Options { mode: Mode::Speculate, latest_start: history.last()? };
-    let Follower { head, inputs, checkpoints } = follower::start(&node, options).await?;
+    let Follower { head, inputs, checkpoints } = kestrel_follower::start(&node, options).await?;
     let (params, (pending, questions)) = (Arc::new(node.genesis.params.clone()), pending::pair());
     let chain = Chain::new(params.clone(), head.clone(), Mode::Speculate);
     let shared = Arc::new(Shared::new(params, head, history, pending)?);

@@ -8,12 +8,14 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{
+    follow::progress::Progress,
     history::{History, HistoryError, Times, writer},
-    live_block::{BlockStage, LiveBlock},
-    open::OpenTxs,
-    pending::Pending,
-    progress::Progress,
-    view::View,
+    read::{
+        live_block::{BlockStage, LiveBlock},
+        open::OpenTxs,
+        pending::Pending,
+        view::View,
+    },
     vitals::Vitals,
     watchers::Watchers,
 };

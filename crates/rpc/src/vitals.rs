@@ -5,14 +5,14 @@ use std::{collections::VecDeque, time::Duration};
 use kestrel_protocol::{Params, Position};
 use serde::Serialize;
 
-use crate::{live_block::BlockStage, status::BlockRef};
+use crate::{read::live_block::BlockStage, status::BlockRef};
 
 /// The door closes when this many transactions are overdue. Below it a late builder or verifier
 /// costs time only: a 90 s outage at 1,500 transactions a second leaves 135,000.
 const OVERDUE_TRANSACTIONS: u64 = 200_000;
 /// However short the block interval, a node that lags by less than this is not overloaded.
 const LEAST_LAG: Duration = Duration::from_secs(2);
-/// How many block intervals a [light](crate::progress::Progress::is_lag_light) lag may last. On a
+/// How many block intervals a [light](crate::follow::progress::Progress::is_lag_light) lag may last. On a
 /// node that is short of CPU, the denials after a 90 s outage take half of that to execute.
 const PATIENT_BLOCKS: u32 = 15;
 /// How much longer than the floor the head may stand still before the chain counts as stalled.
@@ -131,7 +131,7 @@ mod tests {
     }
 
     fn is_busy(reading: Reading, lag_s: u64) -> bool {
-        let params = kestrel_net::testing::empty_genesis().0.params;
+        let params = kestrel_node::testing::empty_genesis().0.params;
         reading.overload(&params, Duration::from_secs(lag_s), false, 0.0).is_some()
     }
 
@@ -150,7 +150,7 @@ mod tests {
 
     #[test]
     fn a_lag_under_light_traffic_closes_the_door_only_when_it_lasts() {
-        let params = kestrel_net::testing::empty_genesis().0.params;
+        let params = kestrel_node::testing::empty_genesis().0.params;
         let is_busy =
             |lag_s| healthy().overload(&params, Duration::from_secs(lag_s), true, 0.0).is_some();
         assert!(!is_busy(29) && is_busy(31));
@@ -158,7 +158,7 @@ mod tests {
 
     #[test]
     fn the_door_closes_by_degrees() {
-        let params = kestrel_net::testing::empty_genesis().0.params;
+        let params = kestrel_node::testing::empty_genesis().0.params;
         let turned_away = |lag_s| {
             let is_busy = |luck: &f64| {
                 healthy().overload(&params, Duration::from_secs(lag_s), false, *luck).is_some()

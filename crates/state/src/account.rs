@@ -3,9 +3,9 @@
 use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256, keccak256};
 use alloy_rlp::{EMPTY_LIST_CODE, EMPTY_STRING_CODE};
 use alloy_trie::EMPTY_ROOT_HASH;
+use kestrel_crypto::keccak_each;
 use triomphe::Arc;
 
-use crate::keccak_each;
 use crate::node::Value;
 use crate::trie::Trie;
 

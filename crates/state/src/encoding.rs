@@ -4,8 +4,7 @@ use std::ops::Range;
 
 use alloy_primitives::{B256, keccak256};
 use alloy_rlp::{EMPTY_LIST_CODE, EMPTY_STRING_CODE, Encodable};
-
-use crate::keccak::Messages;
+use kestrel_crypto::Messages;
 
 /// The most bytes that a branch's children take.
 const MAX_SLOTS_BYTES: usize = 16 * 33;

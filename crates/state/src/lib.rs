@@ -15,7 +15,6 @@
 mod account;
 mod delta;
 mod encoding;
-mod keccak;
 mod node;
 mod ordered;
 mod reaper;
@@ -26,7 +25,6 @@ mod vectors;
 
 pub use account::{Account, AccountChange, Changes, Storage};
 pub use delta::ReadError;
-pub use keccak::keccak_each;
 pub use node::prefetch;
 pub use ordered::{ordered_root, sorted_root};
 pub use state::State;

@@ -7,7 +7,7 @@ use futures::{
     StreamExt, TryStreamExt,
     future::{join_all, try_join_all},
 };
-use kestrel_net::cluster::{Bank, Cluster};
+use kestrel_node::cluster::{Bank, Cluster};
 use kestrel_protocol::{BlockHash, TxHash, gateway};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_net::Status;
+use kestrel_node::Status;
 use kestrel_protocol::Role;
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 
@@ -127,7 +127,7 @@ mod tests {
     #[test]
     fn without_elections_the_oldest_work_leads() {
         let status = |index, key: &str, value: serde_json::Value| {
-            let health = kestrel_net::Health::new("node", Role::Prover);
+            let health = kestrel_node::Health::new("node", Role::Prover);
             health.set(key, value);
             (index, health.status())
         };

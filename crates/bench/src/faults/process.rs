@@ -9,7 +9,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use kestrel_net::{Status, cluster::ClusterNode, config::Config, lifeline::Lifeline};
+use kestrel_node::{Status, cluster::ClusterNode, config::Config, lifeline::Lifeline};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,

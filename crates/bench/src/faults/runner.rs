@@ -7,7 +7,8 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
-use kestrel_net::{SetupError, cluster::Cluster, lifeline::Lifeline};
+use kestrel_net::SetupError;
+use kestrel_node::{cluster::Cluster, lifeline::Lifeline};
 use kestrel_protocol::Role;
 use serde::{Deserialize, Serialize};
 use tokio::{

@@ -3,7 +3,7 @@
 use std::{io::Write, sync::Arc, time::Duration};
 
 use alloy_primitives::{B256, map::B256Map};
-use kestrel_net::cluster::Bank;
+use kestrel_node::cluster::Bank;
 use kestrel_protocol::Amount;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kestrel_chain::follower::{self, Checkpoints, Follower, Input, Inputs, Options};
 use kestrel_chain::{Chain, Event, Mode, Step};
-use kestrel_net::{Node, NodeInfo, Topology};
+use kestrel_follower::{Checkpoints, Follower, Input, Inputs, Options, on_own_thread};
+use kestrel_net::{NodeInfo, Topology};
+use kestrel_node::Node;
 use kestrel_protocol::Role;
 use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
-use super::{calls, on_own_thread};
+use super::calls;
 use crate::{Builder, Conduct, Peers, Place, Reply, Settings};
 
 /// How often the machine is stepped with no input, for its staggers and retries.
@@ -26,7 +27,7 @@ pub async fn run_builder(node: Node) -> anyhow::Result<()> {
 /// Runs a builder whose conduct a test can change.
 pub async fn run_builder_with(node: Node, conduct: watch::Receiver<Conduct>) -> anyhow::Result<()> {
     let options = Options { mode: Mode::Speculate, latest_start: None };
-    let Follower { head, inputs, checkpoints } = follower::start(&node, options).await?;
+    let Follower { head, inputs, checkpoints } = kestrel_follower::start(&node, options).await?;
     let settings =
         Settings { name: node.name.clone(), provers_per_block: node.provers_per_block.into() };
     let mut topology = node.net.watch_topology();

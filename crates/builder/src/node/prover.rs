@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use kestrel_net::{Health, Net, Node};
+use kestrel_net::Net;
+use kestrel_node::{Health, Node};
 use kestrel_protocol::log::{Note, Publish};
 use kestrel_protocol::proving::{Cancel, GetJob, Prove};
 use kestrel_protocol::{BlockHeader, Role};

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use kestrel_builder::{Builder, Prover, Verifier};
+use kestrel_builder::{Builder, Prover};
 use kestrel_chain::{Block, Chain, Decoded, Mode};
 use kestrel_protocol::ledger::CommitBatch;
 use kestrel_protocol::log::LogBatch;
 use kestrel_protocol::{BlockHeader, Position};
+use kestrel_verifier::Verifier;
 
 pub enum Process {
     Builder(Box<Builder>),

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alloy_primitives::{Keccak256, U256, keccak256};
-use kestrel_builder::{Builder, Conduct, Peers, Place, Prover, Settings, StandIn, Verifier};
+use kestrel_builder::{Builder, Conduct, Peers, Place, Prover, Settings, StandIn};
 use kestrel_chain::{Chain, Event, Mode, testing};
 use kestrel_ledger::rules::{self, Ledger};
 use kestrel_log::Log;
@@ -14,6 +14,7 @@ use kestrel_protocol::genesis::COIN;
 use kestrel_protocol::ledger::Verdict;
 use kestrel_protocol::log::Note;
 use kestrel_protocol::{Params, Proof, SecretKey, Submission};
+use kestrel_verifier::Verifier;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 

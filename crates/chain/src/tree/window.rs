@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use kestrel_crypto::are_all_authentic;
 use kestrel_protocol::Position;
 use kestrel_protocol::log::{Entry, Note, Record};
 
-use crate::signatures::are_all_authentic;
 use crate::{Step, Tx};
 
 /// How a node follows the chain.

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, path::Path, pin::pin};
 
 use alloy_primitives::U256;
 use futures::{StreamExt, TryStreamExt, stream};
-use kestrel_chain::follower::load_genesis;
+use kestrel_follower::load_genesis;
 use kestrel_net::files;
 use kestrel_protocol::{BlockHash, Genesis, genesis::FORMAT_VERSION};
 

@@ -10,7 +10,8 @@ use anstream::println;
 use anyhow::{Context, bail, ensure};
 use kestrel_ledger::rules::Ledger;
 use kestrel_log::Log;
-use kestrel_net::{config::Config, files};
+use kestrel_net::files;
+use kestrel_node::config::Config;
 use kestrel_protocol::{Genesis, Role, genesis};
 use kestrel_raft::admin::{self, Origin};
 

@@ -2,10 +2,8 @@
 
 use std::path::PathBuf;
 
-use kestrel_net::{
-    SetupError,
-    cluster::{self, Cluster},
-};
+use kestrel_net::SetupError;
+use kestrel_node::cluster::{self, Cluster};
 
 #[derive(clap::Args)]
 pub struct ClusterArg {

@@ -8,7 +8,7 @@ use std::{
 
 use anstream::println;
 use anyhow::{Context, bail};
-use kestrel_net::cluster::{Cluster, ClusterNode};
+use kestrel_node::cluster::{Cluster, ClusterNode};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
@@ -55,7 +55,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     if args.supervised {
-        kestrel_net::lifeline::when_parent_ends(|| std::process::exit(0));
+        kestrel_node::lifeline::when_parent_ends(|| std::process::exit(0));
     }
     let folder = Folder::lock(&args.dir)?;
     let settings = Settings::resolve(&args.flags, &folder, args.demo)?;

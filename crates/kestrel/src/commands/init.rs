@@ -8,10 +8,8 @@ use std::{
 use alloy_primitives::B256;
 use anstream::{print, println};
 use anyhow::Context;
-use kestrel_net::{
-    cluster::{Cluster, ClusterNode},
-    files::{self, Access},
-};
+use kestrel_net::files::{self, Access};
+use kestrel_node::cluster::{Cluster, ClusterNode};
 use kestrel_protocol::Role;
 use serde_json::{Value, json};
 

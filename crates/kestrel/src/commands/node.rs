@@ -9,7 +9,8 @@ use std::{
 
 use anyhow::Context;
 use kestrel_builder::Conduct;
-use kestrel_net::{Node, Tap, config::Config};
+use kestrel_net::Tap;
+use kestrel_node::{Node, config::Config};
 use kestrel_protocol::Role;
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -50,7 +51,7 @@ pub(super) fn run_with(
     start_logging()?;
     exit_on_panic();
     if args.supervised {
-        kestrel_net::lifeline::when_parent_ends(|| std::process::exit(0));
+        kestrel_node::lifeline::when_parent_ends(|| std::process::exit(0));
     }
 
     #[cfg(target_os = "linux")]
@@ -94,7 +95,7 @@ async fn run_role(node: Node, conduct: watch::Receiver<Conduct>) -> anyhow::Resu
         Role::Log => kestrel_log::run(node).await,
         Role::Builder => kestrel_builder::run_builder_with(node, conduct).await,
         Role::Prover => kestrel_builder::run_prover(node).await,
-        Role::Verifier => kestrel_builder::run_verifier(node).await,
+        Role::Verifier => kestrel_verifier::run(node).await,
         Role::Rpc => kestrel_rpc::run(node).await,
         Role::Operator => anyhow::bail!("no node has the role `operator`"),
     }

@@ -6,7 +6,8 @@ use anstream::println;
 use anyhow::bail;
 use kestrel_ledger::rules::Ledger;
 use kestrel_log::Log;
-use kestrel_net::{CallError, Net, cluster::Cluster, config::Config};
+use kestrel_net::{CallError, Net};
+use kestrel_node::{cluster::Cluster, config::Config};
 use kestrel_protocol::Role;
 use kestrel_raft::admin::{self, Holding, ListMembers, MemberState, Replace, Replacing};
 

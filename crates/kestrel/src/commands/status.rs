@@ -3,7 +3,7 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use anstream::{print, println};
-use kestrel_net::cluster::{self, Cluster};
+use kestrel_node::cluster::{self, Cluster};
 
 use crate::{client::Client, report::Report};
 

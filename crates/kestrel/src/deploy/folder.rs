@@ -18,10 +18,14 @@ use std::{
 use alloy_primitives::B256;
 use anyhow::{Context, ensure};
 use kestrel_net::{
-    NodeInfo, Participant, Secrets, Topology,
-    cluster::{Bank, Cluster, ClusterNode},
-    config::{Config, Keys, PublicConfig, TlsFiles, genesis_digest},
+    NodeInfo, Topology,
     files::{self, Access},
+    tls::TlsFiles,
+};
+use kestrel_node::{
+    Participant, Secrets,
+    cluster::{Bank, Cluster, ClusterNode},
+    config::{Config, Keys, PublicConfig, genesis_digest},
 };
 use kestrel_protocol::{
     Genesis, PublicKey, Role, gateway,

@@ -1,7 +1,7 @@
 //! A devnet's processes.
 
 use anyhow::Context;
-use kestrel_net::{cluster::ClusterNode, lifeline::Lifeline};
+use kestrel_node::{cluster::ClusterNode, lifeline::Lifeline};
 use tokio::{sync::watch, task::JoinSet};
 
 /// A node's process that has ended.

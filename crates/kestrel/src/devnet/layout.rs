@@ -6,7 +6,8 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use kestrel_net::{NodeInfo, ports::Ports};
+use kestrel_net::NodeInfo;
+use kestrel_node::ports::Ports;
 use kestrel_protocol::Role;
 
 use super::settings::Settings;

@@ -4,7 +4,8 @@ use std::fs;
 
 use alloy_primitives::{Address, U256};
 use kestrel::{client::Client, wallet::DEV_KEYS};
-use kestrel_net::{config::Config, files};
+use kestrel_net::files;
+use kestrel_node::config::Config;
 use kestrel_protocol::{Genesis, Role};
 use serde_json::json;
 use tempfile::TempDir;

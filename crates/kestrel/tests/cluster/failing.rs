@@ -2,7 +2,7 @@
 
 use std::{fs, process::Stdio};
 
-use kestrel_net::cluster::Cluster;
+use kestrel_node::cluster::Cluster;
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::{

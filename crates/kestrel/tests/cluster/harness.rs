@@ -10,7 +10,7 @@ use std::{
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use kestrel::client::{Client, TxStatus};
-use kestrel_net::{
+use kestrel_node::{
     cluster::{Cluster, ClusterNode},
     lifeline::Lifeline,
 };

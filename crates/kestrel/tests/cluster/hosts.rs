@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use kestrel::client::Client;
-use kestrel_net::{cluster::Cluster, lifeline::Lifeline, ports::Ports};
+use kestrel_node::{cluster::Cluster, lifeline::Lifeline, ports::Ports};
 use tempfile::TempDir;
 use tokio::{process::Child, sync::SemaphorePermit};
 

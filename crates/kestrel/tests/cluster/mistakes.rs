@@ -2,7 +2,7 @@
 
 use std::{fs, net::TcpListener, path::Path};
 
-use kestrel_net::config::Config;
+use kestrel_node::config::Config;
 use tempfile::TempDir;
 
 use crate::harness::{Devnet, kestrel};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_net::jsonrpc::Limits;
+use kestrel_admission::jsonrpc::Limits;
 
 pub const TRANSPORT: Limits = Limits {
     // Enough for the largest submission, as JSON.

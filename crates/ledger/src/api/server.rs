@@ -16,7 +16,8 @@ use jsonrpsee::{
     RpcModule,
     types::{ErrorObjectOwned, Params},
 };
-use kestrel_net::{Net, blocking, jsonrpc};
+use kestrel_admission::jsonrpc;
+use kestrel_net::{Net, blocking};
 use kestrel_raft::{Replica, View};
 use metrics::{Histogram, histogram};
 use parking_lot::Mutex;

@@ -7,7 +7,7 @@ use axum::http::Extensions;
 use jsonrpsee::{
     PendingSubscriptionSink, SubscriptionSink, core::SubscriptionResult, types::Params,
 };
-use kestrel_net::Unread;
+use kestrel_admission::Unread;
 use tokio::{
     sync::SemaphorePermit,
     time::{sleep, timeout},

@@ -6,7 +6,7 @@ use alloy_consensus::Header;
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use alloy_trie::{HashBuilder, Nibbles, TrieAccount, proof::ProofRetainer};
 use kestrel_ledger::rules::ChainRecord;
-use kestrel_net::testing::empty_genesis;
+use kestrel_node::testing::empty_genesis;
 use kestrel_protocol::{
     Amount, Confirmation, GatewayProof, Genesis, Leg, LegKind, Manifest, Position, Proof,
     SecretKey, Submission, gateway, genesis::GenesisAccount,

@@ -11,7 +11,8 @@ use std::{
 use alloy_primitives::B256;
 use jsonrpsee::ws_client::{HeaderMap, WsClient, WsClientBuilder};
 use kestrel_ledger::rules::{ChainRecord, token_hash};
-use kestrel_net::{Net, Node, Secrets, Tap, testing::TestCluster};
+use kestrel_net::{Net, Tap};
+use kestrel_node::{Node, Secrets, testing::TestCluster};
 use kestrel_protocol::{Role, Submission};
 use serde_json::{Value, json};
 use tempfile::TempDir;

@@ -9,7 +9,8 @@ use std::{
 use bytes::Bytes;
 use futures::{TryStreamExt, future::join_all};
 use kestrel_disk::{Error, FileId, Listing, Pool};
-use kestrel_net::{CallError, Net, Node, Peer};
+use kestrel_net::{CallError, Net, Peer};
+use kestrel_node::Node;
 use kestrel_protocol::Role;
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::mpsc, task::spawn_blocking, time::sleep};

@@ -160,7 +160,8 @@ impl Folder {
     }
 
     pub fn set_forced(&self, forced: bool) -> Result<(), Fatal> {
-        let header = self.read_header()?.ok_or_else(|| Fatal::damaged(&self.path, "no manifest"))?;
+        let header =
+            self.read_header()?.ok_or_else(|| Fatal::damaged(&self.path, "no manifest"))?;
         self.write_header(&FolderHeader { forced, ..header })
             .map_err(|error| Fatal::io(&self.path, &error))
     }

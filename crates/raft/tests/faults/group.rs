@@ -14,9 +14,12 @@ use std::{
 
 use futures::{StreamExt, stream};
 use kestrel_net::{
-    CallError, Net, Secrets,
-    config::Config,
+    CallError, Net,
     files::{self, Access},
+};
+use kestrel_node::{
+    Secrets,
+    config::Config,
     testing::{TestCluster, empty_genesis},
 };
 use kestrel_protocol::Role;

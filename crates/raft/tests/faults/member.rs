@@ -6,7 +6,8 @@ use std::{
     time::Duration,
 };
 
-use kestrel_net::{Node, Tap, config::Config};
+use kestrel_net::Tap;
+use kestrel_node::{Node, config::Config};
 use kestrel_protocol::{Role, call};
 use kestrel_raft::{Bytes, Machine, ReadTables, Replica, Table, Tables, decode, encode};
 use serde::{Deserialize, Serialize};

@@ -13,9 +13,9 @@ use super::{
     room::Room,
 };
 use crate::{
-    archive::{BlockReader, FoundTx},
     error::Result,
     history::Outcome,
+    read::lookup::{BlockReader, FoundTx},
     shared::Shared,
 };
 

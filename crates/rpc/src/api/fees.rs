@@ -8,9 +8,9 @@ use alloy_rpc_types_eth::FeeHistory;
 
 use super::{Api, Args, Json, Methods, Params};
 use crate::{
-    archive::number_of,
     error::{Error, Result},
     limits::{FEE_HISTORY_BLOCKS, FEE_HISTORY_PERCENTILES},
+    read::lookup::number_of,
     shared::Shared,
 };
 

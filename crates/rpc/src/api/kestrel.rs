@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::{Api, Args, Methods, Params};
 use crate::{
     error::Result,
-    live_block::{BlockStage, LiveBlock},
+    read::live_block::{BlockStage, LiveBlock},
     shared::Shared,
     status::StatusReply,
 };

@@ -6,11 +6,13 @@ use alloy_rpc_types_eth::{Filter, FilterBlockOption, Log};
 
 use super::{Api, Args, Json, Methods, Params, render, room::Room};
 use crate::{
-    archive::{BlockReader, number_of},
     error::{Error, Result},
     limits::{FILTER_TERMS, LOG_RANGE_BLOCKS, LOG_RESULTS, LOG_SEARCH_TRANSACTIONS, SERVER},
+    read::{
+        lookup::{BlockReader, number_of},
+        view::View,
+    },
     shared::Shared,
-    view::View,
 };
 
 const ADVICE: &str = "narrow the filter, or call eth_getTransactionReceipt for the block's hashes";

@@ -7,9 +7,9 @@ use serde::Serialize;
 
 use super::{Json, json};
 use crate::{
-    archive::BlockReader,
     error::{Error, Result},
     limits::SERVER,
+    read::lookup::BlockReader,
 };
 
 /// More than a reply has around its list.

@@ -11,12 +11,11 @@ use serde_json::{Value, json};
 
 use super::{Api, Args, Json, Methods, Params, json};
 use crate::{
-    archive::FoundTx,
     error::{Error, Result},
     history::{Ending, Outcome, Times},
     limits::{LOG_RANGE_BLOCKS, LOG_SEARCH_TRANSACTIONS},
-    live_block::LiveBlock,
     page::Stamps,
+    read::{live_block::LiveBlock, lookup::FoundTx},
     shared::Shared,
     status::Status,
 };

@@ -12,7 +12,7 @@ use std::{future::Future, sync::Arc};
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::Filter;
 use jsonrpsee::{PendingSubscriptionSink, core::SubscriptionResult};
-use kestrel_net::Unread;
+use kestrel_admission::Unread;
 use serde::Deserialize;
 
 use self::sink::{Sink, too_slow};

@@ -5,7 +5,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kestrel_net::{CallError, Caller, Net, Node, Peer};
+use kestrel_net::{CallError, Caller, Net, Peer};
+use kestrel_node::Node;
 use kestrel_protocol::{Role, call};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;

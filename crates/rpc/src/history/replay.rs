@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use anyhow::ensure;
-use kestrel_chain::{Step, derive, follower::load_genesis};
-use kestrel_net::Node;
+use kestrel_chain::{Step, derive};
+use kestrel_follower::load_genesis;
+use kestrel_node::Node;
 use kestrel_protocol::{Position, ledger::FollowCommits, log::FollowLog};
 use tokio::task::spawn_blocking;
 
 use super::{Times, writer::store};
 use crate::{
-    live_block::{BlockStage, LiveBlock},
+    read::live_block::{BlockStage, LiveBlock},
     shared::Shared,
 };
 

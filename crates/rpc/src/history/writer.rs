@@ -6,10 +6,10 @@ use std::sync::{
     mpsc,
 };
 
-use kestrel_chain::follower::Checkpoints;
+use kestrel_follower::Checkpoints;
 
 use super::{History, HistoryError};
-use crate::{live_block::LiveBlock, shared::Shared};
+use crate::{read::live_block::LiveBlock, shared::Shared};
 
 /// Blocks that may wait for the disk. Past this the node lags, and the door closes.
 const QUEUED_BLOCKS: usize = 16;

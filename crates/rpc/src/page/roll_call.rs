@@ -6,10 +6,8 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use kestrel_net::{
-    Net,
-    survey::{self, NodeReport},
-};
+use kestrel_net::Net;
+use kestrel_node::survey::{self, NodeReport};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 

@@ -14,9 +14,11 @@ use serde_json::{Value, json};
 
 use crate::{
     history::Times,
-    live_block::{BlockStage, LiveBlock},
+    read::{
+        live_block::{BlockStage, LiveBlock},
+        view::View,
+    },
     shared::Shared,
-    view::View,
 };
 
 const FINALIZED_KEPT: usize = 150;

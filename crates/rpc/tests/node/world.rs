@@ -11,7 +11,7 @@ use jsonrpsee::{
     ws_client::{WsClient, WsClientBuilder},
 };
 use kestrel_chain::{Block, testing, testing::Wallet};
-use kestrel_net::{Node, Secrets, testing::TestCluster};
+use kestrel_node::{Node, Secrets, testing::TestCluster};
 use kestrel_protocol::{Params, Role, genesis::BulkWallets, log::SignedTx};
 use parking_lot::{Mutex, MutexGuard};
 use serde_json::{Value, json};

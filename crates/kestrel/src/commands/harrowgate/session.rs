@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail};
-use kestrel_net::cluster::{self, Cluster};
+use kestrel_node::cluster::{self, Cluster};
 use serde_json::{Value, json};
 
 use super::{coins::Coins, output::Output};

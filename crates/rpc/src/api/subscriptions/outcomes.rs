@@ -6,9 +6,9 @@ use serde::Serialize;
 
 use super::{Api, Json, json};
 use crate::{
-    archive::BlockReader,
     error::Result,
     history::{Ending, Outcome, Times},
+    read::lookup::BlockReader,
 };
 
 /// The bit of a `gasUsed` word that marks a reverted transaction.

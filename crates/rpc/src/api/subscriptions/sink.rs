@@ -2,7 +2,7 @@
 //! leave in this node's memory.
 
 use jsonrpsee::{SubscriptionSink, core::server::SendTimeoutError};
-use kestrel_net::Unread;
+use kestrel_admission::Unread;
 
 use super::Json;
 use crate::{

@@ -1,0 +1,82 @@
+//! Keccak-256 of many messages, eight at a time on processors with AVX-512.
+
+use std::cell::Cell;
+
+use alloy_primitives::{B256, keccak256};
+
+#[cfg(target_arch = "x86_64")]
+mod lanes;
+
+/// The largest buffer that a thread keeps for its next messages.
+const SPARE_BYTES: usize = 1 << 20;
+
+thread_local!(static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+
+/// Messages laid end to end, to be hashed together.
+pub struct Messages {
+    bytes: Vec<u8>,
+    ends: Vec<usize>,
+}
+
+impl Messages {
+    /// One message for each item: whatever `write` appends for it.
+    pub fn new<T>(
+        items: impl IntoIterator<Item = T>,
+        mut write: impl FnMut(T, &mut Vec<u8>),
+    ) -> Self {
+        let items = items.into_iter();
+        let expected = items.size_hint().0;
+        let (mut bytes, mut ends) = (SPARE.take(), Vec::with_capacity(expected));
+        bytes.clear();
+        for item in items {
+            write(item, &mut bytes);
+            ends.push(bytes.len());
+        }
+        Self { ends, bytes }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        let starts = [0].into_iter().chain(self.ends.iter().copied());
+        starts.zip(&self.ends).map(|(start, end)| &self.bytes[start..*end])
+    }
+
+    pub fn hashes(&self) -> Vec<B256> {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(simd) = pulp::x86::V4::try_new().filter(|_| self.ends.len() > 1) {
+            return lanes::hash_all(simd, self.iter(), self.ends.len());
+        }
+        self.iter().map(keccak256).collect()
+    }
+}
+
+impl Drop for Messages {
+    fn drop(&mut self) {
+        if self.bytes.capacity() <= SPARE_BYTES {
+            SPARE.set(std::mem::take(&mut self.bytes));
+        }
+    }
+}
+
+/// The hash of each item.
+pub fn keccak_each<T: AsRef<[u8]>>(items: impl IntoIterator<Item = T>) -> Vec<B256> {
+    Messages::new(items, |item, out| out.extend_from_slice(item.as_ref())).hashes()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn any_mix_of_lengths_hashes_as_it_does_one_by_one() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut all: Vec<Vec<u8>> =
+            (0..700).map(|len| (0..len).map(|_| rng.random()).collect()).collect();
+        all.shuffle(&mut rng);
+        for count in (0..20).chain([all.len()]) {
+            let expected: Vec<_> = all[..count].iter().map(keccak256).collect();
+            assert_eq!(keccak_each(&all[..count]), expected);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Checks many transactions' signatures at once, for about a quarter of the cost of recovering each.
+//!
+//! A signature `(r, s, parity)` on the digest `z` names one point `R`, and recovers to the key `Q`
+//! exactly when `R - (z/s)·G - (r/s)·Q` is zero. The log carries `Q`. So a verifier gives each
+//! transaction's equation a secret random weight of 128 bits and tests their sum, which shares most
+//! of the curve arithmetic. The group has prime order, so a sum with any wrong term is zero with
+//! probability 2⁻¹²⁸.
+//!
+//! The logged key is only a hint. It never decides that a transaction is forged: when a sum fails,
+//! the caller recovers each sender.
+
+mod sum;
+
+use alloy_consensus::{SignableTransaction, crypto::SECP256K1N_HALF};
+use alloy_primitives::{Address, B512, Signature, U256};
+use ark_ec::PrimeGroup;
+use ark_ff::{BigInt, BigInteger, Field, MontFp, PrimeField, Zero, batch_inversion};
+use ark_secp256k1::{Affine, Fq, Fr, Projective};
+use kestrel_protocol::log::SignedTx;
+use kestrel_protocol::tx::decode;
+use secp256k1::PublicKey;
+
+use crate::keccak_each;
+use crate::recovery::guess_roots;
+
+/// Transactions that are decoded and hashed together.
+const READ_AT_ONCE: usize = 256;
+
+/// True only if every transaction's logged hash and sender are those of its bytes.
+/// False says nothing about any one of them.
+pub fn are_all_authentic<'a>(txs: impl Iterator<Item = &'a SignedTx>) -> bool {
+    let txs: Vec<_> = txs.collect();
+    let equations = txs.chunks(READ_AT_ONCE).map(Equation::of_each).collect::<Option<Vec<_>>>();
+    equations.is_some_and(|equations| sum_is_zero(&equations.concat()))
+}
+
+/// `R - (z/s)·G - (r/s)·Q = 0`, where `R` is `one_time_key` and `Q` is `key`.
+#[derive(Clone)]
+struct Equation {
+    one_time_key: Affine,
+    key: Affine,
+    r: Fr,
+    s: Fr,
+    z: Fr,
+}
+
+impl Equation {
+    /// Checks all that recovery would, but for the equations themselves.
+    fn of_each(txs: &[&SignedTx]) -> Option<Vec<Self>> {
+        let hashes = keccak_each(txs.iter().map(|tx| &tx.raw));
+        let senders = keccak_each(txs.iter().map(|tx| tx.key)).into_iter().map(Address::from_word);
+        if !txs.iter().map(|tx| (tx.hash, tx.sender)).eq(hashes.into_iter().zip(senders)) {
+            return None;
+        }
+        let split = |tx: &&SignedTx| {
+            let envelope = decode(&tx.raw).ok()?;
+            let signature = Some(*envelope.signature()).filter(|sig| sig.s() <= SECP256K1N_HALF)?;
+            Some((signature, envelope.into_typed_transaction().encoded_for_signing()))
+        };
+        let (signatures, signed): (Vec<_>, Vec<_>) =
+            txs.iter().map(split).collect::<Option<_>>()?;
+        let (digests, one_time_keys) = (keccak_each(signed), one_time_keys(&signatures)?);
+        let scalar = |value| element::<Fr>(value).filter(|scalar| !scalar.is_zero());
+        let equation = |at: usize| {
+            Some(Self {
+                one_time_key: one_time_keys[at],
+                key: point(txs[at].key)?,
+                r: scalar(signatures[at].r())?,
+                s: scalar(signatures[at].s())?,
+                z: element(digests[at].into())?,
+            })
+        };
+        (0..txs.len()).map(equation).collect()
+    }
+}
+
+/// The point that each signature names by its `x` and the parity of its `y`. The door's fast
+/// arithmetic only guesses at `y`: a fault there must not also fool the verifier.
+fn one_time_keys(signatures: &[Signature]) -> Option<Vec<Affine>> {
+    const CURVE_B: Fq = MontFp!("7");
+    let xs: Vec<Fq> = signatures.iter().map(|sig| element(sig.r())).collect::<Option<_>>()?;
+    let squares = xs.iter().map(|x| x.square() * x + CURVE_B);
+    let mut guesses = guess_roots(&Vec::from_iter(squares)).into_iter();
+    let key = |(signature, x): (&Signature, Fq)| {
+        let guessed = guesses.next().and_then(|y| {
+            let point = Affine::new_unchecked(x, Some(y).filter(|y| !y.is_zero())?);
+            let has_parity = y.into_bigint().is_odd() == signature.v();
+            point.is_on_curve().then(|| if has_parity { point } else { -point })
+        });
+        guessed.or_else(|| {
+            let mut compressed = [2 + u8::from(signature.v()); 33];
+            compressed[1..].copy_from_slice(&signature.r().to_be_bytes::<32>());
+            point(coordinates(PublicKey::from_slice(&compressed).ok()?))
+        })
+    };
+    signatures.iter().zip(xs).map(key).collect()
+}
+
+fn sum_is_zero(equations: &[Equation]) -> bool {
+    let mut inverses: Vec<Fr> = equations.iter().map(|equation| equation.s).collect();
+    batch_inversion(&mut inverses);
+
+    let (mut of_generator, mut terms) = (Fr::zero(), Vec::with_capacity(2 * equations.len()));
+    for (equation, inverse) in equations.iter().zip(inverses) {
+        let weight = Fr::from(rand::random::<u128>());
+        let factor = inverse * weight;
+        of_generator += factor * equation.z;
+        terms.push((equation.one_time_key, weight.into_bigint()));
+        terms.push((-equation.key, (factor * equation.r).into_bigint()));
+    }
+    sum::weighted_sum(&terms) == Projective::generator() * of_generator
+}
+
+pub(crate) fn coordinates(key: PublicKey) -> B512 {
+    B512::from_slice(&key.serialize_uncompressed()[1..])
+}
+
+/// `None` unless `x ‖ y` is on the curve. The library would take `(0, 0)` as the group's zero,
+/// for which anyone can sign.
+fn point(coordinates: B512) -> Option<Affine> {
+    let (x, y) = coordinates.split_at(32);
+    let [x, y] = [x, y].map(|bytes| element::<Fq>(U256::from_be_slice(bytes)));
+    Some(Affine::new_unchecked(x?, y?))
+        .filter(|point| !coordinates.is_zero() && point.is_on_curve())
+}
+
+/// `None` unless `value` is below the field's modulus.
+pub(crate) fn element<F: PrimeField<BigInt = BigInt<4>>>(value: U256) -> Option<F> {
+    F::from_bigint(BigInt(value.into_limbs()))
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,82 @@
+//! When to write a checkpoint.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_chain::Block;
+use kestrel_net::blocking;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::store::Store;
+
+/// A checkpoint is due once a restart would replay this many records, or after this many block intervals.
+const DUE_RECORDS: u64 = 100_000;
+const DUE_INTERVALS: f64 = 15.0;
+/// The rest after each. Blocks change many of the same nodes, so one delta for three is cheaper.
+const REST_INTERVALS: f64 = 2.5;
+
+/// Takes a role's finalized blocks, for its checkpoints and for the snapshots that peers ask for.
+/// Writing stops when the last clone is dropped.
+#[derive(Clone)]
+pub struct Checkpoints(watch::Sender<Arc<Block>>);
+
+impl Checkpoints {
+    pub(super) fn spawn(store: Store, head: &Arc<Block>, block_interval: Duration) -> Self {
+        let (sender, newest) = watch::channel(head.clone());
+        tokio::spawn(keep_saving(store, newest, block_interval));
+        Self(sender)
+    }
+
+    /// Says that the node may restart from this committed block. It returns at once; the newest
+    /// block offered is written in the background when one is due.
+    pub fn offer(&self, mut block: Arc<Block>) {
+        self.0.send_if_modified(|newest| {
+            let is_newer = block.header.number > newest.header.number;
+            if is_newer {
+                std::mem::swap(newest, &mut block);
+            }
+            is_newer
+        });
+    }
+
+    pub(super) fn newest(&self) -> watch::Receiver<Arc<Block>> {
+        self.0.subscribe()
+    }
+}
+
+async fn keep_saving(
+    mut store: Store,
+    mut newest: watch::Receiver<Arc<Block>>,
+    block_interval: Duration,
+) {
+    // Each wait is drawn afresh, so that nodes drift apart.
+    let about = |intervals: f64| block_interval.mul_f64(intervals * rand::random_range(0.5..1.5));
+    let mut saved_end = newest.borrow().manifest.end;
+    loop {
+        if store.has_base() {
+            let is_due = |block: &Arc<Block>| block.manifest.end.0 - saved_end.0 >= DUE_RECORDS;
+            let _ = timeout(about(DUE_INTERVALS), newest.wait_for(is_due)).await;
+            let _ = newest.wait_for(|block| block.manifest.end > saved_end).await;
+        }
+        if newest.has_changed().is_err() {
+            return;
+        }
+        let (block, began) = (newest.borrow().clone(), Instant::now());
+        let (number, end) = (block.header.number, block.manifest.end);
+        let result;
+        (result, store) = blocking(move || (store.save(&block), store)).await;
+        match result {
+            Ok(()) => {
+                saved_end = end;
+                metrics::gauge!("kestrel_checkpoint_block").set(number as f64);
+                metrics::histogram!("kestrel_checkpoint_seconds").record(began.elapsed());
+            }
+            Err(error) => {
+                tracing::warn!(number, %error, "cannot write a checkpoint; a restart will replay more");
+                metrics::counter!("kestrel_checkpoint_failures_total").increment(1);
+            }
+        }
+        sleep(about(REST_INTERVALS)).await;
+    }
+}

@@ -1,0 +1,105 @@
+//! Gathers the log's records into batches, and decodes several batches at once.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kestrel_chain::{Decoded, Mode};
+use kestrel_net::{Feed, blocking};
+use kestrel_protocol::Position;
+use kestrel_protocol::log::{Entry, FollowLog, LogBatch, Record, SignedTx};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+use super::inputs::LogInput;
+
+/// The most records in a batch.
+const BATCH_RECORDS: usize = 2048;
+/// The same in a verifier. Larger ones would save under a tenth of a signature's cost.
+const BATCH_SIGNATURES: usize = 16_384;
+/// A batch stops growing once its transactions have this many bytes.
+const BATCH_BYTES: usize = 4 << 20;
+/// Either takes about 0.2 ms, and handing it to another thread would take longer.
+const FEW_RECORDS: usize = 256;
+const FEW_SIGNATURES: usize = 4;
+/// A verifier lets a batch grow for about this long, or this share of a proof if that is less, since
+/// signatures are cheaper together.
+const GATHER_MS: u64 = 1_000;
+const GATHER_SHARE: f64 = 0.125;
+
+/// No block that is still to be confirmed reaches before `committed`, so a verifier that replays
+/// checks no signature there.
+pub(super) async fn decode_log(
+    feed: Feed<FollowLog>,
+    mode: Mode,
+    proof_ms: u64,
+    committed: Position,
+    out: mpsc::Sender<LogInput>,
+) {
+    let gather_time = Duration::from_millis(proof_ms).mul_f64(GATHER_SHARE);
+    let gather_time = gather_time.min(Duration::from_millis(GATHER_MS));
+    let batches = stream::unfold((feed, None), move |(mut feed, rest)| async move {
+        // Drawn afresh, so that verifiers which share a machine do not all take its cores at once.
+        let patience = gather_time.mul_f64(rand::random_range(0.5..1.5));
+        let (batch, rest) = gather(&mut feed, rest, mode, patience).await;
+        Some((batch, (feed, rest)))
+    });
+    let decode = move |LogBatch { first, records, end }| async move {
+        let is_committed = first.0 + records.len() as u64 <= committed.0;
+        let mode = if is_committed { Mode::Speculate } else { mode };
+        let (count, work) = (records.len(), move || Decoded::batch(first, records, mode));
+        // Not on rayon's threads: one that took a long batch while waiting would hold up a seal.
+        let few = if mode == Mode::Verify { FEW_SIGNATURES } else { FEW_RECORDS };
+        let records = if count > few { blocking(work).await } else { work() };
+        LogInput { first, records, end }
+    };
+    // Execution keeps at least half the cores.
+    let inputs = batches.map(decode).buffered(rayon::current_num_threads().div_ceil(2));
+    let mut inputs = std::pin::pin!(inputs.take_until(out.closed()));
+    while let Some(input) = inputs.next().await {
+        let _ = out.send(input).await;
+    }
+}
+
+/// Returns the next batch, and what was read beyond it.
+async fn gather(
+    feed: &mut Feed<FollowLog>,
+    rest: Option<LogBatch>,
+    mode: Mode,
+    patience: Duration,
+) -> (LogBatch, Option<LogBatch>) {
+    let mut batch = match rest {
+        Some(rest) => rest,
+        None => feed.next().await,
+    };
+    let deadline = Instant::now() + patience;
+    let is_due = mode != Mode::Verify || transactions(&batch.records).next().is_none();
+    let most = if mode == Mode::Verify { BATCH_SIGNATURES } else { BATCH_RECORDS };
+    let (mut seen, mut bytes) = (0, 0);
+    while batch.records.len() < most {
+        bytes += transactions(&batch.records[seen..]).map(|tx| tx.raw.len()).sum::<usize>();
+        seen = batch.records.len();
+        if bytes >= BATCH_BYTES {
+            break;
+        }
+        let more = match is_due {
+            true => feed.try_next(),
+            false => timeout_at(deadline, feed.next()).await.ok(),
+        };
+        let Some(more) = more else { break };
+        batch.records.extend(more.records);
+        batch.end = more.end;
+    }
+    let rest = (batch.records.len() > most).then(|| LogBatch {
+        first: Position(batch.first.0 + most as u64),
+        records: batch.records.split_off(most),
+        end: batch.end,
+    });
+    (batch, rest)
+}
+
+fn transactions(records: &[Record]) -> impl Iterator<Item = &SignedTx> {
+    records.iter().filter_map(|record| match &record.entry {
+        Entry::Transaction(tx) => Some(tx),
+        Entry::Note(_) | Entry::Cut => None,
+    })
+}

@@ -1,0 +1,95 @@
+//! A block and its state as bytes, on disk or on the way to a peer.
+//!
+//! The format is `KCKP`, a version and a length (4 bytes each, little-endian), a postcard
+//! [`Summary`] of that length, the Keccak hash of all of the above, and a state delta. Later
+//! versions keep this outline, so that an unknown version can be told from a damaged one.
+
+use std::io::{self, Read, Write};
+
+use alloy_primitives::{B256, keccak256};
+use kestrel_chain::{Block, Checkpoint, CheckpointError};
+use kestrel_protocol::BlockHash;
+use kestrel_state::State;
+use serde::{Deserialize, Serialize};
+
+const MAGIC: [u8; 4] = *b"KCKP";
+/// It also rises with the version of the state's format.
+pub(super) const VERSION: u32 = 1;
+const PREFIX_BYTES: usize = 12;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum ImageError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("it has format version {0}, and this release reads version {VERSION}")]
+    UnknownVersion(u32),
+    #[error("its summary is damaged")]
+    Summary,
+    #[error("it follows a block that this node does not have")]
+    WrongBase,
+    #[error(transparent)]
+    State(#[from] kestrel_state::ReadError),
+    #[error(transparent)]
+    Block(#[from] CheckpointError),
+}
+
+/// A block that a later one can be written as a difference from.
+#[derive(Clone)]
+pub(super) struct Base {
+    pub hash: BlockHash,
+    pub state: State,
+}
+
+impl From<&Block> for Base {
+    fn from(block: &Block) -> Self {
+        Self { hash: block.hash(), state: block.state.clone() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Summary {
+    /// With none, the whole state follows.
+    pub base: Option<BlockHash>,
+    pub checkpoint: Checkpoint,
+}
+
+pub(super) fn write(block: &Block, base: Option<&Base>, mut out: impl Write) -> io::Result<()> {
+    let summary = Summary { base: base.map(|base| base.hash), checkpoint: block.checkpoint() };
+    let summary = postcard::to_stdvec(&summary).map_err(io::Error::other)?;
+    let len = u32::try_from(summary.len()).map_err(io::Error::other)?;
+    let front = [&MAGIC[..], &VERSION.to_le_bytes(), &len.to_le_bytes(), &summary].concat();
+    out.write_all(&front)?;
+    out.write_all(keccak256(&front).as_slice())?;
+    block.state.write_delta(&state_of(base), &mut out)?;
+    out.flush()
+}
+
+impl Summary {
+    pub fn read(mut input: impl Read) -> Result<Self, ImageError> {
+        let mut front = vec![0; PREFIX_BYTES];
+        input.read_exact(&mut front)?;
+        let [version, len] = [1, 2].map(|word| u32::from_le_bytes(front.as_chunks().0[word]));
+        input.by_ref().take(len.into()).read_to_end(&mut front)?;
+        let mut hash = B256::ZERO;
+        input.read_exact(&mut hash.0)?;
+        if !front.starts_with(&MAGIC) || keccak256(&front) != hash {
+            return Err(ImageError::Summary);
+        }
+        if version != VERSION {
+            return Err(ImageError::UnknownVersion(version));
+        }
+        postcard::from_bytes(&front[PREFIX_BYTES..]).map_err(|_| ImageError::Summary)
+    }
+
+    /// Reads the state that follows, and checks all of it against the header.
+    pub fn read_block(self, base: Option<&Base>, input: impl Read) -> Result<Block, ImageError> {
+        if self.base != base.map(|base| base.hash) {
+            return Err(ImageError::WrongBase);
+        }
+        Ok(Block::from_checkpoint(self.checkpoint, state_of(base).read_delta(input)?)?)
+    }
+}
+
+fn state_of(base: Option<&Base>) -> State {
+    base.map(|base| base.state.clone()).unwrap_or_default()
+}

@@ -1,0 +1,114 @@
+//! Choosing the block to start from, and starting everything that runs beside a role.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use alloy_primitives::Address;
+use kestrel_chain::{Block, GenesisError, Mode, genesis_block};
+use kestrel_net::{SetupError, blocking};
+use kestrel_node::Node;
+use kestrel_protocol::genesis::BulkWallets;
+use kestrel_protocol::{BlockHash, Genesis, Position};
+
+use super::catch_up::CatchUp;
+use super::snapshot::{self, GetSnapshot};
+use super::store::Store;
+use super::{Checkpoints, Inputs};
+
+/// A node that is further behind than this many records looks for a snapshot.
+const LONGEST_REPLAY: u64 = 300_000;
+/// A snapshot brings this many bytes in the time that replaying a record takes, so a node with a
+/// large state replays more.
+const SNAPSHOT_BYTES_PER_RECORD: u64 = 384;
+/// What a genesis wallet's account and token balance take in an image.
+const WALLET_BYTES: u64 = 94;
+/// How long a node with a checkpoint waits to hear how far behind it is.
+const HEAD_WAIT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    pub mode: Mode,
+    /// The highest block number to start from, for a role whose own files must have no gap.
+    pub latest_start: Option<u64>,
+}
+
+pub struct Follower {
+    /// A committed block. Unless it is block 0, it may lack its transactions and receipts.
+    pub head: Arc<Block>,
+    /// The log and the commits from `head` on.
+    pub inputs: Inputs,
+    pub checkpoints: Checkpoints,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    File(#[from] SetupError),
+    #[error("genesis: {0}")]
+    Genesis(#[from] GenesisError),
+    #[error("genesis: hash is {stated}, but the contents give {found}; was a genesis file edited?")]
+    GenesisHash { stated: BlockHash, found: BlockHash },
+}
+
+/// Finds a committed block to start from, and follows the log and the commits from there.
+///
+/// A node with no checkpoint waits here until Harrowgate answers.
+pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError> {
+    node.net.relay_when_chosen();
+    let mut catch_up = CatchUp::ask(&node.net);
+    let latest = options.latest_start.unwrap_or(u64::MAX);
+
+    node.health.set("waitingFor", "its checkpoint");
+    let (folder, genesis, genesis_dir) =
+        (node.data_dir.join("checkpoints"), node.genesis.clone(), node.genesis_dir.clone());
+    let began = Instant::now();
+    let (store, mut head) =
+        blocking(move || Store::open(folder, latest, || load_genesis(&genesis, &genesis_dir)))
+            .await?;
+    let wallets = node.genesis.wallets.as_ref().map_or(0, |bulk| bulk.count);
+    let store = store.with_genesis_bytes(wallets * WALLET_BYTES);
+    tracing::info!(seconds = began.elapsed().as_secs_f32(), "loaded the state");
+
+    node.health.set("waitingFor", "Harrowgate");
+    let patience = if head.header.number == 0 { Duration::MAX } else { HEAD_WAIT };
+    let longest_replay = LONGEST_REPLAY.max(store.image_bytes() / SNAPSHOT_BYTES_PER_RECORD);
+    let worth_it = Position(head.manifest.end.0 + longest_replay);
+    let committed = tokio::time::timeout(patience, catch_up.ledger_head()).await;
+    let mut is_stored = true;
+    if committed.is_ok_and(|committed| committed.end >= worth_it) {
+        node.health.set("waitingFor", "a snapshot");
+        let wanted = GetSnapshot { earliest_end: worth_it, latest_number: latest };
+        if let Some(block) = snapshot::fetch(&node.net, &wanted).await {
+            (head, is_stored) = (block, false);
+        }
+    }
+    node.health.set("waitingFor", ());
+    tracing::info!(number = head.header.number, position = %head.manifest.end, "following");
+
+    let head = Arc::new(head);
+    let store = if is_stored { store } else { store.without_base() };
+    let block_interval = Duration::from_millis(node.genesis.params.block_interval_ms);
+    let checkpoints = Checkpoints::spawn(store, &head, block_interval);
+    snapshot::serve(&node.net, checkpoints.newest());
+    let inputs = Inputs::spawn(node, &head, options.mode, catch_up);
+    Ok(Follower { head, inputs, checkpoints })
+}
+
+/// Builds block 0 from a genesis and the wallets' file in `folder`, and checks it against `genesis.hash`.
+pub fn load_genesis(genesis: &Genesis, folder: &Path) -> Result<Block, StartError> {
+    let path = folder.join(BulkWallets::FILE);
+    let bytes = match &genesis.wallets {
+        Some(bulk) if bulk.count > 0 => std::fs::read(&path).map_err(SetupError::io(&path))?,
+        _ => Vec::new(),
+    };
+    let (addresses, []) = bytes.as_chunks::<20>() else {
+        return Err(SetupError::file(path, "is not a whole number of 20-byte addresses").into());
+    };
+    let wallets: Vec<_> = addresses.iter().map(Address::from).collect();
+    let block = genesis_block(genesis, &wallets)?;
+    if block.hash() != genesis.hash {
+        return Err(StartError::GenesisHash { stated: genesis.hash, found: block.hash() });
+    }
+    Ok(block)
+}

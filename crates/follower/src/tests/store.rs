@@ -1,0 +1,132 @@
+//! The folder of checkpoints, whole and damaged.
+
+use std::fs;
+use std::path::PathBuf;
+
+use alloy_primitives::keccak256;
+use kestrel_chain::Block;
+use kestrel_net::SetupError;
+use tempfile::TempDir;
+
+use super::History;
+use crate::StartError;
+use crate::store::Store;
+
+struct Disk {
+    history: History,
+    dir: TempDir,
+}
+
+impl Disk {
+    /// Deltas on genesis for the blocks in `deltas`, or on an image if there is one.
+    fn new(image: Option<usize>, deltas: &[usize]) -> Self {
+        let disk = Self { history: History::new(0), dir: TempDir::new().unwrap() };
+        let mut store = disk.try_open(u64::MAX).unwrap().0;
+        if let Some(number) = image {
+            store.save(&disk.history.blocks[1]).unwrap();
+            store = store.without_base();
+            store.save(&disk.history.blocks[number]).unwrap();
+        }
+        deltas.iter().for_each(|&number| store.save(&disk.history.blocks[number]).unwrap());
+        disk
+    }
+
+    fn try_open(&self, latest: u64) -> Result<(Store, Block), StartError> {
+        Store::open(self.dir.path().into(), latest, || Ok((*self.history.blocks[0]).clone()))
+    }
+
+    /// The number of the block that a restart gives, which must be a block of the history.
+    fn restart(&self, latest: u64) -> u64 {
+        let head = self.try_open(latest).unwrap().1;
+        let expected = &self.history.blocks[head.header.number as usize];
+        assert_eq!((head.hash(), head.state.root()), (expected.hash(), expected.state.root()));
+        assert!(head.parked().eq(expected.parked()));
+        head.header.number
+    }
+
+    fn path(&self, number: u64, kind: &str) -> PathBuf {
+        self.dir.path().join(format!("{number:020}.{kind}"))
+    }
+
+    fn files(&self) -> usize {
+        fs::read_dir(self.dir.path()).unwrap().count()
+    }
+}
+
+#[test]
+fn a_restart_gives_the_last_block_saved_and_carries_on() {
+    for image in [None, Some(2)] {
+        let disk = Disk::new(image, &[3, 5]);
+        assert_eq!(disk.files(), 2 + usize::from(image.is_some()), "an image replaces older files");
+        assert_eq!(disk.restart(u64::MAX), 5);
+        disk.try_open(u64::MAX).unwrap().0.save(&disk.history.blocks[6]).unwrap();
+        assert_eq!(disk.restart(u64::MAX), 6);
+    }
+}
+
+#[test]
+fn a_restart_goes_no_further_than_asked() {
+    let disk = Disk::new(Some(2), &[3, 5]);
+    assert_eq!([4, 2, 1].map(|latest| disk.restart(latest)), [3, 2, 0]);
+}
+
+#[test]
+fn any_flipped_bit_or_torn_end_falls_back_to_the_block_before() {
+    let disk = Disk::new(Some(2), &[3]);
+    let paths = [disk.path(2, "image"), disk.path(3, "delta")];
+    let good = paths.each_ref().map(|path| fs::read(path).unwrap());
+    for (file, fallback) in [(0, 0), (1, 2)] {
+        for at in (0..16).chain((16..good[file].len()).step_by(5)) {
+            let mut flipped = good[file].clone();
+            flipped[at] ^= 1 << (at % 8);
+            for damaged in [&flipped[..], &good[file][..at]] {
+                paths.iter().zip(&good).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+                fs::write(&paths[file], damaged).unwrap();
+                assert_eq!(disk.restart(u64::MAX), fallback, "file {file}, byte {at}");
+                assert_eq!(disk.files(), file, "what cannot be read is removed");
+            }
+        }
+    }
+}
+
+/// A delta ends with its root, which only reading them one at a time would look at.
+#[test]
+fn deltas_are_read_as_one_change_and_only_the_last_root_counts() {
+    for (damaged, expected) in [(3, 5), (5, 3)] {
+        let disk = Disk::new(Some(2), &[3, 5]);
+        let mut bytes = fs::read(disk.path(damaged, "delta")).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(disk.path(damaged, "delta"), bytes).unwrap();
+        assert_eq!(disk.restart(u64::MAX), expected);
+    }
+}
+
+#[test]
+fn what_a_crash_leaves_behind_is_cleared() {
+    let (disk, older) = (Disk::new(Some(4), &[5]), Disk::new(Some(2), &[3]));
+    for (number, kind) in [(2, "image"), (3, "delta")] {
+        fs::copy(older.path(number, kind), disk.path(number, kind)).unwrap();
+    }
+    fs::write(disk.dir.path().join(".tmpdraft"), "half a file").unwrap();
+    assert_eq!((disk.restart(u64::MAX), disk.files()), (5, 2));
+}
+
+#[test]
+fn a_failed_write_loses_nothing() {
+    let disk = Disk::new(None, &[2]);
+    let mut store = disk.try_open(u64::MAX).unwrap().0;
+    fs::create_dir(disk.path(3, "delta")).unwrap();
+    store.save(&disk.history.blocks[3]).unwrap_err();
+    store.save(&disk.history.blocks[4]).unwrap();
+    assert_eq!(disk.restart(u64::MAX), 4);
+}
+
+#[test]
+fn a_later_format_is_refused_and_kept() {
+    let disk = Disk::new(None, &[2]);
+    let front = b"KCKP\x02\0\0\0\0\0\0\0";
+    fs::write(disk.path(3, "delta"), [&front[..], &keccak256(front)[..]].concat()).unwrap();
+    let refusal = disk.try_open(u64::MAX).err();
+    assert!(matches!(refusal, Some(StartError::File(SetupError::Version { found: 2, .. }))));
+    assert_eq!(disk.files(), 2);
+}

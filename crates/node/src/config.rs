@@ -1,0 +1,137 @@
+//! A node's config file and its secrets.
+
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use alloy_primitives::{B256, keccak256};
+use kestrel_net::{
+    SetupError, files,
+    tls::{Identity, TlsFiles},
+};
+use kestrel_protocol::{Role, SecretKey};
+use serde::{Deserialize, Serialize};
+
+/// The contents of `config.toml`. Relative paths start at the file's folder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub version: u32,
+    pub name: String,
+    pub role: Role,
+    pub data_dir: PathBuf,
+    pub genesis: PathBuf,
+    pub topology: PathBuf,
+    /// The node's [`Keys`].
+    pub keys: PathBuf,
+    /// For calls from other nodes.
+    pub listen: SocketAddr,
+    /// For `/ready`, `/metrics` and `/status`.
+    pub ops_listen: SocketAddr,
+    /// The size of each of the node's thread pools. By default it follows from role and cores.
+    pub threads: Option<std::num::NonZeroUsize>,
+    /// A builder's: 2 (the default) proves each block twice while provers are spare; 1 never does.
+    pub provers_per_block: Option<u8>,
+    pub public: Option<PublicConfig>,
+}
+
+/// The JSON-RPC endpoint of an rpc or ledger node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PublicConfig {
+    pub listen: SocketAddr,
+    pub tls: Option<TlsFiles>,
+}
+
+impl Config {
+    pub const VERSION: u32 = 1;
+
+    pub fn read(path: &Path) -> Result<Self, SetupError> {
+        let mut config: Self = files::read_toml(path)?;
+        files::check_version(path, config.version, Self::VERSION)?;
+        config.check().map_err(|problem| SetupError::file(path, problem))?;
+
+        let folder = path.parent().unwrap_or(path);
+        let tls = config.public.iter_mut().flat_map(|public| &mut public.tls);
+        [&mut config.data_dir, &mut config.genesis, &mut config.topology, &mut config.keys]
+            .into_iter()
+            .chain(tls.flat_map(|tls| [&mut tls.certificate, &mut tls.key]))
+            .for_each(|path| *path = folder.join(&path));
+        Ok(config)
+    }
+
+    fn check(&self) -> Result<(), &'static str> {
+        let in_clear =
+            |public: &PublicConfig| public.tls.is_none() && !public.listen.ip().is_loopback();
+        if !matches!(self.provers_per_block, None | Some(1 | 2)) {
+            return Err("provers_per_block: must be 1 or 2");
+        }
+        match (self.role, &self.public) {
+            (Role::Operator, _) => Err("role: no node has the role `operator`"),
+            (Role::Ledger | Role::Rpc, None) => {
+                Err("public: rpc and ledger nodes need this section")
+            }
+            (Role::Ledger, Some(public)) if in_clear(public) => Err(
+                "public.tls: needed when public.listen is not loopback, or banks' tokens would \
+                 cross the network in clear",
+            ),
+            (Role::Ledger | Role::Rpc, Some(_)) | (_, None) => Ok(()),
+            (_, Some(_)) => Err("public: only rpc and ledger nodes have this section"),
+        }
+    }
+}
+
+/// The contents of `keys.json`: all that a node must keep private.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Keys {
+    pub version: u32,
+    /// The [`genesis_digest`] of the chain that these keys were issued for.
+    pub genesis_digest: B256,
+    pub identity: Identity,
+    #[serde(default)]
+    pub secrets: Secrets,
+}
+
+impl Keys {
+    pub const VERSION: u32 = 1;
+
+    pub fn read(path: &Path) -> Result<Self, SetupError> {
+        files::read_versioned(path, Self::VERSION)
+    }
+}
+
+/// Covers all that a genesis file says, whatever its layout. Block 0's hash does not cover the banks
+/// or the confirmers, and replicas that disagreed about those would diverge in silence.
+pub fn genesis_digest(path: &Path) -> Result<B256, SetupError> {
+    let mut genesis: serde_json::Value = files::read_json(path)?;
+    genesis.sort_all_objects();
+    Ok(keccak256(genesis.to_string()))
+}
+
+/// What a node needs for its role. [`Node::open`](crate::Node::open) checks that it is there.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Secrets {
+    /// A ledger's, for signing denials.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ledger_key: Option<SecretKey>,
+    /// A ledger's: the hash of each party's token at genesis, by the party's name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_hashes: Option<BTreeMap<String, B256>>,
+    /// A prover's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub prover_key: Option<SecretKey>,
+    /// A verifier's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub participant: Option<Participant>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Participant {
+    pub name: String,
+    pub key: SecretKey,
+}

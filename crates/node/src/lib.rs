@@ -1,0 +1,41 @@
+//! Starts a node's process from its files, and reports its health.
+//!
+//! A role's `run` gets a [`Node`], and reaches the other nodes through its [`Net`](kestrel_net::Net).
+//!
+//! ```no_run
+//! # use std::time::Duration;
+//! # use kestrel_net::Caller;
+//! # use kestrel_node::Node;
+//! # use kestrel_protocol::{Position, Role, log::{FollowLog, Locate}, proving::Cancel};
+//! # async fn run(node: Node) -> Result<(), Box<dyn std::error::Error>> {
+//! node.net.handle(|_: Caller, _: Cancel| async { Ok(()) });
+//! let log = node.net.group(Role::Log);
+//! let end = log.call(&Locate(Vec::new()), Duration::from_secs(5)).await?.end;
+//! let mut feed = node.net.feed(FollowLog { from: Position(0) });
+//! while feed.next().await.end < end {}
+//! node.health.set_ready(true);
+//! # Ok(()) }
+//! ```
+//!
+//! # Invariants
+//!
+//! - A data folder is used by one process, for one node of one chain.
+//!
+//! # Crash recovery
+//!
+//! The only thing stored here is the data folder's identity file, which is written in one step.
+
+pub mod cluster;
+pub mod config;
+mod data_dir;
+mod health;
+pub mod lifeline;
+mod node;
+mod ops;
+pub mod ports;
+pub mod survey;
+pub mod testing;
+
+pub use config::{Participant, Secrets};
+pub use health::{Health, Status};
+pub use node::Node;

@@ -1,0 +1,146 @@
+//! What every role's `run` is given.
+
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use axum::Router;
+use kestrel_net::{Net, SetupError, Tap, files, listen, threads, tls, topology};
+use kestrel_protocol::{Genesis, Role, genesis};
+use parking_lot::Mutex;
+use tokio::{net::TcpListener, runtime::Handle};
+use tokio_rustls::TlsAcceptor;
+
+use crate::{
+    Health, Secrets,
+    config::{Config, Keys, genesis_digest},
+    data_dir, ops,
+};
+
+/// A node whose files are checked, whose data folder is locked and whose ports are open.
+#[derive(Clone)]
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    /// The role's own, apart from the file `stamp.json`.
+    pub data_dir: PathBuf,
+    pub genesis: Arc<Genesis>,
+    /// The folder of `genesis.json`, where the bulk wallets' file lies.
+    pub genesis_dir: PathBuf,
+    pub secrets: Secrets,
+    /// 1 or 2.
+    pub provers_per_block: u8,
+    pub net: Net,
+    pub health: Health,
+    /// For a log or a ledger, the one thread that serves the other replicas. Tasks that talk to them
+    /// belong there too, and must never block.
+    pub group_thread: Option<Handle>,
+    public: Arc<Mutex<Option<PublicListener>>>,
+}
+
+struct PublicListener {
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+}
+
+impl Node {
+    /// Opens the node and starts its ops endpoints and its server for calls. The data folder stays
+    /// locked until the process ends or [`Net::close`] is called.
+    pub fn open(config: &Config, tap: Option<Arc<dyn Tap>>) -> Result<Self, SetupError> {
+        let (name, role) = (config.name.clone(), config.role);
+        let genesis = read_genesis(&config.genesis)?;
+        let keys = Keys::read(&config.keys)?;
+        if keys.genesis_digest != genesis_digest(&config.genesis)? {
+            let keys = config.keys.display();
+            let problem = format!("was edited, or is from another chain than {keys}");
+            return Err(SetupError::file(&config.genesis, problem));
+        }
+        check_keys(&keys, config, &genesis)
+            .map_err(|problem| SetupError::file(&config.keys, problem))?;
+        let topology = topology::watch(config.topology.clone())?;
+        if topology.borrow().node(&name).is_none_or(|node| node.role != role) {
+            return Err(SetupError::file(
+                &config.topology,
+                format!("nodes: lists no {role} named {name}"),
+            ));
+        }
+        let lock: File = data_dir::claim(&config.data_dir, &name, role, genesis.hash)?;
+
+        let calls = listen::bind(config.listen, "listen")?;
+        let ops = listen::bind(config.ops_listen, "ops_listen")?;
+        let public = config.public.as_ref().map(|public| {
+            let tls = public.tls.as_ref().map(tls::public_acceptor).transpose()?;
+            Ok::<_, SetupError>(PublicListener {
+                listener: listen::bind(public.listen, "public.listen")?,
+                tls,
+            })
+        });
+        let public = Arc::new(Mutex::new(public.transpose()?));
+
+        let health = Health::new(&name, role);
+        let ops = kestrel_admission::serve(ops, None, ops::router(&health));
+        let net = Net::new(&keys.identity, topology, tap)?;
+        let group_thread = matches!(role, Role::Log | Role::Ledger).then(threads::for_group);
+        let group_thread = group_thread.transpose().map_err(SetupError::Thread)?;
+        net.listen(&keys.identity, calls, group_thread.clone().map(|thread| (role, thread)))?;
+        net.spawn(async move {
+            let _lock = lock;
+            ops.await
+        });
+        Ok(Self {
+            name,
+            role,
+            data_dir: config.data_dir.clone(),
+            genesis: Arc::new(genesis),
+            genesis_dir: config.genesis.parent().unwrap_or(Path::new("")).to_owned(),
+            secrets: keys.secrets,
+            provers_per_block: config.provers_per_block.unwrap_or(2),
+            net,
+            health,
+            group_thread,
+            public,
+        })
+    }
+
+    /// Starts serving `router` on the public port, with TLS if configured, and with `/ready` and
+    /// `/metrics` added. It can be called once.
+    pub fn serve_public(&self, router: Router) -> Result<(), SetupError> {
+        let public = self.public.lock().take().ok_or(SetupError::NoPublicListener)?;
+        let server = kestrel_admission::serve(
+            public.listener,
+            public.tls,
+            router.merge(ops::probes(&self.health)),
+        );
+        self.net.spawn(server);
+        Ok(())
+    }
+}
+
+fn read_genesis(path: &Path) -> Result<Genesis, SetupError> {
+    files::read_versioned(path, genesis::FORMAT_VERSION)
+}
+
+fn check_keys(keys: &Keys, config: &Config, genesis: &Genesis) -> Result<(), String> {
+    let (name, role) = keys.identity.subject().map_err(|error| format!("identity: {error}"))?;
+    if (&name, role) != (&config.name, config.role) {
+        return Err(format!(
+            "identity: is for the {role} {name}, not the {} {}",
+            config.role, config.name
+        ));
+    }
+    let Secrets { ledger_key, token_hashes, prover_key, participant } = &keys.secrets;
+    let (ledger_key, prover_key) = (ledger_key.as_ref(), prover_key.as_ref());
+    match role {
+        Role::Ledger if ledger_key.is_none_or(|key| key.public() != genesis.params.ledger_key) => {
+            Err("secrets.ledgerKey: missing, or not the key that genesis names".into())
+        }
+        Role::Ledger if token_hashes.is_none() => Err("secrets.tokenHashes: missing".into()),
+        Role::Prover if prover_key.is_none_or(|key| key.public() != genesis.params.prover_key) => {
+            Err("secrets.proverKey: missing, or not the key that genesis names".into())
+        }
+        Role::Verifier if participant.is_none() => Err("secrets.participant: missing".into()),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,68 @@
+//! The ops endpoints: `/ready`, `/metrics` and `/status`.
+
+use std::{sync::LazyLock, time::Duration};
+
+use axum::{Json, Router, extract::State, http::StatusCode, routing::get};
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+
+use crate::Health;
+
+/// Buckets for every histogram whose name ends in `_seconds`.
+const SECONDS: &[f64] = &[
+    0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 15.0, 17.0, 17.5,
+    18.0, 20.0, 25.0, 30.0, 60.0, 120.0,
+];
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The process's metrics recorder, installed on first use.
+static METRICS: LazyLock<PrometheusHandle> = LazyLock::new(|| {
+    let handle = PrometheusBuilder::new()
+        .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), SECONDS)
+        .and_then(PrometheusBuilder::install_recorder)
+        .expect("the buckets are not empty, and nothing else installs a recorder");
+    let histograms = handle.clone();
+    tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(UPKEEP_INTERVAL).await;
+            histograms.run_upkeep();
+        }
+    });
+    handle
+});
+
+/// `/ready` and `/metrics`.
+pub(crate) fn probes(health: &Health) -> Router {
+    LazyLock::force(&METRICS);
+    Router::new()
+        .route("/ready", get(ready))
+        .route("/metrics", get(render))
+        .with_state(health.clone())
+}
+
+/// The probes and `/status`.
+pub(crate) fn router(health: &Health) -> Router {
+    let status = |State(health): State<Health>| async move { Json(health.status()) };
+    probes(health).route("/status", get(status).with_state(health.clone()))
+}
+
+async fn ready(State(health): State<Health>) -> (StatusCode, &'static str) {
+    match health.is_ready() {
+        true => (StatusCode::OK, "ready\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+    }
+}
+
+async fn render(State(health): State<Health>) -> String {
+    metrics::gauge!("kestrel_ready").set(u8::from(health.is_ready()));
+    let process = metrics_process::collector::collect();
+    metrics::gauge!("process_cpu_seconds_total").set(process.cpu_seconds_total.unwrap_or(0.0));
+    for (name, value) in [
+        ("process_resident_memory_bytes", process.resident_memory_bytes),
+        ("process_start_time_seconds", process.start_time_seconds),
+        ("process_open_fds", process.open_fds),
+        ("process_threads", process.threads),
+    ] {
+        metrics::gauge!(name).set(value.unwrap_or(0) as f64);
+    }
+    METRICS.render()
+}

@@ -1,0 +1,100 @@
+//! Asking nodes how they are, and what the chain lacks. `kestrel status` and the page share it.
+
+use std::time::Duration;
+
+use kestrel_net::Net;
+use kestrel_protocol::{Role, ledger::GetConfirmers};
+use serde::Serialize;
+use serde_json::{Map, Value};
+
+use crate::Status;
+
+/// A node that takes longer than this to answer counts as down.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How many nodes are asked at once.
+pub const FAN_OUT: usize = 256;
+
+#[derive(Serialize)]
+pub struct NodeReport {
+    pub name: String,
+    pub role: Role,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub participant: Option<String>,
+    pub state: State,
+    pub pid: Option<u32>,
+    pub details: Map<String, Value>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Ready,
+    NotReady,
+    Down,
+}
+
+impl NodeReport {
+    pub fn new(name: &str, role: Role, participant: Option<&str>, status: Option<Status>) -> Self {
+        Self {
+            name: name.to_owned(),
+            role,
+            participant: participant.map(str::to_owned),
+            state: status
+                .as_ref()
+                .map_or(State::Down, |s| if s.ready { State::Ready } else { State::NotReady }),
+            pid: status.as_ref().map(|status| status.pid),
+            details: status.map(|status| status.details).unwrap_or_default(),
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.state == State::Ready
+    }
+
+    pub fn leads(&self) -> bool {
+        self.is_ready() && self.details.get("leader") == Some(&Value::Bool(true))
+    }
+}
+
+/// The status at the base URL `ops`. `None` if nothing answers there, or another node does.
+pub async fn ask(http: &reqwest::Client, name: &str, ops: &str) -> Option<Status> {
+    let request = http.get(format!("{ops}/status")).timeout(PATIENCE);
+    let status: Status = request.send().await.ok()?.json().await.ok()?;
+    (status.name == name).then_some(status)
+}
+
+/// The participants that must confirm now, if Harrowgate can say.
+pub async fn confirmers(net: &Net, nodes: &[NodeReport]) -> Option<Vec<String>> {
+    nodes.iter().find(|node| node.role == Role::Ledger && node.leads())?;
+    let confirmers = net.group(Role::Ledger).call(&GetConfirmers, PATIENCE).await.ok()?;
+    Some(confirmers.into_keys().collect())
+}
+
+/// What the chain cannot move without, and does not have. This is known before any wallet waits.
+pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
+    let of = |role| nodes.iter().filter(move |node| node.role == role);
+    let mut missing = Vec::new();
+    for (role, group) in [(Role::Ledger, "Harrowgate"), (Role::Log, "the log")] {
+        let (all, ready) = (of(role).count(), of(role).filter(|node| node.is_ready()).count());
+        if ready <= all / 2 {
+            let running = of(role).filter(|node| node.state != State::Down).count();
+            missing
+                .push(format!("a quorum of {group} ({running} of {all} running, {ready} ready)"));
+        }
+    }
+    if !missing.is_empty() {
+        // The other roles wait for these two, so naming them as well would mislead.
+        return missing;
+    }
+    for role in [Role::Builder, Role::Prover] {
+        if !of(role).any(NodeReport::is_ready) {
+            missing.push(format!("a {role} (none is ready)"));
+        }
+    }
+    for name in confirmers {
+        if !nodes.iter().any(|node| node.participant.as_ref() == Some(name) && node.is_ready()) {
+            missing.push(format!("a verifier of {name} (none is ready)"));
+        }
+    }
+    missing
+}

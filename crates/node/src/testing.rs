@@ -1,0 +1,132 @@
+//! Real nodes on loopback inside one process, for other crates' tests. Failures here panic.
+
+use std::{
+    collections::HashMap,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use alloy_primitives::{Address, B256};
+use kestrel_net::{
+    Net, NodeInfo, Tap, Topology,
+    files::{self, Access},
+    tls::Authority,
+};
+use kestrel_protocol::{Genesis, Params, Role, SecretKey, genesis};
+
+use crate::{
+    Node, Secrets,
+    config::{Config, Keys, PublicConfig, genesis_digest},
+    ports::Ports,
+};
+
+/// A deployment's files in a folder, from which nodes can be opened, closed and opened again.
+pub struct TestCluster {
+    dir: PathBuf,
+    authority: Authority,
+    configs: HashMap<String, Config>,
+    pub topology: Topology,
+    _ports: Ports,
+}
+
+impl TestCluster {
+    /// Lays out `nodes` in `dir`. Verifiers belong to `participant-01`.
+    pub fn new(dir: &Path, genesis: &Genesis, nodes: &[(&str, Role)]) -> Self {
+        let ports = Ports::reserve(3 * nodes.len()).expect("free ports");
+        let mut free =
+            ports.to_vec().into_iter().map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let mut next = || free.next().expect("three ports for each node");
+        let mut topology = Topology { version: Topology::VERSION, nodes: Vec::new() };
+        let mut configs = HashMap::new();
+        for &(name, role) in nodes {
+            let is_public = matches!(role, Role::Ledger | Role::Rpc);
+            let config = Config {
+                version: Config::VERSION,
+                name: name.into(),
+                role,
+                data_dir: dir.join(name),
+                genesis: dir.join("genesis.json"),
+                topology: dir.join("topology.json"),
+                keys: dir.join(format!("{name}.keys.json")),
+                listen: next(),
+                ops_listen: next(),
+                threads: None,
+                provers_per_block: None,
+                public: is_public.then(|| PublicConfig { listen: next(), tls: None }),
+            };
+            topology.nodes.push(NodeInfo {
+                name: name.into(),
+                role,
+                host: name.into(),
+                site: "main".into(),
+                address: config.listen.to_string(),
+                ops: format!("http://{}", config.ops_listen),
+                url: config.public.as_ref().map(|public| format!("http://{}", public.listen)),
+                participant: (role == Role::Verifier).then(|| "participant-01".into()),
+            });
+            configs.insert(name.to_owned(), config);
+        }
+        files::write_json(&dir.join("genesis.json"), genesis, Access::Everyone).expect("genesis");
+        let authority = Authority::generate().expect("an authority");
+        let cluster = Self { dir: dir.into(), authority, configs, topology, _ports: ports };
+        cluster.publish_topology();
+        cluster
+    }
+
+    /// Writes `self.topology`, which open nodes then reload.
+    pub fn publish_topology(&self) {
+        files::write_json(&self.dir.join("topology.json"), &self.topology, Access::Everyone)
+            .expect("topology");
+    }
+
+    /// Writes a node's keys and returns its config.
+    pub fn config(&self, name: &str, secrets: Secrets) -> Config {
+        let config = self.configs[name].clone();
+        let identity = self.authority.issue(name, config.role).expect("an identity");
+        let genesis_digest = genesis_digest(&config.genesis).expect("genesis");
+        let keys = Keys { version: Keys::VERSION, genesis_digest, identity, secrets };
+        files::write_json(&config.keys, &keys, Access::Owner).expect("keys");
+        config
+    }
+
+    /// Opens a node. After `node.net.close()` it can be opened again, on the same ports and folder.
+    pub async fn open(&self, name: &str, secrets: Secrets, tap: Option<Arc<dyn Tap>>) -> Node {
+        let config = self.config(name, secrets);
+        // A closed node's tasks let go of its ports and folder when they next run.
+        for _ in 0..500 {
+            match Node::open(&config, tap.clone()) {
+                Ok(node) => return node,
+                Err(_) => tokio::time::sleep(std::time::Duration::from_millis(10)).await,
+            }
+        }
+        Node::open(&config, tap).expect("the node opens")
+    }
+
+    /// A caller with any name and role. Only operators and the topology's nodes are let in.
+    pub fn client(&self, name: &str, role: Role) -> Net {
+        let identity = self.authority.issue(name, role).expect("an identity");
+        Net::client(&identity, self.topology.clone()).expect("a client")
+    }
+}
+
+/// A genesis with no accounts, and the secrets that suit it for a ledger or a prover.
+pub fn empty_genesis() -> (Genesis, Secrets) {
+    let key = SecretKey::from(B256::repeat_byte(1));
+    let genesis = Genesis {
+        version: genesis::FORMAT_VERSION,
+        hash: B256::repeat_byte(2),
+        params: Params::new(Address::ZERO, key.public(), key.public()),
+        confirmers: Default::default(),
+        banks: Default::default(),
+        accounts: Default::default(),
+        wallets: None,
+    };
+    let secrets = Secrets {
+        ledger_key: Some(key.clone()),
+        token_hashes: Some(Default::default()),
+        prover_key: Some(key),
+        participant: None,
+    };
+    (genesis, secrets)
+}

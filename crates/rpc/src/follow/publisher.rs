@@ -1,0 +1,77 @@
+//! The thread that takes the driver's turns, and makes them known: to clients through the tracker,
+//! to the history's writer, and to the operator.
+
+use std::{
+    sync::{Arc, mpsc::Receiver},
+    time::{Duration, Instant},
+};
+
+use kestrel_node::Health;
+use tokio::sync::oneshot;
+
+use crate::{
+    follow::{driver::TICK, tracker::Tracker, turn::Turn},
+    history::writer::Writer,
+    shared::Shared,
+    vitals::Reading,
+};
+
+/// Turns that may wait for this thread. Past this the driver waits, lags, and the door closes.
+pub const QUEUED_TURNS: usize = 256;
+/// A node that has caught up may still lag by what arrived meanwhile. Wallets go elsewhere while its
+/// port is shut, but may give up when told `busy`, so it waits this long for its door to open.
+const OPENING_PATIENCE: Duration = Duration::from_secs(15);
+
+pub struct Publisher {
+    pub shared: Arc<Shared>,
+    pub writer: Writer,
+    pub health: Health,
+    /// Told once, when the node may start to answer.
+    pub caught_up: Option<oneshot::Sender<()>>,
+}
+
+impl Publisher {
+    /// Runs until the driver or the writer stops, and leaves it to that one to report why.
+    pub fn run(mut self, turns: Receiver<Turn>) {
+        let mut tracker = Tracker::new(self.shared.clone());
+        let (mut exported_at, mut caught_up_at) = (Instant::now(), None);
+        for turn in turns {
+            for block in tracker.apply(&turn) {
+                let evicted = tracker.evict(self.writer.written_below());
+                if self.writer.write(block, evicted).is_err() {
+                    return;
+                }
+            }
+            self.shared.progress.set_read(turn.reading.read_end);
+            self.shared.progress.set_applied(turn.executed_to);
+
+            let now = Instant::now();
+            let reading = tracker.observe(turn.reading, now);
+            let is_starting = self.caught_up.is_some();
+            if is_starting && reading.harrowgate_reachable && turn.has_caught_up {
+                let waited = now - *caught_up_at.get_or_insert(now);
+                if waited >= OPENING_PATIENCE || !self.shared.is_busy(now) {
+                    tracker.is_live = true;
+                    self.caught_up.take().map(|caught_up| caught_up.send(()));
+                }
+            }
+            if is_starting || now - exported_at >= TICK {
+                exported_at = now;
+                self.export(&reading, now);
+                self.shared.pending.release_snapshot(now);
+            }
+        }
+    }
+
+    fn export(&self, reading: &Reading, now: Instant) {
+        let (shared, view) = (&self.shared, self.shared.view());
+        self.health.set("head", view.head_number());
+        self.health.set("waitingFor", self.caught_up.is_some().then_some("the head of the chain"));
+        metrics::gauge!("kestrel_rpc_head").set(view.head_number() as f64);
+        metrics::gauge!("kestrel_rpc_blocks_in_flight").set(view.in_flight.len() as f64);
+        metrics::gauge!("kestrel_rpc_open_transactions").set(shared.open.count() as f64);
+        metrics::gauge!("kestrel_rpc_lag_seconds").set(shared.progress.lag(now));
+        metrics::gauge!("kestrel_rpc_busy").set(u8::from(shared.is_busy(now)));
+        metrics::gauge!("kestrel_rpc_stalled").set(u8::from(reading.is_stalled(&shared.params)));
+    }
+}

@@ -1,0 +1,225 @@
+//! Turns the chain's events into what clients see. Each event updates the open transactions, then
+//! the view, then the subscribers, so whoever hears of a change can already read it.
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use kestrel_chain::{Block, Event, Tx};
+use kestrel_net::unix_ms;
+use kestrel_protocol::BlockHash;
+
+use crate::{
+    follow::turn::{Proposed, Turn},
+    history::Times,
+    read::{
+        live_block::{BlockStage, LiveBlock},
+        view::View,
+    },
+    shared::Shared,
+    status::{Stage, Status},
+    vitals::Reading,
+    watchers::Change,
+};
+
+/// How many orders are remembered for blocks that have not reached the preferred branch.
+const EARLY_ORDERS: usize = 256;
+
+pub struct Tracker {
+    shared: Arc<Shared>,
+    view: View,
+    early_orders: VecDeque<BlockHash>,
+    /// What subscribers were last told.
+    harrowgate_reachable: bool,
+    /// The last commit, or the last moment with nothing to do.
+    moved_at: Instant,
+    /// Whether events are happening now, rather than being replayed after a start.
+    pub is_live: bool,
+}
+
+impl Tracker {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self {
+            view: View::clone(&shared.view()),
+            early_orders: VecDeque::new(),
+            harrowgate_reachable: true,
+            moved_at: Instant::now(),
+            is_live: false,
+            shared,
+        }
+    }
+
+    /// Applies events in order, and returns the blocks that they finalized.
+    pub fn apply(&mut self, turn: &Turn) -> Vec<Arc<LiveBlock>> {
+        let mut finalized = Vec::new();
+        let alike =
+            |a: &Event, b: &Event| matches!((a, b), (Event::Accepted(_), Event::Accepted(_)));
+        for run in turn.events.chunk_by(alike) {
+            match &run[0] {
+                Event::Accepted(_) => self.accept(run.iter().filter_map(|event| match event {
+                    Event::Accepted(tx) => Some(tx),
+                    _ => None,
+                })),
+                Event::Refusing(refusal) => {
+                    self.shared.open.set_refusing(refusal.tx.hash, Some(refusal.into()));
+                    self.announce(Status::Refusing(refusal.into()), [&refusal.tx].into_iter());
+                }
+                Event::Reopened(tx) => {
+                    self.shared.open.set_refusing(tx.hash, None);
+                    self.announce(Status::Accepted, [tx].into_iter());
+                }
+                Event::Proposed(block) => self.propose(block, turn.proposals[&block.hash()]),
+                Event::Superseded(block) => self.supersede(block),
+                Event::Ordered { block, .. } => self.order(*block),
+                Event::Proved(block) => self.prove(*block),
+                Event::Finalized(block) => finalized.push(self.finalize(block)),
+            }
+        }
+        finalized
+    }
+
+    fn accept<'a>(&self, txs: impl Iterator<Item = &'a Arc<Tx>> + Clone) {
+        txs.clone().for_each(|tx| self.shared.open.accept(tx));
+        self.push(Status::Accepted.reported(self.harrowgate_reachable), txs);
+    }
+
+    fn propose(&mut self, block: &Arc<Block>, Proposed { is_proved, cut_ms }: Proposed) {
+        let proving = match is_proved {
+            true => BlockStage::Proved,
+            false if self.early_orders.contains(&block.hash()) => BlockStage::Proving,
+            false => BlockStage::Proposed,
+        };
+        let now_ms = self.now_ms();
+        let times = Times {
+            cut_ms,
+            proposed_ms: now_ms,
+            proved_ms: now_ms.filter(|_| proving == BlockStage::Proved),
+            finalized_ms: None,
+        };
+        let live = LiveBlock::new(block.clone(), proving, times);
+        self.shared.open.place_in(&live);
+        self.view.in_flight.push_back(live.clone());
+        self.publish_view();
+        self.announce(Status::Proposed(live.id()), block.txs.iter());
+    }
+
+    fn supersede(&mut self, block: &Block) {
+        let live = self.view.in_flight.pop_back().expect("the tip is superseded first");
+        assert_eq!(live.id().hash, block.header.hash(), "the view follows the preferred branch");
+        self.shared.open.take_out_of(&live);
+        self.shared.vitals.lock().supersede(live.id());
+        self.publish_view();
+        self.announce(Status::Accepted, block.txs.iter());
+        metrics::counter!("kestrel_rpc_blocks_discarded_total").increment(1);
+    }
+
+    fn order(&mut self, block: BlockHash) {
+        self.shared.vitals.lock().proofs_ordered += 1;
+        self.early_orders.truncate(EARLY_ORDERS - 1);
+        self.early_orders.push_front(block);
+        if let Some(live) = self.view.uncommitted(block) {
+            let mut proving = live.proving.lock();
+            *proving = BlockStage::Proving.max(*proving);
+        }
+    }
+
+    fn prove(&self, block: BlockHash) {
+        if let Some(live) = self.view.uncommitted(block) {
+            *live.proving.lock() = BlockStage::Proved;
+            live.times.lock().proved_ms = self.now_ms();
+        }
+    }
+
+    fn finalize(&mut self, block: &Block) -> Arc<LiveBlock> {
+        let live = self.view.finalize();
+        let id = live.id();
+        assert_eq!(id.hash, block.header.hash(), "the view follows the preferred branch");
+        live.times.lock().finalized_ms = self.now_ms();
+        self.publish_view();
+        self.push(Status::Finalized(id), block.txs.iter());
+        let refused = block.refusals.iter();
+        let refused =
+            refused.map(|refusal| change(&refusal.tx, Status::Refused(id, refusal.into())));
+        self.shared.watchers.publish(Stage::Refused, refused);
+        self.moved_at = Instant::now();
+        live
+    }
+
+    /// Lets go of old blocks. The caller frees them, which takes a while.
+    pub fn evict(&mut self, written_below: u64) -> Vec<Arc<LiveBlock>> {
+        let evicted = self.view.evict(written_below);
+        self.publish_view();
+        evicted
+    }
+
+    /// Completes the driver's reading, and tells subscribers if Harrowgate has gone or come back.
+    pub fn observe(&mut self, of_draft: Reading, now: Instant) -> Reading {
+        let progress = &self.shared.progress;
+        if of_draft.unsealed_records == 0 && self.view.in_flight.is_empty() {
+            self.moved_at = now;
+        }
+        let oldest = self.view.in_flight.front();
+        let proved_ms = oldest.and_then(|live| live.times.lock().proved_ms);
+        let proved = self.view.in_flight.iter().filter(|l| *l.proving.lock() == BlockStage::Proved);
+        let reading = Reading {
+            oldest: oldest.map(|live| *live.proving.lock()),
+            proved_for: Duration::from_millis(
+                proved_ms.map_or(0, |at| unix_ms().saturating_sub(at)),
+            ),
+            proved_txs: proved.map(|live| live.outcome_count() as u64).sum(),
+            standing_for: now - self.moved_at,
+            harrowgate_reachable: progress.harrowgate_reachable(now),
+            log_reachable: progress.log_reachable(now),
+            ..of_draft
+        };
+        self.shared.vitals.lock().reading = reading;
+        if std::mem::replace(&mut self.harrowgate_reachable, reading.harrowgate_reachable)
+            != reading.harrowgate_reachable
+        {
+            self.announce_all_open();
+        }
+        reading
+    }
+
+    fn announce_all_open(&self) {
+        let (head, reachable) = (self.view.head_number(), self.harrowgate_reachable);
+        let stages: &[Stage] = match reachable {
+            true => &[Stage::Accepted, Stage::Proposed, Stage::Refusing],
+            false => &[Stage::Unknown],
+        };
+        for stage in stages {
+            let all = self
+                .shared
+                .open
+                .read_all(|open| change(&open.tx, open.status(head).reported(reachable)));
+            self.shared
+                .watchers
+                .publish(*stage, all.filter(|change| change.status.stage() == *stage));
+        }
+    }
+
+    /// Pushes a status that is not final, unless subscribers have been told `unknown`.
+    fn announce<'a>(&self, status: Status, txs: impl Iterator<Item = &'a Arc<Tx>>) {
+        if self.harrowgate_reachable {
+            self.push(status, txs);
+        }
+    }
+
+    fn push<'a>(&self, status: Status, txs: impl Iterator<Item = &'a Arc<Tx>>) {
+        self.shared.watchers.publish(status.stage(), txs.map(|tx| change(tx, status)));
+    }
+
+    fn now_ms(&self) -> Option<u64> {
+        self.is_live.then(unix_ms)
+    }
+
+    fn publish_view(&self) {
+        self.shared.views.send_replace(Arc::new(self.view.clone()));
+    }
+}
+
+fn change(tx: &Tx, status: Status) -> Change {
+    Change { hash: tx.hash, sender: tx.sender, status }
+}

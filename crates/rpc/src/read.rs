@@ -1,0 +1,8 @@
+//! What requests read: blocks, transactions and state, in memory or in the history.
+
+pub mod live_block;
+pub mod locator;
+pub mod lookup;
+pub mod open;
+pub mod pending;
+pub mod view;
