@@ -87,8 +87,8 @@ impl Gate for Open {
     }
 }
 
-/// Serves `methods` over HTTP and WebSocket. A [`Tap`](kestrel_net::Tap) may lose the reply to any request
-/// that holds a call of the method `losable`.
+/// Serves `methods` over HTTP and WebSocket. A [`FaultInjector`](kestrel_net::FaultInjector) may
+/// lose the reply to any request that holds a call of the method `losable`.
 pub fn router(
     methods: impl Into<Methods>,
     limits: Limits,

@@ -53,7 +53,7 @@ impl Unread {
     }
 
     /// Counts a notification, once the port has room and at most `ahead_bytes` are before it.
-    pub async fn wait_for_room(&self, bytes: usize, ahead_bytes: usize, limit_bytes: usize) {
+    pub async fn wait_for_capacity(&self, bytes: usize, ahead_bytes: usize, limit_bytes: usize) {
         while self.0.bytes.load(Relaxed) > ahead_bytes || !self.admit(bytes, limit_bytes) {
             tokio::time::sleep(RECHECK).await;
         }

@@ -81,7 +81,7 @@ fn read_from_start(file: &mut File) -> std::io::Result<String> {
 impl Drop for Devnet {
     fn drop(&mut self) {
         // Closing its input would stop it too, but without waiting for its nodes to end.
-        let _lifeline = self.child.stdin.take();
+        let _parent_pipe = self.child.stdin.take();
         if let Ok(None) = self.child.try_wait() {
             kill(Pid::from_raw(self.child.id().cast_signed()), Signal::SIGTERM).ok();
             self.child.wait().ok();

@@ -50,7 +50,7 @@ pub struct Flood {
 }
 
 /// How often each answer came.
-pub type Tally = Arc<Mutex<BTreeMap<String, u64>>>;
+pub type Counts = Arc<Mutex<BTreeMap<String, u64>>>;
 
 impl Flood {
     /// How many funded wallets it needs after the population's.
@@ -59,11 +59,18 @@ impl Flood {
     }
 
     /// Floods until it is dropped.
-    pub async fn play(self, api: Api, setting: Setting, first_wallet: u32, tally: Tally) {
+    pub async fn play(self, api: Api, setting: Setting, first_wallet: u32, counts: Counts) {
         let signer = Signer::default();
         let floods = (u64::from(first_wallet)..).zip(self.abuses).map(|(wallet, abuse)| {
-            Flooder { api: &api, setting: &setting, signer: &signer, tally: &tally, abuse, wallet }
-                .play(self.per_s)
+            Flooder {
+                api: &api,
+                setting: &setting,
+                signer: &signer,
+                counts: &counts,
+                abuse,
+                wallet,
+            }
+            .play(self.per_s)
         });
         join_all(floods).await;
     }
@@ -73,14 +80,14 @@ struct Flooder<'a> {
     api: &'a Api,
     setting: &'a Setting,
     signer: &'a Signer,
-    tally: &'a Tally,
+    counts: &'a Counts,
     abuse: Abuse,
     wallet: u64,
 }
 
 impl Flooder<'_> {
     fn count(&self, answer: &str) {
-        *self.tally.lock().entry(format!("flood of {}: {answer}", self.abuse)).or_default() += 1;
+        *self.counts.lock().entry(format!("flood of {}: {answer}", self.abuse)).or_default() += 1;
     }
 
     async fn play(self, per_s: u32) {

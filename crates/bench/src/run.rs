@@ -27,7 +27,7 @@ use crate::{
     client::{Api, CallError, feeds},
     devnet::Devnet,
     faults::{self, RandomFaults, Runner},
-    flood::{Flood, Tally},
+    flood::{Counts, Flood},
     history::{Clock, History, Listed, Setting, Time, TxId},
     peer,
     play::{Banks, Player, dev_addresses},
@@ -137,7 +137,7 @@ fn start_devnet(
     mut flags: Vec<OsString>,
     interrupted: &AtomicBool,
 ) -> anyhow::Result<Devnet> {
-    if options.random_faults.is_some() || faults::needs_tap(&options.workload.faults) {
+    if options.random_faults.is_some() || faults::needs_injector(&options.workload.faults) {
         flags.push("--tapped".into());
     }
     anstream::eprintln!("Starting a cluster in {}", dir.display());
@@ -236,17 +236,17 @@ fn play(
     let faults = Beside::spawn(|stopped| play_faults(runner.clone(), start, stopped));
 
     anstream::eprintln!("Playing for {:?}", workload.duration());
-    let (tally, setting) = (Tally::default(), player.history.setting.clone());
+    let (counts, setting) = (Counts::default(), player.history.setting.clone());
     let flood = options.flood.clone().play(
         api.clone(),
         setting,
         workload.population.wallets,
-        tally.clone(),
+        counts.clone(),
     );
     let flood = tokio::spawn(flood);
     player.play(workload, zero)?;
     flood.abort();
-    player.history.notes.append(&mut tally.lock());
+    player.history.notes.append(&mut counts.lock());
     let deadline = zero + workload.duration() + workload.drain;
     player.drain(deadline)?;
     if options.random_faults.is_some() || !workload.faults.is_empty() {

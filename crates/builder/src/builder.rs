@@ -1,9 +1,9 @@
 //! The builder: a pipeline from the log to Harrowgate, in which every builder may take any step.
 
 mod commit;
-mod conduct;
 mod holds;
 mod io;
+mod mode;
 mod outbox;
 mod provers;
 mod screen;
@@ -12,12 +12,12 @@ mod turn;
 
 use kestrel_chain::{Chain, Decoded, Diverged, Event};
 use kestrel_protocol::ledger::{CommitBatch, Rejection, Verdict};
-use kestrel_protocol::log::Note;
+use kestrel_protocol::log::ControlRecord;
 use kestrel_protocol::proving::Cancel;
 use kestrel_protocol::{BlockHash, Denial, Position};
 
-pub use conduct::Conduct;
 pub use io::{Peers, Place, Reply, Request, Settings, WaitingFor};
+pub use mode::BuilderMode;
 
 use commit::Committer;
 use holds::Holds;
@@ -28,14 +28,14 @@ use turn::{Task, Turn};
 
 pub struct Builder {
     settings: Settings,
-    conduct: Conduct,
+    mode: BuilderMode,
     chain: Chain,
     /// Where the log was last heard to end.
     log_target: Position,
     turn: Turn,
     screener: Screener,
     holds: Holds,
-    /// The parent of a draft that cannot be sealed until Harrowgate's next answer.
+    /// The parent of a pending block that cannot be sealed until Harrowgate's next answer.
     awaits_holds_on: Option<BlockHash>,
     provers: Provers,
     committer: Committer,
@@ -49,7 +49,7 @@ impl Builder {
     pub fn new(chain: Chain, settings: Settings, peers: &Peers) -> Self {
         let params = chain.params();
         let mut builder = Self {
-            conduct: Conduct::Cooperate,
+            mode: BuilderMode::Cooperate,
             log_target: chain.log_end(),
             turn: Turn::new(&settings.name),
             screener: Screener::default(),
@@ -76,7 +76,7 @@ impl Builder {
         let events = self.chain.advance()?;
         events.iter().for_each(|event| self.observe(now_ms, event));
         if !self.chain.is_behind_ledger() {
-            self.turn.update(now_ms, &self.chain, self.conduct.is_in_the_ring());
+            self.turn.update(now_ms, &self.chain, self.mode.is_in_the_ring());
             self.hold_legs(now_ms);
             self.seal_block(now_ms);
             self.screen_legs(now_ms);
@@ -116,7 +116,7 @@ impl Builder {
             Reply::Proving { prover, block, answer } => {
                 if let Some(proof) = self.provers.on_answer(now_ms, &prover, block, answer) {
                     let is_good = self.chain.prove(block, proof);
-                    if !is_good && self.chain.fork(block).is_some() {
+                    if !is_good && self.chain.uncommitted_block(block).is_some() {
                         self.provers.distrust(now_ms, &prover);
                         // Otherwise it would give the same bad proof each time that it is asked.
                         self.requests.push(Request::Cancel { prover, call: Cancel { block } });
@@ -146,9 +146,9 @@ impl Builder {
         self.committer.set_verifiers(&peers.verifiers);
     }
 
-    pub fn set_conduct(&mut self, conduct: Conduct) {
-        self.conduct = conduct;
-        self.chain.prefer_own_blocks(!conduct.is_in_the_ring());
+    pub fn set_mode(&mut self, mode: BuilderMode) {
+        self.mode = mode;
+        self.chain.prefer_own_blocks(!mode.is_in_the_ring());
     }
 
     pub fn chain(&self) -> &Chain {
@@ -162,7 +162,9 @@ impl Builder {
 
     /// What the oldest unfinished work waits for.
     pub fn waiting_for(&self) -> WaitingFor {
-        let Some(first) = self.chain.branch_forks().next() else { return self.waiting_for.clone() };
+        let Some(first) = self.chain.uncommitted_on_branch().next() else {
+            return self.waiting_for.clone();
+        };
         let hash = first.hash();
         match first.proof {
             Some(_) => self.committer.waiting_for(hash),
@@ -180,8 +182,12 @@ impl Builder {
             Event::Superseded(block) => {
                 // A rival may still be working on a block that is valid but not preferred here.
                 // That goes for one sealed here too, unless every builder prefers the same branch.
-                let (hash, agrees) = (block.header.hash(), self.conduct.is_in_the_ring());
-                if self.chain.fork(hash).is_none_or(|fork| fork.is_own && agrees) {
+                let (hash, agrees) = (block.header.hash(), self.mode.is_in_the_ring());
+                if self
+                    .chain
+                    .uncommitted_block(hash)
+                    .is_none_or(|uncommitted| uncommitted.is_own && agrees)
+                {
                     self.provers.abandon(hash);
                 }
             }
@@ -197,18 +203,18 @@ impl Builder {
     fn deny(&mut self, denials: Vec<Denial>) {
         for denial in denials {
             if self.chain.deny(denial.clone()) {
-                self.outbox.push(Note::Denial(denial));
+                self.outbox.push(ControlRecord::Denial(denial));
             }
         }
     }
 
-    /// The leading builder gets denials ahead of its draft. The others trail it.
+    /// The leading builder gets denials ahead of its pending block. The others trail it.
     fn screen_legs(&mut self, now_ms: u64) {
         if self.turn.rank() == 0 {
             let is_sealing = self.waiting_for == WaitingFor::Holds;
             self.screener.lead(now_ms, &mut self.chain, is_sealing, &mut self.requests);
         } else {
-            self.chain.stop_draft_at(None);
+            self.chain.stop_pending_at(None);
         }
     }
 
@@ -217,12 +223,12 @@ impl Builder {
         // Asking for time to prove a block can get it denied. That is only for a builder that would
         // start the proof now: one that was away may have missed it.
         let can_start = self.provers.has_trusted_free(now_ms) && !self.is_replaying();
-        for fork in self.chain.branch_forks() {
-            let is_started = !can_start || self.provers.has_started(fork);
-            if !self.holds.is_covered(now_ms, fork, is_started)
-                && self.turn.is_due(Task::Cover(fork.hash()))
+        for uncommitted in self.chain.uncommitted_on_branch() {
+            let is_started = !can_start || self.provers.has_started(uncommitted);
+            if !self.holds.is_covered(now_ms, uncommitted, is_started)
+                && self.turn.is_due(Task::Cover(uncommitted.hash()))
             {
-                self.holds.cover(now_ms, &fork.block, is_started);
+                self.holds.cover(now_ms, &uncommitted.block, is_started);
             }
         }
         let fresh = self.chain.fresh_legs();
@@ -233,14 +239,16 @@ impl Builder {
 
     /// Finds a prover for each block that has none, oldest first, and watches those at work.
     fn order_proofs(&mut self, now_ms: u64) {
-        let copies = self.conduct.copies(self.settings.provers_per_block);
-        for fork in self.chain.branch_forks().filter(|fork| fork.proof.is_none()) {
-            let (hash, block) = (fork.hash(), &fork.block);
+        let copies = self.mode.copies(self.settings.provers_per_block);
+        for uncommitted in
+            self.chain.uncommitted_on_branch().filter(|uncommitted| uncommitted.proof.is_none())
+        {
+            let (hash, block) = (uncommitted.hash(), &uncommitted.block);
             if self.provers.is_proving(hash) {
                 self.provers.watch(now_ms, &block.header, self.turn.rank(), &mut self.requests);
-            } else if !self.holds.is_covered(now_ms, fork, false) {
+            } else if !self.holds.is_covered(now_ms, uncommitted, false) {
                 break;
-            } else if fork.is_own || self.turn.is_due(Task::Prove(hash)) {
+            } else if uncommitted.is_own || self.turn.is_due(Task::Prove(hash)) {
                 self.provers.order(now_ms, &block.header, copies, &mut self.requests);
             }
         }
@@ -250,42 +258,47 @@ impl Builder {
 
     /// Gives a spare prover to a block that is short of one: the newest, which has most to lose.
     fn order_late_copies(&mut self, now_ms: u64) {
-        let copies = self.conduct.copies(self.settings.provers_per_block);
+        let copies = self.mode.copies(self.settings.provers_per_block);
         if !self.provers.can_spare_one(now_ms) {
             return;
         }
         let mut newest = None;
-        for fork in self.chain.branch_forks() {
-            if !self.provers.has_started(fork) {
+        for uncommitted in self.chain.uncommitted_on_branch() {
+            if !self.provers.has_started(uncommitted) {
                 return; // A first prover comes before any copy.
             }
-            if fork.proof.is_none() && self.provers.lacks_a_copy(now_ms, fork.hash(), copies) {
-                newest = Some(fork).filter(|fork| self.holds.is_covered(now_ms, fork, false));
+            if uncommitted.proof.is_none()
+                && self.provers.lacks_a_copy(now_ms, uncommitted.hash(), copies)
+            {
+                newest = Some(uncommitted)
+                    .filter(|uncommitted| self.holds.is_covered(now_ms, uncommitted, false));
             }
         }
-        if let Some(fork) = newest.filter(|fork| self.turn.is_due(Task::Copy(fork.hash()))) {
-            self.provers.order(now_ms, &fork.block.header, copies, &mut self.requests);
+        if let Some(uncommitted) =
+            newest.filter(|uncommitted| self.turn.is_due(Task::Copy(uncommitted.hash())))
+        {
+            self.provers.order(now_ms, &uncommitted.block.header, copies, &mut self.requests);
         }
     }
 
     /// Gathers confirmations for proved blocks, and submits the first when it has them all.
     fn commit_blocks(&mut self, now_ms: u64) {
         self.committer.refresh(now_ms, &self.chain, &mut self.requests);
-        for (depth, fork) in self.chain.branch_forks().enumerate() {
-            let Some(proof) = fork.proof else { continue };
-            let (hash, is_next) = (fork.hash(), depth == 0);
+        for (depth, uncommitted) in self.chain.uncommitted_on_branch().enumerate() {
+            let Some(proof) = uncommitted.proof else { continue };
+            let (hash, is_next) = (uncommitted.hash(), depth == 0);
             if (is_next || self.turn.rank() == 0) && self.turn.is_due(Task::Commit(hash)) {
                 self.committer.gather(now_ms, hash, proof, &mut self.requests);
                 if is_next {
-                    self.committer.submit(now_ms, &fork.block, &mut self.requests);
+                    self.committer.submit(now_ms, &uncommitted.block, &mut self.requests);
                 }
             }
         }
         if self.committer.should_propose_again(now_ms) && self.outbox.is_empty() {
-            for fork in self.chain.branch_forks() {
-                let (builder, cover) = (self.settings.name.clone(), fork.cover);
-                self.outbox.push(Note::Proposal {
-                    proposal: fork.block.proposal(),
+            for uncommitted in self.chain.uncommitted_on_branch() {
+                let (builder, cover) = (self.settings.name.clone(), uncommitted.cover);
+                self.outbox.push(ControlRecord::Proposal {
+                    proposal: uncommitted.block.proposal(),
                     builder,
                     cover,
                 });

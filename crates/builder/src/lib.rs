@@ -20,6 +20,6 @@ mod builder;
 mod node;
 mod prover;
 
-pub use builder::{Builder, Conduct, Peers, Place, Reply, Request, Settings, WaitingFor};
+pub use builder::{Builder, BuilderMode, Peers, Place, Reply, Request, Settings, WaitingFor};
 pub use node::{run_builder, run_builder_with, run_prover};
 pub use prover::{ProofSystem, Prover, StandIn};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kestrel_chain::testing::{self, Log, Traffic};
-use kestrel_chain::{Denials, Draft, Step};
+use kestrel_chain::{Denials, PendingBlock, Step};
 use kestrel_protocol::Position;
 
 #[global_allocator]
@@ -18,19 +18,19 @@ const REWIND_DEPTH: u64 = 5_000;
 const REWIND_EVERY: usize = 20_000;
 
 /// Returns the time spent on first executions, and on rewinding and executing again.
-fn execute(draft: &mut Draft, log: &Log) -> (Duration, Duration) {
+fn execute(pending: &mut PendingBlock, log: &Log) -> (Duration, Duration) {
     let (mut first, mut again) = (Duration::ZERO, Duration::ZERO);
-    let push = |draft: &mut Draft, steps: &[Step]| {
-        draft.push_all(&Vec::from_iter(steps), &Denials::default()).unwrap();
+    let push = |pending: &mut PendingBlock, steps: &[Step]| {
+        pending.push_all(&Vec::from_iter(steps), &Denials::default()).unwrap();
     };
-    for steps in log.from(draft.end()).chunks(REWIND_EVERY) {
+    for steps in log.from(pending.end()).chunks(REWIND_EVERY) {
         let started = Instant::now();
-        push(draft, steps);
+        push(pending, steps);
         first += started.elapsed();
 
-        let (started, end) = (Instant::now(), draft.end().0);
-        draft.rewind(Position(end.saturating_sub(REWIND_DEPTH)));
-        push(draft, &log.steps[draft.end().0 as usize..end as usize]);
+        let (started, end) = (Instant::now(), pending.end().0);
+        pending.rewind(Position(end.saturating_sub(REWIND_DEPTH)));
+        push(pending, &log.steps[pending.end().0 as usize..end as usize]);
         again += started.elapsed();
     }
     (first, again)
@@ -48,10 +48,10 @@ fn main() {
     for number in 1..=BLOCKS {
         (0..per_block).for_each(|_| drop(log.append(traffic.next_tx())));
         log.cut(2000);
-        let mut draft = Draft::new(params.clone(), head);
-        let (first, again) = execute(&mut draft, &log);
+        let mut pending = PendingBlock::new(params.clone(), head);
+        let (first, again) = execute(&mut pending, &log);
         let started = Instant::now();
-        head = Arc::new(draft.seal());
+        head = Arc::new(pending.seal());
         let [first, again, seal] =
             [first, again, started.elapsed()].map(|time| time.as_secs_f64() * 1e3);
         assert_eq!(head.receipts.iter().filter(|receipt| receipt.success).count(), per_block);

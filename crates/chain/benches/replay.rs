@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use kestrel_chain::testing::{self, Log, Traffic};
-use kestrel_chain::{Block, Checkpoint, Denials, Draft, derive};
+use kestrel_chain::{Block, Checkpoint, Denials, PendingBlock, derive};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -26,9 +26,9 @@ fn main() {
     for _ in 0..BLOCKS {
         (0..per_block).for_each(|_| drop(log.append(traffic.next_tx())));
         log.cut(2000);
-        let (mut draft, mut delta) = (Draft::new(params.clone(), tip.clone()), Vec::new());
-        draft.push_all(&Vec::from_iter(log.from(draft.end())), &Denials::default()).unwrap();
-        let block = draft.seal();
+        let (mut pending, mut delta) = (PendingBlock::new(params.clone(), tip.clone()), Vec::new());
+        pending.push_all(&Vec::from_iter(log.from(pending.end())), &Denials::default()).unwrap();
+        let block = pending.seal();
         block.state.write_delta(&tip.state, &mut delta).unwrap();
         hints.push((block.checkpoint(), delta));
         tip = Arc::new(block);

@@ -24,7 +24,7 @@ fn thread_cpu_us() -> f64 {
 fn main() {
     let pay = |index| Entry::Transaction(Wallet::new(index).pay_token(0, Address::ZERO, 1));
     let records: Vec<_> =
-        (0..RECORDS).into_par_iter().map(|i| Record { stamp_ms: 0, entry: pay(i) }).collect();
+        (0..RECORDS).into_par_iter().map(|i| Record { timestamp_ms: 0, entry: pay(i) }).collect();
     println!(" batch  µs a transaction, best of 3");
     for size in std::env::args().filter_map(|size| size.parse().ok()) {
         let time = |_| {

@@ -11,7 +11,7 @@ use kestrel_protocol::{
 };
 use kestrel_state::State;
 
-use crate::cross_block::Carried;
+use crate::cross_block::CrossBlockState;
 use crate::{AccountView, StateView, Tx};
 
 /// How far back `BLOCKHASH` reaches.
@@ -31,7 +31,7 @@ pub struct Block {
     pub legs: Vec<TxLegs>,
     pub refusals: Vec<Refusal>,
     pub state: State,
-    pub(crate) carried: Carried,
+    pub(crate) cross_block: CrossBlockState,
     /// The hashes of up to 256 blocks before this one, oldest first.
     pub(crate) ancestors: Vec<BlockHash>,
 }
@@ -58,7 +58,7 @@ pub struct Refusal {
     pub reason: Reason,
     /// The nonce that the sender's next transaction needed at that moment.
     pub next_nonce: u64,
-    /// The step that refused it: later than `tx.position` if it was parked.
+    /// The step that refused it: later than `tx.position` if it was queued.
     pub position: Position,
 }
 
@@ -68,11 +68,22 @@ impl Block {
         manifest: Manifest,
         start: Position,
         state: State,
-        carried: Carried,
+        cross_block: CrossBlockState,
         ancestors: Vec<BlockHash>,
     ) -> Self {
         let (txs, receipts, legs, refusals) = Default::default();
-        Self { header, manifest, start, txs, receipts, legs, refusals, state, carried, ancestors }
+        Self {
+            header,
+            manifest,
+            start,
+            txs,
+            receipts,
+            legs,
+            refusals,
+            state,
+            cross_block,
+            ancestors,
+        }
     }
 
     pub fn hash(&self) -> BlockHash {
@@ -95,8 +106,8 @@ impl Block {
     }
 
     /// The transactions passed on to the child with no outcome yet, in log order.
-    pub fn parked(&self) -> impl Iterator<Item = &Arc<Tx>> {
-        self.carried.parked()
+    pub fn queued(&self) -> impl Iterator<Item = &Arc<Tx>> {
+        self.cross_block.queued()
     }
 
     pub(crate) fn child_ancestors(&self) -> Vec<BlockHash> {

@@ -6,14 +6,14 @@ use kestrel_state::State;
 use serde::{Deserialize, Serialize};
 
 use crate::Block;
-use crate::cross_block::{Carried, Edit};
+use crate::cross_block::{CrossBlockState, Edit};
 
 /// Everything but the state that a block's child needs. Whoever stores it adds a format version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub proposal: Proposal,
     start: Position,
-    carried: Vec<Edit>,
+    cross_block: Vec<Edit>,
     ancestors: Vec<BlockHash>,
 }
 
@@ -25,7 +25,7 @@ pub enum CheckpointError {
     #[error("the checkpoint's manifest is not the one that its header names")]
     Manifest,
     #[error("the checkpoint's parked transactions, blocked senders or block hashes are damaged")]
-    Carried,
+    CrossBlockState,
 }
 
 impl Block {
@@ -33,7 +33,7 @@ impl Block {
         Checkpoint {
             proposal: self.proposal(),
             start: self.start,
-            carried: self.carried.edits().collect(),
+            cross_block: self.cross_block.edits().collect(),
             ancestors: self.ancestors.clone(),
         }
     }
@@ -41,7 +41,7 @@ impl Block {
     /// Checks all that a child depends on against the header; the caller checks that Harrowgate
     /// committed that header. The block has no transactions, receipts, legs or refusals.
     pub fn from_checkpoint(checkpoint: Checkpoint, state: State) -> Result<Self, CheckpointError> {
-        let Checkpoint { proposal: Proposal { header, manifest }, start, carried, ancestors } =
+        let Checkpoint { proposal: Proposal { header, manifest }, start, cross_block, ancestors } =
             checkpoint;
         if state.root() != header.state_root {
             return Err(CheckpointError::StateRoot {
@@ -52,24 +52,24 @@ impl Block {
         if header.extra_data[..] != manifest.hash()[..] || start > manifest.end {
             return Err(CheckpointError::Manifest);
         }
-        let carried = rebuild(carried)
-            .filter(|carried| carried.digest(&ancestors) == manifest.carried)
-            .ok_or(CheckpointError::Carried)?;
-        Ok(Self::without_body(header, manifest, start, state, carried, ancestors))
+        let cross_block = rebuild(cross_block)
+            .filter(|cross_block| cross_block.digest(&ancestors) == manifest.carried)
+            .ok_or(CheckpointError::CrossBlockState)?;
+        Ok(Self::without_body(header, manifest, start, state, cross_block, ancestors))
     }
 }
 
-fn rebuild(edits: Vec<Edit>) -> Option<Carried> {
-    let mut carried = Carried::default();
+fn rebuild(edits: Vec<Edit>) -> Option<CrossBlockState> {
+    let mut cross_block = CrossBlockState::default();
     for edit in edits {
         let sound = match &edit {
-            Edit::Park { tx, .. } => {
-                keccak256(&tx.raw) == tx.hash && !carried.is_parked(tx.position)
+            Edit::Enqueue { tx, .. } => {
+                keccak256(&tx.raw) == tx.hash && !cross_block.is_queued(tx.position)
             }
             Edit::Unpark(_) => false,
-            Edit::Standing(..) => true,
+            Edit::SenderLimit(..) => true,
         };
-        sound.then(|| carried.apply(edit))?;
+        sound.then(|| cross_block.apply(edit))?;
     }
-    Some(carried)
+    Some(cross_block)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kestrel_protocol::{Manifest, Params, Position, TxHash};
 use rayon::prelude::*;
 
-use crate::{Block, Draft, Step};
+use crate::{Block, PendingBlock, Step};
 
 /// Why a manifest names no valid child of a block.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,7 +24,7 @@ pub enum DeriveError {
     #[error("the manifest's denials are not exactly those that execution uses, in order")]
     WrongDenials,
     #[error("the manifest's digest of the carried state is wrong")]
-    WrongCarried,
+    WrongCrossBlockState,
 }
 
 /// Executes the log from `parent`'s end to `manifest`'s. `steps` starts at the former, and may run
@@ -46,25 +46,27 @@ pub fn derive<'a>(
     }
     let denials = manifest.denials.iter().cloned().collect();
 
-    let mut draft = Draft::new(params, parent);
-    let count = manifest.end.0.saturating_sub(draft.end().0);
+    let mut pending = PendingBlock::new(params, parent);
+    let count = manifest.end.0.saturating_sub(pending.end().0);
     let steps: Vec<_> = steps.into_iter().take(count as usize).collect();
-    draft.push_all(&steps, &denials).map_err(|_| DeriveError::Overfull { full_at: draft.end() })?;
-    if draft.end() < manifest.end {
-        return Err(DeriveError::MissingSteps { reached: draft.end() });
+    pending
+        .push_all(&steps, &denials)
+        .map_err(|_| DeriveError::Overfull { full_at: pending.end() })?;
+    if pending.end() < manifest.end {
+        return Err(DeriveError::MissingSteps { reached: pending.end() });
     }
-    if !draft.has_work_before(manifest.end) {
+    if !pending.has_work_before(manifest.end) {
         return Err(DeriveError::Empty);
     }
-    if !matches!(steps.last(), Some(Step::Cut { .. })) && !draft.is_full() {
+    if !matches!(steps.last(), Some(Step::Cut { .. })) && !pending.is_full() {
         return Err(DeriveError::NotAtCut);
     }
-    if draft.denials() != manifest.denials {
+    if pending.denials() != manifest.denials {
         return Err(DeriveError::WrongDenials);
     }
-    let block = draft.seal();
+    let block = pending.seal();
     if block.manifest.carried != manifest.carried {
-        return Err(DeriveError::WrongCarried);
+        return Err(DeriveError::WrongCrossBlockState);
     }
     Ok(block)
 }

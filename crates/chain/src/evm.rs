@@ -24,8 +24,8 @@ pub(crate) const TRANSFER_GAS: u64 = 21_000;
 pub(crate) type Evm<DB> = MainnetEvm<MainnetContext<DB>>;
 
 thread_local! {
-    /// An EVM is costly to build and cannot move between threads, so a draft lends its state to the
-    /// one of the thread that it is on.
+    /// An EVM is costly to build and cannot move between threads, so a pending block lends its
+    /// state to the one of the thread that it is on.
     static EVM: RefCell<Evm<Overlay>> = RefCell::new(new(Overlay::default()));
 }
 
@@ -71,7 +71,7 @@ impl CashFlow {
 }
 
 /// Ethereum's rules, but the caller pays the operator. Otherwise every transaction would read an
-/// account that the one before it changed, and no [rehearsal](crate::speculation) would stand.
+/// account that the one before it changed, and no [speculation](crate::speculation) would stand.
 struct FeeUnpaid;
 
 impl Handler for FeeUnpaid {
@@ -102,9 +102,9 @@ pub(crate) fn enter<DB: Database>(evm: &mut Evm<DB>, params: &Params, number: u6
     block.gas_limit = params.limits.block_gas;
 }
 
-/// Executes a transaction that passed the door's checks, has its sender's next nonce and is funded,
-/// and writes its effects to `state`, all but the [`Executed::fee`]. `None` means that Ethereum would
-/// not take it.
+/// Executes a transaction that passed the stateless checks, has its sender's next nonce and is
+/// funded, and writes its effects to `state`, all but the [`Executed::fee`]. `None` means that
+/// Ethereum would not take it.
 pub(crate) fn execute(
     params: &Params,
     timestamp: u64,

@@ -14,7 +14,7 @@ use revm::primitives::eip7825::TX_GAS_LIMIT_CAP;
 
 use crate::Block;
 use crate::block::blank_header;
-use crate::cross_block::Carried;
+use crate::cross_block::CrossBlockState;
 
 const GATEWAY_CODE: &str = include_str!("../../../contracts/compiled/Gateway.hex");
 const TOKEN_CODE: &str = include_str!("../../../contracts/compiled/DevToken.hex");
@@ -52,14 +52,14 @@ pub fn genesis_block(genesis: &Genesis, wallets: &[Address]) -> Result<Block, Ge
     let params = &genesis.params;
     check_params(params).map_err(GenesisError::Params)?;
     let state = opening_state(genesis, wallets)?;
-    let carried = Carried::default();
-    let manifest = Manifest { carried: carried.digest(&[]), ..Manifest::default() };
+    let cross_block = CrossBlockState::default();
+    let manifest = Manifest { carried: cross_block.digest(&[]), ..Manifest::default() };
     let header = Header {
         timestamp: params.created_ms / 1000,
         mix_hash: keccak256(postcard::to_stdvec(params).expect("params serialize")),
         ..blank_header(params, state.root(), &manifest)
     };
-    Ok(Block::without_body(header.into(), manifest, Position(0), state, carried, Vec::new()))
+    Ok(Block::without_body(header.into(), manifest, Position(0), state, cross_block, Vec::new()))
 }
 
 fn check_params(params: &Params) -> Result<(), &'static str> {

@@ -1,18 +1,19 @@
 //! Deriving blocks from the log.
 //!
-//! A block is a range of the log. A [`Draft`] executes that range one [`Step`] at a time, and
-//! [`derive`] is the same draft run to a manifest's end, so building, replaying and verifying share
-//! one path. Execution reads no clock, socket or disk.
+//! A block is a range of the log. A [`PendingBlock`] executes that range one [`Step`] at a time, and
+//! [`derive`] is the same pending block run to a manifest's end, so building, replaying and
+//! verifying share one path. Execution reads no clock, socket or disk.
 //!
 //! # Invariants
 //!
-//! - A block is a function of its parent, its range of the log and its denials. Notes change nothing.
-//! - Each transaction in the range is included, refused or parked. A parked one is included or
-//!   refused by the first step stamped `carry_ms` after it.
+//! - A block is a function of its parent, its range of the log and its denials. Control records
+//!   change nothing.
+//! - Each transaction in the range is included, refused or queued. A queued one is included or
+//!   refused by the first step timestamped `carry_ms` after it.
 //! - A refused transaction leaves no trace in the state or the receipts, so the included ones alone
 //!   are a valid Ethereum block.
 //! - Balances always sum to `TOTAL_SUPPLY`, and the gateway's moves only by legs.
-//! - A rewound draft is the draft that never went further.
+//! - A rewound pending block is the pending block that never went further.
 //!
 //! # Crash recovery
 //!
@@ -47,8 +48,10 @@ pub use denials::Denials;
 pub use derive::{DeriveError, derive};
 pub use genesis::{GenesisError, genesis_block, token_balance_slot};
 pub use legs::{asked_for as leg_asked_for, from_logs as legs_from_logs};
-pub use pending::{Draft, Full};
-pub use tree::{CUT_WAIT_MS, Chain, Decoded, Diverged, Event, Fork, Invalid, MAX_DEPTH, Mode};
+pub use pending::{Full, PendingBlock};
+pub use tree::{
+    CUT_WAIT_MS, Chain, Decoded, Diverged, Event, Invalid, MAX_DEPTH, Mode, UncommittedBlock,
+};
 pub use tx::{Step, Tx};
-pub use validate::{Admitted, DoorError, admit, admit_all};
-pub use view::{AccountView, Pending, StateView};
+pub use validate::{Admitted, ValidationError, admit, admit_all};
+pub use view::{AccountView, PendingState, StateView};

@@ -1,4 +1,4 @@
-//! A draft's state: its parent's, with the writes since and the means to undo them.
+//! A pending block's state: its parent's, with the writes since and the means to undo them.
 
 mod trace;
 

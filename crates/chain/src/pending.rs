@@ -9,11 +9,11 @@ use std::sync::Arc;
 use alloy_primitives::Address;
 use kestrel_protocol::{Denial, Params, Position, TxLegs};
 
-use crate::cross_block::{Carried, Edit};
+use crate::cross_block::{CrossBlockState, Edit};
 use crate::overlay::Overlay;
 use crate::read_ahead::ReadAhead;
-use crate::speculation::{Rehearsals, Stage};
-use crate::{AccountView, Block, Denials, Pending, Receipt, Refusal, Step, Tx, read_ahead};
+use crate::speculation::{BlockEnv, Speculations};
+use crate::{AccountView, Block, Denials, PendingState, Receipt, Refusal, Step, Tx, read_ahead};
 use rewind::{Mark, Repeatable};
 
 /// The most steps to read ahead.
@@ -21,37 +21,37 @@ pub(crate) const STEPS_AHEAD: usize = 2048;
 /// How many steps early the processor is asked for a transaction.
 const PREFETCH_STEPS: usize = 8;
 
-/// The draft took nothing more. Its block must end at [`Draft::end`].
+/// The pending block took nothing more. Its block must end at [`PendingBlock::end`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the block is full")]
 pub struct Full;
 
-/// The child of one block, executed up to [`Draft::end`].
-pub struct Draft {
+/// The child of one block, executed up to [`PendingBlock::end`].
+pub struct PendingBlock {
     params: Arc<Params>,
     parent: Arc<Block>,
     state: Overlay,
-    carried: Carried,
-    carried_undo: Vec<Edit>,
+    cross_block: CrossBlockState,
+    cross_block_undo: Vec<Edit>,
     txs: Vec<Arc<Tx>>,
     receipts: Vec<Receipt>,
     legs: Vec<TxLegs>,
     refusals: Vec<Refusal>,
     denials: Vec<Denial>,
-    tally: Tally,
+    totals: BlockTotals,
     /// One for each transaction and cut pushed.
     marks: Vec<Mark>,
     /// The included transactions that may be repeated after a rewind, in order.
     repeatable: Vec<Repeatable>,
     ahead: ReadAhead,
-    rehearsals: Rehearsals,
+    speculations: Speculations,
 }
 
-/// A draft's scalars, which a rewind restores by copying.
+/// A pending block's scalars, which a rewind restores by copying.
 #[derive(Clone, Copy, Default)]
-struct Tally {
+struct BlockTotals {
     end: Position,
-    /// The latest stamp.
+    /// The latest timestamp.
     now_ms: u64,
     /// Fixed by the first included transaction.
     timestamp: Option<u64>,
@@ -62,30 +62,30 @@ struct Tally {
     legs: u32,
 }
 
-impl Draft {
+impl PendingBlock {
     pub fn new(params: Arc<Params>, parent: Arc<Block>) -> Self {
         // Blocks resemble their parents, and growing a large list stalls execution.
         let expected = parent.txs.len() + parent.txs.len() / 8;
         Self {
             state: Overlay::new(parent.clone(), expected),
-            carried: parent.carried.clone(),
-            carried_undo: Vec::new(),
+            cross_block: parent.cross_block.clone(),
+            cross_block_undo: Vec::new(),
             txs: Vec::with_capacity(expected),
             receipts: Vec::with_capacity(expected),
             legs: Vec::new(),
             refusals: Vec::new(),
             denials: Vec::new(),
-            tally: Tally { end: parent.manifest.end, ..Tally::default() },
+            totals: BlockTotals { end: parent.manifest.end, ..BlockTotals::default() },
             marks: Vec::with_capacity(expected),
             repeatable: Vec::with_capacity(expected),
             ahead: ReadAhead::default(),
-            rehearsals: Rehearsals::default(),
+            speculations: Speculations::default(),
             params,
             parent,
         }
     }
 
-    /// The same as a [`Draft::push`] for each of `steps`, but faster.
+    /// The same as a [`PendingBlock::push`] for each of `steps`, but faster.
     pub fn push_all(&mut self, steps: &[&Step], denials: &Denials) -> Result<(), Full> {
         self.push_first(steps.len(), steps, denials)
     }
@@ -101,16 +101,19 @@ impl Draft {
         let (pushed, following) = steps.split_at(count);
         let mut chunks = pushed.chunks(STEPS_AHEAD).peekable();
         while let Some(chunk) = chunks.next() {
-            let stage =
-                Stage { params: &params, parent: &parent, timestamp: self.timestamp_with(chunk) };
+            let env = BlockEnv {
+                params: &params,
+                parent: &parent,
+                timestamp: self.timestamp_with(chunk),
+            };
             let unread = self.ahead.take_unread(chunk);
-            self.ahead.keep(read_ahead::read(&stage, &unread));
+            self.ahead.keep(read_ahead::read(&env, &unread));
 
             let unread = self.ahead.take_unread(chunks.peek().unwrap_or(&following));
             let mut reads = Vec::new();
             let pushed = rayon::in_place_scope(|scope| {
                 if !unread.is_empty() {
-                    scope.spawn(|_| reads = read_ahead::read(&stage, &unread));
+                    scope.spawn(|_| reads = read_ahead::read(&env, &unread));
                 }
                 chunk.iter().enumerate().try_for_each(|(index, step)| {
                     if let Some(Step::Tx(tx)) = chunk.get(index + PREFETCH_STEPS) {
@@ -125,7 +128,8 @@ impl Draft {
         Ok(())
     }
 
-    /// Executes the record at [`Draft::end`]. Legs are assumed held unless `denials` says otherwise.
+    /// Executes the record at [`PendingBlock::end`]. Legs are assumed held unless `denials` says
+    /// otherwise.
     pub fn push(&mut self, step: &Step, denials: &Denials) -> Result<(), Full> {
         if self.is_full() {
             return Err(Full);
@@ -135,25 +139,25 @@ impl Draft {
                 assert_eq!(tx.position, self.end(), "steps are pushed in log order");
                 if let Some(ahead) = self.ahead.due(tx.position) {
                     self.state.warm(&ahead.reads);
-                    ahead.rehearsals.into_iter().for_each(|run| self.rehearsals.put_last(run));
+                    ahead.speculations.into_iter().for_each(|run| self.speculations.put_last(run));
                 }
                 self.mark();
-                self.advance(tx.stamp_ms, Some(tx), denials);
+                self.advance(tx.timestamp_ms, Some(tx), denials);
             }
-            Step::Cut { stamp_ms } => {
+            Step::Cut { timestamp_ms } => {
                 self.mark();
-                self.advance(*stamp_ms, None, denials);
+                self.advance(*timestamp_ms, None, denials);
             }
-            Step::Note => {}
+            Step::Control => {}
         }
-        self.tally.end = self.tally.end.next();
+        self.totals.end = self.totals.end.next();
         Ok(())
     }
 
     /// Whether the largest transaction allowed might not fit. It does not depend on what comes next
     /// in the log, so a block can be checked from its own range.
     pub fn is_full(&self) -> bool {
-        let (used, limits) = (&self.tally, &self.params.limits);
+        let (used, limits) = (&self.totals, &self.params.limits);
         used.gas + limits.tx_gas > limits.block_gas
             || used.bytes + u64::from(limits.tx_bytes) > limits.block_bytes
             || used.legs + limits.tx_legs > limits.block_legs
@@ -165,12 +169,12 @@ impl Draft {
 
     /// The position of the next step to push.
     pub fn end(&self) -> Position {
-        self.tally.end
+        self.totals.end
     }
 
-    /// Whether a block that ended at `end` would include, refuse or park anything.
+    /// Whether a block that ended at `end` would include, refuse or queue anything.
     pub fn has_work_before(&self, end: Position) -> bool {
-        self.tally.first_work.is_some_and(|first| first < end)
+        self.totals.first_work.is_some_and(|first| first < end)
     }
 
     /// The included transactions, in order of execution.
@@ -199,43 +203,43 @@ impl Draft {
         self.account(sender).nonce
     }
 
-    /// Every parked transaction, in log order.
-    pub fn parked(&self) -> impl Iterator<Item = &Arc<Tx>> {
-        self.carried.parked()
+    /// Every queued transaction, in log order.
+    pub fn queued(&self) -> impl Iterator<Item = &Arc<Tx>> {
+        self.cross_block.queued()
     }
 
-    /// One sender's parked transactions, by nonce.
-    pub fn parked_by(&self, sender: Address) -> impl Iterator<Item = &Arc<Tx>> {
-        self.carried.parked_from(sender, 0)
+    /// One sender's queued transactions, by nonce.
+    pub fn queued_by(&self, sender: Address) -> impl Iterator<Item = &Arc<Tx>> {
+        self.cross_block.queued_from(sender, 0)
     }
 
-    /// Whether the transaction accepted at `position` is parked.
-    pub fn is_parked(&self, position: Position) -> bool {
-        self.carried.is_parked(position)
+    /// Whether the transaction accepted at `position` is queued.
+    pub fn is_queued(&self, position: Position) -> bool {
+        self.cross_block.is_queued(position)
     }
 
     pub fn account(&self, address: Address) -> AccountView {
         self.state.peek_account(address)
     }
 
-    /// A copy of the state so far. It costs a `memcpy` of what the draft has touched.
-    pub fn pending(&self) -> Pending {
-        Pending { state: self.state.snapshot(), timestamp: self.timestamp() }
+    /// A copy of the state so far. It costs a `memcpy` of what the pending block has touched.
+    pub fn snapshot(&self) -> PendingState {
+        PendingState { state: self.state.snapshot(), timestamp: self.timestamp() }
     }
 
     /// The time of the first included transaction, or until there is one, of the latest step.
     fn timestamp(&self) -> u64 {
-        let latest = (self.tally.now_ms / 1000).max(self.parent.header.timestamp);
-        self.tally.timestamp.unwrap_or(latest)
+        let latest = (self.totals.now_ms / 1000).max(self.parent.header.timestamp);
+        self.totals.timestamp.unwrap_or(latest)
     }
 
-    /// What [`Draft::timestamp`] will probably be once `steps` are pushed.
+    /// What [`PendingBlock::timestamp`] will probably be once `steps` are pushed.
     fn timestamp_with(&self, steps: &[&Step]) -> u64 {
         let first = steps.iter().find_map(|step| match step {
-            Step::Tx(tx) => Some(tx.stamp_ms / 1000),
+            Step::Tx(tx) => Some(tx.timestamp_ms / 1000),
             _ => None,
         });
-        self.tally.timestamp.unwrap_or(self.timestamp().max(first.unwrap_or(0)))
+        self.totals.timestamp.unwrap_or(self.timestamp().max(first.unwrap_or(0)))
     }
 }
 

@@ -1,8 +1,8 @@
 //! Reading what a run of transactions will probably touch, before they execute.
 //!
 //! One lookup in a large trie is a chain of cache misses. Many together overlap theirs, and can be
-//! shared among threads. What is read only fills the draft's cache, so a wrong guess changes nothing.
-//! The same threads then [rehearse](crate::speculation) the transactions.
+//! shared among threads. What is read only fills the pending block's cache, so a wrong guess
+//! changes nothing. The same threads then [speculate](crate::speculation) on the transactions.
 
 use std::collections::VecDeque;
 
@@ -14,7 +14,7 @@ use kestrel_protocol::Position;
 use kestrel_state::{State, Storage};
 use rayon::prelude::*;
 
-use crate::speculation::{Run, Stage};
+use crate::speculation::{BlockEnv, Run};
 use crate::{AccountView, Step, Tx, validate};
 
 /// The selector of ERC-20's `transfer(address,uint256)`.
@@ -60,7 +60,7 @@ impl ReadAhead {
 pub(crate) struct Ahead {
     first: Position,
     pub reads: Reads,
-    pub rehearsals: Option<Run>,
+    pub speculations: Option<Run>,
 }
 
 /// Values of one state.
@@ -69,13 +69,13 @@ pub(crate) struct Reads {
     pub slots: Vec<((Address, U256), U256)>,
 }
 
-pub(crate) fn read(stage: &Stage, txs: &[&Tx]) -> Vec<Ahead> {
+pub(crate) fn read(env: &BlockEnv, txs: &[&Tx]) -> Vec<Ahead> {
     let prepare = |txs: &[&Tx]| {
         let checked =
-            txs.iter().filter_map(|&tx| Some((tx, validate::check(stage.params, &tx.raw).ok()?)));
+            txs.iter().filter_map(|&tx| Some((tx, validate::check(env.params, &tx.raw).ok()?)));
         let checked: Vec<_> = checked.collect();
-        let reads = read_some(&stage.parent.state, &checked);
-        Ahead { first: txs[0].position, rehearsals: stage.rehearse(&checked, &reads), reads }
+        let reads = read_some(&env.parent.state, &checked);
+        Ahead { first: txs[0].position, speculations: env.speculate(&checked, &reads), reads }
     };
     txs.par_chunks(READS_AT_ONCE).map(prepare).collect()
 }

@@ -38,8 +38,8 @@ pub(crate) fn heavy_gas(gas_used: u64, storage_gas: u64, logs: &[Log]) -> u64 {
 
 /// A sender's recent refusals and heavy transactions. Most senders have the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Standing {
-    /// The stamp as of which the rest holds.
+pub(crate) struct SenderLimit {
+    /// The timestamp as of which the rest holds.
     pub at_ms: u64,
     /// The nonce of the sender's latest refusal at its next nonce.
     refused_nonce: Option<u64>,
@@ -47,8 +47,8 @@ pub(crate) struct Standing {
     heavy_gas: u64,
 }
 
-impl Standing {
-    /// This standing at a later stamp.
+impl SenderLimit {
+    /// This limit at a later timestamp.
     pub fn at(self, now_ms: u64) -> Self {
         let elapsed_ms = now_ms.saturating_sub(self.at_ms);
         let left = |gas: u64, budget: Budget| {
@@ -87,7 +87,7 @@ impl Standing {
         Self { heavy_gas: self.heavy_gas + gas, ..self }
     }
 
-    /// What the carried state's digest covers. No transaction has the nonce `u64::MAX`.
+    /// What the cross-block state's digest covers. No transaction has the nonce `u64::MAX`.
     pub fn words(&self) -> [u64; 4] {
         [self.at_ms, self.refused_nonce.unwrap_or(u64::MAX), self.dropped_gas, self.heavy_gas]
     }

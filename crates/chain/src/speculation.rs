@@ -1,11 +1,11 @@
 //! Executing transactions ahead of their turn, on other threads.
 //!
-//! Each is rehearsed alone on the parent's state, and every account and slot that it reads is
-//! recorded. At its turn, if the draft has the same values and the same timestamp, executing it would
-//! give the same result, so its writes are copied in. If not, it is executed as usual. So a rehearsal
-//! changes how soon a block is ready, and never the block.
+//! Each is executed alone, ahead of time, on the parent's state, and every account and slot that it
+//! reads is recorded. At its turn, if the pending block has the same values and the same timestamp,
+//! executing it would give the same result, so its writes are copied in. If not, it is executed as
+//! usual. So a speculation changes how soon a block is ready, and never the block.
 //!
-//! A transaction that a rewind undoes is kept as a rehearsal too. So a denial has only those
+//! A transaction that a rewind undoes is kept as a speculation too. So a denial has only those
 //! transactions executed again that read what the denied one wrote.
 
 use std::collections::VecDeque;
@@ -22,12 +22,13 @@ use crate::{Block, Tx, validate};
 
 /// A shorter run means a light load, which one thread carries for less work in all.
 const LEAST_RUN: usize = 64;
-/// A transaction may be rehearsed and then refused, which costs its sender nothing. So none is
-/// rehearsed that names more gas than this, and a run stops once it has used this much heavy gas.
+/// A transaction may be executed speculatively and then refused, which costs its sender nothing. So
+/// none is executed speculatively that names more gas than this, and a run stops once it has used
+/// this much heavy gas.
 const MOST_GAS: u64 = 500_000;
 
-/// The block that rehearsals take themselves to be in.
-pub(crate) struct Stage<'a> {
+/// The block in which transactions are executed speculatively.
+pub(crate) struct BlockEnv<'a> {
     pub params: &'a Params,
     pub parent: &'a Arc<Block>,
     pub timestamp: u64,
@@ -35,31 +36,31 @@ pub(crate) struct Stage<'a> {
 
 /// Those of the transactions that come next, in log order. There is at most one for each.
 #[derive(Default)]
-pub(crate) struct Rehearsals(VecDeque<Run>);
+pub(crate) struct Speculations(VecDeque<Run>);
 
-/// Rehearsals that were made together.
+/// Speculations that were made together.
 pub(crate) struct Run {
     timestamp: u64,
     trace: Trace,
-    waiting: VecDeque<Rehearsal>,
+    waiting: VecDeque<Speculation>,
 }
 
-pub(crate) struct Rehearsal {
+pub(crate) struct Speculation {
     position: Position,
     executed: Executed,
     span: Span,
 }
 
-impl Stage<'_> {
-    /// `txs` have passed the door's checks, and `reads` are values of the parent's state.
-    pub fn rehearse(&self, txs: &[(&Tx, TxEnvelope)], reads: &Reads) -> Option<Run> {
+impl BlockEnv<'_> {
+    /// `txs` have passed the stateless checks, and `reads` are values of the parent's state.
+    pub fn speculate(&self, txs: &[(&Tx, TxEnvelope)], reads: &Reads) -> Option<Run> {
         if txs.len() < LEAST_RUN {
             return None;
         }
         let mut state = Overlay::new(self.parent.clone(), txs.len());
         state.warm(reads);
         let (mut run, mut heavy, start) = (Run::new(self.timestamp, txs.len()), 0, state.point());
-        for (tx, envelope) in txs.iter().filter(|(_, envelope)| is_worth_rehearsing(envelope)) {
+        for (tx, envelope) in txs.iter().filter(|(_, envelope)| is_worth_speculating(envelope)) {
             let sender = state.account(tx.sender);
             if sender.nonce == tx.nonce
                 && sender.balance >= validate::max_cost(envelope)
@@ -78,18 +79,18 @@ impl Stage<'_> {
     }
 }
 
-/// Every leg moves the gateway's running hash, so no rehearsal of a call to it would stand.
-fn is_worth_rehearsing(tx: &TxEnvelope) -> bool {
+/// Every leg moves the gateway's running hash, so no speculation of a call to it would stand.
+fn is_worth_speculating(tx: &TxEnvelope) -> bool {
     tx.gas_limit() <= MOST_GAS && tx.to().is_some_and(|to| to != gateway::ADDRESS)
 }
 
 impl Run {
     pub fn new(timestamp: u64, txs: usize) -> Self {
-        Self { timestamp, trace: Trace::with_room_for(txs), waiting: VecDeque::with_capacity(txs) }
+        Self { timestamp, trace: Trace::with_capacity(txs), waiting: VecDeque::with_capacity(txs) }
     }
 
     /// Undoes the transaction that `state` executed last, which began at `since`, and keeps it as a
-    /// rehearsal. It must come before or after all that the run has.
+    /// speculation. It must come before or after all that the run has.
     pub fn take_back(
         &mut self,
         state: &mut Overlay,
@@ -98,15 +99,15 @@ impl Run {
         executed: Executed,
     ) {
         let Some(span) = state.unwind(since, &mut self.trace) else { return };
-        let rehearsal = Rehearsal { position, executed, span };
+        let speculation = Speculation { position, executed, span };
         match self.waiting.front() {
-            Some(first) if position < first.position => self.waiting.push_front(rehearsal),
-            _ => self.waiting.push_back(rehearsal),
+            Some(first) if position < first.position => self.waiting.push_front(speculation),
+            _ => self.waiting.push_back(speculation),
         }
     }
 }
 
-impl Rehearsals {
+impl Speculations {
     pub fn put_first(&mut self, run: Run) {
         self.0.push_front(run);
     }
@@ -115,22 +116,22 @@ impl Rehearsals {
         self.0.push_back(run);
     }
 
-    /// The rehearsal of the transaction at `position`, if it is the next one.
-    pub fn take(&mut self, position: Position) -> Option<Rehearsal> {
+    /// The speculation of the transaction at `position`, if it is the next one.
+    pub fn take(&mut self, position: Position) -> Option<Speculation> {
         while self.0.pop_front_if(|run| run.waiting.is_empty()).is_some() {}
-        self.0.front_mut()?.waiting.pop_front_if(|rehearsal| rehearsal.position == position)
+        self.0.front_mut()?.waiting.pop_front_if(|speculation| speculation.position == position)
     }
 
-    /// Does to `state` what [`evm::execute`] would, or nothing if the rehearsal no longer stands.
+    /// Does to `state` what [`evm::execute`] would, or nothing if the speculation no longer stands.
     /// It must be the one taken last.
     pub fn replay(
         &self,
-        rehearsal: Rehearsal,
+        speculation: Speculation,
         timestamp: u64,
         state: &mut Overlay,
     ) -> Option<Executed> {
         let run = self.0.front().expect("a run stays until the next rehearsal is taken");
-        let stands = timestamp == run.timestamp && state.replay(&run.trace, rehearsal.span);
-        stands.then_some(rehearsal.executed)
+        let stands = timestamp == run.timestamp && state.replay(&run.trace, speculation.span);
+        stands.then_some(speculation.executed)
     }
 }

@@ -62,9 +62,9 @@ pub fn genesis(params: Params, wallets: &[Address]) -> (Genesis, Arc<Block>) {
     (genesis, Arc::new(block))
 }
 
-/// `block` with nothing parked and nobody blocked, so that its child executes only what it is given.
-pub fn without_carried(block: &Block) -> Arc<Block> {
-    Arc::new(Block { carried: Default::default(), ..block.clone() })
+/// `block` with nothing queued and nobody blocked, so that its child executes only what it is given.
+pub fn without_cross_block_state(block: &Block) -> Arc<Block> {
+    Arc::new(Block { cross_block: Default::default(), ..block.clone() })
 }
 
 /// Signs for the chain of [`params`], at its minimum price.
@@ -172,7 +172,7 @@ impl Log {
     /// Waits `after_ms`, then cuts.
     pub fn cut(&mut self, after_ms: u64) {
         self.now_ms += after_ms;
-        self.steps.push(Step::Cut { stamp_ms: self.now_ms });
+        self.steps.push(Step::Cut { timestamp_ms: self.now_ms });
     }
 
     pub fn from(&self, position: Position) -> &[Step] {

@@ -1,16 +1,16 @@
 //! The chain as one follower sees it: the committed head, a bounded tree of uncommitted blocks, and
-//! a draft that runs to the end of the log, or under heavy load a little short of it.
+//! a pending block that runs to the end of the log, or under heavy load a little short of it.
 //!
 //! [`Chain`] is deterministic. It is fed the log and Harrowgate's commits, and reports [`Event`]s.
 //!
 //! - Only a commit moves the head, and the head only moves by one.
 //! - The preferred branch takes, for each parent, the valid proposal that came first in the log.
 //! - A denial removes every uncommitted block that holds the denied legs, with its descendants, and
-//!   rewinds the draft. Their transactions are still in the log, so they flow back in order.
+//!   rewinds the pending block. Their transactions are still in the log, so they flow back in order.
 //! - A committed block that is not in the tree is derived from its manifest.
 
+mod control_records;
 mod event;
-mod notes;
 mod pace;
 mod pending;
 mod refusals;
@@ -23,18 +23,18 @@ use std::sync::Arc;
 use alloy_primitives::B256;
 use alloy_primitives::map::HashMap;
 use kestrel_protocol::ledger::{CommitBatch, Heartbeat};
-use kestrel_protocol::log::Note;
+use kestrel_protocol::log::ControlRecord;
 use kestrel_protocol::{BlockHash, Denial, Params, Position, Proof, Proposal, TxHash};
 
 pub use event::{Diverged, Event, Invalid};
 pub use pace::CUT_WAIT_MS;
-pub use uncommitted::{Fork, MAX_DEPTH};
+pub use uncommitted::{MAX_DEPTH, UncommittedBlock};
 pub use window::{Decoded, Mode};
 
-use crate::{Block, Denials, Draft, Step, derive};
+use crate::{Block, Denials, PendingBlock, Step, derive};
 use pace::Pace;
 use refusals::Refusals;
-use uncommitted::Forks;
+use uncommitted::UncommittedBlocks;
 use window::Window;
 
 /// The most commits that wait for their range of the log.
@@ -45,22 +45,22 @@ pub struct Chain {
     mode: Mode,
     head: Arc<Block>,
     window: Window,
-    /// Notes not yet acted on, with their positions.
-    notes: VecDeque<(Position, Note)>,
+    /// Control records not yet acted on, with their positions.
+    control_records: VecDeque<(Position, ControlRecord)>,
     /// Commits not yet applied, from the head's child on.
     commits: VecDeque<Proposal>,
     ledger: Heartbeat,
     denials: Denials,
     /// Where each denial was last seen. It is forgotten when the head passes that position.
     denied_at: HashMap<(TxHash, B256), Position>,
-    forks: Forks,
+    uncommitted_blocks: UncommittedBlocks,
     /// The preferred branch, from the head's child to the tip.
     branch: Vec<Arc<Block>>,
     own_blocks_only: bool,
     /// The child of the tip.
-    draft: Draft,
+    pending: PendingBlock,
     pace: Pace,
-    /// How many of the draft's legs [`Chain::fresh_legs`] has handed out.
+    /// How many of the pending block's legs [`Chain::fresh_legs`] has handed out.
     legs_taken: usize,
     refusals: Refusals,
     invalid: VecDeque<(BlockHash, Invalid)>,
@@ -72,15 +72,15 @@ impl Chain {
         Self {
             mode,
             window: Window::new(head.manifest.end),
-            notes: VecDeque::new(),
+            control_records: VecDeque::new(),
             commits: VecDeque::new(),
             ledger: Heartbeat::default(),
             denials: Denials::default(),
             denied_at: HashMap::default(),
-            forks: Forks::default(),
+            uncommitted_blocks: UncommittedBlocks::default(),
             branch: Vec::new(),
             own_blocks_only: false,
-            draft: Draft::new(params.clone(), head.clone()),
+            pending: PendingBlock::new(params.clone(), head.clone()),
             pace: Pace::new(head.manifest.end),
             legs_taken: 0,
             refusals: Refusals::default(),
@@ -101,13 +101,13 @@ impl Chain {
         self.pace.is_log_idle = records.is_empty();
         let known = (self.log_end().0 - first.0) as usize;
         for mut record in records.into_iter().skip(known) {
-            if let Some(note) = record.note.take() {
-                self.notes.push_back((self.log_end(), *note));
+            if let Some(control) = record.control.take() {
+                self.control_records.push_back((self.log_end(), *control));
             }
             if let (Mode::Speculate, Step::Tx(tx)) = (self.mode, &record.step) {
                 self.events.push(Event::Accepted(tx.clone()));
             }
-            self.pace.on_record(record.stamp_ms);
+            self.pace.on_record(record.timestamp_ms);
             self.window.push(record);
         }
     }
@@ -132,11 +132,11 @@ impl Chain {
             let commit = self.commits.pop_front().expect("a commit is ready");
             self.finalize(&commit)?;
         } else if !self.is_behind_ledger() {
-            while let Some((position, note)) = self.notes.pop_front() {
-                self.take_note(position, note);
+            while let Some((position, control)) = self.control_records.pop_front() {
+                self.take_control_record(position, control);
             }
             if self.mode == Mode::Speculate {
-                self.advance_draft();
+                self.advance_pending();
             }
         }
         Ok(std::mem::take(&mut self.events))
@@ -144,18 +144,18 @@ impl Chain {
 
     /// Whether [`Chain::advance`] has more to do without new input.
     pub fn has_work(&self) -> bool {
-        let live_work = !self.notes.is_empty() || self.draft_is_behind();
+        let live_work = !self.control_records.is_empty() || self.pending_is_behind();
         !self.events.is_empty() || self.commit_is_ready() || (live_work && !self.is_behind_ledger())
     }
 
     /// Whether to read more of the log. While replaying, the log waits for execution.
-    pub fn has_room(&self) -> bool {
+    pub fn has_capacity(&self) -> bool {
         // The log may hold a full backlog past a head that this node has yet to hear of.
         !self.commit_is_ready() && self.window.len() < 3 * self.params.limits.backlog_records
     }
 
     /// Whether to read more commits.
-    pub fn has_room_for_commits(&self) -> bool {
+    pub fn has_capacity_for_commits(&self) -> bool {
         self.commits.len() < MAX_WAITING_COMMITS
     }
 
@@ -174,29 +174,29 @@ impl Chain {
     }
 
     /// [`Chain::branch`], with what the log says about each block.
-    pub fn branch_forks(&self) -> impl Iterator<Item = &Fork> {
-        self.forks.along(&self.branch)
+    pub fn uncommitted_on_branch(&self) -> impl Iterator<Item = &UncommittedBlock> {
+        self.uncommitted_blocks.along(&self.branch)
     }
 
-    /// The end of the preferred branch, which is the draft's parent.
+    /// The end of the preferred branch, which is the pending block's parent.
     pub fn tip(&self) -> &Arc<Block> {
         self.branch.last().unwrap_or(&self.head)
     }
 
     /// The head or an uncommitted block.
     pub fn block(&self, hash: BlockHash) -> Option<&Arc<Block>> {
-        let uncommitted = self.forks.get(hash).map(|fork| &fork.block);
+        let uncommitted = self.uncommitted_blocks.get(hash).map(|uncommitted| &uncommitted.block);
         uncommitted.or((hash == self.head.header.hash()).then_some(&self.head))
     }
 
     /// An uncommitted block, with what the log says about it.
-    pub fn fork(&self, hash: BlockHash) -> Option<&Fork> {
-        self.forks.get(hash)
+    pub fn uncommitted_block(&self, hash: BlockHash) -> Option<&UncommittedBlock> {
+        self.uncommitted_blocks.get(hash)
     }
 
     /// Every valid uncommitted block, on the preferred branch or not.
-    pub fn forks(&self) -> impl Iterator<Item = &Fork> {
-        self.forks.iter()
+    pub fn uncommitted_blocks(&self) -> impl Iterator<Item = &UncommittedBlock> {
+        self.uncommitted_blocks.iter()
     }
 
     /// The latest proposals that could not be derived.
@@ -241,15 +241,15 @@ impl Chain {
 
     /// Records a proof of an uncommitted block. Returns whether the block has a good proof now.
     pub fn prove(&mut self, hash: BlockHash, proof: Proof) -> bool {
-        let Some(fork) = self.forks.get_mut(hash) else { return false };
+        let Some(uncommitted) = self.uncommitted_blocks.get_mut(hash) else { return false };
         let Params { chain_id, prover_key, .. } = &*self.params;
-        if fork.proof.is_none()
-            && proof.proves(*chain_id, fork.block.header.parent_hash, hash, prover_key)
+        if uncommitted.proof.is_none()
+            && proof.proves(*chain_id, uncommitted.block.header.parent_hash, hash, prover_key)
         {
-            fork.proof = Some(proof);
+            uncommitted.proof = Some(proof);
             self.events.push(Event::Proved(hash));
         }
-        fork.proof.is_some()
+        uncommitted.proof.is_some()
     }
 
     /// Makes the preferred branch hold only blocks that this node sealed, or lifts that.
@@ -269,15 +269,15 @@ impl Chain {
         if commit.header.parent_hash != self.head.header.hash() {
             return Err(diverged(Invalid::WrongParent));
         }
-        let block = match self.forks.get(hash) {
-            Some(fork) => fork.block.clone(),
+        let block = match self.uncommitted_blocks.get(hash) {
+            Some(uncommitted) => uncommitted.block.clone(),
             None => self.derive(self.head.clone(), commit).map_err(diverged)?,
         };
         if self.branch.first().is_none_or(|first| first.header.hash() != hash) {
             self.switch_branch(vec![block.clone()]);
         }
         self.branch.remove(0);
-        self.forks.keep_descendants_of(hash);
+        self.uncommitted_blocks.keep_descendants_of(hash);
         self.forget_before(block.manifest.end);
         self.head = block.clone();
         self.events.push(Event::Finalized(block));
@@ -287,7 +287,7 @@ impl Chain {
 
     fn forget_before(&mut self, end: Position) {
         self.window.forget_before(end);
-        self.notes.retain(|(position, _)| *position >= end);
+        self.control_records.retain(|(position, _)| *position >= end);
         self.denied_at.retain(|_, position| *position >= end);
         self.denials.retain(|denial| self.denied_at.contains_key(&(denial.tx, denial.legs)));
     }
@@ -302,7 +302,8 @@ impl Chain {
     }
 
     fn choose_branch(&mut self) {
-        let branch = self.forks.preferred(self.head.header.hash(), self.own_blocks_only);
+        let branch =
+            self.uncommitted_blocks.preferred(self.head.header.hash(), self.own_blocks_only);
         self.switch_branch(branch);
     }
 
@@ -310,8 +311,8 @@ impl Chain {
         let same = |(old, new): &(&Arc<Block>, &Arc<Block>)| old.header.hash() == new.header.hash();
         let shared = self.branch.iter().zip(&branch).take_while(same).count();
         let old = std::mem::replace(&mut self.branch, branch);
-        if self.draft.parent().header.hash() != self.tip().header.hash() {
-            self.replace_draft();
+        if self.pending.parent().header.hash() != self.tip().header.hash() {
+            self.replace_pending();
         }
         for block in old[shared..].iter().rev() {
             self.refusals.undo(&block.refusals);

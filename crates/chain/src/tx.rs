@@ -17,17 +17,17 @@ pub struct Tx {
     pub nonce: u64,
     /// Where the log accepted it.
     pub position: Position,
-    pub stamp_ms: u64,
+    pub timestamp_ms: u64,
     /// The EIP-2718 encoding.
     pub raw: Bytes,
 }
 
 impl Tx {
     /// Also says whether it calls the gateway, which only decoding shows.
-    pub(crate) fn read(position: Position, stamp_ms: u64, signed: SignedTx) -> (Self, bool) {
+    pub(crate) fn read(position: Position, timestamp_ms: u64, signed: SignedTx) -> (Self, bool) {
         let SignedTx { hash, sender, raw, .. } = signed;
         let (nonce, to) = decode(&raw).map_or((0, None), |tx| (tx.nonce(), tx.to()));
-        (Self { hash, sender, nonce, position, stamp_ms, raw }, to == Some(gateway::ADDRESS))
+        (Self { hash, sender, nonce, position, timestamp_ms, raw }, to == Some(gateway::ADDRESS))
     }
 
     /// The decoded transaction. Every included transaction has one.
@@ -53,10 +53,10 @@ impl Tx {
 pub enum Step {
     Tx(Arc<Tx>),
     Cut {
-        stamp_ms: u64,
+        timestamp_ms: u64,
     },
     /// Takes up a position and does nothing.
-    Note,
+    Control,
 }
 
 impl Step {
@@ -69,11 +69,11 @@ impl Step {
     pub(crate) fn read(position: Position, record: &Record) -> (Self, bool) {
         match &record.entry {
             Entry::Transaction(signed) => {
-                let (tx, calls_gateway) = Tx::read(position, record.stamp_ms, signed.clone());
+                let (tx, calls_gateway) = Tx::read(position, record.timestamp_ms, signed.clone());
                 (Self::Tx(Arc::new(tx)), calls_gateway)
             }
-            Entry::Cut => (Self::Cut { stamp_ms: record.stamp_ms }, false),
-            Entry::Note(_) => (Self::Note, false),
+            Entry::Cut => (Self::Cut { timestamp_ms: record.timestamp_ms }, false),
+            Entry::Control(_) => (Self::Control, false),
         }
     }
 }

@@ -23,7 +23,7 @@ pub struct Admitted {
 /// Why a transaction is turned away before it reaches the log.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
-pub enum DoorError {
+pub enum ValidationError {
     #[error("oversized data: the transaction has {bytes} bytes, and the limit is {limit}")]
     Oversized { bytes: usize, limit: u32 },
     #[error("not an encoded, signed transaction: {0}")]
@@ -57,7 +57,7 @@ pub enum DoorError {
     BadSignature,
 }
 
-impl DoorError {
+impl ValidationError {
     /// The name that APIs use, such as `underpriced`.
     pub fn code(&self) -> &'static str {
         self.into()
@@ -65,12 +65,12 @@ impl DoorError {
 }
 
 /// Checks everything that needs no state, the cheapest first, and recovers the sender.
-pub fn admit(params: &Params, raw: Bytes) -> Result<Admitted, DoorError> {
+pub fn admit(params: &Params, raw: Bytes) -> Result<Admitted, ValidationError> {
     admit_all(params, vec![raw]).remove(0)
 }
 
 /// [`admit`] for each transaction, which costs much less than one by one.
-pub fn admit_all(params: &Params, raws: Vec<Bytes>) -> Vec<Result<Admitted, DoorError>> {
+pub fn admit_all(params: &Params, raws: Vec<Bytes>) -> Vec<Result<Admitted, ValidationError>> {
     let envelopes: Vec<_> = raws.iter().map(|raw| check(params, raw)).collect();
     let checked = envelopes.iter().flatten();
     let signatures = checked.clone().map(|envelope| *envelope.signature());
@@ -78,9 +78,11 @@ pub fn admit_all(params: &Params, raws: Vec<Bytes>) -> Vec<Result<Admitted, Door
     let keys = recover_keys(&Vec::from_iter(signatures.zip(digests)));
     let senders = keccak_each(keys.iter().map(|key| key.unwrap_or_default()));
     let mut signers = keys.into_iter().zip(senders.into_iter().map(Address::from_word));
-    let admit = |(raw, envelope): (Bytes, Result<TxEnvelope, DoorError>)| {
+    let admit = |(raw, envelope): (Bytes, Result<TxEnvelope, ValidationError>)| {
         let envelope = envelope?;
-        let Some((Some(key), sender)) = signers.next() else { return Err(DoorError::BadSignature) };
+        let Some((Some(key), sender)) = signers.next() else {
+            return Err(ValidationError::BadSignature);
+        };
         let (hash, max_cost) = (keccak256(&raw), max_cost(&envelope));
         Ok(Admitted { tx: SignedTx { hash, sender, key, raw }, envelope, max_cost })
     };
@@ -92,19 +94,19 @@ pub(crate) fn max_cost(tx: &TxEnvelope) -> U256 {
 }
 
 /// All of [`admit`] but the signature. Execution runs it again, so these are rules of the chain.
-pub(crate) fn check(params: &Params, raw: &[u8]) -> Result<TxEnvelope, DoorError> {
+pub(crate) fn check(params: &Params, raw: &[u8]) -> Result<TxEnvelope, ValidationError> {
     // A blob transaction is oversized too, but its type is what the sender has to hear about.
     if raw.first() == Some(&EIP4844_TX_TYPE_ID) {
-        return Err(DoorError::Blob);
+        return Err(ValidationError::Blob);
     }
     let limit = params.limits.tx_bytes;
     if raw.len() > limit as usize {
-        return Err(DoorError::Oversized { bytes: raw.len(), limit });
+        return Err(ValidationError::Oversized { bytes: raw.len(), limit });
     }
     let tx = kestrel_protocol::tx::decode(raw).map_err(|error| match (error, raw.first()) {
-        (_, Some(&kind @ 5..=0x7f)) => DoorError::UnknownType(kind),
-        (Eip2718Error::RlpError(error), _) => DoorError::Undecodable(error.to_string()),
-        (error, _) => DoorError::Undecodable(error.to_string()),
+        (_, Some(&kind @ 5..=0x7f)) => ValidationError::UnknownType(kind),
+        (Eip2718Error::RlpError(error), _) => ValidationError::Undecodable(error.to_string()),
+        (error, _) => ValidationError::Undecodable(error.to_string()),
     })?;
     check_chain(params, &tx)?;
     check_price(params, &tx)?;
@@ -112,50 +114,50 @@ pub(crate) fn check(params: &Params, raw: &[u8]) -> Result<TxEnvelope, DoorError
     check_shape(&tx)?;
     // Anyone could replay such a transaction here from another chain.
     if tx.chain_id().is_none() {
-        return Err(DoorError::Unprotected { expected: params.chain_id });
+        return Err(ValidationError::Unprotected { expected: params.chain_id });
     }
     Ok(tx)
 }
 
-fn check_chain(params: &Params, tx: &TxEnvelope) -> Result<(), DoorError> {
+fn check_chain(params: &Params, tx: &TxEnvelope) -> Result<(), ValidationError> {
     let expected = params.chain_id;
     match tx.chain_id() {
-        Some(found) if found != expected => Err(DoorError::WrongChain { found, expected }),
+        Some(found) if found != expected => Err(ValidationError::WrongChain { found, expected }),
         _ => Ok(()),
     }
 }
 
-fn check_price(params: &Params, tx: &TxEnvelope) -> Result<(), DoorError> {
+fn check_price(params: &Params, tx: &TxEnvelope) -> Result<(), ValidationError> {
     let (price, max_fee) = (tx.priority_fee_or_price(), tx.max_fee_per_gas());
     if price > max_fee {
-        return Err(DoorError::TipAboveMaxFee { tip: price, max_fee });
+        return Err(ValidationError::TipAboveMaxFee { tip: price, max_fee });
     }
     if price < params.min_gas_price.into() {
-        return Err(DoorError::Underpriced { price, minimum: params.min_gas_price });
+        return Err(ValidationError::Underpriced { price, minimum: params.min_gas_price });
     }
     Ok(())
 }
 
-fn check_gas(params: &Params, tx: &TxEnvelope) -> Result<(), DoorError> {
+fn check_gas(params: &Params, tx: &TxEnvelope) -> Result<(), ValidationError> {
     let (gas, limit, needed) = (tx.gas_limit(), params.limits.tx_gas, evm::intrinsic_gas(tx));
     if gas > limit {
-        return Err(DoorError::GasCap { gas, limit });
+        return Err(ValidationError::GasCap { gas, limit });
     }
     if gas < needed {
-        return Err(DoorError::IntrinsicGas { gas, needed });
+        return Err(ValidationError::IntrinsicGas { gas, needed });
     }
     Ok(())
 }
 
-fn check_shape(tx: &TxEnvelope) -> Result<(), DoorError> {
+fn check_shape(tx: &TxEnvelope) -> Result<(), ValidationError> {
     if tx.is_create() && tx.input().len() > MAX_INITCODE_SIZE {
-        return Err(DoorError::InitcodeSize { bytes: tx.input().len() });
+        return Err(ValidationError::InitcodeSize { bytes: tx.input().len() });
     }
     if tx.authorization_list().is_some_and(<[_]>::is_empty) {
-        return Err(DoorError::NoAuthorization);
+        return Err(ValidationError::NoAuthorization);
     }
     if tx.nonce() == u64::MAX {
-        return Err(DoorError::MaxNonce);
+        return Err(ValidationError::MaxNonce);
     }
     Ok(())
 }

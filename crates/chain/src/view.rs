@@ -1,4 +1,4 @@
-//! Reading state, whether a block's or a draft's.
+//! Reading state, whether of a sealed block or a pending one.
 
 use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256};
 
@@ -24,7 +24,7 @@ impl AccountView {
     }
 }
 
-/// What the EVM can see. [`Block`](crate::Block) and [`Pending`] implement it.
+/// What the EVM can see. [`Block`](crate::Block) and [`PendingState`] implement it.
 pub trait StateView {
     fn account(&self, address: Address) -> AccountView;
 
@@ -46,13 +46,13 @@ pub trait StateView {
     }
 }
 
-/// A draft's state at one moment, to read on any thread while the draft moves on.
-pub struct Pending {
+/// A pending block's state at one moment, to read on any thread while the pending block moves on.
+pub struct PendingState {
     pub(crate) state: Overlay,
     pub(crate) timestamp: u64,
 }
 
-impl StateView for Pending {
+impl StateView for PendingState {
     fn account(&self, address: Address) -> AccountView {
         self.state.peek_account(address)
     }

@@ -1,4 +1,4 @@
-//! Recovers many signers' keys at once, for the door.
+//! Recovers many signers' keys at once, for admission.
 //!
 //! A processor with AVX-512 IFMA works on eight signatures side by side, which no well-kept library
 //! does. That code only ever says yes. It has no case for a sum of equal or opposite points, and a

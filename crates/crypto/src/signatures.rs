@@ -74,7 +74,7 @@ impl Equation {
     }
 }
 
-/// The point that each signature names by its `x` and the parity of its `y`. The door's fast
+/// The point that each signature names by its `x` and the parity of its `y`. Key recovery's fast
 /// arithmetic only guesses at `y`: a fault there must not also fool the verifier.
 fn one_time_keys(signatures: &[Signature]) -> Option<Vec<Affine>> {
     const CURVE_B: Fq = MontFp!("7");

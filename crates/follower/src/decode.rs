@@ -39,8 +39,8 @@ pub(super) async fn decode_log(
     let gather_time = gather_time.min(Duration::from_millis(GATHER_MS));
     let batches = stream::unfold((feed, None), move |(mut feed, rest)| async move {
         // Drawn afresh, so that verifiers which share a machine do not all take its cores at once.
-        let patience = gather_time.mul_f64(rand::random_range(0.5..1.5));
-        let (batch, rest) = gather(&mut feed, rest, mode, patience).await;
+        let timeout = gather_time.mul_f64(rand::random_range(0.5..1.5));
+        let (batch, rest) = gather(&mut feed, rest, mode, timeout).await;
         Some((batch, (feed, rest)))
     });
     let decode = move |LogBatch { first, records, end }| async move {
@@ -65,13 +65,13 @@ async fn gather(
     feed: &mut Feed<FollowLog>,
     rest: Option<LogBatch>,
     mode: Mode,
-    patience: Duration,
+    timeout: Duration,
 ) -> (LogBatch, Option<LogBatch>) {
     let mut batch = match rest {
         Some(rest) => rest,
         None => feed.next().await,
     };
-    let deadline = Instant::now() + patience;
+    let deadline = Instant::now() + timeout;
     let is_due = mode != Mode::Verify || transactions(&batch.records).next().is_none();
     let most = if mode == Mode::Verify { BATCH_SIGNATURES } else { BATCH_RECORDS };
     let (mut seen, mut bytes) = (0, 0);
@@ -100,6 +100,6 @@ async fn gather(
 fn transactions(records: &[Record]) -> impl Iterator<Item = &SignedTx> {
     records.iter().filter_map(|record| match &record.entry {
         Entry::Transaction(tx) => Some(tx),
-        Entry::Note(_) | Entry::Cut => None,
+        Entry::Control(_) | Entry::Cut => None,
     })
 }

@@ -62,7 +62,7 @@ impl Inputs {
     /// Waits for an input that `chain` has room for, commits first. The future is safe to cancel,
     /// needs no runtime, and does not borrow `chain`.
     pub fn next<'a>(&'a mut self, chain: &Chain) -> impl Future<Output = Input> + Send + use<'a> {
-        let (for_log, for_commits) = (chain.has_room(), chain.has_room_for_commits());
+        let (for_log, for_commits) = (chain.has_capacity(), chain.has_capacity_for_commits());
         async move {
             tokio::select! {
                 biased;

@@ -27,7 +27,7 @@
 mod catch_up;
 mod checkpoints;
 mod decode;
-mod image;
+mod format;
 mod inputs;
 mod snapshot;
 mod start;

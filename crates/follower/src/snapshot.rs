@@ -20,7 +20,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
-use super::image::{self, ImageError, Summary};
+use super::format::{self, FormatError, Summary};
 
 /// A node sends one snapshot at a time, no faster than this.
 const BYTES_PER_S: f64 = 64e6;
@@ -46,7 +46,7 @@ call!(GetSnapshot => Part, "/follower/Snapshot", Role::FOLLOWERS);
 pub(super) enum Part {
     /// The only part: the peer has a snapshot, and is sending it to another node.
     Busy,
-    Image(Bytes),
+    Snapshot(Bytes),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -56,7 +56,7 @@ enum FetchError {
     #[error(transparent)]
     Call(#[from] CallError),
     #[error(transparent)]
-    Image(#[from] ImageError),
+    Snapshot(#[from] FormatError),
     #[error("block {0} is not one that was asked for")]
     Unwanted(u64),
     #[error("Harrowgate does not confirm {hash} as block {number}")]
@@ -87,7 +87,7 @@ pub(super) fn serve(net: &Net, newest: watch::Receiver<Arc<Block>>) {
             let out = PacedWriter { sender, runtime: Handle::current(), next_at: Instant::now() };
             tokio::task::spawn_blocking(move || {
                 let _turn = turn;
-                if let Err(error) = image::write(&block, None, out) {
+                if let Err(error) = format::write(&block, None, out) {
                     tracing::info!(%error, "a peer stopped reading a snapshot");
                 }
             });
@@ -111,7 +111,7 @@ impl Write for PacedWriter {
         let cost = Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_S);
         self.next_at = self.next_at.max(Instant::now() - CREDIT) + cost;
 
-        let send = self.sender.send_timeout(Part::Image(Bytes::copy_from_slice(bytes)), STALL);
+        let send = self.sender.send_timeout(Part::Snapshot(Bytes::copy_from_slice(bytes)), STALL);
         self.runtime.block_on(send).map_err(|error| io::Error::other(error.to_string()))?;
         metrics::counter!("kestrel_snapshot_sent_bytes_total").increment(bytes.len() as u64);
         Ok(bytes.len())
@@ -170,8 +170,8 @@ fn peers(net: &Net) -> Vec<String> {
 
 async fn fetch_from(net: &Net, peer: &str, wanted: &GetSnapshot) -> Result<Block, FetchError> {
     let mut parts = net.peer(peer).stream(wanted, OPEN_LIMIT).await?;
-    let Part::Image(first) = next_part(&mut parts).await? else { return Err(FetchError::Busy) };
-    let mut input = SyncIoBridge::new(StreamReader::new(image_bytes(first, parts).boxed()));
+    let Part::Snapshot(first) = next_part(&mut parts).await? else { return Err(FetchError::Busy) };
+    let mut input = SyncIoBridge::new(StreamReader::new(snapshot_bytes(first, parts).boxed()));
     let (summary, input) = blocking(move || (Summary::read(&mut input), input)).await;
     let summary = summary?;
 
@@ -191,11 +191,11 @@ async fn next_part(parts: &mut Replies<Part>) -> Result<Part, CallError> {
     part.unwrap_or_else(|| Err(CallError::Unavailable("the snapshot stopped short".into())))
 }
 
-/// An image says where it ends, so this stream has no good end: reading past the last part fails.
-fn image_bytes(first: Bytes, parts: Replies<Part>) -> impl Stream<Item = io::Result<Bytes>> {
+/// A snapshot says where it ends, so this stream has no good end: reading past the last part fails.
+fn snapshot_bytes(first: Bytes, parts: Replies<Part>) -> impl Stream<Item = io::Result<Bytes>> {
     let rest = stream::unfold(parts, |mut parts| async move {
         let bytes = match next_part(&mut parts).await {
-            Ok(Part::Image(bytes)) => Ok(bytes),
+            Ok(Part::Snapshot(bytes)) => Ok(bytes),
             Ok(Part::Busy) => Err(io::Error::other(FetchError::Busy)),
             Err(error) => Err(io::Error::other(error)),
         };

@@ -21,7 +21,7 @@ const LONGEST_REPLAY: u64 = 300_000;
 /// A snapshot brings this many bytes in the time that replaying a record takes, so a node with a
 /// large state replays more.
 const SNAPSHOT_BYTES_PER_RECORD: u64 = 384;
-/// What a genesis wallet's account and token balance take in an image.
+/// What a genesis wallet's account and token balance take in a snapshot.
 const WALLET_BYTES: u64 = 94;
 /// How long a node with a checkpoint waits to hear how far behind it is.
 const HEAD_WAIT: Duration = Duration::from_secs(2);
@@ -71,10 +71,10 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
     tracing::info!(seconds = began.elapsed().as_secs_f32(), "loaded the state");
 
     node.health.set("waitingFor", "Harrowgate");
-    let patience = if head.header.number == 0 { Duration::MAX } else { HEAD_WAIT };
-    let longest_replay = LONGEST_REPLAY.max(store.image_bytes() / SNAPSHOT_BYTES_PER_RECORD);
+    let timeout = if head.header.number == 0 { Duration::MAX } else { HEAD_WAIT };
+    let longest_replay = LONGEST_REPLAY.max(store.snapshot_bytes() / SNAPSHOT_BYTES_PER_RECORD);
     let worth_it = Position(head.manifest.end.0 + longest_replay);
-    let committed = tokio::time::timeout(patience, catch_up.ledger_head()).await;
+    let committed = tokio::time::timeout(timeout, catch_up.ledger_head()).await;
     let mut is_stored = true;
     if committed.is_ok_and(|committed| committed.end >= worth_it) {
         node.health.set("waitingFor", "a snapshot");

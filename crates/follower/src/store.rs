@@ -1,7 +1,8 @@
-//! The folder of checkpoints: at most one whole image, and a chain of deltas after it.
+//! The folder of checkpoints: at most one whole snapshot, and a chain of deltas after it.
 //!
-//! With no image, the chain starts at genesis. Each file appears in one step, and an image is on
-//! disk before the files that it replaces are removed, so a crash leaves a chain that can be read.
+//! With no snapshot, the chain starts at genesis. Each file appears in one step, and a snapshot is
+//! on disk before the files that it replaces are removed, so a crash leaves a chain that can be
+//! read.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Write};
@@ -11,25 +12,25 @@ use kestrel_chain::{Block, Checkpoint};
 use kestrel_net::SetupError;
 
 use super::StartError;
-use super::image::{self, Base, ImageError, Summary, VERSION};
+use super::format::{self, Base, FormatError, Summary, VERSION};
 
-/// A new image is written when the deltas reach this share of the last, give or take a third so
+/// A new snapshot is written when the deltas reach this share of the last, give or take a third so
 /// that nodes do not all write theirs at once. Less would shorten a start, and write more.
 const DELTA_SHARE: f64 = 1.0;
-/// A smaller image counts as this large: so few deltas are quick to read.
-const LEAST_IMAGE_BYTES: u64 = 128 << 20;
+/// A smaller snapshot counts as this large: so few deltas are quick to read.
+const LEAST_SNAPSHOT_BYTES: u64 = 128 << 20;
 const MAX_DELTAS: u64 = 512;
 /// Writes are synced in pieces of this size, so that no other sync on the disk waits behind more.
 const SYNC_BYTES: u64 = 4 << 20;
 
-const IMAGE: &str = "image";
+const SNAPSHOT: &str = "image";
 const DELTA: &str = "delta";
 
 pub(super) struct Store {
     folder: PathBuf,
-    /// The newest block that the folder leads to. With none, the next file is an image.
+    /// The newest block that the folder leads to. With none, the next file is a snapshot.
     base: Option<Base>,
-    image_bytes: u64,
+    snapshot_bytes: u64,
     delta_bytes: u64,
     deltas: u64,
     jitter: f64,
@@ -51,15 +52,15 @@ impl Store {
         };
         let mut store = Self::new(folder.clone());
         let mut used = Vec::new();
-        let mut image = None;
-        for (_, path) in numbered(IMAGE).rev() {
+        let mut snapshot = None;
+        for (_, path) in numbered(SNAPSHOT).rev() {
             if let Some((block, bytes)) = read(path, None)? {
-                (image, store.image_bytes) = (Some(block), bytes);
+                (snapshot, store.snapshot_bytes) = (Some(block), bytes);
                 used.push(path);
                 break;
             }
         }
-        let mut head = image.map_or_else(genesis, Ok)?;
+        let mut head = snapshot.map_or_else(genesis, Ok)?;
         let first = head.header.number;
         let deltas = numbered(DELTA).filter(|(number, _)| *number > first);
         let deltas: Vec<_> = deltas.map(|(_, path)| path).collect();
@@ -94,7 +95,7 @@ impl Store {
 
     fn new(folder: PathBuf) -> Self {
         let jitter = rand::random_range(0.67..1.33);
-        Self { folder, base: None, image_bytes: 0, delta_bytes: 0, deltas: 0, jitter }
+        Self { folder, base: None, snapshot_bytes: 0, delta_bytes: 0, deltas: 0, jitter }
     }
 
     /// For a node that starts from a block which did not come from here.
@@ -102,13 +103,16 @@ impl Store {
         Self::new(self.folder)
     }
 
-    /// Counts genesis as an image of this size, if the chain of deltas starts there.
+    /// Counts genesis as a snapshot of this size, if the chain of deltas starts there.
     pub fn with_genesis_bytes(self, bytes: u64) -> Self {
-        Self { image_bytes: if self.image_bytes == 0 { bytes } else { self.image_bytes }, ..self }
+        Self {
+            snapshot_bytes: if self.snapshot_bytes == 0 { bytes } else { self.snapshot_bytes },
+            ..self
+        }
     }
 
-    pub fn image_bytes(&self) -> u64 {
-        self.image_bytes
+    pub fn snapshot_bytes(&self) -> u64 {
+        self.snapshot_bytes
     }
 
     pub fn has_base(&self) -> bool {
@@ -118,19 +122,19 @@ impl Store {
     /// Makes a later block the one that [`Store::open`] gives. After an error, it gives that block
     /// or the one before.
     pub fn save(&mut self, block: &Block) -> io::Result<()> {
-        let budget = self.image_bytes.max(LEAST_IMAGE_BYTES) as f64 * DELTA_SHARE;
+        let budget = self.snapshot_bytes.max(LEAST_SNAPSHOT_BYTES) as f64 * DELTA_SHARE;
         let spent =
             f64::max(self.delta_bytes as f64 / budget, self.deltas as f64 / MAX_DELTAS as f64);
         let base = self.base.as_ref().filter(|_| spent < self.jitter);
-        let kind = if base.is_some() { DELTA } else { IMAGE };
+        let kind = if base.is_some() { DELTA } else { SNAPSHOT };
         let path = self.folder.join(format!("{:020}.{kind}", block.header.number));
 
-        // The draft is removed when it is dropped, so a full disk gets its space back.
-        let draft = tempfile::NamedTempFile::new_in(&self.folder)?;
-        let mut writer = SyncingWriter { file: draft.as_file(), bytes: 0 };
-        image::write(block, base, &mut writer)?;
+        // The temporary file is removed when it is dropped, so a full disk gets its space back.
+        let temporary = tempfile::NamedTempFile::new_in(&self.folder)?;
+        let mut writer = SyncingWriter { file: temporary.as_file(), bytes: 0 };
+        format::write(block, base, &mut writer)?;
         let bytes = writer.bytes;
-        draft.persist(&path)?;
+        temporary.persist(&path)?;
         File::open(&self.folder)?.sync_all()?;
         metrics::counter!("kestrel_checkpoint_bytes_total", "kind" => kind).increment(bytes);
 
@@ -139,8 +143,11 @@ impl Store {
             self.count_delta(bytes);
             return Ok(());
         }
-        *self =
-            Self { base: Some(block.into()), image_bytes: bytes, ..Self::new(self.folder.clone()) };
+        *self = Self {
+            base: Some(block.into()),
+            snapshot_bytes: bytes,
+            ..Self::new(self.folder.clone())
+        };
         list(&self.folder)?.into_iter().filter(|old| *old != path).try_for_each(fs::remove_file)
     }
 
@@ -165,14 +172,14 @@ fn number(path: &Path, kind: &str) -> Option<u64> {
 
 /// The block that all of `deltas` lead to. It is much faster than reading one at a time, but an
 /// error does not say which of them are good.
-fn read_together(base: &Block, deltas: &[&PathBuf]) -> Result<Option<Block>, ImageError> {
+fn read_together(base: &Block, deltas: &[&PathBuf]) -> Result<Option<Block>, FormatError> {
     let mut last: Option<Checkpoint> = None;
     let state = base.state.read_deltas(deltas.iter().map(|path| {
         let mut input = BufReader::new(File::open(path)?);
         let summary = Summary::read(&mut input).map_err(io::Error::other)?;
         let before = last.as_ref().map_or(base.hash(), |last| last.proposal.header.hash());
         if summary.base != Some(before) {
-            return Err(io::Error::other(ImageError::WrongBase));
+            return Err(io::Error::other(FormatError::WrongBase));
         }
         last = Some(summary.checkpoint);
         Ok(input)
@@ -189,7 +196,7 @@ fn read(path: &Path, base: Option<&Base>) -> Result<Option<(Block, u64)>, SetupE
     };
     match read() {
         Ok(found) => Ok(Some(found)),
-        Err(ImageError::UnknownVersion(found)) => {
+        Err(FormatError::UnknownVersion(found)) => {
             Err(SetupError::Version { path: path.into(), found, known: VERSION })
         }
         Err(error) => {
@@ -207,10 +214,10 @@ struct SyncingWriter<'a> {
 
 impl Write for SyncingWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let room = SYNC_BYTES - self.bytes % SYNC_BYTES;
-        let written = self.file.write(&bytes[..bytes.len().min(room as usize)])?;
+        let capacity = SYNC_BYTES - self.bytes % SYNC_BYTES;
+        let written = self.file.write(&bytes[..bytes.len().min(capacity as usize)])?;
         self.bytes += written as u64;
-        if written as u64 == room {
+        if written as u64 == capacity {
             self.flush()?;
         }
         Ok(written)

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use alloy_primitives::Address;
 use kestrel_chain::testing::{self, Log, Wallet};
-use kestrel_chain::{Block, Denials, Draft, Step};
+use kestrel_chain::{Block, Denials, PendingBlock, Step};
 use kestrel_protocol::Genesis;
 use kestrel_protocol::log::{Entry, Record, SignedTx};
 
@@ -20,7 +20,7 @@ struct History {
 }
 
 impl History {
-    /// Blocks 1 to 6, each with a payment, a token payment and a parked transaction. Block 2 also
+    /// Blocks 1 to 6, each with a payment, a token payment and a queued transaction. Block 2 also
     /// spans `idle_cuts` more records.
     fn new(idle_cuts: u64) -> Self {
         let [a, b, c] = [0, 1, 2].map(Wallet::new);
@@ -34,12 +34,12 @@ impl History {
             }
             (0..if nonce == 1 { idle_cuts } else { 0 }).for_each(|_| log.cut(0));
             log.cut(2_000);
-            let mut draft =
-                Draft::new(genesis.params.clone().into(), blocks[nonce as usize].clone());
-            for step in log.from(draft.end()) {
-                draft.push(step, &Denials::default()).unwrap();
+            let mut pending =
+                PendingBlock::new(genesis.params.clone().into(), blocks[nonce as usize].clone());
+            for step in log.from(pending.end()) {
+                pending.push(step, &Denials::default()).unwrap();
             }
-            blocks.push(Arc::new(draft.seal()));
+            blocks.push(Arc::new(pending.seal()));
         }
         Self { genesis, wallets, records: log.steps.iter().map(record).collect(), blocks }
     }
@@ -54,9 +54,9 @@ fn record(step: &Step) -> Record {
                 key: Default::default(),
                 raw: tx.raw.clone(),
             };
-            Record { stamp_ms: tx.stamp_ms, entry: Entry::Transaction(signed) }
+            Record { timestamp_ms: tx.timestamp_ms, entry: Entry::Transaction(signed) }
         }
-        Step::Cut { stamp_ms } => Record { stamp_ms: *stamp_ms, entry: Entry::Cut },
-        Step::Note => unreachable!("the history has no notes"),
+        Step::Cut { timestamp_ms } => Record { timestamp_ms: *timestamp_ms, entry: Entry::Cut },
+        Step::Control => unreachable!("the history has no notes"),
     }
 }

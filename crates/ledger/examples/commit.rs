@@ -42,8 +42,8 @@ fn main() {
         if in_flight.len() > BLOCKS_IN_FLIGHT {
             let (end, legs) = in_flight.pop_front().unwrap();
             let submission = world.next_block(end, &legs);
-            let basis = world.ledger.basis_for(&submission.header, &world.tables);
-            let examined = basis.examine(world.charter.params(), submission).unwrap();
+            let context = world.ledger.context_for(&submission.header, &world.tables);
+            let examined = context.examine(world.genesis_config.params(), submission).unwrap();
             let (entry, start) = (encode(&Command::Commit(Box::new(examined))), Instant::now());
             let reply = world.ledger.apply(world.now_ms, decode(&entry), &mut world.tables);
             stalls.push(start.elapsed());

@@ -25,7 +25,7 @@ use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
 use tokio::time::{Instant, interval, sleep_until};
 
-use crate::group::{Group, PATIENCE, request};
+use crate::group::{Group, TIMEOUT, request};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -107,7 +107,7 @@ async fn build(group: Arc<Group>, ids: Arc<Vec<B256>>, legs: usize, end: Instant
                 position += 1;
             }
             block.extend(txs.iter().map(|tx| tx.legs[0].clone()));
-            let answers = ledger.call(&Hold { txs, needed_ms: 20_000 }, PATIENCE).await.unwrap();
+            let answers = ledger.call(&Hold { txs, needed_ms: 20_000 }, TIMEOUT).await.unwrap();
             assert!(answers.iter().all(|answer| matches!(answer, HoldAnswer::Held { .. })));
         }
         let sealing = tokio::task::spawn_blocking(move || {
@@ -122,7 +122,7 @@ async fn build(group: Arc<Group>, ids: Arc<Vec<B256>>, legs: usize, end: Instant
         in_flight.push_back(submission);
         if in_flight.len() > BLOCKS_IN_FLIGHT {
             let (submission, start) = (in_flight.pop_front().unwrap(), Instant::now());
-            assert_eq!(ledger.call(&submission, PATIENCE).await, Ok(Verdict::Committed));
+            assert_eq!(ledger.call(&submission, TIMEOUT).await, Ok(Verdict::Committed));
             commits.push(start.elapsed());
         }
     }

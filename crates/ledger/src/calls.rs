@@ -12,18 +12,27 @@ use kestrel_protocol::{
 use kestrel_raft::{Error, ReadTables, Replica};
 use metrics::counter;
 
-use crate::rules::{Charter, Command, Ledger, Reply, sign_denials};
+use crate::rules::{Command, GenesisConfig, Ledger, Reply, sign_denials};
 
-pub fn serve(net: &Net, replica: &Replica<Ledger>, charter: &Arc<Charter>, key: SecretKey) {
-    let server = Server { replica: replica.clone(), charter: charter.clone(), key: Arc::new(key) };
+pub fn serve(
+    net: &Net,
+    replica: &Replica<Ledger>,
+    genesis_config: &Arc<GenesisConfig>,
+    key: SecretKey,
+) {
+    let server = Server {
+        replica: replica.clone(),
+        genesis_config: genesis_config.clone(),
+        key: Arc::new(key),
+    };
     let this = server.clone();
     net.handle(move |_: Caller, hold: Hold| this.clone().hold(hold));
     let this = server.clone();
     net.handle(move |_: Caller, screen: Screen| this.clone().screen(screen));
     let this = server.clone();
     net.handle(move |_: Caller, submission: Submission| {
-        let Server { replica, charter, .. } = this.clone();
-        async move { Ok(commit(&replica, charter, submission).await?) }
+        let Server { replica, genesis_config, .. } = this.clone();
+        async move { Ok(commit(&replica, genesis_config, submission).await?) }
     });
     let this = server.clone();
     net.handle(move |_: Caller, _: GetHead| this.clone().read(|ledger, _| ledger.heartbeat()));
@@ -43,7 +52,7 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, charter: &Arc<Charter>, key: 
 #[derive(Clone)]
 struct Server {
     replica: Replica<Ledger>,
-    charter: Arc<Charter>,
+    genesis_config: Arc<GenesisConfig>,
     key: Arc<SecretKey>,
 }
 
@@ -82,7 +91,7 @@ impl Server {
         let Reply::Hold(decisions) = self.replica.submit(command).await? else {
             unreachable!("a command's reply is of its own kind");
         };
-        let chain_id = self.charter.params().chain_id;
+        let chain_id = self.genesis_config.params().chain_id;
         Ok(blocking(move || sign_denials(chain_id, &txs, decisions, &self.key)).await)
     }
 }
@@ -97,16 +106,17 @@ fn check_batch(length: usize) -> Result<(), CallError> {
 /// Examines a submission beside the machine, and replicates it only if it passes and is new.
 pub async fn commit(
     replica: &Replica<Ledger>,
-    charter: Arc<Charter>,
+    genesis_config: Arc<GenesisConfig>,
     submission: Submission,
 ) -> Result<Verdict, Error> {
     let (header, submission) = (submission.header.clone(), Arc::new(submission));
     let examine = || {
-        let basis = replica.read(|ledger, tables| ledger.basis_for(&header, tables));
-        let (charter, submission) = (charter.clone(), submission.clone());
-        blocking(move || basis.examine(charter.params(), Submission::clone(&submission)))
+        let context = replica.read(|ledger, tables| ledger.context_for(&header, tables));
+        let (genesis_config, submission) = (genesis_config.clone(), submission.clone());
+        blocking(move || context.examine(genesis_config.params(), Submission::clone(&submission)))
     };
-    // The machine checks that the basis still stands, so only a rejection needs the newest one.
+    // The machine checks that the validation context still stands, so only a rejection needs the
+    // newest one.
     let in_touch = replica.status().borrow().in_touch;
     let examined = if in_touch && let Ok(examined) = examine().await {
         Ok(examined)

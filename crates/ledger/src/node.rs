@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::{
     api, calls, feed,
-    rules::{Charter, Command, Ledger},
+    rules::{Command, GenesisConfig, Ledger},
 };
 
 /// Ledger time moves only with commands, so an idle leader adds one this often. It is how late a
@@ -27,15 +27,16 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let key = node.secrets.ledger_key.clone().context("a ledger node needs secrets.ledgerKey")?;
     let tokens =
         node.secrets.token_hashes.as_ref().context("a ledger node needs secrets.tokenHashes")?;
-    let charter = Arc::new(Charter::new(&node.genesis, tokens).context("cannot open the ledger")?);
-    let replica = Replica::<Ledger>::start(&node, charter.clone()).await?;
+    let genesis_config =
+        Arc::new(GenesisConfig::new(&node.genesis, tokens).context("cannot open the ledger")?);
+    let replica = Replica::<Ledger>::start(&node, genesis_config.clone()).await?;
 
-    calls::serve(&node.net, &replica, &charter, key);
+    calls::serve(&node.net, &replica, &genesis_config, key);
     {
         // On threads of their own, banks' requests are never in a queue with builders' calls.
         let banks = threads::pool("banks", BANK_THREADS)?;
         let _inside = banks.enter();
-        node.serve_public(api::router(&node.net, &replica, &charter))?;
+        node.serve_public(api::router(&node.net, &replica, &genesis_config))?;
     }
     tokio::select! {
         fatal = replica.failed() => Err(fatal.into()),

@@ -1,7 +1,7 @@
 //! When the log owes a cut.
 //!
 //! A block can only end at a cut, so whatever a block may leave unresolved needs a later one: a
-//! parked nonce to be refused, a blocked sender to be freed, released transactions that did not fit.
+//! queued nonce to be refused, a blocked sender to be freed, released transactions that did not fit.
 //! The debt is kept as state, not read off the clock, so an outage of any length cannot cancel it.
 
 use kestrel_protocol::{Params, Proposal};
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Cuts {
     /// The grid point at which the next cut is owed.
     next_ms: Option<u64>,
-    /// The last transaction's stamp plus the carry time: every timer has run out after this.
+    /// The last transaction's timestamp plus the carry time: every timer has run out after this.
     carried_until_ms: u64,
 }
 
@@ -20,14 +20,14 @@ impl Cuts {
         self.next_ms
     }
 
-    /// The stamp of the cut that is due, if one is. Grid points missed in a stall get no cut.
+    /// The timestamp of the cut that is due, if one is. Grid points missed in a stall get no cut.
     pub fn take_due(&mut self, now_ms: u64, params: &Params) -> Option<u64> {
         self.next_ms.filter(|&next_ms| next_ms <= now_ms)?;
         let interval_ms = interval_ms(params);
-        let stamp_ms = now_ms - now_ms % interval_ms;
-        let more = stamp_ms <= self.carried_until_ms.saturating_add(interval_ms);
-        self.next_ms = more.then_some(stamp_ms.saturating_add(interval_ms));
-        Some(stamp_ms)
+        let timestamp_ms = now_ms - now_ms % interval_ms;
+        let more = timestamp_ms <= self.carried_until_ms.saturating_add(interval_ms);
+        self.next_ms = more.then_some(timestamp_ms.saturating_add(interval_ms));
+        Some(timestamp_ms)
     }
 
     pub fn after_transaction(&mut self, now_ms: u64, params: &Params) {

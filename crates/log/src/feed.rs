@@ -1,7 +1,7 @@
 //! Streams the log to followers.
 //!
 //! Each follower pulls its next batch when its connection has room, so a slow one costs the others
-//! nothing: it falls out of the tail and reads the disk. Followers wait in one of two lanes, whose
+//! nothing: it falls out of the tail and reads the disk. Followers wait in one of two streams, whose
 //! pace decides how many small appends share a message.
 
 use std::{sync::Arc, time::Duration};
@@ -25,7 +25,7 @@ const HEARTBEAT: Duration = Duration::from_millis(100);
 /// Verifiers have a whole proof's time to execute a block.
 const RELAXED_GAP: Duration = Duration::from_millis(50);
 
-/// Keeps the prompt lane to about 4,000 messages a second, until [`LONGEST_PROMPT_GAP`].
+/// Keeps the prompt stream to about 4,000 messages a second, until [`LONGEST_PROMPT_GAP`].
 const PROMPT_GAP_PER_FOLLOWER: Duration = Duration::from_micros(250);
 const LONGEST_PROMPT_GAP: Duration = Duration::from_millis(20);
 
@@ -40,7 +40,7 @@ pub(crate) struct Feed {
     read_disk: ReadDisk,
     disk_readers: Arc<Semaphore>,
     status: watch::Receiver<Status>,
-    /// The position up to which each lane's followers have been told to read.
+    /// The position up to which each stream's followers have been told to read.
     prompt: watch::Sender<Position>,
     relaxed: watch::Sender<Position>,
 }
@@ -86,12 +86,12 @@ impl Feed {
         }
     }
 
-    /// Waits for records that the lane has not been told of, and tells it.
-    async fn release(&self, lane: &watch::Sender<Position>) -> Position {
-        let released = *lane.borrow();
+    /// Waits for records that the stream has not been told of, and tells it.
+    async fn release(&self, stream: &watch::Sender<Position>) -> Position {
+        let released = *stream.borrow();
         let mut progress = self.tail.progress();
         let end = progress.wait_for(|now| now.end != released).await.expect("the tail lives").end;
-        lane.send_replace(end);
+        stream.send_replace(end);
         end
     }
 
@@ -101,8 +101,8 @@ impl Feed {
         role: Role,
         from: Position,
     ) -> impl Stream<Item = Bytes> + Send + use<> {
-        let lane = if role == Role::Verifier { &self.relaxed } else { &self.prompt }.subscribe();
-        let follower = Follower { feed: self, lane, next: from, heartbeat_at: Instant::now() };
+        let stream = if role == Role::Verifier { &self.relaxed } else { &self.prompt }.subscribe();
+        let follower = Follower { feed: self, stream, next: from, heartbeat_at: Instant::now() };
         stream::unfold(follower, |mut follower| async {
             Some((follower.next_batch().await, follower))
         })
@@ -122,7 +122,7 @@ impl Feed {
 
 struct Follower {
     feed: Arc<Feed>,
-    lane: watch::Receiver<Position>,
+    stream: watch::Receiver<Position>,
     next: Position,
     heartbeat_at: Instant,
 }
@@ -131,8 +131,9 @@ impl Follower {
     async fn next_batch(&mut self) -> Bytes {
         loop {
             let next = self.next;
-            let _idle =
-                timeout_at(self.heartbeat_at, self.lane.wait_for(|end| *end > next)).await.is_err();
+            let _idle = timeout_at(self.heartbeat_at, self.stream.wait_for(|end| *end > next))
+                .await
+                .is_err();
             let frame = self.frame().await;
             self.heartbeat_at = Instant::now() + HEARTBEAT;
             match frame {
@@ -141,7 +142,7 @@ impl Follower {
                     return frame.bytes;
                 }
                 // The tail can be a moment ahead of the tables.
-                None if next < *self.lane.borrow() => sleep(Duration::from_millis(5)).await,
+                None if next < *self.stream.borrow() => sleep(Duration::from_millis(5)).await,
                 None => {}
             }
         }

@@ -4,7 +4,7 @@ use alloy_consensus::Header;
 use alloy_primitives::{Address, keccak256};
 use kestrel_protocol::{
     BlockHash, Manifest, Params, Position, Proposal, SecretKey,
-    log::{Append, Appended, Entry, Note, Record, SignedTx},
+    log::{Append, Appended, ControlRecord, Entry, Record, SignedTx},
 };
 use kestrel_raft::{Machine, MemoryTables};
 
@@ -25,14 +25,14 @@ pub fn tx(id: u64, bytes: usize) -> SignedTx {
     }
 }
 
-pub fn order() -> Note {
-    Note::Order { block: BlockHash::ZERO, prover: "prover-1".into() }
+pub fn order() -> ControlRecord {
+    ControlRecord::Order { block: BlockHash::ZERO, prover: "prover-1".into() }
 }
 
-pub fn proposal(timestamp: u64, gas_used: u64) -> Note {
+pub fn proposal(timestamp: u64, gas_used: u64) -> ControlRecord {
     let header = Header { timestamp, gas_used, ..Header::default() }.into();
     let proposal = Proposal { header, manifest: Manifest::default() };
-    Note::Proposal { proposal, builder: "builder-1".into(), cover: Default::default() }
+    ControlRecord::Proposal { proposal, builder: "builder-1".into(), cover: Default::default() }
 }
 
 pub struct InMemory {
@@ -55,8 +55,8 @@ impl InMemory {
         self.apply(now_ms, Command::Append(Append { txs, settled: Position(settled) }))
     }
 
-    pub fn publish(&mut self, now_ms: u64, note: Note) {
-        self.apply(now_ms, Command::Publish(vec![note]));
+    pub fn publish(&mut self, now_ms: u64, control: ControlRecord) {
+        self.apply(now_ms, Command::Publish(vec![control]));
     }
 
     pub fn restart(&mut self) {
@@ -84,6 +84,6 @@ impl InMemory {
 
     pub fn cuts(&self) -> Vec<u64> {
         let cuts = self.records(0).into_iter().filter(|record| record.entry == Entry::Cut);
-        cuts.map(|record| record.stamp_ms).collect()
+        cuts.map(|record| record.timestamp_ms).collect()
     }
 }

@@ -65,7 +65,7 @@ pub(crate) struct Writer {
     pub end: Position,
     /// The bytes of all transactions before `end`.
     pub tx_bytes: u64,
-    /// Whether it holds a cut or a note, which followers are waiting for.
+    /// Whether it holds a cut or a control record, which followers are waiting for.
     pub urgent: bool,
 }
 
@@ -108,7 +108,7 @@ impl Writer {
 fn tx_bytes(record: &Record) -> u64 {
     match &record.entry {
         Entry::Transaction(tx) => tx.raw.len() as u64,
-        Entry::Cut | Entry::Note(_) => 0,
+        Entry::Cut | Entry::Control(_) => 0,
     }
 }
 

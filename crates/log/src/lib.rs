@@ -3,10 +3,10 @@
 //! # Invariants
 //!
 //! - Positions start at 0 and have no gaps. A record never changes and is kept for ever.
-//! - Stamps never go back.
+//! - Timestamps never go back.
 //! - A hash is taken once, ever, and its position can always be found.
-//! - Cuts are stamped on multiples of the block interval, and every transaction is followed by cuts
-//!   until whatever it left behind has expired. Otherwise the log is silent.
+//! - Cuts are timestamped on multiples of the block interval, and every transaction is followed by
+//!   cuts until whatever it left behind has expired. Otherwise the log is silent.
 //! - `Busy` is only ever the answer to a hash that the log does not have.
 //!
 //! # Layout

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kestrel_protocol::{
     Params, Position, TxHash,
-    log::{Append, AppendBy, Appended, Entry, Located, LogBatch, Note, Record, SignedTx},
+    log::{Append, AppendBy, Appended, ControlRecord, Entry, Located, LogBatch, Record, SignedTx},
 };
 use kestrel_raft::{Machine, ReadTables, Table, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ const STATE_KEY: &[u8] = b"state";
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     Append(Append),
-    Publish(Vec<Note>),
+    Publish(Vec<ControlRecord>),
     /// Brings the time, when nothing else does.
     Tick,
     /// An append none of whose hashes lies before this position. It does just what
@@ -54,9 +54,9 @@ struct Mark {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct State {
     end: Mark,
-    /// The highest committed head's end that any door has reported.
+    /// The highest committed head's end that any rpc node has reported.
     settled: Mark,
-    /// Where the log ended after its last cut or note.
+    /// Where the log ended after its last cut or control record.
     urgent_end: Position,
     cuts: Cuts,
 }
@@ -94,8 +94,8 @@ impl Machine for Log {
 
     fn apply(&mut self, now_ms: u64, command: Command, tables: &mut dyn Tables) -> Vec<Appended> {
         let mut writer = Writer::new(self.state.end.position, self.state.end.tx_bytes);
-        if let Some(stamp_ms) = self.state.cuts.take_due(now_ms, &self.params) {
-            writer.push(&Record { stamp_ms, entry: Entry::Cut });
+        if let Some(timestamp_ms) = self.state.cuts.take_due(now_ms, &self.params) {
+            writer.push(&Record { timestamp_ms, entry: Entry::Cut });
         }
         let answers = match command {
             Command::Append(append) => {
@@ -105,8 +105,10 @@ impl Machine for Log {
             Command::Screened(AppendBy { append, .. }, absent_before) => {
                 self.append(now_ms, append, absent_before, &mut writer, tables)
             }
-            Command::Publish(notes) => {
-                notes.into_iter().for_each(|note| self.note(now_ms, note, &mut writer));
+            Command::Publish(control_records) => {
+                control_records
+                    .into_iter()
+                    .for_each(|control| self.control_record(now_ms, control, &mut writer));
                 Vec::new()
             }
             Command::Tick => Vec::new(),
@@ -167,7 +169,7 @@ impl Log {
                 self.recent.insert(tx.hash, writer.end, tables);
                 self.state.cuts.after_transaction(now_ms, &self.params);
                 Appended::New(
-                    writer.push(&Record { stamp_ms: now_ms, entry: Entry::Transaction(tx) }),
+                    writer.push(&Record { timestamp_ms: now_ms, entry: Entry::Transaction(tx) }),
                 )
             }
         };
@@ -180,11 +182,11 @@ impl Log {
             || writer.tx_bytes - settled.tx_bytes >= limits.backlog_bytes
     }
 
-    fn note(&mut self, now_ms: u64, note: Note, writer: &mut Writer) {
-        if let Note::Proposal { proposal, .. } = &note {
+    fn control_record(&mut self, now_ms: u64, control: ControlRecord, writer: &mut Writer) {
+        if let ControlRecord::Proposal { proposal, .. } = &control {
             self.state.cuts.after_proposal(now_ms, proposal, &self.params);
         }
-        writer.push(&Record { stamp_ms: now_ms, entry: Entry::Note(Box::new(note)) });
+        writer.push(&Record { timestamp_ms: now_ms, entry: Entry::Control(Box::new(control)) });
     }
 
     fn write(&mut self, writer: Writer, tables: &mut dyn Tables) {

@@ -22,7 +22,7 @@ const LOCATE_HASHES: usize = 65_536;
 /// Searches of the index that run at once. Each has a thread, and holds old rows in memory.
 static SEARCHES: Semaphore = Semaphore::const_new(4);
 /// How long the leader waits for a tick to commit before it sends another.
-const TICK_PATIENCE: Duration = Duration::from_millis(250);
+const TICK_TIMEOUT: Duration = Duration::from_millis(250);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Runs a log replica until it has to stop.
@@ -48,9 +48,9 @@ fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>) {
     let (log, tail) = (replica.clone(), tail.clone());
     net.handle(move |_, Locate(hashes)| locate(log.clone(), tail.clone(), hashes));
     let log = replica.clone();
-    net.handle(move |_, Publish(notes)| {
+    net.handle(move |_, Publish(control_records)| {
         let log = log.clone();
-        async move { Ok(log.propose(Command::Publish(notes)).await.map(drop)?) }
+        async move { Ok(log.propose(Command::Publish(control_records)).await.map(drop)?) }
     });
 }
 
@@ -119,9 +119,8 @@ async fn tick(replica: &Replica<Log>, tail: &Tail) {
     {
         let wait = Duration::from_millis(due_ms.saturating_sub(replica.now_ms()));
         if !wait.is_zero() {
-            sleep(wait.min(TICK_PATIENCE)).await;
-        } else if let Ok(Err(error)) = timeout(TICK_PATIENCE, replica.propose(Command::Tick)).await
-        {
+            sleep(wait.min(TICK_TIMEOUT)).await;
+        } else if let Ok(Err(error)) = timeout(TICK_TIMEOUT, replica.propose(Command::Tick)).await {
             tracing::debug!(%error, "a tick was not applied");
             sleep(Duration::from_millis(5)).await;
         }

@@ -15,7 +15,7 @@ const KEPT_BYTES: usize = 48 << 20;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Progress {
     pub end: Position,
-    /// Where the log ended after its last cut or note.
+    /// Where the log ended after its last cut or control record.
     pub urgent_end: Position,
     pub next_cut_ms: Option<u64>,
     pub backlog_records: u64,

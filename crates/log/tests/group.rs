@@ -6,7 +6,7 @@ use std::{
 };
 
 use alloy_primitives::{Address, B256};
-use kestrel_net::{CallError, Tap};
+use kestrel_net::{CallError, FaultInjector};
 use kestrel_node::{
     Node, Secrets,
     testing::{TestCluster, empty_genesis},
@@ -43,9 +43,13 @@ fn position(answer: Appended) -> Position {
 }
 
 /// A replica on a runtime of its own, which takes every task and socket with it.
-fn start(cluster: &TestCluster, name: &str, tap: Option<Arc<dyn Tap>>) -> (Node, Runtime) {
+fn start(
+    cluster: &TestCluster,
+    name: &str,
+    injector: Option<Arc<dyn FaultInjector>>,
+) -> (Node, Runtime) {
     let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
-    let node = runtime.block_on(cluster.open(name, Secrets::default(), tap));
+    let node = runtime.block_on(cluster.open(name, Secrets::default(), injector));
     runtime.spawn(kestrel_log::run(node.clone()));
     (node, runtime)
 }
@@ -68,8 +72,8 @@ fn records_hashes_and_cuts_outlive_the_leader() {
 }
 
 async fn use_through_a_failover(cluster: &TestCluster, replicas: &mut Vec<(Node, Runtime)>) {
-    let door = cluster.client("rpc-1", Role::Rpc);
-    let (log, mut feed) = (door.group(Role::Log), door.feed(FollowLog { from: Position(0) }));
+    let rpc = cluster.client("rpc-1", Role::Rpc);
+    let (log, mut feed) = (rpc.group(Role::Log), rpc.feed(FollowLog { from: Position(0) }));
     let first = log.call(&append(&[1, 2]), LIMIT).await.unwrap();
     let late = AppendBy { by_ms: first.now_ms - 1, ..append(&[4]) };
     assert_eq!(log.call(&late, LIMIT).await.unwrap().answers, None);
@@ -105,7 +109,7 @@ async fn use_through_a_failover(cluster: &TestCluster, replicas: &mut Vec<(Node,
 #[derive(Default)]
 struct SlowLink(Mutex<Option<Instant>>);
 
-impl Tap for SlowLink {
+impl FaultInjector for SlowLink {
     fn cuts(&self, peer: &str) -> bool {
         let mut next = self.0.lock();
         let Some(next) = next.as_mut().filter(|_| LOGS.contains(&peer)) else { return false };
@@ -128,11 +132,11 @@ fn a_replica_behind_a_slow_link_sends_followers_elsewhere_until_it_catches_up() 
     let replicas = [0, 1, 2].map(|at| start(&cluster, LOGS[at], Some(links[at].clone())));
     let runtime = Builder::new_current_thread().enable_all().build().unwrap();
     let test = async {
-        let door = cluster.client("rpc-1", Role::Rpc);
-        let log = door.group(Role::Log);
+        let rpc = cluster.client("rpc-1", Role::Rpc);
+        let log = rpc.group(Role::Log);
         log.call(&append(&[1]), LIMIT).await.unwrap();
         let slow = replicas.iter().position(|(node, _)| Some(&node.name) != log.leader().as_ref());
-        let (link, slow) = slow.map(|at| (&links[at], door.peer(LOGS[at]))).unwrap();
+        let (link, slow) = slow.map(|at| (&links[at], rpc.peer(LOGS[at]))).unwrap();
         let follow = async || {
             log.call(&append(&[1]), LIMIT).await.unwrap();
             slow.stream(&FollowLog { from: Position(0) }, LIMIT).await.map(drop)

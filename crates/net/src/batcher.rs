@@ -1,4 +1,4 @@
-//! Gathers single requests into batches: whatever arrives while every lane is
+//! Gathers single requests into batches: whatever arrives while every slot is
 //! occupied forms the next batch. A lone request leaves at once, and batches grow with the load.
 
 use std::{future::Future, sync::Arc, time::Duration};
@@ -9,17 +9,17 @@ use tokio::{
     time::sleep,
 };
 
-const WAIT_PER_EXTRA_LANE: Duration = Duration::from_millis(4);
+const WAIT_PER_EXTRA_SLOT: Duration = Duration::from_millis(4);
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
 
 /// The bounds of one [`Batcher`].
 pub struct Shape {
-    /// Requests that may wait for a lane.
+    /// Requests that may wait for a slot.
     pub queue: usize,
     /// Requests in one batch.
     pub batch: usize,
     /// Batches in flight.
-    pub lanes: usize,
+    pub slots: usize,
 }
 
 /// The request was not started, because too many are waiting.
@@ -49,30 +49,30 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
             let running = run(requests);
             async move { (callers, running.await) }
         });
-        let answered = answered.buffered(shape.lanes);
+        let answered = answered.buffered(shape.slots);
         tokio::spawn(answered.for_each(async |(callers, replies)| answer(callers, replies)));
         Self { queue }
     }
 
-    /// As [`Batcher::spawn`], for calls whose replies can be far away or lost. While every lane is
-    /// occupied, up to `extra_lanes` more batches still leave, each after a longer wait. Each batch
+    /// As [`Batcher::spawn`], for calls whose replies can be far away or lost. While every slot is
+    /// occupied, up to `extra_slots` more batches still leave, each after a longer wait. Each batch
     /// is answered as soon as it can be. A request whose caller has gone is left out.
-    pub fn spawn_overtaking<Run, Running>(shape: Shape, extra_lanes: usize, run: Run) -> Self
+    pub fn spawn_overtaking<Run, Running>(shape: Shape, extra_slots: usize, run: Run) -> Self
     where
         Run: Fn(Vec<Request>) -> Running + Send + 'static,
         Running: Future<Output = Vec<Reply>> + Send + 'static,
     {
         let (queue, mut waiting) = mpsc::channel(shape.queue);
-        let [lanes, extra] =
-            [shape.lanes, extra_lanes].map(|count| Arc::new(Semaphore::new(count)));
+        let [slots, extra] =
+            [shape.slots, extra_slots].map(|count| Arc::new(Semaphore::new(count)));
         tokio::spawn(async move {
             loop {
-                let ahead = (extra_lanes - extra.available_permits()) as u32;
-                let overtake = sleep(LONGEST_WAIT.min(WAIT_PER_EXTRA_LANE * (ahead + 1)));
-                let lane = tokio::select! {
+                let ahead = (extra_slots - extra.available_permits()) as u32;
+                let overtake = sleep(LONGEST_WAIT.min(WAIT_PER_EXTRA_SLOT * (ahead + 1)));
+                let slot = tokio::select! {
                     biased;
-                    lane = lanes.clone().acquire_owned() => lane,
-                    lane = overtake.then(|()| extra.clone().acquire_owned()) => lane,
+                    slot = slots.clone().acquire_owned() => slot,
+                    slot = overtake.then(|()| extra.clone().acquire_owned()) => slot,
                 };
                 let mut batch = Vec::new();
                 if waiting.recv_many(&mut batch, shape.batch).await == 0 {
@@ -86,14 +86,14 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
                 let running = run(requests);
                 tokio::spawn(async move {
                     answer(callers, running.await);
-                    drop(lane);
+                    drop(slot);
                 });
             }
         });
         Self { queue }
     }
 
-    /// As [`Batcher::spawn`], for work that computes or blocks. Each lane is a thread.
+    /// As [`Batcher::spawn`], for work that computes or blocks. Each slot is a thread.
     pub fn spawn_blocking(
         shape: Shape,
         run: impl Fn(Vec<Request>) -> Vec<Reply> + Send + Sync + 'static,
@@ -135,7 +135,7 @@ mod tests {
     async fn requests_that_wait_together_share_a_batch_and_get_their_own_replies() {
         let sizes = Arc::new(Mutex::new(Vec::new()));
         let seen = sizes.clone();
-        let batcher = Batcher::spawn(Shape { queue: 100, batch: 8, lanes: 2 }, move |batch| {
+        let batcher = Batcher::spawn(Shape { queue: 100, batch: 8, slots: 2 }, move |batch| {
             seen.lock().push(batch.len());
             async move { batch.into_iter().map(|n: u32| n * 2).collect() }
         });
@@ -146,7 +146,7 @@ mod tests {
 
     #[tokio::test]
     async fn batches_that_are_never_answered_do_not_hold_back_later_ones() {
-        let shape = Shape { queue: 100, batch: 1, lanes: 2 };
+        let shape = Shape { queue: 100, batch: 1, slots: 2 };
         let run = async |batch: Vec<u32>| match batch[0] {
             0 => std::future::pending().await,
             _ => batch,
@@ -161,7 +161,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_request_whose_caller_has_gone_is_not_run() {
-        let shape = Shape { queue: 100, batch: 8, lanes: 1 };
+        let shape = Shape { queue: 100, batch: 8, slots: 1 };
         let batcher = Batcher::spawn_overtaking(shape, 1, async |batch: Vec<u32>| {
             vec![batch.iter().sum::<u32>(); batch.len()]
         });
@@ -172,7 +172,7 @@ mod tests {
     #[tokio::test]
     async fn a_full_queue_turns_requests_away_without_running_them() {
         let batcher =
-            Batcher::spawn(Shape { queue: 2, batch: 8, lanes: 1 }, |batch: Vec<u32>| async {
+            Batcher::spawn(Shape { queue: 2, batch: 8, slots: 1 }, |batch: Vec<u32>| async {
                 batch
             });
         let replies = join_all((0..3).map(|n| batcher.submit(n))).await;

@@ -6,7 +6,7 @@ use futures::{StreamExt, stream::BoxStream};
 
 /// Decides which traffic is lost. It is handed over in-process: `kestrel node` never has one, and
 /// no file, flag or request can give it one.
-pub trait Tap: Send + Sync + 'static {
+pub trait FaultInjector: Send + Sync + 'static {
     /// Whether nothing passes to or from this peer now. As on a broken link under TCP, a message
     /// waits, and still arrives if the link heals before its sender gives up.
     fn cuts(&self, peer: &str) -> bool;
@@ -18,8 +18,8 @@ pub trait Tap: Send + Sync + 'static {
 const RECHECK: Duration = Duration::from_millis(20);
 
 /// Returns once traffic may pass to or from `peer`.
-pub(crate) async fn pass(tap: &Option<Arc<dyn Tap>>, peer: &str) {
-    while tap.as_ref().is_some_and(|tap| tap.cuts(peer)) {
+pub(crate) async fn pass(injector: &Option<Arc<dyn FaultInjector>>, peer: &str) {
+    while injector.as_ref().is_some_and(|injector| injector.cuts(peer)) {
         tokio::time::sleep(RECHECK).await;
     }
 }
@@ -27,13 +27,13 @@ pub(crate) async fn pass(tap: &Option<Arc<dyn Tap>>, peer: &str) {
 /// Holds each item back until traffic may pass to or from `peer`.
 pub(crate) fn hold<T: Send + 'static>(
     items: BoxStream<'static, T>,
-    tap: Option<Arc<dyn Tap>>,
+    injector: Option<Arc<dyn FaultInjector>>,
     peer: Arc<str>,
 ) -> BoxStream<'static, T> {
     let held = items.then(move |item| {
-        let (tap, peer) = (tap.clone(), peer.clone());
+        let (injector, peer) = (injector.clone(), peer.clone());
         async move {
-            pass(&tap, &peer).await;
+            pass(&injector, &peer).await;
             item
         }
     });

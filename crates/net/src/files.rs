@@ -60,13 +60,13 @@ pub fn write(path: &Path, contents: &[u8], access: Access) -> Result<(), SetupEr
         let path = std::path::absolute(path)?;
         let folder = path.parent().unwrap_or(&path);
         fs::create_dir_all(folder)?;
-        let draft = path.with_added_extension("tmp");
+        let temporary = path.with_added_extension("tmp");
         let mut options = fs::File::options();
         options.write(true).create(true).truncate(true).mode(access as u32);
-        let mut file = options.open(&draft)?;
+        let mut file = options.open(&temporary)?;
         file.write_all(contents)?;
         file.sync_all()?;
-        fs::rename(draft, &path)?;
+        fs::rename(temporary, &path)?;
         fs::File::open(folder)?.sync_all()
     };
     replace().map_err(SetupError::io(path))

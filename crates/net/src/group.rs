@@ -59,7 +59,7 @@ impl Group {
                 search.launch_at = Some(now + PROBE_AFTER + search.for_size);
                 if let Some(name) = search.pick() {
                     let (peer, request) = (self.net.peer(&name), request.clone());
-                    let until = deadline.min(now + search.patience);
+                    let until = deadline.min(now + search.timeout);
                     attempts
                         .push(async move { (name, peer.call_encoded::<C>(request, until).await) });
                 }
@@ -97,7 +97,7 @@ struct Search {
     /// Hints are followed at once only the first time, so stale ones cannot make a busy loop.
     tried: HashSet<String>,
     launch_at: Option<Instant>,
-    patience: Duration,
+    timeout: Duration,
     /// Added to each pause while an attempt is open.
     for_size: Duration,
     in_doubt: bool,
@@ -115,7 +115,7 @@ impl Search {
             open: HashSet::new(),
             tried: HashSet::new(),
             launch_at: None,
-            patience: FIRST_ATTEMPT,
+            timeout: FIRST_ATTEMPT,
             for_size: Duration::from_millis((request_bytes / PROBE_BYTES_PER_MS) as u64)
                 .min(FIRST_ATTEMPT),
             in_doubt: false,
@@ -151,7 +151,7 @@ impl Search {
             }
             CallError::InDoubt(_) => {
                 self.in_doubt = true;
-                self.patience = LONGEST_ATTEMPT.min(self.patience * 2);
+                self.timeout = LONGEST_ATTEMPT.min(self.timeout * 2);
             }
             _ => {}
         }

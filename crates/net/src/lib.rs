@@ -37,7 +37,7 @@ pub use blocking::blocking;
 pub use clock::unix_ms;
 pub use codec::{Encoded, MAX_MESSAGE_BYTES};
 pub use error::{CallError, SetupError};
-pub use faults::Tap;
+pub use faults::FaultInjector;
 pub use feed::{Feed, Followed, HEARTBEAT_INTERVAL};
 pub use group::Group;
 pub use net::Net;

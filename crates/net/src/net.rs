@@ -10,7 +10,7 @@ use tokio_rustls::TlsConnector;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    CallError, Caller, Encoded, Feed, Followed, Group, Peer, SetupError, Tap, Topology,
+    CallError, Caller, Encoded, FaultInjector, Feed, Followed, Group, Peer, SetupError, Topology,
     server::Routes, tls::Identity,
 };
 
@@ -28,7 +28,7 @@ pub(crate) struct Link {
     pub name: String,
     pub topology: watch::Receiver<Arc<Topology>>,
     pub connector: TlsConnector,
-    pub tap: Option<Arc<dyn Tap>>,
+    pub injector: Option<Arc<dyn FaultInjector>>,
     pub closed: CancellationToken,
 }
 
@@ -52,12 +52,17 @@ impl Net {
     pub fn new(
         identity: &Identity,
         topology: watch::Receiver<Arc<Topology>>,
-        tap: Option<Arc<dyn Tap>>,
+        injector: Option<Arc<dyn FaultInjector>>,
     ) -> Result<Self, SetupError> {
         let (name, _) = identity.subject()?;
         let connector = identity.connector()?;
-        let link =
-            Arc::new(Link { name, topology, connector, tap, closed: CancellationToken::new() });
+        let link = Arc::new(Link {
+            name,
+            topology,
+            connector,
+            injector,
+            closed: CancellationToken::new(),
+        });
         Ok(Self { link, routes: Routes::default(), peers: Arc::default(), leaders: Arc::default() })
     }
 
@@ -100,7 +105,7 @@ impl Net {
         C: Call,
         F: Future<Output = Result<C::Reply, CallError>> + Send + 'static,
     {
-        self.routes.unary(self.link.tap.clone(), handler);
+        self.routes.unary(self.link.injector.clone(), handler);
     }
 
     /// Serves `C` with a stream of replies, which is polled only as fast as the caller reads.
@@ -124,7 +129,7 @@ impl Net {
         F: Future<Output = Result<S, CallError>> + Send + 'static,
         S: Stream<Item = Result<Encoded<C::Reply>, CallError>> + Send + 'static,
     {
-        self.routes.streaming(self.link.tap.clone(), handler);
+        self.routes.streaming(self.link.injector.clone(), handler);
     }
 
     /// Serves [`Peer::duplex`]: a stream of `C` in, and a stream of replies out.
@@ -136,7 +141,7 @@ impl Net {
         F: Future<Output = Result<S, CallError>> + Send + 'static,
         S: Stream<Item = Result<C::Reply, CallError>> + Send + 'static,
     {
-        self.routes.duplex(self.link.tap.clone(), move |caller, requests| {
+        self.routes.duplex(self.link.injector.clone(), move |caller, requests| {
             handler(caller, requests).map_ok(|replies| replies.map(|reply| Encoded::new(&reply?)))
         });
     }
@@ -162,9 +167,10 @@ impl Net {
         Feed::spawn(self.clone(), start)
     }
 
-    /// Whether a [`Tap`] wants this reply lost, for replies that leave by a public endpoint.
+    /// Whether a [`FaultInjector`] wants this reply lost, for replies that leave by a public
+    /// endpoint.
     pub fn drops_reply(&self, path: &str) -> bool {
-        self.link.tap.as_ref().is_some_and(|tap| tap.drops_reply(path))
+        self.link.injector.as_ref().is_some_and(|injector| injector.drops_reply(path))
     }
 
     /// Drops every connection, handler and listener, as the end of the process would.

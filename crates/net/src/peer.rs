@@ -132,24 +132,27 @@ impl Peer {
         let transport = tower::service_fn(move |request| sender.send_request(request));
         let mut grpc = Grpc::with_origin(transport, Uri::from_static("https://kestrel"))
             .max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let mut request = tonic::Request::new(self.tapped(requests));
+        let mut request = tonic::Request::new(self.with_faults(requests));
         if last_resort {
             request.metadata_mut().insert(LAST_RESORT, MetadataValue::from_static("1"));
         }
         let path = PathAndQuery::from_static(C::PATH);
         let exchange = async {
             let response = grpc.streaming(request, path, Postcard::<C::Reply>::default()).await;
-            faults::pass(&self.link.tap, &self.name).await;
+            faults::pass(&self.link.injector, &self.name).await;
             response
         };
         let replies =
             timeout_at(deadline, exchange).await.map_err(|_| self.silent())??.into_inner();
-        Ok(self.tapped(replies.map(|reply| Ok(reply?)).boxed()))
+        Ok(self.with_faults(replies.map(|reply| Ok(reply?)).boxed()))
     }
 
-    /// Holds each item back for as long as a tap cuts this peer off.
-    fn tapped<T: Send + 'static>(&self, items: BoxStream<'static, T>) -> BoxStream<'static, T> {
-        faults::hold(items, self.link.tap.clone(), self.name.clone())
+    /// Holds each item back for as long as a fault injector cuts this peer off.
+    fn with_faults<T: Send + 'static>(
+        &self,
+        items: BoxStream<'static, T>,
+    ) -> BoxStream<'static, T> {
+        faults::hold(items, self.link.injector.clone(), self.name.clone())
     }
 
     fn silent(&self) -> CallError {
@@ -157,7 +160,7 @@ impl Peer {
     }
 
     async fn connection(&self) -> Result<SendRequest<Body>, String> {
-        faults::pass(&self.link.tap, &self.name).await;
+        faults::pass(&self.link.injector, &self.name).await;
         let dial = {
             let mut slot = self.dial.lock();
             slot.take_if(|dial| match dial.peek() {

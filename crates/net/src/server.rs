@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, body::Body, server::Grpc};
 
 use crate::{
-    CallError, MAX_MESSAGE_BYTES, Net, Replies, Tap,
+    CallError, FaultInjector, MAX_MESSAGE_BYTES, Net, Replies,
     codec::{Encoded, Postcard},
     faults, listen,
     peer::{BULK, CONNECTION_WINDOW_BYTES, FRAME_BYTES, LAST_RESORT, STREAM_WINDOW_BYTES},
@@ -53,17 +53,17 @@ impl Routes {
     /// To gRPC, a single reply is a stream of one.
     pub fn unary<C, F>(
         &self,
-        tap: Option<Arc<dyn Tap>>,
+        injector: Option<Arc<dyn FaultInjector>>,
         handler: impl Fn(Caller, C) -> F + Send + Sync + 'static,
     ) where
         C: Call,
         F: Future<Output = Result<C::Reply, CallError>> + Send + 'static,
     {
-        self.streaming(tap.clone(), move |caller, request| {
-            let (reply, tap) = (handler(caller, request), tap.clone());
+        self.streaming(injector.clone(), move |caller, request| {
+            let (reply, injector) = (handler(caller, request), injector.clone());
             async move {
                 let reply = reply.await?;
-                if tap.is_some_and(|tap| tap.drops_reply(C::PATH)) {
+                if injector.is_some_and(|injector| injector.drops_reply(C::PATH)) {
                     std::future::pending::<()>().await;
                 }
                 Ok(futures::stream::iter([Encoded::new(&reply)]))
@@ -74,7 +74,7 @@ impl Routes {
     /// A single request is a stream of one, too.
     pub fn streaming<C, F, S>(
         &self,
-        tap: Option<Arc<dyn Tap>>,
+        injector: Option<Arc<dyn FaultInjector>>,
         handler: impl Fn(Caller, C) -> F + Send + Sync + 'static,
     ) where
         C: Call,
@@ -82,7 +82,7 @@ impl Routes {
         S: Stream<Item = Result<Encoded<C::Reply>, CallError>> + Send + 'static,
     {
         let handler = Arc::new(handler);
-        self.duplex(tap, move |caller, mut requests: Replies<C>| {
+        self.duplex(injector, move |caller, mut requests: Replies<C>| {
             let handler = handler.clone();
             async move {
                 let request = requests.next().await;
@@ -96,7 +96,7 @@ impl Routes {
 
     pub fn duplex<C, F, S>(
         &self,
-        tap: Option<Arc<dyn Tap>>,
+        injector: Option<Arc<dyn FaultInjector>>,
         handler: impl Fn(Caller, Replies<C>) -> F + Send + Sync + 'static,
     ) where
         C: Call,
@@ -105,16 +105,17 @@ impl Routes {
     {
         let handler = Arc::new(handler);
         let serve = move |caller: Caller, request| {
-            let (handler, tap) = (handler.clone(), tap.clone());
+            let (handler, injector) = (handler.clone(), injector.clone());
             let service = tower::service_fn(move |request: tonic::Request<tonic::Streaming<C>>| {
-                let (handler, tap, caller) = (handler.clone(), tap.clone(), caller.clone());
+                let (handler, injector, caller) =
+                    (handler.clone(), injector.clone(), caller.clone());
                 async move {
                     let name = caller.name.clone();
                     let requests = request.into_inner().map(|request| Ok(request?)).boxed();
-                    let requests = faults::hold(requests, tap.clone(), name.clone());
+                    let requests = faults::hold(requests, injector.clone(), name.clone());
                     let replies = handler(caller, requests).await;
-                    faults::pass(&tap, &name).await;
-                    let send = move |reply| send(reply, tap.clone(), name.clone());
+                    faults::pass(&injector, &name).await;
+                    let send = move |reply| send(reply, injector.clone(), name.clone());
                     Ok::<_, Status>(tonic::Response::new(replies?.then(send)))
                 }
             });
@@ -142,10 +143,10 @@ impl Routes {
 
 async fn send<T>(
     reply: Result<Encoded<T>, CallError>,
-    tap: Option<Arc<dyn Tap>>,
+    injector: Option<Arc<dyn FaultInjector>>,
     caller: Arc<str>,
 ) -> Result<bytes::Bytes, Status> {
-    faults::pass(&tap, &caller).await;
+    faults::pass(&injector, &caller).await;
     Ok(reply?.0)
 }
 

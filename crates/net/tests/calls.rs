@@ -11,7 +11,7 @@ use std::{
 use alloy_primitives::Bytes;
 use futures::{StreamExt, stream};
 use kestrel_net::{
-    CallError, Caller, HEARTBEAT_INTERVAL, MAX_MESSAGE_BYTES, Net, Tap, tls::Authority,
+    CallError, Caller, FaultInjector, HEARTBEAT_INTERVAL, MAX_MESSAGE_BYTES, Net, tls::Authority,
 };
 use kestrel_node::{
     Node, Secrets,
@@ -39,7 +39,7 @@ struct Switches {
     lose_one_reply: AtomicBool,
 }
 
-impl Tap for Switches {
+impl FaultInjector for Switches {
     fn cuts(&self, _: &str) -> bool {
         self.cut.load(SeqCst)
     }
@@ -228,7 +228,7 @@ async fn a_feed_has_no_gap_or_repeat_as_its_sources_fail() {
                 serving.store(index, SeqCst);
                 Ok(stream::iter(from.0..).then(|position| async move {
                     sleep(Duration::from_millis(5)).await;
-                    let records = vec![Record { stamp_ms: position, entry: Entry::Cut }];
+                    let records = vec![Record { timestamp_ms: position, entry: Entry::Cut }];
                     Ok(LogBatch { first: Position(position), records, end: Position(position + 1) })
                 }))
             }
@@ -238,7 +238,7 @@ async fn a_feed_has_no_gap_or_repeat_as_its_sources_fail() {
     let mut positions = 7..;
     let mut read_until = async |done: &dyn Fn(usize) -> bool| {
         for position in positions.by_ref() {
-            assert_eq!(timeout(LONG, feed.next()).await.unwrap().records[0].stamp_ms, position);
+            assert_eq!(timeout(LONG, feed.next()).await.unwrap().records[0].timestamp_ms, position);
             if position % 50 == 0 && done(serving.load(SeqCst)) {
                 break;
             }

@@ -26,7 +26,7 @@ const HEAD_END: u64 = 1_000;
 /// Who is reading from the log replica, by a token that each stream holds.
 type Readers = Arc<Mutex<Vec<(Role, Weak<()>)>>>;
 
-/// A log that grows by a record every millisecond. A record's stamp is its position.
+/// A log that grows by a record every millisecond. A record's timestamp is its position.
 fn serve_log(net: &Net) -> Readers {
     let (readers, began) = (Readers::default(), Instant::now());
     let seen = readers.clone();
@@ -36,7 +36,8 @@ fn serve_log(net: &Net) -> Readers {
         let batches = stream::unfold((request.from, token), move |(first, token)| async move {
             sleep(Duration::from_millis(20)).await;
             let end = Position(HEAD_END + began.elapsed().as_millis() as u64);
-            let records = (first.0..end.0).map(|stamp_ms| Record { stamp_ms, entry: Entry::Cut });
+            let records =
+                (first.0..end.0).map(|timestamp_ms| Record { timestamp_ms, entry: Entry::Cut });
             Some((Ok(LogBatch { first, records: records.collect(), end }), (end, token)))
         });
         async { Ok(batches) }
@@ -90,7 +91,7 @@ async fn followers_miss_nothing_and_return_to_the_relays() {
             let mut next = 0;
             loop {
                 for record in feed.next().await.records {
-                    assert_eq!(record.stamp_ms, next);
+                    assert_eq!(record.timestamp_ms, next);
                     next += 1;
                 }
                 reached.lock().insert(name.clone(), next);

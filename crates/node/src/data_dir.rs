@@ -1,4 +1,4 @@
-//! The lock and stamp that tie a data folder to one process, node and chain.
+//! The lock and identity file that tie a data folder to one process, node and chain.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -17,14 +17,15 @@ const DAMAGED: &str =
     "is damaged; move the data folder aside, and the node will copy what it needs";
 
 #[derive(Serialize, Deserialize)]
-struct Stamp {
+struct IdentityFile {
     version: u32,
     name: String,
     role: Role,
     genesis: BlockHash,
 }
 
-/// Makes, locks and stamps the folder. The lock lasts as long as the returned file.
+/// Makes and locks the folder, and writes its identity file. The lock lasts as long as the
+/// returned file.
 pub(crate) fn claim(
     path: &Path,
     name: &str,
@@ -38,26 +39,26 @@ pub(crate) fn claim(
         TryLockError::Error(cause) => SetupError::Io { path: path.into(), cause },
     })?;
 
-    let stamp_path = path.join("stamp.json");
-    if !stamp_path.exists() {
-        let stamp = Stamp { version: VERSION, name: name.into(), role, genesis };
-        files::write_json(&stamp_path, &stamp, Access::Everyone)?;
+    let identity_path = path.join("stamp.json");
+    if !identity_path.exists() {
+        let identity = IdentityFile { version: VERSION, name: name.into(), role, genesis };
+        files::write_json(&identity_path, &identity, Access::Everyone)?;
     }
-    let stamp: Stamp =
-        files::read_versioned(&stamp_path, VERSION).map_err(|error| match error {
-            SetupError::File { .. } => SetupError::file(&stamp_path, DAMAGED),
+    let identity: IdentityFile =
+        files::read_versioned(&identity_path, VERSION).map_err(|error| match error {
+            SetupError::File { .. } => SetupError::file(&identity_path, DAMAGED),
             other => other,
         })?;
-    if stamp.genesis != genesis {
-        let (found, expected) = (stamp.genesis.to_string(), genesis.to_string());
+    if identity.genesis != genesis {
+        let (found, expected) = (identity.genesis.to_string(), genesis.to_string());
         return Err(SetupError::OtherChain { path: path.into(), found, expected });
     }
     // A replica's folder holds its votes, so it is its own. A follower's may seed another.
     let is_replica = matches!(role, Role::Ledger | Role::Log);
-    if stamp.role != role || (is_replica && stamp.name != name) {
+    if identity.role != role || (is_replica && identity.name != name) {
         return Err(SetupError::OtherNode {
             path: path.into(),
-            found: stamp.name,
+            found: identity.name,
             expected: name.into(),
         });
     }

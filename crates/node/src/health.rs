@@ -41,7 +41,7 @@ impl Health {
     /// | `leader` | log, ledger | whether this replica leads now |
     /// | `head` | ledger, builder, verifier, rpc | the committed block number |
     /// | `inFlight` | builder | the number of uncommitted blocks on its preferred chain |
-    /// | `oldestOpenMs` | builder | the log's stamp on the oldest transaction past the head |
+    /// | `oldestOpenMs` | builder | the log's timestamp on the oldest transaction past the head |
     /// | `waitingFor` | any | a short phrase, such as "a free prover" |
     pub fn set(&self, key: &str, value: impl Serialize) {
         let value = serde_json::to_value(value).unwrap_or_default();

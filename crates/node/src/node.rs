@@ -7,7 +7,7 @@ use std::{
 };
 
 use axum::Router;
-use kestrel_net::{Net, SetupError, Tap, files, listen, threads, tls, topology};
+use kestrel_net::{FaultInjector, Net, SetupError, files, listen, threads, tls, topology};
 use kestrel_protocol::{Genesis, Role, genesis};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle};
@@ -48,7 +48,10 @@ struct PublicListener {
 impl Node {
     /// Opens the node and starts its ops endpoints and its server for calls. The data folder stays
     /// locked until the process ends or [`Net::close`] is called.
-    pub fn open(config: &Config, tap: Option<Arc<dyn Tap>>) -> Result<Self, SetupError> {
+    pub fn open(
+        config: &Config,
+        injector: Option<Arc<dyn FaultInjector>>,
+    ) -> Result<Self, SetupError> {
         let (name, role) = (config.name.clone(), config.role);
         let genesis = read_genesis(&config.genesis)?;
         let keys = Keys::read(&config.keys)?;
@@ -81,7 +84,7 @@ impl Node {
 
         let health = Health::new(&name, role);
         let ops = kestrel_admission::serve(ops, None, ops::router(&health));
-        let net = Net::new(&keys.identity, topology, tap)?;
+        let net = Net::new(&keys.identity, topology, injector)?;
         let group_thread = matches!(role, Role::Log | Role::Ledger).then(threads::for_group);
         let group_thread = group_thread.transpose().map_err(SetupError::Thread)?;
         net.listen(&keys.identity, calls, group_thread.clone().map(|thread| (role, thread)))?;

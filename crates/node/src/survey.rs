@@ -10,7 +10,7 @@ use serde_json::{Map, Value};
 use crate::Status;
 
 /// A node that takes longer than this to answer counts as down.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 /// How many nodes are asked at once.
 pub const FAN_OUT: usize = 256;
 
@@ -58,7 +58,7 @@ impl NodeReport {
 
 /// The status at the base URL `ops`. `None` if nothing answers there, or another node does.
 pub async fn ask(http: &reqwest::Client, name: &str, ops: &str) -> Option<Status> {
-    let request = http.get(format!("{ops}/status")).timeout(PATIENCE);
+    let request = http.get(format!("{ops}/status")).timeout(TIMEOUT);
     let status: Status = request.send().await.ok()?.json().await.ok()?;
     (status.name == name).then_some(status)
 }
@@ -66,7 +66,7 @@ pub async fn ask(http: &reqwest::Client, name: &str, ops: &str) -> Option<Status
 /// The participants that must confirm now, if Harrowgate can say.
 pub async fn confirmers(net: &Net, nodes: &[NodeReport]) -> Option<Vec<String>> {
     nodes.iter().find(|node| node.role == Role::Ledger && node.leads())?;
-    let confirmers = net.group(Role::Ledger).call(&GetConfirmers, PATIENCE).await.ok()?;
+    let confirmers = net.group(Role::Ledger).call(&GetConfirmers, TIMEOUT).await.ok()?;
     Some(confirmers.into_keys().collect())
 }
 

@@ -9,7 +9,7 @@ use std::{
 
 use alloy_primitives::{Address, B256};
 use kestrel_net::{
-    Net, NodeInfo, Tap, Topology,
+    FaultInjector, Net, NodeInfo, Topology,
     files::{self, Access},
     tls::Authority,
 };
@@ -91,16 +91,21 @@ impl TestCluster {
     }
 
     /// Opens a node. After `node.net.close()` it can be opened again, on the same ports and folder.
-    pub async fn open(&self, name: &str, secrets: Secrets, tap: Option<Arc<dyn Tap>>) -> Node {
+    pub async fn open(
+        &self,
+        name: &str,
+        secrets: Secrets,
+        injector: Option<Arc<dyn FaultInjector>>,
+    ) -> Node {
         let config = self.config(name, secrets);
         // A closed node's tasks let go of its ports and folder when they next run.
         for _ in 0..500 {
-            match Node::open(&config, tap.clone()) {
+            match Node::open(&config, injector.clone()) {
                 Ok(node) => return node,
                 Err(_) => tokio::time::sleep(std::time::Duration::from_millis(10)).await,
             }
         }
-        Node::open(&config, tap).expect("the node opens")
+        Node::open(&config, injector).expect("the node opens")
     }
 
     /// A caller with any name and role. Only operators and the topology's nodes are let in.

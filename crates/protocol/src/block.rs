@@ -58,7 +58,7 @@ pub struct Manifest {
     pub end: Position,
     /// One for each transaction dropped for its legs, in the order of execution.
     pub denials: Vec<Denial>,
-    /// Digest of the state carried to the child: parked transactions, blocked senders, budgets.
+    /// Digest of the state carried to the child: queued transactions, blocked senders, budgets.
     pub carried: B256,
 }
 

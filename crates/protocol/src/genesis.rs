@@ -94,7 +94,7 @@ pub struct Params {
     pub min_gas_price: u64,
     /// How long a hold lasts unless it is renewed: the longest that a bank's edit waits.
     pub hold_ms: u64,
-    /// How long an early nonce is parked, and a sender blocked after a drop.
+    /// How long an early nonce is queued, and a sender blocked after a drop.
     pub carry_ms: u64,
     pub leg_policy: LegPolicy,
     pub limits: Limits,

@@ -49,9 +49,10 @@ impl HoldAnswer {
 
 /// The transactions that some denials may take down with them.
 ///
-/// A draft runs as if every leg will be held. So a denied sender's later transactions are about to
-/// be refused, and a denied claim has handed out cash that does not exist, to anyone. Holds for
-/// such transactions would cost their sender nothing, and deny good legs until the next commit.
+/// A pending block runs as if every leg will be held. So a denied sender's later transactions are
+/// about to be refused, and a denied claim has handed out cash that does not exist, to anyone.
+/// Holds for such transactions would cost their sender nothing, and deny good legs until the next
+/// commit.
 #[derive(Default)]
 pub struct Fallout {
     from: Option<Position>,

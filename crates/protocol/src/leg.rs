@@ -58,7 +58,7 @@ impl Leg {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TxLegs {
     pub tx: TxHash,
-    /// Where in the log it executes: later than where it was accepted, if it was parked.
+    /// Where in the log it executes: later than where it was accepted, if it was queued.
     /// Its holds end once the committed head's end is past this.
     pub position: Position,
     pub legs: Vec<Leg>,

@@ -2,7 +2,7 @@
 //!
 //! Nothing here reads a clock, a socket or a disk. A transaction meets these types in this order:
 //!
-//! 1. The door appends it to the [`log`], which stamps it and later writes a cut.
+//! 1. Admission appends it to the [`log`], which timestamps it and later writes a cut.
 //! 2. Executing it may yield [`Leg`]s. A builder asks the [`ledger`] to hold them, and gets a hold
 //!    or a signed [`Denial`].
 //! 3. At a cut the builder seals a block and appends its [`Proposal`].

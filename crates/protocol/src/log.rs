@@ -25,7 +25,7 @@ impl std::fmt::Display for Position {
     }
 }
 
-/// A transaction that passed the door. Verifiers check `hash` and `sender` for themselves.
+/// A transaction that passed admission. Verifiers check `hash` and `sender` for themselves.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedTx {
     pub hash: TxHash,
@@ -37,10 +37,10 @@ pub struct SignedTx {
     pub raw: Bytes,
 }
 
-/// What builders and provers tell every follower. Notes never change what a range of the log
-/// derives to, and a repeated note is harmless.
+/// What builders and provers tell every follower. Control records never change what a range of the
+/// log derives to, and a repeated control record is harmless.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Note {
+pub enum ControlRecord {
     Denial(Denial),
     /// `builder` sealed this block, and found its legs held.
     Proposal {
@@ -73,13 +73,13 @@ pub enum Entry {
     Transaction(SignedTx),
     /// A block may end after this record.
     Cut,
-    Note(Box<Note>),
+    Control(Box<ControlRecord>),
 }
 
-/// An entry with the log's time for it, in Unix milliseconds. Stamps never go back.
+/// An entry with the log's time for it, in Unix milliseconds. Timestamps never go back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
-    pub stamp_ms: u64,
+    pub timestamp_ms: u64,
     pub entry: Entry,
 }
 
@@ -118,9 +118,9 @@ pub enum Appended {
     Busy,
 }
 
-/// Appends notes, whatever the backlog. Served by the leader.
+/// Appends control records, whatever the backlog. Served by the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Publish(pub Vec<Note>);
+pub struct Publish(pub Vec<ControlRecord>);
 call!(Publish => (), "/log/Publish", &[Role::Builder, Role::Prover]);
 
 /// Finds hashes in the log, linearizably. With no hashes it only asks where the log ends.

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod bulk;
+mod capacity;
 mod fees;
 mod filters;
 mod kestrel;
@@ -10,7 +11,6 @@ mod memo;
 mod overview;
 mod params;
 mod render;
-mod room;
 mod state;
 mod story;
 mod subscriptions;
@@ -38,7 +38,7 @@ use crate::{
     error::{Error, Result},
     limits, page,
     read::locator::Locator,
-    send::Door,
+    send::Admission,
     shared::Shared,
     workers::Workers,
 };
@@ -66,7 +66,7 @@ async fn without_extensions(mut request: Request) -> Request {
 
 struct Api {
     shared: Arc<Shared>,
-    door: Door,
+    admission: Admission,
     locator: Arc<Locator>,
     ledger: Group,
     workers: Workers,
@@ -84,7 +84,7 @@ impl Api {
     fn spawn(shared: Arc<Shared>, net: &Net) -> Self {
         let locator = Arc::new(Locator::spawn(shared.clone(), net.group(Role::Log)));
         Self {
-            door: Door::spawn(shared.clone(), locator.clone(), net.group(Role::Log)),
+            admission: Admission::spawn(shared.clone(), locator.clone(), net.group(Role::Log)),
             ledger: net.group(Role::Ledger),
             workers: Workers::new(),
             filters: Filters::default(),
@@ -184,5 +184,5 @@ impl Methods {
 async fn send(api: Arc<Api>, params: Params) -> Result<TxHash> {
     let raw: Bytes = Args::new(&params).required("transaction")?;
     drop(params);
-    api.door.send_all(vec![raw]).await.remove(0)
+    api.admission.send_all(vec![raw]).await.remove(0)
 }

@@ -15,7 +15,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("invalid {field}: {problem}")]
     Param { field: &'static str, problem: String },
-    /// The door did not accept the transaction. Clients match on Ethereum's usual wording, so
+    /// Admission did not accept the transaction. Clients match on Ethereum's usual wording, so
     /// `message` starts with it where there is one.
     #[error("{message}")]
     Rejected { reason: &'static str, message: String },

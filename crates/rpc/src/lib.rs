@@ -1,7 +1,7 @@
 //! Ethereum JSON-RPC for wallets.
 //!
 //! ```text
-//! wallet -> api -> door ------------------> LOG ----+
+//! wallet -> api -> send ------------------> LOG ----+
 //!            |  \-> locator (asks the leader)       |      HARROWGATE's commits
 //!            |                                      v        v
 //!            +-- reads <- view, open <- publisher <----- driver (one thread, owns the Chain)
@@ -29,6 +29,7 @@
 mod api;
 mod error;
 mod follow;
+mod health;
 mod history;
 mod limits;
 mod node;
@@ -37,7 +38,6 @@ mod read;
 mod send;
 mod shared;
 mod status;
-mod vitals;
 mod watchers;
 mod workers;
 

@@ -14,13 +14,13 @@ pub const SERVER: jsonrpc::Limits = jsonrpc::Limits {
     socket_buffer: 256,
 };
 
-/// Sends that wait for their signature check, or for the log. Past this the door is `busy`.
+/// Sends that wait for their signature check, or for the log. Past this admission is `busy`.
 pub const QUEUED_SENDS: usize = 32_768;
 /// A larger transaction counts as several sends, one for each this many bytes.
 pub const SEND_UNIT_BYTES: usize = 4_096;
 /// Towards its sender's quota, a transaction counts once for each this many bytes.
 pub const QUOTA_UNIT_BYTES: usize = 512;
-/// How long a send may wait for its signature check. Past this the door is `busy`.
+/// How long a send may wait for its signature check. Past this admission is `busy`.
 pub const CHECK_QUEUE_TIME: Duration = Duration::from_secs(1);
 /// The same, once that queue has not been empty for [`CHECK_QUEUE_TIME`].
 pub const STANDING_QUEUE_TIME: Duration = Duration::from_millis(200);

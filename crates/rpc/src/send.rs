@@ -9,7 +9,7 @@
 
 mod append;
 mod check;
-mod patience;
+mod queue_timeout;
 
 use std::{sync::Arc, time::Instant};
 
@@ -25,7 +25,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use self::{
     append::{Appender, InDoubt},
     check::{Check, Checked, Verdict},
-    patience::Patience,
+    queue_timeout::QueueTimeout,
 };
 use crate::{
     error::{Error, Result},
@@ -43,10 +43,10 @@ const CHECK_BATCH: usize = 8;
 const APPEND_BATCH: usize = 1_024;
 const CROWDED: &str = "too many sends are waiting at this node";
 
-pub struct Door {
+pub struct Admission {
     shared: Arc<Shared>,
     locator: Arc<Locator>,
-    room: Semaphore,
+    permits: Semaphore,
     checks: Batcher<Vec<(Bytes, Instant)>, Vec<Check>>,
     appends: Batcher<Vec<append::Request>, Vec<append::Answer>>,
 }
@@ -59,24 +59,24 @@ enum Reached {
     Log(append::Answer),
 }
 
-impl Door {
+impl Admission {
     pub fn spawn(shared: Arc<Shared>, locator: Arc<Locator>, log: Group) -> Self {
         let node = shared.clone();
         let shape =
-            Shape { queue: QUEUED_SENDS, batch: CHECK_BATCH, lanes: 2 * quarter_of_cores() };
-        let patience = Patience::default();
+            Shape { queue: QUEUED_SENDS, batch: CHECK_BATCH, slots: 2 * quarter_of_cores() };
+        let queue_timeout = QueueTimeout::default();
         let checks = Batcher::spawn_blocking(shape, move |groups| {
-            let longest_wait = patience.for_batch(Instant::now(), groups.len() < CHECK_BATCH);
+            let longest_wait = queue_timeout.for_batch(Instant::now(), groups.len() < CHECK_BATCH);
             let (sizes, raws) = ungroup(groups);
             regroup(&sizes, check::check_all(&node, raws, longest_wait))
         });
         let appender = Appender::new(shared.clone(), log);
-        let shape = Shape { queue: QUEUED_SENDS, batch: APPEND_BATCH, lanes: 4 };
-        let appends = Batcher::spawn_overtaking(shape, append::EXTRA_LANES, move |groups| {
+        let shape = Shape { queue: QUEUED_SENDS, batch: APPEND_BATCH, slots: 4 };
+        let appends = Batcher::spawn_overtaking(shape, append::EXTRA_SLOTS, move |groups| {
             let (appender, (sizes, requests)) = (appender.clone(), ungroup(groups));
             async move { regroup(&sizes, appender.append_all(requests).await) }
         });
-        Self { shared, locator, room: Semaphore::new(QUEUED_SENDS), checks, appends }
+        Self { shared, locator, permits: Semaphore::new(QUEUED_SENDS), checks, appends }
     }
 
     /// Gives one answer for each transaction, in order.
@@ -91,21 +91,21 @@ impl Door {
         let (now, head) = (Instant::now(), self.shared.head_number());
         let hashes: Vec<TxHash> = raws.iter().map(keccak256).collect();
         // Shedding comes before the signature check, which is most of what a send costs.
-        let room = self.make_room(raws, now);
-        let closed = *room.as_ref().err().unwrap_or(&CROWDED);
+        let permit = self.acquire_permit(raws, now);
+        let closed = *permit.as_ref().err().unwrap_or(&CROWDED);
         let on_arrival = |hash: &TxHash| match self.shared.open.read(*hash, |tx| tx.status(head)) {
             Some(status) => Reached::Answer(answer_resend(*hash, status)),
             None => Reached::Closed(closed),
         };
         let mut reached: Vec<_> = hashes.iter().map(on_arrival).collect();
-        if room.is_ok() && reached.iter().any(|at| matches!(at, Reached::Closed(_))) {
+        if permit.is_ok() && reached.iter().any(|at| matches!(at, Reached::Closed(_))) {
             let new =
                 reached.iter_mut().zip(raws).filter(|(at, _)| matches!(at, Reached::Closed(_)));
             let (places, raws) = new.map(|(at, raw)| (at, (raw.clone(), now))).unzip();
             self.check_and_append(places, raws, now + SEND_TIME).await;
         }
         // One send that goes on alone can take seconds, and must not keep its whole group's room.
-        drop(room);
+        drop(permit);
 
         let mut answers: Vec<_> = hashes.iter().copied().map(Ok).collect();
         let mut alone = Vec::new();
@@ -122,11 +122,15 @@ impl Door {
         answers
     }
 
-    /// Room for these sends for as long as the permit lasts, or why the door is closed.
-    fn make_room(&self, raws: &[Bytes], now: Instant) -> Result<SemaphorePermit<'_>, &'static str> {
+    /// Room for these sends for as long as the permit lasts, or why admission is closed.
+    fn acquire_permit(
+        &self,
+        raws: &[Bytes],
+        now: Instant,
+    ) -> Result<SemaphorePermit<'_>, &'static str> {
         self.shared.overload(now, rand::random()).map_or(Ok(()), Err)?;
         let units: usize = raws.iter().map(|raw| raw.len().div_ceil(SEND_UNIT_BYTES).max(1)).sum();
-        self.room.try_acquire_many(units as u32).map_err(|_| CROWDED)
+        self.permits.try_acquire_many(units as u32).map_err(|_| CROWDED)
     }
 
     /// Writes how far each send got in its place. One that finds a queue full is left as it is.
@@ -193,9 +197,9 @@ impl Door {
         if place.position.is_some() {
             return Ok(place.position);
         }
-        let account = self.locator.draft_account(sender, place.end).await?;
+        let account = self.locator.pending_account(sender, place.end).await?;
         let Err(rejection) = checked.against(&self.shared, &account) else { return Ok(None) };
-        // A copy may have come in by another door meanwhile, and be what took the nonce.
+        // A copy may have come in by another rpc node meanwhile, and be what took the nonce.
         let place = self.locator.locate(Some(hash)).await.map_err(|_| Error::InDoubt(hash))?;
         place.position.map(Some).ok_or(rejection)
     }

@@ -9,6 +9,7 @@ use tokio::sync::watch;
 
 use crate::{
     follow::progress::Progress,
+    health::PipelineHealth,
     history::{History, HistoryError, Times, writer},
     read::{
         live_block::{BlockStage, LiveBlock},
@@ -16,7 +17,6 @@ use crate::{
         pending::Pending,
         view::View,
     },
-    vitals::Vitals,
     watchers::Watchers,
 };
 
@@ -30,7 +30,7 @@ pub struct Shared {
     pub pending: Pending,
     pub progress: Progress,
     pub watchers: Arc<Watchers>,
-    pub vitals: Mutex<Vitals>,
+    pub health: Mutex<PipelineHealth>,
 }
 
 impl Shared {
@@ -46,13 +46,13 @@ impl Shared {
             writer::store(&history, &live)?;
         }
         let open = OpenTxs::new();
-        head.parked().for_each(|tx| open.accept(tx));
+        head.queued().for_each(|tx| open.accept(tx));
         Ok(Self {
             started_from: head.header.number,
             views: watch::Sender::new(Arc::new(View::new(live))),
             progress: Progress::new(head.manifest.end),
             watchers: Arc::default(),
-            vitals: Mutex::default(),
+            health: Mutex::default(),
             params,
             open,
             history,
@@ -68,19 +68,19 @@ impl Shared {
         self.views.borrow().head_number()
     }
 
-    /// Whether the door turns any share of sends away.
+    /// Whether admission turns any share of sends away.
     pub fn is_busy(&self, now: Instant) -> bool {
         self.overload(now, 0.0).is_some()
     }
 
-    /// Why the door should answer `busy` to a send with this much `luck`, if it should.
-    pub fn overload(&self, now: Instant, luck: f64) -> Option<&'static str> {
-        let reading = self.vitals.lock().reading;
+    /// Why admission should answer `busy` to a send with this much `shed_draw`, if it should.
+    pub fn overload(&self, now: Instant, shed_draw: f64) -> Option<&'static str> {
+        let reading = self.health.lock().reading;
         reading.overload(
             &self.params,
             self.progress.lag(now).saturating_sub(reading.paced_by),
             self.progress.is_lag_light(reading.read_end),
-            luck,
+            shed_draw,
         )
     }
 

@@ -1,5 +1,5 @@
 //! The threads for reads that take real work: calls, estimates, log searches and whole blocks.
-//! A flood of them queues here, and so leaves the door and the pushes their share of the machine.
+//! A flood of them queues here, and so leaves admission and the pushes their share of the machine.
 
 use std::sync::{Arc, LazyLock};
 

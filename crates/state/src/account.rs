@@ -154,19 +154,19 @@ impl Value for Bytes {
 
 /// RLP written from its end, so that every copy has a known size.
 struct Backwards {
-    buffer: [u8; Self::ROOM],
+    buffer: [u8; Self::CAPACITY],
     start: usize,
 }
 
 impl Default for Backwards {
     fn default() -> Self {
-        Self { buffer: [0; Self::ROOM], start: Self::ROOM }
+        Self { buffer: [0; Self::CAPACITY], start: Self::CAPACITY }
     }
 }
 
 impl Backwards {
     /// A list header and four strings of 32 bytes.
-    const ROOM: usize = 2 + 4 * 33;
+    const CAPACITY: usize = 2 + 4 * 33;
 
     /// Puts the last `len` of `bytes` in front.
     fn put<const N: usize>(&mut self, bytes: &[u8; N], len: usize) {

@@ -222,8 +222,8 @@ impl<W: Write> Writer<W> {
 
     fn flush_accounts(&mut self) -> io::Result<()> {
         self.leaves = 0;
-        let room = Vec::with_capacity(self.accounts.len());
-        let accounts = std::mem::replace(&mut self.accounts, room);
+        let spare = Vec::with_capacity(self.accounts.len());
+        let accounts = std::mem::replace(&mut self.accounts, spare);
         self.frame(&Frame::Accounts(accounts))
     }
 

@@ -30,7 +30,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     on_own_thread(async move {
         loop {
             // A commit is applied at once, since the log waits behind it.
-            let is_urgent = !chain.has_room() || !inputs.has_caught_up(&chain);
+            let is_urgent = !chain.has_capacity() || !inputs.has_caught_up(&chain);
             if !(is_urgent && chain.has_work()) {
                 tokio::select! {
                     biased;

@@ -23,7 +23,8 @@ impl Verifier {
 
     /// Takes the findings of a chain in [`Mode::Verify`](kestrel_chain::Mode::Verify).
     pub fn learn(&mut self, chain: &Chain) {
-        let valid = chain.forks().map(|fork| &fork.block).chain([chain.head()]);
+        let valid =
+            chain.uncommitted_blocks().map(|uncommitted| &uncommitted.block).chain([chain.head()]);
         let valid = valid.map(|block| (block.header.hash(), Ok(block.header.parent_hash)));
         let invalid = chain.invalid().map(|(hash, cause)| (*hash, Err(cause.clone())));
         self.findings = invalid.chain(valid).collect();

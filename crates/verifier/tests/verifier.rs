@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use alloy_primitives::{B256, keccak256};
 use kestrel_chain::testing::{self, Wallet};
-use kestrel_chain::{Block, Chain, Decoded, Denials, Draft, Mode, Step};
-use kestrel_protocol::log::{Cover, Entry, Note, Record};
+use kestrel_chain::{Block, Chain, Decoded, Denials, Mode, PendingBlock, Step};
+use kestrel_protocol::log::{ControlRecord, Cover, Entry, Record};
 use kestrel_protocol::proving::{Confirm, Unconfirmed};
 use kestrel_protocol::{
     Confirmation, Denial, Params, Position, Proof, Proposal, Reason, SecretKey,
@@ -35,11 +35,11 @@ impl Scene {
 
     /// What a builder would seal if the log were `log`.
     fn build(&self, log: &[Entry], denials: &Denials) -> Block {
-        let mut draft = Draft::new(self.params.clone(), self.genesis.clone());
+        let mut pending = PendingBlock::new(self.params.clone(), self.genesis.clone());
         for (position, record) in records(log) {
-            draft.push(&Step::decode(position, &record), denials).unwrap();
+            pending.push(&Step::decode(position, &record), denials).unwrap();
         }
-        draft.seal()
+        pending.seal()
     }
 
     fn honest(&self) -> Block {
@@ -54,12 +54,12 @@ impl Scene {
     }
 
     fn verifier_after(&self, proposal: &Proposal) -> Verifier {
-        let note = Note::Proposal {
+        let control = ControlRecord::Proposal {
             proposal: proposal.clone(),
             builder: "b".into(),
             cover: Cover::default(),
         };
-        let log = [self.log.clone(), vec![Entry::Note(Box::new(note))]].concat();
+        let log = [self.log.clone(), vec![Entry::Control(Box::new(control))]].concat();
         let mut chain = Chain::new(self.params.clone(), self.genesis.clone(), Mode::Verify);
         let decoded = records(&log).map(|(at, record)| Decoded::new(at, record, Mode::Verify));
         chain.on_log(Position(0), decoded.collect());
@@ -92,7 +92,7 @@ impl Scene {
 
 fn records(log: &[Entry]) -> impl Iterator<Item = (Position, Record)> {
     let record =
-        |entry: &Entry| Record { stamp_ms: testing::CREATED_MS + 2_000, entry: entry.clone() };
+        |entry: &Entry| Record { timestamp_ms: testing::CREATED_MS + 2_000, entry: entry.clone() };
     (0..).map(Position).zip(log.iter().map(record))
 }
 

@@ -76,7 +76,8 @@ fn add_transactions(history: &mut History) {
             refusing,
         });
     }
-    history.txs[BUSY as usize].answer = Some((at(170), Answer::NotAccepted(DoorRefusal::Busy)));
+    history.txs[BUSY as usize].answer =
+        Some((at(170), Answer::NotAccepted(AdmissionRefusal::Busy)));
 
     let include = |tx| Inclusion { tx: Some(tx), gas_used: 21_000, reverted: false };
     let block = |number, included, refused| Block {
@@ -229,7 +230,9 @@ fn p4_a_lost_doubled_or_contradicted_outcome() {
     caught(P4, "turned away has no", |h| h.blocks[1].refused.push((BUSY, Some(Reason::NonceGap))));
     caught(P4, "forgotten", |h| h.polls[0].status = Status::NeverAccepted);
     caught(P4, "refused never", |h| h.polls[0].status = Status::Refused { reason: None });
-    caught(P4, "resend", |h| h.resends[0].answer = Answer::NotAccepted(DoorRefusal::NonceTooLow));
+    caught(P4, "resend", |h| {
+        h.resends[0].answer = Answer::NotAccepted(AdmissionRefusal::NonceTooLow)
+    });
     caught(P4, "receipt", |h| h.receipts[0].1 = None);
     caught(P4, "in doubt", |h| h.doubts_resolved = false);
 }

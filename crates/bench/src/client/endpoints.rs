@@ -18,7 +18,7 @@ const PROBE_GAP: Duration = Duration::from_secs(1);
 const LAST_RESORT_GAP: Duration = Duration::from_millis(100);
 
 /// How long a read outside the load keeps trying, and how long it gives one node.
-const READ_PATIENCE: Duration = Duration::from_secs(60);
+const READ_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const CALLS_PER_BATCH: usize = 500;
 const BATCHES_AT_ONCE: usize = 8;
@@ -80,7 +80,7 @@ pub struct Reply<T> {
 
 /// How a node's last request went.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Standing {
+pub enum EndpointHealth {
     Works,
     Slow,
     Failing,
@@ -89,7 +89,7 @@ pub enum Standing {
 struct Node {
     url: Url,
     /// With the time when it was last judged or tried.
-    standing: Mutex<(Standing, Instant)>,
+    health: Mutex<(EndpointHealth, Instant)>,
 }
 
 pub struct Endpoints {
@@ -103,7 +103,7 @@ impl Endpoints {
         let node = |text: &String| {
             let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
             let url = url.ok_or_else(|| CallError::BadAddress(text.clone()))?;
-            Ok(Node { url, standing: Mutex::new((Standing::Works, Instant::now())) })
+            Ok(Node { url, health: Mutex::new((EndpointHealth::Works, Instant::now())) })
         };
         let nodes = urls.iter().map(node).collect::<Result<Vec<_>, CallError>>()?;
         if nodes.is_empty() {
@@ -133,12 +133,12 @@ impl Endpoints {
     /// The first usable node from `turn` on. One that does not work is usable once in a while.
     /// If none works, a slow one takes whatever is `piling_up`, so that overload stays open loop.
     pub fn pick(&self, turn: usize, piling_up: bool) -> Option<usize> {
-        let some_work = self.nodes.iter().any(|node| node.standing.lock().0 == Standing::Works);
+        let some_work = self.nodes.iter().any(|node| node.health.lock().0 == EndpointHealth::Works);
         let gap = if some_work { PROBE_GAP } else { LAST_RESORT_GAP };
         (turn..turn + self.count()).map(|node| node % self.count()).find(|&node| {
-            match &mut *self.nodes[node].standing.lock() {
-                (Standing::Works, _) => true,
-                (Standing::Slow, _) if piling_up && !some_work => true,
+            match &mut *self.nodes[node].health.lock() {
+                (EndpointHealth::Works, _) => true,
+                (EndpointHealth::Slow, _) if piling_up && !some_work => true,
                 (_, tried) if tried.elapsed() < gap => false,
                 (_, tried) => {
                     *tried = Instant::now();
@@ -148,8 +148,8 @@ impl Endpoints {
         })
     }
 
-    pub fn judge(&self, node: usize, standing: Standing) {
-        *self.nodes[node].standing.lock() = (standing, Instant::now());
+    pub fn judge(&self, node: usize, health: EndpointHealth) {
+        *self.nodes[node].health.lock() = (health, Instant::now());
     }
 
     /// Sends a batch of `calls` calls to one node, once. Replies come in any order.
@@ -211,7 +211,10 @@ impl Endpoints {
             }
         };
         let results = self.ask(node, token, calls, timeout).await;
-        self.judge(node, if results.is_ok() { Standing::Works } else { Standing::Failing });
+        self.judge(
+            node,
+            if results.is_ok() { EndpointHealth::Works } else { EndpointHealth::Failing },
+        );
         results
     }
 
@@ -222,7 +225,7 @@ impl Endpoints {
         method: &'static str,
         params: &[Value],
     ) -> Result<Vec<Option<T>>, CallError> {
-        let deadline = Instant::now() + READ_PATIENCE;
+        let deadline = Instant::now() + READ_RETRY_TIMEOUT;
         loop {
             let error = match self.ask_any(token, (method, params), READ_TIMEOUT).await {
                 Ok(results) => return Ok(results),
@@ -280,12 +283,12 @@ mod tests {
         let urls = ["http://127.0.0.1:1".into(), "http://127.0.0.1:2".into()];
         let endpoints = Endpoints::new(reqwest::Client::new(), &urls).unwrap();
         // A time in the future keeps either from being due for another try.
-        let set = |node: usize, standing| {
-            *endpoints.nodes[node].standing.lock() = (standing, Instant::now() + READ_PATIENCE);
+        let set = |node: usize, health| {
+            *endpoints.nodes[node].health.lock() = (health, Instant::now() + READ_RETRY_TIMEOUT);
         };
-        set(0, Standing::Slow);
+        set(0, EndpointHealth::Slow);
         assert_eq!(endpoints.pick(0, true), Some(1));
-        set(1, Standing::Failing);
+        set(1, EndpointHealth::Failing);
         assert_eq!(endpoints.pick(1, false), None);
         assert_eq!(endpoints.pick(1, true), Some(0));
     }

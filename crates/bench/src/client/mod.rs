@@ -10,4 +10,4 @@ mod outbox;
 pub use books::{Api, sample};
 pub use endpoints::{CallError, Endpoints, RpcError};
 pub use harrowgate::{AllocationReply, UpdateReply};
-pub use outbox::{Heard, Lane, Outbox};
+pub use outbox::{CallPolicy, Heard, Outbox};

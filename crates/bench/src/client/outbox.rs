@@ -12,7 +12,7 @@ use std::{
 
 use serde::de::DeserializeOwned;
 
-use super::endpoints::{Endpoints, Reply, RpcError, Standing};
+use super::endpoints::{EndpointHealth, Endpoints, Reply, RpcError};
 use crate::history::{Clock, Time};
 
 /// A call with no definite answer for this long is sent again.
@@ -24,7 +24,7 @@ const USUAL_CALL_BYTES: usize = 448;
 
 /// How one kind of call is sent.
 #[derive(Clone)]
-pub struct Lane {
+pub struct CallPolicy {
     pub token: Option<Arc<str>>,
     /// At this many requests that are not yet overdue, calls wait and batches grow.
     pub max_requests: usize,
@@ -47,7 +47,7 @@ pub enum Heard<T> {
 
 enum Report<T> {
     Replies { node: usize, asked: Time, at: Time, replies: Vec<Reply<T>>, overdue: bool },
-    Failed { node: usize, calls: Vec<u32>, doubt: bool, standing: Standing },
+    Failed { node: usize, calls: Vec<u32>, doubt: bool, health: EndpointHealth },
 }
 
 struct Waiting {
@@ -57,7 +57,7 @@ struct Waiting {
 
 pub struct Outbox<T> {
     endpoints: Arc<Endpoints>,
-    lane: Lane,
+    policy: CallPolicy,
     clock: Clock,
     waiting: VecDeque<Waiting>,
     requests: usize,
@@ -67,10 +67,10 @@ pub struct Outbox<T> {
 }
 
 impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
-    pub fn new(endpoints: Arc<Endpoints>, lane: Lane, clock: Clock) -> Self {
+    pub fn new(endpoints: Arc<Endpoints>, policy: CallPolicy, clock: Clock) -> Self {
         let (reporter, reports) = mpsc::channel();
         let waiting = VecDeque::new();
-        Self { endpoints, lane, clock, waiting, requests: 0, turn: 0, reporter, reports }
+        Self { endpoints, policy, clock, waiting, requests: 0, turn: 0, reporter, reports }
     }
 
     /// Queues a call, for a node other than `avoid` if there is one.
@@ -124,7 +124,7 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
 
     /// A node, and the calls for it.
     fn next_batch(&mut self) -> Option<(usize, Vec<u32>)> {
-        if self.requests >= self.lane.max_requests {
+        if self.requests >= self.policy.max_requests {
             return None;
         }
         let node = self.endpoints.pick(self.turn, self.waiting.len() >= MAX_BATCH_CALLS)?;
@@ -154,7 +154,7 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
             return;
         }
         self.requests += 1;
-        let (endpoints, token) = (self.endpoints.clone(), self.lane.token.clone());
+        let (endpoints, token) = (self.endpoints.clone(), self.policy.token.clone());
         let (reporter, clock, asked) = (self.reporter.clone(), self.clock, self.clock.now());
         // A report fails to send only when the run is over.
         tokio::spawn(async move {
@@ -170,12 +170,22 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
                 Ok(Err(error)) => {
                     let doubt = error.leaves_doubt();
                     return reporter
-                        .send(Report::Failed { node, calls, doubt, standing: Standing::Failing })
+                        .send(Report::Failed {
+                            node,
+                            calls,
+                            doubt,
+                            health: EndpointHealth::Failing,
+                        })
                         .ok();
                 }
                 Err(_) => {
                     reporter
-                        .send(Report::Failed { node, calls, doubt: true, standing: Standing::Slow })
+                        .send(Report::Failed {
+                            node,
+                            calls,
+                            doubt: true,
+                            health: EndpointHealth::Slow,
+                        })
                         .ok()?;
                     post.await.ok()?
                 }
@@ -188,32 +198,32 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
     pub fn receive(&mut self, mut hear: impl FnMut(Heard<T>)) {
         while let Ok(report) = self.reports.try_recv() {
             match report {
-                Report::Failed { node, calls, doubt, standing } => {
+                Report::Failed { node, calls, doubt, health } => {
                     self.requests -= 1;
-                    self.endpoints.judge(node, standing);
+                    self.endpoints.judge(node, health);
                     calls.into_iter().for_each(|call| self.repeat(call, node, doubt, &mut hear));
                 }
                 Report::Replies { node, asked, at, replies, overdue } => {
                     self.requests -= usize::from(!overdue);
-                    let mut standing = Standing::Failing;
+                    let mut health = EndpointHealth::Failing;
                     for Reply { id: call, result, error } in replies {
                         match error {
-                            Some(error) if !(self.lane.is_definite)(&error) => {
+                            Some(error) if !(self.policy.is_definite)(&error) => {
                                 if !overdue {
                                     let doubt = error.code == RpcError::IN_DOUBT;
                                     self.repeat(call, node, doubt, &mut hear);
                                 }
                             }
                             error => {
-                                standing = Standing::Works;
+                                health = EndpointHealth::Works;
                                 let result = error.map_or(Ok(result), Err);
                                 hear(Heard::Answer { call, node, asked, at, result });
                             }
                         }
                     }
                     // A node that is cut off may answer some queries, but it can take no send.
-                    if self.lane.persistent {
-                        self.endpoints.judge(node, standing);
+                    if self.policy.persistent {
+                        self.endpoints.judge(node, health);
                     }
                 }
             }
@@ -221,7 +231,7 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
     }
 
     fn repeat(&mut self, call: u32, node: usize, doubt: bool, hear: &mut impl FnMut(Heard<T>)) {
-        if self.lane.persistent {
+        if self.policy.persistent {
             self.push(call, Some(node));
         }
         hear(Heard::Nothing { call, doubt });

@@ -19,7 +19,7 @@ pub enum FaultError {
         "cut_off, drop_replies and compete need a cluster that `kestrel bench` starts itself: \
          there is no {}", .0.display()
     )]
-    NotTapped(PathBuf),
+    NoInjector(PathBuf),
     #[error("the fault at {at_s} s needs {wanted} {role} under no other fault, and found {found}")]
     TooFew { at_s: f64, role: Role, wanted: usize, found: usize },
     #[error("the fault at {at_s} s found no {role} leader under no other fault")]

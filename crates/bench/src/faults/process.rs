@@ -9,7 +9,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use kestrel_node::{Status, cluster::ClusterNode, config::Config, lifeline::Lifeline};
+use kestrel_node::{Status, cluster::ClusterNode, config::Config, parent_pipe::ParentPipe};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -25,7 +25,7 @@ use tokio::{
 
 use super::{
     FaultError, disk,
-    switchboard::{self, Interference},
+    injector::{self, Interference},
 };
 
 const STATUS_LIMIT: Duration = Duration::from_secs(2);
@@ -40,13 +40,13 @@ const FILE_TIME_SLACK: Duration = Duration::from_secs(2);
 pub struct Launcher {
     pub kestrel_exe: PathBuf,
     /// Ends it with the bench. In someone else's cluster there is none, and the node stays.
-    pub lifeline: Option<Lifeline>,
+    pub parent_pipe: Option<ParentPipe>,
 }
 
 impl Launcher {
     fn spawn(&self, command: &str, node: &ClusterNode) -> io::Result<Child> {
-        if let Some(lifeline) = &self.lifeline {
-            return lifeline.spawn(&self.kestrel_exe, command, node);
+        if let Some(parent_pipe) = &self.parent_pipe {
+            return parent_pipe.spawn(&self.kestrel_exe, command, node);
         }
         Command::new(&self.kestrel_exe)
             .args([command, "--config"])
@@ -98,7 +98,7 @@ impl Process {
         if !Config::read(&node.config)?.ops_listen.ip().is_loopback() {
             return Err(FaultError::NotLocal(node.name));
         }
-        let tapped = UnixStream::connect(switchboard::socket_of(&node.config)).await.is_ok();
+        let tapped = UnixStream::connect(injector::socket_of(&node.config)).await.is_ok();
         let mut process = Self { node, tapped, launcher, http, state: Mutex::default() };
         let status = process.status().await.filter(|_| disk::in_use(&process.node.data_dir));
         let status = status.ok_or_else(|| FaultError::NotRunning(process.node.name.clone()))?;
@@ -113,8 +113,8 @@ impl Process {
         (status.name == self.node.name).then_some(status)
     }
 
-    pub fn require_tap(&self) -> Result<(), FaultError> {
-        let missing = || FaultError::NotTapped(switchboard::socket_of(&self.node.config));
+    pub fn require_injector(&self) -> Result<(), FaultError> {
+        let missing = || FaultError::NoInjector(injector::socket_of(&self.node.config));
         self.tapped.then_some(()).ok_or_else(missing)
     }
 
@@ -170,7 +170,7 @@ impl Process {
     /// Keeps `interference` on the node, through its restarts, until this is dropped.
     pub async fn interfere(&self, interference: &Interference) -> ! {
         loop {
-            if let Ok(mut stream) = switchboard::apply(&self.node.config, interference).await {
+            if let Ok(mut stream) = injector::apply(&self.node.config, interference).await {
                 let _node_ended = stream.read_u8().await;
             }
             sleep(MOMENT).await;
@@ -181,7 +181,7 @@ impl Process {
     pub async fn release(&self) -> Result<(), FaultError> {
         let mut state = self.state.lock().await;
         state.pauses = 0;
-        match (&state.running, self.launcher.lifeline.is_some()) {
+        match (&state.running, self.launcher.parent_pipe.is_some()) {
             (Some(Running::Restarted(_)), true) => self.end(&mut state).await,
             (Some(_), _) => self.signal(&mut state, Signal::SIGCONT),
             (None, true) => Ok(()),

@@ -8,7 +8,7 @@ use futures::{
     stream,
 };
 use kestrel_net::SetupError;
-use kestrel_node::{cluster::Cluster, lifeline::Lifeline};
+use kestrel_node::{cluster::Cluster, parent_pipe::ParentPipe};
 use kestrel_protocol::Role;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -19,9 +19,9 @@ use tokio::{
 
 use super::{
     FaultError, RandomFaults,
+    injector::Interference,
     pick::{self, Roster, needs_leader, pick_time},
     process::{Disk, Launcher, Process},
-    switchboard::Interference,
 };
 use crate::workload::{Action, Fault, Pick};
 
@@ -31,7 +31,7 @@ const ELECTION_LIMIT: Duration = Duration::from_secs(5);
 pub struct Setup {
     pub cluster_file: PathBuf,
     pub faults: Vec<Fault>,
-    /// Played besides `faults`. It needs the tap.
+    /// Played besides `faults`. It needs the fault injector.
     pub random: Option<RandomFaults>,
     pub seed: u64,
     pub kestrel_exe: PathBuf,
@@ -39,8 +39,8 @@ pub struct Setup {
     pub owned: bool,
 }
 
-/// Whether the nodes must be started with a [`Switchboard`](super::Switchboard).
-pub fn needs_tap(faults: &[Fault]) -> bool {
+/// Whether the nodes must be started with a [`RemoteInjector`](super::RemoteInjector).
+pub fn needs_injector(faults: &[Fault]) -> bool {
     let inside = [Action::CutOff, Action::DropReplies, Action::Compete];
     faults.iter().any(|fault| inside.contains(&fault.action))
 }
@@ -83,8 +83,8 @@ impl Runner {
         faults.extend(setup.random.iter().flat_map(|random| random.schedule(&roles)));
         // Among faults that strike together, `any` must not take the leader from the one that names it.
         faults.sort_by_key(|fault| (pick_time(fault), fault.pick != Pick::Leader));
-        if needs_tap(&faults) {
-            processes.iter().try_for_each(|process| process.require_tap())?;
+        if needs_injector(&faults) {
+            processes.iter().try_for_each(|process| process.require_injector())?;
         }
         let mut rehearsal = Roster::new(roles.into_iter(), setup.seed);
         for fault in &faults {
@@ -185,9 +185,9 @@ impl Runner {
 
 async fn find_processes(setup: &Setup) -> Result<Vec<Arc<Process>>, FaultError> {
     let cluster = Cluster::read(&setup.cluster_file)?;
-    let lifeline = setup.owned.then(Lifeline::new).transpose();
-    let lifeline = lifeline.map_err(SetupError::io(&setup.kestrel_exe))?;
-    let launcher = Arc::new(Launcher { kestrel_exe: setup.kestrel_exe.clone(), lifeline });
+    let parent_pipe = setup.owned.then(ParentPipe::new).transpose();
+    let parent_pipe = parent_pipe.map_err(SetupError::io(&setup.kestrel_exe))?;
+    let launcher = Arc::new(Launcher { kestrel_exe: setup.kestrel_exe.clone(), parent_pipe });
     let http = reqwest::Client::builder().no_proxy().build().expect("a plain HTTP client");
     let find = |node| Process::find(node, launcher.clone(), http.clone());
     stream::iter(cluster.nodes).map(find).buffered(32).map_ok(Arc::new).try_collect().await

@@ -58,13 +58,13 @@ pub enum Answer {
     /// Its hash came back, or the node said that it had accepted and refused these bytes.
     Accepted,
     WrongHash,
-    NotAccepted(DoorRefusal),
+    NotAccepted(AdmissionRefusal),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
-pub enum DoorRefusal {
+pub enum AdmissionRefusal {
     Busy,
     NonceTooLow,
     InsufficientFunds,

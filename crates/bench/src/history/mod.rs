@@ -12,8 +12,8 @@ pub use harrowgate::{
     EditId, HeadRead, Listed, Update, UpdateKind,
 };
 pub use kestrel::{
-    Answer, Block, BlockReport, DoorRefusal, Inclusion, Payment, Poll, Receipt, Resend, StageTimes,
-    Status, Tx, TxId, WalletBalance, WalletId,
+    AdmissionRefusal, Answer, Block, BlockReport, Inclusion, Payment, Poll, Receipt, Resend,
+    StageTimes, Status, Tx, TxId, WalletBalance, WalletId,
 };
 pub use record::{Books, Fate, History, Setting, UNIT};
 pub use time::{Clock, Time};

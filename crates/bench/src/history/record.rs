@@ -104,7 +104,7 @@ pub enum Fate {
         block: u32,
         reason: Option<Reason>,
     },
-    NotAccepted(DoorRefusal),
+    NotAccepted(AdmissionRefusal),
     /// Accepted, or perhaps accepted, with no outcome.
     Open,
 }
@@ -124,11 +124,11 @@ impl History {
 
     /// Each transaction's fate. Where blocks give it two, this is the first.
     pub fn fates(&self) -> Vec<Fate> {
-        let at_the_door = |tx: &Tx| match tx.answer {
+        let at_admission = |tx: &Tx| match tx.answer {
             Some((_, Answer::NotAccepted(refusal))) => Fate::NotAccepted(refusal),
             _ => Fate::Open,
         };
-        let mut fates: Vec<_> = self.txs.iter().map(at_the_door).collect();
+        let mut fates: Vec<_> = self.txs.iter().map(at_admission).collect();
         for (block, outcomes) in self.blocks.iter().enumerate().rev() {
             let block = block as u32;
             for &(tx, reason) in &outcomes.refused {

@@ -13,7 +13,7 @@ use super::{
     timers::Timers,
 };
 use crate::{
-    client::{AllocationReply, Endpoints, Heard, Lane, Outbox, RpcError, UpdateReply},
+    client::{AllocationReply, CallPolicy, Endpoints, Heard, Outbox, RpcError, UpdateReply},
     history::{
         Allocation, AllocationId, AllocationState as State, BankId, Clock, Edit, EditAnswer,
         EditId, History, Time, UNIT, Update, UpdateKind,
@@ -46,13 +46,13 @@ impl Banks {
     pub fn new(ledger: &Arc<Endpoints>, banks: &[Bank], clock: Clock, workload: &Workload) -> Self {
         let allocations = workload.population.allocations as usize + workload.most_arrivals().1 / 4;
         let outboxes = banks.iter().map(|bank| {
-            let lane = Lane {
+            let policy = CallPolicy {
                 token: Some(bank.token.as_str().into()),
                 max_requests: MAX_REQUESTS_PER_BANK,
                 persistent: true,
                 is_definite: RpcError::is_verdict,
             };
-            Outbox::new(ledger.clone(), lane, clock)
+            Outbox::new(ledger.clone(), policy, clock)
         });
         Self {
             allocations: Allocations::new(banks.len()),

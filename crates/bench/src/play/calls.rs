@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use crate::{
     client::RpcError,
-    history::{Answer, DoorRefusal, History, Payment, Status, TxId},
+    history::{AdmissionRefusal, Answer, History, Payment, Status, TxId},
 };
 
 alloy_sol_types::sol! { function transfer(address to, uint256 amount); }
@@ -46,14 +46,14 @@ pub fn read_answer(
         Some("refused") => return Answer::Accepted,
         // What other Ethereum nodes say to a resend.
         None if error.message.contains("already") => return Answer::Accepted,
-        Some("busy") => DoorRefusal::Busy,
-        Some("nonce_too_low") => DoorRefusal::NonceTooLow,
-        Some("insufficient_funds") => DoorRefusal::InsufficientFunds,
-        Some("underpriced") => DoorRefusal::Underpriced,
+        Some("busy") => AdmissionRefusal::Busy,
+        Some("nonce_too_low") => AdmissionRefusal::NonceTooLow,
+        Some("insufficient_funds") => AdmissionRefusal::InsufficientFunds,
+        Some("underpriced") => AdmissionRefusal::Underpriced,
         reason => {
             history
                 .note(&format!("a send was turned away: {}", reason.unwrap_or(&error.message)), 1);
-            DoorRefusal::Other
+            AdmissionRefusal::Other
         }
     })
 }

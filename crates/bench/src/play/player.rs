@@ -217,20 +217,20 @@ impl Player {
         let edit_bank = load.edit_bank.checked_sub(1).map(|bank| bank as BankId);
         let (mut batch, mut now) = (Vec::new(), self.clock.now());
         loop {
-            let mut room = (MAX_ARRIVALS_PER_TICK, MAX_ARRIVALS_PER_TICK);
-            while room.0 > 0 && arrivals.next_send(now - start, &mut batch) {
+            let mut capacity = (MAX_ARRIVALS_PER_TICK, MAX_ARRIVALS_PER_TICK);
+            while capacity.0 > 0 && arrivals.next_send(now - start, &mut batch) {
                 batch.iter().for_each(|planned| self.pay(planned, start, now));
-                room.0 -= 1;
+                capacity.0 -= 1;
             }
-            while room.1 > 0
+            while capacity.1 > 0
                 && let Some(edit) = arrivals.next_edit(now - start)
             {
                 if !self.banks.play(&mut self.history, edit, edit_bank, start + edit.at) {
                     self.history.skipped_edits.push(start + edit.at);
                 }
-                room.1 -= 1;
+                capacity.1 -= 1;
             }
-            if now - start >= phase.duration && room.0 > 0 && room.1 > 0 {
+            if now - start >= phase.duration && capacity.0 > 0 && capacity.1 > 0 {
                 return Ok(());
             }
             now = self.tick()?;
@@ -283,8 +283,9 @@ impl Player {
         }
         let chosen: Vec<_> = by_fate.into_iter().flat_map(|ids| sample(ids, SAMPLE_SIZE)).collect();
         chosen.iter().for_each(|&id| self.wallets.inquire(id));
-        let patience = deadline.max(self.clock.now() + Duration::from_secs(30));
-        self.history.doubts_resolved = self.wait(patience, |this| !this.wallets.is_inquiring())?;
+        let give_up_at = deadline.max(self.clock.now() + Duration::from_secs(30));
+        self.history.doubts_resolved =
+            self.wait(give_up_at, |this| !this.wallets.is_inquiring())?;
         self.drain(deadline)?;
         self.next_progress = Time::MAX;
         Ok(chosen)

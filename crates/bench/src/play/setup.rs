@@ -19,7 +19,7 @@ const BAD_ALLOCATIONS_PER_KIND: usize = 8;
 const SHORT_LIFE: Duration = Duration::from_millis(500);
 const MAX_UNANSWERED: usize = 8192;
 /// Set-up fails when Harrowgate answers nothing for this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// Lifetimes count from time 0, which must therefore be fixed first. This is the pace assumed.
 const ALLOCATIONS_PER_S: u32 = 10_000;
 
@@ -49,7 +49,7 @@ impl Player {
         ensure!(refused == 0, "Harrowgate refused {refused} edits: {:?}", self.history.notes);
 
         let ready = self.clock.now().max(expired_by);
-        let read = self.wait(ready + PATIENCE, |this| this.statements_reach > ready)?;
+        let read = self.wait(ready + TIMEOUT, |this| this.statements_reach > ready)?;
         ensure!(read, "the banks' statements cannot be read: {:?}", self.history.notes);
 
         let now = self.clock.now() + Duration::from_millis(10);
@@ -74,7 +74,7 @@ impl Player {
                 // A slow Harrowgate sees a short life as already over.
                 life *= 2;
                 let notes = &self.history.notes;
-                ensure!(life < PATIENCE, "Harrowgate refuses to create allocations: {notes:?}");
+                ensure!(life < TIMEOUT, "Harrowgate refuses to create allocations: {notes:?}");
             }
         }
         self.history.notes.retain(|note, _| !note.starts_with("an edit was refused"));
@@ -108,8 +108,8 @@ impl Player {
     }
 
     fn answers_down_to(&mut self, most: usize) -> anyhow::Result<()> {
-        let done = self.wait(self.clock.now() + PATIENCE, |this| this.banks.unanswered <= most)?;
-        ensure!(done, "Harrowgate answered no edit for {PATIENCE:?}: {:?}", self.history.notes);
+        let done = self.wait(self.clock.now() + TIMEOUT, |this| this.banks.unanswered <= most)?;
+        ensure!(done, "Harrowgate answered no edit for {TIMEOUT:?}: {:?}", self.history.notes);
         Ok(())
     }
 }

@@ -20,12 +20,12 @@ use super::{
 };
 use crate::{
     client::{
-        Endpoints, Heard, Lane, Outbox, RpcError,
+        CallPolicy, Endpoints, Heard, Outbox, RpcError,
         feeds::{Outcomes, Refusal},
     },
     history::{
-        AllocationId, Answer, Block, Clock, DoorRefusal, History, Inclusion, Payment, Poll, Resend,
-        Status, Time, Tx, TxId, WalletId,
+        AdmissionRefusal, AllocationId, Answer, Block, Clock, History, Inclusion, Payment, Poll,
+        Resend, Status, Time, Tx, TxId, WalletId,
     },
 };
 
@@ -101,7 +101,7 @@ fn bucket(hash: &TxHash) -> u64 {
 
 impl Wallets {
     pub fn new(rpc: &Arc<Endpoints>, clock: Clock, history: &History, rng: SmallRng) -> Self {
-        let lane = |max_requests, persistent, is_definite| Lane {
+        let policy = |max_requests, persistent, is_definite| CallPolicy {
             token: None,
             max_requests,
             persistent,
@@ -118,10 +118,10 @@ impl Wallets {
             tracked: Vec::with_capacity(history.txs.capacity()),
             by_hash: touched_table(history.txs.capacity()),
             timers: Timers::default(),
-            sends: Outbox::new(rpc.clone(), lane(256, true, refuses), clock),
-            resends: Outbox::new(rpc.clone(), lane(32, true, refuses), clock),
-            polls: Outbox::new(rpc.clone(), lane(32, false, |_| false), clock),
-            inquiries: Outbox::new(rpc.clone(), lane(8, true, |_| false), clock),
+            sends: Outbox::new(rpc.clone(), policy(256, true, refuses), clock),
+            resends: Outbox::new(rpc.clone(), policy(32, true, refuses), clock),
+            polls: Outbox::new(rpc.clone(), policy(32, false, |_| false), clock),
+            inquiries: Outbox::new(rpc.clone(), policy(8, true, |_| false), clock),
         }
     }
 
@@ -197,10 +197,10 @@ impl Wallets {
 
     pub fn flush_polls(&mut self, history: &mut History, now: Time) {
         let due = self.polling.due(now, |tx| self.tracked[tx as usize].open);
-        let room = MAX_WAITING_POLLS.saturating_sub(self.polls.waiting());
-        due.iter().take(room).for_each(|&tx| self.polls.push(tx, None));
-        if due.len() > room {
-            let skipped = (due.len() - room) as u64;
+        let capacity = MAX_WAITING_POLLS.saturating_sub(self.polls.waiting());
+        due.iter().take(capacity).for_each(|&tx| self.polls.push(tx, None));
+        if due.len() > capacity {
+            let skipped = (due.len() - capacity) as u64;
             history.note("a status query was skipped, as too many were waiting", skipped);
         }
         let write = |_, hash: TxHash, out: &mut _| {
@@ -284,7 +284,7 @@ impl Wallets {
         if let Answer::NotAccepted(refusal) = answer {
             self.counts.refused += 1;
             self.close(history, id, false);
-            self.give_up(history, id, refusal == DoorRefusal::NonceTooLow);
+            self.give_up(history, id, refusal == AdmissionRefusal::NonceTooLow);
         } else if !tracked.open {
             self.counts.refused -= 1;
             self.counts.open += 1;

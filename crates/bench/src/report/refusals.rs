@@ -6,7 +6,7 @@ use kestrel_protocol::Reason;
 use serde::Serialize;
 
 use crate::{
-    history::{AllocationId, DoorRefusal, Fate, History, Payment, Time, Tx, TxId, WalletId},
+    history::{AdmissionRefusal, AllocationId, Fate, History, Payment, Time, Tx, TxId, WalletId},
     workload::{BadLeg, EditKind, SHUFFLE_SPREAD},
 };
 
@@ -65,7 +65,7 @@ pub fn classify(history: &History, fates: &[Fate], completions: &[Option<Time>])
                 (class, reason.map_or("unknown", Reason::code), at)
             }
             Fate::NotAccepted(why) => {
-                let reused = why == DoorRefusal::NonceTooLow && evidence.shares_nonce(tx);
+                let reused = why == AdmissionRefusal::NonceTooLow && evidence.shares_nonce(tx);
                 (if reused { Class::Behind } else { Class::Unexplained }, why.into(), tx.answer?.0)
             }
             Fate::Finalized { .. } | Fate::Open => return None,

@@ -74,7 +74,7 @@ impl Committer {
 
     /// Forgets blocks that are committed or dead, and keeps the list of confirmers current.
     pub fn refresh(&mut self, now_ms: u64, chain: &Chain, out: &mut Vec<Request>) {
-        self.blocks.retain(|hash, _| chain.fork(*hash).is_some());
+        self.blocks.retain(|hash, _| chain.uncommitted_block(*hash).is_some());
         let epoch = chain.ledger().confirmers_epoch;
         if self.confirmers_epoch < Some(epoch) && self.read_confirmers.start(now_ms) {
             out.push(Request::Confirmers { epoch });

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use alloy_primitives::map::B256Map;
-use kestrel_chain::{Block, Chain, Fork};
+use kestrel_chain::{Block, Chain, UncommittedBlock};
 use kestrel_protocol::ledger::{Fallout, Heartbeat, Hold, HoldAnswer, MAX_HOLD_BATCH};
 use kestrel_protocol::log::Cover;
 use kestrel_protocol::{BlockHash, Denial, Params, TxLegs};
@@ -74,7 +74,9 @@ impl Holds {
     /// A leg failed at its commit, so no hold can be trusted until it is asked about again.
     pub fn doubt_all(&mut self, chain: &Chain) {
         self.forget_answers();
-        self.covers.extend(chain.forks().map(|fork| (fork.block.header.hash(), None)));
+        self.covers.extend(
+            chain.uncommitted_blocks().map(|uncommitted| (uncommitted.block.header.hash(), None)),
+        );
     }
 
     fn forget_answers(&mut self) {
@@ -88,14 +90,19 @@ impl Holds {
         let end = chain.head().manifest.end;
         self.grants.retain(|_, grant| grant.legs.position >= end);
         self.queue.retain(|question| question.legs.position >= end);
-        self.covers.retain(|hash, _| chain.fork(*hash).is_some());
+        self.covers.retain(|hash, _| chain.uncommitted_block(*hash).is_some());
     }
 
     /// Whether a block's legs need no question now.
-    pub fn is_covered(&self, now_ms: u64, fork: &Fork, is_started: bool) -> bool {
-        let Cover { until_ms, epoch } = fork.cover;
-        match self.covers.get(&fork.block.header.hash()) {
-            _ if fork.block.legs.is_empty() => true,
+    pub fn is_covered(
+        &self,
+        now_ms: u64,
+        uncommitted: &UncommittedBlock,
+        is_started: bool,
+    ) -> bool {
+        let Cover { until_ms, epoch } = uncommitted.cover;
+        match self.covers.get(&uncommitted.block.header.hash()) {
+            _ if uncommitted.block.legs.is_empty() => true,
             Some(found) => found.is_some_and(|held| self.stands(now_ms, held, !is_started)),
             None => epoch >= self.ledger.holds_epoch && self.outlasts_a_proof(until_ms),
         }

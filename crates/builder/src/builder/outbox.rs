@@ -1,56 +1,56 @@
-//! Notes on their way to the log, in order, until the log has them.
+//! Control records on their way to the log, in order, until the log has them.
 //!
 //! It holds at most a denial for each leg in flight and a proposal for each uncommitted block:
-//! while the log takes no notes, it takes no transactions either.
+//! while the log takes no control records, it takes no transactions either.
 
 use std::collections::VecDeque;
 
-use kestrel_protocol::log::{Note, Publish};
+use kestrel_protocol::log::{ControlRecord, Publish};
 
 use super::Request;
 
-/// The most notes in one call. A proposal also counts for each denial in its manifest, since the log
-/// refuses a call that is too large, and would do so for ever.
+/// The most control records in one call. A proposal also counts for each denial in its manifest,
+/// since the log refuses a call that is too large, and would do so for ever.
 const MAX_BATCH: usize = 1024;
 const RETRY_MS: u64 = 50;
 
 #[derive(Default)]
 pub struct Outbox {
-    notes: VecDeque<Note>,
+    control_records: VecDeque<ControlRecord>,
     /// How many of them the request in flight carries.
     sent: usize,
     retry_at_ms: u64,
 }
 
 impl Outbox {
-    pub fn push(&mut self, note: Note) {
-        self.notes.push_back(note);
+    pub fn push(&mut self, control: ControlRecord) {
+        self.control_records.push_back(control);
     }
 
     pub fn is_empty(&self) -> bool {
-        self.notes.is_empty()
+        self.control_records.is_empty()
     }
 
     pub fn send(&mut self, now_ms: u64, requests: &mut Vec<Request>) {
         if self.sent == 0 && !self.is_empty() && now_ms >= self.retry_at_ms {
             let mut count = 0;
-            let fitting = self.notes.iter().take_while(|note| {
-                count += match note {
-                    Note::Proposal { proposal, .. } => 1 + proposal.manifest.denials.len(),
+            let fitting = self.control_records.iter().take_while(|control| {
+                count += match control {
+                    ControlRecord::Proposal { proposal, .. } => 1 + proposal.manifest.denials.len(),
                     _ => 1,
                 };
                 count <= MAX_BATCH
             });
             self.sent = fitting.count().max(1);
-            let notes = self.notes.range(..self.sent).cloned().collect();
-            requests.push(Request::Publish(Publish(notes)));
+            let control_records = self.control_records.range(..self.sent).cloned().collect();
+            requests.push(Request::Publish(Publish(control_records)));
         }
     }
 
     pub fn on_reply(&mut self, now_ms: u64, done: bool) {
         let sent = std::mem::take(&mut self.sent);
         if done {
-            self.notes.drain(..sent);
+            self.control_records.drain(..sent);
         } else {
             self.retry_at_ms = now_ms + RETRY_MS;
         }
@@ -71,9 +71,10 @@ mod tests {
         let denial = Denial { tx, legs, reason: Reason::BankFrozen, signature: Signature::ZERO };
         let mut proposal = testing::genesis(testing::params(), &[]).1.proposal();
         proposal.manifest.denials = vec![denial; Limits::default().block_legs as usize];
-        let note = Note::Proposal { proposal, builder: String::new(), cover: Default::default() };
+        let control =
+            ControlRecord::Proposal { proposal, builder: String::new(), cover: Default::default() };
         let (mut outbox, mut requests) = (Outbox::default(), Vec::new());
-        (0..8).for_each(|_| outbox.push(note.clone()));
+        (0..8).for_each(|_| outbox.push(control.clone()));
         while !outbox.is_empty() {
             outbox.send(0, &mut requests);
             let Some(Request::Publish(call)) = requests.pop() else { panic!("nothing was sent") };

@@ -8,7 +8,7 @@ mod slot;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kestrel_chain::{Chain, Fork};
+use kestrel_chain::{Chain, UncommittedBlock};
 use kestrel_protocol::proving::{Cancel, Proving};
 use kestrel_protocol::{BlockHash, BlockHeader, Params, Proof};
 
@@ -58,8 +58,8 @@ impl Provers {
     }
 
     /// Whether a block is proved, or being proved.
-    pub fn has_started(&self, fork: &Fork) -> bool {
-        fork.proof.is_some() || self.is_proving(fork.hash())
+    pub fn has_started(&self, uncommitted: &UncommittedBlock) -> bool {
+        uncommitted.proof.is_some() || self.is_proving(uncommitted.hash())
     }
 
     pub fn has_free(&self, now_ms: u64) -> bool {
@@ -160,7 +160,7 @@ impl Provers {
     /// The log does not say when a rival cancels, as it will at once if its block has left the tree.
     pub fn probe(&mut self, now_ms: u64, chain: &Chain, out: &mut Vec<Request>) {
         for (name, slot) in &mut self.slots {
-            let is_alive = slot.job.is_some_and(|job| chain.fork(job.block).is_some());
+            let is_alive = slot.job.is_some_and(|job| chain.uncommitted_block(job.block).is_some());
             let job_ms = if is_alive { 2 * STANDBY_WATCH_MS } else { WATCH_MS };
             out.extend(slot.probe(name, now_ms, job_ms));
         }
@@ -168,7 +168,7 @@ impl Provers {
 
     pub fn on_order(&mut self, now_ms: u64, prover: &str, block: BlockHash) {
         if let Some(slot) = self.slots.get_mut(prover) {
-            slot.note_job(now_ms, block);
+            slot.record_job(now_ms, block);
         }
     }
 

@@ -10,12 +10,12 @@ use kestrel_protocol::ledger::{MAX_HOLD_BATCH, Screen};
 
 use super::Request;
 
-/// A call covers what the draft executes while the next is answered, at about this speed. Screening
-/// further ahead would give banks' edits more time to break legs that had passed.
+/// A call covers what the pending block executes while the next is answered, at about this speed.
+/// Screening further ahead would give banks' edits more time to break legs that had passed.
 const STEPS_PER_MS: u64 = 200;
 const LEAST_STEPS: u64 = 3_072;
 const MOST_STEPS: u64 = 12_288;
-/// At the end of the log, calls are this far apart, so that the draft is let on in batches.
+/// At the end of the log, calls are this far apart, so that the pending block is let on in batches.
 const SPACING_MS: u64 = 10;
 
 /// One call is in flight at a time, and none is repeated.
@@ -30,8 +30,8 @@ pub struct Screener {
 }
 
 impl Screener {
-    /// Keeps the draft to what has been screened, and screens what comes next. While the builder
-    /// `is_sealing`, that stops at the cut, since a seal would undo whatever ran past it.
+    /// Keeps the pending block to what has been screened, and screens what comes next. While the
+    /// builder `is_sealing`, that stops at the cut, since a seal would undo whatever ran past it.
     pub fn lead(
         &mut self,
         now_ms: u64,
@@ -40,12 +40,12 @@ impl Screener {
         requests: &mut Vec<Request>,
     ) {
         if !chain.is_load_heavy() {
-            return chain.stop_draft_at(None);
+            return chain.stop_pending_at(None);
         }
         if !self.is_asking {
             self.ask(now_ms, chain, is_sealing, requests);
         }
-        chain.stop_draft_at(Some(self.answered_to));
+        chain.stop_pending_at(Some(self.answered_to));
     }
 
     /// The chain has been given the denials, if any came.
@@ -55,9 +55,10 @@ impl Screener {
     }
 
     fn ask(&mut self, now_ms: u64, chain: &Chain, is_sealing: bool, requests: &mut Vec<Request>) {
-        let executed = chain.draft().end();
+        let executed = chain.pending().end();
         let from = self.asked_to.max(executed);
-        // A cut is passed only once the draft has reached it and the builder has let it go by.
+        // A cut is passed only once the pending block has reached it and the builder has let it go
+        // by.
         let cut = chain
             .cut_ends()
             .find(|end| *end > from || (*end == from && (is_sealing || executed < from)));
@@ -93,26 +94,27 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_call_that_fills_up_lets_the_draft_on_only_as_far_as_its_last_leg() {
+    fn a_call_that_fills_up_lets_the_pending_block_on_only_as_far_as_its_last_leg() {
         let (wallet, count) = (Wallet::new(0), MAX_HOLD_BATCH as u64 + 5);
         let genesis = testing::genesis(testing::params(), &[wallet.address]).1;
         let mut chain = Chain::new(Arc::new(testing::params()), genesis, Mode::Speculate);
         chain.set_rush_records(1);
         let withdrawal = |nonce| {
             let tx = wallet.withdraw(nonce, B256::ZERO, B256::ZERO, "birch", 1);
-            let record = Record { stamp_ms: testing::CREATED_MS, entry: Entry::Transaction(tx) };
+            let record =
+                Record { timestamp_ms: testing::CREATED_MS, entry: Entry::Transaction(tx) };
             Decoded::new(Position(nonce), record, Mode::Speculate)
         };
         chain.on_log(Position(0), (0..count).map(withdrawal).collect());
 
         let (mut screener, mut requests) = (Screener::default(), Vec::new());
-        let draft_ends = [1, 2, 3].map(|round| {
+        let pending_ends = [1, 2, 3].map(|round| {
             screener.lead(round * SPACING_MS, &mut chain, false, &mut requests);
             chain.advance().unwrap();
             screener.on_reply(round * SPACING_MS);
-            chain.draft().end().0
+            chain.pending().end().0
         });
-        assert_eq!(draft_ends, [0, MAX_HOLD_BATCH as u64, count]);
+        assert_eq!(pending_ends, [0, MAX_HOLD_BATCH as u64, count]);
         let [Request::Screen(first), Request::Screen(rest)] = &requests[..] else { panic!() };
         assert!(first.0.iter().chain(&rest.0).map(|legs| legs.position.0).eq(0..count));
     }

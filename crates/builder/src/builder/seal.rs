@@ -1,23 +1,23 @@
-//! When to seal the draft, and where to end it.
+//! When to seal the pending block, and where to end it.
 
 use kestrel_chain::MAX_DEPTH;
 use kestrel_protocol::Position;
-use kestrel_protocol::log::Note;
+use kestrel_protocol::log::ControlRecord;
 
 use super::turn::Task;
 use super::{Builder, WaitingFor};
 
 impl Builder {
-    /// Seals and proposes the draft, if it can go to a prover at once.
+    /// Seals and proposes the pending block, if it can go to a prover at once.
     pub(super) fn seal_block(&mut self, now_ms: u64) {
         let end = match self.choose_end(now_ms) {
             Ok(end) => end,
             Err(waiting_for) => return self.waiting_for = waiting_for,
         };
-        let cover = self.holds.deadline(self.chain.draft().legs());
+        let cover = self.holds.deadline(self.chain.pending().legs());
         let builder = self.settings.name.clone();
         let block = self.chain.seal(end, &builder, cover);
-        self.outbox.push(Note::Proposal { proposal: block.proposal(), builder, cover });
+        self.outbox.push(ControlRecord::Proposal { proposal: block.proposal(), builder, cover });
     }
 
     fn choose_end(&mut self, now_ms: u64) -> Result<Position, WaitingFor> {
@@ -37,25 +37,25 @@ impl Builder {
         if self.awaits_holds_on == Some(parent) && self.holds.is_asking() {
             return Err(WaitingFor::Holds);
         }
-        let unheld = self.holds.secure(now_ms, self.chain.draft().legs(), false);
+        let unheld = self.holds.secure(now_ms, self.chain.pending().legs(), false);
         let is_held = |end: &&Position| unheld.is_none_or(|legs| legs.position >= **end);
         let end = ends.iter().rfind(is_held).copied();
         self.awaits_holds_on = end.is_none().then_some(parent);
         end.ok_or(WaitingFor::Holds)
     }
 
-    /// Where this builder would end the draft if its legs were held, in order. There is nowhere
-    /// while it has reached a cut but must execute as far as the latest.
+    /// Where this builder would end the pending block if its legs were held, in order. There is
+    /// nowhere while it has reached a cut but must execute as far as the latest.
     fn possible_ends(&self, now_ms: u64) -> Result<Vec<Position>, WaitingFor> {
-        let draft = self.chain.draft();
-        let full_end = draft.is_full().then(|| draft.end());
-        let reached = self.chain.cut_ends().take_while(|end| *end <= draft.end());
+        let pending = self.chain.pending();
+        let full_end = pending.is_full().then(|| pending.end());
+        let reached = self.chain.cut_ends().take_while(|end| *end <= pending.end());
         let mut ends: Vec<_> = reached.chain(full_end).collect();
-        ends.drain(..ends.partition_point(|end| !draft.has_work_before(*end)));
+        ends.drain(..ends.partition_point(|end| !pending.has_work_before(*end)));
         if ends.is_empty() {
             return Err(WaitingFor::Transactions);
         }
-        if let (Some(own), None) = (self.conduct.own_ends(&ends, self.turn.place()), full_end) {
+        if let (Some(own), None) = (self.mode.own_ends(&ends, self.turn.place()), full_end) {
             return if own.is_empty() { Err(WaitingFor::Transactions) } else { Ok(own) };
         }
         // Part of a backlog may go ahead only on a prover that the coming cuts will not need.
@@ -76,11 +76,11 @@ impl Builder {
         if self.chain.branch().len() >= MAX_DEPTH {
             return Err(WaitingFor::Commit);
         }
-        for fork in self.chain.branch_forks() {
-            if !self.provers.has_started(fork) {
+        for uncommitted in self.chain.uncommitted_on_branch() {
+            if !self.provers.has_started(uncommitted) {
                 return Err(WaitingFor::FreeProver);
             }
-            if !self.holds.is_covered(now_ms, fork, true) {
+            if !self.holds.is_covered(now_ms, uncommitted, true) {
                 return Err(WaitingFor::Holds);
             }
         }

@@ -68,9 +68,9 @@ impl Turn {
             self.undone.insert(seal, 0);
         }
         self.now_ms = now_ms;
-        let txs = chain.tip().txs.len().max(chain.draft().txs().len());
+        let txs = chain.tip().txs.len().max(chain.pending().txs().len());
         self.stagger_ms = STAGGER_MS + (txs / TXS_PER_STAGGER_MS) as u64;
-        if let Some(tip) = chain.branch_forks().last() {
+        if let Some(tip) = chain.uncommitted_on_branch().last() {
             self.last_proposer = Some(tip.builder.clone());
         }
         let first = self.last_proposer.as_ref().map_or(0, |name| self.place_of(name));

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
 use super::calls;
-use crate::{Builder, Conduct, Peers, Place, Reply, Settings};
+use crate::{Builder, BuilderMode, Peers, Place, Reply, Settings};
 
 /// How often the machine is stepped with no input, for its staggers and retries.
 const TICK: Duration = Duration::from_millis(20);
@@ -21,11 +21,14 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 const INPUTS_PER_STEP: usize = 64;
 
 pub async fn run_builder(node: Node) -> anyhow::Result<()> {
-    run_builder_with(node, watch::channel(Conduct::Cooperate).1).await
+    run_builder_with(node, watch::channel(BuilderMode::Cooperate).1).await
 }
 
-/// Runs a builder whose conduct a test can change.
-pub async fn run_builder_with(node: Node, conduct: watch::Receiver<Conduct>) -> anyhow::Result<()> {
+/// Runs a builder whose mode a test can change.
+pub async fn run_builder_with(
+    node: Node,
+    mode: watch::Receiver<BuilderMode>,
+) -> anyhow::Result<()> {
     let options = Options { mode: Mode::Speculate, latest_start: None };
     let Follower { head, inputs, checkpoints } = kestrel_follower::start(&node, options).await?;
     let settings =
@@ -35,7 +38,7 @@ pub async fn run_builder_with(node: Node, conduct: watch::Receiver<Conduct>) -> 
     let chain = Chain::new(Arc::new(node.genesis.params.clone()), head, Mode::Speculate);
     let builder = Builder::new(chain, settings, &peers);
     let driver =
-        Driver { node, builder, inputs, checkpoints, conduct, topology, started: Instant::now() };
+        Driver { node, builder, inputs, checkpoints, mode, topology, started: Instant::now() };
     on_own_thread(driver.run()).await
 }
 
@@ -44,7 +47,7 @@ struct Driver {
     builder: Builder,
     inputs: Inputs,
     checkpoints: Checkpoints,
-    conduct: watch::Receiver<Conduct>,
+    mode: watch::Receiver<BuilderMode>,
     topology: watch::Receiver<Arc<Topology>>,
     started: Instant,
 }
@@ -98,7 +101,7 @@ impl Driver {
     }
 
     fn reconfigure(&mut self) {
-        self.builder.set_conduct(*self.conduct.borrow());
+        self.builder.set_mode(*self.mode.borrow());
         if self.topology.has_changed().unwrap_or(false) {
             self.builder.set_peers(&peers(&self.topology.borrow_and_update()));
         }
@@ -128,7 +131,7 @@ impl Driver {
         let (health, chain) = (&self.node.health, self.builder.chain());
         let oldest_open_ms =
             chain.steps_from(chain.head().manifest.end).find_map(|step| match step {
-                Step::Tx(tx) => Some(tx.stamp_ms),
+                Step::Tx(tx) => Some(tx.timestamp_ms),
                 _ => None,
             });
         health.set("head", chain.head().header.number);

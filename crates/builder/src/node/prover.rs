@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use kestrel_net::Net;
 use kestrel_node::{Health, Node};
-use kestrel_protocol::log::{Note, Publish};
+use kestrel_protocol::log::{ControlRecord, Publish};
 use kestrel_protocol::proving::{Cancel, GetJob, Prove};
 use kestrel_protocol::{BlockHeader, Role};
 use parking_lot::Mutex;
@@ -14,7 +14,8 @@ use tokio::task::AbortHandle;
 
 use crate::{ProofSystem, Prover, StandIn};
 
-/// How long a note is tried for. Builders also ask provers directly, so a lost note costs little.
+/// How long a control record is tried for. Builders also ask provers directly, so a lost control
+/// record costs little.
 const PUBLISH_LIMIT: Duration = Duration::from_secs(30);
 
 struct Workshop<P> {
@@ -65,12 +66,12 @@ impl<P: ProofSystem> Workshop<P> {
         let block = header.hash();
         metrics::counter!("kestrel_proofs_started_total").increment(1);
         tracing::info!(number = header.number, %block, "proof started");
-        self.publish(Note::Order { block, prover: self.net.name().to_owned() });
+        self.publish(ControlRecord::Order { block, prover: self.net.name().to_owned() });
         self.report(Some(&header));
         let proof = self.system.prove(&header).await;
         self.report(None);
         self.state.lock().0.finish(block, proof);
-        self.publish(Note::Proof { block, proof });
+        self.publish(ControlRecord::Proof { block, proof });
         metrics::counter!("kestrel_proofs_finished_total").increment(1);
     }
 
@@ -79,10 +80,10 @@ impl<P: ProofSystem> Workshop<P> {
         self.health.set("oldestOpenMs", job.map(|header| header.timestamp * 1000));
     }
 
-    fn publish(&self, note: Note) {
+    fn publish(&self, control: ControlRecord) {
         let log = self.net.group(Role::Log);
         tokio::spawn(async move {
-            if let Err(error) = log.call(&Publish(vec![note]), PUBLISH_LIMIT).await {
+            if let Err(error) = log.call(&Publish(vec![control]), PUBLISH_LIMIT).await {
                 tracing::warn!(%error, "cannot publish to the log");
             }
         });

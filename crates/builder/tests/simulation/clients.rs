@@ -60,7 +60,7 @@ impl World {
 
     fn post(&mut self, tx: SignedTx, spread_ms: u64) {
         if self.is_chaotic && self.rng.random_bool(0.02) {
-            return; // Lost before the door, which leaves a gap in the nonces.
+            return; // Lost before admission, which leaves a gap in the nonces.
         }
         if self.is_chaotic && self.rng.random_bool(0.1) {
             let delay_ms = self.rng.random_range(0..10_000);
@@ -81,7 +81,7 @@ impl World {
                 // Now and then a reference is used again.
                 let number = if self.rng.random_bool(0.1) { 0 } else { serial };
                 let amount = self.rng.random_range(1..=3);
-                let recipient = self.ledger.charter().name(Party::Bank(recipient));
+                let recipient = self.ledger.genesis_config().name(Party::Bank(recipient));
                 wallet.withdraw(nonce, U256::from(number).into(), allocation, recipient, amount)
             }
             (4, _) => {
@@ -132,7 +132,7 @@ impl World {
     }
 
     pub fn any_bank(&mut self) -> BankId {
-        self.ledger.charter().bank(BANKS[self.rng.random_range(0..BANKS.len())]).unwrap()
+        self.ledger.genesis_config().bank(BANKS[self.rng.random_range(0..BANKS.len())]).unwrap()
     }
 
     /// Banks and the operator reach Harrowgate even while Kestrel cannot.

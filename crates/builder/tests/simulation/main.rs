@@ -43,14 +43,14 @@ fn seeds_keep_every_promise_and_finish_once_faults_stop() {
     let runs: Vec<_> = pool.install(|| {
         let run_alone = |seed| {
             let thread = std::thread::Builder::new().name(format!("seed {seed}"));
-            thread.spawn(move || run(seed).promises.tally).unwrap().join()
+            thread.spawn(move || run(seed).promises.counts).unwrap().join()
         };
         seeds.into_par_iter().map(|seed| run_alone(seed).map_err(|_| seed)).collect()
     });
     let failed: Vec<_> = runs.iter().filter_map(|run| run.as_ref().err()).collect();
     assert!(failed.is_empty(), "failing seeds: {failed:?}");
 
-    let total: promises::Tally = runs.into_iter().flatten().sum();
+    let total: promises::Counts = runs.into_iter().flatten().sum();
     println!("{total:?}");
     assert!(total.legs > 0 && total.refused > 0 && total.discarded > 0 && total.rejected > 0);
 }

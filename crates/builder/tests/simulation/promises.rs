@@ -18,7 +18,7 @@ use crate::stores::Store;
 
 /// What a run got up to.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Tally {
+pub struct Counts {
     pub blocks: u64,
     pub included: u64,
     pub refused: u64,
@@ -28,9 +28,9 @@ pub struct Tally {
     pub rejected: u64,
 }
 
-impl std::iter::Sum for Tally {
-    fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
-        tallies.fold(Self::default(), |a, b| Self {
+impl std::iter::Sum for Counts {
+    fn sum<I: Iterator<Item = Self>>(counts: I) -> Self {
+        counts.fold(Self::default(), |a, b| Self {
             blocks: a.blocks + b.blocks,
             included: a.included + b.included,
             refused: a.refused + b.refused,
@@ -50,11 +50,11 @@ struct Guarantee {
 }
 
 pub struct Promises {
-    pub tally: Tally,
+    pub counts: Counts,
     /// From genesis, each derived here from the log and its manifest.
     pub committed: Vec<Arc<Block>>,
     /// The longest wait to see a transaction included for good, from when it and all of its
-    /// sender's earlier nonces were in the log; or to see one refused that was never parked.
+    /// sender's earlier nonces were in the log; or to see one refused that was never queued.
     pub longest_wait_ms: u64,
     runnable_ms: BTreeMap<Address, u64>,
     accepted: BTreeSet<TxHash>,
@@ -71,7 +71,7 @@ pub struct Promises {
 }
 
 fn cash(ledger: &Store<Ledger>) -> Amount {
-    let accounts = ledger.charter().banks().map(|bank| ledger.machine.account(bank));
+    let accounts = ledger.genesis_config().banks().map(|bank| ledger.machine.account(bank));
     accounts.map(|account| account.free + account.allocated).sum::<Amount>()
         + ledger.machine.backing()
 }
@@ -79,7 +79,7 @@ fn cash(ledger: &Store<Ledger>) -> Amount {
 impl Promises {
     pub fn new(genesis: Arc<Block>, ledger: &Store<Ledger>) -> Self {
         Self {
-            tally: Tally::default(),
+            counts: Counts::default(),
             committed: vec![genesis],
             longest_wait_ms: 0,
             runnable_ms: BTreeMap::new(),
@@ -157,7 +157,7 @@ impl Promises {
         if ledger.machine.record() == before.0.record() {
             assert!(ledger.saved() == *before, "P1: a submission that did not commit left a trace");
             match verdict {
-                Verdict::Rejected(_) => self.tally.rejected += 1,
+                Verdict::Rejected(_) => self.counts.rejected += 1,
                 Verdict::Committed => {
                     self.check_is_committed("Harrowgate", header.number, header.hash())
                 }
@@ -172,7 +172,7 @@ impl Promises {
         let positions = (batch.first.0..).map(Position);
         let steps: Vec<_> =
             positions.zip(&batch.records).map(|(at, r)| Step::decode(at, r)).collect();
-        let params = Arc::new(ledger.charter().params().clone());
+        let params = Arc::new(ledger.genesis_config().params().clone());
         let block =
             derive(params, parent, &steps, &submission.manifest).expect("P4: a valid block");
         assert_eq!(block.hash(), header.hash(), "P4: the log derives to another block");
@@ -193,8 +193,8 @@ impl Promises {
             }
         }
         self.check_outcomes(&block);
-        self.tally.blocks += 1;
-        self.tally.legs += legs.len() as u64;
+        self.counts.blocks += 1;
+        self.counts.legs += legs.len() as u64;
         self.committed.push(Arc::new(block));
     }
 
@@ -209,8 +209,8 @@ impl Promises {
             assert!(*ready_at >= self.last_ready_at, "P7: transactions were reordered");
             self.last_ready_at = *ready_at;
         }
-        self.tally.included += block.txs.len() as u64;
-        self.tally.refused += block.refusals.len() as u64;
+        self.counts.included += block.txs.len() as u64;
+        self.counts.refused += block.refusals.len() as u64;
     }
 
     pub fn on_finalized(&self, node: &str, block: &Block) {
@@ -234,19 +234,19 @@ impl Promises {
                     self.refusing.insert(refusal.tx.hash, refusal.reason);
                 }
                 Event::Reopened(tx) => assert!(self.refusing.remove(&tx.hash).is_some()),
-                Event::Superseded(_) => self.tally.discarded += 1,
+                Event::Superseded(_) => self.counts.discarded += 1,
                 Event::Finalized(block) => {
                     for refusal in &block.refusals {
                         assert_eq!(self.refusing.remove(&refusal.tx.hash), Some(refusal.reason));
                         if refusal.position == refusal.tx.position {
-                            let wait_ms = now_ms.saturating_sub(refusal.tx.stamp_ms);
+                            let wait_ms = now_ms.saturating_sub(refusal.tx.timestamp_ms);
                             self.longest_wait_ms = self.longest_wait_ms.max(wait_ms);
                         }
                     }
                     for tx in &block.txs {
                         assert_eq!(self.refusing.get(&tx.hash), None, "P4: included, yet refusing");
                         let runnable_ms = self.runnable_ms.entry(tx.sender).or_default();
-                        *runnable_ms = tx.stamp_ms.max(*runnable_ms);
+                        *runnable_ms = tx.timestamp_ms.max(*runnable_ms);
                         let wait_ms = now_ms.saturating_sub(*runnable_ms);
                         self.longest_wait_ms = self.longest_wait_ms.max(wait_ms);
                     }

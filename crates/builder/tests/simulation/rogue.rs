@@ -1,7 +1,7 @@
 //! A builder that is wrong. It proposes doctored blocks, and submits anything that verifiers will
 //! confirm, in any order, with its legs tampered with or not.
 
-use kestrel_protocol::log::{Cover, Note};
+use kestrel_protocol::log::{ControlRecord, Cover};
 use kestrel_protocol::proving::Confirm;
 use kestrel_protocol::{Proposal, Submission};
 use rand::Rng;
@@ -13,8 +13,9 @@ use crate::world::{Message, World};
 impl World {
     pub fn play_rogue(&mut self) {
         let chains = self.nodes.iter().filter_map(Node::chain);
-        let blocks: Vec<_> =
-            chains.flat_map(|c| c.forks().map(|fork| fork.block.clone())).collect();
+        let blocks: Vec<_> = chains
+            .flat_map(|c| c.uncommitted_blocks().map(|uncommitted| uncommitted.block.clone()))
+            .collect();
         let Some(block) = blocks.choose(&mut self.rng).cloned() else { return };
         let mut proposal = block.proposal();
         let mut legs: Vec<_> = block.legs.iter().flat_map(|tx| tx.legs.clone()).collect();
@@ -25,7 +26,7 @@ impl World {
                 header.receipts_root = Default::default();
                 proposal.header = header.into();
                 let (builder, cover) = ("rogue".to_owned(), Cover::default());
-                self.send(Message::Note(Note::Proposal {
+                self.send(Message::Control(ControlRecord::Proposal {
                     proposal: proposal.clone(),
                     builder,
                     cover,

@@ -65,9 +65,9 @@ fn waiting_for(world: &mut World) -> WaitingFor {
 #[test]
 fn edits_on_legs_in_flight_cost_no_time_and_no_block() {
     let promises = finish(running(14)).promises;
-    assert!(promises.tally.legs > 20 && promises.tally.refused > 0, "{:?}", promises.tally);
-    assert_eq!((promises.tally.discarded, promises.tally.rejected), (0, 0));
-    assert_eq!(promises.tally.proofs, 2 * promises.tally.blocks);
+    assert!(promises.counts.legs > 20 && promises.counts.refused > 0, "{:?}", promises.counts);
+    assert_eq!((promises.counts.discarded, promises.counts.rejected), (0, 0));
+    assert_eq!(promises.counts.proofs, 2 * promises.counts.blocks);
     assert!(promises.longest_wait_ms <= FLOOR_MS + SLACK_MS, "{}", promises.longest_wait_ms);
 }
 
@@ -86,7 +86,7 @@ fn copies_never_take_a_prover_that_a_later_block_needs() {
 #[test]
 fn with_too_few_provers_blocks_grow_and_the_queue_does_not() {
     let promises = finish(running(1)).promises;
-    assert_eq!(promises.tally.proofs, promises.tally.blocks);
+    assert_eq!(promises.counts.proofs, promises.counts.blocks);
     assert!(promises.longest_wait_ms <= FLOOR_MS + PROOF_MS + SLACK_MS);
 }
 
@@ -97,7 +97,7 @@ fn losing_a_machine_costs_one_stagger_and_no_block() {
         kill(&mut world, name);
     }
     let promises = finish(world).promises;
-    assert_eq!(promises.tally.discarded, 0);
+    assert_eq!(promises.counts.discarded, 0);
     assert!(promises.longest_wait_ms <= FLOOR_MS + SLACK_MS + 300, "{}", promises.longest_wait_ms);
 }
 
@@ -131,7 +131,7 @@ fn a_freeze_under_five_blocks_keeps_untouched_transactions_in_their_first_order(
     world.set_frozen(bank, true);
     // Until the next heartbeat reaches them, builders cannot know.
     world.run_idle(200);
-    let rejected_unawares = world.promises.tally.rejected;
+    let rejected_unawares = world.promises.counts.rejected;
     assert!(rejected_unawares <= 1);
     world.drain();
 
@@ -142,8 +142,8 @@ fn a_freeze_under_five_blocks_keeps_untouched_transactions_in_their_first_order(
     assert_eq!(included.filter(|hash| expected.contains(hash)).collect::<Vec<_>>(), expected);
     let refusals = promises.committed.iter().flat_map(|block| &block.refusals);
     assert_eq!(refusals.filter(|refusal| doomed.contains(&refusal.tx.hash)).count(), doomed.len());
-    assert!(!touched.is_empty() && !expected.is_empty() && promises.tally.discarded > 0);
-    assert_eq!(promises.tally.rejected, rejected_unawares, "a doomed block was submitted");
+    assert!(!touched.is_empty() && !expected.is_empty() && promises.counts.discarded > 0);
+    assert_eq!(promises.counts.rejected, rejected_unawares, "a doomed block was submitted");
 }
 
 #[test]
@@ -152,15 +152,15 @@ fn a_participant_that_is_wholly_down_stops_the_chain_until_it_is_removed() {
     kill(&mut world, "verifier-birch-1");
     kill(&mut world, "verifier-birch-2");
     world.run_with_load(1_000);
-    let stuck_at = world.promises.tally.blocks;
+    let stuck_at = world.promises.counts.blocks;
     world.run_with_load(20_000);
-    assert_eq!(world.promises.tally.blocks, stuck_at);
+    assert_eq!(world.promises.counts.blocks, stuck_at);
     while waiting_for(&mut world) == WaitingFor::Proof {
         world.run_idle(100); // A hold lapsed, and the first block is being proved again.
     }
     assert_eq!(waiting_for(&mut world), WaitingFor::Confirmations(vec!["birch".into()]));
     world.write(Party::Operator, Action::SetConfirmer("birch".into(), None)).unwrap();
-    assert!(finish(world).promises.tally.blocks > stuck_at);
+    assert!(finish(world).promises.counts.blocks > stuck_at);
 }
 
 #[test]
@@ -168,9 +168,9 @@ fn after_an_outage_longer_than_a_hold_the_head_moves_within_one_proof() {
     let mut world = running(14);
     world.weather.ledger_away_until_ms = world.now_ms + 25_000;
     world.run_with_load(25_000);
-    let stuck_at = world.promises.tally.blocks;
+    let stuck_at = world.promises.counts.blocks;
     world.run_with_load(PROOF_MS + 1_500);
-    assert!(world.promises.tally.blocks > stuck_at);
+    assert!(world.promises.counts.blocks > stuck_at);
     finish(world);
 }
 
@@ -181,11 +181,11 @@ fn the_head_keeps_moving_when_every_builder_competes() {
         world.node(name).competes_until_ms = u64::MAX;
     }
     for _ in 0..4 {
-        let before = world.promises.tally.blocks;
+        let before = world.promises.counts.blocks;
         world.run_with_load(2 * FLOOR_MS);
-        assert!(world.promises.tally.blocks > before);
+        assert!(world.promises.counts.blocks > before);
     }
-    assert!(world.promises.tally.proofs > 2 * world.promises.tally.blocks);
+    assert!(world.promises.counts.proofs > 2 * world.promises.counts.blocks);
     world.heal();
     finish(world);
 }
@@ -203,7 +203,7 @@ fn catching_up_leaves_a_prover_for_each_coming_cut() {
 
 /// An accepted allocation from the first bank to itself, which never expires.
 fn lasting_allocation(world: &mut World, amount: Amount) -> B256 {
-    let bank = world.ledger.charter().bank(BANKS[0]).unwrap();
+    let bank = world.ledger.genesis_config().bank(BANKS[0]).unwrap();
     let offer =
         Action::CreateAllocation { recipient: bank, amount, drawer: None, expires_at_ms: None };
     let Some(Done::Allocation(id, _)) = world.write(Party::Bank(bank), offer) else { panic!() };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alloy_primitives::B256;
-use kestrel_ledger::rules::{self, Action, Charter, Done, Ledger, Party, Write, token_hash};
+use kestrel_ledger::rules::{self, Action, Done, GenesisConfig, Ledger, Party, Write, token_hash};
 use kestrel_log::{Command, Config, Log};
 use kestrel_protocol::ledger::CommitBatch;
 use kestrel_protocol::log::{Appended, LogBatch};
@@ -64,7 +64,7 @@ impl Store<Ledger> {
     pub fn ledger(genesis: &Genesis) -> Self {
         let names = genesis.banks.keys().map(String::as_str).chain(["operator"]);
         let tokens: BTreeMap<_, B256> = names.map(|n| (n.to_owned(), token_hash(n))).collect();
-        Self::new(Arc::new(Charter::new(genesis, &tokens).unwrap()))
+        Self::new(Arc::new(GenesisConfig::new(genesis, &tokens).unwrap()))
     }
 
     /// A copy of everything that it knows, with no row still waiting to be saved.
@@ -74,7 +74,7 @@ impl Store<Ledger> {
         (machine, tables)
     }
 
-    pub fn charter(&self) -> &Charter {
+    pub fn genesis_config(&self) -> &GenesisConfig {
         &self.config
     }
 

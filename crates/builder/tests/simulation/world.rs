@@ -6,13 +6,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alloy_primitives::{Keccak256, U256, keccak256};
-use kestrel_builder::{Builder, Conduct, Peers, Place, Prover, Settings, StandIn};
+use kestrel_builder::{Builder, BuilderMode, Peers, Place, Prover, Settings, StandIn};
 use kestrel_chain::{Chain, Event, Mode, testing};
 use kestrel_ledger::rules::{self, Ledger};
 use kestrel_log::Log;
 use kestrel_protocol::genesis::COIN;
 use kestrel_protocol::ledger::Verdict;
-use kestrel_protocol::log::Note;
+use kestrel_protocol::log::ControlRecord;
 use kestrel_protocol::{Params, Proof, SecretKey, Submission};
 use kestrel_verifier::Verifier;
 use rand::rngs::StdRng;
@@ -37,7 +37,8 @@ pub struct Shape {
     pub proof_ms: (u64, u64),
     /// Small enough that blocks fill up.
     pub has_small_blocks: bool,
-    /// Whether any traffic counts as heavy, so that drafts trail the log and legs are screened.
+    /// Whether any traffic counts as heavy, so that pending blocks trail the log and legs are
+    /// screened.
     pub is_paced: bool,
 }
 
@@ -256,11 +257,15 @@ impl World {
 
     fn step(&mut self, index: usize) {
         let (node, now_ms) = (&mut self.nodes[index], self.now_ms);
-        let (mut requests, mut events, mut notes) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut requests, mut events, mut control_records) = (Vec::new(), Vec::new(), Vec::new());
         match &mut node.process {
             Some(Process::Builder(builder)) => loop {
                 let competes = now_ms < node.competes_until_ms;
-                builder.set_conduct(if competes { Conduct::Compete } else { Conduct::Cooperate });
+                builder.set_mode(if competes {
+                    BuilderMode::Compete
+                } else {
+                    BuilderMode::Cooperate
+                });
                 let (asked, happened) = builder.step(now_ms).expect("P3: a commit is derivable");
                 self.promises.on_requests(builder.chain(), &asked);
                 requests.extend(asked);
@@ -287,7 +292,7 @@ impl World {
                         self.stand_in.sign(&header)
                     };
                     prover.finish(header.hash(), proof);
-                    notes.push(Note::Proof { block: header.hash(), proof });
+                    control_records.push(ControlRecord::Proof { block: header.hash(), proof });
                 }
             }
             Some(Process::Verifier(..)) | None => {}
@@ -299,7 +304,7 @@ impl World {
             }
         }
         if now_ms >= node.cut_off_until_ms {
-            notes.into_iter().for_each(|note| self.send(Message::Note(note)));
+            control_records.into_iter().for_each(|control| self.send(Message::Control(control)));
         }
         requests.into_iter().for_each(|request| self.request(index, request));
     }

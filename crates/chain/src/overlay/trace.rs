@@ -28,7 +28,7 @@ struct Access<K, V> {
 }
 
 impl Trace {
-    pub fn with_room_for(txs: usize) -> Self {
+    pub fn with_capacity(txs: usize) -> Self {
         Self { accounts: Vec::with_capacity(2 * txs), slots: Vec::with_capacity(2 * txs) }
     }
 }

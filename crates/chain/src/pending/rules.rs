@@ -1,4 +1,4 @@
-//! What one step does: which transactions are included, refused or parked.
+//! What one step does: which transactions are included, refused or queued.
 
 use std::sync::Arc;
 
@@ -6,11 +6,11 @@ use alloy_consensus::TxEnvelope;
 use alloy_primitives::Address;
 use kestrel_protocol::{Position, Reason, TxLegs};
 
-use super::Draft;
+use super::PendingBlock;
 use crate::cross_block::Edit;
 use crate::evm::{self, Executed};
-use crate::sender_limits::{Standing, heavy_gas};
-use crate::speculation::Rehearsal;
+use crate::sender_limits::{SenderLimit, heavy_gas};
+use crate::speculation::Speculation;
 use crate::{Denials, Receipt, Refusal, Tx, legs, validate};
 
 /// Why a transaction at its sender's next nonce is not included.
@@ -26,17 +26,22 @@ impl From<Reason> for Dropped {
     }
 }
 
-/// A transaction that passed the door's checks.
+/// A transaction that passed the stateless checks.
 #[allow(clippy::large_enum_variant, reason = "it only lives on the stack")]
 enum Checked {
-    Rehearsed(Rehearsal),
+    Speculated(Speculation),
     Decoded(TxEnvelope),
 }
 
-impl Draft {
-    /// Moves the clock to a step's stamp, and takes its transaction if it has one.
-    pub(super) fn advance(&mut self, stamp_ms: u64, arrival: Option<&Arc<Tx>>, denials: &Denials) {
-        self.tally.now_ms = stamp_ms;
+impl PendingBlock {
+    /// Moves the clock to a step's timestamp, and takes its transaction if it has one.
+    pub(super) fn advance(
+        &mut self,
+        timestamp_ms: u64,
+        arrival: Option<&Arc<Tx>>,
+        denials: &Denials,
+    ) {
+        self.totals.now_ms = timestamp_ms;
         // What a full parent left over comes first.
         self.run_ready(denials);
         self.expire();
@@ -47,38 +52,38 @@ impl Draft {
     }
 
     fn run_ready(&mut self, denials: &Denials) {
-        while let Some(position) = self.carried.first_ready().filter(|_| !self.is_full()) {
+        while let Some(position) = self.cross_block.first_ready().filter(|_| !self.is_full()) {
             let tx = self.unpark(position);
             self.take(&tx, denials);
         }
     }
 
     fn expire(&mut self) {
-        let (now_ms, carry_ms) = (self.tally.now_ms, self.params.carry_ms);
-        while let Some(position) = self.carried.first_expired(now_ms, carry_ms) {
+        let (now_ms, carry_ms) = (self.totals.now_ms, self.params.carry_ms);
+        while let Some(position) = self.cross_block.first_expired(now_ms, carry_ms) {
             let tx = self.unpark(position);
             self.refuse(&tx, Reason::NonceGap);
         }
-        while let Some(sender) = self.carried.first_forgiven(now_ms, carry_ms) {
-            self.edit(Edit::Standing(sender, None));
+        while let Some(sender) = self.cross_block.first_forgiven(now_ms, carry_ms) {
+            self.edit(Edit::SenderLimit(sender, None));
         }
     }
 
-    /// Includes, refuses or parks one transaction.
+    /// Includes, refuses or queues one transaction.
     fn take(&mut self, tx: &Arc<Tx>, denials: &Denials) {
-        self.note_work();
-        let rehearsed = self.rehearsals.take(tx.position).map(Checked::Rehearsed);
+        self.record_work();
+        let speculated = self.speculations.take(tx.position).map(Checked::Speculated);
         let decode = || validate::check(&self.params, &tx.raw).ok().map(Checked::Decoded);
-        let Some(checked) = rehearsed.or_else(decode) else {
+        let Some(checked) = speculated.or_else(decode) else {
             return self.refuse(tx, Reason::InvalidTransaction);
         };
         let next_nonce = self.state.account(tx.sender).nonce;
         if tx.nonce < next_nonce {
             self.refuse(tx, Reason::NonceUsed);
-        } else if tx.nonce > next_nonce && self.standing(tx).blocks(next_nonce) {
+        } else if tx.nonce > next_nonce && self.sender_limit(tx).blocks(next_nonce) {
             self.refuse(tx, Reason::EarlierTransactionRefused);
         } else if tx.nonce > next_nonce || self.is_full() {
-            self.park(tx, tx.nonce == next_nonce);
+            self.queue(tx, tx.nonce == next_nonce);
         } else if let Err(dropped) = self.execute(tx, checked, denials) {
             self.set_back(tx, dropped);
         }
@@ -90,12 +95,12 @@ impl Draft {
         checked: Checked,
         denials: &Denials,
     ) -> Result<(), Dropped> {
-        self.standing(tx).check_budgets()?;
+        self.sender_limit(tx).check_budgets()?;
         let (before, timestamp) = (self.state.point(), self.timestamp());
         let executed = match checked {
             Checked::Decoded(envelope) => self.run(tx, &envelope)?,
-            Checked::Rehearsed(rehearsal) => {
-                match self.rehearsals.replay(rehearsal, timestamp, &mut self.state) {
+            Checked::Speculated(speculation) => {
+                match self.speculations.replay(speculation, timestamp, &mut self.state) {
                     Some(executed) => executed,
                     None => self.run(tx, &tx.envelope().expect("it was rehearsed"))?,
                 }
@@ -103,7 +108,7 @@ impl Draft {
         };
         let execution = before..self.state.point();
         self.state.update(self.params.operator, |account| account.balance += executed.fee);
-        self.tally.gas += executed.gas_used;
+        self.totals.gas += executed.gas_used;
 
         let legs =
             TxLegs { tx: tx.hash, position: self.end(), legs: legs::from_logs(&executed.logs) };
@@ -111,7 +116,7 @@ impl Draft {
             self.state.rewind(before);
             return Err(Dropped { reason, wasted_gas: executed.gas_used });
         }
-        self.tally.timestamp = Some(timestamp);
+        self.totals.timestamp = Some(timestamp);
         if tx.position == self.end() && legs.legs.is_empty() && executed.authorities.is_empty() {
             self.keep_repeatable(execution, &executed);
         }
@@ -143,7 +148,7 @@ impl Draft {
         if legs.legs.len() > self.params.limits.tx_legs as usize {
             return Err(Reason::TooManyLegs);
         }
-        self.tally.legs += legs.legs.len() as u32;
+        self.totals.legs += legs.legs.len() as u32;
         match denials.of(legs) {
             Some(denial) => {
                 self.denials.push(denial.clone());
@@ -164,12 +169,12 @@ impl Draft {
             logs,
         });
         self.txs.push(tx.clone());
-        self.tally.bytes += tx.raw.len() as u64;
+        self.totals.bytes += tx.raw.len() as u64;
         if !legs.legs.is_empty() {
             self.legs.push(legs);
         }
         if heavy > 0 {
-            self.edit(Edit::Standing(tx.sender, Some(self.standing(tx).after_heavy(heavy))));
+            self.edit(Edit::SenderLimit(tx.sender, Some(self.sender_limit(tx).after_heavy(heavy))));
         }
         self.release(tx.sender, tx.nonce);
         for (authority, old_nonce) in authorities {
@@ -177,22 +182,22 @@ impl Draft {
         }
     }
 
-    /// Readies the parked transactions that `sender`'s nonce has reached since it was `old_nonce`.
+    /// Readies the queued transactions that `sender`'s nonce has reached since it was `old_nonce`.
     fn release(&mut self, sender: Address, old_nonce: u64) {
-        let due = self.carried.parked_from(sender, old_nonce + 1);
+        let due = self.cross_block.queued_from(sender, old_nonce + 1);
         let due = due.take_while(|tx| tx.nonce <= self.nonce(sender)).map(|tx| tx.position);
         for position in due.collect::<Vec<_>>() {
             let tx = self.unpark(position);
-            self.edit(Edit::Park { tx, ready: true });
+            self.edit(Edit::Enqueue { tx, ready: true });
         }
     }
 
     /// Refuses a transaction at its sender's next nonce, and with it the sender's later ones.
     fn set_back(&mut self, tx: &Arc<Tx>, dropped: Dropped) {
         self.refuse(tx, dropped.reason);
-        let standing = self.standing(tx).after_refusal(tx.nonce, dropped.wasted_gas);
-        self.edit(Edit::Standing(tx.sender, Some(standing)));
-        let later = self.carried.parked_from(tx.sender, tx.nonce + 1).map(|tx| tx.position);
+        let sender_limit = self.sender_limit(tx).after_refusal(tx.nonce, dropped.wasted_gas);
+        self.edit(Edit::SenderLimit(tx.sender, Some(sender_limit)));
+        let later = self.cross_block.queued_from(tx.sender, tx.nonce + 1).map(|tx| tx.position);
         for position in later.collect::<Vec<_>>() {
             let tx = self.unpark(position);
             self.refuse(&tx, Reason::EarlierTransactionRefused);
@@ -200,35 +205,35 @@ impl Draft {
     }
 
     fn refuse(&mut self, tx: &Arc<Tx>, reason: Reason) {
-        self.note_work();
-        self.tally.bytes += tx.raw.len() as u64;
+        self.record_work();
+        self.totals.bytes += tx.raw.len() as u64;
         let next_nonce = self.state.account(tx.sender).nonce;
         self.refusals.push(Refusal { tx: tx.clone(), reason, next_nonce, position: self.end() });
     }
 
-    fn park(&mut self, tx: &Arc<Tx>, ready: bool) {
-        self.edit(Edit::Park { tx: tx.clone(), ready });
-        while let Some(position) = self.carried.first_excess() {
+    fn queue(&mut self, tx: &Arc<Tx>, ready: bool) {
+        self.edit(Edit::Enqueue { tx: tx.clone(), ready });
+        while let Some(position) = self.cross_block.first_excess() {
             let tx = self.unpark(position);
             self.refuse(&tx, Reason::NonceGap);
         }
     }
 
     fn unpark(&mut self, position: Position) -> Arc<Tx> {
-        let tx = self.carried.parked_at(position).clone();
+        let tx = self.cross_block.queued_at(position).clone();
         self.edit(Edit::Unpark(position));
         tx
     }
 
-    fn standing(&self, tx: &Tx) -> Standing {
-        self.carried.standing(tx.sender, self.tally.now_ms)
+    fn sender_limit(&self, tx: &Tx) -> SenderLimit {
+        self.cross_block.sender_limit(tx.sender, self.totals.now_ms)
     }
 
     fn edit(&mut self, edit: Edit) {
-        self.carried_undo.push(self.carried.apply(edit));
+        self.cross_block_undo.push(self.cross_block.apply(edit));
     }
 
-    fn note_work(&mut self) {
-        self.tally.first_work.get_or_insert(self.tally.end);
+    fn record_work(&mut self) {
+        self.totals.first_work.get_or_insert(self.totals.end);
     }
 }

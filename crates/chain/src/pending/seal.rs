@@ -1,4 +1,4 @@
-//! Turning a draft into a block: the three roots and the header.
+//! Sealing a pending block: the three roots and the header.
 
 use std::sync::Arc;
 
@@ -9,25 +9,25 @@ use kestrel_protocol::Manifest;
 use kestrel_state::ordered_root;
 use rayon::prelude::*;
 
-use super::Draft;
+use super::PendingBlock;
 use crate::block::blank_header;
 use crate::{Block, Receipt, Tx};
 
 const RECEIPTS_AT_ONCE: usize = 256;
 
-impl Draft {
-    /// The block that ends at [`Draft::end`]. It is valid if that is after a cut or the draft is
-    /// full, and the draft has work before it.
+impl PendingBlock {
+    /// The block that ends at [`PendingBlock::end`]. It is valid if that is after a cut or the
+    /// pending block is full, and it has work before that.
     pub fn seal(self) -> Block {
         let (number, timestamp) = (self.parent.header.number + 1, self.timestamp());
-        let Self { parent, carried, mut txs, mut receipts, legs, refusals, denials, .. } = self;
+        let Self { parent, cross_block, mut txs, mut receipts, legs, refusals, denials, .. } = self;
         let (state, (transactions_root, (receipts_root, logs_bloom))) = rayon::join(
             || self.state.into_state(),
             || rayon::join(|| transactions_root(&txs), || receipts_root(&txs, &receipts)),
         );
         let ancestors = parent.child_ancestors();
         let manifest =
-            Manifest { end: self.tally.end, denials, carried: carried.digest(&ancestors) };
+            Manifest { end: self.totals.end, denials, carried: cross_block.digest(&ancestors) };
         let header = Header {
             parent_hash: parent.hash(),
             number,
@@ -49,7 +49,7 @@ impl Draft {
             legs,
             refusals,
             state,
-            carried,
+            cross_block,
             ancestors,
         }
     }

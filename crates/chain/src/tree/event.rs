@@ -11,7 +11,7 @@ use crate::{Block, DeriveError, Refusal, Tx};
 pub enum Event {
     /// A transaction arrived in the log. Not reported in [`Mode::Verify`](super::Mode::Verify).
     Accepted(Arc<Tx>),
-    /// The draft or an uncommitted block refuses a transaction, or now gives another reason.
+    /// The pending block or an uncommitted block refuses a transaction, or now gives another reason.
     Refusing(Refusal),
     /// A rebuild no longer refuses this transaction.
     Reopened(Arc<Tx>),

@@ -1,9 +1,9 @@
-//! How far the draft may run. Under heavy load it keeps out of the way of rewinds.
+//! How far the pending block may run. Under heavy load it keeps out of the way of rewinds.
 //!
-//! A denial rewinds the draft to its transaction, and a seal rewinds it to the cut. Both come more
-//! often and reach back over more transactions as the rate rises, until each one runs three times.
-//! So a loaded draft trails the log by the time that a denial takes to arrive, and waits at a cut
-//! for its block. Pace changes when a step runs, and never what it does.
+//! A denial rewinds the pending block to its transaction, and a seal rewinds it to the cut. Both
+//! come more often and reach back over more transactions as the rate rises, until each one runs
+//! three times. So a loaded pending block trails the log by the time that a denial takes to arrive,
+//! and waits at a cut for its block. Pace changes when a step runs, and never what it does.
 
 use std::collections::VecDeque;
 
@@ -14,24 +14,24 @@ use kestrel_protocol::Position;
 const RUSH_RECORDS: u64 = 2_000;
 /// Long enough for the leading builder to execute a transaction, ask about it, and log the answer.
 const TRAIL_MS: u64 = 200;
-/// How long a draft waits at a cut. After that, the block probably ends at a later one.
+/// How long a pending block waits at a cut. After that, the block probably ends at a later one.
 pub const CUT_WAIT_MS: u64 = 1_000;
 /// Steps come due in batches of this long, which are cheaper to read ahead.
 const MARK_MS: u64 = 20;
 
-/// Time is the log's stamps.
+/// Time is the log's timestamps.
 pub(super) struct Pace {
     pub rush_records: u64,
-    /// The log has had nothing to add since its last record, so the stamps will not move on.
+    /// The log has had nothing to add since its last record, so the timestamps will not move on.
     pub is_log_idle: bool,
     /// Where the leading builder has had legs screened to. It overrides all the rest.
     pub stop: Option<Position>,
     log_end: Position,
-    /// The furthest that any draft has run.
+    /// The furthest that any pending block has run.
     reached: Position,
-    /// The stamp at which a draft that ran ahead of the denials may go on.
+    /// The timestamp at which a pending block that ran ahead of the denials may go on.
     resume_ms: u64,
-    /// Stamps and their first positions, from the last [`CUT_WAIT_MS`].
+    /// Timestamps and their first positions, from the last [`CUT_WAIT_MS`].
     marks: VecDeque<(u64, Position)>,
 }
 
@@ -48,46 +48,50 @@ impl Pace {
         }
     }
 
-    /// Where a draft that ends at `draft_end` should stop for now. `block_ends` are the places where
-    /// it could be sealed.
+    /// Where a pending block that ends at `pending_end` should stop for now. `block_ends` are the
+    /// places where it could be sealed.
     pub fn limit(
         &self,
-        draft_end: Position,
+        pending_end: Position,
         mut block_ends: impl Iterator<Item = Position>,
     ) -> Position {
         match self.stop {
             Some(stop) => stop,
-            None if self.is_resting() => draft_end,
+            None if self.is_resting() => pending_end,
             None if !self.is_rushing() => self.log_end,
             None => {
                 let due = self.first_recent();
                 let is_fresh = |end: &_| self.marks.front().is_some_and(|(_, first)| first < end);
-                // A rewound draft goes back to where it was, since readers have seen that.
+                // A rewound pending block goes back to where it was, since readers have seen that.
                 block_ends.find(is_fresh).map_or(due, |end| end.min(due)).max(self.reached)
             }
         }
     }
 
-    /// Whether rewinds are worth avoiding. A backlog counts as well as a rush, since a closed door
-    /// stops arrivals just when the backlog is largest.
-    pub fn is_load_heavy(&self, draft_end: Position) -> bool {
-        self.is_rushing() || self.log_end.0 - draft_end.0 >= 2 * self.rush_records
+    /// Whether rewinds are worth avoiding. A backlog counts as well as a rush, since closed
+    /// admission stops arrivals just when the backlog is largest.
+    pub fn is_load_heavy(&self, pending_end: Position) -> bool {
+        self.is_rushing() || self.log_end.0 - pending_end.0 >= 2 * self.rush_records
     }
 
     pub fn is_resting(&self) -> bool {
         !self.is_log_idle && self.now_ms() < self.resume_ms
     }
 
-    pub fn on_record(&mut self, stamp_ms: u64) {
-        if self.marks.back().is_none_or(|(last_ms, _)| stamp_ms >= last_ms + MARK_MS) {
-            self.marks.push_back((stamp_ms, self.log_end));
-            while self.marks.pop_front_if(|(at_ms, _)| *at_ms + CUT_WAIT_MS < stamp_ms).is_some() {}
+    pub fn on_record(&mut self, timestamp_ms: u64) {
+        if self.marks.back().is_none_or(|(last_ms, _)| timestamp_ms >= last_ms + MARK_MS) {
+            self.marks.push_back((timestamp_ms, self.log_end));
+            while self
+                .marks
+                .pop_front_if(|(at_ms, _)| *at_ms + CUT_WAIT_MS < timestamp_ms)
+                .is_some()
+            {}
         }
         self.log_end = self.log_end.next();
     }
 
-    pub fn on_executed(&mut self, draft_end: Position) {
-        self.reached = self.reached.max(draft_end);
+    pub fn on_executed(&mut self, pending_end: Position) {
+        self.reached = self.reached.max(pending_end);
     }
 
     /// A deep rewind by a denial from the log means that the leading builder is late, and that more
@@ -117,7 +121,7 @@ impl Pace {
 mod tests {
     use super::*;
 
-    const DRAFT_END: u64 = 1_000;
+    const PENDING_END: u64 = 1_000;
 
     /// The pace after `for_ms` at `per_ms` records a millisecond.
     fn after(for_ms: u64, per_ms: u64) -> Pace {
@@ -127,16 +131,16 @@ mod tests {
     }
 
     fn limit(pace: &Pace, block_ends: &[u64]) -> u64 {
-        pace.limit(Position(DRAFT_END), block_ends.iter().copied().map(Position)).0
+        pace.limit(Position(PENDING_END), block_ends.iter().copied().map(Position)).0
     }
 
     #[test]
-    fn a_lightly_loaded_draft_runs_to_the_end_of_the_log() {
+    fn a_lightly_loaded_pending_block_runs_to_the_end_of_the_log() {
         assert_eq!(limit(&after(3_000, 2), &[5_900]), 6_000);
     }
 
     #[test]
-    fn in_a_rush_a_draft_trails_but_goes_back_to_where_it_was() {
+    fn in_a_rush_a_pending_block_trails_but_goes_back_to_where_it_was() {
         let mut pace = after(3_000, 50);
         assert_eq!(limit(&pace, &[]), 140_000);
         pace.on_executed(Position(145_000));
@@ -151,12 +155,12 @@ mod tests {
     }
 
     #[test]
-    fn a_draft_rests_after_a_deep_rewind_only() {
+    fn a_pending_block_rests_after_a_deep_rewind_only() {
         let mut pace = after(3_000, 2);
         pace.on_denied(100);
         assert_eq!(limit(&pace, &[]), 6_000);
         pace.on_denied(5_000);
-        assert_eq!(limit(&pace, &[]), DRAFT_END);
+        assert_eq!(limit(&pace, &[]), PENDING_END);
         pace.on_record(3_000 + TRAIL_MS);
         assert_eq!(limit(&pace, &[]), 6_001);
     }
@@ -181,7 +185,7 @@ mod tests {
     #[test]
     fn the_load_is_heavy_in_a_rush_or_with_a_large_backlog() {
         assert!(after(3_000, 50).is_load_heavy(Position(150_000)));
-        let is_heavy = |draft_end| after(3_000, 2).is_load_heavy(Position(draft_end));
+        let is_heavy = |pending_end| after(3_000, 2).is_load_heavy(Position(pending_end));
         assert_eq!([2_000, 2_001].map(is_heavy), [true, false]);
     }
 }

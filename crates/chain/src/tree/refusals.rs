@@ -39,7 +39,7 @@ impl Refusals {
         }
     }
 
-    /// Called when the draft has caught up: what is still undone has not come back.
+    /// Called when the pending block has caught up: what is still undone has not come back.
     pub fn settle(&mut self, events: &mut Vec<Event>) {
         let undone = std::mem::take(&mut self.undone);
         events.extend(undone.into_values().map(|refusal| Event::Reopened(refusal.tx)));

@@ -5,14 +5,14 @@ use std::ops::Range;
 
 use kestrel_crypto::are_all_authentic;
 use kestrel_protocol::Position;
-use kestrel_protocol::log::{Entry, Note, Record};
+use kestrel_protocol::log::{ControlRecord, Entry, Record};
 
 use crate::{Step, Tx};
 
 /// How a node follows the chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
-    /// Executes the log as it arrives, and trusts the senders that the door recovered.
+    /// Executes the log as it arrives, and trusts the senders that admission recovered.
     Speculate,
     /// Executes only what is proposed, and checks every signature.
     Verify,
@@ -22,8 +22,8 @@ pub enum Mode {
 /// on arrival and in parallel.
 pub struct Decoded {
     pub(super) step: Step,
-    pub(super) stamp_ms: u64,
-    pub(super) note: Option<Box<Note>>,
+    pub(super) timestamp_ms: u64,
+    pub(super) control: Option<Box<ControlRecord>>,
     is_forged: bool,
     calls_gateway: bool,
 }
@@ -37,7 +37,7 @@ impl Decoded {
     pub fn batch(first: Position, records: Vec<Record>, mode: Mode) -> Vec<Self> {
         let txs = records.iter().filter_map(|record| match &record.entry {
             Entry::Transaction(tx) => Some(tx),
-            Entry::Note(_) | Entry::Cut => None,
+            Entry::Control(_) | Entry::Cut => None,
         });
         let is_checked =
             mode == Mode::Verify && records.len() >= SMALLEST_BATCH && are_all_authentic(txs);
@@ -48,11 +48,11 @@ impl Decoded {
     pub fn new(position: Position, record: Record, mode: Mode) -> Self {
         let (step, calls_gateway) = Step::read(position, &record);
         let is_forged = mode == Mode::Verify && matches!(&step, Step::Tx(tx) if !tx.is_authentic());
-        let note = match record.entry {
-            Entry::Note(note) => Some(note),
+        let control = match record.entry {
+            Entry::Control(control) => Some(control),
             Entry::Transaction(_) | Entry::Cut => None,
         };
-        Self { step, stamp_ms: record.stamp_ms, note, is_forged, calls_gateway }
+        Self { step, timestamp_ms: record.timestamp_ms, control, is_forged, calls_gateway }
     }
 }
 
@@ -106,7 +106,7 @@ impl Window {
         let positions = self.gateway_calls.range(index(range.start)..index(range.end));
         positions.filter_map(|at| match self.steps_from(*at).next()? {
             Step::Tx(tx) => Some(&**tx),
-            Step::Cut { .. } | Step::Note => None,
+            Step::Cut { .. } | Step::Control => None,
         })
     }
 
@@ -137,7 +137,7 @@ mod tests {
         let mut txs: Vec<_> = (0..2 * SMALLEST_BATCH).map(pay).collect();
         change(&mut txs[7]);
         let records =
-            txs.into_iter().map(|tx| Record { stamp_ms: 0, entry: Entry::Transaction(tx) });
+            txs.into_iter().map(|tx| Record { timestamp_ms: 0, entry: Entry::Transaction(tx) });
         let decoded = Decoded::batch(Position(0), records.collect(), Mode::Verify);
         (0..decoded.len()).filter(|&at| decoded[at].is_forged).collect()
     }
@@ -150,7 +150,7 @@ mod tests {
                 0 => wallet.claim(nonce, B256::ZERO, 1),
                 _ => wallet.pay_token(nonce, kestrel_protocol::gateway::ADDRESS, 1),
             };
-            let record = Record { stamp_ms: 0, entry: Entry::Transaction(tx) };
+            let record = Record { timestamp_ms: 0, entry: Entry::Transaction(tx) };
             window.push(Decoded::new(window.end(), record, Mode::Speculate));
         }
         window.forget_before(Position(1));

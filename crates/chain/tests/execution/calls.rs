@@ -48,7 +48,7 @@ fn the_gateway_reverts_with_a_reason() {
     let (mut chain, (alice, _)) = (Harness::new(), alice_and_bob());
     let used = B256::with_last_byte(1);
     chain.send(alice.withdraw(0, used, LIVE, "bank-02", 1));
-    let pending = chain.build().pending();
+    let pending = chain.build().snapshot();
     let to = |recipient: &str| withdraw_input(B256::ZERO, LIVE, recipient);
     let claim = |amount| gateway::claimCall { deposit: B256::ZERO, amount }.abi_encode();
     let cases = [

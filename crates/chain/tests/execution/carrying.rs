@@ -13,17 +13,17 @@ use crate::probe;
 fn an_early_nonce_waits_across_blocks_for_the_gap_to_close() {
     let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
     let early = chain.send(withdraw(alice, 1, LIVE));
-    assert_eq!(chain.block().parked().collect::<Vec<_>>(), [&early]);
+    assert_eq!(chain.block().queued().collect::<Vec<_>>(), [&early]);
 
     let first = chain.send(alice.pay(0, bob.address, 1));
     let block = chain.block();
     assert_eq!(included(&block), [first.hash, early.hash]);
     assert_eq!(block.legs[0].position, first.position);
-    assert_eq!(block.parked().count(), 0);
+    assert_eq!(block.queued().count(), 0);
 }
 
 #[test]
-fn a_gap_that_stays_open_is_refused_by_the_first_stamp_after_the_carry_time() {
+fn a_gap_that_stays_open_is_refused_by_the_first_timestamp_after_the_carry_time() {
     let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
     let early = chain.send(alice.pay(1, bob.address, 1));
     chain.block();
@@ -52,7 +52,7 @@ fn a_refused_sender_is_blocked_for_the_carry_time() {
 
     chain.log.now_ms += 26_000;
     let early = chain.send(alice.pay(1, bob.address, 2));
-    assert_eq!(chain.block().parked().collect::<Vec<_>>(), [&early]);
+    assert_eq!(chain.block().queued().collect::<Vec<_>>(), [&early]);
 }
 
 #[test]
@@ -81,16 +81,16 @@ fn a_cascade_that_overflows_a_block_goes_on_in_the_next_before_anything_newer() 
 }
 
 #[test]
-fn a_full_draft_takes_no_step_of_any_kind() {
+fn a_full_pending_block_takes_no_step_of_any_kind() {
     let mut chain = Harness::with(|params| {
         (params.limits.tx_gas, params.limits.block_gas) = (500_000, 530_000)
     });
     let (alice, bob) = alice_and_bob();
     let txs = [0, 1, 2].map(|nonce| chain.send(alice.pay(nonce, bob.address, 1)));
-    let mut draft = chain.build();
-    assert_eq!(draft.end(), txs[2].position);
-    assert_eq!(draft.push(&Step::Note, &chain.denials), Err(Full));
-    chain.commit(draft.seal());
+    let mut pending = chain.build();
+    assert_eq!(pending.end(), txs[2].position);
+    assert_eq!(pending.push(&Step::Control, &chain.denials), Err(Full));
+    chain.commit(pending.seal());
     assert_eq!(included(&chain.block()), [txs[2].hash]);
 }
 
@@ -106,7 +106,7 @@ fn a_flood_of_early_nonces_pushes_out_only_itself() {
         chain.send(mallory.sign(bulky));
     }
     let block = chain.block();
-    assert!(block.parked().map(|tx| tx.raw.len()).sum::<usize>() <= 32 << 20);
+    assert!(block.queued().map(|tx| tx.raw.len()).sum::<usize>() <= 32 << 20);
     assert!(!block.refusals.is_empty());
     assert!(block.refusals.iter().all(|refusal| refusal.tx.sender == mallory.address));
 
@@ -158,8 +158,8 @@ fn no_payment_transfer_withdrawal_or_claim_counts_towards_a_budget() {
     chain.send(alice.claim(4, id, 100));
     let block = chain.block();
     assert_eq!(block.receipts.iter().filter(|receipt| receipt.success).count(), 5);
-    let nothing_carried = testing::without_carried(&block).checkpoint();
-    assert_eq!(format!("{:?}", block.checkpoint()), format!("{nothing_carried:?}"));
+    let without_cross_block = testing::without_cross_block_state(&block).checkpoint();
+    assert_eq!(format!("{:?}", block.checkpoint()), format!("{without_cross_block:?}"));
 }
 
 #[test]
@@ -173,7 +173,7 @@ fn thousands_of_ordinary_transactions_at_one_instant_spend_no_budget() {
 }
 
 #[test]
-fn the_timestamp_is_the_stamp_at_the_first_included_transaction() {
+fn the_timestamp_is_the_timestamp_at_the_first_included_transaction() {
     let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
     chain.send(withdraw(alice, 0, REVOKED));
     chain.log.now_ms = CREATED_MS + 5999;
@@ -191,7 +191,7 @@ fn the_timestamp_is_the_stamp_at_the_first_included_transaction() {
 }
 
 #[test]
-fn what_the_door_should_have_stopped_is_refused_as_invalid() {
+fn what_validation_should_have_stopped_is_refused_as_invalid() {
     let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
     let raw = Bytes::from_static(b"not a transaction");
     let garbage = chain.send(SignedTx {

@@ -76,12 +76,12 @@ proptest! {
     }
 
     #[test]
-    fn whatever_the_log_holds_ends_or_is_parked(raw in damaged(&CORPUS.txs)) {
+    fn whatever_the_log_holds_ends_or_is_queued(raw in damaged(&CORPUS.txs)) {
         let mut chain = Harness::new();
         let sender = crate::harness::alice_and_bob().0.address;
         chain.send(SignedTx { hash: keccak256(&raw), sender, key: Default::default(), raw: raw.into() });
         let block = chain.block();
-        prop_assert_eq!(block.txs.len() + block.refusals.len() + block.parked().count(), 1);
+        prop_assert_eq!(block.txs.len() + block.refusals.len() + block.queued().count(), 1);
     }
 
     #[test]

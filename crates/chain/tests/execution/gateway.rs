@@ -69,7 +69,7 @@ fn the_gateway_proof_leads_from_the_state_root_to_the_running_hash() {
 #[test]
 fn a_denied_leg_drops_its_transaction_and_the_senders_later_ones_and_no_others() {
     let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
-    let parked = chain.send(alice.pay(2, bob.address, 1));
+    let queued = chain.send(alice.pay(2, bob.address, 1));
     let bad = chain.send(withdraw(alice, 0, REVOKED));
     let later = chain.send(alice.pay(1, bob.address, 1));
     let other = chain.send(withdraw(bob, 0, LIVE));
@@ -78,7 +78,7 @@ fn a_denied_leg_drops_its_transaction_and_the_senders_later_ones_and_no_others()
     assert_eq!(included(&block), [other.hash]);
     let behind = Reason::EarlierTransactionRefused;
     let expected =
-        [(bad.hash, Reason::AllocationRevoked), (parked.hash, behind), (later.hash, behind)];
+        [(bad.hash, Reason::AllocationRevoked), (queued.hash, behind), (later.hash, behind)];
     assert_eq!(refused(&block), expected);
     assert!(block.refusals.iter().all(|refusal| refusal.next_nonce == 0));
     assert_eq!(balance(&block, alice), U256::from(BALANCE));

@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use alloy_primitives::{B256, U256, keccak256};
 use kestrel_chain::testing::{self, Log, Wallet};
-use kestrel_chain::{Block, Denials, Draft, StateView, Tx, derive};
+use kestrel_chain::{Block, Denials, PendingBlock, StateView, Tx, derive};
 use kestrel_protocol::log::SignedTx;
 use kestrel_protocol::{Denial, Leg, Params, Reason, TxHash, gateway};
 
@@ -53,25 +53,28 @@ impl Harness {
         self.log.append(tx)
     }
 
-    pub fn draft(&self) -> Draft {
-        Draft::new(self.params.clone(), self.head.clone())
+    pub fn pending(&self) -> PendingBlock {
+        PendingBlock::new(self.params.clone(), self.head.clone())
     }
 
-    /// Pushes the log until it ends or the draft is full.
-    pub fn fill(&self, draft: &mut Draft) {
-        let _ =
-            self.log.from(draft.end()).iter().try_for_each(|step| draft.push(step, &self.denials));
+    /// Pushes the log until it ends or the pending block is full.
+    pub fn fill(&self, pending: &mut PendingBlock) {
+        let _ = self
+            .log
+            .from(pending.end())
+            .iter()
+            .try_for_each(|step| pending.push(step, &self.denials));
     }
 
     /// Executes as a builder does: assume, ask, and rewind to each denial.
-    pub fn build(&mut self) -> Draft {
-        let mut draft = self.draft();
+    pub fn build(&mut self) -> PendingBlock {
+        let mut pending = self.pending();
         loop {
-            self.fill(&mut draft);
-            let mut txs = draft.legs().iter();
+            self.fill(&mut pending);
+            let mut txs = pending.legs().iter();
             let Some(bad) = txs.find(|tx| tx.legs.iter().any(|leg| leg.allocation == REVOKED))
             else {
-                return draft;
+                return pending;
             };
             let key = testing::ledger_key();
             self.denials.insert(Denial::sign(
@@ -80,7 +83,7 @@ impl Harness {
                 Reason::AllocationRevoked,
                 &key,
             ));
-            draft.rewind(bad.position);
+            pending.rewind(bad.position);
         }
     }
 

@@ -1,16 +1,16 @@
-//! Execution, as a builder, a verifier and the door use it.
+//! Execution, as a builder, a verifier and admission use it.
 
 mod calls;
 mod carrying;
 mod checkpoints;
-mod door;
 mod fuzzing;
 mod gateway;
 mod harness;
 mod probe;
 mod properties;
-mod rehearsing;
 mod sample;
+mod speculating;
 mod traffic;
+mod validating;
 mod vectors;
 mod verifying;

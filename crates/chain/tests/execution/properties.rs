@@ -6,8 +6,8 @@ use std::sync::Arc;
 use alloy_consensus::proofs::{calculate_receipt_root, calculate_transaction_root};
 use alloy_consensus::{ReceiptEnvelope, ReceiptWithBloom};
 use alloy_primitives::U256;
-use kestrel_chain::testing::without_carried;
-use kestrel_chain::{Block, Denials, Draft, StateView, Step, Tx};
+use kestrel_chain::testing::without_cross_block_state;
+use kestrel_chain::{Block, Denials, PendingBlock, StateView, Step, Tx};
 use kestrel_protocol::genesis::TOTAL_SUPPLY;
 use kestrel_protocol::{LegKind, Position, Reason, gateway};
 use rand::Rng;
@@ -38,10 +38,10 @@ fn for_each_block(
             } else {
                 chain.log.cut(chain.params.carry_ms);
             }
-            while let draft = chain.build()
-                && draft.has_work_before(draft.end())
+            while let pending = chain.build()
+                && pending.has_work_before(pending.end())
             {
-                let block = draft.seal();
+                let block = pending.seal();
                 check(&chain, &mut traffic, &block);
                 blocks.push(chain.commit(block));
             }
@@ -56,10 +56,11 @@ fn a_block_with_drops_equals_a_fresh_execution_of_what_it_includes() {
     let mut drops = 0;
     for_each_block(|chain, _, block| {
         drops += block.manifest.denials.len();
-        let mut fresh = Draft::new(chain.params.clone(), without_carried(&chain.head));
+        let mut fresh =
+            PendingBlock::new(chain.params.clone(), without_cross_block_state(&chain.head));
         for tx in &block.txs {
-            let stamp_ms = block.header.timestamp * 1000;
-            let tx = Tx { position: fresh.end(), stamp_ms, ..(**tx).clone() };
+            let timestamp_ms = block.header.timestamp * 1000;
+            let tx = Tx { position: fresh.end(), timestamp_ms, ..(**tx).clone() };
             fresh.push(&Step::Tx(Arc::new(tx)), &Denials::default()).unwrap();
         }
         let fresh = fresh.seal();
@@ -72,30 +73,31 @@ fn a_block_with_drops_equals_a_fresh_execution_of_what_it_includes() {
 }
 
 #[test]
-fn a_rewound_draft_equals_one_that_never_went_further() {
+fn a_rewound_pending_block_equals_one_that_never_went_further() {
     for_each_block(|chain, traffic, block| {
-        let mut draft = chain.draft();
-        let mut anywhere =
-            |draft: &Draft| Position(traffic.rng.random_range(block.start.0..=draft.end().0));
+        let mut pending = chain.pending();
+        let mut anywhere = |pending: &PendingBlock| {
+            Position(traffic.rng.random_range(block.start.0..=pending.end().0))
+        };
         for _ in 0..3 {
             // Down a path where every leg is held, then back to before the first difference.
-            let from = draft.end();
+            let from = pending.end();
             let _ = chain
                 .log
                 .from(from)
                 .iter()
-                .try_for_each(|step| draft.push(step, &Denials::default()));
-            draft.rewind(from);
-            chain.fill(&mut draft);
-            draft.rewind(anywhere(&draft));
+                .try_for_each(|step| pending.push(step, &Denials::default()));
+            pending.rewind(from);
+            chain.fill(&mut pending);
+            pending.rewind(anywhere(&pending));
         }
-        let mut straight = chain.draft();
-        for step in &chain.log.from(block.start)[..(draft.end().0 - block.start.0) as usize] {
+        let mut straight = chain.pending();
+        for step in &chain.log.from(block.start)[..(pending.end().0 - block.start.0) as usize] {
             straight.push(step, &chain.denials).unwrap();
         }
-        assert_eq!(draft.is_full(), straight.is_full());
-        assert_eq!(draft.has_work_before(draft.end()), straight.has_work_before(draft.end()));
-        assert_same(&draft.seal(), &straight.seal());
+        assert_eq!(pending.is_full(), straight.is_full());
+        assert_eq!(pending.has_work_before(pending.end()), straight.has_work_before(pending.end()));
+        assert_same(&pending.seal(), &straight.seal());
     });
 }
 

@@ -5,7 +5,7 @@ use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, B256};
 use alloy_sol_types::SolCall;
 use kestrel_chain::testing::{BALANCE, OPERATOR, Wallet, unsigned};
-use kestrel_chain::{Draft, Step};
+use kestrel_chain::{PendingBlock, Step};
 use kestrel_protocol::log::SignedTx;
 use kestrel_protocol::{TxHash, gateway};
 use rand::prelude::*;
@@ -40,7 +40,7 @@ impl Traffic {
         WALLETS.iter().map(|wallet| wallet.address).chain(others).collect()
     }
 
-    /// Appends about `count` transactions, with notes and cuts among them, and then a cut.
+    /// Appends about `count` transactions, with control records and cuts among them, and then a cut.
     pub fn play(&mut self, chain: &mut Harness, count: usize) {
         for _ in 0..count {
             let tx = self.next_tx(&chain.build());
@@ -50,7 +50,7 @@ impl Traffic {
                 chain.send(tx);
             }
             match self.rng.random_range(0..40) {
-                0..4 => chain.log.steps.push(Step::Note),
+                0..4 => chain.log.steps.push(Step::Control),
                 4 => chain.log.cut(self.rng.random_range(0..20_000)),
                 _ => chain.log.now_ms += self.rng.random_range(0..100),
             }
@@ -58,10 +58,10 @@ impl Traffic {
         chain.log.cut(2000);
     }
 
-    fn next_tx(&mut self, draft: &Draft) -> SignedTx {
+    fn next_tx(&mut self, pending: &PendingBlock) -> SignedTx {
         let wallet = *WALLETS.choose(&mut self.rng).unwrap();
         let skew = *[0, 0, 0, 0, 0, 0, 0, 1, 1, 2, -1].choose(&mut self.rng).unwrap();
-        let nonce = draft.nonce(wallet.address).saturating_add_signed(skew);
+        let nonce = pending.nonce(wallet.address).saturating_add_signed(skew);
         let to = *self.payees().choose(&mut self.rng).unwrap();
         let amount = *[0, 1, 999, 54_321, 7_000_000, BALANCE * 2].choose(&mut self.rng).unwrap();
         let id = B256::with_last_byte(self.rng.random_range(0..32));
@@ -80,7 +80,12 @@ impl Traffic {
             12 => {
                 let authority = *WALLETS[5..].choose(&mut self.rng).unwrap();
                 let code = *[self.probe, Address::ZERO].choose(&mut self.rng).unwrap();
-                wallet.sign(probe::delegate(nonce, authority, draft.nonce(authority.address), code))
+                wallet.sign(probe::delegate(
+                    nonce,
+                    authority,
+                    pending.nonce(authority.address),
+                    code,
+                ))
             }
             13 => {
                 let inputs =

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use alloy_consensus::{TxEnvelope, transaction::SignerRecoverable};
 use alloy_eips::Decodable2718;
 use alloy_primitives::{Address, B256, Bytes, keccak256};
-use kestrel_chain::{DoorError, admit, testing};
+use kestrel_chain::{ValidationError, admit, testing};
 use kestrel_protocol::Params;
 use serde::Deserialize;
 
@@ -37,7 +37,7 @@ fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
 }
 
 #[test]
-fn the_door_agrees_with_ethereums_transaction_tests() {
+fn validation_agrees_with_ethereums_transaction_tests() {
     let Some(vectors) = std::env::var_os("KESTREL_VECTORS") else {
         return eprintln!("skipped: KESTREL_VECTORS is not set");
     };
@@ -67,11 +67,11 @@ fn the_door_agrees_with_ethereums_transaction_tests() {
     assert_eq!(excused, STRICTER.len());
 }
 
-/// The door's verdict, were it to take transactions signed for no chain, as most cases are.
+/// Validation's verdict, were it to take transactions signed for no chain, as most cases are.
 fn judge(params: &Params, raw: &Bytes) -> Option<(B256, Address)> {
     match admit(params, raw.clone()) {
         Ok(admitted) => Some((admitted.tx.hash, admitted.tx.sender)),
-        Err(DoorError::Unprotected { .. }) => {
+        Err(ValidationError::Unprotected { .. }) => {
             let sender = TxEnvelope::decode_2718_exact(raw).unwrap().recover_signer().ok()?;
             Some((keccak256(raw), sender))
         }

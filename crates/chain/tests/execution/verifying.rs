@@ -35,7 +35,7 @@ fn misread(txs: Vec<Option<SignedTx>>) -> Block {
     for tx in txs {
         match tx {
             Some(tx) => drop(chain.send(tx)),
-            None => chain.log.steps.push(Step::Note),
+            None => chain.log.steps.push(Step::Control),
         }
     }
     chain.log.cut(2000);
@@ -79,7 +79,7 @@ fn a_refusal_needs_harrowgates_signature_on_its_reason() {
 
     // Dropping it without a word leaves a blocked sender that execution does not find.
     manifest.denials.pop();
-    assert_eq!(verify(&chain, &manifest), Err(DeriveError::WrongCarried));
+    assert_eq!(verify(&chain, &manifest), Err(DeriveError::WrongCrossBlockState));
 
     let mut manifest = block.manifest.clone();
     manifest.denials[0].reason = Reason::BankFrozen;
@@ -107,7 +107,7 @@ fn denials_are_exactly_those_used_in_order() {
 fn a_block_ends_after_a_cut_or_where_it_is_full_and_is_never_empty() {
     let ending = |end| Manifest { end: Position(end), ..Manifest::default() };
     let (mut chain, _) = honest();
-    chain.log.steps.push(Step::Note);
+    chain.log.steps.push(Step::Control);
     assert_eq!(verify(&chain, &ending(0)), Err(DeriveError::Empty));
     assert_eq!(verify(&chain, &ending(2)), Err(DeriveError::NotAtCut));
     assert_eq!(verify(&chain, &ending(7)), Err(DeriveError::NotAtCut));

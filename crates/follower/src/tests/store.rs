@@ -18,11 +18,11 @@ struct Disk {
 }
 
 impl Disk {
-    /// Deltas on genesis for the blocks in `deltas`, or on an image if there is one.
-    fn new(image: Option<usize>, deltas: &[usize]) -> Self {
+    /// Deltas on genesis for the blocks in `deltas`, or on a snapshot if there is one.
+    fn new(snapshot: Option<usize>, deltas: &[usize]) -> Self {
         let disk = Self { history: History::new(0), dir: TempDir::new().unwrap() };
         let mut store = disk.try_open(u64::MAX).unwrap().0;
-        if let Some(number) = image {
+        if let Some(number) = snapshot {
             store.save(&disk.history.blocks[1]).unwrap();
             store = store.without_base();
             store.save(&disk.history.blocks[number]).unwrap();
@@ -40,7 +40,7 @@ impl Disk {
         let head = self.try_open(latest).unwrap().1;
         let expected = &self.history.blocks[head.header.number as usize];
         assert_eq!((head.hash(), head.state.root()), (expected.hash(), expected.state.root()));
-        assert!(head.parked().eq(expected.parked()));
+        assert!(head.queued().eq(expected.queued()));
         head.header.number
     }
 
@@ -55,9 +55,13 @@ impl Disk {
 
 #[test]
 fn a_restart_gives_the_last_block_saved_and_carries_on() {
-    for image in [None, Some(2)] {
-        let disk = Disk::new(image, &[3, 5]);
-        assert_eq!(disk.files(), 2 + usize::from(image.is_some()), "an image replaces older files");
+    for snapshot in [None, Some(2)] {
+        let disk = Disk::new(snapshot, &[3, 5]);
+        assert_eq!(
+            disk.files(),
+            2 + usize::from(snapshot.is_some()),
+            "an image replaces older files"
+        );
         assert_eq!(disk.restart(u64::MAX), 5);
         disk.try_open(u64::MAX).unwrap().0.save(&disk.history.blocks[6]).unwrap();
         assert_eq!(disk.restart(u64::MAX), 6);

@@ -108,7 +108,7 @@ impl Replay {
                 report.find(Check::Outcomes, format!("{} has a second outcome", tx.hash));
             }
         }
-        let parked: B256Set = block.parked().map(|tx| tx.hash).collect();
+        let parked: B256Set = block.queued().map(|tx| tx.hash).collect();
         for lost in self.open.difference(&parked) {
             report.find(Check::Outcomes, format!("block {} lost {lost}", block.header.number));
         }

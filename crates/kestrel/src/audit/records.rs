@@ -19,7 +19,7 @@ use serde_json::{Value, json};
 use crate::client::Client;
 
 /// How long a store may take to give its next record.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 const UPDATES_PAGE: u64 = 10_000;
 const PAGES_AHEAD: usize = 4;
 
@@ -100,7 +100,7 @@ impl Records {
     }
 
     pub async fn confirmers_have_changed(&self) -> anyhow::Result<bool> {
-        Ok(self.net.group(Role::Ledger).call(&GetHead, PATIENCE).await?.confirmers_epoch > 0)
+        Ok(self.net.group(Role::Ledger).call(&GetHead, TIMEOUT).await?.confirmers_epoch > 0)
     }
 
     pub async fn commit(&self, number: u64) -> anyhow::Result<Option<Submission>> {
@@ -140,7 +140,7 @@ impl Records {
     }
 
     pub async fn log(&self) -> anyhow::Result<LogReader> {
-        let located = self.net.group(Role::Log).call(&Locate(Vec::new()), PATIENCE).await;
+        let located = self.net.group(Role::Log).call(&Locate(Vec::new()), TIMEOUT).await;
         let end = located.context("cannot read the log")?.end;
         Ok(LogReader { feed: self.net.feed(FollowLog { from: Position(0) }), ahead: vec![], end })
     }
@@ -157,7 +157,7 @@ impl LogReader {
     /// The next `count` records, which must lie before `end`.
     pub async fn take(&mut self, count: usize) -> anyhow::Result<Vec<Step>> {
         while self.ahead.len() < count {
-            let batch = tokio::time::timeout(PATIENCE, self.feed.next()).await;
+            let batch = tokio::time::timeout(TIMEOUT, self.feed.next()).await;
             let batch = batch.context("the log stopped answering")?;
             let decode =
                 |(index, record)| Step::decode(Position(batch.first.0 + index as u64), record);

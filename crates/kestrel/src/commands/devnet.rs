@@ -43,7 +43,7 @@ pub struct Args {
     /// Once it is ready, play a little traffic and explain what happens
     #[arg(long)]
     demo: bool,
-    /// Run the nodes with the tap that `kestrel bench` injects faults through
+    /// Run the nodes with the fault injector that `kestrel bench` uses
     #[arg(long, hide = true)]
     tapped: bool,
     /// Stop when standard input closes, which it does when the parent process ends
@@ -55,7 +55,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     if args.supervised {
-        kestrel_node::lifeline::when_parent_ends(|| std::process::exit(0));
+        kestrel_node::parent_pipe::when_parent_ends(|| std::process::exit(0));
     }
     let folder = Folder::lock(&args.dir)?;
     let settings = Settings::resolve(&args.flags, &folder, args.demo)?;

@@ -8,8 +8,8 @@ use std::{
 };
 
 use anyhow::Context;
-use kestrel_builder::Conduct;
-use kestrel_net::Tap;
+use kestrel_builder::BuilderMode;
+use kestrel_net::FaultInjector;
 use kestrel_node::{Node, config::Config};
 use kestrel_protocol::Role;
 use tokio::{
@@ -39,19 +39,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    run_with(args, None, watch::channel(Conduct::Cooperate).1)
+    run_with(args, None, watch::channel(BuilderMode::Cooperate).1)
 }
 
 pub(super) fn run_with(
     args: Args,
-    tap: Option<Arc<dyn Tap>>,
-    conduct: watch::Receiver<Conduct>,
+    injector: Option<Arc<dyn FaultInjector>>,
+    mode: watch::Receiver<BuilderMode>,
 ) -> anyhow::Result<()> {
     let config = Config::read(&args.config)?;
     start_logging()?;
     exit_on_panic();
     if args.supervised {
-        kestrel_node::lifeline::when_parent_ends(|| std::process::exit(0));
+        kestrel_node::parent_pipe::when_parent_ends(|| std::process::exit(0));
     }
 
     #[cfg(target_os = "linux")]
@@ -79,21 +79,21 @@ pub(super) fn run_with(
             tracing::info!("stopping");
             std::process::exit(0);
         });
-        let node = Node::open(&config, tap)?;
+        let node = Node::open(&config, injector)?;
         let (role, chain) = (node.role, node.genesis.hash);
         tracing::info!(name = node.name, %role, %chain, version = env!("CARGO_PKG_VERSION"), "starting");
-        run_role(node, conduct).await
+        run_role(node, mode).await
     });
     // Waiting for the role's other threads could take for ever.
     runtime.shutdown_background();
     ended.with_context(|| config.name)
 }
 
-async fn run_role(node: Node, conduct: watch::Receiver<Conduct>) -> anyhow::Result<()> {
+async fn run_role(node: Node, mode: watch::Receiver<BuilderMode>) -> anyhow::Result<()> {
     match node.role {
         Role::Ledger => kestrel_ledger::run(node).await,
         Role::Log => kestrel_log::run(node).await,
-        Role::Builder => kestrel_builder::run_builder_with(node, conduct).await,
+        Role::Builder => kestrel_builder::run_builder_with(node, mode).await,
         Role::Prover => kestrel_builder::run_prover(node).await,
         Role::Verifier => kestrel_verifier::run(node).await,
         Role::Rpc => kestrel_rpc::run(node).await,

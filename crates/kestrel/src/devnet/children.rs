@@ -1,7 +1,7 @@
 //! A devnet's processes.
 
 use anyhow::Context;
-use kestrel_node::{cluster::ClusterNode, lifeline::Lifeline};
+use kestrel_node::{cluster::ClusterNode, parent_pipe::ParentPipe};
 use tokio::{sync::watch, task::JoinSet};
 
 /// A node's process that has ended.
@@ -13,17 +13,17 @@ pub struct Exit {
 pub struct Children {
     running: JoinSet<Exit>,
     stop: watch::Sender<()>,
-    _lifeline: Lifeline,
+    _parent_pipe: ParentPipe,
 }
 
 impl Children {
     /// Starts `kestrel COMMAND --config ..` for each node, and fills in its `pid`.
     pub fn start(nodes: &mut [ClusterNode], command: &str) -> anyhow::Result<Self> {
         let program = std::env::current_exe()?;
-        let lifeline = Lifeline::new()?;
+        let parent_pipe = ParentPipe::new()?;
         let (mut running, stop) = (JoinSet::new(), watch::Sender::new(()));
         for node in nodes {
-            let mut child = lifeline
+            let mut child = parent_pipe
                 .spawn(&program, command, node)
                 .with_context(|| format!("cannot start {}", node.name))?;
             node.pid = child.id();
@@ -38,7 +38,7 @@ impl Children {
                 Exit { node, how }
             });
         }
-        Ok(Self { running, stop, _lifeline: lifeline })
+        Ok(Self { running, stop, _parent_pipe: parent_pipe })
     }
 
     /// The next process to end. Safe to cancel.

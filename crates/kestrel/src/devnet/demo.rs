@@ -15,13 +15,13 @@ use crate::{
 
 const PAYMENTS: usize = 24;
 /// On top of three times the floor.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub async fn play(client: &Client) -> anyhow::Result<()> {
     let floor = Duration::from_millis(client.cluster.block_interval_ms + client.cluster.proof_ms.1);
     println!("Demo. A transaction is final after at most a block and its proof: {floor:?} here.\n");
     let demo = Demo { client, start: Instant::now() };
-    tokio::time::timeout(3 * floor + PATIENCE, demo.play())
+    tokio::time::timeout(3 * floor + TIMEOUT, demo.play())
         .await
         .context("it did not finish in time")?
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use kestrel_protocol::Role;
 use serde_json::{Value, json};
 
-use crate::harness::{Devnet, kestrel, room};
+use crate::harness::{Devnet, kestrel, permit};
 
 const SMOKE: &str = include_str!("../../../../workloads/smoke.toml");
 
@@ -30,7 +30,7 @@ fn report_in(dir: &Path) -> Value {
 
 #[tokio::test]
 async fn the_smoke_workload_passes_while_an_rpc_node_is_killed() {
-    let (_room, home) = (room().await, tempfile::tempdir().unwrap());
+    let (_permit, home) = (permit().await, tempfile::tempdir().unwrap());
     let workload = format!("{SMOKE}\n[[fault]]\nat_s = 2\nrole = 'rpc'\nfor_s = 1\n");
     std::fs::write(home.path().join("w.toml"), workload).unwrap();
     let args = "bench w.toml --base-port 0 --ledgers 3 --logs 3 --verifiers 1 \

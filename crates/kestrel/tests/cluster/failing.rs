@@ -11,7 +11,7 @@ use tokio::{
     process::Command,
 };
 
-use crate::harness::{KESTREL, eventually, kestrel, room};
+use crate::harness::{KESTREL, eventually, kestrel, permit};
 
 const ROLES: [&str; 6] = ["ledger", "log", "builder", "prover", "verifier", "rpc"];
 
@@ -44,7 +44,7 @@ fn folder_with(faults: &str) -> TempDir {
 
 /// Plays `faults`, which must hit this many processes and break nothing.
 async fn survives(faults: String, processes: usize) {
-    let (_room, dir) = (room().await, folder_with(&faults));
+    let (_permit, dir) = (permit().await, folder_with(&faults));
     kestrel(dir.path(), &BENCH.split_whitespace().collect::<Vec<_>>()).await.succeeded();
     let report = fs::read(dir.path().join("report.json")).unwrap();
     let report: Value = serde_json::from_slice(&report).unwrap();
@@ -97,7 +97,7 @@ async fn rivals_carry_the_chain_without_the_builder_that_cooperates() {
 #[tokio::test]
 async fn a_fault_with_nothing_to_hit_is_refused() {
     let faults = fault("kill", "rpc", "all", "") + &fault("pause", "rpc", "any", "");
-    let (_room, dir) = (room().await, folder_with(&faults));
+    let (_permit, dir) = (permit().await, folder_with(&faults));
     let ran = kestrel(dir.path(), &BENCH.split_whitespace().collect::<Vec<_>>()).await;
     ran.failed_naming(&["the fault at 3 s", "rpc"]);
 }
@@ -107,7 +107,7 @@ async fn frozen_and_restarted_nodes_end_with_a_killed_bench() {
     let faults = "{ action = 'kill', role = 'prover', pick = 'all', for_s = 0.1 },
                   { action = 'pause', role = 'log', for_s = 0 },
                   { action = 'pause', role = 'prover', at_s = 2, for_s = 0 }";
-    let (_room, dir) = (room().await, folder_with(faults));
+    let (_permit, dir) = (permit().await, folder_with(faults));
     let mut command = Command::new(KESTREL);
     command.args(BENCH.split_whitespace()).current_dir(&dir).stderr(Stdio::piped());
     let mut bench = command.kill_on_drop(true).spawn().unwrap();

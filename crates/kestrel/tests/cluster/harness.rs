@@ -12,7 +12,7 @@ use alloy_primitives::{Address, B256, Bytes, U256};
 use kestrel::client::{Client, TxStatus};
 use kestrel_node::{
     cluster::{Cluster, ClusterNode},
-    lifeline::Lifeline,
+    parent_pipe::ParentPipe,
 };
 use kestrel_protocol::{Role, genesis::COIN};
 use nix::{
@@ -29,7 +29,7 @@ use tokio::{
 pub const KESTREL: &str = env!("CARGO_BIN_EXE_kestrel");
 
 /// No test measures time. This only ends a test that would otherwise hang.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The smallest cluster that survives the loss of any one process, with quick blocks.
 const SMALL: &[(&str, &str)] = &[
@@ -45,12 +45,12 @@ const SMALL: &[(&str, &str)] = &[
 ];
 
 /// One cluster at a time for every four cores.
-static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {
+static PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
     Semaphore::new(std::thread::available_parallelism().unwrap().get().div_ceil(4).min(4))
 });
 
-pub async fn room() -> SemaphorePermit<'static> {
-    ROOM.acquire().await.unwrap()
+pub async fn permit() -> SemaphorePermit<'static> {
+    PERMITS.acquire().await.unwrap()
 }
 
 pub fn coins(count: u128) -> U256 {
@@ -67,7 +67,7 @@ pub async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>
             }
         }
     };
-    tokio::time::timeout(PATIENCE, wait).await.unwrap_or_else(|_| panic!("never saw {what}"))
+    tokio::time::timeout(TIMEOUT, wait).await.unwrap_or_else(|_| panic!("never saw {what}"))
 }
 
 /// What a finished command said.
@@ -96,7 +96,7 @@ impl Ran {
 /// Runs `kestrel ARGS` to its end, in `dir`.
 pub async fn kestrel(dir: &Path, args: &[&str]) -> Ran {
     let run = Command::new(KESTREL).args(args).current_dir(dir).kill_on_drop(true).output();
-    let output = tokio::time::timeout(PATIENCE, run).await.expect("the command ends").unwrap();
+    let output = tokio::time::timeout(TIMEOUT, run).await.expect("the command ends").unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
     Ran { code: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
 }
@@ -111,7 +111,7 @@ pub async fn pay(client: &Client, key: B256, to: Address) -> B256 {
 /// Waits for a transaction's final status.
 pub async fn outcome(client: &Client, hash: B256) -> TxStatus {
     let wait = client.wait_for(hash, TxStatus::is_final);
-    tokio::time::timeout(PATIENCE, wait).await.unwrap_or_else(|_| panic!("{hash} has no outcome"))
+    tokio::time::timeout(TIMEOUT, wait).await.unwrap_or_else(|_| panic!("{hash} has no outcome"))
 }
 
 pub async fn until_ready(client: &Client, node: &ClusterNode) {
@@ -124,9 +124,9 @@ pub struct Devnet {
     pub client: Client,
     pub process: Child,
     restarted: HashMap<String, Child>,
-    lifeline: Lifeline,
+    parent_pipe: ParentPipe,
     home: TempDir,
-    _room: SemaphorePermit<'static>,
+    _permit: SemaphorePermit<'static>,
 }
 
 impl Devnet {
@@ -137,7 +137,7 @@ impl Devnet {
 
     /// The same, once `prepare` has put what it likes in the home folder.
     pub async fn start_on(prepare: impl AsyncFnOnce(&Path), flags: &[&str]) -> Self {
-        let (_room, home) = (room().await, TempDir::new().unwrap());
+        let (_permit, home) = (permit().await, TempDir::new().unwrap());
         prepare(home.path()).await;
         let usual = SMALL.iter().filter(|(flag, _)| !flags.contains(flag));
         let flags: Vec<_> =
@@ -147,9 +147,9 @@ impl Devnet {
             client,
             process,
             restarted: HashMap::new(),
-            lifeline: Lifeline::new().unwrap(),
+            parent_pipe: ParentPipe::new().unwrap(),
             home,
-            _room,
+            _permit,
         }
     }
 
@@ -206,7 +206,7 @@ impl Devnet {
 
     /// Starts a node that was killed, without waiting for it.
     pub fn restart(&mut self, name: &str) {
-        let child = self.lifeline.spawn(KESTREL.as_ref(), "node", self.node(name)).unwrap();
+        let child = self.parent_pipe.spawn(KESTREL.as_ref(), "node", self.node(name)).unwrap();
         self.restarted.insert(name.to_owned(), child);
     }
 

@@ -3,11 +3,11 @@
 use std::path::Path;
 
 use kestrel::client::Client;
-use kestrel_node::{cluster::Cluster, lifeline::Lifeline, ports::Ports};
+use kestrel_node::{cluster::Cluster, parent_pipe::ParentPipe, ports::Ports};
 use tempfile::TempDir;
 use tokio::{process::Child, sync::SemaphorePermit};
 
-use crate::harness::{KESTREL, kestrel, room, until_ready};
+use crate::harness::{KESTREL, kestrel, permit, until_ready};
 
 pub const REPLICAS: &str = "ledgers = 1\nlogs = 1";
 pub const WORKERS: &str = "builders = 1\nprovers = 1\nrpcs = 1\nverifiers = ['alder']";
@@ -23,16 +23,21 @@ pub async fn init(home: &Path, description: &str) -> Cluster {
 
 /// Dropping it ends every node that it started.
 pub struct Hosts {
-    lifeline: Lifeline,
+    parent_pipe: ParentPipe,
     ports: Ports,
     home: TempDir,
-    _room: SemaphorePermit<'static>,
+    _permit: SemaphorePermit<'static>,
 }
 
 impl Hosts {
     pub async fn new() -> Self {
-        let (_room, home) = (room().await, TempDir::new().unwrap());
-        Self { lifeline: Lifeline::new().unwrap(), ports: Ports::reserve(31).unwrap(), home, _room }
+        let (_permit, home) = (permit().await, TempDir::new().unwrap());
+        Self {
+            parent_pipe: ParentPipe::new().unwrap(),
+            ports: Ports::reserve(31).unwrap(),
+            home,
+            _permit,
+        }
     }
 
     pub fn home(&self) -> &Path {
@@ -51,7 +56,7 @@ impl Hosts {
     /// Starts one host's nodes, without waiting for them.
     pub fn spawn(&self, cluster: &Cluster, host: &str) -> Vec<Child> {
         let nodes = cluster.nodes.iter().filter(|node| node.host == host);
-        nodes.map(|node| self.lifeline.spawn(KESTREL.as_ref(), "node", node).unwrap()).collect()
+        nodes.map(|node| self.parent_pipe.spawn(KESTREL.as_ref(), "node", node).unwrap()).collect()
     }
 
     pub async fn start(&self, cluster: &Cluster, host: &str) -> Vec<Child> {

@@ -4,7 +4,7 @@ use jsonrpsee::types::ErrorObjectOwned;
 use serde_json::json;
 
 use super::views::Quantity;
-use crate::rules::Refusal;
+use crate::rules::CommandError;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -13,7 +13,7 @@ pub enum Error {
     #[error("{field}: no {what} is named {name:?}")]
     Unknown { field: &'static str, what: &'static str, name: String },
     #[error(transparent)]
-    Refused(#[from] Refusal),
+    Refused(#[from] CommandError),
     #[error("this replica has too much waiting; nothing was applied, so try again")]
     Busy,
     #[error("{0}; a write may or may not have applied, so send it again unchanged, to any replica")]
@@ -43,10 +43,10 @@ impl From<Error> for ErrorObjectOwned {
             Error::Unknown { field, .. } => (-32000, "unknown_bank", Some(*field)),
             Error::Refused(refusal) => {
                 let (code, field) = match refusal {
-                    Refusal::Unauthenticated => (-32001, None),
-                    Refusal::Forbidden => (-32003, None),
-                    Refusal::CommandIdReused => (-32000, Some("commandId")),
-                    Refusal::ExpiryInPast => (-32000, Some("expiresAt")),
+                    CommandError::Unauthenticated => (-32001, None),
+                    CommandError::Forbidden => (-32003, None),
+                    CommandError::CommandIdReused => (-32000, Some("commandId")),
+                    CommandError::ExpiryInPast => (-32000, Some("expiresAt")),
                     _ => (-32000, None),
                 };
                 (code, refusal.into(), field)
@@ -59,8 +59,8 @@ impl From<Error> for ErrorObjectOwned {
             data["field"] = field.into();
         }
         if let Error::Refused(
-            Refusal::InsufficientFunds { free: available }
-            | Refusal::AllocationInsufficient { reducible: available },
+            CommandError::InsufficientFunds { free: available }
+            | CommandError::AllocationInsufficient { reducible: available },
         ) = error
         {
             data["available"] = json!(Quantity(available));

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
 use super::{error::Error, limits::NAME_BYTES};
-use crate::rules::{BankId, Charter};
+use crate::rules::{BankId, GenesisConfig};
 
 /// How much of a client's own text an error repeats.
 const QUOTED_CHARS: usize = 200;
@@ -109,9 +109,13 @@ impl<'a> Fields<'a> {
         })
     }
 
-    pub fn bank(&mut self, field: &'static str, charter: &Charter) -> Result<BankId, Error> {
+    pub fn bank(
+        &mut self,
+        field: &'static str,
+        genesis_config: &GenesisConfig,
+    ) -> Result<BankId, Error> {
         let name = self.name(field)?;
-        charter.bank(&name).ok_or(Error::Unknown { field, what: "bank", name })
+        genesis_config.bank(&name).ok_or(Error::Unknown { field, what: "bank", name })
     }
 
     /// The page size in `limit`.

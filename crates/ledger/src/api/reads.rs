@@ -14,7 +14,7 @@ use super::{
     views::{self, Quantity, render},
 };
 use crate::rules::{
-    Allocation, BankId, Ledger, Party, Payee, Refusal, State, read_listing, read_submission,
+    Allocation, BankId, CommandError, Ledger, Party, Payee, State, read_listing, read_submission,
 };
 
 #[derive(Clone, Copy, Deserialize)]
@@ -35,7 +35,7 @@ impl Api {
                 json!({ "number": number, "hash": head.hash, "time": time })
             }),
             Read::GetParty => {
-                self.summary(fields, |_| json!({ "party": self.charter.name(party) }))
+                self.summary(fields, |_| json!({ "party": self.genesis_config.name(party) }))
             }
             Read::GetConfirmers => self.summary(fields, |ledger| {
                 let epoch = Quantity::from(ledger.heartbeat().confirmers_epoch);
@@ -46,8 +46,8 @@ impl Api {
                 json!({ "balance": Quantity(ledger.backing()), "blockNumber": number })
             }),
             Read::ListBanks => self.summary(fields, |ledger| {
-                let banks = self.charter.banks();
-                let banks = banks.map(|bank| views::balance(bank, ledger, &self.charter));
+                let banks = self.genesis_config.banks();
+                let banks = banks.map(|bank| views::balance(bank, ledger, &self.genesis_config));
                 json!({ "banks": banks.collect::<Vec<_>>() })
             }),
             Read::GetBalance => self.get_balance(party, fields),
@@ -62,10 +62,11 @@ impl Api {
 
     /// Whose business a call is about: the caller's own, unless the operator names a `bank`.
     pub fn subject(&self, caller: Party, fields: &mut Fields) -> Result<Party, Error> {
-        let named = fields.optional("bank", |fields, name| fields.bank(name, &self.charter))?;
+        let named =
+            fields.optional("bank", |fields, name| fields.bank(name, &self.genesis_config))?;
         match named.map(Party::Bank) {
             Some(bank) if caller == bank || caller == Party::Operator => Ok(bank),
-            Some(_) => Err(Refusal::Forbidden.into()),
+            Some(_) => Err(CommandError::Forbidden.into()),
             None => Ok(caller),
         }
     }
@@ -84,7 +85,7 @@ impl Api {
 
     fn get_balance(&self, party: Party, mut fields: Fields) -> Answer {
         let bank = self.subject_bank(party, &mut fields)?;
-        self.summary(fields, |ledger| views::balance(bank, ledger, &self.charter))
+        self.summary(fields, |ledger| views::balance(bank, ledger, &self.genesis_config))
     }
 
     fn get_allocation(&self, party: Party, deposit: bool, mut fields: Fields) -> Answer {
@@ -93,8 +94,12 @@ impl Api {
         let found = (self.replica.read(|ledger, tables| ledger.allocation(id, tables)))
             .filter(|found| may_see(party, found.owner, found.payee))
             .filter(|found| (found.payee == Payee::Backing) == deposit)
-            .ok_or(if deposit { Refusal::DepositMissing } else { Refusal::AllocationMissing })?;
-        Ok(views::allocation_or_deposit(id, &found, &self.charter))
+            .ok_or(if deposit {
+                CommandError::DepositMissing
+            } else {
+                CommandError::AllocationMissing
+            })?;
+        Ok(views::allocation_or_deposit(id, &found, &self.genesis_config))
     }
 
     fn get_withdrawal(&self, party: Party, mut fields: Fields) -> Answer {
@@ -102,7 +107,7 @@ impl Api {
         fields.finish()?;
         let found = self.replica.read(|ledger, tables| ledger.settlement(id, tables));
         let found = found.filter(|found| may_see(party, found.owner, found.payee));
-        Ok(render(&found.and_then(|found| views::withdrawal(id, &found, &self.charter))))
+        Ok(render(&found.and_then(|found| views::withdrawal(id, &found, &self.genesis_config))))
     }
 
     async fn get_commit(&self, caller: Party, mut fields: Fields<'_>) -> Answer {
@@ -120,11 +125,11 @@ impl Api {
         let limit = fields.limit(limits::UPDATES_PER_DEFAULT_PAGE, limits::UPDATES_PER_PAGE)?;
         fields.finish()?;
         let recent = self.replica.read(|ledger, _| ledger.updates(party, after));
-        let answer = self.history(caller, move |view, charter| {
+        let answer = self.history(caller, move |view, genesis_config| {
             let last = recent.last.into();
             let updates = recent.read(limit, view);
             render(&views::UpdatePage {
-                updates: views::updates(party, after, &updates, charter),
+                updates: views::updates(party, after, &updates, genesis_config),
                 last,
             })
         });
@@ -148,7 +153,7 @@ impl Api {
                 })
         };
         let replica = self.replica.clone();
-        let answer = self.history(caller, move |view, charter| {
+        let answer = self.history(caller, move |view, genesis_config| {
             let look_up = |id| replica.read(|ledger, tables| ledger.allocation(id, tables));
             let mut listing = read_listing(bank, cursor, view).peekable();
             let (mut found, mut cursor) = (Vec::<(B256, Allocation)>::new(), cursor);
@@ -159,7 +164,8 @@ impl Api {
                     break;
                 }
             }
-            let found = found.iter().map(|(id, found)| views::allocation(*id, found, charter));
+            let found =
+                found.iter().map(|(id, found)| views::allocation(*id, found, genesis_config));
             let cursor = listing.peek().map(|_| Quantity::from(cursor));
             render(&json!({ "allocations": found.collect::<Vec<_>>(), "cursor": cursor }))
         });

@@ -34,7 +34,7 @@ use super::{
     turns::{Turn, Turns},
     writes::Writer,
 };
-use crate::rules::{Charter, Ledger, Party, Refusal, token_hash};
+use crate::rules::{CommandError, GenesisConfig, Ledger, Party, token_hash};
 
 const TOKEN_MEMORY: Duration = Duration::from_millis(100);
 
@@ -47,7 +47,7 @@ pub struct Credential(pub B256);
 /// What every method shares.
 pub struct Api {
     pub replica: Replica<Ledger>,
-    pub charter: Arc<Charter>,
+    pub genesis_config: Arc<GenesisConfig>,
     pub writer: Writer,
     /// Tokens that were valid a moment ago, and when.
     recent_tokens: Mutex<B256Map<(Party, Instant)>>,
@@ -56,13 +56,13 @@ pub struct Api {
     history_readers: Semaphore,
 }
 
-pub fn router(net: &Net, replica: &Replica<Ledger>, charter: &Arc<Charter>) -> Router {
+pub fn router(net: &Net, replica: &Replica<Ledger>, genesis_config: &Arc<GenesisConfig>) -> Router {
     let api = Arc::new(Api {
         replica: replica.clone(),
-        charter: charter.clone(),
+        genesis_config: genesis_config.clone(),
         writer: Writer::spawn(replica),
         recent_tokens: Mutex::default(),
-        shares: Shares::new(charter),
+        shares: Shares::new(genesis_config),
         turns: Turns::default(),
         history_readers: Semaphore::new(HISTORY_READERS),
     });
@@ -115,7 +115,7 @@ async fn read_token(mut request: Request) -> Request {
 
 impl Credential {
     pub fn of(extensions: &Extensions) -> Result<Self, Error> {
-        extensions.get().copied().ok_or(Refusal::Unauthenticated.into())
+        extensions.get().copied().ok_or(CommandError::Unauthenticated.into())
     }
 }
 
@@ -142,7 +142,7 @@ impl Api {
     /// The token's party as this replica has it, which may be out of date.
     pub fn party(&self, credential: Credential) -> Result<Party, Error> {
         let party = self.replica.read(|ledger, _| ledger.authenticate(credential.0));
-        party.ok_or(Refusal::Unauthenticated.into())
+        party.ok_or(CommandError::Unauthenticated.into())
     }
 
     /// As [`Api::party`], but it seldom waits for the machine. Only for sharing out the replica,
@@ -169,18 +169,18 @@ impl Api {
     ) -> Result<Party, Error> {
         self.replica.barrier().await?;
         let party = self.party(credential)?;
-        allows(party).then_some(party).ok_or(Refusal::Forbidden.into())
+        allows(party).then_some(party).ok_or(CommandError::Forbidden.into())
     }
 
     /// Runs a read that may take long, a few at a time and without holding up the machine.
     pub async fn history<T: Send + 'static>(
         &self,
         caller: Party,
-        reader: impl FnOnce(&View, &Charter) -> T + Send + 'static,
+        reader: impl FnOnce(&View, &GenesisConfig) -> T + Send + 'static,
     ) -> T {
         let _callers_turn = self.shares.of(Some(caller)).history_readers.acquire().await;
         let _turn = self.history_readers.acquire().await;
-        let (view, charter) = (self.replica.view(), self.charter.clone());
-        blocking(move || reader(&view, &charter)).await
+        let (view, genesis_config) = (self.replica.view(), self.genesis_config.clone());
+        blocking(move || reader(&view, &genesis_config)).await
     }
 }

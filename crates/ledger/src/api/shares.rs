@@ -8,7 +8,7 @@ use super::{
     error::Error,
     limits::{PARTY_CALLS, PARTY_HISTORY_READERS, PARTY_RUNNING_CALLS, PARTY_SUBSCRIPTIONS},
 };
-use crate::rules::{Charter, Party};
+use crate::rules::{GenesisConfig, Party};
 
 /// Tokens that this replica does not know have one share between them.
 pub struct Shares(BTreeMap<Option<Party>, Share>);
@@ -21,14 +21,21 @@ pub struct Share {
 }
 
 impl Shares {
-    pub fn new(charter: &Charter) -> Self {
+    pub fn new(genesis_config: &GenesisConfig) -> Self {
         let share = || Share {
             calls: Semaphore::new(PARTY_CALLS),
             running_calls: Semaphore::new(PARTY_RUNNING_CALLS),
             subscriptions: Semaphore::new(PARTY_SUBSCRIPTIONS),
             history_readers: Semaphore::new(PARTY_HISTORY_READERS),
         };
-        Self(charter.parties().map(Some).chain([None]).map(|party| (party, share())).collect())
+        Self(
+            genesis_config
+                .parties()
+                .map(Some)
+                .chain([None])
+                .map(|party| (party, share()))
+                .collect(),
+        )
     }
 
     pub fn of(&self, party: Option<Party>) -> &Share {

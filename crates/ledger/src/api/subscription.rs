@@ -30,7 +30,7 @@ const GATHER: Duration = Duration::from_millis(20);
 const STALL: Duration = Duration::from_secs(5);
 
 struct Subscription<'a> {
-    _room: SemaphorePermit<'a>,
+    _permit: SemaphorePermit<'a>,
     credential: Credential,
     caller: Party,
     party: Party,
@@ -63,13 +63,13 @@ async fn open<'a>(
     extensions: &Extensions,
 ) -> Result<Subscription<'a>, Error> {
     let credential = Credential::of(extensions)?;
-    let _room = api.share(credential).subscribe()?;
+    let _permit = api.share(credential).subscribe()?;
     let caller = api.admit(credential, |party| Read::GetUpdates.allows(party)).await?;
     let mut fields = Fields::new(params)?;
     let party = api.subject(caller, &mut fields)?;
     let after = fields.optional("after", Fields::number)?.unwrap_or(0);
     fields.finish()?;
-    Ok(Subscription { _room, credential, caller, party, after })
+    Ok(Subscription { _permit, credential, caller, party, after })
 }
 
 impl Subscription<'_> {
@@ -97,9 +97,9 @@ impl Subscription<'_> {
                     }
                 };
                 let message =
-                    render(&views::updates(self.party, self.after, &updates, &api.charter));
+                    render(&views::updates(self.party, self.after, &updates, &api.genesis_config));
                 let bytes = message.get().len();
-                unread.wait_for_room(bytes, SUBSCRIBER_BYTES, TRANSPORT.unread_bytes).await;
+                unread.wait_for_capacity(bytes, SUBSCRIBER_BYTES, TRANSPORT.unread_bytes).await;
                 sink.send(message).await?;
                 self.after += updates.len() as u64;
             }

@@ -62,7 +62,7 @@ impl Turns {
     pub async fn take(&self, bank: BankId, writes: usize) -> Result<Turn, Error> {
         let admitted = {
             let mut lines = self.0.lock();
-            if lines.has_room(bank, writes) {
+            if lines.has_capacity(bank, writes) {
                 return Ok(self.start(&mut lines, bank, writes));
             }
             let (admit, admitted) = oneshot::channel();
@@ -104,7 +104,7 @@ impl Lines {
         self.by_bank.entry(bank).or_default()
     }
 
-    fn has_room(&mut self, bank: BankId, writes: usize) -> bool {
+    fn has_capacity(&mut self, bank: BankId, writes: usize) -> bool {
         let running = self.line(bank).running;
         running + writes <= ASSURED_WRITES
             || (self.running < RUNNING_WRITES && running < PARTY_RUNNING_CALLS)

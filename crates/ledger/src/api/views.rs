@@ -6,8 +6,8 @@ use serde::{Serialize, Serializer};
 use serde_json::{Value, json, value::RawValue};
 
 use crate::rules::{
-    About, Allocation, BankId, Charter, Closure, Kind, Ledger, Party, Payee, Settlement, State,
-    Update,
+    About, Allocation, BankId, Closure, GenesisConfig, Kind, Ledger, Party, Payee, Settlement,
+    State, Update,
 };
 
 pub fn render(view: &impl Serialize) -> Box<RawValue> {
@@ -30,10 +30,10 @@ impl Serialize for Quantity {
     }
 }
 
-pub fn balance(bank: BankId, ledger: &Ledger, charter: &Charter) -> Value {
+pub fn balance(bank: BankId, ledger: &Ledger, genesis_config: &GenesisConfig) -> Value {
     let account = ledger.account(bank);
     json!({
-        "bank": charter.name(Party::Bank(bank)),
+        "bank": genesis_config.name(Party::Bank(bank)),
         "free": Quantity(account.free),
         "allocated": Quantity(account.allocated),
         "frozen": account.frozen,
@@ -75,13 +75,13 @@ struct Pending {
 pub fn allocation<'a>(
     id: B256,
     allocation: &Allocation,
-    charter: &'a Charter,
+    genesis_config: &'a GenesisConfig,
 ) -> AllocationView<'a> {
     let state = allocation.state();
     AllocationView {
         id,
-        owner: charter.name(Party::Bank(allocation.owner)),
-        recipient: recipient(allocation.payee, charter),
+        owner: genesis_config.name(Party::Bank(allocation.owner)),
+        recipient: recipient(allocation.payee, genesis_config),
         drawer: allocation.drawer.map_or(Drawer::Any("any"), Drawer::Only),
         amount: Quantity(allocation.amount),
         held: Quantity(allocation.held),
@@ -108,13 +108,17 @@ struct DepositView<'a> {
     closes_by: Option<Quantity>,
 }
 
-pub fn allocation_or_deposit(id: B256, found: &Allocation, charter: &Charter) -> Box<RawValue> {
+pub fn allocation_or_deposit(
+    id: B256,
+    found: &Allocation,
+    genesis_config: &GenesisConfig,
+) -> Box<RawValue> {
     if found.payee != Payee::Backing {
-        return render(&allocation(id, found, charter));
+        return render(&allocation(id, found, genesis_config));
     }
     render(&DepositView {
         id,
-        bank: charter.name(Party::Bank(found.owner)),
+        bank: genesis_config.name(Party::Bank(found.owner)),
         wallet: found.drawer,
         amount: Quantity(found.opening_amount),
         state: state_name(found.state(), found.payee),
@@ -126,9 +130,9 @@ fn closes_by(allocation: &Allocation) -> Option<Quantity> {
     (allocation.state() == State::Closing).then_some(allocation.held_until_ms.into())
 }
 
-fn recipient(payee: Payee, charter: &Charter) -> Option<&str> {
+fn recipient(payee: Payee, genesis_config: &GenesisConfig) -> Option<&str> {
     match payee {
-        Payee::Bank(bank) => Some(charter.name(Party::Bank(bank))),
+        Payee::Bank(bank) => Some(genesis_config.name(Party::Bank(bank))),
         Payee::Backing => None,
     }
 }
@@ -153,14 +157,18 @@ fn kind_name(kind: Kind, payee: Payee) -> &'static str {
 }
 
 /// `None` for a deposit's claim, which is not a withdrawal.
-pub fn withdrawal(id: B256, settlement: &Settlement, charter: &Charter) -> Option<Value> {
+pub fn withdrawal(
+    id: B256,
+    settlement: &Settlement,
+    genesis_config: &GenesisConfig,
+) -> Option<Value> {
     Some(json!({
         "id": id,
         "blockNumber": Quantity::from(settlement.block_number),
         "sender": settlement.sender,
         "allocation": settlement.allocation,
-        "owner": charter.name(Party::Bank(settlement.owner)),
-        "recipient": recipient(settlement.payee, charter)?,
+        "owner": genesis_config.name(Party::Bank(settlement.owner)),
+        "recipient": recipient(settlement.payee, genesis_config)?,
         "amount": Quantity(settlement.amount),
         "settledAt": Quantity::from(settlement.settled_at_ms),
     }))
@@ -215,13 +223,20 @@ pub fn updates<'a>(
     party: Party,
     after: u64,
     updates: &'a [Update],
-    charter: &'a Charter,
+    genesis_config: &'a GenesisConfig,
 ) -> Vec<UpdateView<'a>> {
     let numbered = updates.iter().enumerate();
-    numbered.map(|(index, each)| update(party, after + 1 + index as u64, each, charter)).collect()
+    numbered
+        .map(|(index, each)| update(party, after + 1 + index as u64, each, genesis_config))
+        .collect()
 }
 
-fn update<'a>(party: Party, seq: u64, update: &'a Update, charter: &'a Charter) -> UpdateView<'a> {
+fn update<'a>(
+    party: Party,
+    seq: u64,
+    update: &'a Update,
+    genesis_config: &'a GenesisConfig,
+) -> UpdateView<'a> {
     let is_bank = matches!(party, Party::Bank(_));
     let view = UpdateView {
         seq: seq.into(),
@@ -237,15 +252,15 @@ fn update<'a>(party: Party, seq: u64, update: &'a Update, charter: &'a Charter) 
         About::Allocation { id, owner, payee, state, remaining, leg } => UpdateView {
             kind: kind_name(update.kind, payee),
             id: Some(id),
-            owner: Some(charter.name(Party::Bank(owner))),
-            recipient: recipient(payee, charter),
+            owner: Some(genesis_config.name(Party::Bank(owner))),
+            recipient: recipient(payee, genesis_config),
             state: Some(state_name(state, payee)),
             remaining: Some(Quantity(remaining)),
             leg: leg.map(|(id, _)| id),
             block_number: leg.map(|(_, number)| number.into()),
             ..view
         },
-        About::Party(party) => UpdateView { party: Some(charter.name(party)), ..view },
+        About::Party(party) => UpdateView { party: Some(genesis_config.name(party)), ..view },
         About::Confirmer(ref name) => UpdateView { participant: Some(name), ..view },
         About::Block(number) => UpdateView { block_number: Some(number.into()), ..view },
     }

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     calls,
-    rules::{Action, Charter, Command, Done, Edit, Ledger, Party, Reply, Write},
+    rules::{Action, Command, Done, Edit, GenesisConfig, Ledger, Party, Reply, Write},
 };
 
 /// Gathers this replica's writes into Raft entries.
@@ -28,7 +28,7 @@ pub struct Writer(Batcher<Write, Result<Done, Error>>);
 impl Writer {
     pub fn spawn(replica: &Replica<Ledger>) -> Self {
         let shape =
-            Shape { queue: QUEUED_WRITES, batch: WRITES_PER_ENTRY, lanes: ENTRIES_IN_FLIGHT };
+            Shape { queue: QUEUED_WRITES, batch: WRITES_PER_ENTRY, slots: ENTRIES_IN_FLIGHT };
         let replica = replica.clone();
         Self(Batcher::spawn_overtaking(shape, EXTRA_ENTRIES_IN_FLIGHT, move |writes| {
             answer(replica.clone(), writes)
@@ -77,20 +77,20 @@ impl Api {
         };
         let mut fields = Fields::new(params)?;
         let command_id = fields.name("commandId")?;
-        let action = action(method, &mut fields, &self.charter)?;
+        let action = action(method, &mut fields, &self.genesis_config)?;
         fields.finish()?;
 
         let write = Write { party, token_hash: credential.0, command_id, action };
-        let charter = &self.charter;
+        let genesis_config = &self.genesis_config;
         Ok(match self.writer.0.submit(write).await.map_err(|_| Error::Busy)?? {
             Done::Allocation(id, allocation) => {
-                views::allocation_or_deposit(id, &allocation, charter)
+                views::allocation_or_deposit(id, &allocation, genesis_config)
             }
             Done::Frozen(bank, frozen) => {
-                render(&json!({ "bank": charter.name(Party::Bank(bank)), "frozen": frozen }))
+                render(&json!({ "bank": genesis_config.name(Party::Bank(bank)), "frozen": frozen }))
             }
             Done::Confirmers(epoch) => render(&json!({ "epoch": Quantity::from(epoch) })),
-            Done::TokenRotated(party) => render(&json!({ "party": charter.name(party) })),
+            Done::TokenRotated(party) => render(&json!({ "party": genesis_config.name(party) })),
         })
     }
 
@@ -107,7 +107,7 @@ impl Api {
         };
         fields.finish()?;
 
-        let verdict = calls::commit(&self.replica, self.charter.clone(), submission).await?;
+        let verdict = calls::commit(&self.replica, self.genesis_config.clone(), submission).await?;
         Ok(render(&match verdict {
             Verdict::Committed => json!({ "outcome": "committed" }),
             Verdict::Rejected(rejection) => {
@@ -123,10 +123,14 @@ impl Api {
     }
 }
 
-fn action(method: Change, fields: &mut Fields, charter: &Charter) -> Result<Action, Error> {
+fn action(
+    method: Change,
+    fields: &mut Fields,
+    genesis_config: &GenesisConfig,
+) -> Result<Action, Error> {
     Ok(match method {
         Change::CreateAllocation => Action::CreateAllocation {
-            recipient: fields.bank("recipient", charter)?,
+            recipient: fields.bank("recipient", genesis_config)?,
             amount: fields.amount("amount")?,
             drawer: fields.drawer("drawer")?,
             expires_at_ms: fields.optional("expiresAt", Fields::number)?,
@@ -145,8 +149,8 @@ fn action(method: Change, fields: &mut Fields, charter: &Charter) -> Result<Acti
             amount: fields.amount("amount")?,
         },
         Change::CancelDeposit => Action::Edit(fields.hash("id")?, Edit::CancelDeposit),
-        Change::FreezeBank => Action::SetFrozen(fields.bank("bank", charter)?, true),
-        Change::UnfreezeBank => Action::SetFrozen(fields.bank("bank", charter)?, false),
+        Change::FreezeBank => Action::SetFrozen(fields.bank("bank", genesis_config)?, true),
+        Change::UnfreezeBank => Action::SetFrozen(fields.bank("bank", genesis_config)?, false),
         Change::SetConfirmer => {
             let name = fields.name("participant")?;
             let key = PublicKey::try_from(fields.hash("key")?);
@@ -157,7 +161,7 @@ fn action(method: Change, fields: &mut Fields, charter: &Charter) -> Result<Acti
         Change::RotateToken => {
             let (field, name) = ("party", fields.name("party")?);
             let party =
-                charter.party(&name).ok_or(Error::Unknown { field, what: "party", name })?;
+                genesis_config.party(&name).ok_or(Error::Unknown { field, what: "party", name })?;
             Action::RotateToken(party, fields.hash("tokenHash")?)
         }
     })

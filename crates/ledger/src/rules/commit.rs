@@ -9,7 +9,7 @@ use kestrel_protocol::{
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 
 use super::{
-    About, Basis, ChainRecord, Examined, Kind, Ledger, Party, Payee, Settlement,
+    About, ChainRecord, Examined, Kind, Ledger, Party, Payee, Settlement, ValidationContext,
     holding::source,
     read_proposal,
     tables::{BASES, PROPOSALS, SUBMISSIONS},
@@ -20,15 +20,15 @@ const LEGS_READ_AHEAD: usize = 64;
 impl Ledger {
     /// What to examine a block's submission against. For a block that has committed, that is what
     /// it faced then, so a true copy is still accepted and a doctored one still rejected.
-    pub fn basis_for(&self, header: &BlockHeader, tables: &dyn ReadTables) -> Basis {
+    pub fn context_for(&self, header: &BlockHeader, tables: &dyn ReadTables) -> ValidationContext {
         if !self.has_committed(header, tables) {
-            return self.basis();
+            return self.context();
         }
         decode(&tables.get(BASES, &header.number.to_be_bytes()).expect("each commit has a basis"))
     }
 
-    fn basis(&self) -> Basis {
-        Basis {
+    fn context(&self) -> ValidationContext {
+        ValidationContext {
             parent: self.root.record,
             confirmers: self.root.confirmers.clone(),
             confirmers_epoch: self.root.confirmers_epoch,
@@ -44,8 +44,8 @@ impl Ledger {
         if self.has_committed(&examined.submission.header, tables) {
             return Verdict::Committed;
         }
-        let basis = self.basis();
-        if let Err(rejection) = self.check(&basis, &examined, tables) {
+        let context = self.context();
+        if let Err(rejection) = self.check(&context, &examined, tables) {
             return Verdict::Rejected(rejection);
         }
         // Nothing can fail from here on.
@@ -54,7 +54,7 @@ impl Ledger {
         let backing_before = self.root.backing;
         // Holding the unheld legs first keeps their allocations open until the last has settled.
         for (_, leg) in self.holds.unheld(&submission.legs).collect::<Vec<_>>() {
-            self.grant(leg, basis.parent.end, 0);
+            self.grant(leg, context.parent.end, 0);
         }
         for legs in submission.legs.chunks(LEGS_READ_AHEAD) {
             self.read_ahead(legs);
@@ -68,20 +68,21 @@ impl Ledger {
 
         let moved = self.root.backing.abs_diff(backing_before);
         self.tell(Party::Operator, Kind::Committed, moved, About::Block(number), tables);
-        archive(submission, &basis, tables);
+        archive(submission, &context, tables);
         Verdict::Committed
     }
 
     fn check(
         &self,
-        basis: &Basis,
+        context: &ValidationContext,
         examined: &Examined,
         tables: &dyn ReadTables,
     ) -> Result<(), Rejection> {
         // The parent's hash fixes the end and the running hash that it was examined against.
-        basis.check_link(&examined.submission)?;
-        if examined.confirmers_epoch != basis.confirmers_epoch {
-            basis.check_confirmations(self.charter.params.chain_id, &examined.submission)?;
+        context.check_link(&examined.submission)?;
+        if examined.confirmers_epoch != context.confirmers_epoch {
+            context
+                .check_confirmations(self.genesis_config.params.chain_id, &examined.submission)?;
         }
         let legs = &examined.submission.legs;
         (self.test_legs(legs, tables).and_then(|()| self.test_backing(legs)))
@@ -147,9 +148,9 @@ impl Ledger {
     }
 }
 
-fn archive(submission: Submission, basis: &Basis, tables: &mut dyn Tables) {
+fn archive(submission: Submission, context: &ValidationContext, tables: &mut dyn Tables) {
     let key = submission.header.number.to_be_bytes();
-    tables.put(BASES, &key, encode(basis));
+    tables.put(BASES, &key, encode(context));
     tables.put(SUBMISSIONS, &key, encode(&submission));
     let proposal = Proposal { header: submission.header, manifest: submission.manifest };
     tables.put(PROPOSALS, &key, encode(&proposal));

@@ -6,8 +6,8 @@ use kestrel_raft::{Bytes, Tables, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Allocation, BankId, Closure, Done, Kind, Ledger, Party, Payee, Refusal, State, holding::source,
-    tables::LISTINGS,
+    Allocation, BankId, Closure, CommandError, Done, Kind, Ledger, Party, Payee, State,
+    holding::source, tables::LISTINGS,
 };
 
 /// A change to an existing allocation or deposit.
@@ -29,21 +29,21 @@ impl Ledger {
         allocation: Allocation,
         owners_secret: B256,
         tables: &mut dyn Tables,
-    ) -> Result<Done, Refusal> {
+    ) -> Result<Done, CommandError> {
         if allocation.amount == 0 {
-            return Err(Refusal::ZeroAmount);
+            return Err(CommandError::ZeroAmount);
         }
         if allocation.is_overdue(self.root.now_ms) {
-            return Err(Refusal::ExpiryInPast);
+            return Err(CommandError::ExpiryInPast);
         }
-        if self.book.owned_by(allocation.owner) >= self.charter.params.limits.bank_open {
-            return Err(Refusal::TooManyOpen);
+        if self.book.owned_by(allocation.owner) >= self.genesis_config.params.limits.bank_open {
+            return Err(CommandError::TooManyOpen);
         }
         self.set_aside(allocation.owner, allocation.amount)?;
         self.root.allocations_made += 1;
         let serial = self.root.allocations_made;
         let id = keccak256(encode(&(
-            self.charter.genesis_hash,
+            self.genesis_config.genesis_hash,
             serial,
             self.root.now_ms,
             owners_secret,
@@ -65,13 +65,13 @@ impl Ledger {
         id: B256,
         edit: Edit,
         tables: &mut dyn Tables,
-    ) -> Result<Done, Refusal> {
+    ) -> Result<Done, CommandError> {
         let mut allocation = self.editable(bank, id, edit, tables)?;
         let before = allocation;
         match edit {
-            Edit::TopUp(0) | Edit::Reduce(0) => return Err(Refusal::ZeroAmount),
+            Edit::TopUp(0) | Edit::Reduce(0) => return Err(CommandError::ZeroAmount),
             Edit::Revoke | Edit::CancelDeposit => allocation.close(Closure::Revoke),
-            _ if allocation.closure.is_some() => return Err(Refusal::AllocationClosing),
+            _ if allocation.closure.is_some() => return Err(CommandError::AllocationClosing),
             Edit::Accept => {
                 (allocation.accepted, allocation.withdrawing_acceptance) = (true, false);
                 if allocation != before {
@@ -87,7 +87,7 @@ impl Ledger {
             Edit::Reduce(amount) => {
                 let reducible = allocation.amount - allocation.reducing;
                 if amount > reducible {
-                    return Err(Refusal::AllocationInsufficient { reducible });
+                    return Err(CommandError::AllocationInsufficient { reducible });
                 }
                 allocation.reducing += amount;
             }
@@ -106,35 +106,39 @@ impl Ledger {
         id: B256,
         edit: Edit,
         tables: &mut dyn Tables,
-    ) -> Result<Allocation, Refusal> {
+    ) -> Result<Allocation, CommandError> {
         let of_deposit = edit == Edit::CancelDeposit;
         // Another bank's allocation is reported just like one that does not exist.
         let mut allocation = (self.book.find(id, tables))
             .filter(|found| found.involves(bank) && (found.payee == Payee::Backing) == of_deposit)
-            .ok_or(if of_deposit { Refusal::DepositMissing } else { Refusal::AllocationMissing })?;
+            .ok_or(if of_deposit {
+                CommandError::DepositMissing
+            } else {
+                CommandError::AllocationMissing
+            })?;
         let editor = match edit {
             Edit::Accept | Edit::WithdrawAcceptance => allocation.recipient(),
             _ => Some(allocation.owner),
         };
         if editor != Some(bank) {
-            return Err(Refusal::Forbidden);
+            return Err(CommandError::Forbidden);
         }
         if !allocation.ended && allocation.is_overdue(self.root.now_ms) {
             allocation = self.expire(id, tables);
         }
         match allocation.state() {
             State::Offered | State::Live | State::Closing => Ok(allocation),
-            _ if of_deposit => Err(Refusal::DepositClosed),
-            State::Revoked => Err(Refusal::AllocationRevoked),
-            State::Expired => Err(Refusal::AllocationExpired),
-            State::Spent => Err(Refusal::AllocationSpent),
+            _ if of_deposit => Err(CommandError::DepositClosed),
+            State::Revoked => Err(CommandError::AllocationRevoked),
+            State::Expired => Err(CommandError::AllocationExpired),
+            State::Spent => Err(CommandError::AllocationSpent),
         }
     }
 
-    fn set_aside(&mut self, bank: BankId, amount: Amount) -> Result<(), Refusal> {
+    fn set_aside(&mut self, bank: BankId, amount: Amount) -> Result<(), CommandError> {
         let account = self.account_mut(bank);
         let free = account.free;
-        account.free = free.checked_sub(amount).ok_or(Refusal::InsufficientFunds { free })?;
+        account.free = free.checked_sub(amount).ok_or(CommandError::InsufficientFunds { free })?;
         account.allocated += amount;
         Ok(())
     }
@@ -174,7 +178,7 @@ impl Ledger {
         }
         self.book.store(id, allocation);
 
-        let may_wait = self.charter.params.leg_policy == LegPolicy::Hold;
+        let may_wait = self.genesis_config.params.leg_policy == LegPolicy::Hold;
         if just_asked && !may_wait && allocation.state() == State::Closing {
             let broken = self.holds.take(|hold| source(&hold.leg) == id);
             self.release(broken, tables);

@@ -1,7 +1,8 @@
 //! The checks on a submission that need no allocation: signatures, the Merkle proof and the fold.
 //!
 //! They cost milliseconds, so the replica that receives a submission runs them once, beside the
-//! machine rather than in it. The machine then only has to see that their [`Basis`] still stands.
+//! machine rather than in it. The machine then only has to see that their [`ValidationContext`]
+//! still stands.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,13 +27,13 @@ pub struct ChainRecord {
 
 /// What a submission is examined against: its parent, and who has to confirm it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Basis {
+pub struct ValidationContext {
     pub parent: ChainRecord,
     pub confirmers: BTreeMap<String, PublicKey>,
     pub confirmers_epoch: u64,
 }
 
-/// A submission that passed [`Basis::examine`].
+/// A submission that passed [`ValidationContext::examine`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Examined {
     pub(super) submission: Submission,
@@ -40,7 +41,7 @@ pub struct Examined {
     pub(super) confirmers_epoch: u64,
 }
 
-impl Basis {
+impl ValidationContext {
     pub fn examine(&self, params: &Params, submission: Submission) -> Result<Examined, Rejection> {
         let Submission { header, manifest, proof, gateway_proof, legs, .. } = &submission;
         self.check_link(&submission)?;

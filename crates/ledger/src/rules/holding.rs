@@ -101,7 +101,7 @@ impl Ledger {
     fn match_withdrawal(&self, leg: &Leg, found: Option<Allocation>) -> Result<Allocation, Reason> {
         let allocation = found.ok_or(Reason::AllocationMissing)?;
         let recipient = allocation.recipient().ok_or(Reason::AllocationMissing)?;
-        if self.charter.name(Party::Bank(recipient)) != leg.recipient {
+        if self.genesis_config.name(Party::Bank(recipient)) != leg.recipient {
             return Err(Reason::WrongRecipient);
         }
         if allocation.drawer.is_some_and(|drawer| drawer != leg.sender) {
@@ -149,7 +149,7 @@ impl Ledger {
 
     fn is_over_budget(&self, tx: &TxLegs) -> bool {
         let new = || tx.legs.iter().filter(|leg| self.holds.get(leg).is_none()).count();
-        self.charter.params.leg_policy == LegPolicy::Budget
+        self.genesis_config.params.leg_policy == LegPolicy::Budget
             && self.holds.len() + new() > LegPolicy::BUDGET_LEGS
     }
 
@@ -178,7 +178,7 @@ impl Ledger {
     /// Returns the hold's deadline.
     pub(super) fn grant(&mut self, leg: &Leg, position: Position, needed_until_ms: u64) -> u64 {
         let full_term_ms = self.full_term_ms();
-        let step_ms = self.charter.params.hold_ms / RENEWAL_STEP_DIVISOR;
+        let step_ms = self.genesis_config.params.hold_ms / RENEWAL_STEP_DIVISOR;
         let mut allocation = self.held_source(leg);
         let (serial, position, until_ms) = match self.holds.get(leg) {
             Some(old) => {
@@ -224,7 +224,7 @@ impl Ledger {
     }
 
     fn full_term_ms(&self) -> u64 {
-        self.root.now_ms + self.charter.params.hold_ms
+        self.root.now_ms + self.genesis_config.params.hold_ms
     }
 }
 

@@ -12,8 +12,8 @@ use kestrel_raft::{Machine, ReadTables, Table, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    About, Allocation, BankId, ChainRecord, Charter, Decision, Done, Examined, Kind, Party,
-    Refusal, Update, Write,
+    About, Allocation, BankId, ChainRecord, CommandError, Decision, Done, Examined, GenesisConfig,
+    Kind, Party, Update, Write,
     book::Book,
     denials::Denials,
     holds::Holds,
@@ -47,7 +47,7 @@ pub enum Command {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     Tick,
-    Writes(Vec<Result<Done, Refusal>>),
+    Writes(Vec<Result<Done, CommandError>>),
     Hold(Vec<Decision>),
     Commit(Verdict),
 }
@@ -77,20 +77,20 @@ pub(super) struct Root {
 }
 
 impl Root {
-    fn opening(charter: &Charter) -> Self {
+    fn opening(genesis_config: &GenesisConfig) -> Self {
         let account = |(_, free): &(String, Amount)| Account { free: *free, ..Account::default() };
         Self {
-            now_ms: charter.params.created_ms,
+            now_ms: genesis_config.params.created_ms,
             record: ChainRecord {
                 number: 0,
-                hash: charter.genesis_hash,
+                hash: genesis_config.genesis_hash,
                 end: Position(0),
                 running_hash: GENESIS_RUNNING_HASH,
             },
-            backing: charter.backing,
-            accounts: charter.banks.iter().map(account).collect(),
-            tokens: charter.tokens.clone(),
-            confirmers: charter.confirmers.clone(),
+            backing: genesis_config.backing,
+            accounts: genesis_config.banks.iter().map(account).collect(),
+            tokens: genesis_config.tokens.clone(),
+            confirmers: genesis_config.confirmers.clone(),
             confirmers_epoch: 0,
             holds_epoch: 0,
             allocations_made: 0,
@@ -102,7 +102,7 @@ impl Root {
 /// Harrowgate. Drive it through [`Machine`], over `MemoryTables` or under Raft.
 #[derive(Clone, Debug)]
 pub struct Ledger {
-    pub(super) charter: Arc<Charter>,
+    pub(super) genesis_config: Arc<GenesisConfig>,
     pub(super) root: Root,
     pub(super) book: Book,
     pub(super) holds: Holds,
@@ -127,7 +127,7 @@ impl PartialEq for Ledger {
 }
 
 impl Machine for Ledger {
-    type Config = Arc<Charter>;
+    type Config = Arc<GenesisConfig>;
     type Command = Command;
     type Reply = Reply;
 
@@ -135,14 +135,14 @@ impl Machine for Ledger {
     const TABLES: &'static [Table] = tables::ALL;
     const UNORDERED: &'static [Table] = tables::UNORDERED;
 
-    fn load(charter: &Arc<Charter>, tables: &dyn ReadTables) -> Self {
+    fn load(genesis_config: &Arc<GenesisConfig>, tables: &dyn ReadTables) -> Self {
         let (root, last_updates): (Root, Vec<u64>) = match tables.get(ROOT, ROOT_KEY) {
             Some(row) => decode(&row),
-            None => (Root::opening(charter), charter.parties().map(|_| 0).collect()),
+            None => (Root::opening(genesis_config), genesis_config.parties().map(|_| 0).collect()),
         };
-        let feeds = charter.parties().zip(last_updates);
+        let feeds = genesis_config.parties().zip(last_updates);
         Self {
-            charter: charter.clone(),
+            genesis_config: genesis_config.clone(),
             root,
             book: Book::load(tables),
             holds: Holds::load(tables),
@@ -192,7 +192,7 @@ impl Ledger {
         tables: &mut dyn Tables,
     ) -> Vec<HoldAnswer> {
         self.advance(now_ms, tables);
-        sign_denials(self.charter.params.chain_id, &hold.txs, self.hold(hold, tables), key)
+        sign_denials(self.genesis_config.params.chain_id, &hold.txs, self.hold(hold, tables), key)
     }
 
     /// Does in one step what a replica does with a [`Screen`] call, for a ledger in memory.
@@ -206,7 +206,7 @@ impl Ledger {
         let txs = self.suspects(txs, tables);
         self.advance(now_ms, tables);
         let answers =
-            sign_denials(self.charter.params.chain_id, &txs, self.screen(&txs, tables), key);
+            sign_denials(self.genesis_config.params.chain_id, &txs, self.screen(&txs, tables), key);
         answers.into_iter().filter_map(HoldAnswer::into_denial).collect()
     }
 
@@ -217,7 +217,10 @@ impl Ledger {
         submission: Submission,
         tables: &mut dyn Tables,
     ) -> Verdict {
-        match self.basis_for(&submission.header, tables).examine(&self.charter.params, submission) {
+        match self
+            .context_for(&submission.header, tables)
+            .examine(&self.genesis_config.params, submission)
+        {
             Ok(examined) => {
                 self.advance(now_ms, tables);
                 self.commit(examined, tables)

@@ -2,11 +2,11 @@
 
 mod allocation;
 mod book;
-mod charter;
 mod commit;
 mod denials;
 mod edits;
 mod examine;
+mod genesis_config;
 mod holding;
 mod holds;
 mod ledger;
@@ -18,12 +18,12 @@ mod updates;
 mod writes;
 
 pub use allocation::{Allocation, Closure, Payee, State};
-pub use charter::{BankId, Charter, CharterError, Party, token_hash};
 pub use edits::Edit;
-pub use examine::{Basis, ChainRecord, Examined};
+pub use examine::{ChainRecord, Examined, ValidationContext};
+pub use genesis_config::{BankId, GenesisConfig, GenesisConfigError, Party, token_hash};
 pub use holding::{Decision, sign_denials};
 pub use ledger::{Account, Command, Ledger, Reply};
 pub use queries::{read_listing, read_proposal, read_submission};
 pub use settled::Settlement;
 pub use updates::{About, Kind, Recent, Update};
-pub use writes::{Action, Done, Refusal, Write};
+pub use writes::{Action, CommandError, Done, Write};

@@ -63,7 +63,7 @@ pub enum Done {
     strum::IntoStaticStr,
 )]
 #[strum(serialize_all = "snake_case")]
-pub enum Refusal {
+pub enum CommandError {
     #[error("send a valid token in the header `Authorization: Bearer TOKEN`")]
     Unauthenticated,
     #[error("this token's party may not do that")]
@@ -106,13 +106,13 @@ pub enum Refusal {
     TooManyOpen,
 }
 
-type Outcome = Result<Done, Refusal>;
+type Outcome = Result<Done, CommandError>;
 
 impl Write {
     /// The answer to this write, if its command ID has been used. It never changes.
     pub fn first_outcome(&self, tables: &dyn ReadTables) -> Option<Outcome> {
         let (action, outcome): (Action, Outcome) = decode(&tables.get(COMMANDS, &self.key())?);
-        Some(if action == self.action { outcome } else { Err(Refusal::CommandIdReused) })
+        Some(if action == self.action { outcome } else { Err(CommandError::CommandIdReused) })
     }
 
     fn key(&self) -> Vec<u8> {
@@ -127,12 +127,12 @@ impl Ledger {
             return outcome;
         }
         if self.authenticate(write.token_hash) != Some(write.party) {
-            return Err(Refusal::Unauthenticated);
+            return Err(CommandError::Unauthenticated);
         }
         let outcome = match write.party {
             Party::Bank(bank) => self.act_for_bank(bank, write, tables),
             Party::Operator => self.act_for_operator(&write.action, tables),
-            Party::Builder => Err(Refusal::Forbidden),
+            Party::Builder => Err(CommandError::Forbidden),
         };
         tables.put(COMMANDS, &write.key(), encode(&(&write.action, &outcome)));
         outcome
@@ -141,9 +141,9 @@ impl Ledger {
     fn act_for_bank(&mut self, bank: BankId, write: &Write, tables: &mut dyn Tables) -> Outcome {
         match write.action {
             Action::SetFrozen(..) | Action::SetConfirmer(..) | Action::RotateToken(..) => {
-                Err(Refusal::Forbidden)
+                Err(CommandError::Forbidden)
             }
-            _ if self.account(bank).frozen => Err(Refusal::BankFrozen),
+            _ if self.account(bank).frozen => Err(CommandError::BankFrozen),
             Action::CreateAllocation { recipient, amount, drawer, expires_at_ms } => {
                 let payee = Payee::Bank(recipient);
                 let allocation = Allocation::new(bank, payee, drawer, amount, expires_at_ms);
@@ -163,7 +163,7 @@ impl Ledger {
             Action::SetConfirmer(name, key) => self.set_confirmer(name, key.as_deref(), tables),
             Action::RotateToken(party, hash) => self.rotate_token(*party, *hash, tables),
             Action::CreateAllocation { .. } | Action::CreateDeposit { .. } | Action::Edit(..) => {
-                Err(Refusal::Forbidden)
+                Err(CommandError::Forbidden)
             }
         }
     }
@@ -188,11 +188,11 @@ impl Ledger {
     ) -> Outcome {
         let confirmers = &mut self.root.confirmers;
         let old = match (key, confirmers.contains_key(name)) {
-            (None, false) => return Err(Refusal::UnknownConfirmer),
-            (None, true) if confirmers.len() == 1 => return Err(Refusal::LastConfirmer),
+            (None, false) => return Err(CommandError::UnknownConfirmer),
+            (None, true) if confirmers.len() == 1 => return Err(CommandError::LastConfirmer),
             (None, true) => confirmers.remove(name),
             (Some(_), false) if confirmers.len() >= MAX_CONFIRMERS => {
-                return Err(Refusal::TooManyConfirmers);
+                return Err(CommandError::TooManyConfirmers);
             }
             (Some(key), _) => confirmers.insert(name.to_owned(), *key),
         };
@@ -206,7 +206,7 @@ impl Ledger {
 
     fn rotate_token(&mut self, party: Party, hash: B256, tables: &mut dyn Tables) -> Outcome {
         if self.root.tokens.contains_key(&hash) {
-            return Err(Refusal::TokenInUse);
+            return Err(CommandError::TokenInUse);
         }
         self.root.tokens.retain(|_, holder| *holder != party);
         self.root.tokens.insert(hash, party);

@@ -189,8 +189,9 @@ fn what_changes_between_examining_and_applying_is_noticed() {
     let apply_after = |change: &dyn Fn(&mut World)| {
         let (mut world, legs) = ready();
         let submission = world.next_block(10, &legs);
-        let basis = world.ledger.basis_for(&submission.header, &world.tables);
-        let examined = Box::new(basis.examine(world.charter.params(), submission).unwrap());
+        let context = world.ledger.context_for(&submission.header, &world.tables);
+        let examined =
+            Box::new(context.examine(world.genesis_config.params(), submission).unwrap());
         change(&mut world);
         world.ledger.apply(world.now_ms, Command::Commit(examined), &mut world.tables)
     };
@@ -232,6 +233,6 @@ fn a_large_blocks_legs_stay_settled_while_their_rows_are_written_and_after_a_res
     world.pass(1);
     check(&world);
     let (_, tables) = world.saved();
-    world.ledger = Machine::load(&world.charter, &tables);
+    world.ledger = Machine::load(&world.genesis_config, &tables);
     check(&world);
 }

@@ -1,6 +1,6 @@
 //! Commands: once each, and only by the party that may give them.
 
-use kestrel_ledger::rules::{Action, Edit, Party, Refusal, State, token_hash};
+use kestrel_ledger::rules::{Action, CommandError, Edit, Party, State, token_hash};
 
 use crate::{
     blocks::OPENING_CASH,
@@ -12,12 +12,15 @@ fn a_repeated_command_returns_its_first_result_even_if_that_was_a_refusal() {
     let mut world = World::new();
     let first = world.write_as("alder", "a", world.offer(OPENING_CASH, None));
     let refused = world.write_as("alder", "b", world.offer(1, None));
-    assert_eq!(refused, Err(Refusal::InsufficientFunds { free: 0 }));
+    assert_eq!(refused, Err(CommandError::InsufficientFunds { free: 0 }));
     world.edit("alder", made(first.clone().unwrap()).0, Edit::Revoke).unwrap();
 
     assert_eq!(world.write_as("alder", "a", world.offer(OPENING_CASH, None)), first);
     assert_eq!(world.write_as("alder", "b", world.offer(1, None)), refused);
-    assert_eq!(world.write_as("alder", "a", world.offer(1, None)), Err(Refusal::CommandIdReused));
+    assert_eq!(
+        world.write_as("alder", "a", world.offer(1, None)),
+        Err(CommandError::CommandIdReused)
+    );
     assert_eq!(world.account("alder").free, OPENING_CASH);
     assert!(world.write_as("cedar", "a", world.offer(1, None)).is_ok(), "IDs are per party");
 }
@@ -30,13 +33,13 @@ fn each_edit_belongs_to_one_side_and_outsiders_see_no_allocation() {
     let recipients = [Edit::Accept, Edit::WithdrawAcceptance].map(|edit| (edit, "alder"));
     for (edit, other_side) in owners.into_iter().chain(recipients) {
         for party in [other_side, "operator", "builder"] {
-            assert_eq!(world.edit(party, id, edit), Err(Refusal::Forbidden));
+            assert_eq!(world.edit(party, id, edit), Err(CommandError::Forbidden));
         }
-        assert_eq!(world.edit("cedar", id, edit), Err(Refusal::AllocationMissing));
+        assert_eq!(world.edit("cedar", id, edit), Err(CommandError::AllocationMissing));
     }
-    assert_eq!(world.edit("alder", id, Edit::CancelDeposit), Err(Refusal::DepositMissing));
+    assert_eq!(world.edit("alder", id, Edit::CancelDeposit), Err(CommandError::DepositMissing));
     let freeze = Action::SetFrozen(world.bank("birch"), true);
-    assert_eq!(world.write("alder", freeze), Err(Refusal::Forbidden));
+    assert_eq!(world.write("alder", freeze), Err(CommandError::Forbidden));
 }
 
 #[test]
@@ -47,10 +50,10 @@ fn an_ended_allocation_takes_no_edit() {
     assert_eq!(world.edit("alder", spent, Edit::Reduce(10)).unwrap().state(), State::Spent);
     world.edit("alder", revoked, Edit::Revoke).unwrap();
     world.pass(1_000);
-    assert_eq!(world.edit("alder", spent, Edit::TopUp(1)), Err(Refusal::AllocationSpent));
-    assert_eq!(world.edit("birch", revoked, Edit::Accept), Err(Refusal::AllocationRevoked));
-    assert_eq!(world.edit("alder", expired, Edit::Revoke), Err(Refusal::AllocationExpired));
-    assert_eq!(world.write("alder", world.offer(1, Some(2_000))), Err(Refusal::ExpiryInPast));
+    assert_eq!(world.edit("alder", spent, Edit::TopUp(1)), Err(CommandError::AllocationSpent));
+    assert_eq!(world.edit("birch", revoked, Edit::Accept), Err(CommandError::AllocationRevoked));
+    assert_eq!(world.edit("alder", expired, Edit::Revoke), Err(CommandError::AllocationExpired));
+    assert_eq!(world.write("alder", world.offer(1, Some(2_000))), Err(CommandError::ExpiryInPast));
     assert_eq!(world.ledger.open_count(), 0);
 }
 
@@ -59,9 +62,9 @@ fn a_rotated_token_stops_working_inside_the_machine() {
     let mut world = World::new();
     let alder = Party::Bank(world.bank("alder"));
     let taken = world.write("operator", Action::RotateToken(alder, token_hash("birch")));
-    assert_eq!(taken, Err(Refusal::TokenInUse));
+    assert_eq!(taken, Err(CommandError::TokenInUse));
     world.write("operator", Action::RotateToken(alder, token_hash("new"))).unwrap();
-    assert_eq!(world.write("alder", world.offer(1, None)), Err(Refusal::Unauthenticated));
+    assert_eq!(world.write("alder", world.offer(1, None)), Err(CommandError::Unauthenticated));
     assert_eq!(world.ledger.authenticate(token_hash("new")), Some(alder));
 }
 
@@ -70,8 +73,8 @@ fn the_last_confirmer_stays() {
     let mut world = World::new();
     let mut remove = |name: &str| world.write("operator", Action::SetConfirmer(name.into(), None));
     assert!(remove("north").is_ok() && remove("south").is_ok());
-    assert_eq!(remove("south"), Err(Refusal::UnknownConfirmer));
-    assert_eq!(remove("west"), Err(Refusal::LastConfirmer));
+    assert_eq!(remove("south"), Err(CommandError::UnknownConfirmer));
+    assert_eq!(remove("west"), Err(CommandError::LastConfirmer));
 }
 
 #[test]
@@ -88,7 +91,7 @@ fn an_allocations_id_cannot_be_worked_out_without_its_owners_token() {
 fn one_bank_cannot_fill_the_ledgers_memory() {
     let mut world = World::with(|params| params.limits.bank_open = 2);
     let ([first, _], offer) = ([(); 2].map(|()| world.live(1, None)), world.offer(1, None));
-    assert_eq!(world.write("alder", offer.clone()), Err(Refusal::TooManyOpen));
+    assert_eq!(world.write("alder", offer.clone()), Err(CommandError::TooManyOpen));
     world.write("birch", offer.clone()).unwrap();
     world.edit("alder", first, Edit::Revoke).unwrap();
     world.write("alder", offer).unwrap();

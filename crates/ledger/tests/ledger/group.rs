@@ -11,7 +11,7 @@ use std::{
 use alloy_primitives::B256;
 use jsonrpsee::ws_client::{HeaderMap, WsClient, WsClientBuilder};
 use kestrel_ledger::rules::{ChainRecord, token_hash};
-use kestrel_net::{Net, Tap};
+use kestrel_net::{FaultInjector, Net};
 use kestrel_node::{Node, Secrets, testing::TestCluster};
 use kestrel_protocol::{Role, Submission};
 use serde_json::{Value, json};
@@ -24,13 +24,13 @@ use crate::{
 
 const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
 /// Only ends a test that has hung.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Once set, keeps the replicas from reaching each other.
 #[derive(Default)]
 pub struct Partition(pub AtomicBool);
 
-impl Tap for Partition {
+impl FaultInjector for Partition {
     fn cuts(&self, peer: &str) -> bool {
         self.0.load(Ordering::Relaxed) && LEDGERS.contains(&peer)
     }
@@ -107,7 +107,7 @@ impl Group {
                 }
             }
         };
-        tokio::time::timeout(PATIENCE, answered).await.unwrap()
+        tokio::time::timeout(TIMEOUT, answered).await.unwrap()
     }
 
     pub async fn read(&self, party: &str, method: &str, params: Value) -> Value {
@@ -159,5 +159,5 @@ pub async fn until(done: impl Fn() -> bool) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
-    tokio::time::timeout(PATIENCE, waiting).await.unwrap();
+    tokio::time::timeout(TIMEOUT, waiting).await.unwrap();
 }

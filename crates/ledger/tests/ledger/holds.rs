@@ -1,6 +1,6 @@
 //! Holds, and the edits that wait for them.
 
-use kestrel_ledger::rules::{Edit, Kind, Refusal, State};
+use kestrel_ledger::rules::{CommandError, Edit, Kind, State};
 use kestrel_protocol::{
     Denial, LegPolicy, Position, Reason, TxLegs,
     ledger::{HoldAnswer, Rejection, Screen, Verdict},
@@ -20,7 +20,7 @@ fn a_revocation_returns_the_unheld_part_at_once_and_completes_when_the_leg_settl
     assert_eq!((closing.state(), closing.amount), (State::Closing, 30));
     assert_eq!(closing.held_until_ms, until_ms);
     assert_eq!(world.hold(1, &[leg(1, id, 0)]), Err(Reason::AllocationRevoked));
-    assert_eq!(world.edit("alder", id, Edit::TopUp(1)), Err(Refusal::AllocationClosing));
+    assert_eq!(world.edit("alder", id, Edit::TopUp(1)), Err(CommandError::AllocationClosing));
 
     world.commit(1, &[leg(0, id, 30)]);
     assert_eq!(world.allocation(id).state(), State::Revoked);
@@ -60,7 +60,7 @@ fn a_reduction_takes_what_holds_release_and_shrinks_with_what_settles() {
     }
     assert_eq!(world.edit("alder", id, Edit::Reduce(90)).unwrap().reducing, 80);
     let too_much = world.edit("alder", id, Edit::Reduce(11));
-    assert_eq!(too_much, Err(Refusal::AllocationInsufficient { reducible: 10 }));
+    assert_eq!(too_much, Err(CommandError::AllocationInsufficient { reducible: 10 }));
     world.commit(2, &[leg(0, id, 30)]);
     assert_eq!(world.allocation(id).reducing, 30);
     world.pass(HOLD_MS);
@@ -93,7 +93,7 @@ fn a_mass_expiry_is_spread_over_commands_but_no_leg_or_edit_slips_in() {
     let last = *ids.iter().max().unwrap();
     world.pass(4_000);
     assert_eq!(world.hold(0, &[leg(0, last, 1)]), Err(Reason::AllocationExpired));
-    assert_eq!(world.edit("alder", last, Edit::TopUp(1)), Err(Refusal::AllocationExpired));
+    assert_eq!(world.edit("alder", last, Edit::TopUp(1)), Err(CommandError::AllocationExpired));
     assert!(world.ledger.has_overdue());
     world.pass(0);
     assert_eq!((world.ledger.open_count(), world.account("alder").free), (0, OPENING_CASH));
@@ -171,7 +171,7 @@ fn freezing_either_bank_breaks_its_holds_at_once() {
         world.freeze(bank, true);
         assert_eq!((world.allocation(id).held, world.ledger.heartbeat().holds_epoch), (0, 1));
         assert_eq!(world.hold(0, &[leg(0, id, 6)]), Err(Reason::BankFrozen));
-        assert_eq!(world.edit(bank, id, Edit::Revoke), Err(Refusal::BankFrozen));
+        assert_eq!(world.edit(bank, id, Edit::Revoke), Err(CommandError::BankFrozen));
         world.freeze(bank, false);
         assert!(world.hold(1, &[leg(1, id, 6)]).is_ok());
     }

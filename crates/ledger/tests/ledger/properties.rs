@@ -71,7 +71,7 @@ impl Run {
     }
 
     fn name(&self, bank: kestrel_ledger::rules::BankId) -> String {
-        self.world.charter.name(Party::Bank(bank)).to_owned()
+        self.world.genesis_config.name(Party::Bank(bank)).to_owned()
     }
 
     fn recent(&mut self) -> (B256, Allocation) {
@@ -206,7 +206,7 @@ impl Run {
         let accounts = BANKS.map(|name| self.world.account(name));
         let cash: Amount = accounts.iter().map(|account| account.free + account.allocated).sum();
         assert_eq!(cash + ledger.backing(), 3 * OPENING_CASH + CIRCULATION);
-        for (bank, account) in self.world.charter.banks().zip(accounts) {
+        for (bank, account) in self.world.genesis_config.banks().zip(accounts) {
             let owned = ledger.open_allocations().filter(|(_, open)| open.owner == bank);
             assert_eq!(owned.map(|(_, open)| open.amount).sum::<Amount>(), account.allocated);
         }
@@ -229,16 +229,16 @@ impl Run {
     }
 
     fn reload(&mut self) {
-        let World { ledger, tables, charter, .. } = &mut self.world;
+        let World { ledger, tables, genesis_config, .. } = &mut self.world;
         ledger.checkpoint(tables);
-        let loaded = Ledger::load(charter, tables);
+        let loaded = Ledger::load(genesis_config, tables);
         assert!(loaded == *ledger, "the tables do not give the same state");
         *ledger = loaded;
     }
 
     /// Each bank's balances follow from its updates alone, at every update.
     fn check_statements(&self) {
-        for bank in self.world.charter.banks() {
+        for bank in self.world.genesis_config.banks() {
             let (mut free, mut allocated) = (OPENING_CASH, 0);
             let updates = self.world.updates(Party::Bank(bank), 0);
             for update in &updates {

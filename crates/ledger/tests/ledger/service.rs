@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::{
-    group::{Group, PATIENCE, first_block, offer, request, until},
+    group::{Group, TIMEOUT, first_block, offer, request, until},
     world::{leg, tx},
 };
 
@@ -25,7 +25,7 @@ async fn a_held_leg_outlasts_a_revocation_and_everyone_hears_of_its_commit() {
     let (ledger, mut feed) = (net.group(Role::Ledger), net.feed(FollowCommits { from: 1 }));
     let legs = [leg(0, id, 30)];
     let hold = Hold { txs: vec![tx(1, &legs), tx(2, &[leg(1, id, 71)])], needed_ms: 1_000 };
-    let answers = ledger.call(&hold, PATIENCE).await.unwrap();
+    let answers = ledger.call(&hold, TIMEOUT).await.unwrap();
     let [HoldAnswer::Held { until_ms }, HoldAnswer::Denied(_)] = answers[..] else {
         panic!("{answers:?}")
     };
@@ -37,14 +37,14 @@ async fn a_held_leg_outlasts_a_revocation_and_everyone_hears_of_its_commit() {
     });
     assert_eq!(group.write("alder", "revokeAllocation", json!({ "id": id })).await, closing);
     let rpc = group.cluster.client("rpc-1", Role::Rpc).group(Role::Ledger);
-    let checked = rpc.call(&CheckLegs(vec![leg(2, id, 1)]), PATIENCE).await;
+    let checked = rpc.call(&CheckLegs(vec![leg(2, id, 1)]), TIMEOUT).await;
     assert_eq!(checked, Ok(Some(Reason::AllocationRevoked)));
 
     let submission = first_block(&legs);
-    assert_eq!(ledger.call(&submission, PATIENCE).await, Ok(Verdict::Committed));
-    assert_eq!(ledger.call(&GetHead, PATIENCE).await.unwrap().hash, submission.header.hash());
+    assert_eq!(ledger.call(&submission, TIMEOUT).await, Ok(Verdict::Committed));
+    assert_eq!(ledger.call(&GetHead, TIMEOUT).await.unwrap().hash, submission.header.hash());
     let commit = loop {
-        if let Some(commit) = timeout(PATIENCE, feed.next()).await.unwrap().commits.pop() {
+        if let Some(commit) = timeout(TIMEOUT, feed.next()).await.unwrap().commits.pop() {
             break commit;
         }
     };
@@ -71,10 +71,10 @@ async fn a_screen_gives_the_denial_that_a_hold_then_repeats() {
     let group = Group::start().await;
     let (id, ledger) = (group.live().await, group.builder().group(Role::Ledger));
     let (bad, good) = (tx(1, &[leg(0, Default::default(), 1)]), tx(2, &[leg(1, id, 1)]));
-    let denials = ledger.call(&Screen(vec![bad.clone(), good]), PATIENCE).await.unwrap();
+    let denials = ledger.call(&Screen(vec![bad.clone(), good]), TIMEOUT).await.unwrap();
     let [denial] = &denials[..] else { panic!("{denials:?}") };
     assert_eq!((denial.tx, denial.reason), (bad.tx, Reason::AllocationMissing));
-    let answers = ledger.call(&Hold { txs: vec![bad], needed_ms: 0 }, PATIENCE).await;
+    let answers = ledger.call(&Hold { txs: vec![bad], needed_ms: 0 }, TIMEOUT).await;
     assert_eq!(answers, Ok(vec![HoldAnswer::Denied(denial.clone())]));
 }
 
@@ -108,7 +108,7 @@ async fn a_batch_is_listed_in_pages_and_pushed_without_gaps_until_the_token_is_r
     let mut pushed = Vec::<Value>::new();
     while pushed.len() < COUNT + 2 - 5 {
         let next: Option<Result<Vec<Value>, _>> =
-            timeout(PATIENCE, subscription.next()).await.unwrap();
+            timeout(TIMEOUT, subscription.next()).await.unwrap();
         pushed.extend(next.unwrap().unwrap());
     }
     assert!(pushed.iter().zip(6..).all(|(update, seq)| update["seq"] == format!("{seq:#x}")));
@@ -118,7 +118,7 @@ async fn a_batch_is_listed_in_pages_and_pushed_without_gaps_until_the_token_is_r
 
     let rotation = json!({ "party": "birch", "tokenHash": token_hash("new") });
     group.write("operator", "rotateToken", rotation).await;
-    assert!(timeout(PATIENCE, subscription.next()).await.unwrap().is_none());
+    assert!(timeout(TIMEOUT, subscription.next()).await.unwrap().is_none());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -127,7 +127,7 @@ async fn a_replica_without_a_quorum_is_not_ready_and_serves_no_read_or_heartbeat
     group.partition.0.store(true, Ordering::Relaxed);
     until(|| !group.nodes[0].health.is_ready()).await;
     let alone = group.builder().peer("ledger-1");
-    let feed = alone.stream(&FollowCommits { from: 1 }, PATIENCE).await;
+    let feed = alone.stream(&FollowCommits { from: 1 }, TIMEOUT).await;
     assert!(matches!(feed, Err(CallError::Unavailable(why)) if why.contains("not in touch")));
     let body = request("getHead", json!([])).to_string();
     let reply: Value = group.post(Some("alder"), body).await.json().await.unwrap();

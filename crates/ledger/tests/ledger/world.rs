@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use alloy_primitives::B256;
 use kestrel_ledger::rules::{
-    Account, Action, Allocation, BankId, Charter, Command, Done, Edit, Kind, Ledger, Party,
-    Refusal, Reply, Update, Write, token_hash,
+    Account, Action, Allocation, BankId, Command, CommandError, Done, Edit, GenesisConfig, Kind,
+    Ledger, Party, Reply, Update, Write, token_hash,
 };
 use kestrel_protocol::{
     Amount, Leg, LegPolicy, Params, Position, Reason, Submission, TxLegs,
@@ -18,7 +18,7 @@ use crate::blocks::{self, BANKS, key};
 pub const HOLD_MS: u64 = 60_000;
 
 pub struct World {
-    pub charter: Arc<Charter>,
+    pub genesis_config: Arc<GenesisConfig>,
     pub ledger: Ledger,
     pub tables: MemoryTables,
     pub now_ms: u64,
@@ -39,10 +39,10 @@ impl World {
         change(&mut genesis.params);
         let names = BANKS.into_iter().chain(["operator", "builder"]);
         let tokens = names.map(|name| (name.to_owned(), token_hash(name))).collect();
-        let charter = Arc::new(Charter::new(&genesis, &tokens).unwrap());
+        let genesis_config = Arc::new(GenesisConfig::new(&genesis, &tokens).unwrap());
         let tables = MemoryTables::default();
-        let ledger = Ledger::load(&charter, &tables);
-        let mut world = Self { charter, ledger, tables, now_ms: 0, commands: 0 };
+        let ledger = Ledger::load(&genesis_config, &tables);
+        let mut world = Self { genesis_config, ledger, tables, now_ms: 0, commands: 0 };
         world.pass(1_000);
         world
     }
@@ -54,7 +54,7 @@ impl World {
     }
 
     pub fn bank(&self, name: &str) -> BankId {
-        self.charter.bank(name).unwrap()
+        self.genesis_config.bank(name).unwrap()
     }
 
     pub fn account(&self, name: &str) -> Account {
@@ -70,13 +70,18 @@ impl World {
         self.ledger.apply(self.now_ms, Command::Tick, &mut self.tables);
     }
 
-    pub fn write(&mut self, party: &str, action: Action) -> Result<Done, Refusal> {
+    pub fn write(&mut self, party: &str, action: Action) -> Result<Done, CommandError> {
         self.commands += 1;
         self.write_as(party, &self.commands.to_string(), action)
     }
 
-    pub fn write_as(&mut self, name: &str, command: &str, action: Action) -> Result<Done, Refusal> {
-        let (party, token_hash) = (self.charter.party(name).unwrap(), token_hash(name));
+    pub fn write_as(
+        &mut self,
+        name: &str,
+        command: &str,
+        action: Action,
+    ) -> Result<Done, CommandError> {
+        let (party, token_hash) = (self.genesis_config.party(name).unwrap(), token_hash(name));
         let write = Write { party, token_hash, command_id: command.to_owned(), action };
         match self.ledger.apply(self.now_ms, Command::Writes(vec![write]), &mut self.tables) {
             Reply::Writes(mut outcomes) => outcomes.remove(0),
@@ -84,7 +89,7 @@ impl World {
         }
     }
 
-    pub fn edit(&mut self, party: &str, id: B256, edit: Edit) -> Result<Allocation, Refusal> {
+    pub fn edit(&mut self, party: &str, id: B256, edit: Edit) -> Result<Allocation, CommandError> {
         self.write(party, Action::Edit(id, edit)).map(|done| made(done).1)
     }
 

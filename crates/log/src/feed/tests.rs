@@ -64,7 +64,7 @@ async fn heartbeats_come_only_from_a_replica_that_knows_where_the_log_ends() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn transactions_share_messages_and_notes_do_not_wait() {
+async fn transactions_share_messages_and_control_records_do_not_wait() {
     let served = Served::new();
     let mut rpcs: Vec<_> = (0..40).map(|_| served.follow(Role::Rpc, 0)).collect();
     let mut verifier = served.follow(Role::Verifier, 0);

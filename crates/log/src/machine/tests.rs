@@ -33,7 +33,7 @@ fn a_due_cut_comes_before_the_entry_that_brought_the_time() {
     let mut log = InMemory::new(params());
     log.append(1_999, vec![tx(1, 9)], 0);
     assert_eq!(log.append(2_003, vec![tx(2, 9)], 0), [New(Position(2))]);
-    assert_eq!(log.records(1)[0], Record { stamp_ms: 2_000, entry: Entry::Cut });
+    assert_eq!(log.records(1)[0], Record { timestamp_ms: 2_000, entry: Entry::Cut });
 }
 
 #[test]
@@ -61,7 +61,7 @@ fn a_late_block_earns_a_cut_only_if_it_can_have_left_work() {
 }
 
 #[test]
-fn busy_spares_known_hashes_and_notes_and_ends_when_the_head_moves() {
+fn busy_spares_known_hashes_and_control_records_and_ends_when_the_head_moves() {
     let mut params = params();
     params.limits.backlog_records = 2;
     let mut log = InMemory::new(params);
@@ -87,7 +87,7 @@ enum Step {
     Append(Vec<u64>, u64),
     /// The same, screened when the log was this many records shorter.
     Screened(Vec<u64>, u64, u64),
-    Note,
+    Control,
     Tick,
     Restart,
 }
@@ -97,7 +97,7 @@ fn steps() -> impl Strategy<Value = Vec<(u64, Step)>> {
     let step = prop_oneof![
         2 => append.clone().prop_map(|(ids, settled)| Step::Append(ids, settled)),
         4 => (append, 0..30u64).prop_map(|((ids, settled), age)| Step::Screened(ids, settled, age)),
-        1 => Just(Step::Note),
+        1 => Just(Step::Control),
         2 => Just(Step::Tick),
         1 => Just(Step::Restart),
     ];
@@ -144,13 +144,13 @@ proptest! {
                             Busy => prop_assert!(full(log.log.end().0) && !taken.contains_key(&tx.hash)),
                             New(at) => {
                                 prop_assert!(!full(at.0) && taken.insert(tx.hash, at).is_none());
-                                let record = Record { stamp_ms: now_ms, entry: Entry::Transaction(tx) };
+                                let record = Record { timestamp_ms: now_ms, entry: Entry::Transaction(tx) };
                                 prop_assert_eq!(&records[at.0 as usize], &record);
                             }
                         }
                     }
                 }
-                Step::Note => log.publish(now_ms, order()),
+                Step::Control => log.publish(now_ms, order()),
                 Step::Tick => drop(log.apply(now_ms, Command::Tick)),
                 Step::Restart => log.restart(),
             }
@@ -160,16 +160,16 @@ proptest! {
         let records = log.records(0);
         prop_assert_eq!(records.len() as u64, log.log.end().0);
         prop_assert_eq!(&log.records(from)[..], records.get(from as usize..).unwrap_or_default());
-        prop_assert!(records.is_sorted_by_key(|record| record.stamp_ms));
+        prop_assert!(records.is_sorted_by_key(|record| record.timestamp_ms));
         let cuts = log.cuts();
         prop_assert!(cuts.iter().all(|ms| ms % 2_000 == 0) && cuts.is_sorted_by(|a, b| a < b));
         for (hash, at) in taken {
             prop_assert_eq!(index::find(&hash, &log.tables), Some(at));
             let after = &records[at.0 as usize..];
-            let stamp_ms = after[0].stamp_ms;
-            prop_assert!(*cuts.last().unwrap() > stamp_ms + 30_000);
+            let timestamp_ms = after[0].timestamp_ms;
+            prop_assert!(*cuts.last().unwrap() > timestamp_ms + 30_000);
             let mut before_cut = after.iter().take_while(|record| record.entry != Entry::Cut);
-            prop_assert!(before_cut.all(|record| record.stamp_ms / 2_000 == stamp_ms / 2_000));
+            prop_assert!(before_cut.all(|record| record.timestamp_ms / 2_000 == timestamp_ms / 2_000));
         }
     }
 }

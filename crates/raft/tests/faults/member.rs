@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use kestrel_net::Tap;
+use kestrel_net::FaultInjector;
 use kestrel_node::{Node, config::Config};
 use kestrel_protocol::{Role, call};
 use kestrel_raft::{Bytes, Machine, ReadTables, Replica, Table, Tables, decode, encode};
@@ -123,7 +123,7 @@ pub fn cut_marker(dir: &Path, name: &str) -> PathBuf {
     dir.join(format!("{name}.cut"))
 }
 
-impl Tap for CutOff {
+impl FaultInjector for CutOff {
     fn cuts(&self, peer: &str) -> bool {
         let midway = midway_marker(&self.dir, &self.name);
         if midway.exists() && !arrived(&self.data).is_empty() {
@@ -140,12 +140,12 @@ impl Tap for CutOff {
 
 async fn run(path: &Path) -> Result<(), Box<dyn std::error::Error>> {
     let config = Config::read(path)?;
-    let tap = CutOff {
+    let injector = CutOff {
         dir: path.parent().unwrap().into(),
         name: config.name.clone(),
         data: config.data_dir.clone(),
     };
-    let node = Node::open(&config, Some(Arc::new(tap)))?;
+    let node = Node::open(&config, Some(Arc::new(injector)))?;
     let slow = slow_marker(path.parent().unwrap(), &config.name);
     let replica = Replica::<Numbering>::start_keeping(&node, slow, KEPT_LOG_BYTES).await?;
     let this = replica.clone();

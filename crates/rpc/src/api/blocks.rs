@@ -9,8 +9,8 @@ use kestrel_protocol::{BlockHash, TxHash};
 
 use super::{
     Api, Args, Json, Methods, Params,
+    capacity::ReplyCapacity,
     render::{self, ReceiptReply},
-    room::Room,
 };
 use crate::{
     error::Result,
@@ -70,14 +70,14 @@ async fn block(api: Arc<Api>, params: Params, naming: Naming) -> Result<Json> {
 
 fn read_block(shared: &Shared, id: BlockId, is_full: bool) -> Result<Option<Block<Json>>> {
     let Some(block) = shared.block(&shared.view(), id)? else { return Ok(None) };
-    let room = Room::new(TRANSACTIONS_ADVICE);
-    let transactions = match is_full {
-        true => BlockTransactions::Full(
-            block
-                .map_in_parallel(|at, outcome| room.json(&block, &placed(&block, at, outcome)?))?,
-        ),
-        false => BlockTransactions::Hashes(block.tx_hashes()?),
-    };
+    let capacity = ReplyCapacity::new(TRANSACTIONS_ADVICE);
+    let transactions =
+        match is_full {
+            true => BlockTransactions::Full(block.map_in_parallel(|at, outcome| {
+                capacity.json(&block, &placed(&block, at, outcome)?)
+            })?),
+            false => BlockTransactions::Hashes(block.tx_hashes()?),
+        };
     Ok(Some(render::block(&block.summary, transactions)))
 }
 
@@ -99,10 +99,10 @@ async fn block_receipts(api: Arc<Api>, params: Params) -> Result<Json> {
     let id: BlockId = Args::new(&params).required("block")?;
     api.work(move |shared| {
         let block = shared.block(&shared.view(), id)?.filter(|_| !id.is_pending());
-        let room = Room::new(RECEIPTS_ADVICE);
+        let capacity = ReplyCapacity::new(RECEIPTS_ADVICE);
         let receipts = |block: BlockReader| {
             block.map_in_parallel(|at, outcome| {
-                room.json(&block, &render::receipt(outcome, (block.header(), at))?)
+                capacity.json(&block, &render::receipt(outcome, (block.header(), at))?)
             })
         };
         block.map(receipts).transpose()

@@ -56,7 +56,7 @@ pub async fn serve(State(bulk): State<Arc<Bulk>>, request: Request, next: Next) 
     let is_candidate = request.method() == Method::POST
         && content_type_is_json(&request)
         && request.body().size_hint().exact().is_some_and(|bytes| bytes <= limit as u64);
-    let Some(room) = is_candidate.then(|| bulk.requests.try_acquire().ok()).flatten() else {
+    let Some(permit) = is_candidate.then(|| bulk.requests.try_acquire().ok()).flatten() else {
         return next.run(request).await;
     };
     let (head, body) = request.into_parts();
@@ -66,7 +66,7 @@ pub async fn serve(State(bulk): State<Arc<Bulk>>, request: Request, next: Next) 
     if let Some(response) = bulk.answer(&body).await {
         return response;
     }
-    drop(room);
+    drop(permit);
     next.run(Request::from_parts(head, body.into())).await
 }
 
@@ -85,7 +85,7 @@ impl Bulk {
         }
         match method {
             SEND => {
-                let answers = self.api.door.send_all(parameters(&calls)?).await;
+                let answers = self.api.admission.send_all(parameters(&calls)?).await;
                 if self.net.drops_reply(SEND) {
                     std::future::pending().await
                 }

@@ -45,7 +45,7 @@ fn known_block_status(shared: &Shared, hash: BlockHash) -> Result<Option<&'stati
         let is_proved = *live.proving.lock() == BlockStage::Proved;
         return Ok(Some(open(if is_proved { "proved" } else { "proposed" })));
     }
-    let superseded = shared.vitals.lock().superseded().find(|block| block.hash == hash).copied();
+    let superseded = shared.health.lock().superseded().find(|block| block.hash == hash).copied();
     Ok(match superseded {
         Some(block) if block.number > view.head_number() => Some(open("superseded")),
         // A block can return to the branch and be committed after all.
@@ -57,8 +57,8 @@ fn known_block_status(shared: &Shared, hash: BlockHash) -> Result<Option<&'stati
 fn pipeline(shared: &Shared) -> Value {
     let view = shared.view();
     let (reading, blocks_discarded, proofs_ordered) = {
-        let vitals = shared.vitals.lock();
-        (vitals.reading, vitals.blocks_discarded, vitals.proofs_ordered)
+        let health = shared.health.lock();
+        (health.reading, health.blocks_discarded, health.proofs_ordered)
     };
     let head = view.head();
     json!({
@@ -69,7 +69,7 @@ fn pipeline(shared: &Shared) -> Value {
             "finalizedAt": head.times.lock().finalized_ms.map(U64::from),
         },
         "blocks": view.in_flight.iter().map(|live| in_flight(live)).collect::<Vec<_>>(),
-        "draftTransactions": U64::from(reading.draft_txs),
+        "draftTransactions": U64::from(reading.pending_txs),
         "openTransactions": U64::from(shared.open.count()),
         "blocksDiscarded": U64::from(blocks_discarded),
         "proofsOrdered": U64::from(proofs_ordered),

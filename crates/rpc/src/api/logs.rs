@@ -4,7 +4,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use alloy_rpc_types_eth::{Filter, FilterBlockOption, Log};
 
-use super::{Api, Args, Json, Methods, Params, render, room::Room};
+use super::{Api, Args, Json, Methods, Params, capacity::ReplyCapacity, render};
 use crate::{
     error::{Error, Result},
     limits::{FILTER_TERMS, LOG_RANGE_BLOCKS, LOG_RESULTS, LOG_SEARCH_TRANSACTIONS, SERVER},
@@ -87,7 +87,7 @@ pub fn search(
     range: RangeInclusive<u64>,
 ) -> Result<(Vec<Json>, u64)> {
     let (mut logs, mut read_txs, first) = (Vec::new(), 0, *range.start());
-    let (room, mut next) = (Room::new(ADVICE), first);
+    let (capacity, mut next) = (ReplyCapacity::new(ADVICE), first);
     for number in range.take(LOG_RANGE_BLOCKS as usize) {
         let block = shared.finalized(view, number)?;
         if filter.matches_bloom(block.header().logs_bloom) {
@@ -95,7 +95,7 @@ pub fn search(
             if read_txs > LOG_SEARCH_TRANSACTIONS && number > first {
                 break;
             }
-            match in_block(&block, filter, |log| room.json(&block, log)) {
+            match in_block(&block, filter, |log| capacity.json(&block, log)) {
                 Ok(more) if logs.len() + more.len() > LOG_RESULTS && number > first => break,
                 Err(Error::Limit(_)) if number > first => break,
                 more => logs.extend(more?),

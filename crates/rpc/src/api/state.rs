@@ -48,8 +48,9 @@ fn block_with_state(shared: &Shared, id: BlockId) -> Result<Arc<Block>> {
 }
 
 impl Api {
-    /// Runs `read` on a worker's thread against a block's state, or the draft's for `pending`. That
-    /// fails if the node cannot catch up with the log, since its draft may lack accepted transactions.
+    /// Runs `read` on a worker's thread against a block's state, or the pending block's for
+    /// `pending`. That fails if the node cannot catch up with the log, since its pending block may
+    /// lack accepted transactions.
     async fn read_state<T: Send + 'static>(
         &self,
         id: BlockId,
@@ -76,7 +77,7 @@ impl Api {
         let id: BlockId = args.optional("block")?.unwrap_or_default();
         if id.is_pending() {
             let end = self.locator.locate(None).await?.end;
-            return self.locator.draft_account(address, end).await;
+            return self.locator.pending_account(address, end).await;
         }
         Ok(block_with_state(&self.shared, id)?.account(address))
     }

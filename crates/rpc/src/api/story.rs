@@ -14,7 +14,7 @@ use crate::{
     error::{Error, Result},
     history::{Ending, Outcome, Times},
     limits::{LOG_RANGE_BLOCKS, LOG_SEARCH_TRANSACTIONS},
-    page::Stamps,
+    page::Timestamps,
     read::{live_block::LiveBlock, lookup::FoundTx},
     shared::Shared,
     status::Status,
@@ -46,13 +46,13 @@ fn tell(shared: &Shared, hash: TxHash, status: Status) -> Result<Value> {
             let view = shared.view();
             let mut later = view.in_flight.iter().filter(|l| l.block.manifest.end > tx.position);
             let place = later.find_map(|live| place_in(live, hash));
-            (tx.sender, tx.raw.clone(), Some(tx.stamp_ms), place)
+            (tx.sender, tx.raw.clone(), Some(tx.timestamp_ms), place)
         }
         FoundTx::Final(block, index) => {
             let outcome = block.outcome(index)?;
             let tx = block.live.as_ref().and_then(|live| live.txs().nth(index as usize));
             let place = (block.id().number, block.summary.times, outcome.ending);
-            (outcome.sender, outcome.raw, tx.map(|tx| tx.stamp_ms), Some(place))
+            (outcome.sender, outcome.raw, tx.map(|tx| tx.timestamp_ms), Some(place))
         }
     };
     let tx = TxEnvelope::decode_2718_exact(&raw).ok();
@@ -69,7 +69,7 @@ fn tell(shared: &Shared, hash: TxHash, status: Status) -> Result<Value> {
         "value": tx.as_ref().map(Transaction::value),
         "acceptedAt": accepted_ms,
         "block": place.as_ref().map(|(number, ..)| number),
-        "stamps": place.as_ref().map(|(_, times, _)| Stamps::from(*times)),
+        "stamps": place.as_ref().map(|(_, times, _)| Timestamps::from(*times)),
         "reverted": ran.map(|ran| !ran.success),
         "legs": legs,
     }))

@@ -103,10 +103,12 @@ async fn serve(
     unread: Unread,
     open: Open,
 ) -> SubscriptionResult {
-    let room = api.subscriptions.try_acquire();
-    let room = room.map_err(|_| Error::Busy("this node has as many subscriptions as it can serve"));
-    let opened = room.and_then(|room| Ok((room, open(&api.shared, &mut Args::new(&params))?)));
-    let (_room, subscription) = match opened {
+    let permit = api.subscriptions.try_acquire();
+    let permit =
+        permit.map_err(|_| Error::Busy("this node has as many subscriptions as it can serve"));
+    let opened =
+        permit.and_then(|permit| Ok((permit, open(&api.shared, &mut Args::new(&params))?)));
+    let (_permit, subscription) = match opened {
         Ok(opened) => opened,
         Err(error) => {
             pending.reject(error).await;

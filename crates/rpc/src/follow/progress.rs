@@ -33,7 +33,8 @@ const MAX_MARKS: usize = 1_024;
 pub struct Progress {
     /// Every record before this position shows in the published view.
     applied: watch::Sender<Position>,
-    /// Every transaction before this has a status. A paced draft may execute it a second later.
+    /// Every transaction before this has a status. A paced pending block may execute it a second
+    /// later.
     read: watch::Sender<Position>,
     heard: Mutex<Heard>,
 }

@@ -11,16 +11,16 @@ use tokio::sync::oneshot;
 
 use crate::{
     follow::{driver::TICK, tracker::Tracker, turn::Turn},
+    health::Reading,
     history::writer::Writer,
     shared::Shared,
-    vitals::Reading,
 };
 
-/// Turns that may wait for this thread. Past this the driver waits, lags, and the door closes.
+/// Turns that may wait for this thread. Past this the driver waits, lags, and admission closes.
 pub const QUEUED_TURNS: usize = 256;
 /// A node that has caught up may still lag by what arrived meanwhile. Wallets go elsewhere while its
-/// port is shut, but may give up when told `busy`, so it waits this long for its door to open.
-const OPENING_PATIENCE: Duration = Duration::from_secs(15);
+/// port is shut, but may give up when told `busy`, so it waits this long for admission to open.
+const OPENING_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct Publisher {
     pub shared: Arc<Shared>,
@@ -50,7 +50,7 @@ impl Publisher {
             let is_starting = self.caught_up.is_some();
             if is_starting && reading.harrowgate_reachable && turn.has_caught_up {
                 let waited = now - *caught_up_at.get_or_insert(now);
-                if waited >= OPENING_PATIENCE || !self.shared.is_busy(now) {
+                if waited >= OPENING_TIMEOUT || !self.shared.is_busy(now) {
                     tracker.is_live = true;
                     self.caught_up.take().map(|caught_up| caught_up.send(()));
                 }

@@ -13,6 +13,7 @@ use kestrel_protocol::BlockHash;
 
 use crate::{
     follow::turn::{Proposed, Turn},
+    health::Reading,
     history::Times,
     read::{
         live_block::{BlockStage, LiveBlock},
@@ -20,7 +21,6 @@ use crate::{
     },
     shared::Shared,
     status::{Stage, Status},
-    vitals::Reading,
     watchers::Change,
 };
 
@@ -109,14 +109,14 @@ impl Tracker {
         let live = self.view.in_flight.pop_back().expect("the tip is superseded first");
         assert_eq!(live.id().hash, block.header.hash(), "the view follows the preferred branch");
         self.shared.open.take_out_of(&live);
-        self.shared.vitals.lock().supersede(live.id());
+        self.shared.health.lock().supersede(live.id());
         self.publish_view();
         self.announce(Status::Accepted, block.txs.iter());
         metrics::counter!("kestrel_rpc_blocks_discarded_total").increment(1);
     }
 
     fn order(&mut self, block: BlockHash) {
-        self.shared.vitals.lock().proofs_ordered += 1;
+        self.shared.health.lock().proofs_ordered += 1;
         self.early_orders.truncate(EARLY_ORDERS - 1);
         self.early_orders.push_front(block);
         if let Some(live) = self.view.uncommitted(block) {
@@ -155,9 +155,9 @@ impl Tracker {
     }
 
     /// Completes the driver's reading, and tells subscribers if Harrowgate has gone or come back.
-    pub fn observe(&mut self, of_draft: Reading, now: Instant) -> Reading {
+    pub fn observe(&mut self, of_pending_block: Reading, now: Instant) -> Reading {
         let progress = &self.shared.progress;
-        if of_draft.unsealed_records == 0 && self.view.in_flight.is_empty() {
+        if of_pending_block.unsealed_records == 0 && self.view.in_flight.is_empty() {
             self.moved_at = now;
         }
         let oldest = self.view.in_flight.front();
@@ -169,12 +169,12 @@ impl Tracker {
                 proved_ms.map_or(0, |at| unix_ms().saturating_sub(at)),
             ),
             proved_txs: proved.map(|live| live.outcome_count() as u64).sum(),
-            standing_for: now - self.moved_at,
+            stalled_for: now - self.moved_at,
             harrowgate_reachable: progress.harrowgate_reachable(now),
             log_reachable: progress.log_reachable(now),
-            ..of_draft
+            ..of_pending_block
         };
-        self.shared.vitals.lock().reading = reading;
+        self.shared.health.lock().reading = reading;
         if std::mem::replace(&mut self.harrowgate_reachable, reading.harrowgate_reachable)
             != reading.harrowgate_reachable
         {

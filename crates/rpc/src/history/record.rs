@@ -27,7 +27,7 @@ impl Summary {
     }
 }
 
-/// When a block reached each stage, in Unix milliseconds. `cut_ms` is the log's stamp; the rest
+/// When a block reached each stage, in Unix milliseconds. `cut_ms` is the log's timestamp; the rest
 /// are this node's clock, and are missing if it was not following at the time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Times {

@@ -11,7 +11,7 @@ use kestrel_follower::Checkpoints;
 use super::{History, HistoryError};
 use crate::{read::live_block::LiveBlock, shared::Shared};
 
-/// Blocks that may wait for the disk. Past this the node lags, and the door closes.
+/// Blocks that may wait for the disk. Past this the node lags, and admission closes.
 const QUEUED_BLOCKS: usize = 16;
 
 struct Job {
@@ -95,7 +95,7 @@ fn count(live: &LiveBlock) {
     // The block's first transaction, which as a rule waited longest.
     let first = block.txs.iter().find(|tx| tx.position >= block.start);
     if let Some((tx, finalized_ms)) = first.zip(live.times.lock().finalized_ms) {
-        let wait_s = finalized_ms.saturating_sub(tx.stamp_ms) as f64 / 1e3;
+        let wait_s = finalized_ms.saturating_sub(tx.timestamp_ms) as f64 / 1e3;
         metrics::histogram!("kestrel_rpc_longest_wait_seconds").record(wait_s);
     }
 }

@@ -6,4 +6,4 @@ mod timeline;
 
 pub use files::serve;
 pub use roll_call::RollCall;
-pub use timeline::{Stamps, Timeline};
+pub use timeline::{Timeline, Timestamps};

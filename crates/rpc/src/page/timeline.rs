@@ -28,13 +28,13 @@ const SAMPLES: usize = 1_024;
 
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "camelCase")]
-pub struct Stamps {
+pub struct Timestamps {
     proposed_at: Option<u64>,
     proved_at: Option<u64>,
     finalized_at: Option<u64>,
 }
 
-impl From<Times> for Stamps {
+impl From<Times> for Timestamps {
     fn from(Times { proposed_ms, proved_ms, finalized_ms, .. }: Times) -> Self {
         Self { proposed_at: proposed_ms, proved_at: proved_ms, finalized_at: finalized_ms }
     }
@@ -52,7 +52,7 @@ struct Row {
     /// When the log accepted its first transaction.
     opened_at: Option<u64>,
     #[serde(flatten)]
-    stamps: Stamps,
+    stamps: Timestamps,
     discarded_at: Option<u64>,
     /// The median and 99th percentile of the time from accepted to final.
     wait_ms: Option<[u64; 2]>,
@@ -68,7 +68,7 @@ impl Row {
             transactions: block.txs.len(),
             legs: block.legs.iter().map(|tx| tx.legs.len()).sum(),
             refusals: block.refusals.len(),
-            opened_at: live.txs().find(|tx| tx.position >= block.start).map(|tx| tx.stamp_ms),
+            opened_at: live.txs().find(|tx| tx.position >= block.start).map(|tx| tx.timestamp_ms),
             stamps: times.into(),
             discarded_at: None,
             wait_ms: times.finalized_ms.and_then(|at_ms| waits(live, at_ms)),
@@ -79,13 +79,13 @@ impl Row {
 fn waits(live: &LiveBlock, finalized_ms: u64) -> Option<[u64; 2]> {
     let txs = &live.block.txs;
     let sample = txs.iter().step_by(txs.len().div_ceil(SAMPLES).max(1));
-    let mut waits: Vec<_> = sample.map(|tx| finalized_ms.saturating_sub(tx.stamp_ms)).collect();
+    let mut waits: Vec<_> = sample.map(|tx| finalized_ms.saturating_sub(tx.timestamp_ms)).collect();
     waits.sort_unstable();
     Some([*waits.get(waits.len() / 2)?, waits[waits.len() * 99 / 100]])
 }
 
 #[derive(Serialize)]
-struct Tally {
+struct RefusalCount {
     count: u64,
     message: &'static str,
     latest: TxHash,
@@ -98,7 +98,7 @@ pub struct Timeline {
     finalized: VecDeque<Row>,
     discarded: VecDeque<Row>,
     /// Final refusals since this node began to serve, by reason.
-    refusals: BTreeMap<&'static str, Tally>,
+    refusals: BTreeMap<&'static str, RefusalCount>,
 }
 
 impl Timeline {
@@ -121,9 +121,9 @@ impl Timeline {
             keep(&mut self.finalized, Row::new(live), FINALIZED_KEPT);
             for refusal in &live.block.refusals {
                 let (reason, latest) = (refusal.reason, refusal.tx.hash);
-                let first = Tally { count: 0, message: reason.message(), latest };
-                let tally = self.refusals.entry(reason.code()).or_insert(first);
-                (tally.count, tally.latest) = (tally.count + 1, latest);
+                let first = RefusalCount { count: 0, message: reason.message(), latest };
+                let counted = self.refusals.entry(reason.code()).or_insert(first);
+                (counted.count, counted.latest) = (counted.count + 1, latest);
             }
         }
         self.head = view.head_number();

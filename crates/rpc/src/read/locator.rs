@@ -20,10 +20,10 @@ use crate::{
     status::Status,
 };
 
-/// Two lanes bound what a flood of queries at one node can cost the log's leader.
-const LOOKUPS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 4_096, lanes: 2 };
+/// Two slots bound what a flood of queries at one node can cost the log's leader.
+const LOOKUPS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 4_096, slots: 2 };
 /// Small batches, because the driver reads them.
-const DRAFT_READS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 256, lanes: 1 };
+const PENDING_READS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 256, slots: 1 };
 
 const CROWDED: Error = Error::Busy("too many queries are waiting at this node");
 pub const BEHIND: Error = Error::Busy("this node is behind the log");
@@ -39,7 +39,7 @@ pub struct Place {
 pub struct Locator {
     shared: Arc<Shared>,
     lookups: Batcher<Option<TxHash>, Option<Place>>,
-    draft_reads: Batcher<(Address, Position), Option<AccountView>>,
+    pending_reads: Batcher<(Address, Position), Option<AccountView>>,
 }
 
 impl Locator {
@@ -48,8 +48,9 @@ impl Locator {
         let lookups =
             Batcher::spawn(LOOKUPS, move |hashes| locate_all(node.clone(), log.clone(), hashes));
         let node = shared.clone();
-        let draft_reads = Batcher::spawn(DRAFT_READS, move |reads| read_all(node.clone(), reads));
-        Self { shared, lookups, draft_reads }
+        let pending_reads =
+            Batcher::spawn(PENDING_READS, move |reads| read_all(node.clone(), reads));
+        Self { shared, lookups, pending_reads }
     }
 
     /// With no hash, this only finds the log's end.
@@ -69,7 +70,7 @@ impl Locator {
         }
     }
 
-    /// Waits until the draft holds everything that any node has accepted so far, and says
+    /// Waits until the pending block holds everything that any node has accepted so far, and says
     /// where that ends.
     pub async fn catch_up(&self) -> Result<Position> {
         let end = self.locate(None).await?.end;
@@ -77,9 +78,9 @@ impl Locator {
     }
 
     /// An account after every record before `end`, and perhaps after later ones.
-    pub async fn draft_account(&self, address: Address, end: Position) -> Result<AccountView> {
+    pub async fn pending_account(&self, address: Address, end: Position) -> Result<AccountView> {
         self.reach(end).await?;
-        self.draft_reads.submit((address, end)).await.map_err(|Full| CROWDED)?.ok_or(BEHIND)
+        self.pending_reads.submit((address, end)).await.map_err(|Full| CROWDED)?.ok_or(BEHIND)
     }
 
     /// `None` only if the log has never accepted the hash.

@@ -1,11 +1,12 @@
-//! Reads the draft, which is the state after every transaction accepted so far.
+//! Reads the pending block, which is the state after every transaction accepted so far.
 //!
-//! The driver owns the draft, and answers questions between its turns. A question is a few lookups
-//! or one copy, and never executes anything, so neither a slow call nor a reader that has lost its
-//! core can stall the chain.
+//! The driver owns the pending block, and answers questions between its turns. A question is a few
+//! lookups or one copy, and never executes anything, so neither a slow call nor a reader that has
+//! lost its core can stall the chain.
 //!
-//! The draft can be rewound after a reader has seen it reach a position. So a question names the
-//! position that it needs, and the driver keeps it until the draft is there again.
+//! The pending block can be rewound after a reader has seen it reach a position. So a question
+//! names the position that it needs, and the driver keeps it until the pending block is there
+//! again.
 
 use std::{
     collections::BTreeSet,
@@ -33,7 +34,7 @@ const QUESTIONS: usize = 64;
 
 struct Question {
     needs: Position,
-    /// From now on it is answered from the draft as it is.
+    /// From now on it is answered from the pending block as it is.
     due_at: Instant,
     answer: Box<dyn FnOnce(&Chain) + Send>,
 }
@@ -47,19 +48,19 @@ pub struct Pending {
 /// The driver's end.
 pub struct Questions {
     waiting: mpsc::Receiver<Question>,
-    /// Those that the draft is too short for: at most one copy, and one batch of accounts.
+    /// Those that the pending block is too short for: at most one copy, and one batch of accounts.
     kept: Vec<Question>,
 }
 
 struct Snapshot {
-    state: Arc<kestrel_chain::Pending>,
+    state: Arc<kestrel_chain::PendingState>,
     executed_to: Position,
     taken_at: Instant,
     next_at: Instant,
 }
 
 impl Snapshot {
-    fn reaching(&self, end: Position) -> Result<Arc<kestrel_chain::Pending>> {
+    fn reaching(&self, end: Position) -> Result<Arc<kestrel_chain::PendingState>> {
         (self.executed_to >= end).then(|| self.state.clone()).ok_or(BEHIND)
     }
 }
@@ -109,20 +110,20 @@ impl Pending {
         answer.await.map_err(|_| Error::Unavailable("this node is stopping".into()))
     }
 
-    /// The accounts, unless the driver's turn lasts longer than `patience`.
+    /// The accounts, unless the driver's turn lasts longer than `timeout`.
     pub async fn try_accounts(
         &self,
         addresses: Vec<Address>,
-        patience: Duration,
+        timeout: Duration,
     ) -> Option<Vec<AccountView>> {
         let read = move |chain: &Chain| {
-            addresses.iter().map(|address| chain.draft().account(*address)).collect()
+            addresses.iter().map(|address| chain.pending().account(*address)).collect()
         };
-        tokio::time::timeout(patience, self.ask(Position(0), read)).await.ok()?.ok()
+        tokio::time::timeout(timeout, self.ask(Position(0), read)).await.ok()?.ok()
     }
 
-    /// The accounts, with nonces that also count what a full draft has had to leave in the log.
-    /// `None` if the draft stays short of `end`.
+    /// The accounts, with nonces that also count what a full pending block has had to leave in the
+    /// log. `None` if the pending block stays short of `end`.
     pub async fn accounts(
         &self,
         addresses: Vec<Address>,
@@ -134,12 +135,12 @@ impl Pending {
         self.ask(end, read).await.ok()?
     }
 
-    /// A copy of the draft's state, taken after `asked_at` and past `end`. This blocks.
+    /// A copy of the pending block's state, taken after `asked_at` and past `end`. This blocks.
     pub fn snapshot(
         &self,
         asked_at: Instant,
         end: Position,
-    ) -> Result<Arc<kestrel_chain::Pending>> {
+    ) -> Result<Arc<kestrel_chain::PendingState>> {
         let mut latest = self.latest.lock();
         if let Some(latest) = &*latest {
             let is_overdue = latest.taken_at >= asked_at + CATCH_UP_TIME;
@@ -149,7 +150,7 @@ impl Pending {
             std::thread::sleep(latest.next_at.saturating_duration_since(Instant::now()));
         }
         let copy = |chain: &Chain| {
-            let (taken_at, state) = (Instant::now(), Arc::new(chain.draft().pending()));
+            let (taken_at, state) = (Instant::now(), Arc::new(chain.pending().snapshot()));
             let next_at = taken_at + (taken_at.elapsed() * COPY_SPACING).min(LONGEST_SPACING);
             Snapshot { state, executed_to: chain.executed_to(), taken_at, next_at }
         };
@@ -165,12 +166,12 @@ impl Pending {
 }
 
 fn read_accounts(chain: &Chain, addresses: &[Address]) -> Vec<AccountView> {
-    let draft = chain.draft();
+    let pending = chain.pending();
     let mut left_out: HashMap<Address, BTreeSet<u64>> = HashMap::default();
-    if draft.is_full() {
-        let parked = |sender| draft.parked_by(sender).map(|tx| tx.nonce).collect();
-        left_out.extend(addresses.iter().map(|sender| (*sender, parked(*sender))));
-        for step in chain.steps_from(draft.end()) {
+    if pending.is_full() {
+        let queued = |sender| pending.queued_by(sender).map(|tx| tx.nonce).collect();
+        left_out.extend(addresses.iter().map(|sender| (*sender, queued(*sender))));
+        for step in chain.steps_from(pending.end()) {
             if let Step::Tx(tx) = step
                 && let Some(nonces) = left_out.get_mut(&tx.sender)
             {
@@ -179,7 +180,7 @@ fn read_accounts(chain: &Chain, addresses: &[Address]) -> Vec<AccountView> {
         }
     }
     let account = |address: &Address| {
-        let mut account = draft.account(*address);
+        let mut account = pending.account(*address);
         while left_out.get(address).is_some_and(|nonces| nonces.contains(&account.nonce)) {
             account.nonce += 1;
         }

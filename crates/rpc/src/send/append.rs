@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use crate::shared::Shared;
 
 /// Enough for sends to keep leaving while every reply is lost, until the oldest give up.
-pub const EXTRA_LANES: usize = 128;
+pub const EXTRA_SLOTS: usize = 128;
 /// The most transaction bytes in one call, well under the log's limit for one entry.
 const CALL_BYTES: usize = 4 << 20;
 const CALL_TRANSACTIONS: usize = 4_096;

@@ -1,10 +1,11 @@
-//! The door's checks: the signature and the other stateless rules, then nonce, funds and quota.
+//! The checks at admission: the signature and the other stateless rules, then nonce, funds and
+//! quota.
 
 use std::time::{Duration, Instant};
 
 use alloy_consensus::Transaction;
 use alloy_primitives::{Bytes, U256};
-use kestrel_chain::{AccountView, Admitted, Block, DoorError, StateView, admit_all};
+use kestrel_chain::{AccountView, Admitted, Block, StateView, ValidationError, admit_all};
 use kestrel_protocol::log::SignedTx;
 
 use crate::{
@@ -13,9 +14,9 @@ use crate::{
     shared::Shared,
 };
 
-/// While the driver seals or rebuilds for longer than this, the door checks against the tip.
+/// While the driver seals or rebuilds for longer than this, admission checks against the tip.
 /// What it lets through wrongly is then refused by execution, with the same reason.
-const DRAFT_PATIENCE: Duration = Duration::from_millis(5);
+const PENDING_TIMEOUT: Duration = Duration::from_millis(5);
 
 /// `None` if the send waited too long to be checked.
 pub type Check = Option<Result<Checked>>;
@@ -42,7 +43,7 @@ impl Checked {
         self.against_sender(shared, account, shared.open.sender(self.tx.sender))
     }
 
-    /// Judges without the draft, so that few sends cost the driver anything.
+    /// Judges without the pending block, so that few sends cost the driver anything.
     fn at_tip(&self, shared: &Shared, tip: &Block) -> Verdict {
         let (account, sender) = (tip.account(self.tx.sender), shared.open.sender(self.tx.sender));
         let is_clear_of = |sender: Sender| {
@@ -91,7 +92,7 @@ pub fn check_all(
     let (now, tip) = (Instant::now(), shared.view().tip().block.clone());
     let is_timely = |(_, arrived_at): &&(Bytes, Instant)| now - *arrived_at < longest_wait;
     let timely = raws.iter().filter(is_timely).map(|(raw, _)| raw.clone());
-    let judge = |admitted: Result<Admitted, DoorError>| {
+    let judge = |admitted: Result<Admitted, ValidationError>| {
         let Admitted { tx, envelope, max_cost } = admitted.map_err(|error| Error::Rejected {
             reason: error.code(),
             message: error.to_string(),
@@ -103,8 +104,8 @@ pub fn check_all(
     raws.iter().map(|send| is_timely(&send).then(|| checks.next()).flatten()).collect()
 }
 
-/// Judges against the draft whatever the tip did not clear. If the driver is busy, the tip's verdict
-/// stands, and a doubtful transaction gets the benefit.
+/// Judges against the pending block whatever the tip did not clear. If the driver is busy, the
+/// tip's verdict stands, and a doubtful transaction gets the benefit.
 pub async fn settle_doubts(shared: &Shared, checks: &mut [Check]) {
     let all = checks.iter_mut().flatten().flatten();
     let unclear: Vec<_> = all.filter(|checked| checked.verdict != Verdict::Clear).collect();
@@ -112,7 +113,7 @@ pub async fn settle_doubts(shared: &Shared, checks: &mut [Check]) {
         return;
     }
     let senders = unclear.iter().map(|checked| checked.tx.sender).collect();
-    let accounts = shared.pending.try_accounts(senders, DRAFT_PATIENCE).await;
+    let accounts = shared.pending.try_accounts(senders, PENDING_TIMEOUT).await;
     for (checked, account) in unclear.into_iter().zip(accounts.unwrap_or_default()) {
         checked.verdict =
             checked.against(shared, &account).map_or(Verdict::Suspect, |()| Verdict::Clear);

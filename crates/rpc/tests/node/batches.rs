@@ -55,11 +55,12 @@ async fn a_flawed_call_spoils_only_itself() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn funds_that_the_draft_has_spent_are_not_counted() {
+async fn funds_that_the_pending_block_has_spent_are_not_counted() {
     let (_world, rpc) = World::start().await;
     rpc.send(&alice().pay(0, PAYEE, BALANCE / 10 * 9)).await;
     rpc.pending_nonce(alice()).await;
-    // The door gives the benefit of the doubt while the driver is busy, so one try may slip through.
+    // Admission gives the benefit of the doubt while the driver is busy, so one try may slip
+    // through.
     let mut reasons = Vec::new();
     for extra in 0..20 {
         let sent = rpc.try_send(&alice().pay(1, PAYEE, BALANCE / 5 + extra)).await;

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::world::{PAYEE, Rpc, World, alice, bob, hex, until, withdrawal};
 
-/// Finalizes a payment and a refusal, and leaves one transaction parked. Returns the three.
+/// Finalizes a payment and a refusal, and leaves one transaction queued. Returns the three.
 async fn some_history(world: &World, rpc: &Rpc) -> [SignedTx; 3] {
     let txs = [alice().pay_token(0, PAYEE, 1), withdrawal(bob(), 0), alice().pay(9, PAYEE, 1)];
     for tx in &txs {

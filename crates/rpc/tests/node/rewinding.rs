@@ -1,4 +1,5 @@
-//! A draft that starts again is short of accepted transactions for a while. No read may see that.
+//! A pending block that starts again is short of accepted transactions for a while. No read may see
+//! that.
 
 use std::cell::Cell;
 
@@ -9,7 +10,7 @@ use serde_json::json;
 use crate::world::{PAYEE, World, alice, bob, hex, request};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn pending_reads_count_every_accepted_transaction_while_the_draft_starts_again() {
+async fn pending_reads_count_every_accepted_transaction_while_the_pending_block_starts_again() {
     let (world, rpc) = World::start().await;
     let cut_after_payment = |nonce| {
         let mut stores = world.stores();

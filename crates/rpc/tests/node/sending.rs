@@ -1,4 +1,4 @@
-//! The door: what each answer to a send promises.
+//! Admission: what each answer to a send promises.
 
 use kestrel_chain::testing::{self, BALANCE, Wallet};
 use kestrel_protocol::{Reason, log::SignedTx};
@@ -39,7 +39,8 @@ async fn funds_are_checked_against_what_any_node_has_accepted() {
     rpc.send(&spending).await;
     assert_eq!(rpc.pending_nonce(newcomer).await, hex(1));
     let overdraft = newcomer.pay(1, PAYEE, BALANCE / 3);
-    // The door may let this through while the driver has the draft; execution then refuses it.
+    // Admission may let this through while the driver has the pending block; execution then refuses
+    // it.
     match rpc.try_send(&overdraft).await {
         Err(error) => assert_eq!(error["data"]["reason"], "insufficient_funds"),
         Ok(_) => rpc.wait_for_status(&overdraft, "refusing").await,
@@ -49,9 +50,9 @@ async fn funds_are_checked_against_what_any_node_has_accepted() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_refused_transaction_frees_its_nonce_and_can_never_be_sent_again() {
     let (world, rpc) = World::start().await;
-    let (leg, later, parked) =
+    let (leg, later, queued) =
         (withdrawal(alice(), 0), alice().pay(1, PAYEE, 1), bob().pay(5, PAYEE, 1));
-    for tx in [&leg, &later, &parked] {
+    for tx in [&leg, &later, &queued] {
         rpc.send(tx).await;
     }
     assert_eq!(rpc.pending_nonce(alice()).await, hex(2));

@@ -13,8 +13,8 @@ use kestrel_protocol::{
     Denial, Position, Proof, Proposal, Reason, TxHash,
     ledger::{CheckLegs, CommitBatch, FollowCommits, GetHead, Heartbeat},
     log::{
-        AppendBy, AppendReply, Appended, Cover, Entry, FollowLog, Locate, Located, LogBatch, Note,
-        Record, SignedTx,
+        AppendBy, AppendReply, Appended, ControlRecord, Cover, Entry, FollowLog, Locate, Located,
+        LogBatch, Record, SignedTx,
     },
 };
 use parking_lot::Mutex;
@@ -74,21 +74,21 @@ impl Stores {
 
     pub fn push(&mut self, entry: Entry) {
         let (position, record) =
-            (self.end(), Record { stamp_ms: testing::CREATED_MS + 1_000, entry });
+            (self.end(), Record { timestamp_ms: testing::CREATED_MS + 1_000, entry });
         self.records.push(record.clone());
         self.builder.on_log(position, vec![Decoded::new(position, record, Mode::Speculate)]);
         self.settle();
     }
 
     fn settle(&mut self) {
-        // Every record has one stamp, so a paced draft would never reach the cut.
+        // Every record has one timestamp, so a paced pending block would never reach the cut.
         self.builder.set_rush_records(u64::MAX);
         while self.builder.has_work() {
             self.builder.advance().unwrap();
         }
     }
 
-    /// Appends as another node's door would.
+    /// Appends as another rpc node would.
     pub fn append(&mut self, tx: SignedTx) -> Appended {
         let (hash, end) = (tx.hash, self.end());
         match self.positions.get(&hash) {
@@ -111,10 +111,11 @@ impl Stores {
 
     pub fn deny(&mut self, hash: TxHash, reason: Reason) {
         let blocks = self.builder.branch().iter().flat_map(|block| &block.legs);
-        let legs = blocks.chain(self.builder.draft().legs()).find(|legs| legs.tx == hash).unwrap();
+        let legs =
+            blocks.chain(self.builder.pending().legs()).find(|legs| legs.tx == hash).unwrap();
         let denial =
             Denial::sign(self.builder.params().chain_id, legs, reason, &testing::ledger_key());
-        self.push(Entry::Note(Box::new(Note::Denial(denial))));
+        self.push(Entry::Control(Box::new(ControlRecord::Denial(denial))));
     }
 
     /// Cuts, seals and proposes a block.
@@ -122,15 +123,15 @@ impl Stores {
         self.push(Entry::Cut);
         let (builder, cover) = ("builder-1".to_owned(), Cover { until_ms: u64::MAX, epoch: 0 });
         let block = self.builder.seal(self.end(), &builder, cover);
-        let note = Note::Proposal { proposal: block.proposal(), builder, cover };
-        self.push(Entry::Note(Box::new(note)));
+        let control = ControlRecord::Proposal { proposal: block.proposal(), builder, cover };
+        self.push(Entry::Control(Box::new(control)));
         block
     }
 
     pub fn prove(&mut self, block: &Block) {
         let (chain_id, parent) = (self.builder.params().chain_id, block.header.parent_hash);
         let proof = Proof::sign(chain_id, parent, block.hash(), &testing::prover_key());
-        self.push(Entry::Note(Box::new(Note::Proof { block: block.hash(), proof })));
+        self.push(Entry::Control(Box::new(ControlRecord::Proof { block: block.hash(), proof })));
     }
 
     pub fn commit(&mut self, block: &Block) {

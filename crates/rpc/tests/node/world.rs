@@ -20,7 +20,7 @@ use tokio::task::JoinHandle;
 use crate::stores::{self, Stores};
 
 /// Long enough for a busy machine. No test passes because of it.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 pub const PAYEE: Address = Address::repeat_byte(0x77);
 
 pub fn alice() -> Wallet {
@@ -127,7 +127,7 @@ impl Rpc {
 
     pub async fn post(&self, body: String) -> Value {
         let request = self.http.post(&self.url).header("content-type", "application/json");
-        request.body(body).timeout(PATIENCE).send().await.unwrap().json().await.unwrap()
+        request.body(body).timeout(TIMEOUT).send().await.unwrap().json().await.unwrap()
     }
 
     /// The result, or the error object.
@@ -187,7 +187,7 @@ pub struct Pushes {
 
 impl Pushes {
     pub async fn next(&mut self) -> Value {
-        tokio::time::timeout(PATIENCE, self.pushes.next()).await.unwrap().unwrap().unwrap()
+        tokio::time::timeout(TIMEOUT, self.pushes.next()).await.unwrap().unwrap().unwrap()
     }
 }
 
@@ -205,5 +205,5 @@ pub async fn until(is_done: impl AsyncFn() -> bool) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
-    tokio::time::timeout(PATIENCE, waiting).await.expect("it happens in the end");
+    tokio::time::timeout(TIMEOUT, waiting).await.expect("it happens in the end");
 }

@@ -59,13 +59,13 @@ impl Slot {
         if self.silence.is_some() { u64::MAX } else { self.suspect_until_ms.saturating_sub(now_ms) }
     }
 
-    pub fn note_job(&mut self, now_ms: u64, block: BlockHash) {
+    pub fn record_job(&mut self, now_ms: u64, block: BlockHash) {
         let started_ms = self.job_on(block).map_or(now_ms, |job| job.started_ms);
         self.job = Some(Job { block, started_ms, heard_ms: now_ms });
     }
 
     pub fn ask(&mut self, name: &str, now_ms: u64, header: &BlockHeader) -> Request {
-        self.note_job(now_ms, header.hash());
+        self.record_job(now_ms, header.hash());
         self.is_asked = true;
         Request::Prove { prover: name.to_owned(), call: Prove { header: header.clone() } }
     }
@@ -102,7 +102,7 @@ impl Slot {
         match answer {
             Some(Some(block)) => {
                 self.job = job;
-                self.note_job(now_ms, block);
+                self.record_job(now_ms, block);
             }
             Some(None) if silence.is_some() => self.rest(now_ms + RETURN_REST_MS),
             Some(None) => {}

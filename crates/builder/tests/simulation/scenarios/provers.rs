@@ -73,7 +73,7 @@ fn a_builder_that_was_cut_off_finds_its_provers_again_and_repeats_no_proof() {
     let block = next_block(&mut world);
     assert_eq!(provers_of(&world, block).len(), 2);
     let world = finish(world);
-    assert_eq!(world.promises.tally.proofs, 2 * world.promises.tally.blocks);
+    assert_eq!(world.promises.counts.proofs, 2 * world.promises.counts.blocks);
 }
 
 #[test]
@@ -81,7 +81,7 @@ fn a_builder_that_cannot_reach_provers_costs_one_stagger_and_no_block() {
     let mut world = running(16);
     world.node("builder-0").no_provers_until_ms = u64::MAX;
     let world = finish(world);
-    assert_eq!(world.promises.tally.discarded, 0);
+    assert_eq!(world.promises.counts.discarded, 0);
     assert_waits_at_most(&world, FLOOR_MS + SLACK_MS + 300);
 }
 
@@ -90,12 +90,12 @@ fn with_every_prover_down_the_head_stands_and_moves_one_proof_after_they_return(
     let mut world = running(14);
     names(0..14).for_each(|name| kill(&mut world, &name));
     world.run_with_load(1_000);
-    let stuck_at = world.promises.tally.blocks;
+    let stuck_at = world.promises.counts.blocks;
     world.run_with_load(25_000);
-    assert_eq!(world.promises.tally.blocks, stuck_at);
+    assert_eq!(world.promises.counts.blocks, stuck_at);
     names(0..14).for_each(|name| restart(&mut world, &name));
     world.run_with_load(PROOF_MS + 2_000 + SLACK_MS);
-    assert!(world.promises.tally.blocks > stuck_at);
+    assert!(world.promises.counts.blocks > stuck_at);
     finish(world);
 }
 
@@ -105,7 +105,10 @@ fn provers_that_three_rivals_give_up_are_used_again_so_the_rivals_cost_no_time()
     world.run_with_load(10_500);
     (1..4).for_each(|n| world.node(&format!("builder-{n}")).competes_until_ms = u64::MAX);
     let world = finish(world);
-    assert!(world.promises.tally.proofs > 3 * world.promises.tally.blocks, "they did not compete");
+    assert!(
+        world.promises.counts.proofs > 3 * world.promises.counts.blocks,
+        "they did not compete"
+    );
     assert_waits_at_most(&world, FLOOR_MS + SLACK_MS);
 }
 
@@ -116,7 +119,7 @@ fn a_block_that_every_prover_once_spoiled_is_proved_when_they_are_mended() {
     // With no leg, no lapsed hold can put another block in its place.
     world.send(Message::Transaction(Wallet::new(0).pay(0, Wallet::new(1).address, 1)));
     world.run_idle(4 * PROOF_MS);
-    assert_eq!((world.promises.tally.proofs, world.promises.tally.blocks), (2, 0));
+    assert_eq!((world.promises.counts.proofs, world.promises.counts.blocks), (2, 0));
     world.heal();
     world.drain();
 }

@@ -23,8 +23,8 @@ fn knows(world: &mut World, node: &str, submission: &Submission) -> bool {
 
 #[track_caller]
 fn assert_costs_only_a_stagger(world: &World) {
-    let tally = world.promises.tally;
-    assert_eq!((tally.discarded, tally.rejected, tally.proofs), (0, 0, 2 * tally.blocks));
+    let counts = world.promises.counts;
+    assert_eq!((counts.discarded, counts.rejected, counts.proofs), (0, 0, 2 * counts.blocks));
     assert_waits_at_most(world, FLOOR_MS + SLACK_MS + 300);
 }
 
@@ -49,7 +49,7 @@ fn a_submission_that_was_rejected_once_and_given_up_can_still_commit() {
     world.send(Message::Transaction(Wallet::new(0).withdraw(0, B256::ZERO, id, BANKS[0], 1)));
     world.run_idle(2_000);
     let submission = stuck_submission(&mut world);
-    let bank = world.ledger.charter().bank(BANKS[0]).unwrap();
+    let bank = world.ledger.genesis_config().bank(BANKS[0]).unwrap();
     world.set_frozen(bank, true);
     let verdict = world.submit(submission.clone());
     assert!(matches!(verdict, Verdict::Rejected(Rejection::LegFailed { .. })), "{verdict:?}");
@@ -74,7 +74,7 @@ fn when_a_rivals_block_wins_the_height_the_loser_is_rejected_and_nothing_is_lost
     assert!(matches!(world.submit(loser), Verdict::Rejected(_)));
     world.stuck = None;
     world.heal();
-    assert!(finish(world).promises.tally.discarded > 0);
+    assert!(finish(world).promises.counts.discarded > 0);
 }
 
 #[test]
@@ -110,7 +110,7 @@ fn a_builders_death_costs_one_stagger_however_far_denials_rewind_the_next() {
         world.send_after(20 + index / 3, Message::Transaction(tx));
     }
     world.drain();
-    assert_eq!(world.promises.tally.refused, 1);
+    assert_eq!(world.promises.counts.refused, 1);
     assert_costs_only_a_stagger(&world);
 }
 
@@ -130,9 +130,9 @@ fn a_block_that_is_slow_to_execute_on_every_node_is_waited_for_and_proved_once()
     world.run_with_load(SLOW_MS);
     slow_down(&mut world, true);
     let world = finish(world);
-    let tally = world.promises.tally;
-    assert_eq!((tally.discarded, tally.rejected), (0, 0));
-    assert!(tally.proofs <= 2 * tally.blocks, "{tally:?}");
+    let counts = world.promises.counts;
+    assert_eq!((counts.discarded, counts.rejected), (0, 0));
+    assert!(counts.proofs <= 2 * counts.blocks, "{counts:?}");
     assert!(world.promises.longest_wait_ms > 2 * SLOW_MS);
     assert_waits_at_most(&world, 2 * SLOW_MS + FLOOR_MS - PROOF_MS + SLACK_MS);
 }
@@ -140,7 +140,8 @@ fn a_block_that_is_slow_to_execute_on_every_node_is_waited_for_and_proved_once()
 #[test]
 fn a_builder_that_missed_a_proof_does_not_have_the_proved_block_denied() {
     let mut world = with_builders(2, 14);
-    let (id, bank) = (lasting_allocation(&mut world, 1), world.ledger.charter().bank(BANKS[0]));
+    let (id, bank) =
+        (lasting_allocation(&mut world, 1), world.ledger.genesis_config().bank(BANKS[0]));
     world.send(Message::Transaction(Wallet::new(0).withdraw(0, B256::ZERO, id, BANKS[0], 1)));
     world.run_idle(2_000);
     // The hold can no longer be renewed, and by the end of the stall it is too short for a new proof.
@@ -154,5 +155,5 @@ fn a_builder_that_missed_a_proof_does_not_have_the_proved_block_denied() {
     // It hears from Harrowgate before it hears from the log.
     world.weather.log_away_until_ms = world.now_ms + 600;
     world.drain();
-    assert_eq!((world.promises.tally.legs, world.promises.tally.discarded), (1, 0));
+    assert_eq!((world.promises.counts.legs, world.promises.counts.discarded), (1, 0));
 }

@@ -4,7 +4,7 @@ use kestrel_builder::{Reply, Request};
 use kestrel_chain::testing;
 use kestrel_log::Command;
 use kestrel_protocol::ledger::CommitBatch;
-use kestrel_protocol::log::{Append, LogBatch, Note, SignedTx};
+use kestrel_protocol::log::{Append, ControlRecord, LogBatch, SignedTx};
 use rand::Rng;
 
 use super::World;
@@ -37,7 +37,7 @@ pub enum Message {
         batch: CommitBatch,
     },
     Transaction(SignedTx),
-    Note(Note),
+    Control(ControlRecord),
 }
 
 impl World {
@@ -46,7 +46,7 @@ impl World {
         let node = &self.nodes[to];
         let Some(chain) = node.chain().filter(|_| node.is_reachable(self.now_ms)) else { return };
         let (life, from, number) = (node.life, chain.log_end(), chain.next_commit());
-        // Only a draft that trails has any use for the log's heartbeat.
+        // Only a pending block that trails has any use for the log's heartbeat.
         let beats = chain.is_load_heavy() && self.now_ms.is_multiple_of(100);
         if self.weather.log_is_up(self.now_ms) && (from < self.log.machine.end() || beats) {
             self.send(Message::Log { to, life, batch: self.log.read(from) });
@@ -120,7 +120,7 @@ impl World {
             }
             Message::Log { to, batch, .. } => self.nodes[to].feed_log(batch),
             Message::Commits { to, batch, .. } => self.nodes[to].feed_commits(batch),
-            Message::Transaction(_) | Message::Note(_) if !self.weather.log_is_up(now_ms) => {
+            Message::Transaction(_) | Message::Control(_) if !self.weather.log_is_up(now_ms) => {
                 self.send_after(200, message);
             }
             Message::Transaction(tx) => {
@@ -130,7 +130,9 @@ impl World {
                     self.log.apply(now_ms, Command::Append(Append { txs: vec![tx], settled }));
                 self.promises.on_appended(hash, answers[0]);
             }
-            Message::Note(note) => drop(self.log.apply(now_ms, Command::Publish(vec![note]))),
+            Message::Control(control) => {
+                drop(self.log.apply(now_ms, Command::Publish(vec![control])))
+            }
         }
     }
 
@@ -186,8 +188,11 @@ impl World {
                 let (answer, is_new) = machine.order(block);
                 if is_new {
                     *job = Some((call.header, done_ms));
-                    self.promises.tally.proofs += 1;
-                    self.send(Message::Note(Note::Order { block, prover: prover.clone() }));
+                    self.promises.counts.proofs += 1;
+                    self.send(Message::Control(ControlRecord::Order {
+                        block,
+                        prover: prover.clone(),
+                    }));
                 }
                 Reply::Proving { prover, block, answer: Some(answer) }
             }

@@ -25,7 +25,7 @@ struct Message {
     /// 4 bytes for each included transaction.
     gas_used: Bytes,
     refused: Vec<Refused>,
-    times: Stamps,
+    times: Timestamps,
 }
 
 #[derive(Serialize)]
@@ -37,7 +37,7 @@ struct Refused {
 }
 
 #[derive(Serialize)]
-struct Stamps {
+struct Timestamps {
     cut: Option<U64>,
     proposed: Option<U64>,
     proved: Option<U64>,
@@ -84,6 +84,6 @@ fn render(block: &BlockReader) -> Result<Message> {
         included: included.into_flattened().into(),
         gas_used: gas_used.into_flattened().into(),
         refused: refusals.into_iter().filter_map(refused).collect(),
-        times: Stamps { cut, proposed, proved, finalized },
+        times: Timestamps { cut, proposed, proved, finalized },
     })
 }

@@ -35,8 +35,8 @@ impl Sink {
     /// Sends a message of any size. The socket's queue counts messages, not bytes.
     pub async fn send_large(&self, message: Json) -> Result<()> {
         let bytes = message.get().len();
-        let room = self.unread.wait_for_room(bytes, SUBSCRIBER_BYTES, SERVER.unread_bytes);
-        tokio::time::timeout(SUBSCRIBER_STALL_TIME, room).await.map_err(|_| too_slow())?;
+        let capacity = self.unread.wait_for_capacity(bytes, SUBSCRIBER_BYTES, SERVER.unread_bytes);
+        tokio::time::timeout(SUBSCRIBER_STALL_TIME, capacity).await.map_err(|_| too_slow())?;
         self.send(message).await
     }
 }

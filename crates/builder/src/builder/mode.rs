@@ -4,14 +4,14 @@ use kestrel_protocol::Position;
 
 /// Whether a builder works with the others. Only tests and benchmarks make one compete.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Conduct {
+pub enum BuilderMode {
     #[default]
     Cooperate,
     /// Ignores others' proposals, and makes different valid blocks for the same heads.
     Compete,
 }
 
-impl Conduct {
+impl BuilderMode {
     /// Whether it takes turns, and builds on the branch that every other builder prefers.
     pub(super) fn is_in_the_ring(self) -> bool {
         self == Self::Cooperate

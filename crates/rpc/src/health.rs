@@ -1,4 +1,4 @@
-//! How the pipeline is doing: what it waits for, and whether the door should shed load.
+//! How the pipeline is doing: what it waits for, and whether admission should shed load.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::{read::live_block::BlockStage, status::BlockRef};
 
-/// The door closes when this many transactions are overdue. Below it a late builder or verifier
+/// Admission closes when this many transactions are overdue. Below it a late builder or verifier
 /// costs time only: a 90 s outage at 1,500 transactions a second leaves 135,000.
 const OVERDUE_TRANSACTIONS: u64 = 200_000;
 /// However short the block interval, a node that lags by less than this is not overloaded.
@@ -21,14 +21,14 @@ const STALL_MARGIN: Duration = Duration::from_secs(5);
 const SUPERSEDED_BLOCKS: usize = 4_096;
 
 #[derive(Default)]
-pub struct Vitals {
+pub struct PipelineHealth {
     pub reading: Reading,
     pub blocks_discarded: u64,
     pub proofs_ordered: u64,
     superseded: VecDeque<BlockRef>,
 }
 
-impl Vitals {
+impl PipelineHealth {
     pub fn supersede(&mut self, block: BlockRef) {
         self.blocks_discarded += 1;
         self.superseded.truncate(SUPERSEDED_BLOCKS - 1);
@@ -45,9 +45,9 @@ impl Vitals {
 pub struct Reading {
     /// How far this node has read the log, executed or not.
     pub read_end: Position,
-    /// How much lag the draft may have on purpose.
+    /// How much lag the pending block may have on purpose.
     pub paced_by: Duration,
-    pub draft_txs: u64,
+    pub pending_txs: u64,
     /// Records past the tip, if they leave a block anything to do.
     pub unsealed_records: u64,
     /// Cuts that have passed since the oldest of those records.
@@ -59,7 +59,7 @@ pub struct Reading {
     /// Transactions in proved blocks.
     pub proved_txs: u64,
     /// How long there has been work and no commit.
-    pub standing_for: Duration,
+    pub stalled_for: Duration,
     pub harrowgate_reachable: bool,
     pub log_reachable: bool,
 }
@@ -90,31 +90,34 @@ impl Reading {
     }
 
     pub fn is_stalled(&self, params: &Params) -> bool {
-        let patience = Duration::from_millis(params.floor_ms()) + STALL_MARGIN;
-        !self.harrowgate_reachable || !self.log_reachable || self.standing_for > patience
+        let timeout = Duration::from_millis(params.floor_ms()) + STALL_MARGIN;
+        !self.harrowgate_reachable || !self.log_reachable || self.stalled_for > timeout
     }
 
-    /// Why the door should answer `busy`, given how far this node lags behind the log.
+    /// Why admission should answer `busy`, given how far this node lags behind the log.
     ///
-    /// Each limit is stretched by `luck`, from 0 to 1, so the door closes by degrees between a limit
-    /// and twice it. One that shut at once would stay shut after the builders had run out of work.
+    /// Each limit is stretched by `shed_draw`, from 0 to 1, so admission closes by degrees between
+    /// a limit and twice it. One that shut at once would stay shut after the builders had run out
+    /// of work.
     pub fn overload(
         &self,
         params: &Params,
         lag: Duration,
         is_light: bool,
-        luck: f64,
+        shed_draw: f64,
     ) -> Option<&'static str> {
         let block = Duration::from_millis(params.block_interval_ms).max(LEAST_LAG);
         let unsealed = if self.unsealed_cuts > 1 { self.unsealed_records } else { 0 };
         let unconfirmed = if self.proved_for > block { self.proved_txs } else { 0 };
-        let longest_lag = if is_light { block * PATIENT_BLOCKS } else { block.mul_f64(1.0 + luck) };
+        let longest_lag =
+            if is_light { block * PATIENT_BLOCKS } else { block.mul_f64(1.0 + shed_draw) };
         if lag > longest_lag {
             Some("this node is behind the log")
         } else if !self.harrowgate_reachable {
             // Nothing is overloaded, and the log's own backlog limit bounds the wait.
             None
-        } else if (unsealed + unconfirmed) as f64 > OVERDUE_TRANSACTIONS as f64 * (1.0 + luck) {
+        } else if (unsealed + unconfirmed) as f64 > OVERDUE_TRANSACTIONS as f64 * (1.0 + shed_draw)
+        {
             Some("blocks are being finished more slowly than transactions arrive")
         } else {
             None
@@ -136,7 +139,7 @@ mod tests {
     }
 
     #[test]
-    fn the_door_closes_for_a_large_overdue_backlog_only() {
+    fn admission_closes_for_a_large_overdue_backlog_only() {
         let large = Reading { unsealed_records: 300_000, unsealed_cuts: 1, ..healthy() };
         assert!(!is_busy(large, 0), "a large block that is on time");
         assert!(is_busy(Reading { unsealed_cuts: 2, ..large }, 0));
@@ -149,7 +152,7 @@ mod tests {
     }
 
     #[test]
-    fn a_lag_under_light_traffic_closes_the_door_only_when_it_lasts() {
+    fn a_lag_under_light_traffic_closes_admission_only_when_it_lasts() {
         let params = kestrel_node::testing::empty_genesis().0.params;
         let is_busy =
             |lag_s| healthy().overload(&params, Duration::from_secs(lag_s), true, 0.0).is_some();
@@ -157,11 +160,11 @@ mod tests {
     }
 
     #[test]
-    fn the_door_closes_by_degrees() {
+    fn admission_closes_by_degrees() {
         let params = kestrel_node::testing::empty_genesis().0.params;
         let turned_away = |lag_s| {
-            let is_busy = |luck: &f64| {
-                healthy().overload(&params, Duration::from_secs(lag_s), false, *luck).is_some()
+            let is_busy = |shed_draw: &f64| {
+                healthy().overload(&params, Duration::from_secs(lag_s), false, *shed_draw).is_some()
             };
             [0.0, 0.25, 0.75, 1.0].into_iter().filter(is_busy).count()
         };
@@ -169,7 +172,7 @@ mod tests {
     }
 
     #[test]
-    fn an_absent_harrowgate_does_not_close_the_door_but_lag_does() {
+    fn an_absent_harrowgate_does_not_close_admission_but_lag_does() {
         let away = Reading { harrowgate_reachable: false, ..healthy() };
         let away = Reading { unsealed_records: 900_000, unsealed_cuts: 9, ..away };
         assert!(!is_busy(away, 1));

@@ -18,7 +18,7 @@ pub(super) const VERSION: u32 = 1;
 const PREFIX_BYTES: usize = 12;
 
 #[derive(Debug, thiserror::Error)]
-pub(super) enum ImageError {
+pub(super) enum FormatError {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error("it has format version {0}, and this release reads version {VERSION}")]
@@ -65,7 +65,7 @@ pub(super) fn write(block: &Block, base: Option<&Base>, mut out: impl Write) -> 
 }
 
 impl Summary {
-    pub fn read(mut input: impl Read) -> Result<Self, ImageError> {
+    pub fn read(mut input: impl Read) -> Result<Self, FormatError> {
         let mut front = vec![0; PREFIX_BYTES];
         input.read_exact(&mut front)?;
         let [version, len] = [1, 2].map(|word| u32::from_le_bytes(front.as_chunks().0[word]));
@@ -73,18 +73,18 @@ impl Summary {
         let mut hash = B256::ZERO;
         input.read_exact(&mut hash.0)?;
         if !front.starts_with(&MAGIC) || keccak256(&front) != hash {
-            return Err(ImageError::Summary);
+            return Err(FormatError::Summary);
         }
         if version != VERSION {
-            return Err(ImageError::UnknownVersion(version));
+            return Err(FormatError::UnknownVersion(version));
         }
-        postcard::from_bytes(&front[PREFIX_BYTES..]).map_err(|_| ImageError::Summary)
+        postcard::from_bytes(&front[PREFIX_BYTES..]).map_err(|_| FormatError::Summary)
     }
 
     /// Reads the state that follows, and checks all of it against the header.
-    pub fn read_block(self, base: Option<&Base>, input: impl Read) -> Result<Block, ImageError> {
+    pub fn read_block(self, base: Option<&Base>, input: impl Read) -> Result<Block, FormatError> {
         if self.base != base.map(|base| base.hash) {
-            return Err(ImageError::WrongBase);
+            return Err(FormatError::WrongBase);
         }
         Ok(Block::from_checkpoint(self.checkpoint, state_of(base).read_delta(input)?)?)
     }

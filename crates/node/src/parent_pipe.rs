@@ -14,12 +14,12 @@ use tokio::process::{Child, Command};
 use crate::cluster::ClusterNode;
 
 /// The nodes that this started exit when it is dropped.
-pub struct Lifeline {
+pub struct ParentPipe {
     reader: PipeReader,
     _writer: PipeWriter,
 }
 
-impl Lifeline {
+impl ParentPipe {
     pub fn new() -> io::Result<Self> {
         io::pipe().map(|(reader, _writer)| Self { reader, _writer })
     }

@@ -1,16 +1,16 @@
-//! What the door turns away.
+//! What validation turns away.
 
 use alloy_consensus::{TxEip1559, TxEip4844, TxLegacy};
 use alloy_eips::Encodable2718;
 use alloy_primitives::{Address, Bytes, TxKind, U256};
 use kestrel_chain::testing::{params, unsigned};
-use kestrel_chain::{DoorError, admit};
+use kestrel_chain::{ValidationError, admit};
 use rand::prelude::*;
 
 use crate::harness::*;
 use crate::probe;
 
-fn refusal(change: impl FnOnce(&mut TxEip1559)) -> DoorError {
+fn refusal(change: impl FnOnce(&mut TxEip1559)) -> ValidationError {
     let mut tx = unsigned(0, Address::ZERO.into(), 0, Vec::new());
     change(&mut tx);
     admit(&params(), WALLETS[0].sign(tx).raw).unwrap_err()
@@ -26,7 +26,7 @@ fn a_good_transaction_gets_its_hash_sender_and_cost() {
 
 #[test]
 fn each_broken_rule_is_named() {
-    use DoorError::*;
+    use ValidationError::*;
     assert_eq!(refusal(|tx| tx.chain_id = 1), WrongChain { found: 1, expected: 7447 });
     assert!(matches!(refusal(|tx| tx.max_priority_fee_per_gas -= 1), Underpriced { .. }));
     assert!(matches!(refusal(|tx| tx.max_fee_per_gas -= 1), TipAboveMaxFee { .. }));

@@ -10,7 +10,7 @@ use std::{
     sync::Arc,
 };
 
-use kestrel_net::Tap;
+use kestrel_net::FaultInjector;
 use kestrel_protocol::{Call, Submission, log::AppendBy};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -34,34 +34,34 @@ pub(super) enum Interference {
     Compete,
 }
 
-/// A node's [`Tap`], as the bench has set it.
+/// A node's [`FaultInjector`], as the bench has set it.
 #[derive(Default)]
-pub struct Switchboard {
+pub struct RemoteInjector {
     /// By connection.
     active: Mutex<BTreeMap<u64, (Interference, StdRng)>>,
     competing: watch::Sender<bool>,
 }
 
-impl Switchboard {
+impl RemoteInjector {
     /// Starts taking faults for the node with this config file.
     pub fn listen(config: &Path) -> io::Result<Arc<Self>> {
         let socket = socket_of(config);
         disk::remove(&socket)?;
         let listener = UnixListener::bind(&socket)
             .map_err(|error| io::Error::other(format!("{}: {error}", socket.display())))?;
-        let switchboard = Arc::new(Self::default());
-        let shared = switchboard.clone();
+        let injector = Arc::new(Self::default());
+        let shared = injector.clone();
         tokio::spawn(async move {
             for id in 0.. {
                 let Ok((stream, _)) = listener.accept().await else { return };
-                let switchboard = shared.clone();
+                let injector = shared.clone();
                 tokio::spawn(async move {
-                    let _ended = switchboard.serve(id, stream).await;
-                    switchboard.set(id, None);
+                    let _ended = injector.serve(id, stream).await;
+                    injector.set(id, None);
                 });
             }
         });
-        Ok(switchboard)
+        Ok(injector)
     }
 
     /// Whether a builder is to compete.
@@ -92,7 +92,7 @@ impl Switchboard {
     }
 }
 
-impl Tap for Switchboard {
+impl FaultInjector for RemoteInjector {
     fn cuts(&self, peer: &str) -> bool {
         let cuts =
             |fault: &_| matches!(fault, Interference::CutFrom(peers) if peers.contains(peer));
@@ -129,17 +129,17 @@ mod tests {
     async fn each_fault_lasts_as_long_as_its_own_connection() {
         let dir = tempfile::tempdir().unwrap();
         let config = dir.path().join("config.toml");
-        let tap = Switchboard::listen(&config).unwrap();
+        let injector = RemoteInjector::listen(&config).unwrap();
         let cut = Interference::CutFrom(["log-2".into()].into());
         let _cut = apply(&config, &cut).await.unwrap();
         let _lost = apply(&config, &Interference::DropReplies { share: 0.3, seed: 1 }).await;
         let compete = apply(&config, &Interference::Compete).await.unwrap();
-        assert!(*tap.competing().borrow());
+        assert!(*injector.competing().borrow());
         drop(compete);
-        tap.competing().wait_for(|competing| !competing).await.unwrap();
+        injector.competing().wait_for(|competing| !competing).await.unwrap();
 
-        assert!(tap.cuts("log-2") && !tap.cuts("log-3"));
-        let lost = |path| (0..1000).filter(|_| tap.drops_reply(path)).count();
+        assert!(injector.cuts("log-2") && !injector.cuts("log-3"));
+        let lost = |path| (0..1000).filter(|_| injector.drops_reply(path)).count();
         assert!((250..350).contains(&lost(AppendBy::PATH)));
         assert_eq!(lost(Publish::PATH), 0);
     }

@@ -1,5 +1,5 @@
-//! A long run of steps is rehearsed on other threads, and so is what a rewind undoes. Neither may
-//! ever show in a block.
+//! A long run of steps is executed speculatively on other threads, and so is what a rewind undoes.
+//! Neither may ever show in a block.
 
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::SolCall;
@@ -13,16 +13,17 @@ use crate::traffic::Traffic;
 /// Commits the rest of the log, after executing it both in one run and a step at a time.
 fn commit_both_ways(chain: &mut Harness, rewind_by: u64) {
     let singly = chain.build().seal();
-    let mut draft = chain.draft();
+    let mut pending = chain.pending();
     for rewind_by in [rewind_by, 0] {
-        draft.push_all(&Vec::from_iter(chain.log.from(draft.end())), &chain.denials).unwrap();
-        draft.rewind(Position(draft.end().0.saturating_sub(rewind_by)));
+        pending.push_all(&Vec::from_iter(chain.log.from(pending.end())), &chain.denials).unwrap();
+        pending.rewind(Position(pending.end().0.saturating_sub(rewind_by)));
     }
-    assert_same(&draft.seal(), &singly);
+    assert_same(&pending.seal(), &singly);
     chain.commit(singly);
 }
 
-/// Sends what makes a run long enough to be rehearsed, and is refused without being executed.
+/// Sends what makes a run long enough to be executed speculatively, and is refused without being
+/// executed.
 fn pad(chain: &mut Harness) {
     for amount in 0..100 {
         chain.send(WALLETS[0].pay(0, Address::ZERO, chain.log.end().0 as u128 + amount));
@@ -30,7 +31,7 @@ fn pad(chain: &mut Harness) {
 }
 
 #[test]
-fn a_rehearsed_block_equals_one_executed_a_step_at_a_time() {
+fn a_block_executed_speculatively_equals_one_executed_a_step_at_a_time() {
     for seed in 0..20 {
         println!("seed {seed}");
         let mut chain = Harness::new();
@@ -46,7 +47,7 @@ fn a_rehearsed_block_equals_one_executed_a_step_at_a_time() {
 }
 
 #[test]
-fn a_rehearsal_does_not_stand_once_a_balance_that_it_read_has_changed() {
+fn a_speculation_does_not_stand_once_a_balance_that_it_read_has_changed() {
     let mut chain = Harness::new();
     chain.send(WALLETS[0].pay(0, Address::ZERO, 1));
     chain.block();
@@ -61,7 +62,7 @@ fn a_rehearsal_does_not_stand_once_a_balance_that_it_read_has_changed() {
 }
 
 #[test]
-fn a_rehearsal_does_not_stand_in_a_block_of_another_time() {
+fn a_speculation_does_not_stand_in_a_block_of_another_time() {
     let mut chain = Harness::new();
     chain.send(WALLETS[0].sign(probe::deploy(0)));
     chain.block();
@@ -109,7 +110,7 @@ fn after_a_denial_what_read_the_denied_writes_is_executed_again() {
     chain.log.cut(2000);
 
     let rewound_twice = chain.build().seal();
-    let mut never_rewound = chain.draft();
+    let mut never_rewound = chain.pending();
     chain.fill(&mut never_rewound);
     assert_same(&rewound_twice, &never_rewound.seal());
     assert_eq!((refused(&rewound_twice), rewound_twice.txs.len()), (expected, 5));

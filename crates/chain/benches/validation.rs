@@ -1,6 +1,6 @@
-//! Times the door's stateless checks, sender recovery included, for batches of several sizes.
+//! Times the stateless checks, sender recovery included, for batches of several sizes.
 //!
-//!     cargo bench -p kestrel-chain --bench door
+//!     cargo bench -p kestrel-chain --bench validation
 
 use std::{hint::black_box, time::Instant};
 

@@ -1,7 +1,7 @@
 //! How long a send may wait for its signature check.
 //!
 //! A burst drains by itself, so its sends may wait. A queue that never empties is overload. Waiting
-//! then gains nobody a place, and makes wallets send again, so that the door checks every copy.
+//! then gains nobody a place, and makes wallets send again, so that admission checks every copy.
 
 use std::time::{Duration, Instant};
 
@@ -10,12 +10,12 @@ use parking_lot::Mutex;
 use crate::limits::{CHECK_QUEUE_TIME, STANDING_QUEUE_TIME};
 
 #[derive(Default)]
-pub struct Patience {
+pub struct QueueTimeout {
     /// The first and the latest of a run of batches that have all left sends behind them.
     standing: Mutex<Option<(Instant, Instant)>>,
 }
 
-impl Patience {
+impl QueueTimeout {
     /// The longest wait to allow in a batch that starts `now`.
     pub fn for_batch(&self, now: Instant, has_emptied_queue: bool) -> Duration {
         let mut standing = self.standing.lock();
@@ -34,18 +34,19 @@ mod tests {
 
     #[test]
     fn only_a_queue_that_stands_shortens_the_wait() {
-        let (patience, start) = (Patience::default(), Instant::now());
+        let (queue_timeout, start) = (QueueTimeout::default(), Instant::now());
         let at = |halves| start + CHECK_QUEUE_TIME / 2 * halves;
         let batches = [(0, false), (1, false), (2, false), (3, true), (4, false), (5, false)];
-        let is_short = batches
-            .map(|(time, emptied)| patience.for_batch(at(time), emptied) == STANDING_QUEUE_TIME);
+        let is_short = batches.map(|(time, emptied)| {
+            queue_timeout.for_batch(at(time), emptied) == STANDING_QUEUE_TIME
+        });
         assert_eq!(is_short, [false, false, true, false, false, false]);
     }
 
     #[test]
     fn a_burst_is_not_judged_by_one_that_ended_long_ago_on_a_full_batch() {
-        let (patience, start) = (Patience::default(), Instant::now());
-        patience.for_batch(start, false);
-        assert_eq!(patience.for_batch(start + 10 * CHECK_QUEUE_TIME, false), CHECK_QUEUE_TIME);
+        let (queue_timeout, start) = (QueueTimeout::default(), Instant::now());
+        queue_timeout.for_batch(start, false);
+        assert_eq!(queue_timeout.for_batch(start + 10 * CHECK_QUEUE_TIME, false), CHECK_QUEUE_TIME);
     }
 }

@@ -15,12 +15,12 @@ use crate::{
 /// More than a reply has around its list.
 const WRAPPING_BYTES: usize = 64 << 10;
 
-pub struct Room {
+pub struct ReplyCapacity {
     used_bytes: AtomicUsize,
     advice: &'static str,
 }
 
-impl Room {
+impl ReplyCapacity {
     pub fn new(advice: &'static str) -> Self {
         Self { used_bytes: AtomicUsize::new(WRAPPING_BYTES), advice }
     }

@@ -51,7 +51,7 @@ pub fn token_hash(token: &str) -> B256 {
 
 /// Why a ledger cannot open with this genesis and these tokens.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum CharterError {
+pub enum GenesisConfigError {
     #[error("genesis `banks` has more than {MAX_BANKS} entries")]
     TooManyBanks,
     #[error("genesis `banks` has a bank named `{0}`, which is reserved")]
@@ -66,7 +66,7 @@ pub enum CharterError {
 
 /// The ledger's opening state. Every replica must be given the same one.
 #[derive(Clone, Debug)]
-pub struct Charter {
+pub struct GenesisConfig {
     pub(super) params: Params,
     pub(super) genesis_hash: BlockHash,
     pub(super) confirmers: BTreeMap<String, PublicKey>,
@@ -76,24 +76,24 @@ pub struct Charter {
     pub(super) tokens: BTreeMap<B256, Party>,
 }
 
-impl Charter {
+impl GenesisConfig {
     /// `token_hashes` maps a bank's name, `operator` or `builder` to its [`token_hash`].
     pub fn new(
         genesis: &Genesis,
         token_hashes: &BTreeMap<String, B256>,
-    ) -> Result<Self, CharterError> {
+    ) -> Result<Self, GenesisConfigError> {
         if genesis.banks.len() > MAX_BANKS {
-            return Err(CharterError::TooManyBanks);
+            return Err(GenesisConfigError::TooManyBanks);
         }
         if let Some(name) = [OPERATOR, BUILDER].iter().find(|n| genesis.banks.contains_key(**n)) {
-            return Err(CharterError::ReservedName(name.to_string()));
+            return Err(GenesisConfigError::ReservedName(name.to_string()));
         }
         // Cash is conserved, so once the total fits no balance can overflow.
         let total =
             genesis.banks.values().copied().fold(genesis.circulation(), U256::saturating_add);
-        Amount::try_from(total).map_err(|_| CharterError::TooMuchCash)?;
+        Amount::try_from(total).map_err(|_| GenesisConfigError::TooMuchCash)?;
 
-        let mut charter = Self {
+        let mut genesis_config = Self {
             params: genesis.params.clone(),
             genesis_hash: genesis.hash,
             confirmers: genesis.confirmers.clone(),
@@ -103,13 +103,14 @@ impl Charter {
         };
         let mut seen = BTreeSet::new();
         for (name, hash) in token_hashes {
-            let party = charter.party(name).ok_or(CharterError::UnknownParty(name.clone()))?;
+            let party =
+                genesis_config.party(name).ok_or(GenesisConfigError::UnknownParty(name.clone()))?;
             if !seen.insert(hash) {
-                return Err(CharterError::SharedToken(name.clone()));
+                return Err(GenesisConfigError::SharedToken(name.clone()));
             }
-            charter.tokens.insert(*hash, party);
+            genesis_config.tokens.insert(*hash, party);
         }
-        Ok(charter)
+        Ok(genesis_config)
     }
 
     pub fn params(&self) -> &Params {
