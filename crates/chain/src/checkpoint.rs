@@ -66,7 +66,7 @@ fn rebuild(edits: Vec<Edit>) -> Option<CrossBlockState> {
             Edit::Enqueue { tx, .. } => {
                 keccak256(&tx.raw) == tx.hash && !cross_block.is_queued(tx.position)
             }
-            Edit::Unpark(_) => false,
+            Edit::Dequeue(_) => false,
             Edit::SenderLimit(..) => true,
         };
         sound.then(|| cross_block.apply(edit))?;

@@ -22,7 +22,7 @@ const MAX_SENDER_LIMITS: usize = 65_536;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Edit {
     Enqueue { tx: Arc<Tx>, ready: bool },
-    Unpark(Position),
+    Dequeue(Position),
     SenderLimit(Address, Option<SenderLimit>),
 }
 
@@ -58,9 +58,9 @@ impl CrossBlockState {
                     queue.weight += weight(&tx);
                 });
                 self.queued.insert(position, tx);
-                Edit::Unpark(position)
+                Edit::Dequeue(position)
             }
-            Edit::Unpark(position) => {
+            Edit::Dequeue(position) => {
                 let tx = self.queued.remove(&position).expect("only what is parked is unparked");
                 self.edit_queue(tx.sender, |queue| {
                     queue.by_nonce.remove(&(tx.nonce, position));

@@ -221,7 +221,7 @@ impl PendingBlock {
 
     fn unpark(&mut self, position: Position) -> Arc<Tx> {
         let tx = self.cross_block.queued_at(position).clone();
-        self.edit(Edit::Unpark(position));
+        self.edit(Edit::Dequeue(position));
         tx
     }
 
