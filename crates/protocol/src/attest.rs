@@ -1,47 +1,18 @@
-//! The three signed statements: a denial, a proof and a confirmation.
+//! The signed statements about a block: a proof and a confirmation.
 //!
 //! Each digest starts with its own label and the chain's ID, so no signature can stand for another.
 
 use alloy_primitives::{B256, Keccak256};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockHash, PublicKey, Reason, SecretKey, Signature, TxHash, TxLegs};
+use crate::{BlockHash, PublicKey, SecretKey, Signature};
 
-fn digest(label: &str, chain_id: u64, parts: &[&[u8]]) -> B256 {
+pub(crate) fn digest(label: &str, chain_id: u64, parts: &[&[u8]]) -> B256 {
     let mut hasher = Keccak256::new();
     hasher.update(label);
     hasher.update(chain_id.to_be_bytes());
     parts.iter().for_each(|part| hasher.update(part));
     hasher.finalize()
-}
-
-/// Harrowgate's word that one transaction's legs cannot settle. It lets a block drop that
-/// transaction, but only where executing it makes exactly these legs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Denial {
-    pub tx: TxHash,
-    /// [`TxLegs::digest`] of the denied legs.
-    pub legs: B256,
-    pub reason: Reason,
-    pub signature: Signature,
-}
-
-impl Denial {
-    pub fn sign(chain_id: u64, denied: &TxLegs, reason: Reason, ledger: &SecretKey) -> Self {
-        let unsigned =
-            Self { tx: denied.tx, legs: denied.digest(), reason, signature: Signature::ZERO };
-        Self { signature: ledger.sign(unsigned.digest(chain_id)), ..unsigned }
-    }
-
-    pub fn is_signed_by(&self, chain_id: u64, ledger: &PublicKey) -> bool {
-        ledger.signed(self.digest(chain_id), &self.signature)
-    }
-
-    fn digest(&self, chain_id: u64) -> B256 {
-        let parts = [self.tx.as_slice(), self.legs.as_slice(), self.reason.code().as_bytes()];
-        digest("kestrel/denial/1", chain_id, &parts)
-    }
 }
 
 /// The stand-in for a validity proof: the prover key's signature over chain, parent and block.

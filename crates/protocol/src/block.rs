@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use alloy_consensus::{Header, Sealable, Sealed};
-use alloy_primitives::{B256, Bytes, Keccak256};
+use alloy_primitives::{B256, Bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::{Confirmation, Denial, Leg, Position, Proof};
+use crate::{Confirmation, Leg, Manifest, Proof};
 
 pub type BlockHash = B256;
 
@@ -49,38 +49,7 @@ impl From<BlockHeader> for Bytes {
     }
 }
 
-/// What a node needs, besides the log and the parent, to derive a block.
-/// The header's `extraData` is [`Manifest::hash`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Manifest {
-    /// The first log position that the block does not cover; its child starts here.
-    pub end: Position,
-    /// One for each transaction dropped for its legs, in the order of execution.
-    pub denials: Vec<Denial>,
-    /// Digest of the state carried to the child: queued transactions, blocked senders, budgets.
-    pub carried: B256,
-}
-
-impl Manifest {
-    pub fn hash(&self) -> B256 {
-        let mut hasher = Keccak256::new();
-        hasher.update(self.end.0.to_be_bytes());
-        hasher.update(self.carried);
-        for denial in &self.denials {
-            let reason = denial.reason.code();
-            hasher.update(denial.tx);
-            hasher.update(denial.legs);
-            hasher.update([reason.len() as u8]);
-            hasher.update(reason);
-            hasher.update(denial.signature);
-        }
-        hasher.finalize()
-    }
-}
-
-/// A block named by its header and manifest. Builders append these to the log, and Harrowgate
-/// keeps one for each commit.
+/// A block named by its header and manifest. Harrowgate keeps one for each commit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     pub header: BlockHeader,

@@ -1,5 +1,6 @@
 //! Roles, and the shape of a call from one node to another.
 
+use alloy_primitives::keccak256;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// What a node does. Its certificate names its role, and the role limits what it may send.
@@ -34,6 +35,17 @@ pub enum Role {
 impl Role {
     /// The roles that read the log and the commit feed.
     pub const FOLLOWERS: &[Role] = &[Role::Builder, Role::Verifier, Role::Rpc, Role::Operator];
+}
+
+/// Four bytes that stand for a node's name where the name would be repeated too often. The
+/// topology leads back to the name. The default stands for no node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NodeTag([u8; 4]);
+
+impl NodeTag {
+    pub fn of(name: &str) -> Self {
+        Self(*keccak256(name).first_chunk().expect("a hash has four bytes"))
+    }
 }
 
 /// A request between nodes. Every call is idempotent, so a caller in doubt sends it again.

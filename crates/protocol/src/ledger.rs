@@ -1,88 +1,21 @@
-//! The part of Harrowgate's client API that Kestrel's nodes use.
+//! Committing blocks to Harrowgate, and following its commits and its hold list.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use alloy_primitives::Address;
+use alloy_primitives::{B256, Bytes};
 use serde::{Deserialize, Serialize};
 
+use crate::holds::HoldUpdate;
 use crate::{
-    BlockHash, Denial, LegKind, Position, Proposal, PublicKey, Reason, Role, Submission, TxLegs,
-    call,
+    BlockHash, HoldPoint, NodeTag, Position, Proposal, PublicKey, Reason, Role, SecretKey,
+    Signature, Submission, attest, call,
 };
 
-/// The most transactions in one [`Hold`], [`Screen`] or [`CheckLegs`].
-pub const MAX_HOLD_BATCH: usize = 1024;
-
-/// Holds each transaction's legs, or renews their holds, in order. The answer runs every per-leg
-/// test that the commit will run.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Hold {
-    pub txs: Vec<TxLegs>,
-    /// How much longer the holds must last to be of use. A hold that an edit waits on is not
-    /// renewed: if it ends sooner than this, it is ended now and the transaction is denied.
-    pub needed_ms: u64,
-}
-call!(Hold => Vec<HoldAnswer>, "/ledger/Hold", &[Role::Builder]);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum HoldAnswer {
-    /// Every leg is held until this ledger time at least.
-    Held { until_ms: u64 },
-    /// Whoever asks again about this transaction and these legs gets the same denial, until the
-    /// head passes its position.
-    Denied(Denial),
-    /// The head is already past this position: the builder is behind.
-    Stale,
-    /// Nothing new was held, because an earlier denial in this call [may undo](Fallout) the
-    /// transaction. Ask again if it still makes these legs.
-    Deferred,
-}
-
-impl HoldAnswer {
-    pub fn into_denial(self) -> Option<Denial> {
-        match self {
-            Self::Denied(denial) => Some(denial),
-            Self::Held { .. } | Self::Stale | Self::Deferred => None,
-        }
-    }
-}
-
-/// The transactions that some denials may take down with them.
-///
-/// A pending block runs as if every leg will be held. So a denied sender's later transactions are
-/// about to be refused, and a denied claim has handed out cash that does not exist, to anyone.
-/// Holds for such transactions would cost their sender nothing, and deny good legs until the next
-/// commit.
-#[derive(Default)]
-pub struct Fallout {
-    from: Option<Position>,
-    senders: BTreeSet<Address>,
-    has_false_cash: bool,
-}
-
-impl Fallout {
-    pub fn add(&mut self, denied: &TxLegs) {
-        self.from = Some(self.from.map_or(denied.position, |from| from.min(denied.position)));
-        self.senders.extend(denied.legs.iter().map(|leg| leg.sender));
-        self.has_false_cash |= denied.legs.iter().any(|leg| leg.kind == LegKind::Deposit);
-    }
-
-    pub fn reaches(&self, tx: &TxLegs) -> bool {
-        self.from.is_some_and(|from| from <= tx.position)
-            && (self.has_false_cash || tx.legs.iter().any(|leg| self.senders.contains(&leg.sender)))
-    }
-}
-
-/// Asks for the denials of transactions that have not executed yet, and holds nothing. The reply
-/// may leave out any of them. Those in it are remembered, like a [`Hold`]'s.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Screen(pub Vec<TxLegs>);
-call!(Screen => Vec<Denial>, "/ledger/Screen", &[Role::Builder]);
-
-/// Asks whether legs could be held now, and holds nothing. The reply is the first one's failure.
+/// Asks whether legs could be held now, and holds nothing. The reply is the first one's failure,
+/// unless that would tell a stranger a bank's balance, or that it is frozen.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckLegs(pub Vec<crate::Leg>);
-call!(CheckLegs => Option<Reason>, "/ledger/CheckLegs", &[Role::Rpc]);
+call!(CheckLegs => Option<crate::Denial>, "/ledger/CheckLegs", &[Role::Rpc]);
 
 call!(Submission => Verdict, "/ledger/Commit", &[Role::Builder]);
 
@@ -118,6 +51,8 @@ pub enum Rejection {
     LegMismatch,
     #[error("leg {index} cannot settle: {reason}")]
     LegFailed { index: u32, reason: Reason },
+    #[error("the hold list does not start with this block")]
+    NotHeld,
 }
 
 /// Reads the head, linearizably.
@@ -130,18 +65,82 @@ call!(GetHead => Heartbeat, "/ledger/GetHead", Role::FOLLOWERS);
 pub struct GetConfirmers;
 call!(GetConfirmers => BTreeMap<String, PublicKey>, "/ledger/GetConfirmers", Role::FOLLOWERS);
 
-/// Streams commits from a block number, with heartbeats. Served by any replica in touch with its leader.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FollowCommits {
-    pub from: u64,
+/// Streams commits and the hold list, with heartbeats. Served by any replica in touch with its
+/// leader, and by relays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FollowLedger {
+    /// The next block that the follower needs.
+    pub commit: u64,
+    /// It has the hold list up to `holds_len`, as the list was in this epoch. In any other epoch it
+    /// is sent the list again from the committed head.
+    pub holds_epoch: u64,
+    pub holds_len: u64,
 }
-call!(FollowCommits => CommitBatch, "/ledger/Follow", Role::FOLLOWERS);
+call!(FollowLedger => SignedUpdate, "/ledger/Follow", Role::FOLLOWERS);
 
-/// Consecutive commits, perhaps none, and Harrowgate's state when they were sent.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CommitBatch {
+impl FollowLedger {
+    /// Starts after a committed block.
+    pub fn after(block: &Proposal) -> Self {
+        Self {
+            commit: block.header.number + 1,
+            holds_epoch: 0,
+            holds_len: block.manifest.holds().len,
+        }
+    }
+
+    /// Moves past `update`, which may repeat what the follower has. Returns false, and changes
+    /// nothing, if that would leave a gap.
+    pub fn advance(&mut self, update: &LedgerUpdate) -> bool {
+        let LedgerUpdate { commits, holds, heartbeat } = update;
+        let first_commit = commits.first().map_or(heartbeat.number + 1, |c| c.header.number);
+        let is_older = holds.epoch < self.holds_epoch;
+        let is_same_epoch = holds.epoch == self.holds_epoch;
+        let has_prefix =
+            holds.after == heartbeat.holds || (is_same_epoch && holds.after.len <= self.holds_len);
+        if first_commit > self.commit || !(is_older || has_prefix) {
+            return false;
+        }
+        self.commit = self.commit.max(first_commit + commits.len() as u64);
+        if !is_older {
+            let known = if is_same_epoch { self.holds_len } else { 0 };
+            self.holds_len = known.max(holds.after.len + holds.entries.len() as u64);
+            self.holds_epoch = holds.epoch;
+        }
+        true
+    }
+}
+
+/// Consecutive commits and entries of the hold list, perhaps none of either, and Harrowgate's state
+/// when they were sent.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerUpdate {
     pub commits: Vec<Proposal>,
+    pub holds: HoldUpdate,
     pub heartbeat: Heartbeat,
+}
+
+/// A [`LedgerUpdate`] that a relay can pass on, but not change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedUpdate {
+    pub encoded: Bytes,
+    pub signature: Signature,
+}
+
+impl SignedUpdate {
+    pub fn sign(chain_id: u64, update: &LedgerUpdate, ledger: &SecretKey) -> Self {
+        let encoded = postcard::to_stdvec(update).expect("an update can be encoded");
+        Self { signature: ledger.sign(Self::digest(chain_id, &encoded)), encoded: encoded.into() }
+    }
+
+    /// The update, if Harrowgate signed it.
+    pub fn open(&self, chain_id: u64, ledger: &PublicKey) -> Option<LedgerUpdate> {
+        let is_signed = ledger.signed(Self::digest(chain_id, &self.encoded), &self.signature);
+        is_signed.then(|| postcard::from_bytes(&self.encoded).ok())?
+    }
+
+    fn digest(chain_id: u64, encoded: &[u8]) -> B256 {
+        attest::digest("kestrel/ledger-update/2", chain_id, &[encoded])
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,8 +151,17 @@ pub struct Heartbeat {
     pub hash: BlockHash,
     /// The head's end in the log.
     pub end: Position,
-    /// Rises whenever a freeze or a deadline ends holds. Builders then ask about their legs again.
-    pub holds_epoch: u64,
+    /// The head's end in the hold list.
+    pub holds: HoldPoint,
+    /// The builder that last extended the hold list, unless it has been barred.
+    pub lead: Option<NodeTag>,
     /// Rises whenever the confirming participants change.
     pub confirmers_epoch: u64,
+    /// Rises only when the ledger is deliberately restored.
+    pub generation: u64,
+    /// The version under which the head's child is built.
+    pub protocol_version: u32,
+    /// The first block past version 1, which is 0 on a chain that began later. It is `None` until
+    /// Harrowgate has left version 1.
+    pub first_v2_block: Option<u64>,
 }

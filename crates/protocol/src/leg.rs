@@ -1,7 +1,7 @@
 //! Legs: the part of a Kestrel transaction that settles on Harrowgate.
 
 use alloy_primitives::{Address, B256, Keccak256, U256, keccak256};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer, ser::SerializeStruct};
 
 use crate::{Position, TxHash};
 
@@ -19,7 +19,7 @@ pub enum LegKind {
 }
 
 /// A leg's whole terms. A deposit has a zero `allocation` and an empty `recipient`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Leg {
     pub kind: LegKind,
@@ -31,11 +31,43 @@ pub struct Leg {
     pub recipient: String,
     #[serde(with = "alloy_serde::quantity")]
     pub amount: Amount,
+    #[serde(default)]
+    pub details: Option<Box<PaymentDetails>>,
+}
+
+/// JSON leaves out absent details, which postcard cannot do.
+impl Serialize for Leg {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct Quantity(#[serde(with = "alloy_serde::quantity")] Amount);
+
+        let shows_details = self.details.is_some() || !serializer.is_human_readable();
+        let mut fields = serializer.serialize_struct("Leg", 6 + usize::from(shows_details))?;
+        fields.serialize_field("kind", &self.kind)?;
+        fields.serialize_field("id", &self.id)?;
+        fields.serialize_field("sender", &self.sender)?;
+        fields.serialize_field("allocation", &self.allocation)?;
+        fields.serialize_field("recipient", &self.recipient)?;
+        fields.serialize_field("amount", &Quantity(self.amount))?;
+        if shows_details {
+            fields.serialize_field("details", &self.details)?;
+        }
+        fields.end()
+    }
+}
+
+/// What the payer wants both banks' statements to say about a withdrawal.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentDetails {
+    pub reference: String,
+    /// The recipient bank's customer.
+    pub beneficiary: String,
 }
 
 impl Leg {
     /// The gateway's running hash after this leg:
-    /// `keccak256(abi.encode(running, kind, id, sender, allocation, keccak256(recipient), amount))`.
+    /// `keccak256(abi.encode(running, kind, id, sender, allocation, payee, amount))`.
     pub fn fold(&self, running: B256) -> B256 {
         let mut hasher = Keccak256::new();
         hasher.update(running);
@@ -43,9 +75,25 @@ impl Leg {
         hasher.update(self.id);
         hasher.update(self.sender.into_word());
         hasher.update(self.allocation);
-        hasher.update(keccak256(&self.recipient));
+        hasher.update(self.payee_hash());
         hasher.update(B256::from(U256::from(self.amount)));
         hasher.finalize()
+    }
+
+    /// The hash of the recipient's name, or with details, of the three texts' hashes. A name is
+    /// shorter than three hashes, so neither can stand for the other.
+    fn payee_hash(&self) -> B256 {
+        let Some(details) = &self.details else { return keccak256(&self.recipient) };
+        let texts = [&self.recipient, &details.reference, &details.beneficiary];
+        keccak256(texts.map(|text| keccak256(text).0).as_flattened())
+    }
+
+    /// The ID of the allocation or deposit that pays it.
+    pub fn source(&self) -> B256 {
+        match self.kind {
+            LegKind::Withdrawal => self.allocation,
+            LegKind::Deposit => self.id,
+        }
     }
 
     /// The running hash after each of `legs`, in order.
@@ -59,13 +107,12 @@ impl Leg {
 pub struct TxLegs {
     pub tx: TxHash,
     /// Where in the log it executes: later than where it was accepted, if it was queued.
-    /// Its holds end once the committed head's end is past this.
     pub position: Position,
     pub legs: Vec<Leg>,
 }
 
 impl TxLegs {
-    /// Names these terms in a [`Denial`](crate::Denial).
+    /// Names these terms.
     pub fn digest(&self) -> B256 {
         Leg::fold_all(B256::ZERO, &self.legs)
     }

@@ -2,34 +2,43 @@
 //!
 //! Nothing here reads a clock, a socket or a disk. A transaction meets these types in this order:
 //!
-//! 1. Admission appends it to the [`log`], which timestamps it and later writes a cut.
-//! 2. Executing it may yield [`Leg`]s. A builder asks the [`ledger`] to hold them, and gets a hold
-//!    or a signed [`Denial`].
-//! 3. At a cut the builder seals a block and appends its [`Proposal`].
+//! 1. An rpc node appends it to the [`log`], which timestamps it and later writes a cut.
+//! 2. Executing it may yield [`Leg`]s. A builder puts them on Harrowgate's list of [`holds`], where
+//!    they are [judged](judge), and every follower reads the answer from the [`ledger`]'s feed.
+//! 3. At a cut every follower seals the same block, which a [`Proposal`] names.
 //! 4. A prover makes a [`Proof`], and each participant's verifier a [`Confirmation`].
 //! 5. The builder hands all of it to Harrowgate as one [`Submission`].
 //!
 //! Every type round-trips through postcard, which carries it between nodes and onto disks, so
-//! fields and variants are never reordered.
+//! fields and variants are never reordered. What protocol version 1 stored is read through [`v1`].
 
 mod attest;
 mod block;
 mod call;
 pub mod gateway;
 pub mod genesis;
+pub mod holds;
+pub mod judge;
 mod keys;
 pub mod ledger;
 mod leg;
 pub mod log;
+mod manifest;
 pub mod proving;
 mod reason;
 pub mod tx;
+pub mod v1;
 
-pub use attest::{Confirmation, Denial, Proof};
-pub use block::{BlockHash, BlockHeader, GatewayProof, Manifest, Proposal, Submission};
-pub use call::{Call, Role};
+pub use attest::{Confirmation, Proof};
+pub use block::{BlockHash, BlockHeader, GatewayProof, Proposal, Submission};
+pub use call::{Call, NodeTag, Role};
 pub use genesis::{Genesis, LegPolicy, Params};
+pub use holds::{Amendment, Answer, Denial, HoldPoint, Question};
 pub use keys::{PublicKey, SecretKey, Signature};
-pub use leg::{Amount, Leg, LegKind, TxLegs};
+pub use leg::{Amount, Leg, LegKind, PaymentDetails, TxLegs};
 pub use log::{Position, TxHash};
+pub use manifest::{Manifest, ManifestV2};
 pub use reason::Reason;
+
+/// The newest protocol version that this release knows.
+pub const VERSION: u32 = 2;

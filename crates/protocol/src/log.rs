@@ -1,9 +1,9 @@
 //! The log's records, and the calls that it serves.
 
 use alloy_primitives::{Address, B256, B512, Bytes};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{BlockHash, Denial, Proof, Proposal, Role, call};
+use crate::{BlockHash, NodeTag, Proof, Role, call, v1};
 
 pub type TxHash = B256;
 
@@ -35,19 +35,17 @@ pub struct SignedTx {
     pub key: B512,
     /// The EIP-2718 encoding.
     pub raw: Bytes,
+    /// The rpc node that appended it. The log sets this, whatever the caller said.
+    pub origin: NodeTag,
 }
 
-/// What builders and provers tell every follower. Control records never change what a range of the
-/// log derives to, and a repeated control record is harmless.
+/// The most positions in one [`ControlRecord::Forged`].
+pub const MAX_FORGED: usize = 4096;
+
+/// What provers and verifiers tell every follower. A control record never changes which blocks are
+/// valid, and a repeated one is harmless.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ControlRecord {
-    Denial(Denial),
-    /// `builder` sealed this block, and found its legs held.
-    Proposal {
-        proposal: Proposal,
-        builder: String,
-        cover: Cover,
-    },
     /// `prover` has started on `block`.
     Order {
         block: BlockHash,
@@ -57,23 +55,52 @@ pub enum ControlRecord {
         block: BlockHash,
         proof: Proof,
     },
+    /// A verifier found that these transactions do not match their hash or sender. Nobody takes its
+    /// word: each follower checks them for itself.
+    Forged(Vec<Position>),
+    /// Stands for any control record of protocol version 1.
+    Retired,
 }
 
-/// How long every leg of a block is held, as far as a builder knows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cover {
-    /// The earliest deadline, in ledger time.
-    pub until_ms: u64,
-    /// It says nothing once Harrowgate's `holds_epoch` is past this.
-    pub epoch: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "EncodedEntry")]
 pub enum Entry {
     Transaction(SignedTx),
-    /// A block may end after this record.
+    /// Marks a multiple of the block interval, where blocks end.
     Cut,
     Control(Box<ControlRecord>),
+}
+
+/// The log keeps records as they were written, so the variants of version 1 keep their places.
+#[derive(Deserialize)]
+enum EncodedEntry {
+    V1Transaction(v1::SignedTx),
+    Cut,
+    V1Control(#[expect(dead_code, reason = "it is only skipped")] Box<v1::ControlRecord>),
+    Transaction(SignedTx),
+    Control(Box<ControlRecord>),
+}
+
+impl From<EncodedEntry> for Entry {
+    fn from(encoded: EncodedEntry) -> Self {
+        match encoded {
+            EncodedEntry::V1Transaction(tx) => Self::Transaction(tx.into()),
+            EncodedEntry::Cut => Self::Cut,
+            EncodedEntry::V1Control(_) => Self::Control(Box::new(ControlRecord::Retired)),
+            EncodedEntry::Transaction(tx) => Self::Transaction(tx),
+            EncodedEntry::Control(record) => Self::Control(record),
+        }
+    }
+}
+
+impl Serialize for Entry {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Cut => to.serialize_unit_variant("Entry", 1, "Cut"),
+            Self::Transaction(tx) => to.serialize_newtype_variant("Entry", 3, "Transaction", tx),
+            Self::Control(record) => to.serialize_newtype_variant("Entry", 4, "Control", record),
+        }
+    }
 }
 
 /// An entry with the log's time for it, in Unix milliseconds. Timestamps never go back.
@@ -83,7 +110,7 @@ pub struct Record {
     pub entry: Entry,
 }
 
-/// Transactions to append, each at most once ever.
+/// Transactions to append. The log takes any number of copies, and execution skips them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
     pub txs: Vec<SignedTx>,
@@ -111,29 +138,20 @@ pub struct AppendReply {
 /// What became of one transaction of an [`Append`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Appended {
-    New(Position),
-    /// The log already had this hash.
-    Known(Position),
-    /// The backlog is at its limit, and the log does not have this hash.
+    At(Position),
+    /// The backlog is at its limit.
     Busy,
 }
 
 /// Appends control records, whatever the backlog. Served by the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Publish(pub Vec<ControlRecord>);
-call!(Publish => (), "/log/Publish", &[Role::Builder, Role::Prover]);
+call!(Publish => (), "/log/Publish", &[Role::Prover, Role::Verifier]);
 
-/// Finds hashes in the log, linearizably. With no hashes it only asks where the log ends.
+/// Asks where the log ends, linearizably: every record accepted before the call lies before that.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Locate(pub Vec<TxHash>);
-call!(Locate => Located, "/log/Locate", Role::FOLLOWERS);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Located {
-    pub positions: Vec<Option<Position>>,
-    /// Every record accepted before the call lies before this position.
-    pub end: Position,
-}
+pub struct GetLogEnd;
+call!(GetLogEnd => Position, "/log/GetEnd", Role::FOLLOWERS);
 
 /// Streams the log from a position. Served by any replica in touch with its leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -149,4 +167,6 @@ pub struct LogBatch {
     pub records: Vec<Record>,
     /// Where the log ended when the batch was sent.
     pub end: Position,
+    /// Rises only when the log is deliberately restored.
+    pub generation: u64,
 }

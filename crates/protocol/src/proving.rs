@@ -33,7 +33,7 @@ call!(Cancel => (), "/prover/Cancel", &[Role::Builder]);
 pub struct GetJob;
 call!(GetJob => Option<BlockHash>, "/prover/GetJob", &[Role::Builder]);
 
-/// Asks a verifier to confirm a block that was proposed in the log.
+/// Asks a verifier to confirm a block that it has derived.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Confirm {
     pub block: BlockHash,
@@ -47,6 +47,4 @@ pub enum Unconfirmed {
     Unknown,
     #[error("the proof is not for that block")]
     BadProof,
-    #[error("the block is invalid: {0}")]
-    Invalid(String),
 }

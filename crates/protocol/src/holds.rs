@@ -1,0 +1,179 @@
+//! The hold list: Harrowgate's answers to everything that execution cannot work out from the log.
+//!
+//! Execution asks [`Question`]s in a fixed order, and each depends on the answers before it.
+//! Harrowgate keeps the answered ones in one hash-chained list past its head. A builder extends
+//! the list with [`ExtendHolds`], every follower executes as far as the list answers, and only a
+//! block that the list starts with can commit. A hold is an entry whose legs are [`Answer::Held`].
+
+use std::sync::Arc;
+
+use alloy_primitives::{B256, Keccak256, keccak256};
+use serde::{Deserialize, Serialize};
+
+use crate::{Params, Position, Reason, Role, TxLegs, call};
+
+/// The most legs and block ends in one [`ExtendHolds`].
+pub const MAX_EXTENSION: usize = 16_384;
+
+/// How far the log's clock may be ahead of Harrowgate's before that delays blocks.
+pub const CLOCK_SKEW_MS: u64 = 5_000;
+
+/// The latest end that Harrowgate lets a builder name, when its own clock reads `now_ms`.
+pub fn latest_end_ms(params: &Params, now_ms: u64) -> u64 {
+    now_ms.saturating_add(params.floor_ms() + CLOCK_SKEW_MS)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Question {
+    /// When does the block end whose first record lies at `position`, and has this timestamp?
+    Open { position: Position, timestamp_ms: u64 },
+    /// Can these legs settle? The timestamp is the transaction's own in the log.
+    Legs { legs: TxLegs, timestamp_ms: u64 },
+}
+
+impl Question {
+    /// The record that was executing when it was asked.
+    pub fn position(&self) -> Position {
+        match self {
+            Self::Open { position, .. } => *position,
+            Self::Legs { legs, .. } => legs.position,
+        }
+    }
+
+    pub fn digest(&self) -> B256 {
+        keccak256(postcard::to_stdvec(self).expect("a question can be encoded"))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// The block ends before the first record whose timestamp is `end_ms` or later.
+    End {
+        end_ms: u64,
+        amendment: Option<Amendment>,
+    },
+    Held,
+    Denied(Denial),
+}
+
+impl Answer {
+    /// Whether execution goes on in the same way after both. Why legs were denied changes no state.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        matches!((self, other), (Self::Denied(_), Self::Denied(_))) || self == other
+    }
+}
+
+/// Why a transaction's legs cannot settle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Denial {
+    /// The first of them that cannot, counted from 0.
+    pub leg: u32,
+    pub reason: Reason,
+}
+
+/// The rules from one block on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Amendment {
+    pub version: u32,
+    pub params: Arc<Params>,
+}
+
+/// An entry as followers see it. They ask the question themselves, so a digest is enough.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldEntry {
+    pub question: B256,
+    pub answer: Answer,
+}
+
+impl HoldEntry {
+    pub fn new(question: &Question, answer: Answer) -> Self {
+        Self { question: question.digest(), answer }
+    }
+}
+
+/// Names the list's first `len` entries. The default is the empty list.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HoldPoint {
+    #[serde(with = "alloy_serde::quantity")]
+    pub len: u64,
+    pub hash: B256,
+}
+
+impl HoldPoint {
+    pub fn then(self, entry: &HoldEntry) -> Self {
+        let mut hasher = Keccak256::new();
+        hasher.update(self.hash);
+        hasher.update(postcard::to_stdvec(entry).expect("an entry can be encoded"));
+        Self { len: self.len + 1, hash: hasher.finalize() }
+    }
+}
+
+/// In `epoch`, the list has `entries` after `after`. Within one epoch it only grows, and each time
+/// that it is cut back the epoch rises.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldUpdate {
+    pub epoch: u64,
+    pub after: HoldPoint,
+    pub entries: Vec<HoldEntry>,
+}
+
+/// Asks the next questions, each with the answer that the builder assumed in going on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExtendHolds {
+    /// The call does nothing unless the list is in this epoch, and ends at `after`.
+    pub epoch: u64,
+    pub after: HoldPoint,
+    pub predictions: Vec<(Question, Answer)>,
+    /// The builder has executed all of the log that it has, so banks' edits need wait no longer.
+    pub is_caught_up: bool,
+}
+call!(ExtendHolds => Extended, "/ledger/ExtendHolds", &[Role::Builder]);
+
+impl ExtendHolds {
+    /// What the call added to the list.
+    pub fn update(&self, reply: &Extended) -> HoldUpdate {
+        let answered = self.predictions.iter().zip(&reply.answers);
+        let entries = answered.map(|((asked, _), answer)| HoldEntry::new(asked, answer.clone()));
+        HoldUpdate { epoch: self.epoch, after: self.after, entries: entries.collect() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extended {
+    /// Harrowgate's own answers, for as many of the questions as it added to the list.
+    pub answers: Vec<Answer>,
+    pub stopped: Option<Stopped>,
+    /// A copy of the sources at this version knows all that these answers rested on.
+    pub sources_version: u64,
+}
+
+/// Why Harrowgate did not take a whole [`ExtendHolds`] as it was predicted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stopped {
+    /// The call does not follow the list's last entry.
+    Stale,
+    /// The last answer is not the predicted one, so the questions after it may be false.
+    WrongPrediction,
+    /// The next question names an end that is off the grid, not after its first record, or past
+    /// [`latest_end_ms`].
+    BadEnd,
+    /// No execution asks the next question, as when it has no legs.
+    BadQuestion,
+    /// The list is as long as it may be until a block commits.
+    ListFull,
+    /// A verifier found a false entry of this builder's, and the operator has not lifted the bar.
+    Barred,
+}
+
+/// A verifier's execution asks another question than the list's entry that ends at `entry`.
+/// Harrowgate removes that entry and all after it, if the list still has them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Object {
+    pub entry: HoldPoint,
+    /// False if a forged record in the log could have misled an honest builder.
+    pub blames_builder: bool,
+}
+call!(Object => (), "/ledger/Object", &[Role::Verifier]);
