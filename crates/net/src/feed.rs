@@ -1,13 +1,10 @@
-//! Following the log or the commits from whichever replica or relay is healthy.
+//! Following the log or the ledger from whichever replica or relay is healthy.
+
+mod followed;
 
 use std::{collections::VecDeque, time::Duration};
 
 use futures::StreamExt;
-use kestrel_protocol::{
-    Call, Role,
-    ledger::{CommitBatch, FollowCommits},
-    log::{FollowLog, LogBatch},
-};
 use tokio::{
     sync::mpsc,
     task::JoinSet,
@@ -15,6 +12,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::followed::{BadBatch, Followed, LedgerKey, VerifiedUpdate};
 use crate::{CallError, Net, codec, fanout::Sources};
 
 /// A source sends something at least this often, if only an empty batch.
@@ -32,55 +30,22 @@ const REVIEW: Duration = Duration::from_secs(4);
 /// Batches read ahead of the consumer. When they are full the source waits.
 const READ_AHEAD: usize = 8;
 
-/// A streaming call that can resume where it stopped.
-pub trait Followed: Call {
-    /// The role whose replicas serve it.
-    const SOURCE: Role;
-
-    /// Moves the request past `batch`. False, changing nothing, if the batch does not start here.
-    fn advance(&mut self, batch: &Self::Reply) -> bool;
-}
-
-impl Followed for FollowLog {
-    const SOURCE: Role = Role::Log;
-
-    fn advance(&mut self, batch: &LogBatch) -> bool {
-        let follows = batch.first == self.from;
-        if follows {
-            self.from.0 += batch.records.len() as u64;
-        }
-        follows
-    }
-}
-
-impl Followed for FollowCommits {
-    const SOURCE: Role = Role::Ledger;
-
-    fn advance(&mut self, batch: &CommitBatch) -> bool {
-        let follows = batch.commits.iter().zip(self.from..).all(|(c, n)| c.header.number == n);
-        if follows {
-            self.from += batch.commits.len() as u64;
-        }
-        follows
-    }
-}
-
 /// Batches in order, with no gap or repeat, heartbeats included. After a change of source, a
 /// heartbeat may be a little older than the one before it.
 pub struct Feed<C: Followed> {
-    batches: mpsc::Receiver<C::Reply>,
+    batches: mpsc::Receiver<C::Batch>,
     _task: AbortOnDropHandle<()>,
 }
 
 impl<C: Followed> Feed<C> {
-    pub(crate) fn spawn(net: Net, request: C) -> Self {
+    pub(crate) fn spawn(net: Net, request: C, key: C::Key) -> Self {
         let (sender, batches) = mpsc::channel(READ_AHEAD);
-        let reader = Reader { net, request, sender, silence: SILENCE };
+        let reader = Reader { net, request, key, sender, silence: SILENCE };
         Self { batches, _task: AbortOnDropHandle::new(tokio::spawn(reader.run())) }
     }
 
     /// Waits for as long as no source serves. Safe to cancel.
-    pub async fn next(&mut self) -> C::Reply {
+    pub async fn next(&mut self) -> C::Batch {
         match self.batches.recv().await {
             Some(batch) => batch,
             // The reader ends only when the runtime does.
@@ -89,7 +54,7 @@ impl<C: Followed> Feed<C> {
     }
 
     /// A batch that has already arrived.
-    pub fn try_next(&mut self) -> Option<C::Reply> {
+    pub fn try_next(&mut self) -> Option<C::Batch> {
         self.batches.try_recv().ok()
     }
 }
@@ -97,7 +62,8 @@ impl<C: Followed> Feed<C> {
 struct Reader<C: Followed> {
     net: Net,
     request: C,
-    sender: mpsc::Sender<C::Reply>,
+    key: C::Key,
+    sender: mpsc::Sender<C::Batch>,
     silence: Duration,
 }
 
@@ -148,7 +114,10 @@ impl<C: Followed> Reader<C> {
     }
 
     fn sources(&self) -> Sources {
-        Sources::new(&self.net.topology(), self.net.name(), C::SOURCE)
+        let mut sources = Sources::new(&self.net.topology(), self.net.name(), C::SOURCE);
+        sources.relays.retain(|relay| !self.net.shuns(relay));
+        sources.replicas.sort_by_key(|replica| self.net.shuns(replica));
+        sources
     }
 
     /// Reads from one source until it fails or there is a reason to leave.
@@ -165,13 +134,14 @@ impl<C: Followed> Reader<C> {
         let mut probes = JoinSet::new();
         while !last_resort || start.elapsed() < LAST_RESORT_STAY {
             let asked = Instant::now();
-            let batch = timeout(self.silence, replies.next())
+            let reply = timeout(self.silence, replies.next())
                 .await
                 .map_err(|_| CallError::InDoubt("the source is silent".into()))?
                 .ok_or_else(|| CallError::Unavailable("the source ended the stream".into()))??;
-            if !self.request.advance(&batch) {
-                return Err(CallError::Invalid("the source sent a batch out of order".into()));
-            }
+            let batch = self.request.accept(reply, &self.key).map_err(|bad| {
+                self.net.accuse(source, bad);
+                CallError::Invalid(bad.to_string())
+            })?;
             if asked.elapsed() < SILENCE / 2 {
                 self.silence = SILENCE;
             }

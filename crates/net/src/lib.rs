@@ -9,6 +9,7 @@
 //!   certificate names the node and its role, and a call outside `Call::CALLERS` reaches no handler.
 //! - Only [`CallError::InDoubt`] leaves open whether a call took effect.
 //! - A feed yields each record or commit once and in order, whatever happens to its sources.
+//!   It yields nothing of the ledger's that Harrowgate did not sign.
 //!
 //! # Crash recovery
 //!
@@ -29,6 +30,7 @@ mod net;
 mod peer;
 mod relay;
 mod server;
+mod suspects;
 pub mod threads;
 pub mod tls;
 pub mod topology;
@@ -38,9 +40,10 @@ pub use clock::unix_ms;
 pub use codec::{Encoded, MAX_MESSAGE_BYTES};
 pub use error::{CallError, SetupError};
 pub use faults::FaultInjector;
-pub use feed::{Feed, Followed, HEARTBEAT_INTERVAL};
+pub use feed::{BadBatch, Feed, Followed, HEARTBEAT_INTERVAL, LedgerKey, VerifiedUpdate};
 pub use group::Group;
 pub use net::Net;
 pub use peer::{Peer, Replies};
 pub use server::Caller;
+pub use suspects::{Offence, Suspects};
 pub use topology::{NodeInfo, Topology};

@@ -3,14 +3,14 @@
 use std::{collections::HashMap, sync::Arc};
 
 use futures::{Stream, StreamExt, TryFutureExt};
-use kestrel_protocol::{Call, Role};
+use kestrel_protocol::{Call, Params, Role, ledger::FollowLedger, log::FollowLog};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch};
 use tokio_rustls::TlsConnector;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    CallError, Caller, Encoded, FaultInjector, Feed, Followed, Group, Peer, SetupError, Topology,
+    CallError, Caller, Encoded, FaultInjector, Feed, Group, Peer, SetupError, Suspects, Topology,
     server::Routes, tls::Identity,
 };
 
@@ -30,6 +30,7 @@ pub(crate) struct Link {
     pub connector: TlsConnector,
     pub injector: Option<Arc<dyn FaultInjector>>,
     pub closed: CancellationToken,
+    pub suspects: watch::Sender<Suspects>,
 }
 
 /// Runs HTTP/2's own tasks, which hold the sockets, until the node closes.
@@ -62,6 +63,7 @@ impl Net {
             connector,
             injector,
             closed: CancellationToken::new(),
+            suspects: watch::Sender::default(),
         });
         Ok(Self { link, routes: Routes::default(), peers: Arc::default(), leaders: Arc::default() })
     }
@@ -162,9 +164,14 @@ impl Net {
         Group { net: self.clone(), role, leaders: self.leaders.clone() }
     }
 
-    /// Follows the log or the commits from where `start` says, until the feed is dropped.
-    pub fn feed<C: Followed>(&self, start: C) -> Feed<C> {
-        Feed::spawn(self.clone(), start)
+    /// Follows the log from where `start` says, until the feed is dropped.
+    pub fn feed(&self, start: FollowLog) -> Feed<FollowLog> {
+        Feed::spawn(self.clone(), start, ())
+    }
+
+    /// Follows the commits and the hold list, and takes only what the chain's ledger signed.
+    pub fn ledger_feed(&self, start: FollowLedger, params: &Params) -> Feed<FollowLedger> {
+        Feed::spawn(self.clone(), start, params.into())
     }
 
     /// Whether a [`FaultInjector`] wants this reply lost, for replies that leave by a public

@@ -229,7 +229,12 @@ async fn a_feed_has_no_gap_or_repeat_as_its_sources_fail() {
                 Ok(stream::iter(from.0..).then(|position| async move {
                     sleep(Duration::from_millis(5)).await;
                     let records = vec![Record { timestamp_ms: position, entry: Entry::Cut }];
-                    Ok(LogBatch { first: Position(position), records, end: Position(position + 1) })
+                    Ok(LogBatch {
+                        first: Position(position),
+                        records,
+                        end: Position(position + 1),
+                        generation: 0,
+                    })
                 }))
             }
         });

@@ -38,7 +38,10 @@ fn serve_log(net: &Net) -> Readers {
             let end = Position(HEAD_END + began.elapsed().as_millis() as u64);
             let records =
                 (first.0..end.0).map(|timestamp_ms| Record { timestamp_ms, entry: Entry::Cut });
-            Some((Ok(LogBatch { first, records: records.collect(), end }), (end, token)))
+            Some((
+                Ok(LogBatch { first, records: records.collect(), end, generation: 0 }),
+                (end, token),
+            ))
         });
         async { Ok(batches) }
     });
@@ -73,7 +76,7 @@ async fn followers_miss_nothing_and_return_to_the_relays() {
     ledger.net.handle(move |_: Caller, _: GetHead| async move { Ok(head) });
     let open_relay = async |name| {
         let node = cluster.open(name, Secrets::default(), None).await;
-        node.net.relay_when_chosen();
+        node.net.relay_when_chosen(&genesis.params);
         node
     };
     let mut running = Vec::new();

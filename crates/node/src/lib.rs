@@ -6,11 +6,11 @@
 //! # use std::time::Duration;
 //! # use kestrel_net::Caller;
 //! # use kestrel_node::Node;
-//! # use kestrel_protocol::{Position, Role, log::{FollowLog, Locate}, proving::Cancel};
+//! # use kestrel_protocol::{Position, Role, log::{FollowLog, GetLogEnd}, proving::Cancel};
 //! # async fn run(node: Node) -> Result<(), Box<dyn std::error::Error>> {
 //! node.net.handle(|_: Caller, _: Cancel| async { Ok(()) });
 //! let log = node.net.group(Role::Log);
-//! let end = log.call(&Locate(Vec::new()), Duration::from_secs(5)).await?.end;
+//! let end = log.call(&GetLogEnd, Duration::from_secs(5)).await?;
 //! let mut feed = node.net.feed(FollowLog { from: Position(0) });
 //! while feed.next().await.end < end {}
 //! node.health.set_ready(true);

@@ -88,6 +88,7 @@ impl Node {
         let group_thread = matches!(role, Role::Log | Role::Ledger).then(threads::for_group);
         let group_thread = group_thread.transpose().map_err(SetupError::Thread)?;
         net.listen(&keys.identity, calls, group_thread.clone().map(|thread| (role, thread)))?;
+        net.spawn(ops::report_peers(net.clone(), health.clone()));
         net.spawn(async move {
             let _lock = lock;
             ops.await

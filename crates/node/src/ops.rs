@@ -1,8 +1,9 @@
 //! The ops endpoints: `/ready`, `/metrics` and `/status`.
 
-use std::{sync::LazyLock, time::Duration};
+use std::{collections::BTreeMap, sync::LazyLock, time::Duration};
 
 use axum::{Json, Router, extract::State, http::StatusCode, routing::get};
+use kestrel_net::Net;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 
 use crate::Health;
@@ -43,6 +44,16 @@ pub(crate) fn probes(health: &Health) -> Router {
 pub(crate) fn router(health: &Health) -> Router {
     let status = |State(health): State<Health>| async move { Json(health.status()) };
     probes(health).route("/status", get(status).with_state(health.clone()))
+}
+
+/// Keeps the status's list of the nodes that this one has caught sending false data.
+pub(crate) async fn report_peers(net: Net, health: Health) {
+    let mut suspects = net.watch_suspects();
+    while suspects.changed().await.is_ok() {
+        let suspects = suspects.borrow_and_update();
+        let named = suspects.iter().map(|(name, offence)| (name, &offence.what));
+        health.set("falseSources", named.collect::<BTreeMap<_, _>>());
+    }
 }
 
 async fn ready(State(health): State<Health>) -> (StatusCode, &'static str) {
