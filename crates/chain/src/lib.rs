@@ -49,9 +49,7 @@ pub use derive::{DeriveError, derive};
 pub use genesis::{GenesisError, genesis_block, token_balance_slot};
 pub use legs::{asked_for as leg_asked_for, from_logs as legs_from_logs};
 pub use pending::{Full, PendingBlock};
-pub use tree::{
-    CUT_WAIT_MS, Chain, Decoded, Diverged, Event, Invalid, MAX_DEPTH, Mode, UncommittedBlock,
-};
+pub use tree::{Chain, Decoded, Diverged, Event, MAX_DEPTH, Mode, Predictor, UncommittedBlock};
 pub use tx::{Step, Tx};
 pub use validate::{Admitted, ValidationError, admit, admit_all};
 pub use view::{AccountView, PendingState, StateView};

@@ -1,120 +1,201 @@
-//! Running the pending block: extending it over the log, rewinding it, and sealing it.
+//! Running the pending block: answering its questions, undoing it, and sealing it.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use kestrel_protocol::log::Cover;
-use kestrel_protocol::{Position, TxLegs};
+use kestrel_protocol::holds::Object;
+use kestrel_protocol::{Answer, Position, Question};
 
-use super::{Chain, Mode};
-use crate::pending::STEPS_AHEAD;
-use crate::{Block, PendingBlock};
+use super::hold_list::HoldList;
+use super::{Chain, Event, MAX_DEPTH, UncommittedBlock};
+use crate::{PendingBlock, STEPS_AHEAD, Stop};
 
-/// The most steps that one [`Chain::advance`] executes into the pending block, so that a commit or a
-/// denial never waits long behind a backlog.
+/// The most steps that one [`Chain::advance`] executes, so that a commit or an answer never waits
+/// long behind a backlog.
 const STEPS_PER_ADVANCE: usize = 2048;
 
+/// Guesses Harrowgate's answers, so that a builder need not wait for each of them.
+pub trait Predictor {
+    /// Answers a question past the end of the hold list, or with `None` makes execution wait.
+    fn predict(&mut self, index: u64, question: &Question) -> Option<Answer>;
+
+    /// Execution goes on with this answer, whether it was listed or predicted. Whatever was reported
+    /// for this index or a later one has been undone.
+    fn on_answer(&mut self, index: u64, question: &Question, answer: &Answer);
+}
+
+pub(super) struct NoPredictions;
+
+impl Predictor for NoPredictions {
+    fn predict(&mut self, _: u64, _: &Question) -> Option<Answer> {
+        None
+    }
+
+    fn on_answer(&mut self, _: u64, _: &Question, _: &Answer) {}
+}
+
+/// The list's answer, or past its end the predictor's. An entry for another question has none.
+fn answer(
+    list: &HoldList,
+    predictor: &mut dyn Predictor,
+    index: u64,
+    question: &Question,
+) -> Option<Answer> {
+    match list.get(index) {
+        Some((entry, _)) => (entry.question == question.digest()).then(|| entry.answer.clone()),
+        None if index >= list.end().len => predictor.predict(index, question),
+        None => None,
+    }
+}
+
 impl Chain {
-    /// The block being executed. It stays empty in [`Mode::Verify`].
+    /// The block being executed.
     pub fn pending(&self) -> &PendingBlock {
         &self.pending
     }
 
-    /// The position before which there is nothing left to execute. A full pending block takes no
-    /// more, and a verifier has none.
+    /// The first position that has not been executed.
     pub fn executed_to(&self) -> Position {
-        let is_stopped = self.mode == Mode::Verify || self.pending.is_full();
-        let is_done = is_stopped && !self.has_work() && !self.is_behind_ledger();
-        if is_done { self.log_end() } else { self.pending.end() }
+        self.pending.end()
     }
 
-    /// The legs that the pending block has executed since the last call, including any executed
-    /// again.
-    pub fn fresh_legs(&mut self) -> &[TxLegs] {
-        let from = std::mem::replace(&mut self.legs_taken, self.pending.legs().len());
-        &self.pending.legs()[from..]
+    /// The question at which execution waits, with its index in the hold list.
+    pub fn question(&self) -> Option<(u64, &Question)> {
+        self.question.as_ref().map(|question| (self.next_index(), question))
     }
 
-    /// The [foreseen legs](crate::Tx::foreseen_legs) of a range of the log.
-    pub fn foreseen_legs(&self, range: Range<Position>) -> impl Iterator<Item = TxLegs> {
-        self.window.gateway_calls(range).filter_map(|tx| tx.foreseen_legs(self.params.chain_id))
+    /// The pending block's entries that follow [the list's end](Chain::holds), in order.
+    pub fn predictions(&self) -> &[(Question, Answer)] {
+        let is_at_end = self.answered == self.list.end().len;
+        let first = (self.answered - self.tip().holds().len) as usize;
+        if is_at_end { &self.pending.entries()[first..] } else { &[] }
     }
 
-    /// Whether so much arrives, or waits to be executed, that rewinds are worth avoiding.
-    pub fn is_load_heavy(&self) -> bool {
-        self.pace.is_load_heavy(self.pending.end())
+    /// The entry at which execution waits because it answers another question.
+    pub fn objection(&self) -> Option<Object> {
+        let (index, question) = self.question()?;
+        let (entry, after) = self.list.get(index)?;
+        // A builder that took a forged record on trust may have written entries well past it.
+        let is_recent = |block: u64| block + MAX_DEPTH as u64 > self.head.header.number;
+        let was_misled = self.window.has_void() || self.last_void_block.is_some_and(is_recent);
+        (entry.question != question.digest() && !self.is_behind_ledger())
+            .then_some(Object { entry: *after, blames_builder: !was_misled })
     }
 
-    /// Scales every threshold of the pace, from its usual 2,000 records in 200 ms.
-    #[cfg(feature = "test-utils")]
-    pub fn set_rush_records(&mut self, records: u64) {
-        self.pace.rush_records = records;
+    fn next_index(&self) -> u64 {
+        self.tip().holds().len + self.pending.entries().len() as u64
     }
 
-    /// Has the pending block run as far as `end` and no further, or with `None`, at its own pace.
-    pub fn stop_pending_at(&mut self, end: Option<Position>) {
-        self.pace.stop = end;
-    }
-
-    /// Seals the pending block at `end`, a cut or the place where it is full, and makes it the tip.
-    pub fn seal(&mut self, end: Position, builder: &str, cover: Cover) -> Arc<Block> {
-        let block = self.seal_pending(end);
-        self.uncommitted_blocks.insert(block.clone(), builder, cover).is_own = true;
-        self.choose_branch();
-        block
-    }
-
-    pub(super) fn advance_pending(&mut self) {
-        self.extend_pending(self.limit(), STEPS_PER_ADVANCE);
-        if !self.pending_is_behind() && !self.pace.is_resting() {
-            self.refusals.settle(&mut self.events);
-        }
-    }
-
-    pub(super) fn pending_is_behind(&self) -> bool {
-        self.mode == Mode::Speculate && self.pending.end() < self.limit() && !self.pending.is_full()
-    }
-
-    /// How far the pending block should run for now.
-    fn limit(&self) -> Position {
-        let may_end =
-            |end: &Position| *end > self.pending.end() || self.pending.has_work_before(*end);
-        self.pace.limit(self.pending.end(), self.cut_ends().filter(may_end))
-    }
-
-    pub(super) fn extend_pending(&mut self, to: Position, most_steps: usize) {
-        let (from, refused) = (self.pending.end(), self.pending.refusals().len());
-        let count = (to.0.saturating_sub(from.0) as usize).min(most_steps);
-        if count == 0 {
+    pub(super) fn execute(&mut self, predictor: &mut dyn Predictor) {
+        self.is_waiting = true;
+        if self.tip().needs_upgrade() || self.branch.len() >= MAX_DEPTH {
             return;
         }
-        let steps: Vec<_> = self.window.steps_from(from).take(count + STEPS_AHEAD).collect();
-        // A full pending block stops where it is.
-        self.pending.push_first(count.min(steps.len()), &steps, &self.denials).ok();
-        self.pace.on_executed(self.pending.end());
-        self.refusals.raise(&self.pending.refusals()[refused..], &mut self.events);
-    }
-
-    pub(super) fn rewind_pending(&mut self, to: Position) {
-        let refusals = self.pending.refusals();
-        self.refusals.undo(&refusals[refusals.partition_point(|r| r.position < to)..]);
-        metrics::counter!("kestrel_records_rewound_total").increment(self.pending.end().0 - to.0);
-        self.pending.rewind(to);
-        self.legs_taken = self.legs_taken.min(self.pending.legs().len());
-    }
-
-    pub(super) fn seal_pending(&mut self, end: Position) -> Arc<Block> {
-        if end < self.pending.end() {
-            self.rewind_pending(end);
+        if !self.pending.has_ended() {
+            self.run(predictor);
         }
-        Arc::new(self.replace_pending().seal())
+        if self.pending.has_ended() && self.answered == self.next_index() {
+            self.seal();
+        }
     }
 
-    /// Starts an empty pending block on the tip, and returns the old one.
-    pub(super) fn replace_pending(&mut self) -> PendingBlock {
-        let empty = PendingBlock::new(self.params.clone(), self.tip().clone());
-        self.refusals.undo(self.pending.refusals());
-        self.legs_taken = 0;
-        std::mem::replace(&mut self.pending, empty)
+    fn run(&mut self, predictor: &mut dyn Predictor) {
+        // Asking again would execute the transaction again, so first see whether that would help.
+        let mut first_answer = None;
+        if let Some((index, question)) = self.question() {
+            first_answer = answer(&self.list, predictor, index, question);
+            if first_answer.is_none() {
+                return;
+            }
+        }
+        let (list, mut unanswered) = (&self.list, None);
+        let mut answers = |index, question: &Question| {
+            let given = first_answer.take().or_else(|| answer(list, predictor, index, question));
+            match &given {
+                Some(given) => predictor.on_answer(index, question, given),
+                None => unanswered = Some(question.clone()),
+            }
+            given
+        };
+        let steps = self.window.steps_from(self.pending.end());
+        let steps: Vec<_> = steps.take(STEPS_PER_ADVANCE + STEPS_AHEAD).collect();
+        let stop = self.pending.run(&steps, steps.len().min(STEPS_PER_ADVANCE), &mut answers);
+        self.question = unanswered;
+        self.answered = self.answered.max(self.next_index().min(self.list.end().len));
+        self.is_waiting = !matches!(stop, Stop::OutOfSteps) || self.pending.end() == self.log_end();
+        self.refusals.raise_pending(self.pending.refusals(), &mut self.events);
+        self.refusals.settle_before(self.pending.end(), &mut self.events);
+    }
+
+    fn seal(&mut self) {
+        let placeholder = PendingBlock::new(self.tip().clone());
+        let block = Arc::new(std::mem::replace(&mut self.pending, placeholder).seal());
+        self.refusals.seal_pending();
+        self.events.push(Event::Proposed(block.clone()));
+        self.branch.push(UncommittedBlock { block, proof: None });
+        self.restart_pending();
+        self.take_logged_proofs();
+    }
+
+    /// Compares the predictions with the entries that the list now has for them.
+    pub(super) fn check_predictions(&mut self) {
+        let first = self.tip().holds().len;
+        while let Some((entry, _)) = self.list.get(self.answered)
+            && let Some((question, predicted)) =
+                self.pending.entries().get((self.answered - first) as usize)
+        {
+            if entry.question != question.digest() || !entry.answer.agrees_with(predicted) {
+                return self.undo_entries_from(self.answered);
+            }
+            if let Answer::Denied(denial) = entry.answer {
+                self.pending.correct_denial(self.answered, denial);
+            }
+            self.answered += 1;
+        }
+    }
+
+    /// Undoes whatever rests on the hold list's entries from `index` on.
+    pub(super) fn undo_entries_from(&mut self, index: u64) {
+        let kept = self.branch.partition_point(|sealed| sealed.block.holds().len <= index);
+        if kept < self.branch.len() || index <= self.tip().holds().len {
+            self.drop_blocks_from(kept);
+        } else if index < self.next_index() {
+            self.rewind(|pending| pending.rewind_to_entry(index));
+        }
+    }
+
+    /// Undoes whatever rests on the log's records from `position` on.
+    pub(super) fn undo_records_from(&mut self, position: Position) {
+        let kept = self.branch.partition_point(|sealed| sealed.block.manifest.end() <= position);
+        if kept < self.branch.len() {
+            self.drop_blocks_from(kept);
+        } else if position <= self.pending.end() {
+            self.rewind(|pending| pending.rewind(position));
+        }
+    }
+
+    fn rewind(&mut self, rewind: impl FnOnce(&mut PendingBlock)) {
+        let before = self.pending.end();
+        rewind(&mut self.pending);
+        let records = before.0 - self.pending.end().0;
+        metrics::counter!("kestrel_records_rewound_total").increment(records);
+        self.refusals.rewind_pending(self.pending.refusals().len());
+        self.answered = self.answered.min(self.next_index());
+        (self.question, self.is_waiting) = (None, false);
+    }
+
+    /// Keeps the branch's first `kept` blocks, and starts the pending block again after them.
+    pub(super) fn drop_blocks_from(&mut self, kept: usize) {
+        for UncommittedBlock { block, .. } in self.branch.drain(kept..).rev() {
+            self.refusals.undo(&block.refusals);
+            self.events.push(Event::Superseded(block));
+        }
+        self.restart_pending();
+    }
+
+    pub(super) fn restart_pending(&mut self) {
+        self.refusals.rewind_pending(0);
+        self.pending = PendingBlock::new(self.tip().clone());
+        self.answered = self.tip().holds().len;
+        (self.question, self.is_waiting) = (None, false);
     }
 }

@@ -1,20 +1,20 @@
 //! The part of the log that lies past the committed head.
 
-use std::collections::VecDeque;
-use std::ops::Range;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use kestrel_crypto::are_all_authentic;
-use kestrel_protocol::Position;
 use kestrel_protocol::log::{ControlRecord, Entry, Record};
+use kestrel_protocol::{NodeTag, Position};
 
 use crate::{Step, Tx};
 
 /// How a node follows the chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
-    /// Executes the log as it arrives, and trusts the senders that admission recovered.
+    /// Trusts the hashes and senders in the log, until a verifier says that one is forged.
     Speculate,
-    /// Executes only what is proposed, and checks every signature.
+    /// Checks every signature before it executes.
     Verify,
 }
 
@@ -22,10 +22,9 @@ pub enum Mode {
 /// on arrival and in parallel.
 pub struct Decoded {
     pub(super) step: Step,
-    pub(super) timestamp_ms: u64,
+    pub(super) origin: NodeTag,
     pub(super) control: Option<Box<ControlRecord>>,
-    is_forged: bool,
-    calls_gateway: bool,
+    pub(super) is_forged: bool,
 }
 
 /// Fewer signatures than this are cheaper to check one by one.
@@ -46,13 +45,14 @@ impl Decoded {
     }
 
     pub fn new(position: Position, record: Record, mode: Mode) -> Self {
-        let (step, calls_gateway) = Step::read(position, &record);
+        let step = Step::decode(position, &record);
         let is_forged = mode == Mode::Verify && matches!(&step, Step::Tx(tx) if !tx.is_authentic());
-        let control = match record.entry {
-            Entry::Control(control) => Some(control),
-            Entry::Transaction(_) | Entry::Cut => None,
+        let (origin, control) = match record.entry {
+            Entry::Transaction(tx) => (tx.origin, None),
+            Entry::Control(control) => (NodeTag::default(), Some(control)),
+            Entry::Cut => (NodeTag::default(), None),
         };
-        Self { step, timestamp_ms: record.timestamp_ms, control, is_forged, calls_gateway }
+        Self { step, origin, control, is_forged }
     }
 }
 
@@ -60,11 +60,15 @@ impl Decoded {
 pub(super) struct Window {
     start: Position,
     steps: VecDeque<Step>,
+    /// Who appended each step.
+    origins: VecDeque<NodeTag>,
     /// The position after each cut.
     cut_ends: VecDeque<Position>,
-    forged: VecDeque<Position>,
-    /// Kept apart, so that screening touches no other transaction.
-    gateway_calls: VecDeque<Position>,
+    last_void: Option<Position>,
+    /// The suspects that have been checked, so that naming one again costs nothing.
+    checked: BTreeSet<Position>,
+    /// The void records that no control record names yet.
+    pub unannounced: BTreeSet<Position>,
 }
 
 impl Window {
@@ -80,20 +84,15 @@ impl Window {
         Position(self.start.0 + self.len())
     }
 
-    pub fn push(&mut self, record: Decoded) {
-        if record.is_forged {
-            self.forged.push_back(self.end());
-        }
-        if record.calls_gateway {
-            self.gateway_calls.push_back(self.end());
-        }
-        if matches!(record.step, Step::Cut { .. }) {
+    pub fn push(&mut self, step: Step, origin: NodeTag) {
+        if matches!(step, Step::Cut { .. }) {
             self.cut_ends.push_back(self.end().next());
         }
-        self.steps.push_back(record.step);
+        self.steps.push_back(step);
+        self.origins.push_back(origin);
     }
 
-    pub fn steps_from(&self, from: Position) -> impl Iterator<Item = &Step> {
+    pub fn steps_from(&self, from: Position) -> impl DoubleEndedIterator<Item = &Step> {
         self.steps.range((from.0 - self.start.0) as usize..)
     }
 
@@ -101,31 +100,45 @@ impl Window {
         self.cut_ends.range(self.cut_ends.partition_point(|end| *end <= start)..).copied()
     }
 
-    pub fn gateway_calls(&self, range: Range<Position>) -> impl Iterator<Item = &Tx> {
-        let index = |position| self.gateway_calls.partition_point(|at| *at < position);
-        let positions = self.gateway_calls.range(index(range.start)..index(range.end));
-        positions.filter_map(|at| match self.steps_from(*at).next()? {
-            Step::Tx(tx) => Some(&**tx),
-            Step::Cut { .. } | Step::Control => None,
-        })
+    fn tx(&self, position: Position) -> Option<&Arc<Tx>> {
+        match self.steps.get(position.0.checked_sub(self.start.0)? as usize)? {
+            Step::Tx(tx) => Some(tx),
+            Step::Void { .. } | Step::Cut { .. } | Step::Control { .. } => None,
+        }
     }
 
-    pub fn first_forged(&self, range: Range<Position>) -> Option<Position> {
-        self.forged.iter().copied().find(|position| range.contains(position))
+    /// Checks a suspect's hash and signature, unless that has been done.
+    pub fn proves_forged(&mut self, position: Position) -> bool {
+        let Some(tx) = self.tx(position).cloned() else { return false };
+        self.checked.insert(position) && !tx.is_authentic()
+    }
+
+    /// Makes a transaction's record void, and returns it with its origin.
+    pub fn void(&mut self, position: Position) -> Option<(Arc<Tx>, NodeTag)> {
+        let (tx, index) = (self.tx(position)?.clone(), (position.0 - self.start.0) as usize);
+        self.steps[index] = Step::Void { timestamp_ms: tx.timestamp_ms };
+        self.last_void = self.last_void.max(Some(position));
+        Some((tx, self.origins[index]))
+    }
+
+    pub fn has_void(&self) -> bool {
+        self.last_void >= Some(self.start)
     }
 
     pub fn forget_before(&mut self, start: Position) {
-        self.steps.drain(..(start.0 - self.start.0) as usize);
+        let count = (start.0 - self.start.0) as usize;
+        self.steps.drain(..count);
+        self.origins.drain(..count);
         self.cut_ends.retain(|end| *end > start);
-        self.forged.retain(|position| *position >= start);
-        while self.gateway_calls.pop_front_if(|position| *position < start).is_some() {}
+        self.checked = self.checked.split_off(&start);
+        self.unannounced = self.unannounced.split_off(&start);
         self.start = start;
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use alloy_primitives::{Address, B256, B512};
+    use alloy_primitives::{Address, B512};
     use kestrel_protocol::log::SignedTx;
 
     use super::*;
@@ -140,24 +153,6 @@ mod tests {
             txs.into_iter().map(|tx| Record { timestamp_ms: 0, entry: Entry::Transaction(tx) });
         let decoded = Decoded::batch(Position(0), records.collect(), Mode::Verify);
         (0..decoded.len()).filter(|&at| decoded[at].is_forged).collect()
-    }
-
-    #[test]
-    fn a_range_has_only_its_own_calls_to_the_gateway() {
-        let (mut window, wallet) = (Window::new(Position(0)), Wallet::new(0));
-        for nonce in 0..8 {
-            let tx = match nonce % 2 {
-                0 => wallet.claim(nonce, B256::ZERO, 1),
-                _ => wallet.pay_token(nonce, kestrel_protocol::gateway::ADDRESS, 1),
-            };
-            let record = Record { timestamp_ms: 0, entry: Entry::Transaction(tx) };
-            window.push(Decoded::new(window.end(), record, Mode::Speculate));
-        }
-        window.forget_before(Position(1));
-        let calls = |from, to| {
-            Vec::from_iter(window.gateway_calls(Position(from)..Position(to)).map(|tx| tx.nonce))
-        };
-        assert_eq!((calls(0, 6), calls(4, 9), calls(3, 3)), (vec![2, 4], vec![4, 6], vec![]));
     }
 
     #[test]
