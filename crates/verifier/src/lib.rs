@@ -1,19 +1,24 @@
-//! Verifiers: each derives proposed blocks for itself, and confirms them for one participant.
+//! Verifiers: each derives every block for itself, and confirms it for one participant.
 //!
-//! [`Verifier`] is a deterministic state machine, and [`run`] gives it a clock and sockets.
+//! [`Verifier`] and [`Reporter`] are deterministic state machines, and [`run`] gives them a clock
+//! and sockets.
 //!
 //! # Invariants
 //!
-//! - A verifier confirms only a block that it derived from the log for itself.
+//! - A verifier confirms only a block that it derived for itself, from the log and the hold list,
+//!   with every signature checked.
+//! - It reports each forged record and each false entry of the list until they are gone.
 //! - It imports nothing from the builder whose blocks it checks.
 //!
 //! # Crash recovery
 //!
-//! It keeps nothing that cannot be recomputed. A restarted verifier reads the blocks in flight back
-//! from the log.
+//! It keeps nothing that cannot be recomputed. A restarted verifier derives the blocks in flight
+//! again.
 
 mod node;
+mod reports;
 mod verifier;
 
 pub use node::run;
+pub use reports::{Report, Reporter};
 pub use verifier::Verifier;

@@ -1,4 +1,4 @@
-//! The verifier's process: one thread derives what is proposed, and calls read its findings.
+//! The verifier's process: one thread derives the blocks, and calls read which it has.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,35 +6,42 @@ use std::time::Duration;
 use anyhow::Context;
 use kestrel_chain::{Chain, Event, Mode};
 use kestrel_follower::{Follower, Options, on_own_thread};
+use kestrel_net::Net;
 use kestrel_node::Node;
-use kestrel_protocol::Role;
 use kestrel_protocol::proving::Confirm;
+use kestrel_protocol::{NodeTag, Role};
 use parking_lot::RwLock;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
-use crate::Verifier;
+use crate::{Report, Reporter, Verifier};
+
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn run(node: Node) -> anyhow::Result<()> {
     let participant = node.secrets.participant.clone().context("a verifier needs a participant")?;
-    let params = Arc::new(node.genesis.params.clone());
     let options = Options { mode: Mode::Verify, latest_start: None };
     let Follower { head, mut inputs, checkpoints } =
         kestrel_follower::start(&node, options).await?;
-    let mut chain = Chain::new(params.clone(), head, Mode::Verify);
-    let verifier = Arc::new(RwLock::new(Verifier::new(params, participant.name, participant.key)));
+    let mut chain = Chain::new(head, Mode::Verify);
+    let verifier = Arc::new(RwLock::new(Verifier::new(participant.name, participant.key)));
 
-    let findings = verifier.clone();
-    node.net.handle(move |_, call: Confirm| std::future::ready(Ok(findings.read().confirm(&call))));
+    let derived = verifier.clone();
+    node.net.handle(move |_, call: Confirm| std::future::ready(Ok(derived.read().confirm(&call))));
 
-    let mut turns = turns(&node);
+    let (mut turns, mut reporter, started) = (turns(&node), Reporter::default(), Instant::now());
+    let mut has_turn = false;
     on_own_thread(async move {
         loop {
+            for report in reporter.reports(started.elapsed().as_millis() as u64, &chain) {
+                tokio::spawn(send(node.net.clone(), report));
+            }
             // A commit is applied at once, since the log waits behind it.
-            let is_urgent = !chain.has_capacity() || !inputs.has_caught_up(&chain);
-            if !(is_urgent && chain.has_work()) {
+            has_turn |= !chain.has_capacity() || !inputs.has_caught_up(&chain);
+            has_turn &= chain.has_work();
+            if !has_turn {
                 tokio::select! {
                     biased;
-                    _ = turns.tick() => {}
+                    _ = turns.tick() => has_turn = true,
                     input = inputs.next(&chain) => {
                         input.feed(&mut chain);
                         continue;
@@ -42,10 +49,14 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
                 }
             }
             for event in chain.advance()? {
-                if let Event::Finalized(block) = event {
-                    node.health.set("head", block.header.number);
-                    metrics::gauge!("kestrel_head_number").set(block.header.number as f64);
-                    checkpoints.offer(block);
+                match event {
+                    Event::Finalized(block) => {
+                        node.health.set("head", block.header.number);
+                        metrics::gauge!("kestrel_head_number").set(block.header.number as f64);
+                        checkpoints.offer(block);
+                    }
+                    Event::Voided { origin, .. } => accuse(&node.net, origin),
+                    _ => {}
                 }
             }
             verifier.write().learn(&chain);
@@ -55,7 +66,27 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     .await
 }
 
-/// When this verifier derives what has been proposed. It has a whole proof time to do that, so
+async fn send(net: Net, report: Report) {
+    let sent = match report {
+        Report::Forged(call) => net.group(Role::Log).call(&call, REPORT_TIMEOUT).await,
+        Report::FalseEntry(call) => {
+            tracing::error!(index = call.entry.len - 1, "objecting to an entry of the hold list");
+            net.group(Role::Ledger).call(&call, REPORT_TIMEOUT).await
+        }
+    };
+    if let Err(error) = sent {
+        tracing::warn!(%error, "a report did not arrive, and will be made again");
+    }
+}
+
+fn accuse(net: &Net, origin: NodeTag) {
+    let topology = net.topology();
+    let sender = topology.of_role(Role::Rpc).find(|rpc| NodeTag::of(&rpc.name) == origin);
+    let name = sender.map_or("an rpc node that has been removed", |rpc| &rpc.name);
+    net.accuse(name, "appended a transaction with a false hash or sender");
+}
+
+/// When this verifier executes what has arrived. It has a whole proof time to do that, so
 /// verifiers take turns through the block interval, rather than all rush a shared machine at once.
 fn turns(node: &Node) -> Interval {
     let (params, topology) = (&node.genesis.params, node.net.topology());

@@ -3,40 +3,37 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kestrel_chain::{Chain, Invalid};
+use kestrel_chain::Chain;
 use kestrel_protocol::proving::{Confirm, Unconfirmed};
 use kestrel_protocol::{BlockHash, Confirmation, Params, SecretKey};
 
-/// It keeps a copy of the chain's findings, so that confirming never waits for execution.
+/// It keeps a list of the chain's blocks, so that confirming never waits for execution.
 pub struct Verifier {
-    params: Arc<Params>,
     participant: String,
     key: SecretKey,
-    /// A valid block's parent, or why the block is invalid.
-    findings: BTreeMap<BlockHash, Result<BlockHash, Invalid>>,
+    /// Each block's parent, and the rules under which it ran.
+    derived: BTreeMap<BlockHash, (BlockHash, Arc<Params>)>,
 }
 
 impl Verifier {
-    pub fn new(params: Arc<Params>, participant: String, key: SecretKey) -> Self {
-        Self { params, participant, key, findings: BTreeMap::new() }
+    pub fn new(participant: String, key: SecretKey) -> Self {
+        Self { participant, key, derived: BTreeMap::new() }
     }
 
-    /// Takes the findings of a chain in [`Mode::Verify`](kestrel_chain::Mode::Verify).
+    /// Takes the blocks of a chain in [`Mode::Verify`](kestrel_chain::Mode::Verify).
     pub fn learn(&mut self, chain: &Chain) {
-        let valid =
-            chain.uncommitted_blocks().map(|uncommitted| &uncommitted.block).chain([chain.head()]);
-        let valid = valid.map(|block| (block.header.hash(), Ok(block.header.parent_hash)));
-        let invalid = chain.invalid().map(|(hash, cause)| (*hash, Err(cause.clone())));
-        self.findings = invalid.chain(valid).collect();
+        let blocks = chain.branch().iter().map(|sealed| &sealed.block).chain([chain.head()]);
+        self.derived = blocks
+            .map(|block| (block.hash(), (block.header.parent_hash, block.params.clone())))
+            .collect();
     }
 
     pub fn confirm(&self, call: &Confirm) -> Result<Confirmation, Unconfirmed> {
-        let Params { chain_id, prover_key, .. } = &*self.params;
-        let finding = self.findings.get(&call.block).ok_or(Unconfirmed::Unknown)?;
-        let parent = finding.as_ref().map_err(|cause| Unconfirmed::Invalid(cause.to_string()))?;
-        if !call.proof.proves(*chain_id, *parent, call.block, prover_key) {
+        let (parent, params) = self.derived.get(&call.block).ok_or(Unconfirmed::Unknown)?;
+        if !call.proof.proves(params.chain_id, *parent, call.block, &params.prover_key) {
             return Err(Unconfirmed::BadProof);
         }
-        Ok(Confirmation::sign(*chain_id, call.block, &call.proof, &self.participant, &self.key))
+        let Self { participant, key, .. } = self;
+        Ok(Confirmation::sign(params.chain_id, call.block, &call.proof, participant, key))
     }
 }
