@@ -26,6 +26,7 @@ pub mod log;
 mod manifest;
 pub mod proving;
 mod reason;
+pub mod result;
 pub mod tx;
 pub mod v1;
 
