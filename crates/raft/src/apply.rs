@@ -21,7 +21,6 @@ use crate::{
     Fatal, Machine,
     bootstrap::is_bootstrapping,
     clock::Clock,
-    decode,
     quorum::QuorumTracker,
     store::{
         disk::{Checkpoint, Disk},
@@ -132,7 +131,9 @@ impl<M: Machine> Applier<M> {
 
     pub fn apply(&self, entry: Entry) -> Replies {
         let commands: Vec<M::Command> = match &entry.payload {
-            EntryPayload::Normal(batch) => batch.commands.iter().map(|raw| decode(raw)).collect(),
+            EntryPayload::Normal(batch) => {
+                batch.commands.iter().map(|raw| decode_command(raw, entry.log_id)).collect()
+            }
             _ => Vec::new(),
         };
         let mut state = self.state.write();
@@ -186,8 +187,12 @@ impl<M: Machine> Applier<M> {
         let mut state = self.state.write();
         let State { machine, tables, at } = &mut *state;
         machine.checkpoint(tables);
-        let (layer, disk, at, log) =
-            (tables.seal(), tables.disk().clone(), at.clone(), self.log.clone());
+        let (layer, disk, at, log) = (
+            tables.seal_retiring(machine.retired()),
+            tables.disk().clone(),
+            at.clone(),
+            self.log.clone(),
+        );
         drop(state);
         let applied = at.applied;
         let thread = std::thread::spawn(move || {
@@ -228,6 +233,12 @@ impl<M: Machine> Applier<M> {
         // Deleting large tables takes seconds.
         std::thread::spawn(|| drop(replaced));
     }
+}
+
+/// Checksums have vouched for the bytes, so a command that does not decode is of a later version.
+fn decode_command<C: serde::de::DeserializeOwned>(raw: &[u8], entry: LogId) -> C {
+    postcard::from_bytes(raw)
+        .unwrap_or_else(|_| Fatal::UnknownCommand { index: entry.index }.stop())
 }
 
 /// Tables that have arrived from another member. A leader's own snapshot is only a position, since

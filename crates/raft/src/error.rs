@@ -55,6 +55,8 @@ pub enum Fatal {
     Damaged { path: PathBuf, cause: String },
     #[error("{path} has {what} format {found}, but this version reads only format {known}")]
     Format { path: PathBuf, what: &'static str, found: u32, known: u32 },
+    #[error("entry {index} is of a version that this release does not know: install a later one")]
+    UnknownCommand { index: u64 },
     #[error("replication stopped: {0}")]
     Raft(String),
 }

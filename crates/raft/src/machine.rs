@@ -15,8 +15,11 @@ pub trait Machine: Sized + Send + Sync + 'static {
     type Command: Serialize + DeserializeOwned + Send + 'static;
     type Reply: Serialize + DeserializeOwned + Send + Sync + 'static;
 
-    /// The version of the commands' and tables' encoding. A folder with another is refused.
+    /// The version of the commands' and tables' encoding.
     const FORMAT: u32;
+    /// The earliest version whose commands and tables the machine reads as they are. Such a folder
+    /// is marked as [`Machine::FORMAT`] when it is opened, so that its own release then refuses it.
+    const OLDEST_FORMAT: u32 = Self::FORMAT;
     /// Every table that the machine uses.
     const TABLES: &'static [Table];
     /// Those of them that are read only by key, except at [`Machine::load`]. A write to one costs
@@ -46,6 +49,12 @@ pub trait Machine: Sized + Send + Sync + 'static {
     /// Each replica calls it a few times a second at moments of its own, so it must not change
     /// any later reply.
     fn checkpoint(&mut self, _tables: &mut dyn Tables) {}
+
+    /// Tables that the machine will never use again, whatever commands come. Each replica deletes
+    /// their rows in the background.
+    fn retired(&self) -> &'static [Table] {
+        &[]
+    }
 
     /// Whether the next few commands will write much of what a checkpoint would have to write at
     /// once. The checkpoint is then put off, by one interval at most.

@@ -12,7 +12,7 @@ use kestrel_disk::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{folder::Schema, view::Layer};
+use super::{folder::Schema, sweep::Sweep, view::Layer};
 use crate::{
     Fatal, decode, encode,
     types::{LogId, StoredMembership},
@@ -50,6 +50,7 @@ pub struct Disk {
     store: Store,
     /// How many tables the machine has. The checkpoint's comes after them, then the pages'.
     tables: usize,
+    sweep: Sweep,
     // Last, so that the files are closed before they are deleted.
     home: Home,
 }
@@ -101,7 +102,12 @@ impl BlankDisk {
 
     pub fn fill(self, listing: &Listing, pool: &Pool) -> Result<Disk, Error> {
         let Self { store, tables, home } = self;
-        Ok(Disk { store: store.fill(listing, pool, CACHE_BYTES)?, tables, home })
+        Ok(Disk {
+            store: store.fill(listing, pool, CACHE_BYTES)?,
+            tables,
+            sweep: Sweep::default(),
+            home,
+        })
     }
 }
 
@@ -109,7 +115,8 @@ impl Disk {
     pub fn open(path: PathBuf, schema: Schema) -> Result<Self, Fatal> {
         let store = Store::open(&path, &layout(schema), CACHE_BYTES);
         let store = store.map_err(|error| fatal(&path, error))?;
-        Ok(Self { store, tables: schema.tables.len(), home: Home { path, keep: true.into() } })
+        let home = Home { path, keep: true.into() };
+        Ok(Self { store, tables: schema.tables.len(), sweep: Sweep::default(), home })
     }
 
     pub fn path(&self) -> &Path {
@@ -184,7 +191,10 @@ impl Disk {
             let filed = self.store.ingest(*table, full.read().sorted());
             filed.map_err(|error| fatal(self.path(), error))?;
         }
-        Ok(())
+        let mut retired = layer.retired.iter();
+        let swept =
+            retired.try_for_each(|table| self.sweep.step(&self.store, *table, self.pages()));
+        swept.map_err(|error| fatal(self.path(), error))
     }
 
     /// Hands `sink` a copy of the last checkpoint, until it returns an error.

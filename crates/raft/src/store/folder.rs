@@ -30,13 +30,19 @@ const TABLES_PREFIX: &str = "tables-";
 #[derive(Clone, Copy, Debug)]
 pub struct Schema {
     pub format: u32,
+    pub oldest_format: u32,
     pub tables: &'static [Table],
     pub append_only: &'static [Table],
 }
 
 impl Schema {
     pub fn of<M: Machine>() -> Self {
-        Self { format: M::FORMAT, tables: M::TABLES, append_only: M::APPEND_ONLY }
+        Self {
+            format: M::FORMAT,
+            oldest_format: M::OLDEST_FORMAT,
+            tables: M::TABLES,
+            append_only: M::APPEND_ONLY,
+        }
     }
 
     /// Replication's format, and the machine's.
@@ -47,7 +53,8 @@ impl Schema {
     /// Refuses data at `path` that this release cannot read.
     pub fn check_stored(&self, path: &Path, replication: u32, machine: u32) -> Result<(), Fatal> {
         let replication = if replication == FORMAT_WITHOUT_PAGES { FORMAT } else { replication };
-        self.check(path, replication, machine)
+        let is_readable = (self.oldest_format..=self.format).contains(&machine);
+        self.check(path, replication, if is_readable { self.format } else { machine })
     }
 
     /// Refuses any formats but those that this release writes.
@@ -114,9 +121,10 @@ impl Folder {
                 if !path.is_dir() {
                     return Err(Fatal::damaged(&path, "the folder is missing"));
                 }
-                if header.replication_format != FORMAT {
+                if (header.replication_format, header.table_format) != self.schema.formats() {
                     // From here on an older release would miss rows, so it must refuse the folder.
-                    let raised = FolderHeader { replication_format: FORMAT, ..header };
+                    let (replication_format, table_format) = self.schema.formats();
+                    let raised = FolderHeader { replication_format, table_format, ..header };
                     self.write_header(&raised).map_err(|error| Fatal::io(&self.path, &error))?;
                 }
                 Disk::open(path, self.schema)?

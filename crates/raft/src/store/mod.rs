@@ -4,4 +4,5 @@ pub mod disk;
 pub mod folder;
 pub mod log;
 mod staged;
+mod sweep;
 pub mod view;

@@ -23,6 +23,8 @@ pub struct Layer {
     tables: BTreeMap<usize, OrdMap<Slice, Write>>,
     /// Buffers of unordered tables, to be filed once the rest is on disk.
     pub full: Vec<(usize, Shared)>,
+    /// Tables whose rows on disk can be deleted once the rest is on disk.
+    pub retired: Vec<usize>,
 }
 
 impl Layer {
@@ -151,6 +153,13 @@ impl LiveTables {
             layer.full.extend(full.map(|full| (*table, full)));
         }
         layer
+    }
+
+    /// As [`LiveTables::seal`], for a machine that has no more use for the `retired` tables.
+    pub fn seal_retiring(&mut self, retired: &[Table]) -> Layer {
+        let retired: Vec<_> = retired.iter().map(|table| self.view.index(*table)).collect();
+        self.view.staged.retain(|table, _| !retired.contains(table));
+        Layer { retired, ..self.seal() }
     }
 
     fn set(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {

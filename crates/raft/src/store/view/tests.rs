@@ -15,8 +15,11 @@ use crate::{
 const TABLES: &[Table] = &[Table("one"), Table("two")];
 
 fn open(path: &Path, unordered: &[Table]) -> LiveTables {
-    let disk =
-        Disk::open(path.into(), Schema { format: 1, tables: TABLES, append_only: &[] }).unwrap();
+    let disk = Disk::open(
+        path.into(),
+        Schema { format: 1, oldest_format: 1, tables: TABLES, append_only: &[] },
+    )
+    .unwrap();
     LiveTables::new(Arc::new(disk), TABLES, unordered)
 }
 
@@ -128,9 +131,11 @@ fn copy(snapshot: &FileSnapshot, home: &Path) -> Disk {
         std::iter::from_fn(|| from.next_piece().unwrap()).for_each(|it| to.write(&it).unwrap());
         to.finish().unwrap();
     }
-    let blank =
-        BlankDisk::create(home.into(), Schema { format: 1, tables: TABLES, append_only: &[] })
-            .unwrap();
+    let blank = BlankDisk::create(
+        home.into(),
+        Schema { format: 1, oldest_format: 1, tables: TABLES, append_only: &[] },
+    )
+    .unwrap();
     blank.fill(&snapshot.listing, &pool).unwrap()
 }
 
@@ -158,4 +163,26 @@ fn rows_from_before_staging_and_copies_taken_during_filing_stay_right_through_re
     }
     drop(live);
     assert_played(&open(&source, TABLES), 60);
+}
+
+#[test]
+fn a_retired_table_is_emptied_through_restarts_and_the_other_is_kept() {
+    let (dir, [retired, kept]) = (tempfile::tempdir().unwrap(), [TABLES[0], TABLES[1]]);
+    let mut live = open(dir.path(), TABLES);
+    for key in 0..200u8 {
+        TABLES.iter().for_each(|table| live.put(*table, &[key], vec![key].into()));
+        if key % 10 == 9 {
+            let layer = live.seal();
+            live.disk().write(&layer, &Default::default()).unwrap();
+        }
+    }
+    for _ in 0..3 {
+        for _ in 0..9 {
+            let layer = live.seal_retiring(&[retired]);
+            live.disk().write(&layer, &Default::default()).unwrap();
+        }
+        drop(live);
+        live = open(dir.path(), TABLES);
+    }
+    assert_eq!([retired, kept].map(|table| live.range(table, &[], None).count()), [0, 200]);
 }

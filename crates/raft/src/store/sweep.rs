@@ -1,0 +1,38 @@
+//! Deletes the rows of a [retired](crate::Machine::retired) table, a share after each checkpoint.
+//!
+//! They are ordinary deletions, so a crash or a copy at any moment finds whole tables.
+
+use std::{collections::BTreeMap, ops::Bound};
+
+use kestrel_disk::{Error, Slice, Store};
+use parking_lot::Mutex;
+
+use super::staged::Staged;
+
+/// With four checkpoints a second, 100 million rows take about 25 minutes.
+const ROWS_PER_STEP: usize = if cfg!(test) { 8 } else { 16_384 };
+
+/// For each table, the key after which rows may be left, or `None` once there are none.
+#[derive(Default)]
+pub struct Sweep(Mutex<BTreeMap<usize, Option<Bound<Slice>>>>);
+
+impl Sweep {
+    /// Deletes the next rows of `table`, and whatever it has in the table of `pages`.
+    pub fn step(&self, store: &Store, table: usize, pages: usize) -> Result<(), Error> {
+        let mut progress = self.0.lock();
+        let left = progress.entry(table).or_insert(Some(Bound::Unbounded));
+        let Some(after) = left.take() else { return Ok(()) };
+        let (at, mut batch) = (store.snapshot(), store.batch());
+        let [first, end] = Staged::page_keys(table);
+        for page in store.range(&at, pages, (Bound::Included(&first), Bound::Excluded(&end))) {
+            batch.remove(pages, page?.0);
+        }
+        let rows = store.range(&at, table, (after.as_ref().map(|key| &key[..]), Bound::Unbounded));
+        for row in rows.take(ROWS_PER_STEP) {
+            let (key, _) = row?;
+            *left = Some(Bound::Excluded(key.clone()));
+            batch.remove(table, key);
+        }
+        batch.commit()
+    }
+}
