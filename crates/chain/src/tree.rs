@@ -224,6 +224,11 @@ impl Chain {
         self.window.end()
     }
 
+    /// The timestamp of the last record that this node has, or 0 if it has none past the head.
+    pub fn log_time_ms(&self) -> u64 {
+        self.steps_from(self.head.manifest.end()).next_back().map_or(0, Step::timestamp_ms)
+    }
+
     /// The next commit that this node needs.
     pub fn next_commit(&self) -> u64 {
         self.head.header.number + 1 + self.commits.len() as u64

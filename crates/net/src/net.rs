@@ -3,7 +3,9 @@
 use std::{collections::HashMap, sync::Arc};
 
 use futures::{Stream, StreamExt, TryFutureExt};
-use kestrel_protocol::{Call, Params, Role, ledger::FollowLedger, log::FollowLog};
+use kestrel_protocol::{
+    Call, Params, Role, judge::FollowSources, ledger::FollowLedger, log::FollowLog,
+};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch};
 use tokio_rustls::TlsConnector;
@@ -172,6 +174,11 @@ impl Net {
     /// Follows the commits and the hold list, and takes only what the chain's ledger signed.
     pub fn ledger_feed(&self, start: FollowLedger, params: &Params) -> Feed<FollowLedger> {
         Feed::spawn(self.clone(), start, params.into())
+    }
+
+    /// Follows Harrowgate's open allocations and deposits, as only a builder may.
+    pub fn sources_feed(&self) -> Feed<FollowSources> {
+        Feed::spawn(self.clone(), FollowSources::default(), ())
     }
 
     /// Whether a [`FaultInjector`] wants this reply lost, for replies that leave by a public

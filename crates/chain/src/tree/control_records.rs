@@ -4,6 +4,7 @@ use kestrel_protocol::log::ControlRecord;
 use kestrel_protocol::{BlockHash, Position, Proof};
 
 use super::{Chain, Event};
+use crate::Step;
 
 impl Chain {
     /// Records a proof of an uncommitted block. Returns whether the block has a good proof now.
@@ -28,7 +29,8 @@ impl Chain {
     pub(super) fn take_control(&mut self, position: Position, control: ControlRecord) {
         match control {
             ControlRecord::Order { block, prover } => {
-                self.events.push(Event::Ordered { block, prover });
+                let timestamp_ms = self.steps_from(position).next().map_or(0, Step::timestamp_ms);
+                self.events.push(Event::Ordered { block, prover, timestamp_ms });
             }
             ControlRecord::Proof { block, proof } => {
                 if !self.prove(block, proof) {

@@ -1,7 +1,8 @@
-//! The two feeds, and what a follower checks in each batch before it takes it.
+//! The feeds, and what a follower checks in each batch before it takes it.
 
 use kestrel_protocol::{
     Call, Params, PublicKey, Role,
+    judge::{FollowSources, SourceBatch},
     ledger::{FollowLedger, LedgerUpdate, SignedUpdate},
     log::{FollowLog, LogBatch},
 };
@@ -38,6 +39,19 @@ impl Followed for FollowLog {
             return Err(BadBatch::OutOfOrder);
         }
         self.from.0 += batch.records.len() as u64;
+        Ok(batch)
+    }
+}
+
+impl Followed for FollowSources {
+    const SOURCE: Role = Role::Ledger;
+    type Key = ();
+    type Batch = SourceBatch;
+
+    fn accept(&mut self, batch: SourceBatch, (): &()) -> Result<SourceBatch, BadBatch> {
+        if batch.is_reset || batch.version.is_some() {
+            self.version = batch.version;
+        }
         Ok(batch)
     }
 }
