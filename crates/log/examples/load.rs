@@ -1,4 +1,4 @@
-//! Fills a log group at a steady rate, and shows whether it slows as its index grows.
+//! Fills a log group at a steady rate, and shows whether it slows as it grows.
 //!
 //! `cargo run --release -p kestrel-log --example load -- REPLICAS MILLIONS PER_SECOND TX_BYTES`
 //!
@@ -16,7 +16,7 @@ use kestrel_node::{
 };
 use kestrel_protocol::{
     Position, Role,
-    log::{Append, AppendBy, Appended, Locate, SignedTx},
+    log::{Append, AppendBy, Appended, GetLogEnd, SignedTx},
 };
 use tokio::time::{Instant, sleep_until};
 
@@ -43,7 +43,7 @@ async fn main() -> anyhow::Result<()> {
         tokio::spawn(kestrel_log::run(cluster.open(name, Secrets::default(), None).await));
     }
     let log = cluster.client("rpc-1", Role::Rpc).group(Role::Log);
-    log.call(&Locate(Vec::new()), LIMIT).await?;
+    log.call(&GetLogEnd, LIMIT).await?;
 
     // Like signatures, it does not compress.
     let noise = (0..BATCH * tx_bytes).map(|index| keccak256(index.to_be_bytes())[0]);
@@ -60,7 +60,7 @@ async fn main() -> anyhow::Result<()> {
         let [p50, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
         let rate = per_round as f64 / start.elapsed().as_secs_f64();
         let total = (round + 1) * per_round;
-        println!("{total:>10} hashes: {rate:>7.0}/s, accepted in p50 {p50:.1?}, p99 {p99:.1?}");
+        println!("{total:>10} records: {rate:>7.0}/s, accepted in p50 {p50:.1?}, p99 {p99:.1?}");
     }
     Ok(())
 }
@@ -75,6 +75,7 @@ async fn send(log: &Group, first: u64, raw: &Bytes, due: Instant) -> anyhow::Res
         sender: Address::ZERO,
         key: Default::default(),
         raw: raw.slice(index * size..(index + 1) * size),
+        origin: Default::default(),
     });
     let settled = Position(first - first % 200_000);
     let call = AppendBy { append: Append { txs: txs.collect(), settled }, by_ms: u64::MAX };

@@ -40,16 +40,22 @@ pub(crate) struct Feed {
     read_disk: ReadDisk,
     disk_readers: Arc<Semaphore>,
     status: watch::Receiver<Status>,
+    generation: u64,
     /// The position up to which each stream's followers have been told to read.
     prompt: watch::Sender<Position>,
     relaxed: watch::Sender<Position>,
 }
 
 impl Feed {
-    pub fn new(tail: Arc<Tail>, read_disk: ReadDisk, status: watch::Receiver<Status>) -> Self {
+    pub fn new(
+        tail: Arc<Tail>,
+        read_disk: ReadDisk,
+        status: watch::Receiver<Status>,
+        generation: u64,
+    ) -> Self {
         let (prompt, relaxed) = Default::default();
         let disk_readers = Arc::new(Semaphore::new(DISK_READERS));
-        Self { tail, read_disk, disk_readers, status, prompt, relaxed }
+        Self { tail, read_disk, disk_readers, status, generation, prompt, relaxed }
     }
 
     pub fn in_touch(&self) -> bool {
@@ -110,10 +116,11 @@ impl Feed {
 
     async fn frame_from_disk(&self, from: Position) -> Option<Frame> {
         let turn = self.disk_readers.clone().acquire_owned().await.ok()?;
-        let (read_disk, end) = (self.read_disk.clone(), self.tail.end());
+        let (read_disk, end, generation) =
+            (self.read_disk.clone(), self.tail.end(), self.generation);
         let read = tokio::task::spawn_blocking(move || {
             let _turn = turn;
-            Frame::join(from, read_disk(from), end)
+            Frame::join(from, read_disk(from), end, generation)
         });
         metrics::counter!("kestrel_log_disk_batches_total").increment(1);
         read.await.ok().filter(|frame| frame.next > from)
@@ -154,9 +161,9 @@ impl Follower {
         let end = self.feed.tail.end();
         if self.next >= end {
             let current = self.next == end && self.feed.in_touch();
-            return current.then(|| Frame::join(end, Vec::new(), end));
+            return current.then(|| Frame::join(end, Vec::new(), end, self.feed.generation));
         }
-        match self.feed.tail.frame(self.next) {
+        match self.feed.tail.frame(self.next, self.feed.generation) {
             Some(frame) => Some(frame),
             None => self.feed.frame_from_disk(self.next).await,
         }

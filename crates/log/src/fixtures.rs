@@ -1,14 +1,15 @@
 //! A log in memory, and things to put in it.
 
-use alloy_consensus::Header;
 use alloy_primitives::{Address, keccak256};
 use kestrel_protocol::{
-    BlockHash, Manifest, Params, Position, Proposal, SecretKey,
-    log::{Append, Appended, ControlRecord, Entry, Record, SignedTx},
+    BlockHash, NodeTag, Params, Position, Role, SecretKey,
+    log::{Append, AppendBy, Appended, ControlRecord, Entry, Record, SignedTx},
 };
-use kestrel_raft::{Machine, MemoryTables};
+use kestrel_raft::{Machine, MemoryTables, Table, Tables, decode, encode};
 
 use crate::{Command, Config, Log};
+
+pub const RPC: &str = "rpc-1";
 
 /// Blocks of 2 s, and a carry time of 30 s.
 pub fn params() -> Params {
@@ -22,17 +23,12 @@ pub fn tx(id: u64, bytes: usize) -> SignedTx {
         sender: Address::ZERO,
         key: Default::default(),
         raw: vec![7; bytes].into(),
+        origin: NodeTag::of(RPC),
     }
 }
 
 pub fn order() -> ControlRecord {
     ControlRecord::Order { block: BlockHash::ZERO, prover: "prover-1".into() }
-}
-
-pub fn proposal(timestamp: u64, gas_used: u64) -> ControlRecord {
-    let header = Header { timestamp, gas_used, ..Header::default() }.into();
-    let proposal = Proposal { header, manifest: Manifest::default() };
-    ControlRecord::Proposal { proposal, builder: "builder-1".into(), cover: Default::default() }
 }
 
 pub struct InMemory {
@@ -47,28 +43,32 @@ impl InMemory {
         Self { log: Log::load(&config, &tables), config, tables }
     }
 
-    pub fn apply(&mut self, now_ms: u64, command: Command) -> Vec<Appended> {
-        self.log.apply(now_ms, command, &mut self.tables)
+    /// A log that stays empty until its first append or its first grid point after 0.
+    pub fn before_the_first_cut(params: Params) -> Self {
+        let first_cut = encode(&params.block_interval_ms);
+        let mut log = Self::new(params);
+        log.tables.put(Table("state"), b"next cut", first_cut);
+        log.restart();
+        log
+    }
+
+    /// Applies a command as Raft would, from its encoding.
+    pub fn apply(&mut self, now_ms: u64, command: Command) -> Option<Vec<Appended>> {
+        self.log.apply(now_ms, decode(&encode(&command)), &mut self.tables)
     }
 
     pub fn append(&mut self, now_ms: u64, txs: Vec<SignedTx>, settled: u64) -> Vec<Appended> {
-        self.apply(now_ms, Command::Append(Append { txs, settled: Position(settled) }))
+        let call = AppendBy { append: Append { txs, settled: Position(settled) }, by_ms: now_ms };
+        self.apply(now_ms, Command::append(RPC, call)).unwrap()
     }
 
     pub fn publish(&mut self, now_ms: u64, control: ControlRecord) {
-        self.apply(now_ms, Command::Publish(vec![control]));
+        self.apply(now_ms, Command::publish("prover-1", Role::Prover, vec![control]).unwrap());
     }
 
     pub fn restart(&mut self) {
         self.log.checkpoint(&mut self.tables);
         self.log = Log::load(&self.config, &self.tables);
-    }
-
-    /// Ticks as a leader would.
-    pub fn tick_until_silent(&mut self) {
-        while let Some(now_ms) = self.log.next_cut_ms() {
-            self.apply(now_ms, Command::Tick);
-        }
     }
 
     pub fn records(&self, from: u64) -> Vec<Record> {

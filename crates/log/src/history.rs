@@ -9,6 +9,7 @@ use kestrel_protocol::{
     log::{Entry, LogBatch, Record},
 };
 use kestrel_raft::{ReadTables, Table, Tables, decode, encode};
+use serde::Serialize;
 
 /// Chunks, by the position at which each ends, so a scan from any position starts at its chunk.
 pub(crate) const CHUNKS: Table = Table("chunks");
@@ -48,7 +49,7 @@ impl Chunk {
         while self.first < from.min(self.end) {
             let (record, rest) = postcard::take_from_bytes::<Record>(&self.records)
                 .expect("a stored record decodes");
-            self.tx_bytes_before += tx_bytes(&record);
+            self.tx_bytes_before += tx_bytes(&record).unwrap_or(0) as u64;
             self.records = self.records.slice(self.records.len() - rest.len()..);
             self.first = self.first.next();
         }
@@ -76,11 +77,16 @@ impl Writer {
     }
 
     pub fn push(&mut self, record: &Record) -> Position {
+        self.push_encoded(record, tx_bytes(record))
+    }
+
+    /// Adds anything that encodes as a [`Record`]. Only a transaction has `tx_bytes`.
+    pub fn push_encoded(&mut self, record: &impl Serialize, tx_bytes: Option<usize>) -> Position {
         let position = self.end;
         postcard::to_io(record, &mut self.open).expect("a record encodes");
         self.end = position.next();
-        self.tx_bytes += tx_bytes(record);
-        self.urgent |= !matches!(record.entry, Entry::Transaction(_));
+        self.tx_bytes += tx_bytes.unwrap_or(0) as u64;
+        self.urgent |= tx_bytes.is_none();
         if self.open.len() >= CHUNK_BYTES {
             self.close();
         }
@@ -105,10 +111,10 @@ impl Writer {
     }
 }
 
-fn tx_bytes(record: &Record) -> u64 {
+fn tx_bytes(record: &Record) -> Option<usize> {
     match &record.entry {
-        Entry::Transaction(tx) => tx.raw.len() as u64,
-        Entry::Cut | Entry::Control(_) => 0,
+        Entry::Transaction(tx) => Some(tx.raw.len()),
+        Entry::Cut | Entry::Control(_) => None,
     }
 }
 
@@ -140,16 +146,16 @@ pub(crate) struct Frame {
 
 impl Frame {
     /// Joins consecutive chunks, of which the first holds `from`. With none it is a heartbeat.
-    pub fn join(from: Position, chunks: Vec<Chunk>, log_end: Position) -> Self {
+    pub fn join(from: Position, chunks: Vec<Chunk>, log_end: Position, generation: u64) -> Self {
         let next = chunks.last().map_or(from, |chunk| chunk.end);
         let mut parts = vec![encode(&(from, next.0 - from.0))];
         parts.extend(chunks.into_iter().map(|chunk| chunk.starting_at(from).records));
-        parts.push(encode(&log_end.max(next)));
+        parts.push(encode(&(log_end.max(next), generation)));
         Self { bytes: parts.concat().into(), next }
     }
 }
 
 /// The batch that a follower at `from` is sent next, by a log that ends at `log_end`.
 pub(crate) fn read(tables: &dyn ReadTables, from: Position, log_end: Position) -> LogBatch {
-    decode(&Frame::join(from, one_batch(chunks(tables, from)), log_end).bytes)
+    decode(&Frame::join(from, one_batch(chunks(tables, from)), log_end, 0).bytes)
 }

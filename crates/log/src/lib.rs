@@ -4,31 +4,33 @@
 //!
 //! - Positions start at 0 and have no gaps. A record never changes and is kept for ever.
 //! - Timestamps never go back.
-//! - A hash is taken once, ever, and its position can always be found.
-//! - Cuts are timestamped on multiples of the block interval, and every transaction is followed by
-//!   cuts until whatever it left behind has expired. Otherwise the log is silent.
-//! - `Busy` is only ever the answer to a hash that the log does not have.
+//! - A cut marks every multiple of the block interval that a command reaches, before any record
+//!   with that timestamp or a later one. After a stall there is one, at the latest multiple.
+//! - Nothing is looked up by hash. The log takes every copy, and execution skips the repeats.
+//! - A transaction's origin is the node that appended it, whatever that node claimed.
 //!
 //! # Layout
 //!
-//! [`Log`] is the deterministic state machine, and `cuts` its schedule. It writes `history` in
-//! chunks, and hands each to the `tail`, from which `feed` serves followers. The `index` finds
-//! hashes. [`run`] puts it all on Raft and on the network.
+//! [`Log`] is the deterministic state machine, and a [`Command`] is what it applies. It writes
+//! `history` in chunks, and hands each to the `tail`, from which `feed` serves followers. [`run`]
+//! puts it all on Raft and on the network. `v1` applies what the last release left unapplied.
 //!
 //! # Recovery
 //!
 //! The machine is loaded from its last checkpoint and Raft applies the later commands again.
 //! Followers resume by position, so nothing about them is kept.
 
-mod cuts;
+mod allowance;
+mod command;
 mod feed;
 #[cfg(test)]
 mod fixtures;
 mod history;
-mod index;
 mod machine;
 mod node;
 mod tail;
+mod v1;
 
-pub use machine::{Command, Config, Log};
+pub use command::{Command, Request};
+pub use machine::{Config, Log};
 pub use node::run;

@@ -5,22 +5,13 @@ use std::{future::ready, sync::Arc, time::Duration};
 use futures::StreamExt;
 use kestrel_net::{CallError, Caller, Encoded, Net};
 use kestrel_node::Node;
-use kestrel_protocol::{
-    TxHash,
-    log::{AppendBy, AppendReply, Appended, FollowLog, Locate, Located, Publish},
-};
+use kestrel_protocol::log::{AppendReply, FollowLog, GetLogEnd, Publish};
 use kestrel_raft::Replica;
-use tokio::{
-    sync::Semaphore,
-    time::{sleep, timeout},
-};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
 
-use crate::{Command, Config, Log, feed::Feed, history, index, tail::Tail};
+use crate::{Command, Config, Log, allowance::Allowances, feed::Feed, history, tail::Tail};
 
-/// The most hashes in one [`Locate`].
-const LOCATE_HASHES: usize = 65_536;
-/// Searches of the index that run at once. Each has a thread, and holds old rows in memory.
-static SEARCHES: Semaphore = Semaphore::const_new(4);
 /// How long the leader waits for a tick to commit before it sends another.
 const TICK_TIMEOUT: Duration = Duration::from_millis(250);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -33,7 +24,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
 
     let disk = replica.clone();
     let read_disk = move |from| history::one_batch(history::chunks(&disk.view(), from));
-    let feed = Arc::new(Feed::new(tail.clone(), Arc::new(read_disk), replica.status()));
+    let feed = Arc::new(Feed::new(tail.clone(), Arc::new(read_disk), replica.status(), 0));
     serve_calls(&node.net, &replica, &tail);
     serve_followers(&node.net, &feed);
     tokio::select! {
@@ -44,53 +35,26 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
 
 fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>) {
     let log = replica.clone();
-    net.handle(move |_, request| append(log.clone(), request));
-    let (log, tail) = (replica.clone(), tail.clone());
-    net.handle(move |_, Locate(hashes)| locate(log.clone(), tail.clone(), hashes));
-    let log = replica.clone();
-    net.handle(move |_, Publish(control_records)| {
+    net.handle(move |caller: Caller, call| {
         let log = log.clone();
-        async move { Ok(log.propose(Command::Publish(control_records)).await.map(drop)?) }
+        async move {
+            let answers = log.propose(Command::append(&caller.name, call)).await?;
+            Ok(AppendReply { now_ms: log.now_ms(), answers })
+        }
     });
-}
-
-async fn append(replica: Replica<Log>, mut call: AppendBy) -> Result<AppendReply, CallError> {
-    if !replica.status().borrow().leading {
-        // This is turned away at once, unless the replica has only just been elected.
-        replica.propose(Command::Tick).await?;
-    }
-    let known = find(&replica, call.append.txs.iter().map(|tx| tx.hash).collect()).await?;
-    let mut positions = known.positions.iter();
-    call.append.txs.retain(|_| positions.next() == Some(&None));
-    let mut rest = replica.propose(Command::Screened(call, known.end)).await?.into_iter();
-    let answer = |known: Option<_>| known.map(Appended::Known).or_else(|| rest.next());
-    let answers = known.positions.into_iter().map(answer).collect();
-    Ok(AppendReply { now_ms: replica.now_ms(), answers })
-}
-
-async fn locate(
-    replica: Replica<Log>,
-    tail: Arc<Tail>,
-    hashes: Vec<TxHash>,
-) -> Result<Located, CallError> {
-    if hashes.len() > LOCATE_HASHES {
-        return Err(CallError::Invalid(format!("more than {LOCATE_HASHES} hashes")));
-    }
-    replica.barrier().await?;
-    let positions =
-        if hashes.is_empty() { Vec::new() } else { find(&replica, hashes).await?.positions };
-    Ok(Located { positions, end: tail.end() })
-}
-
-/// Finds at least every one of `hashes` that lies before the `end` that it returns.
-async fn find(replica: &Replica<Log>, hashes: Vec<TxHash>) -> Result<Located, CallError> {
-    let (replica, turn) = (replica.clone(), SEARCHES.acquire().await);
-    let found = tokio::task::spawn_blocking(move || {
-        let _turn = turn;
-        let end = replica.read(|log, _| log.end());
-        Located { positions: index::screen(&hashes, &replica.view()), end }
+    let (log, tail) = (replica.clone(), tail.clone());
+    net.handle(move |_, GetLogEnd| {
+        let (log, tail) = (log.clone(), tail.clone());
+        async move { Ok(log.barrier().await.map(|()| tail.end())?) }
     });
-    found.await.map_err(|error| CallError::Unavailable(error.to_string()))
+    let (log, allowances) = (replica.clone(), Arc::<Mutex<Allowances>>::default());
+    net.handle(move |Caller { name, role, .. }, Publish(records)| {
+        let (log, allowances) = (log.clone(), allowances.clone());
+        async move {
+            allowances.lock().take(log.now_ms(), &name, &records)?;
+            Ok(log.propose(Command::publish(&name, role, records)?).await.map(drop)?)
+        }
+    });
 }
 
 fn serve_followers(net: &Net, feed: &Arc<Feed>) {
@@ -110,17 +74,15 @@ fn serve_followers(net: &Net, feed: &Arc<Feed>) {
     });
 }
 
-/// While this replica leads, sends a tick at each grid point where a cut is owed.
+/// While this replica leads, sends a tick at each grid point.
 async fn tick(replica: &Replica<Log>, tail: &Tail) {
-    let (mut status, mut progress) = (replica.status(), tail.progress());
-    while status.wait_for(|status| status.leading).await.is_ok()
-        && let Ok(Some(due_ms)) =
-            progress.wait_for(|now| now.next_cut_ms.is_some()).await.map(|now| now.next_cut_ms)
-    {
+    let (mut status, progress) = (replica.status(), tail.progress());
+    while status.wait_for(|status| status.leading).await.is_ok() {
+        let due_ms = progress.borrow().next_cut_ms;
         let wait = Duration::from_millis(due_ms.saturating_sub(replica.now_ms()));
         if !wait.is_zero() {
             sleep(wait.min(TICK_TIMEOUT)).await;
-        } else if let Ok(Err(error)) = timeout(TICK_TIMEOUT, replica.propose(Command::Tick)).await {
+        } else if let Ok(Err(error)) = timeout(TICK_TIMEOUT, replica.propose(Command::TICK)).await {
             tracing::debug!(%error, "a tick was not applied");
             sleep(Duration::from_millis(5)).await;
         }

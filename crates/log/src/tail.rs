@@ -17,7 +17,7 @@ pub(crate) struct Progress {
     pub end: Position,
     /// Where the log ended after its last cut or control record.
     pub urgent_end: Position,
-    pub next_cut_ms: Option<u64>,
+    pub next_cut_ms: u64,
     pub backlog_records: u64,
     pub backlog_bytes: u64,
 }
@@ -67,13 +67,13 @@ impl Tail {
     }
 
     /// The next batch for a follower at `from`, unless that record is not in memory.
-    pub fn frame(&self, from: Position) -> Option<Frame> {
+    pub fn frame(&self, from: Position, generation: u64) -> Option<Frame> {
         let recent = self.recent.read();
         let start = recent.chunks.partition_point(|chunk| chunk.end <= from);
         recent.chunks.get(start).filter(|chunk| chunk.first <= from)?;
         let (chunks, end) = (history::one_batch(recent.chunks.range(start..).cloned()), recent.end);
         drop(recent);
-        Some(Frame::join(from, chunks, end))
+        Some(Frame::join(from, chunks, end, generation))
     }
 }
 

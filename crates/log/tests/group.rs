@@ -12,8 +12,8 @@ use kestrel_node::{
     testing::{TestCluster, empty_genesis},
 };
 use kestrel_protocol::{
-    Position, Role,
-    log::{Append, AppendBy, Appended, Entry, FollowLog, Locate, SignedTx},
+    NodeTag, Position, Role,
+    log::{Append, AppendBy, Appended, Entry, FollowLog, GetLogEnd, SignedTx},
 };
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
@@ -27,19 +27,13 @@ fn tx(id: u8) -> SignedTx {
         sender: Address::ZERO,
         key: Default::default(),
         raw: vec![id; 100].into(),
+        origin: NodeTag::default(),
     }
 }
 
 fn append(ids: &[u8]) -> AppendBy {
     let append = Append { txs: ids.iter().copied().map(tx).collect(), settled: Position(0) };
     AppendBy { append, by_ms: u64::MAX }
-}
-
-fn position(answer: Appended) -> Position {
-    match answer {
-        Appended::New(position) | Appended::Known(position) => position,
-        Appended::Busy => panic!("the backlog is far from its limit"),
-    }
 }
 
 /// A replica on a runtime of its own, which takes every task and socket with it.
@@ -63,7 +57,7 @@ fn cluster(dir: &tempfile::TempDir) -> TestCluster {
 }
 
 #[test]
-fn records_hashes_and_cuts_outlive_the_leader() {
+fn records_and_cuts_outlive_the_leader() {
     let dir = tempfile::tempdir().unwrap();
     let cluster = cluster(&dir);
     let mut replicas = Vec::from(LOGS.map(|name| start(&cluster, name, None)));
@@ -77,8 +71,7 @@ async fn use_through_a_failover(cluster: &TestCluster, replicas: &mut Vec<(Node,
     let first = log.call(&append(&[1, 2]), LIMIT).await.unwrap();
     let late = AppendBy { by_ms: first.now_ms - 1, ..append(&[4]) };
     assert_eq!(log.call(&late, LIMIT).await.unwrap().answers, None);
-    let first = first.answers.unwrap();
-    assert_eq!(first.into_iter().map(position).collect::<Vec<_>>(), [Position(0), Position(1)]);
+    let mut answers = first.answers.unwrap();
 
     while !replicas.iter().all(|(node, _)| node.health.is_ready()) {
         tokio::time::sleep(Duration::from_millis(10)).await;
@@ -86,23 +79,22 @@ async fn use_through_a_failover(cluster: &TestCluster, replicas: &mut Vec<(Node,
     let leader = log.leader().unwrap();
     let leader = replicas.iter().position(|(node, _)| node.name == leader).unwrap();
     replicas.remove(leader).1.shutdown_background();
-    let second = log.call(&append(&[2, 3, 1, 3]), LIMIT).await.unwrap().answers.unwrap();
-    let third = position(second[1]);
-    let known = [Position(1), Position(0), third].map(Appended::Known);
-    assert_eq!([second[0], second[2], second[3]], known);
-    let located = log.call(&Locate(vec![tx(3).hash, tx(4).hash]), LIMIT).await.unwrap();
-    assert_eq!(located.positions, [Some(third), None]);
-    assert!(located.end > third);
+    answers.extend(log.call(&append(&[3, 1]), LIMIT).await.unwrap().answers.unwrap());
+    let end = log.call(&GetLogEnd, LIMIT).await.unwrap().0 as usize;
 
     // Nothing more is appended, so only the new leader's ticks can bring these cuts.
     let mut entries = Vec::new();
-    while entries.len() < third.0 as usize + 3 {
+    while entries.len() < end + 3 {
         let batch = tokio::time::timeout(LIMIT, feed.next()).await.unwrap();
         entries.extend(batch.records.into_iter().map(|record| record.entry));
     }
-    assert_eq!(entries[third.0 as usize], Entry::Transaction(tx(3)));
-    entries.retain(|entry| *entry != Entry::Cut);
-    assert_eq!(entries, [1, 2, 3].map(|id| Entry::Transaction(tx(id))));
+    let marked = |id| Entry::Transaction(SignedTx { origin: NodeTag::of("rpc-1"), ..tx(id) });
+    assert_eq!(answers.len(), 4);
+    for (answer, id) in answers.into_iter().zip([1, 2, 3, 1]) {
+        let Appended::At(Position(at)) = answer else { panic!("the backlog is short") };
+        assert_eq!(entries[..end][at as usize], marked(id));
+    }
+    assert!(!entries.contains(&marked(4)));
 }
 
 /// While it has a time, messages from other replicas pass one by one, more slowly than they come.

@@ -23,12 +23,12 @@ struct Served {
 
 impl Served {
     fn new() -> Self {
-        let log = Arc::new(Mutex::new(InMemory::new(params())));
+        let log = Arc::new(Mutex::new(InMemory::before_the_first_cut(params())));
         let (status, watched) = watch::channel(Status { in_touch: true, ..Status::default() });
         let disk = log.clone();
         let read_disk = move |from| history::one_batch(history::chunks(&disk.lock().tables, from));
         let feed =
-            Arc::new(Feed::new(log.lock().config.tail.clone(), Arc::new(read_disk), watched));
+            Arc::new(Feed::new(log.lock().config.tail.clone(), Arc::new(read_disk), watched, 0));
         let paced = feed.clone();
         tokio::spawn(async move { paced.pace().await });
         Self { log, feed, status }
@@ -88,7 +88,7 @@ async fn a_stalled_follower_delays_nobody_and_then_catches_up_from_disk() {
         served.append(round * 8..round * 8 + 8, 120_000);
         assert!(matches!(next(&mut prompt).await, Some((first, 8, ..=2)) if first == round * 8));
     }
-    assert!(served.feed.tail.frame(Position(3)).is_none());
+    assert!(served.feed.tail.frame(Position(3), 0).is_none());
     let mut records = Vec::new();
     while records.len() < 509 {
         let batch = stalled.next().await.unwrap();

@@ -1,80 +1,90 @@
-use std::collections::HashMap;
-
-use kestrel_protocol::log::Appended::{Busy, Known, New};
+use kestrel_net::CallError;
+use kestrel_protocol::{
+    BlockHash, NodeTag, Proof, Role,
+    log::{
+        AppendBy,
+        Appended::{At, Busy},
+        ControlRecord, MAX_FORGED, SignedTx,
+    },
+};
 use proptest::prelude::*;
 
 use super::*;
-use crate::fixtures::{InMemory, order, params, proposal, tx};
+use crate::fixtures::{InMemory, RPC, order, params, tx};
 
 #[test]
-fn a_hash_is_taken_once_even_within_one_append_or_after_a_restart() {
-    let mut log = InMemory::new(params());
-    let answers = log.append(10, vec![tx(1, 9), tx(2, 9), tx(1, 9)], 0);
-    assert_eq!(answers, [New(Position(0)), New(Position(1)), Known(Position(0))]);
-    log.restart();
-    assert_eq!(log.append(20, vec![tx(2, 9)], 2), [Known(Position(1))]);
-    let located = log.log.locate(&[tx(2, 9).hash, tx(3, 9).hash], &log.tables);
-    assert_eq!(located, Located { positions: vec![Some(Position(1)), None], end: Position(2) });
+fn every_copy_is_taken_and_names_the_node_that_really_appended_it() {
+    let mut log = InMemory::before_the_first_cut(params());
+    let disguised = SignedTx { origin: NodeTag::of("another node"), ..tx(1, 9) };
+    assert_eq!(log.append(10, vec![tx(1, 9), disguised], 0), [0, 1].map(Position).map(At));
+    assert!(log.records(0).iter().all(|record| record.entry == Entry::Transaction(tx(1, 9))));
 }
 
 #[test]
-fn cuts_follow_a_transaction_until_its_timers_have_run_out() {
+fn a_late_append_takes_nothing() {
+    let mut log = InMemory::before_the_first_cut(params());
+    let call = AppendBy { append: Append { txs: vec![tx(1, 9)], settled: Position(0) }, by_ms: 9 };
+    assert_eq!((log.apply(10, Command::append(RPC, call)), log.log.end()), (None, Position(0)));
+}
+
+#[test]
+fn an_idle_log_cuts_at_every_grid_point() {
     let mut log = InMemory::new(params());
-    log.apply(500, Command::Tick);
-    log.publish(2_500, order());
-    assert_eq!(log.log.next_cut_ms(), None);
-    log.append(10_500, vec![tx(1, 9)], 0);
-    log.tick_until_silent();
-    assert_eq!(log.cuts(), (12_000..=44_000).step_by(2_000).collect::<Vec<_>>());
+    log.apply(10_500, Command::TICK);
+    for _ in 0..100 {
+        log.apply(log.log.next_cut_ms(), Command::TICK);
+        log.restart();
+    }
+    assert_eq!(log.cuts(), (10_000..=210_000).step_by(2_000).collect::<Vec<_>>());
 }
 
 #[test]
 fn a_due_cut_comes_before_the_entry_that_brought_the_time() {
-    let mut log = InMemory::new(params());
+    let mut log = InMemory::before_the_first_cut(params());
     log.append(1_999, vec![tx(1, 9)], 0);
-    assert_eq!(log.append(2_003, vec![tx(2, 9)], 0), [New(Position(2))]);
+    assert_eq!(log.append(2_000, vec![tx(2, 9)], 0), [At(Position(2))]);
     assert_eq!(log.records(1)[0], Record { timestamp_ms: 2_000, entry: Entry::Cut });
 }
 
 #[test]
-fn an_outage_longer_than_the_carry_time_still_ends_in_a_cut() {
+fn a_stall_ends_in_one_cut_at_the_latest_grid_point() {
     let mut log = InMemory::new(params());
     log.append(100, vec![tx(1, 9)], 0);
-    log.restart();
-    log.apply(3_600_700, Command::Tick);
-    assert_eq!((log.cuts(), log.log.next_cut_ms()), (vec![3_600_000], None));
+    log.apply(3_600_700, Command::TICK);
+    assert_eq!((log.cuts(), log.log.next_cut_ms()), (vec![0, 3_600_000], 3_602_000));
 }
 
 #[test]
-fn a_late_block_earns_a_cut_only_if_it_can_have_left_work() {
-    let mut log = InMemory::new(params());
-    log.append(100, vec![tx(1, 9)], 0);
-    log.tick_until_silent();
-    for (timestamp, gas_used, cut) in
-        [(0, 0, Some(92_000)), (80, 21_000, Some(94_000)), (90, 0, None)]
-    {
-        let now_ms = log.cuts().last().unwrap().max(&90_000) + 1;
-        log.publish(now_ms, proposal(timestamp, gas_used));
-        assert_eq!(log.log.next_cut_ms(), cut);
-        log.tick_until_silent();
-    }
-}
-
-#[test]
-fn busy_spares_known_hashes_and_control_records_and_ends_when_the_head_moves() {
+fn a_backlog_of_control_records_is_followed_by_a_cut_and_ends_when_the_head_passes_it() {
     let mut params = params();
-    params.limits.backlog_records = 2;
-    let mut log = InMemory::new(params);
-    let answers = log.append(1, vec![tx(1, 9), tx(2, 9), tx(3, 9), tx(1, 9)], 0);
-    assert_eq!(answers, [New(Position(0)), New(Position(1)), Busy, Known(Position(0))]);
-    log.publish(2, order());
-    assert_eq!(log.log.end(), Position(3));
-    assert_eq!(log.append(3, vec![tx(3, 9), tx(4, 9)], 2), [New(Position(3)), Busy]);
+    params.limits.backlog_records = 10;
+    let mut log = InMemory::before_the_first_cut(params);
+    (0..50).for_each(|_| log.publish(1, order()));
+    assert_eq!((log.append(2, vec![tx(1, 9)], 0), log.log.end()), (vec![Busy], Position(50)));
+    log.apply(log.log.next_cut_ms(), Command::TICK);
+    assert_eq!(log.records(50)[0].entry, Entry::Cut);
+    assert_eq!(log.append(2_001, vec![tx(1, 9)], 50), [At(Position(51))]);
+}
+
+#[test]
+fn each_role_publishes_only_its_own_kinds_of_record() {
+    let proof = ControlRecord::Proof { block: BlockHash::ZERO, proof: Proof(Default::default()) };
+    let forged = |count| ControlRecord::Forged(vec![Position(0); count]);
+    let records = [order(), proof, forged(MAX_FORGED), ControlRecord::Retired];
+    let may = |name, role| {
+        records.clone().map(|record| Command::publish(name, role, vec![record]).is_ok())
+    };
+    assert_eq!(may("prover-1", Role::Prover), [true, true, false, false]);
+    assert_eq!(may("prover-2", Role::Prover), [false, true, false, false]);
+    assert_eq!(may("verifier-1", Role::Verifier), [false, false, true, false]);
+    assert_eq!(may("prover-1", Role::Builder), [false; 4]);
+    let too_long = Command::publish("verifier-1", Role::Verifier, vec![forged(MAX_FORGED + 1)]);
+    assert!(matches!(too_long, Err(CallError::Invalid(_))));
 }
 
 #[test]
 fn a_batch_is_bounded() {
-    let mut log = InMemory::new(params());
+    let mut log = InMemory::before_the_first_cut(params());
     log.append(1, (0..5_000).map(|id| tx(id, 1_000)).collect(), 0);
     let batch = log.log.read(Position(17), &log.tables);
     assert_eq!((batch.first, batch.end), (Position(17), Position(5_000)));
@@ -85,8 +95,6 @@ fn a_batch_is_bounded() {
 enum Step {
     /// Transaction ids, and a `settled` that may be stale or past the end.
     Append(Vec<u64>, u64),
-    /// The same, screened when the log was this many records shorter.
-    Screened(Vec<u64>, u64, u64),
     Control,
     Tick,
     Restart,
@@ -95,8 +103,7 @@ enum Step {
 fn steps() -> impl Strategy<Value = Vec<(u64, Step)>> {
     let append = (prop::collection::vec(0..150u64, 0..12), 0..120u64);
     let step = prop_oneof![
-        2 => append.clone().prop_map(|(ids, settled)| Step::Append(ids, settled)),
-        4 => (append, 0..30u64).prop_map(|((ids, settled), age)| Step::Screened(ids, settled, age)),
+        6 => append.prop_map(|(ids, settled)| Step::Append(ids, settled)),
         1 => Just(Step::Control),
         2 => Just(Step::Tick),
         1 => Just(Step::Restart),
@@ -119,31 +126,24 @@ proptest! {
         let mut params = params();
         (params.limits.backlog_records, params.limits.backlog_bytes) = (20, 600_000);
         let mut log = InMemory::new(params);
-        let (mut now_ms, mut head, mut taken) = (0, 0, HashMap::new());
+        let (mut now_ms, mut head) = (0, 0);
         for (wait_ms, step) in steps {
             now_ms += wait_ms;
             match step {
-                Step::Append(ref ids, settled) | Step::Screened(ref ids, settled, _) => {
+                Step::Append(ids, settled) => {
                     head = settled.min(log.log.end().0).max(head);
-                    let mut txs: Vec<_> = ids.iter().map(|&id| tx(id, id as usize * 500)).collect();
-                    let answers = if let Step::Screened(.., age) = step {
-                        let then = Position(log.log.end().0.saturating_sub(age));
-                        txs.retain(|tx| taken.get(&tx.hash).is_none_or(|&at| at >= then));
-                        let append = Append { txs: txs.clone(), settled: Position(settled) };
-                        log.apply(now_ms, Command::Screened(AppendBy { append, by_ms: now_ms }, then))
-                    } else {
-                        log.append(now_ms, txs.clone(), settled)
-                    };
+                    let txs: Vec<_> = ids.iter().map(|&id| tx(id, id as usize * 500)).collect();
+                    let answers = log.append(now_ms, txs.clone(), settled);
                     let records = log.records(0);
                     let full = |end: u64| {
                         end - head >= 20 || tx_bytes(&records[head as usize..end as usize]) >= 600_000
                     };
+                    prop_assert_eq!(answers.len(), txs.len());
                     for (tx, answer) in txs.into_iter().zip(answers) {
                         match answer {
-                            Known(at) => prop_assert_eq!(taken.get(&tx.hash), Some(&at)),
-                            Busy => prop_assert!(full(log.log.end().0) && !taken.contains_key(&tx.hash)),
-                            New(at) => {
-                                prop_assert!(!full(at.0) && taken.insert(tx.hash, at).is_none());
+                            Busy => prop_assert!(full(log.log.end().0)),
+                            At(at) => {
+                                prop_assert!(!full(at.0));
                                 let record = Record { timestamp_ms: now_ms, entry: Entry::Transaction(tx) };
                                 prop_assert_eq!(&records[at.0 as usize], &record);
                             }
@@ -151,25 +151,22 @@ proptest! {
                     }
                 }
                 Step::Control => log.publish(now_ms, order()),
-                Step::Tick => drop(log.apply(now_ms, Command::Tick)),
+                Step::Tick => drop(log.apply(now_ms, Command::TICK)),
                 Step::Restart => log.restart(),
             }
         }
-        log.tick_until_silent();
 
         let records = log.records(0);
         prop_assert_eq!(records.len() as u64, log.log.end().0);
         prop_assert_eq!(&log.records(from)[..], records.get(from as usize..).unwrap_or_default());
         prop_assert!(records.is_sorted_by_key(|record| record.timestamp_ms));
-        let cuts = log.cuts();
-        prop_assert!(cuts.iter().all(|ms| ms % 2_000 == 0) && cuts.is_sorted_by(|a, b| a < b));
-        for (hash, at) in taken {
-            prop_assert_eq!(index::find(&hash, &log.tables), Some(at));
-            let after = &records[at.0 as usize..];
-            let timestamp_ms = after[0].timestamp_ms;
-            prop_assert!(*cuts.last().unwrap() > timestamp_ms + 30_000);
-            let mut before_cut = after.iter().take_while(|record| record.entry != Entry::Cut);
-            prop_assert!(before_cut.all(|record| record.timestamp_ms / 2_000 == timestamp_ms / 2_000));
+        prop_assert!(log.cuts().is_sorted_by(|a, b| a < b));
+        let mut last_cut_ms = None;
+        for Record { timestamp_ms, entry } in records {
+            if entry == Entry::Cut {
+                last_cut_ms = Some(timestamp_ms);
+            }
+            prop_assert_eq!(last_cut_ms, Some(timestamp_ms - timestamp_ms % 2_000));
         }
     }
 }

@@ -1,0 +1,69 @@
+//! What the log's Raft entries hold, and what each caller may put there.
+
+use kestrel_net::CallError;
+use kestrel_protocol::{
+    NodeTag, Position, Role,
+    log::{AppendBy, ControlRecord, MAX_FORGED},
+    v1::ControlRecord as V1ControlRecord,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::v1;
+
+/// A command, under the protocol version that wrote it. Only the last release wrote version 1,
+/// whose commands keep their places so that its entries still decode.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    #[doc(hidden)]
+    V1Unused(v1::Never),
+    V1Publish(Vec<V1ControlRecord>),
+    V1Tick,
+    /// None of its hashes lies before the position.
+    V1Append(v1::AppendBy, Position),
+    /// The first of these ends version 1.
+    V2(Request),
+}
+
+/// Any request first writes the cut that is due.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Append(AppendBy),
+    Publish(Vec<ControlRecord>),
+    Tick,
+}
+
+impl Command {
+    /// Brings the time, when nothing else does.
+    pub const TICK: Self = Self::V2(Request::Tick);
+
+    /// Appends transactions, marked as coming from the node `caller`.
+    pub fn append(caller: &str, mut call: AppendBy) -> Self {
+        let origin = NodeTag::of(caller);
+        call.append.txs.iter_mut().for_each(|tx| tx.origin = origin);
+        Self::V2(Request::Append(call))
+    }
+
+    /// Appends control records, if they are all of a kind that the node `caller` may write.
+    pub fn publish(
+        caller: &str,
+        role: Role,
+        records: Vec<ControlRecord>,
+    ) -> Result<Self, CallError> {
+        records.iter().try_for_each(|record| check(caller, role, record))?;
+        Ok(Self::V2(Request::Publish(records)))
+    }
+}
+
+fn check(caller: &str, role: Role, record: &ControlRecord) -> Result<(), CallError> {
+    match (role, record) {
+        (Role::Prover, ControlRecord::Order { prover, .. }) if prover != caller => {
+            Err(CallError::Denied(format!("{caller} may not publish another prover's order")))
+        }
+        (Role::Verifier, ControlRecord::Forged(positions)) if positions.len() > MAX_FORGED => {
+            Err(CallError::Invalid(format!("a record names more than {MAX_FORGED} positions")))
+        }
+        (Role::Prover, ControlRecord::Order { .. } | ControlRecord::Proof { .. })
+        | (Role::Verifier, ControlRecord::Forged(_)) => Ok(()),
+        _ => Err(CallError::Denied(format!("the role {role} may not publish such a record"))),
+    }
+}
