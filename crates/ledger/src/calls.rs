@@ -4,34 +4,28 @@ use std::sync::Arc;
 
 use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_protocol::{
-    Denial, SecretKey, Submission, TxLegs,
-    ledger::{
-        CheckLegs, GetConfirmers, GetHead, Hold, HoldAnswer, MAX_HOLD_BATCH, Screen, Verdict,
-    },
+    Denial, Submission,
+    holds::{ExtendHolds, Extended, MAX_EXTENSION, Object},
+    judge::GetSettledIds,
+    ledger::{CheckLegs, GetConfirmers, GetHead, Verdict},
 };
 use kestrel_raft::{Error, ReadTables, Replica};
 use metrics::counter;
 
-use crate::rules::{Command, GenesisConfig, Ledger, Reply, sign_denials};
+use crate::rules::{Command, GenesisConfig, Ledger, is_within_bounds, read_settled_ids};
 
-pub fn serve(
-    net: &Net,
-    replica: &Replica<Ledger>,
-    genesis_config: &Arc<GenesisConfig>,
-    key: SecretKey,
-) {
-    let server = Server {
-        replica: replica.clone(),
-        genesis_config: genesis_config.clone(),
-        key: Arc::new(key),
-    };
+pub fn serve(net: &Net, replica: &Replica<Ledger>, genesis_config: &Arc<GenesisConfig>) {
+    let server = Server { replica: replica.clone(), genesis_config: genesis_config.clone() };
     let this = server.clone();
-    net.handle(move |_: Caller, hold: Hold| this.clone().hold(hold));
-    let this = server.clone();
-    net.handle(move |_: Caller, screen: Screen| this.clone().screen(screen));
+    net.handle(move |caller: Caller, call: ExtendHolds| this.clone().extend(caller, call));
+    let (this, topology) = (server.clone(), net.watch_topology());
+    net.handle(move |caller: Caller, call: Object| {
+        let verifier = topology.borrow().node(&caller.name).cloned();
+        this.clone().object(verifier.and_then(|verifier| verifier.participant), call)
+    });
     let this = server.clone();
     net.handle(move |_: Caller, submission: Submission| {
-        let Server { replica, genesis_config, .. } = this.clone();
+        let Server { replica, genesis_config } = this.clone();
         async move { Ok(commit(&replica, genesis_config, submission).await?) }
     });
     let this = server.clone();
@@ -40,20 +34,18 @@ pub fn serve(
     net.handle(move |_: Caller, _: GetConfirmers| {
         this.clone().read(|ledger, _| ledger.confirmers().clone())
     });
-    net.handle(move |_: Caller, CheckLegs(legs)| {
-        let this = server.clone();
-        async move {
-            check_batch(legs.len())?;
-            this.read(|ledger, tables| Some(ledger.test_legs(&legs, tables).err()?.1)).await
-        }
+    let this = server.clone();
+    net.handle(move |_: Caller, call: GetSettledIds| {
+        let replica = this.replica.clone();
+        async move { Ok(blocking(move || read_settled_ids(call, &replica.view())).await) }
     });
+    net.handle(move |_: Caller, call: CheckLegs| server.clone().check_legs(call));
 }
 
 #[derive(Clone)]
 struct Server {
     replica: Replica<Ledger>,
     genesis_config: Arc<GenesisConfig>,
-    key: Arc<SecretKey>,
 }
 
 impl Server {
@@ -65,42 +57,35 @@ impl Server {
         Ok(self.replica.read(reader))
     }
 
-    async fn hold(self, hold: Hold) -> Result<Vec<HoldAnswer>, CallError> {
-        check_batch(hold.txs.len())?;
-        self.decide(hold.txs.clone(), Command::Hold(hold)).await
-    }
-
-    async fn screen(self, Screen(txs): Screen) -> Result<Vec<Denial>, CallError> {
-        check_batch(txs.len())?;
-        let replica = self.replica.clone();
-        let txs =
-            blocking(move || replica.read(|ledger, tables| ledger.suspects(txs, tables))).await;
-        if txs.is_empty() {
-            return Ok(Vec::new());
+    async fn extend(self, caller: Caller, call: ExtendHolds) -> Result<Extended, CallError> {
+        if !is_within_bounds(&call) {
+            let problem = format!("a call may carry {MAX_EXTENSION} legs and block ends");
+            return Err(CallError::Invalid(problem));
         }
-        let answers = self.decide(txs.clone(), Command::Screen(txs)).await?;
-        Ok(answers.into_iter().filter_map(HoldAnswer::into_denial).collect())
+        let command = Command::Extend { builder: caller.name.to_string(), call };
+        Ok(self.replica.submit(command.into()).await?.extended())
     }
 
-    /// Replicates a hold or a screen of `txs`, and signs its denials.
-    async fn decide(
-        self,
-        txs: Vec<TxLegs>,
-        command: Command,
-    ) -> Result<Vec<HoldAnswer>, CallError> {
-        let Reply::Hold(decisions) = self.replica.submit(command).await? else {
-            unreachable!("a command's reply is of its own kind");
+    async fn object(self, participant: Option<String>, call: Object) -> Result<(), CallError> {
+        let confirms = |ledger: &Ledger, _: &dyn ReadTables| {
+            participant.filter(|name| ledger.confirmers().contains_key(name))
         };
-        let chain_id = self.genesis_config.params().chain_id;
-        Ok(blocking(move || sign_denials(chain_id, &txs, decisions, &self.key)).await)
+        let Some(participant) = self.clone().read(confirms).await? else {
+            let problem = "only the verifier of a confirming participant may object";
+            return Err(CallError::Denied(problem.into()));
+        };
+        tracing::warn!(participant, entry = call.entry.len, "a verifier objects to the hold list");
+        self.replica.submit(Command::Object { participant, call }.into()).await?;
+        Ok(())
     }
-}
 
-fn check_batch(length: usize) -> Result<(), CallError> {
-    if length > MAX_HOLD_BATCH {
-        return Err(CallError::Invalid(format!("a call may carry {MAX_HOLD_BATCH} items")));
+    async fn check_legs(self, CheckLegs(legs): CheckLegs) -> Result<Option<Denial>, CallError> {
+        let most = self.genesis_config.params().limits.tx_legs;
+        if legs.len() > most as usize {
+            return Err(CallError::Invalid(format!("a transaction may make {most} legs")));
+        }
+        self.read(|ledger, tables| ledger.check_legs(&legs, tables)).await
     }
-    Ok(())
 }
 
 /// Examines a submission beside the machine, and replicates it only if it passes and is new.
@@ -129,10 +114,7 @@ pub async fn commit(
         Ok(_) if replica.read(|ledger, tables| ledger.has_committed(&header, tables)) => {
             Verdict::Committed
         }
-        Ok(examined) => match replica.submit(Command::Commit(Box::new(examined))).await? {
-            Reply::Commit(verdict) => verdict,
-            _ => unreachable!("a command's reply is of its own kind"),
-        },
+        Ok(examined) => replica.submit(Command::Commit(examined.into()).into()).await?.verdict(),
     };
     if let Verdict::Rejected(rejection) = &verdict {
         let reason: &str = rejection.into();

@@ -1,87 +1,188 @@
-//! The stream of commits and heartbeats that Kestrel's nodes follow.
+//! The streams that Kestrel's nodes follow: signed updates for all, and the sources for builders.
+//!
+//! One task watches the machine, and starts a new round whenever there is something to send.
+//! Followers that have come equally far share one update in each round, so it is read, signed and
+//! encoded once, however many of them there are.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::stream;
-use kestrel_net::{CallError, Caller, HEARTBEAT_INTERVAL, Net, blocking};
-use kestrel_protocol::ledger::{CommitBatch, FollowCommits, Heartbeat};
+use kestrel_net::{CallError, Caller, Encoded, HEARTBEAT_INTERVAL, Net, blocking};
+use kestrel_protocol::{
+    Role, SecretKey,
+    judge::{FollowSources, SourceBatch},
+    ledger::{FollowLedger, Heartbeat, SignedUpdate},
+};
 use kestrel_raft::Replica;
+use parking_lot::Mutex;
 use tokio::{
-    sync::watch,
-    time::{MissedTickBehavior, interval},
+    sync::{OnceCell, watch},
+    time::{MissedTickBehavior, interval, timeout},
 };
 
-use crate::rules::{Ledger, read_proposal};
+use crate::rules::{Ledger, MAX_ENTRIES_PER_UPDATE, SourceFeed, add_commits};
 
-/// Even if every manifest is a full block of denials (4 MiB), a batch fits in one message.
-const MAX_COMMITS_PER_BATCH: usize = 16;
+/// Verifiers are many, and none is needed before a block has been proved.
+const VERIFIER_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Serves the feed. One task watches the machine, so followers cost it nothing.
-pub async fn serve(net: &Net, replica: &Replica<Ledger>) -> ! {
-    let heartbeat = || replica.read(|ledger, _| ledger.heartbeat());
-    let (publish, heartbeats) = watch::channel(heartbeat());
-    let source = replica.clone();
-    net.handle_stream(move |caller: Caller, FollowCommits { from }| {
-        let (replica, mut heartbeats) = (source.clone(), heartbeats.clone());
-        heartbeats.mark_changed();
-        let follower = Follower { replica, heartbeats, from, last_resort: caller.last_resort };
+/// The updates made so far, by how far their followers had come.
+type Round = Arc<Mutex<HashMap<(u64, u64, u64), Arc<OnceCell<Shared>>>>>;
+
+#[derive(Clone)]
+struct Shared {
+    update: Result<Encoded<SignedUpdate>, CallError>,
+    /// Where its followers stand afterwards.
+    next: FollowLedger,
+    has_more: bool,
+}
+
+struct Publisher {
+    replica: Replica<Ledger>,
+    chain_id: u64,
+    key: SecretKey,
+}
+
+pub async fn serve(net: &Net, replica: &Replica<Ledger>, chain_id: u64, key: SecretKey) -> ! {
+    let [prompt, paced] = [(); 2].map(|()| watch::Sender::new(Round::default()));
+    let sources_version = watch::Sender::new(0);
+    let publisher = Arc::new(Publisher { replica: replica.clone(), chain_id, key });
+    serve_updates(net, publisher, prompt.subscribe(), paced.subscribe());
+    serve_sources(net, replica.clone(), sources_version.subscribe());
+
+    let mut applied = replica.applied();
+    let [mut beat, mut pace] = [HEARTBEAT_INTERVAL, VERIFIER_INTERVAL].map(interval);
+    beat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut sent, mut rounds) = (None, prompt.subscribe());
+    loop {
+        let is_due = tokio::select! {
+            _ = beat.tick() => true,
+            Ok(()) = applied.changed() => false,
+            _ = pace.tick() => {
+                if rounds.has_changed().unwrap_or(false) {
+                    rounds.mark_unchanged();
+                    paced.send_replace(Round::default());
+                }
+                continue;
+            }
+        };
+        let (news, version) = replica.read(|ledger, _| {
+            let news = (Heartbeat { time_ms: 0, ..ledger.heartbeat() }, ledger.holds_tip());
+            (news, ledger.sources_version())
+        });
+        if sent.replace(news) != Some(news) || is_due {
+            prompt.send_replace(Round::default());
+        }
+        sources_version.send_if_modified(|old| std::mem::replace(old, version) != version);
+    }
+}
+
+/// A heartbeat says that Harrowgate is alive, so only a replica that knows it may send one.
+fn check_source(replica: &Replica<Ledger>, last_resort: bool) -> Result<(), CallError> {
+    let status = replica.status().borrow().clone();
+    let problem = match status.in_touch {
+        true => status.drawback().filter(|_| !last_resort),
+        false => Some("this replica is not in touch with a leader"),
+    };
+    problem.map_or(Ok(()), |problem| Err(CallError::Unavailable(problem.into())))
+}
+
+fn serve_updates(
+    net: &Net,
+    publisher: Arc<Publisher>,
+    prompt: watch::Receiver<Round>,
+    paced: watch::Receiver<Round>,
+) {
+    net.handle_encoded_stream(move |caller: Caller, position: FollowLedger| {
+        let mut rounds = if caller.role == Role::Verifier { paced.clone() } else { prompt.clone() };
+        rounds.mark_changed();
+        let (publisher, last_resort) = (publisher.clone(), caller.last_resort);
+        // Block 0 has no commit.
+        let position = FollowLedger { commit: position.commit.max(1), ..position };
+        let follower = Follower { publisher, rounds, position, last_resort };
         async move {
-            follower.check_source()?;
+            check_source(&follower.publisher.replica, last_resort)?;
             Ok(stream::try_unfold(follower, async |mut follower| {
                 Ok(Some((follower.next().await?, follower)))
             }))
         }
     });
-
-    let mut applied = replica.applied();
-    let mut beat = interval(HEARTBEAT_INTERVAL);
-    beat.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    loop {
-        let due = tokio::select! {
-            _ = beat.tick() => true,
-            Ok(()) = applied.changed() => false,
-        };
-        let new = heartbeat();
-        publish.send_if_modified(|sent| {
-            let old = std::mem::replace(sent, new);
-            due || Heartbeat { time_ms: new.time_ms, ..old } != new
-        });
-    }
 }
 
 struct Follower {
-    replica: Replica<Ledger>,
-    heartbeats: watch::Receiver<Heartbeat>,
-    from: u64,
+    publisher: Arc<Publisher>,
+    rounds: watch::Receiver<Round>,
+    position: FollowLedger,
     last_resort: bool,
 }
 
 impl Follower {
-    /// A heartbeat says that Harrowgate is alive, so only a replica that knows it may send one.
-    fn check_source(&self) -> Result<(), CallError> {
-        let status = self.replica.status().borrow().clone();
-        let problem = match status.in_touch {
-            true => status.drawback().filter(|_| !self.last_resort),
-            false => Some("this replica is not in touch with a leader"),
-        };
-        problem.map_or(Ok(()), |problem| Err(CallError::Unavailable(problem.into())))
+    async fn next(&mut self) -> Result<Encoded<SignedUpdate>, CallError> {
+        let stopped = |_| CallError::Unavailable("this replica is stopping".into());
+        self.rounds.changed().await.map_err(stopped)?;
+        check_source(&self.publisher.replica, self.last_resort)?;
+        let (publisher, position) = (self.publisher.clone(), self.position);
+        let key = (position.commit, position.holds_epoch, position.holds_len);
+        let cell = self.rounds.borrow_and_update().lock().entry(key).or_default().clone();
+        let shared = cell.get_or_init(|| blocking(move || publisher.update_for(position))).await;
+        self.position = shared.next;
+        if shared.has_more {
+            self.rounds.mark_changed();
+        }
+        shared.update.clone()
     }
+}
 
-    async fn next(&mut self) -> Result<CommitBatch, CallError> {
-        // Block 0 has no commit.
-        let from = self.from.max(1);
-        if self.heartbeats.borrow().number < from {
-            let stopped = |_| CallError::Unavailable("this replica is stopping".into());
-            self.heartbeats.changed().await.map_err(stopped)?;
+impl Publisher {
+    fn update_for(&self, position: FollowLedger) -> Shared {
+        let update = self.replica.read(|ledger, _| ledger.holds_update(&position));
+        let update = add_commits(update, &position, &self.replica.view());
+        let mut next = position;
+        let follows = next.advance(&update);
+        assert!(follows, "an update starts where its follower stands");
+        let has_more = next.commit <= update.heartbeat.number
+            || update.holds.entries.len() == MAX_ENTRIES_PER_UPDATE;
+        let update = Encoded::new(&SignedUpdate::sign(self.chain_id, &update, &self.key));
+        Shared { update, next, has_more }
+    }
+}
+
+fn serve_sources(net: &Net, replica: Replica<Ledger>, version: watch::Receiver<u64>) {
+    net.handle_stream(move |caller: Caller, call: FollowSources| {
+        let (replica, mut version) = (replica.clone(), version.clone());
+        version.mark_changed();
+        let (feed, last_resort) = (SourceFeed::new(call), caller.last_resort);
+        async move {
+            check_source(&replica, last_resort)?;
+            // A builder that comes from a replica further ahead would otherwise start from nothing.
+            if replica.read(|ledger, _| call.version > Some(ledger.sources_version())) {
+                replica.barrier().await?;
+            }
+            let builder = Builder { replica, version, feed, last_resort };
+            Ok(stream::try_unfold(builder, async |builder| builder.next().await.map(Some)))
         }
-        self.check_source()?;
-        let heartbeat = *self.heartbeats.borrow_and_update();
-        let mut commits = Vec::new();
-        if from <= heartbeat.number {
-            let (view, numbers) = (self.replica.view(), from..=heartbeat.number);
-            let read = move |number| read_proposal(number, &view);
-            commits =
-                blocking(|| numbers.take(MAX_COMMITS_PER_BATCH).map_while(read).collect()).await;
-        }
-        self.from = from + commits.len() as u64;
-        Ok(CommitBatch { commits, heartbeat })
+    });
+}
+
+struct Builder {
+    replica: Replica<Ledger>,
+    version: watch::Receiver<u64>,
+    feed: SourceFeed,
+    last_resort: bool,
+}
+
+impl Builder {
+    async fn next(mut self) -> Result<(SourceBatch, Self), CallError> {
+        // With nothing new, an empty batch shows that the replica is alive.
+        let _ = timeout(HEARTBEAT_INTERVAL, self.version.changed()).await;
+        check_source(&self.replica, self.last_resort)?;
+        let read = move || {
+            let batch = self.replica.read(|ledger, _| self.feed.next(ledger));
+            if batch.version.is_none() {
+                self.version.mark_changed();
+            }
+            (batch, self)
+        };
+        Ok(blocking(read).await)
     }
 }

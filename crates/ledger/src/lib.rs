@@ -7,13 +7,14 @@
 //!
 //! - Cash is conserved: every bank's free and allocated cash plus the backing account never changes.
 //! - The head advances by one, and a block settles all of its legs or changes nothing.
-//! - A leg ID settles once. No hold exists for an ID that has settled.
-//! - A held leg passes the commit's test until its hold ends. Only a freeze or a deadline ends a
-//!   hold that a builder still needs, and both raise the holds epoch.
-//! - No hold is granted or renewed while an edit waits, so no edit waits longer than `hold_ms`.
+//! - A leg ID settles once. No hold exists for an ID that has settled or is held already.
+//! - Only a block that the hold list starts with commits, and its held legs always settle.
+//! - A hold ends with its entry. Only a freeze, an edit that has waited `hold_ms` or a verifier's
+//!   objection removes entries, and each raises the list's epoch.
+//! - An allocation takes no new hold while an edit waits on it.
 //! - `revoked`, `expired` and `spent` are final: nothing settles or changes afterwards.
 //! - A command applies once for each party and command ID.
-//! - Memory holds open allocations, holds and live denials. All history is on disk.
+//! - Memory holds the open allocations and the hold list. All history is on disk.
 //!
 //! # Crash recovery
 //!

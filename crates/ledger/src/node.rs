@@ -1,6 +1,6 @@
 //! A ledger node: starts the replica and its servers, and keeps ledger time moving.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use kestrel_net::threads;
@@ -31,7 +31,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         Arc::new(GenesisConfig::new(&node.genesis, tokens).context("cannot open the ledger")?);
     let replica = Replica::<Ledger>::start(&node, genesis_config.clone()).await?;
 
-    calls::serve(&node.net, &replica, &genesis_config, key);
+    calls::serve(&node.net, &replica, &genesis_config);
     {
         // On threads of their own, banks' requests are never in a queue with builders' calls.
         let banks = threads::pool("banks", BANK_THREADS)?;
@@ -40,7 +40,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     }
     tokio::select! {
         fatal = replica.failed() => Err(fatal.into()),
-        never = feed::serve(&node.net, &replica) => never,
+        never = feed::serve(&node.net, &replica, node.genesis.params.chain_id, key) => never,
         never = keep_time(&replica) => never,
         never = report(&replica, &node.health) => never,
     }
@@ -55,13 +55,14 @@ async fn keep_time(replica: &Replica<Ledger>) -> ! {
         };
         if status.borrow().leading && replica.read(|ledger, _| is_due(ledger)) {
             // A tick that is lost with the leadership is made up for by the next leader.
-            let _ = replica.propose(Command::Tick).await;
+            let _ = replica.propose(Command::Tick.into()).await;
         }
     }
 }
 
 async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
     let watched = replica.status();
+    let mut barred = BTreeSet::new();
     loop {
         let in_touch = watched.borrow().in_touch;
         let (head, open, held) = replica
@@ -71,6 +72,24 @@ async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
         gauge!("kestrel_ledger_head").set(head as f64);
         gauge!("kestrel_ledger_open_allocations").set(open as f64);
         gauge!("kestrel_ledger_held_legs").set(held as f64);
+        barred = report_bars(replica, health, &barred);
         sleep(REPORT_INTERVAL).await;
     }
+}
+
+/// Returns the builders that are barred now.
+fn report_bars(
+    replica: &Replica<Ledger>,
+    health: &Health,
+    before: &BTreeSet<String>,
+) -> BTreeSet<String> {
+    let barred: BTreeSet<_> = replica.read(|ledger, _| ledger.bars().keys().cloned().collect());
+    for builder in barred.symmetric_difference(before) {
+        let is_barred = barred.contains(builder);
+        tracing::warn!(builder, is_barred, "a builder's bar has changed");
+        gauge!("kestrel_ledger_builder_barred", "builder" => builder.clone())
+            .set(u8::from(is_barred));
+    }
+    health.set("barredBuilders", (!barred.is_empty()).then_some(&barred));
+    barred
 }

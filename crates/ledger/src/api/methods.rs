@@ -19,6 +19,7 @@ pub enum Read {
     GetUpdates,
     ListAllocations,
     ListBanks,
+    ListBars,
 }
 
 impl Read {
@@ -34,7 +35,7 @@ impl Read {
             | Self::GetBalance
             | Self::GetUpdates
             | Self::ListAllocations => party != Party::Builder,
-            Self::ListBanks => party == Party::Operator,
+            Self::ListBanks | Self::ListBars => party == Party::Operator,
         }
     }
 }
@@ -55,6 +56,7 @@ pub enum Change {
     SetConfirmer,
     RemoveConfirmer,
     RotateToken,
+    LiftBar,
 }
 
 impl Change {
@@ -76,7 +78,8 @@ impl Change {
             | Self::UnfreezeBank
             | Self::SetConfirmer
             | Self::RemoveConfirmer
-            | Self::RotateToken => party == Party::Operator,
+            | Self::RotateToken
+            | Self::LiftBar => party == Party::Operator,
         }
     }
 }

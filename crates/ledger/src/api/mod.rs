@@ -10,6 +10,7 @@ mod shares;
 mod subscription;
 mod turns;
 mod views;
+mod writer;
 mod writes;
 
 pub use server::router;

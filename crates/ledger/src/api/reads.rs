@@ -14,7 +14,8 @@ use super::{
     views::{self, Quantity, render},
 };
 use crate::rules::{
-    Allocation, BankId, CommandError, Ledger, Party, Payee, State, read_listing, read_submission,
+    Allocation, BankId, CommandError, Ledger, Party, Payee, State, read_context, read_listing,
+    read_submission,
 };
 
 #[derive(Clone, Copy, Deserialize)]
@@ -37,10 +38,7 @@ impl Api {
             Read::GetParty => {
                 self.summary(fields, |_| json!({ "party": self.genesis_config.name(party) }))
             }
-            Read::GetConfirmers => self.summary(fields, |ledger| {
-                let epoch = Quantity::from(ledger.heartbeat().confirmers_epoch);
-                json!({ "epoch": epoch, "confirmers": ledger.confirmers() })
-            }),
+            Read::GetConfirmers => self.get_confirmers(party, fields).await,
             Read::GetBacking => self.summary(fields, |ledger| {
                 let number = Quantity::from(ledger.record().number);
                 json!({ "balance": Quantity(ledger.backing()), "blockNumber": number })
@@ -49,6 +47,9 @@ impl Api {
                 let banks = self.genesis_config.banks();
                 let banks = banks.map(|bank| views::balance(bank, ledger, &self.genesis_config));
                 json!({ "banks": banks.collect::<Vec<_>>() })
+            }),
+            Read::ListBars => self.summary(fields, |ledger| {
+                json!({ "bars": ledger.bars().iter().map(views::bar).collect::<Vec<_>>() })
             }),
             Read::GetBalance => self.get_balance(party, fields),
             Read::GetAllocation => self.get_allocation(party, false, fields),
@@ -108,6 +109,18 @@ impl Api {
         let found = self.replica.read(|ledger, tables| ledger.settlement(id, tables));
         let found = found.filter(|found| may_see(party, found.owner, found.payee));
         Ok(render(&found.and_then(|found| views::withdrawal(id, &found, &self.genesis_config))))
+    }
+
+    /// Those of the next block, or those that a committed block faced.
+    async fn get_confirmers(&self, caller: Party, mut fields: Fields<'_>) -> Answer {
+        let Some(number) = fields.optional("blockNumber", Fields::number)? else {
+            return self.summary(fields, |ledger| {
+                views::confirmers(ledger.heartbeat().confirmers_epoch, ledger.confirmers())
+            });
+        };
+        fields.finish()?;
+        let context = self.history(caller, move |view, _| read_context(number, view)).await;
+        Ok(render(&context.map(|then| views::confirmers(then.confirmers_epoch, &then.confirmers))))
     }
 
     async fn get_commit(&self, caller: Party, mut fields: Fields<'_>) -> Answer {

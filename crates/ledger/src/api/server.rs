@@ -32,7 +32,7 @@ use super::{
     shares::{Share, Shares},
     subscription,
     turns::{Turn, Turns},
-    writes::Writer,
+    writer::Writer,
 };
 use crate::rules::{CommandError, GenesisConfig, Ledger, Party, token_hash};
 
@@ -60,7 +60,7 @@ pub fn router(net: &Net, replica: &Replica<Ledger>, genesis_config: &Arc<Genesis
     let api = Arc::new(Api {
         replica: replica.clone(),
         genesis_config: genesis_config.clone(),
-        writer: Writer::spawn(replica),
+        writer: Writer::spawn(net, replica),
         recent_tokens: Mutex::default(),
         shares: Shares::new(genesis_config),
         turns: Turns::default(),
@@ -68,16 +68,18 @@ pub fn router(net: &Net, replica: &Replica<Ledger>, genesis_config: &Arc<Genesis
     });
     let mut module = RpcModule::from_arc(api.clone());
     for &method in Read::VARIANTS {
-        register(&mut module, method.into(), move |api, credential, params| async move {
+        register(&mut module, method.into(), true, move |api, credential, params| async move {
             api.read(method, credential, &params).await
         });
     }
     for &method in Change::VARIANTS {
-        register(&mut module, method.into(), move |api, credential, params| async move {
+        // Metrics are public, and a count of the operator's changes would announce each freeze.
+        let is_timed = !method.allows(Party::Operator);
+        register(&mut module, method.into(), is_timed, move |api, credential, params| async move {
             api.change(method, credential, &params).await
         });
     }
-    register(&mut module, COMMIT, |api, credential, params| async move {
+    register(&mut module, COMMIT, true, |api, credential, params| async move {
         api.commit(credential, &params).await
     });
     module
@@ -89,9 +91,13 @@ pub fn router(net: &Net, replica: &Replica<Ledger>, genesis_config: &Arc<Genesis
 fn register<F: Future<Output = Answer> + Send>(
     module: &mut RpcModule<Api>,
     name: &'static str,
+    is_timed: bool,
     method: impl Fn(Arc<Api>, Credential, Params<'static>) -> F + Copy + Send + Sync + 'static,
 ) {
-    let timer: Histogram = histogram!("kestrel_ledger_call_seconds", "method" => name);
+    let timer = match is_timed {
+        true => histogram!("kestrel_ledger_call_seconds", "method" => name),
+        false => Histogram::noop(),
+    };
     let timed = move |params, api: Arc<Api>, extensions: Extensions| {
         let (timer, start) = (timer.clone(), Instant::now());
         async move {

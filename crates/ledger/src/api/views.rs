@@ -1,13 +1,15 @@
 //! How the ledger's records look as JSON.
 
+use std::collections::BTreeMap;
+
 use alloy_primitives::{Address, B256};
-use kestrel_protocol::{Leg, Submission};
+use kestrel_protocol::{Leg, PaymentDetails, PublicKey, Submission};
 use serde::{Serialize, Serializer};
 use serde_json::{Value, json, value::RawValue};
 
 use crate::rules::{
-    About, Allocation, BankId, Closure, GenesisConfig, Kind, Ledger, Party, Payee, Settlement,
-    State, Update,
+    About, Allocation, BankId, Bar, Closure, GenesisConfig, Kind, Ledger, Party, Payee, SettledLeg,
+    Settlement, State, Update,
 };
 
 pub fn render(view: &impl Serialize) -> Box<RawValue> {
@@ -40,6 +42,19 @@ pub fn balance(bank: BankId, ledger: &Ledger, genesis_config: &GenesisConfig) ->
     })
 }
 
+pub fn confirmers(epoch: u64, confirmers: &BTreeMap<String, PublicKey>) -> Value {
+    json!({ "epoch": Quantity::from(epoch), "confirmers": confirmers })
+}
+
+pub fn bar((builder, bar): (&String, &Bar)) -> Value {
+    json!({
+        "builder": builder,
+        "participant": bar.participant,
+        "entry": Quantity::from(bar.entry),
+        "time": Quantity::from(bar.since_ms),
+    })
+}
+
 #[serde_with::skip_serializing_none]
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
@@ -48,6 +63,7 @@ pub struct AllocationView<'a> {
     owner: &'a str,
     recipient: Option<&'a str>,
     drawer: Drawer,
+    show_funds: Option<bool>,
     amount: Quantity,
     held: Quantity,
     state: State,
@@ -82,7 +98,8 @@ pub fn allocation<'a>(
         id,
         owner: genesis_config.name(Party::Bank(allocation.owner)),
         recipient: recipient(allocation.payee, genesis_config),
-        drawer: allocation.drawer.map_or(Drawer::Any("any"), Drawer::Only),
+        drawer: allocation.drawer.address.map_or(Drawer::Any("any"), Drawer::Only),
+        show_funds: allocation.drawer.sees_funds.then_some(true),
         amount: Quantity(allocation.amount),
         held: Quantity(allocation.held),
         state,
@@ -119,7 +136,7 @@ pub fn allocation_or_deposit(
     render(&DepositView {
         id,
         bank: genesis_config.name(Party::Bank(found.owner)),
-        wallet: found.drawer,
+        wallet: found.drawer.address,
         amount: Quantity(found.opening_amount),
         state: state_name(found.state(), found.payee),
         closes_by: closes_by(found),
@@ -127,7 +144,7 @@ pub fn allocation_or_deposit(
 }
 
 fn closes_by(allocation: &Allocation) -> Option<Quantity> {
-    (allocation.state() == State::Closing).then_some(allocation.held_until_ms.into())
+    (allocation.state() == State::Closing).then_some(allocation.closes_by_ms.into())
 }
 
 fn recipient(payee: Payee, genesis_config: &GenesisConfig) -> Option<&str> {
@@ -162,7 +179,7 @@ pub fn withdrawal(
     settlement: &Settlement,
     genesis_config: &GenesisConfig,
 ) -> Option<Value> {
-    Some(json!({
+    let mut view = json!({
         "id": id,
         "blockNumber": Quantity::from(settlement.block_number),
         "sender": settlement.sender,
@@ -171,7 +188,11 @@ pub fn withdrawal(
         "recipient": recipient(settlement.payee, genesis_config)?,
         "amount": Quantity(settlement.amount),
         "settledAt": Quantity::from(settlement.settled_at_ms),
-    }))
+    });
+    if let Some(details) = &settlement.details {
+        view["details"] = json!(details);
+    }
+    Some(view)
 }
 
 #[derive(Serialize)]
@@ -214,8 +235,10 @@ pub struct UpdateView<'a> {
     remaining: Option<Quantity>,
     leg: Option<B256>,
     block_number: Option<Quantity>,
+    details: Option<&'a PaymentDetails>,
     party: Option<&'a str>,
     participant: Option<&'a str>,
+    builder: Option<&'a str>,
 }
 
 /// `updates` are `party`'s, starting just past number `after`.
@@ -249,19 +272,27 @@ fn update<'a>(
         ..UpdateView::default()
     };
     match update.about {
-        About::Allocation { id, owner, payee, state, remaining, leg } => UpdateView {
+        About::Allocation { id, owner, payee, state, remaining, ref leg } => UpdateView {
             kind: kind_name(update.kind, payee),
             id: Some(id),
             owner: Some(genesis_config.name(Party::Bank(owner))),
             recipient: recipient(payee, genesis_config),
             state: Some(state_name(state, payee)),
             remaining: Some(Quantity(remaining)),
-            leg: leg.map(|(id, _)| id),
-            block_number: leg.map(|(_, number)| number.into()),
-            ..view
+            ..settled_leg(leg, view)
         },
         About::Party(party) => UpdateView { party: Some(genesis_config.name(party)), ..view },
         About::Confirmer(ref name) => UpdateView { participant: Some(name), ..view },
+        About::Builder(ref name) => UpdateView { builder: Some(name), ..view },
         About::Block(number) => UpdateView { block_number: Some(number.into()), ..view },
     }
+}
+
+fn settled_leg<'a>(leg: &'a SettledLeg, view: UpdateView<'a>) -> UpdateView<'a> {
+    let (id, number, details) = match leg {
+        SettledLeg::None => return view,
+        SettledLeg::Plain(id, number) => (*id, *number, None),
+        SettledLeg::Detailed(id, number, details) => (*id, *number, Some(&**details)),
+    };
+    UpdateView { leg: Some(id), block_number: Some(number.into()), details, ..view }
 }

@@ -1,67 +1,23 @@
 //! The methods that change something.
 
 use jsonrpsee::types::Params;
-use kestrel_net::batcher::{Batcher, Shape};
 use kestrel_protocol::{
     PublicKey, Submission,
     ledger::{Rejection, Verdict},
 };
-use kestrel_raft::Replica;
 use serde_json::json;
 
 use super::{
     error::Error,
     fields::Fields,
-    limits::{ENTRIES_IN_FLIGHT, EXTRA_ENTRIES_IN_FLIGHT, QUEUED_WRITES, WRITES_PER_ENTRY},
     methods::Change,
     server::{Answer, Api, Credential},
     views::{self, Quantity, render},
 };
 use crate::{
     calls,
-    rules::{Action, Command, Done, Edit, GenesisConfig, Ledger, Party, Reply, Write},
+    rules::{Action, Done, Drawer, Edit, Expiry, GenesisConfig, Party, Write},
 };
-
-/// Gathers this replica's writes into Raft entries.
-pub struct Writer(Batcher<Write, Result<Done, Error>>);
-
-impl Writer {
-    pub fn spawn(replica: &Replica<Ledger>) -> Self {
-        let shape =
-            Shape { queue: QUEUED_WRITES, batch: WRITES_PER_ENTRY, slots: ENTRIES_IN_FLIGHT };
-        let replica = replica.clone();
-        Self(Batcher::spawn_overtaking(shape, EXTRA_ENTRIES_IN_FLIGHT, move |writes| {
-            answer(replica.clone(), writes)
-        }))
-    }
-}
-
-/// Replicates the writes that are new. A resend of one that has applied costs one read.
-async fn answer(replica: Replica<Ledger>, mut writes: Vec<Write>) -> Vec<Result<Done, Error>> {
-    // A replica that is cut off cannot tell whether a token still stands.
-    if !replica.status().borrow().in_touch {
-        return replicate(replica, writes).await;
-    }
-    let view = replica.view();
-    let known: Vec<_> = writes.iter().map(|write| write.first_outcome(&view)).collect();
-    drop(view);
-    let mut outcomes = known.iter();
-    writes.retain(|_| outcomes.next().is_some_and(Option::is_none));
-    let mut rest =
-        if writes.is_empty() { Vec::new() } else { replicate(replica, writes).await }.into_iter();
-    let answer =
-        |known: Option<Result<Done, _>>| known.map(|done| Ok(done?)).or_else(|| rest.next());
-    known.into_iter().filter_map(answer).collect()
-}
-
-async fn replicate(replica: Replica<Ledger>, writes: Vec<Write>) -> Vec<Result<Done, Error>> {
-    let count = writes.len();
-    match replica.submit(Command::Writes(writes)).await {
-        Ok(Reply::Writes(outcomes)) => outcomes.into_iter().map(|done| Ok(done?)).collect(),
-        Ok(_) => unreachable!("a command's reply is of its own kind"),
-        Err(error) => vec![Err(error.into()); count],
-    }
-}
 
 impl Api {
     pub async fn change(
@@ -82,7 +38,7 @@ impl Api {
 
         let write = Write { party, token_hash: credential.0, command_id, action };
         let genesis_config = &self.genesis_config;
-        Ok(match self.writer.0.submit(write).await.map_err(|_| Error::Busy)?? {
+        Ok(match self.writer.write(write).await? {
             Done::Allocation(id, allocation) => {
                 views::allocation_or_deposit(id, &allocation, genesis_config)
             }
@@ -90,6 +46,7 @@ impl Api {
                 render(&json!({ "bank": genesis_config.name(Party::Bank(bank)), "frozen": frozen }))
             }
             Done::Confirmers(epoch) => render(&json!({ "epoch": Quantity::from(epoch) })),
+            Done::BarLifted(builder) => render(&json!({ "builder": builder })),
             Done::TokenRotated(party) => render(&json!({ "party": genesis_config.name(party) })),
         })
     }
@@ -132,8 +89,11 @@ fn action(
         Change::CreateAllocation => Action::CreateAllocation {
             recipient: fields.bank("recipient", genesis_config)?,
             amount: fields.amount("amount")?,
-            drawer: fields.drawer("drawer")?,
-            expires_at_ms: fields.optional("expiresAt", Fields::number)?,
+            drawer: Drawer {
+                address: fields.drawer("drawer")?,
+                sees_funds: fields.optional("showFunds", Fields::take)?.unwrap_or(false),
+            },
+            expiry: expiry(fields)?,
         },
         Change::AcceptAllocation => Action::Edit(fields.hash("id")?, Edit::Accept),
         Change::WithdrawAcceptance => Action::Edit(fields.hash("id")?, Edit::WithdrawAcceptance),
@@ -158,6 +118,7 @@ fn action(
             Action::SetConfirmer(name, Some(Box::new(key)))
         }
         Change::RemoveConfirmer => Action::SetConfirmer(fields.name("participant")?, None),
+        Change::LiftBar => Action::LiftBar(fields.name("builder")?),
         Change::RotateToken => {
             let (field, name) = ("party", fields.name("party")?);
             let party =
@@ -165,4 +126,15 @@ fn action(
             Action::RotateToken(party, fields.hash("tokenHash")?)
         }
     })
+}
+
+fn expiry(fields: &mut Fields) -> Result<Expiry, Error> {
+    let at_ms = fields.optional("expiresAt", Fields::number)?;
+    match (at_ms, fields.optional("expiresIn", Fields::number)?) {
+        (None, None) => Ok(Expiry::Never),
+        (Some(at_ms), None) => Ok(Expiry::AtMs(at_ms)),
+        (None, Some(0)) => Err(Error::invalid("expiresIn", "must be above 0")),
+        (None, Some(ms)) => Ok(Expiry::AfterMs(ms)),
+        (Some(_), Some(_)) => Err(Error::invalid("expiresIn", "cannot be given with expiresAt")),
+    }
 }

@@ -5,7 +5,7 @@
 //! one that waits follow one rule.
 
 use alloy_primitives::Address;
-use kestrel_protocol::{Amount, Reason};
+use kestrel_protocol::{Amount, Reason, judge::Source};
 use serde::{Deserialize, Serialize};
 
 use super::{BankId, Kind};
@@ -15,6 +15,47 @@ use super::{BankId, Kind};
 pub enum Payee {
     Bank(BankId),
     Backing,
+}
+
+/// Who may draw on an allocation, and what an estimate may tell them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredDrawer", into = "StoredDrawer")]
+pub struct Drawer {
+    /// The one Kestrel address that may draw, or `None` for any.
+    pub address: Option<Address>,
+    /// The owner lets estimates say that there is too little left, or that it is frozen. Anybody
+    /// can estimate as any address, so this shows it to whoever knows the allocation's ID.
+    pub sees_funds: bool,
+}
+
+impl From<Option<Address>> for Drawer {
+    fn from(address: Option<Address>) -> Self {
+        Self { address, sees_funds: false }
+    }
+}
+
+/// The first two variants are stored just as format 1 stored an optional address.
+#[derive(Serialize, Deserialize)]
+enum StoredDrawer {
+    Any,
+    Only(Address),
+    SeesFunds(Option<Address>),
+}
+
+impl From<StoredDrawer> for Drawer {
+    fn from(stored: StoredDrawer) -> Self {
+        match stored {
+            StoredDrawer::Any => None.into(),
+            StoredDrawer::Only(address) => Some(address).into(),
+            StoredDrawer::SeesFunds(address) => Self { address, sees_funds: true },
+        }
+    }
+}
+
+impl From<Drawer> for StoredDrawer {
+    fn from(Drawer { address, sees_funds }: Drawer) -> Self {
+        if sees_funds { Self::SeesFunds(address) } else { address.map_or(Self::Any, Self::Only) }
+    }
 }
 
 /// What is ending an allocation before it is spent.
@@ -43,8 +84,7 @@ pub enum State {
 pub struct Allocation {
     pub owner: BankId,
     pub payee: Payee,
-    /// The one Kestrel address that may draw, or `None` for any.
-    pub drawer: Option<Address>,
+    pub drawer: Drawer,
     pub expires_at_ms: Option<u64>,
     pub accepted: bool,
     pub opening_amount: Amount,
@@ -53,8 +93,8 @@ pub struct Allocation {
     pub held: Amount,
     /// How many holds make up `held`. A hold may be for nothing, so `held` cannot tell.
     pub holds: u32,
-    /// No hold on it lasts past this ledger time.
-    pub held_until_ms: u64,
+    /// While it is closing, the ledger time at which its holds are broken.
+    pub closes_by_ms: u64,
     /// How much a reduction still wants back.
     pub reducing: Amount,
     pub withdrawing_acceptance: bool,
@@ -78,7 +118,7 @@ impl Allocation {
     pub(super) fn new(
         owner: BankId,
         payee: Payee,
-        drawer: Option<Address>,
+        drawer: Drawer,
         amount: Amount,
         expires_at_ms: Option<u64>,
     ) -> Self {
@@ -92,7 +132,7 @@ impl Allocation {
             amount,
             held: 0,
             holds: 0,
-            held_until_ms: 0,
+            closes_by_ms: 0,
             reducing: 0,
             withdrawing_acceptance: false,
             closure: None,
@@ -127,12 +167,16 @@ impl Allocation {
         self.closure.is_none() && self.expires_at_ms.is_some_and(|at_ms| at_ms <= now_ms)
     }
 
-    /// Why no hold on it may be granted or renewed.
-    pub(super) fn bars_holds(&self, now_ms: u64) -> Option<Reason> {
-        match self.waiting_for() {
-            Some(_) if self.payee == Payee::Backing => Some(Reason::DepositMissing),
-            _ if !self.ended && self.is_overdue(now_ms) => Some(Reason::AllocationExpired),
-            reason => reason,
+    /// All that decides whether a leg may draw on it, apart from its holds.
+    pub fn source(&self) -> Source {
+        Source {
+            owner: self.owner.0,
+            recipient: self.recipient().map(|bank| bank.0),
+            drawer: self.drawer.address,
+            expires_at_ms: self.expires_at_ms,
+            is_accepted: self.accepted,
+            closed_for: self.waiting_for(),
+            amount: self.amount,
         }
     }
 

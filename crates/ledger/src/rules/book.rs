@@ -10,20 +10,24 @@ use indexmap::IndexMap;
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 
 use super::{
-    Allocation, BankId,
+    Allocation, BankId, State,
+    sources::Changes,
     tables::{ENDED, FIRST_KEY, OPEN},
 };
 
 /// One map of a million allocations would stall every edit while it grew.
-const SHARDS: usize = 256;
+pub(super) const SHARDS: usize = 256;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct Book {
     open: Vec<B256Map<Allocation>>,
     /// How many of them each bank owns, if it owns any.
     owned: BTreeMap<BankId, u32>,
     /// Open allocations that nothing is closing yet, by when they expire.
     expiries: BTreeSet<(u64, B256)>,
+    /// Allocations that are closing, by when their holds are broken.
+    deadlines: BTreeSet<(u64, B256)>,
+    pub changes: Changes,
     /// Allocations, open or ended, that are newer than their rows.
     unsaved: IndexMap<B256, Allocation, FbBuildHasher<32>>,
 }
@@ -34,6 +38,8 @@ impl Book {
             open: vec![B256Map::default(); SHARDS],
             owned: BTreeMap::new(),
             expiries: BTreeSet::new(),
+            deadlines: BTreeSet::new(),
+            changes: Changes::default(),
             unsaved: IndexMap::default(),
         };
         for (id, row) in tables.range(OPEN, FIRST_KEY, None) {
@@ -65,6 +71,10 @@ impl Book {
         self.open.iter().flatten()
     }
 
+    pub fn shard(&self, index: usize) -> impl Iterator<Item = (&B256, &Allocation)> {
+        self.open[index].iter()
+    }
+
     pub fn len(&self) -> usize {
         self.open.iter().map(B256Map::len).sum()
     }
@@ -78,12 +88,22 @@ impl Book {
         self.expiries.first().filter(|(at_ms, _)| *at_ms <= now_ms).map(|(_, id)| *id)
     }
 
+    /// Whether an edit has waited for as long as it may.
+    pub fn has_lapsed(&self, now_ms: u64) -> bool {
+        self.deadlines.first().is_some_and(|(at_ms, _)| *at_ms <= now_ms)
+    }
+
     pub fn store(&mut self, id: B256, allocation: Allocation) {
-        self.keep(id, (!allocation.ended).then_some(allocation));
+        let new = (!allocation.ended).then_some(allocation);
+        let old = self.keep(id, new);
+        if old.as_ref().map(Allocation::source) != new.as_ref().map(Allocation::source) {
+            self.changes.record(Some(id));
+        }
         self.unsaved.insert(id, allocation);
     }
 
-    fn keep(&mut self, id: B256, new: Option<Allocation>) {
+    /// Returns the open allocation that `new` replaces.
+    fn keep(&mut self, id: B256, new: Option<Allocation>) -> Option<Allocation> {
         let shard = &mut self.open[shard(id)];
         let old = match new {
             Some(allocation) => shard.insert(id, allocation),
@@ -98,11 +118,18 @@ impl Book {
             _ => {}
         }
         let expiry = |a: Option<Allocation>| a.filter(|a| a.closure.is_none())?.expires_at_ms;
-        match (expiry(old), expiry(new)) {
-            (None, Some(at_ms)) => self.expiries.insert((at_ms, id)),
-            (Some(at_ms), None) => self.expiries.remove(&(at_ms, id)),
-            _ => false,
-        };
+        reschedule(&mut self.expiries, id, expiry(old), expiry(new));
+        let deadline =
+            |a: Option<Allocation>| Some(a.filter(|a| a.state() == State::Closing)?.closes_by_ms);
+        reschedule(&mut self.deadlines, id, deadline(old), deadline(new));
+        old
+    }
+}
+
+fn reschedule(times: &mut BTreeSet<(u64, B256)>, id: B256, old: Option<u64>, new: Option<u64>) {
+    if old != new {
+        old.map(|at_ms| times.remove(&(at_ms, id)));
+        new.map(|at_ms| times.insert((at_ms, id)));
     }
 }
 

@@ -3,16 +3,14 @@
 use std::hint::black_box;
 
 use kestrel_protocol::{
-    Amount, BlockHeader, Leg, LegKind, Proposal, Reason, Submission,
+    Amount, Answer, BlockHeader, Leg, LegKind, Reason, Submission,
     ledger::{Rejection, Verdict},
 };
-use kestrel_raft::{ReadTables, Tables, decode, encode};
+use kestrel_raft::{ReadTables, Tables};
 
 use super::{
-    About, ChainRecord, Examined, Kind, Ledger, Party, Payee, Settlement, ValidationContext,
-    holding::source,
-    read_proposal,
-    tables::{BASES, PROPOSALS, SUBMISSIONS},
+    About, ChainRecord, Examined, Kind, Ledger, Party, Payee, SettledLeg, Settlement,
+    ValidationContext, blocks::archive, read_context, read_proposal,
 };
 
 const LEGS_READ_AHEAD: usize = 64;
@@ -24,7 +22,7 @@ impl Ledger {
         if !self.has_committed(header, tables) {
             return self.context();
         }
-        decode(&tables.get(BASES, &header.number.to_be_bytes()).expect("each commit has a basis"))
+        read_context(header.number, tables).expect("each commit has a context")
     }
 
     fn context(&self) -> ValidationContext {
@@ -41,80 +39,77 @@ impl Ledger {
     }
 
     pub(super) fn commit(&mut self, examined: Examined, tables: &mut dyn Tables) -> Verdict {
-        if self.has_committed(&examined.submission.header, tables) {
+        let submission = &examined.submission;
+        if self.has_committed(&submission.header, tables) {
             return Verdict::Committed;
         }
-        let context = self.context();
-        if let Err(rejection) = self.check(&context, &examined, tables) {
+        if let Err(rejection) = self.check(&examined).and_then(|()| self.check_listed(submission)) {
             return Verdict::Rejected(rejection);
         }
         // Nothing can fail from here on.
-        let Examined { submission, running_hash, .. } = examined;
-        let (number, end) = (submission.header.number, submission.manifest.end);
         let backing_before = self.root.backing;
-        // Holding the unheld legs first keeps their allocations open until the last has settled.
-        for (_, leg) in self.holds.unheld(&submission.legs).collect::<Vec<_>>() {
-            self.grant(leg, context.parent.end, 0);
-        }
+        self.list.commit(submission.manifest.holds());
         for legs in submission.legs.chunks(LEGS_READ_AHEAD) {
             self.read_ahead(legs);
-            legs.iter().for_each(|leg| self.settle(leg, number, tables));
+            legs.iter().for_each(|leg| self.settle(leg, submission.header.number, tables));
         }
-        let passed = self.holds.take_before(end);
-        self.release(passed, tables);
-        self.denials.forget_before(end, tables);
-        self.root.record =
-            ChainRecord { number, hash: submission.header.hash(), end, running_hash };
-
-        let moved = self.root.backing.abs_diff(backing_before);
-        self.tell(Party::Operator, Kind::Committed, moved, About::Block(number), tables);
-        archive(submission, &context, tables);
+        self.move_head(examined, backing_before, tables);
         Verdict::Committed
     }
 
-    fn check(
-        &self,
-        context: &ValidationContext,
-        examined: &Examined,
-        tables: &dyn ReadTables,
-    ) -> Result<(), Rejection> {
+    /// Checks that what a submission was examined against still stands.
+    pub(super) fn check(&self, examined: &Examined) -> Result<(), Rejection> {
+        let (context, submission) = (self.context(), &examined.submission);
         // The parent's hash fixes the end and the running hash that it was examined against.
-        context.check_link(&examined.submission)?;
+        context.check_link(submission)?;
         if examined.confirmers_epoch != context.confirmers_epoch {
-            context
-                .check_confirmations(self.genesis_config.params.chain_id, &examined.submission)?;
+            context.check_confirmations(self.genesis_config.params.chain_id, submission)?;
         }
-        let legs = &examined.submission.legs;
-        (self.test_legs(legs, tables).and_then(|()| self.test_backing(legs)))
-            .map_err(|(index, reason)| Rejection::LegFailed { index: index as u32, reason })
+        self.check_backing(&submission.legs)
+    }
+
+    /// Checks that the list starts with this one block: its end, its denials and its legs.
+    fn check_listed(&self, submission: &Submission) -> Result<(), Rejection> {
+        let manifest = submission.manifest.v2().filter(|manifest| manifest.version == 2);
+        let manifest = manifest.ok_or(Rejection::WrongManifest)?;
+        if !self.list.reaches(manifest.holds) {
+            return Err(Rejection::NotHeld);
+        }
+        let indexes = self.list.root.head.len..manifest.holds.len;
+        let listed = self.list.range(indexes.clone());
+        let answers = || listed.clone().map(|listed| &listed.entry.answer);
+        let end = Answer::End { end_ms: manifest.end_ms, amendment: manifest.amendment.clone() };
+        let denials = indexes.zip(answers()).filter_map(|(index, answer)| match answer {
+            Answer::Denied(denial) => Some((index, *denial)),
+            Answer::End { .. } | Answer::Held => None,
+        });
+        let is_listed = answers().next() == Some(&end)
+            && listed.clone().skip(1).all(|listed| listed.end_ms().is_none())
+            && denials.eq(manifest.denials.iter().copied())
+            && listed.flat_map(|listed| &listed.legs).eq(&submission.legs);
+        is_listed.then_some(()).ok_or(Rejection::NotHeld)
     }
 
     /// A valid block cannot fail this: no more cash can leave Kestrel than circulates there.
-    fn test_backing(&self, legs: &[Leg]) -> Result<(), (usize, Reason)> {
-        let step = |backing: Amount, (index, leg): (usize, &Leg)| {
+    fn check_backing(&self, legs: &[Leg]) -> Result<(), Rejection> {
+        let step = |backing: Amount, (index, leg): (u32, &Leg)| {
             match leg.kind {
                 LegKind::Withdrawal => backing.checked_sub(leg.amount),
                 LegKind::Deposit => backing.checked_add(leg.amount),
             }
-            .ok_or((index, Reason::InsufficientFunds))
+            .ok_or(Rejection::LegFailed { index, reason: Reason::InsufficientFunds })
         };
-        legs.iter().enumerate().try_fold(self.root.backing, step).map(drop)
+        (0..).zip(legs).try_fold(self.root.backing, step).map(drop)
     }
 
-    /// Settling a leg mostly waits for memory. In loops this tight, the waits overlap.
+    /// Settling a leg mostly waits for memory. In a loop this tight, the waits overlap.
     fn read_ahead(&self, legs: &[Leg]) {
-        let sources = legs.iter().filter_map(|leg| self.book.open(source(leg)));
+        let sources = legs.iter().filter_map(|leg| self.book.open(leg.source()));
         black_box(sources.filter(|open| open.amount > open.held && !open.ended).count());
-        black_box(legs.iter().filter(|leg| self.holds.has_id(leg.id)).count());
     }
 
-    fn settle(&mut self, leg: &Leg, block_number: u64, tables: &mut dyn Tables) {
-        // Holds on this ID with other terms can never settle now. Ending them is what lets a held
-        // leg skip the look-up of settled IDs.
-        let ended = std::iter::from_fn(|| self.holds.pop(leg.id));
-        let rivals = ended.filter(|hold| hold.leg != *leg).collect();
-        self.release(rivals, tables);
-
+    /// Pays a held leg.
+    pub(super) fn settle(&mut self, leg: &Leg, block_number: u64, tables: &mut dyn Tables) {
         let mut allocation = self.held_source(leg);
         allocation.amount -= leg.amount;
         allocation.held -= leg.amount;
@@ -135,23 +130,32 @@ impl Ledger {
         let settlement = Settlement {
             block_number,
             sender: leg.sender,
-            allocation: source(leg),
+            allocation: leg.source(),
             owner: allocation.owner,
             payee: allocation.payee,
             amount: leg.amount,
             settled_at_ms: self.root.now_ms,
+            details: leg.details.clone(),
         };
         self.settled.insert(leg.id, settlement);
-        let settled = Some((leg.id, block_number));
-        self.tell_parties(source(leg), &allocation, (Kind::Settled, leg.amount), settled, tables);
-        self.resolve(source(leg), allocation, false, tables);
+        let settled = SettledLeg::new(leg, block_number);
+        self.tell_parties(leg.source(), &allocation, (Kind::Settled, leg.amount), settled, tables);
+        self.resolve(leg.source(), allocation, false, tables);
     }
-}
 
-fn archive(submission: Submission, context: &ValidationContext, tables: &mut dyn Tables) {
-    let key = submission.header.number.to_be_bytes();
-    tables.put(BASES, &key, encode(context));
-    tables.put(SUBMISSIONS, &key, encode(&submission));
-    let proposal = Proposal { header: submission.header, manifest: submission.manifest };
-    tables.put(PROPOSALS, &key, encode(&proposal));
+    /// Makes a block whose legs have settled the head.
+    pub(super) fn move_head(
+        &mut self,
+        Examined { submission, running_hash, .. }: Examined,
+        backing_before: Amount,
+        tables: &mut dyn Tables,
+    ) {
+        let (context, number) = (self.context(), submission.header.number);
+        let (hash, end) = (submission.header.hash(), submission.manifest.end());
+        self.root.record = ChainRecord { number, hash, end, running_hash };
+        self.book.changes.record(None);
+        let moved = self.root.backing.abs_diff(backing_before);
+        self.tell(Party::Operator, Kind::Committed, moved, About::Block(number), tables);
+        archive(submission, &context, tables);
+    }
 }

@@ -1,13 +1,13 @@
 //! What a bank can do to allocations and deposits.
 
 use alloy_primitives::{B256, keccak256};
-use kestrel_protocol::{Amount, LegPolicy};
+use kestrel_protocol::Amount;
 use kestrel_raft::{Bytes, Tables, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Allocation, BankId, Closure, CommandError, Done, Kind, Ledger, Party, Payee, State,
-    holding::source, tables::LISTINGS,
+    Allocation, BankId, Closure, CommandError, Done, Kind, Ledger, Party, Payee, SettledLeg, State,
+    tables::LISTINGS,
 };
 
 /// A change to an existing allocation or deposit.
@@ -49,7 +49,13 @@ impl Ledger {
             owners_secret,
         )));
         self.book.store(id, allocation);
-        self.tell_parties(id, &allocation, (Kind::Created, allocation.amount), None, tables);
+        self.tell_parties(
+            id,
+            &allocation,
+            (Kind::Created, allocation.amount),
+            SettledLeg::None,
+            tables,
+        );
         if let Some(recipient) = allocation.recipient() {
             for party in [allocation.owner, recipient].map(Party::Bank) {
                 let key = party.key(&self.feeds[party.index()].last().to_be_bytes());
@@ -75,14 +81,26 @@ impl Ledger {
             Edit::Accept => {
                 (allocation.accepted, allocation.withdrawing_acceptance) = (true, false);
                 if allocation != before {
-                    self.tell_parties(id, &allocation, (Kind::Accepted, 0), None, tables);
+                    self.tell_parties(
+                        id,
+                        &allocation,
+                        (Kind::Accepted, 0),
+                        SettledLeg::None,
+                        tables,
+                    );
                 }
             }
             Edit::WithdrawAcceptance => allocation.withdrawing_acceptance = allocation.accepted,
             Edit::TopUp(amount) => {
                 self.set_aside(bank, amount)?;
                 allocation.amount += amount;
-                self.tell_parties(id, &allocation, (Kind::ToppedUp, amount), None, tables);
+                self.tell_parties(
+                    id,
+                    &allocation,
+                    (Kind::ToppedUp, amount),
+                    SettledLeg::None,
+                    tables,
+                );
             }
             Edit::Reduce(amount) => {
                 let reducible = allocation.amount - allocation.reducing;
@@ -159,6 +177,12 @@ impl Ledger {
         tables: &mut dyn Tables,
     ) -> Allocation {
         let resolution = allocation.resolve();
+        // A later edit keeps the first one's deadline, since no hold has been added meanwhile.
+        let begins_to_wait = allocation.state() == State::Closing
+            && self.book.open(id).is_some_and(|old| old.state() != State::Closing);
+        if begins_to_wait && self.v1.is_none() {
+            allocation.closes_by_ms = self.root.now_ms + self.genesis_config.params.hold_ms;
+        }
         let owner = self.account_mut(allocation.owner);
         owner.allocated -= resolution.returned;
         owner.free += resolution.returned;
@@ -174,14 +198,12 @@ impl Ledger {
             (resolution.spent && allocation.payee != Payee::Backing).then_some((Kind::Spent, 0)),
         ];
         for event in events.into_iter().flatten() {
-            self.tell_parties(id, &allocation, event, None, tables);
+            self.tell_parties(id, &allocation, event, SettledLeg::None, tables);
         }
         self.book.store(id, allocation);
 
-        let may_wait = self.genesis_config.params.leg_policy == LegPolicy::Hold;
-        if just_asked && !may_wait && allocation.state() == State::Closing {
-            let broken = self.holds.take(|hold| source(&hold.leg) == id);
-            self.release(broken, tables);
+        if just_asked && allocation.state() == State::Closing {
+            self.break_holds_for_edit(id, tables);
             return self.book.find(id, tables).expect("it was just stored");
         }
         allocation

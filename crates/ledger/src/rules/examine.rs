@@ -45,7 +45,7 @@ impl ValidationContext {
     pub fn examine(&self, params: &Params, submission: Submission) -> Result<Examined, Rejection> {
         let Submission { header, manifest, proof, gateway_proof, legs, .. } = &submission;
         self.check_link(&submission)?;
-        if header.extra_data[..] != manifest.hash()[..] || manifest.end < self.parent.end {
+        if header.extra_data[..] != manifest.hash()[..] || manifest.end() < self.parent.end {
             return Err(Rejection::WrongManifest);
         }
         if !proof.proves(params.chain_id, header.parent_hash, header.hash(), &params.prover_key) {

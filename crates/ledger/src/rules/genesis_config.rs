@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{B256, U256, keccak256};
-use kestrel_protocol::{Amount, BlockHash, Genesis, Params, PublicKey};
+use kestrel_protocol::{Amount, BlockHash, Genesis, Params, PublicKey, judge::Bank};
 use serde::{Deserialize, Serialize};
 
 const OPERATOR: &str = "operator";
@@ -12,7 +12,7 @@ const MAX_BANKS: usize = 10_000;
 
 /// A bank's rank among the genesis banks, by name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct BankId(u16);
+pub struct BankId(pub(super) u16);
 
 impl BankId {
     pub(super) fn index(self) -> usize {
@@ -74,6 +74,9 @@ pub struct GenesisConfig {
     /// Names and opening cash, in order of name.
     pub(super) banks: Vec<(String, Amount)>,
     pub(super) tokens: BTreeMap<B256, Party>,
+    pub(super) began_in_v1: bool,
+    /// Each bank as the test of legs sees it: when it is not frozen, and when it is.
+    judged_banks: Vec<[Bank; 2]>,
 }
 
 impl GenesisConfig {
@@ -100,6 +103,10 @@ impl GenesisConfig {
             backing: genesis.circulation().to(),
             banks: genesis.banks.iter().map(|(name, cash)| (name.clone(), cash.to())).collect(),
             tokens: BTreeMap::new(),
+            began_in_v1: genesis.version == 1,
+            judged_banks: (genesis.banks.keys())
+                .map(|name| [false, true].map(|is_frozen| Bank { name: name.clone(), is_frozen }))
+                .collect(),
         };
         let mut seen = BTreeSet::new();
         for (name, hash) in token_hashes {
@@ -120,6 +127,10 @@ impl GenesisConfig {
     pub fn bank(&self, name: &str) -> Option<BankId> {
         let rank = self.banks.binary_search_by(|(bank, _)| bank.as_str().cmp(name)).ok()?;
         Some(BankId(rank as u16))
+    }
+
+    pub(super) fn judged_bank(&self, index: u16, is_frozen: bool) -> &Bank {
+        &self.judged_banks[usize::from(index)][usize::from(is_frozen)]
     }
 
     pub fn banks(&self) -> impl Iterator<Item = BankId> + use<> {

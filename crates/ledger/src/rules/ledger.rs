@@ -1,56 +1,36 @@
-//! The machine: its state, its commands, and the passing of time.
+//! The machine: its state, and the passing of time.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use alloy_primitives::B256;
-use kestrel_protocol::{
-    Amount, Denial, Position, PublicKey, SecretKey, Submission, TxLegs,
-    gateway::GENESIS_RUNNING_HASH,
-    ledger::{Hold, HoldAnswer, Screen, Verdict},
-};
+use kestrel_protocol::{Amount, Position, PublicKey, gateway::GENESIS_RUNNING_HASH};
 use kestrel_raft::{Machine, ReadTables, Table, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    About, Allocation, BankId, ChainRecord, CommandError, Decision, Done, Examined, GenesisConfig,
-    Kind, Party, Update, Write,
+    About, Allocation, BankId, Bar, ChainRecord, Command, Entry, GenesisConfig, Kind, Party, Reply,
+    SettledLeg, Update,
     book::Book,
-    denials::Denials,
-    holds::Holds,
+    edit_wait::EditWait,
+    hold_list::HoldList,
     settled::Settled,
-    sign_denials,
+    sources::Changes,
     tables::{self, ROOT},
     updates::Feed,
+    v1,
 };
 
 const ROOT_KEY: &[u8] = b"root";
+/// A ledger that lacks this row is still under version 1, unless its chain began later.
+const ROOT_V2_KEY: &[u8] = b"root-2";
 
-/// Further expiries wait for the next command, so that a mass expiry stalls nobody. Legs and edits
-/// look at the time for themselves, and so never see the difference.
+/// Further expiries wait for the next command, so that a mass expiry stalls nobody. An edit looks
+/// at the time for itself, and a leg at its transaction's timestamp, so neither slips in meanwhile.
 const MAX_EXPIRIES_PER_COMMAND: usize = 1024;
 
 /// A commit changes thousands of rows. Writing them in the commands that follow it, this many of
 /// each kind at a time, keeps any one edit from waiting for all of them.
 const ROWS_SAVED_PER_COMMAND: usize = 256;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Command {
-    /// Only lets time pass.
-    Tick,
-    Writes(Vec<Write>),
-    Hold(Hold),
-    Commit(Box<Examined>),
-    Screen(Vec<TxLegs>),
-}
-
-/// Each [`Command`] has the reply of the same name, and a screen has a hold's.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Reply {
-    Tick,
-    Writes(Vec<Result<Done, CommandError>>),
-    Hold(Vec<Decision>),
-    Commit(Verdict),
-}
 
 /// A bank's cash.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,9 +51,22 @@ pub(super) struct Root {
     pub tokens: BTreeMap<B256, Party>,
     pub confirmers: BTreeMap<String, PublicKey>,
     pub confirmers_epoch: u64,
-    pub holds_epoch: u64,
+    /// Nothing reads this any more, but it has a place in the row.
+    v1_holds_epoch: u64,
     pub allocations_made: u64,
-    pub holds_granted: u64,
+    pub v1_holds_granted: u64,
+}
+
+/// What version 2 adds to the [`Root`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RootV2 {
+    /// The first block past version 1.
+    pub first_block: u64,
+    /// Rises only when the ledger is deliberately restored.
+    pub generation: u64,
+    /// By the builder's name.
+    pub bars: BTreeMap<String, Bar>,
+    pub edit_wait: EditWait,
 }
 
 impl Root {
@@ -92,9 +85,9 @@ impl Root {
             tokens: genesis_config.tokens.clone(),
             confirmers: genesis_config.confirmers.clone(),
             confirmers_epoch: 0,
-            holds_epoch: 0,
+            v1_holds_epoch: 0,
             allocations_made: 0,
-            holds_granted: 0,
+            v1_holds_granted: 0,
         }
     }
 }
@@ -104,34 +97,31 @@ impl Root {
 pub struct Ledger {
     pub(super) genesis_config: Arc<GenesisConfig>,
     pub(super) root: Root,
+    pub(super) v2: RootV2,
     pub(super) book: Book,
-    pub(super) holds: Holds,
-    pub(super) denials: Denials,
+    pub(super) list: HoldList,
     pub(super) settled: Settled,
     /// By [`Party::index`].
     pub(super) feeds: Vec<Feed>,
+    /// Version 1's holds, until that version ends.
+    pub(super) v1: Option<v1::Holds>,
 }
 
 impl PartialEq for Ledger {
     fn eq(&self, other: &Self) -> bool {
-        (&self.root, &self.book, &self.holds, &self.denials, &self.settled, &self.feeds)
-            == (
-                &other.root,
-                &other.book,
-                &other.holds,
-                &other.denials,
-                &other.settled,
-                &other.feeds,
-            )
+        (&self.root, &self.v2, &self.book, &self.list)
+            == (&other.root, &other.v2, &other.book, &other.list)
+            && (&self.settled, &self.feeds, &self.v1) == (&other.settled, &other.feeds, &other.v1)
     }
 }
 
 impl Machine for Ledger {
     type Config = Arc<GenesisConfig>;
-    type Command = Command;
+    type Command = Entry;
     type Reply = Reply;
 
-    const FORMAT: u32 = 1;
+    const FORMAT: u32 = 2;
+    const OLDEST_FORMAT: u32 = 1;
     const TABLES: &'static [Table] = tables::ALL;
     const UNORDERED: &'static [Table] = tables::UNORDERED;
 
@@ -141,31 +131,37 @@ impl Machine for Ledger {
             None => (Root::opening(genesis_config), genesis_config.parties().map(|_| 0).collect()),
         };
         let feeds = genesis_config.parties().zip(last_updates);
-        Self {
+        let mut ledger = Self {
             genesis_config: genesis_config.clone(),
             root,
+            v2: RootV2::default(),
             book: Book::load(tables),
-            holds: Holds::load(tables),
-            denials: Denials::load(tables),
+            list: HoldList::default(),
             settled: Settled::default(),
             feeds: feeds.map(|(party, last)| Feed::load(party, last, tables)).collect(),
+            v1: None,
+        };
+        if let Some(row) = tables.get(ROOT, ROOT_V2_KEY) {
+            let (v2, list, sources_version) = decode(&row);
+            (ledger.v2, ledger.list) = (v2, HoldList::load(list, tables));
+            ledger.book.changes = Changes::starting_at(sources_version);
+        } else if genesis_config.began_in_v1 {
+            ledger.v1 = Some(v1::Holds::load(tables));
         }
+        ledger
     }
 
-    fn is_routine(command: &Command) -> bool {
-        matches!(command, Command::Writes(_))
+    fn is_routine(entry: &Entry) -> bool {
+        matches!(entry, Entry::V2(Command::Writes(_)))
     }
 
-    fn apply(&mut self, now_ms: u64, command: Command, tables: &mut dyn Tables) -> Reply {
-        self.advance(now_ms, tables);
-        match command {
-            Command::Tick => Reply::Tick,
-            Command::Writes(writes) => {
-                Reply::Writes(writes.iter().map(|write| self.write(write, tables)).collect())
+    fn apply(&mut self, now_ms: u64, entry: Entry, tables: &mut dyn Tables) -> Reply {
+        match entry {
+            Entry::V2(command) => self.execute(now_ms, command, tables),
+            old => {
+                self.apply_v1(now_ms, old, tables);
+                Reply::Nothing
             }
-            Command::Hold(hold) => Reply::Hold(self.hold(&hold, tables)),
-            Command::Commit(examined) => Reply::Commit(self.commit(*examined, tables)),
-            Command::Screen(txs) => Reply::Hold(self.screen(&txs, tables)),
         }
     }
 
@@ -175,7 +171,13 @@ impl Machine for Ledger {
 
     fn checkpoint(&mut self, tables: &mut dyn Tables) {
         self.save(usize::MAX, tables);
-        self.holds.checkpoint(tables);
+        if let Some(holds) = &self.v1 {
+            holds.checkpoint(tables);
+        } else {
+            self.list.checkpoint(tables);
+            let row = encode(&(&self.v2, &self.list.root, self.sources_version()));
+            tables.put(ROOT, ROOT_V2_KEY, row);
+        }
         self.feeds.iter_mut().for_each(|feed| feed.checkpoint(tables));
         let last_updates: Vec<u64> = self.feeds.iter().map(Feed::last).collect();
         tables.put(ROOT, ROOT_KEY, encode(&(&self.root, last_updates)));
@@ -183,62 +185,32 @@ impl Machine for Ledger {
 }
 
 impl Ledger {
-    /// Does in one step what a replica does with a [`Hold`] call, for a ledger in memory.
-    pub fn answer_hold(
-        &mut self,
-        now_ms: u64,
-        hold: &Hold,
-        key: &SecretKey,
-        tables: &mut dyn Tables,
-    ) -> Vec<HoldAnswer> {
-        self.advance(now_ms, tables);
-        sign_denials(self.genesis_config.params.chain_id, &hold.txs, self.hold(hold, tables), key)
-    }
-
-    /// Does in one step what a replica does with a [`Screen`] call, for a ledger in memory.
-    pub fn answer_screen(
-        &mut self,
-        now_ms: u64,
-        Screen(txs): Screen,
-        key: &SecretKey,
-        tables: &mut dyn Tables,
-    ) -> Vec<Denial> {
-        let txs = self.suspects(txs, tables);
-        self.advance(now_ms, tables);
-        let answers =
-            sign_denials(self.genesis_config.params.chain_id, &txs, self.screen(&txs, tables), key);
-        answers.into_iter().filter_map(HoldAnswer::into_denial).collect()
-    }
-
-    /// Does in one step what a replica does with a [`Submission`], for a ledger in memory.
-    pub fn answer_submission(
-        &mut self,
-        now_ms: u64,
-        submission: Submission,
-        tables: &mut dyn Tables,
-    ) -> Verdict {
-        match self
-            .context_for(&submission.header, tables)
-            .examine(&self.genesis_config.params, submission)
-        {
-            Ok(examined) => {
-                self.advance(now_ms, tables);
-                self.commit(examined, tables)
-            }
-            Err(rejection) => Verdict::Rejected(rejection),
-        }
-    }
-
     fn save(&mut self, most: usize, tables: &mut dyn Tables) {
         self.book.save(most, tables);
         self.settled.save(most, tables);
     }
 
-    fn advance(&mut self, now_ms: u64, tables: &mut dyn Tables) {
+    /// Does what has fallen due before a command of version 2.
+    pub(super) fn advance(&mut self, now_ms: u64, tables: &mut dyn Tables) {
+        self.set_time(now_ms, tables);
+        if self.v1.is_some() {
+            self.leave_v1(tables);
+        }
+        self.lapse_holds(tables);
+        if self.v2.edit_wait.is_overdue(self.root.now_ms) {
+            self.end_edit_wait(tables);
+        }
+        if !self.v2.edit_wait.is_on() {
+            self.expire_overdue(tables);
+        }
+    }
+
+    pub(super) fn set_time(&mut self, now_ms: u64, tables: &mut dyn Tables) {
         self.save(ROWS_SAVED_PER_COMMAND, tables);
         self.root.now_ms = self.root.now_ms.max(now_ms);
-        let lapsed = self.holds.take_lapsed(self.root.now_ms);
-        self.break_holds(lapsed, tables);
+    }
+
+    pub(super) fn expire_overdue(&mut self, tables: &mut dyn Tables) {
         for _ in 0..MAX_EXPIRIES_PER_COMMAND {
             let Some(id) = self.book.first_overdue(self.root.now_ms) else { break };
             self.expire(id, tables);
@@ -272,7 +244,7 @@ impl Ledger {
         id: B256,
         allocation: &Allocation,
         (kind, amount): (Kind, Amount),
-        leg: Option<(B256, u64)>,
+        leg: SettledLeg,
         tables: &mut dyn Tables,
     ) {
         let Allocation { owner, payee, amount: remaining, .. } = *allocation;

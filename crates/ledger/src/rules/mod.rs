@@ -1,29 +1,52 @@
 //! Harrowgate's rules: a deterministic state machine with no clock, socket or disk of its own.
+//!
+//! | Modules | Job |
+//! | --- | --- |
+//! | `ledger`, `command` | the machine's state, its commands, and the passing of time |
+//! | `writes`, `edits`, `edit_wait` | what banks and the operator ask for, and when it applies |
+//! | `hold_list`, `extend`, `cut_back`, `judging` | the hold list, and how it grows and shrinks |
+//! | `examine`, `commit` | committing a block that the list starts with |
+//! | `follow`, `sources` | what followers and builders are sent |
+//! | `allocation`, `book`, `settled`, `updates`, `blocks` | the records, and how they are stored |
+//! | `v1`, `policies` | the last entries of protocol version 1, and the policies kept for comparison |
 
 mod allocation;
+mod blocks;
 mod book;
+mod command;
 mod commit;
-mod denials;
+mod cut_back;
+mod edit_wait;
 mod edits;
 mod examine;
+mod extend;
+mod follow;
 mod genesis_config;
-mod holding;
-mod holds;
+mod hold_list;
+mod judging;
 mod ledger;
+mod policies;
 mod queries;
-mod screening;
 mod settled;
+mod sources;
 mod tables;
 mod updates;
+mod v1;
 mod writes;
 
-pub use allocation::{Allocation, Closure, Payee, State};
+pub use allocation::{Allocation, Closure, Drawer, Payee, State};
+pub use blocks::{read_context, read_proposal, read_settled_ids, read_submission};
+pub use command::{Command, Entry, Reply};
+pub use cut_back::Bar;
+pub use edit_wait::{LONGEST_EDIT_WAIT_MS, Written};
 pub use edits::Edit;
 pub use examine::{ChainRecord, Examined, ValidationContext};
+pub use extend::is_within_bounds;
+pub use follow::{MAX_ENTRIES_PER_UPDATE, add_commits};
 pub use genesis_config::{BankId, GenesisConfig, GenesisConfigError, Party, token_hash};
-pub use holding::{Decision, sign_denials};
-pub use ledger::{Account, Command, Ledger, Reply};
-pub use queries::{read_listing, read_proposal, read_submission};
+pub use ledger::{Account, Ledger};
+pub use queries::read_listing;
 pub use settled::Settlement;
-pub use updates::{About, Kind, Recent, Update};
-pub use writes::{Action, CommandError, Done, Write};
+pub use sources::SourceFeed;
+pub use updates::{About, Kind, Recent, SettledLeg, Update};
+pub use writes::{Action, CommandError, Done, Expiry, Outcome, Write};

@@ -3,27 +3,14 @@
 use std::collections::BTreeMap;
 
 use alloy_primitives::B256;
-use kestrel_protocol::{Amount, Proposal, PublicKey, Submission, ledger::Heartbeat};
-use kestrel_raft::{ReadTables, decode};
+use kestrel_protocol::{Amount, PublicKey};
+use kestrel_raft::ReadTables;
 
 use super::{
-    Account, Allocation, BankId, ChainRecord, Ledger, Party, Recent, Settlement,
-    tables::{LISTINGS, PROPOSALS, SUBMISSIONS},
+    Account, Allocation, BankId, ChainRecord, Ledger, Party, Recent, Settlement, tables::LISTINGS,
 };
 
 impl Ledger {
-    pub fn heartbeat(&self) -> Heartbeat {
-        let ChainRecord { number, hash, end, .. } = self.root.record;
-        Heartbeat {
-            time_ms: self.root.now_ms,
-            number,
-            hash,
-            end,
-            holds_epoch: self.root.holds_epoch,
-            confirmers_epoch: self.root.confirmers_epoch,
-        }
-    }
-
     pub fn record(&self) -> ChainRecord {
         self.root.record
     }
@@ -65,26 +52,18 @@ impl Ledger {
     }
 
     pub fn held_count(&self) -> usize {
-        self.holds.len()
+        self.v1.as_ref().map_or(self.list.held_legs(), |holds| holds.len())
     }
 
     /// Whether allocations are due to expire that the next command will close.
     pub fn has_overdue(&self) -> bool {
-        self.book.first_overdue(self.root.now_ms).is_some()
+        !self.v2.edit_wait.is_on() && self.book.first_overdue(self.root.now_ms).is_some()
     }
 
     /// Starts a read of a party's updates past number `after`.
     pub fn updates(&self, party: Party, after: u64) -> Recent {
         self.feeds[party.index()].recent(after)
     }
-}
-
-pub fn read_proposal(number: u64, tables: &dyn ReadTables) -> Option<Proposal> {
-    tables.get(PROPOSALS, &number.to_be_bytes()).map(|row| decode(&row))
-}
-
-pub fn read_submission(number: u64, tables: &dyn ReadTables) -> Option<Submission> {
-    tables.get(SUBMISSIONS, &number.to_be_bytes()).map(|row| decode(&row))
 }
 
 /// The IDs of the allocations that `bank` owns or receives, oldest first, past `cursor`. Each comes

@@ -1,8 +1,10 @@
 //! The ledger's tables. Numbers in keys are big-endian, so rows lie in their order.
+//!
+//! Format 2 has the tables of format 1, and reads each of its rows as it is.
 
 use kestrel_raft::Table;
 
-/// One row: balances, the chain record, tokens and counters.
+/// Two rows: balances, the chain record, tokens, bars and counters.
 pub const ROOT: Table = Table("root");
 /// Allocation ID → an allocation or deposit that can still change.
 pub const OPEN: Table = Table("open");
@@ -10,9 +12,9 @@ pub const OPEN: Table = Table("open");
 pub const ENDED: Table = Table("ended");
 /// Bank and the number of its `created` update → allocation ID.
 pub const LISTINGS: Table = Table("listings");
-/// Page number → holds with consecutive serials.
+/// Page number → consecutive entries of the hold list, or under version 1, holds.
 pub const HOLDS: Table = Table("holds");
-/// Transaction hash and legs digest → a denial that the head has not passed.
+/// Transaction hash and legs digest → a denial. It is empty once version 1 has ended.
 pub const DENIALS: Table = Table("denials");
 /// Withdrawal or deposit ID → its settlement.
 pub const SETTLED: Table = Table("settled");

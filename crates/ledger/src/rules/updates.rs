@@ -4,7 +4,7 @@
 //! chunk is in memory, so an edit costs no row of its own and a subscriber that keeps up reads no disk.
 
 use alloy_primitives::B256;
-use kestrel_protocol::Amount;
+use kestrel_protocol::{Amount, Leg, PaymentDetails};
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,26 @@ pub enum Kind {
     TokenRotated,
     Committed,
     ConfirmersChanged,
+    BuilderBarred,
+    BarLifted,
+}
+
+/// The ID of the leg that an update reports as settled, and its block's number. The first two
+/// variants are stored just as format 1 stored an optional pair.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SettledLeg {
+    None,
+    Plain(B256, u64),
+    Detailed(B256, u64, Box<PaymentDetails>),
+}
+
+impl SettledLeg {
+    pub(super) fn new(leg: &Leg, block_number: u64) -> Self {
+        match &leg.details {
+            None => Self::Plain(leg.id, block_number),
+            Some(details) => Self::Detailed(leg.id, block_number, details.clone()),
+        }
+    }
 }
 
 /// What an update concerns, as it was just afterwards.
@@ -45,12 +65,12 @@ pub enum About {
         payee: Payee,
         state: State,
         remaining: Amount,
-        /// The leg that settled, and its block's number.
-        leg: Option<(B256, u64)>,
+        leg: SettledLeg,
     },
     Party(Party),
     Confirmer(String),
     Block(u64),
+    Builder(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    About, Allocation, BankId, Edit, Kind, Ledger, Party, Payee, holding::source, tables::COMMANDS,
+    About, Allocation, BankId, Drawer, Edit, Kind, Ledger, Party, Payee, tables::COMMANDS,
 };
 
 const MAX_CONFIRMERS: usize = 1024;
@@ -26,8 +26,8 @@ pub enum Action {
     CreateAllocation {
         recipient: BankId,
         amount: Amount,
-        drawer: Option<Address>,
-        expires_at_ms: Option<u64>,
+        drawer: Drawer,
+        expiry: Expiry,
     },
     CreateDeposit {
         wallet: Address,
@@ -38,6 +38,28 @@ pub enum Action {
     /// Adds a confirming participant or changes its key; with no key, removes it.
     SetConfirmer(String, Option<Box<PublicKey>>),
     RotateToken(Party, B256),
+    /// Lets the builder of this name extend the hold list again.
+    LiftBar(String),
+}
+
+/// When a new allocation expires. The first two variants are stored just as format 1 stored an
+/// optional time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expiry {
+    Never,
+    AtMs(u64),
+    /// This long after it is created, so that a repeated command is the same command.
+    AfterMs(u64),
+}
+
+impl Expiry {
+    fn time_ms(self, now_ms: u64) -> Option<u64> {
+        match self {
+            Self::Never => None,
+            Self::AtMs(at_ms) => Some(at_ms),
+            Self::AfterMs(ms) => Some(now_ms.saturating_add(ms)),
+        }
+    }
 }
 
 /// The result of a command that took effect.
@@ -48,6 +70,7 @@ pub enum Done {
     /// The confirming participants' new epoch.
     Confirmers(u64),
     TokenRotated(Party),
+    BarLifted(String),
 }
 
 /// Why a command changed nothing.
@@ -104,9 +127,11 @@ pub enum CommandError {
     TokenInUse,
     #[error("this bank has as many open allocations and deposits as it may; close some first")]
     TooManyOpen,
+    #[error("no builder of this name is barred")]
+    NotBarred,
 }
 
-type Outcome = Result<Done, CommandError>;
+pub type Outcome = Result<Done, CommandError>;
 
 impl Write {
     /// The answer to this write, if its command ID has been used. It never changes.
@@ -140,17 +165,20 @@ impl Ledger {
 
     fn act_for_bank(&mut self, bank: BankId, write: &Write, tables: &mut dyn Tables) -> Outcome {
         match write.action {
-            Action::SetFrozen(..) | Action::SetConfirmer(..) | Action::RotateToken(..) => {
-                Err(CommandError::Forbidden)
-            }
+            Action::SetFrozen(..)
+            | Action::SetConfirmer(..)
+            | Action::RotateToken(..)
+            | Action::LiftBar(_) => Err(CommandError::Forbidden),
             _ if self.account(bank).frozen => Err(CommandError::BankFrozen),
-            Action::CreateAllocation { recipient, amount, drawer, expires_at_ms } => {
-                let payee = Payee::Bank(recipient);
+            Action::CreateAllocation { recipient, amount, drawer, expiry } => {
+                let (payee, expires_at_ms) =
+                    (Payee::Bank(recipient), expiry.time_ms(self.root.now_ms));
                 let allocation = Allocation::new(bank, payee, drawer, amount, expires_at_ms);
                 self.create(allocation, write.token_hash, tables)
             }
             Action::CreateDeposit { wallet, amount } => {
-                let deposit = Allocation::new(bank, Payee::Backing, Some(wallet), amount, None);
+                let deposit =
+                    Allocation::new(bank, Payee::Backing, Some(wallet).into(), amount, None);
                 self.create(deposit, write.token_hash, tables)
             }
             Action::Edit(id, edit) => self.edit(bank, id, edit, tables),
@@ -162,6 +190,7 @@ impl Ledger {
             Action::SetFrozen(bank, frozen) => Ok(self.set_frozen(*bank, *frozen, tables)),
             Action::SetConfirmer(name, key) => self.set_confirmer(name, key.as_deref(), tables),
             Action::RotateToken(party, hash) => self.rotate_token(*party, *hash, tables),
+            Action::LiftBar(builder) => self.lift_bar(builder, tables),
             Action::CreateAllocation { .. } | Action::CreateDeposit { .. } | Action::Edit(..) => {
                 Err(CommandError::Forbidden)
             }
@@ -172,10 +201,10 @@ impl Ledger {
         if std::mem::replace(&mut self.account_mut(bank).frozen, frozen) != frozen {
             let kind = if frozen { Kind::Frozen } else { Kind::Unfrozen };
             self.tell_with_operator(Party::Bank(bank), kind, tables);
-            // A frozen bank has no holds, so unfreezing finds none.
-            let needs_bank = |id| self.book.open(id).is_some_and(|found| found.involves(bank));
-            let broken = self.holds.take(|hold| needs_bank(source(&hold.leg)));
-            self.break_holds(broken, tables);
+            self.book.changes.record(None);
+            if frozen {
+                self.break_holds_of(bank, tables);
+            }
         }
         Done::Frozen(bank, frozen)
     }

@@ -1,0 +1,86 @@
+//! Gets the writes of this replica's clients into Raft entries, and their results back.
+
+use std::time::Duration;
+
+use kestrel_net::{
+    Net,
+    batcher::{Batcher, Shape},
+};
+use kestrel_raft::Replica;
+use tokio::{sync::watch, time::timeout};
+
+use super::{
+    error::Error,
+    limits::{ENTRIES_IN_FLIGHT, EXTRA_ENTRIES_IN_FLIGHT, QUEUED_WRITES, WRITES_PER_ENTRY},
+};
+use crate::rules::{Command, Done, Ledger, Write, Written};
+
+/// A queued write applies within a second, unless the group has lost its quorum.
+const QUEUED_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub struct Writer {
+    replica: Replica<Ledger>,
+    batcher: Batcher<Write, Result<Written, Error>>,
+    edit_waits_ended: watch::Receiver<u64>,
+}
+
+impl Writer {
+    pub fn spawn(net: &Net, replica: &Replica<Ledger>) -> Self {
+        let shape =
+            Shape { queue: QUEUED_WRITES, batch: WRITES_PER_ENTRY, slots: ENTRIES_IN_FLIGHT };
+        let answering = replica.clone();
+        let batcher = Batcher::spawn_overtaking(shape, EXTRA_ENTRIES_IN_FLIGHT, move |writes| {
+            answer(answering.clone(), writes)
+        });
+        let (ended, edit_waits_ended) = watch::channel(0);
+        net.spawn(count_edit_waits(replica.clone(), ended));
+        Self { replica: replica.clone(), batcher, edit_waits_ended }
+    }
+
+    /// A write that the machine queues waits here, and not in the batcher, so that it does not
+    /// hold up the operator's.
+    pub async fn write(&self, write: Write) -> Result<Done, Error> {
+        let wait = match self.batcher.submit(write.clone()).await.map_err(|_| Error::Busy)?? {
+            Written::Applied(outcome) => return Ok(outcome?),
+            Written::Queued { wait } => wait,
+        };
+        let mut ended = self.edit_waits_ended.clone();
+        let _ = timeout(QUEUED_TIMEOUT, ended.wait_for(|ended| *ended >= wait)).await;
+        let outcome =
+            self.replica.read(|ledger, tables| ledger.queued_outcome(wait, &write, tables));
+        Ok(outcome.ok_or(kestrel_raft::Error::InDoubt)??)
+    }
+}
+
+async fn count_edit_waits(replica: Replica<Ledger>, count: watch::Sender<u64>) {
+    let mut applied = replica.applied();
+    while applied.changed().await.is_ok() {
+        let ended = replica.read(|ledger, _| ledger.edit_waits_ended());
+        count.send_if_modified(|old| std::mem::replace(old, ended) != ended);
+    }
+}
+
+/// Replicates the writes that are new. A resend of one that has applied costs one read.
+async fn answer(replica: Replica<Ledger>, mut writes: Vec<Write>) -> Vec<Result<Written, Error>> {
+    // A replica that is cut off cannot tell whether a token still stands.
+    if !replica.status().borrow().in_touch {
+        return replicate(replica, writes).await;
+    }
+    let view = replica.view();
+    let known: Vec<_> = writes.iter().map(|write| write.first_outcome(&view)).collect();
+    drop(view);
+    let mut outcomes = known.iter();
+    writes.retain(|_| outcomes.next().is_some_and(Option::is_none));
+    let mut rest =
+        if writes.is_empty() { Vec::new() } else { replicate(replica, writes).await }.into_iter();
+    let answer = |known: Option<_>| known.map(Written::Applied).map(Ok).or_else(|| rest.next());
+    known.into_iter().filter_map(answer).collect()
+}
+
+async fn replicate(replica: Replica<Ledger>, writes: Vec<Write>) -> Vec<Result<Written, Error>> {
+    let count = writes.len();
+    match replica.submit(Command::Writes(writes).into()).await {
+        Ok(reply) => reply.written().into_iter().map(Ok).collect(),
+        Err(error) => vec![Err(error.into()); count],
+    }
+}

@@ -1,0 +1,137 @@
+//! What the Raft log holds, and what each command replies.
+
+use kestrel_protocol::{
+    Submission,
+    holds::{ExtendHolds, Extended, Object},
+    ledger::Verdict,
+};
+use kestrel_raft::Tables;
+use serde::{Deserialize, Serialize};
+
+use super::{Examined, Ledger, Write, Written, v1};
+
+/// A command as it is stored, under the version of the rules that apply it.
+///
+/// Version 1 stored bare commands, so each of those is a variant of its own. Every later version
+/// adds one variant. A replica that meets one that it does not know stops, and says so.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Entry {
+    V1Tick,
+    V1Writes(Vec<Write>),
+    V1Hold(v1::Hold),
+    V1Commit(Box<v1::Examined>),
+    V1Screen(Vec<kestrel_protocol::v1::TxLegs>),
+    V2(Command),
+}
+
+impl From<Command> for Entry {
+    fn from(command: Command) -> Self {
+        Self::V2(command)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Only lets time pass.
+    Tick,
+    Writes(Vec<Write>),
+    /// `builder` is the name in the caller's certificate.
+    Extend {
+        builder: String,
+        call: ExtendHolds,
+    },
+    /// `participant` is the one that the topology lists for the calling verifier.
+    Object {
+        participant: String,
+        call: Object,
+    },
+    Commit(Box<Examined>),
+}
+
+/// A [`Command`]'s reply is the variant of the same name, if there is one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Nothing,
+    Writes(Vec<Written>),
+    Extend(Extended),
+    Commit(Verdict),
+}
+
+impl Ledger {
+    /// Applies a command of this version. The first one ends version 1.
+    pub fn execute(&mut self, now_ms: u64, command: Command, tables: &mut dyn Tables) -> Reply {
+        self.advance(now_ms, tables);
+        match command {
+            Command::Tick => Reply::Nothing,
+            Command::Writes(writes) => Reply::Writes(
+                writes.into_iter().map(|write| self.write_or_queue(write, tables)).collect(),
+            ),
+            Command::Extend { builder, call } => Reply::Extend(self.extend(builder, call, tables)),
+            Command::Object { participant, call } => {
+                self.object(participant, call, tables);
+                Reply::Nothing
+            }
+            Command::Commit(examined) => Reply::Commit(self.commit(*examined, tables)),
+        }
+    }
+
+    /// Does in one step what a replica does with an [`ExtendHolds`], for a ledger in memory.
+    pub fn answer_extension(
+        &mut self,
+        now_ms: u64,
+        builder: &str,
+        call: ExtendHolds,
+        tables: &mut dyn Tables,
+    ) -> Extended {
+        self.execute(now_ms, Command::Extend { builder: builder.into(), call }, tables).extended()
+    }
+
+    /// Does in one step what a replica does with an [`Object`], for a ledger in memory.
+    pub fn answer_objection(
+        &mut self,
+        now_ms: u64,
+        participant: &str,
+        call: Object,
+        tables: &mut dyn Tables,
+    ) {
+        self.execute(now_ms, Command::Object { participant: participant.into(), call }, tables);
+    }
+
+    /// Does in one step what a replica does with a [`Submission`], for a ledger in memory.
+    pub fn answer_submission(
+        &mut self,
+        now_ms: u64,
+        submission: Submission,
+        tables: &mut dyn Tables,
+    ) -> Verdict {
+        let context = self.context_for(&submission.header, tables);
+        match context.examine(&self.genesis_config.params, submission) {
+            Ok(examined) => {
+                self.execute(now_ms, Command::Commit(examined.into()), tables).verdict()
+            }
+            Err(rejection) => Verdict::Rejected(rejection),
+        }
+    }
+}
+
+/// Each of these panics unless the reply is to the command of its kind.
+impl Reply {
+    pub fn written(self) -> Vec<Written> {
+        let Self::Writes(written) = self else { self.mismatched() };
+        written
+    }
+
+    pub fn extended(self) -> Extended {
+        let Self::Extend(extended) = self else { self.mismatched() };
+        extended
+    }
+
+    pub fn verdict(self) -> Verdict {
+        let Self::Commit(verdict) = self else { self.mismatched() };
+        verdict
+    }
+
+    fn mismatched(&self) -> ! {
+        unreachable!("a command's reply is of its own kind, and this is {self:?}")
+    }
+}

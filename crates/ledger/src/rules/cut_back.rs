@@ -1,0 +1,80 @@
+//! The three things that cut the hold list back: a freeze, an edit that has waited as long as it
+//! may, and a verifier's objection.
+//!
+//! Every entry rests on the answers before it, so a cut always takes the rest of the list too.
+
+use std::collections::BTreeMap;
+
+use kestrel_protocol::holds::Object;
+use kestrel_raft::Tables;
+use serde::{Deserialize, Serialize};
+
+use super::{About, BankId, CommandError, Done, Kind, Ledger, Outcome, Party, hold_list::Listed};
+
+/// Why a builder may not extend the hold list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bar {
+    /// The confirming participant whose verifier objected.
+    pub participant: String,
+    /// The false entry's index in the list.
+    pub entry: u64,
+    pub since_ms: u64,
+}
+
+impl Ledger {
+    /// The barred builders, by name.
+    pub fn bars(&self) -> &BTreeMap<String, Bar> {
+        &self.v2.bars
+    }
+
+    /// Ends the holds that need a bank which has just been frozen.
+    pub(super) fn break_holds_of(&mut self, bank: BankId, tables: &mut dyn Tables) {
+        let needs_bank = |ledger: &Self, leg: &_| ledger.held_source(leg).involves(bank);
+        self.release_v1_holds(needs_bank, tables);
+        if let Some(index) = self.list.first_holding(|leg| needs_bank(self, leg)) {
+            self.cut_back(index, tables);
+        }
+    }
+
+    /// Empties the list if an edit has waited for `hold_ms`. Nothing has committed for a long time
+    /// then, so keeping part of the list would only let the next edit cost another rebuild.
+    pub(super) fn lapse_holds(&mut self, tables: &mut dyn Tables) {
+        if self.book.has_lapsed(self.root.now_ms) {
+            self.cut_back(self.list.root.head.len, tables);
+        }
+    }
+
+    pub(super) fn object(&mut self, participant: String, call: Object, tables: &mut dyn Tables) {
+        if !self.root.confirmers.contains_key(&participant) || !self.list.reaches(call.entry) {
+            return;
+        }
+        let index = call.entry.len - 1;
+        let writer = self.list.range(index..index + 1).next().expect("the list has the entry");
+        let builder = writer.builder.to_string();
+        self.cut_back(index, tables);
+        // They were named for blocks that no true execution makes.
+        self.list.root.kept_ends_ms.clear();
+        if call.blames_builder && !self.v2.bars.contains_key(&builder) {
+            self.list.root.lead.take_if(|lead| **lead == builder);
+            let bar = Bar { participant, entry: index, since_ms: self.root.now_ms };
+            self.v2.bars.insert(builder.clone(), bar);
+            self.tell(Party::Operator, Kind::BuilderBarred, 0, About::Builder(builder), tables);
+        }
+    }
+
+    pub(super) fn lift_bar(&mut self, builder: &str, tables: &mut dyn Tables) -> Outcome {
+        self.v2.bars.remove(builder).ok_or(CommandError::NotBarred)?;
+        self.tell(Party::Operator, Kind::BarLifted, 0, About::Builder(builder.into()), tables);
+        Ok(Done::BarLifted(builder.into()))
+    }
+
+    /// Removes the entries from `index` on, ends their holds, and keeps their blocks' ends.
+    pub(super) fn cut_back(&mut self, index: u64, tables: &mut dyn Tables) {
+        let removed = self.list.truncate(index);
+        self.list.root.epoch += 1;
+        for end_ms in removed.iter().rev().filter_map(Listed::end_ms) {
+            self.list.root.kept_ends_ms.push_front(end_ms);
+        }
+        removed.iter().flat_map(|listed| &listed.legs).for_each(|leg| self.release(leg, tables));
+    }
+}

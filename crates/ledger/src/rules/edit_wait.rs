@@ -1,0 +1,99 @@
+//! After a wrong prediction, banks' writes and expiries wait for the builder to catch up.
+//!
+//! A wrong prediction costs the builder a round trip. Without the wait, a bank that keeps editing
+//! could make it pay that for every transaction. The writes wait inside the machine, and all apply
+//! when the wait ends, so none can miss its turn between two waits.
+
+use kestrel_raft::{ReadTables, Tables};
+use serde::{Deserialize, Serialize};
+
+use super::{CommandError, Ledger, Outcome, Party, Write};
+
+/// The next command ends a wait that is this old, which keeps every wait under a second.
+pub const LONGEST_EDIT_WAIT_MS: u64 = 900;
+/// A wait ends early once this many writes are queued.
+const MAX_QUEUED_WRITES: usize = 16_384;
+
+/// What became of a write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Written {
+    Applied(Outcome),
+    /// It applies when the wait with this number ends: see [`Ledger::queued_outcome`].
+    Queued {
+        wait: u64,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct EditWait {
+    /// When the wait in progress began.
+    since_ms: Option<u64>,
+    /// No wait begins before this. Each is followed by a pause as long as itself, so edits flow
+    /// freely for half of the time, whatever a builder does.
+    pause_until_ms: u64,
+    /// How many waits have ended.
+    ended: u64,
+    queued: Vec<Write>,
+}
+
+impl EditWait {
+    /// Does nothing during a wait, so that no wait is ever extended.
+    pub fn begin(&mut self, now_ms: u64) {
+        if now_ms >= self.pause_until_ms {
+            self.since_ms.get_or_insert(now_ms);
+        }
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.since_ms.is_some()
+    }
+
+    pub fn is_overdue(&self, now_ms: u64) -> bool {
+        self.since_ms.is_some_and(|since_ms| now_ms >= since_ms + LONGEST_EDIT_WAIT_MS)
+    }
+}
+
+impl Ledger {
+    /// The number of the last wait that has ended.
+    pub fn edit_waits_ended(&self) -> u64 {
+        self.v2.edit_wait.ended
+    }
+
+    /// The answer to a write that was queued in wait number `wait`, once that has ended.
+    pub fn queued_outcome(
+        &self,
+        wait: u64,
+        write: &Write,
+        tables: &dyn ReadTables,
+    ) -> Option<Outcome> {
+        // Only a write whose token was rotated meanwhile leaves no result behind.
+        let outcome = || write.first_outcome(tables).unwrap_or(Err(CommandError::Unauthenticated));
+        (self.edit_waits_ended() >= wait).then(outcome)
+    }
+
+    pub(super) fn write_or_queue(&mut self, write: Write, tables: &mut dyn Tables) -> Written {
+        if self.v2.edit_wait.queued.len() >= MAX_QUEUED_WRITES {
+            self.end_edit_wait(tables);
+        }
+        let must_wait = self.v2.edit_wait.is_on()
+            && matches!(write.party, Party::Bank(_))
+            && self.authenticate(write.token_hash) == Some(write.party)
+            && write.first_outcome(tables).is_none();
+        if !must_wait {
+            return Written::Applied(self.write(&write, tables));
+        }
+        self.v2.edit_wait.queued.push(write);
+        Written::Queued { wait: self.edit_waits_ended() + 1 }
+    }
+
+    pub(super) fn end_edit_wait(&mut self, tables: &mut dyn Tables) {
+        let (wait, now_ms) = (&mut self.v2.edit_wait, self.root.now_ms);
+        let Some(since_ms) = wait.since_ms.take() else { return };
+        wait.pause_until_ms = now_ms + (now_ms - since_ms).min(LONGEST_EDIT_WAIT_MS);
+        wait.ended += 1;
+        for write in std::mem::take(&mut wait.queued) {
+            // It is stored under its command ID, where the caller reads it.
+            let _ = self.write(&write, tables);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Extending the hold list: Harrowgate answers a builder's questions for as long as the builder
+//! predicted its answers.
+
+use std::sync::Arc;
+
+use kestrel_protocol::{
+    Answer, Leg, Question,
+    gateway::MAX_RECIPIENT_BYTES,
+    holds::{ExtendHolds, Extended, HoldEntry, MAX_EXTENSION, Stopped, latest_end_ms},
+};
+use kestrel_raft::{ReadTables, Tables};
+
+use super::Ledger;
+
+/// The list may be as large as this many blocks that are full of legs.
+const FULL_BLOCKS_IN_LIST: usize = 32;
+/// For a leg's payment reference and beneficiary together. The gateway allows less.
+const MAX_DETAILS_BYTES: usize = 512;
+
+/// Whether a call is small enough to be replicated.
+pub fn is_within_bounds(call: &ExtendHolds) -> bool {
+    let size = |(question, _): &(Question, Answer)| match question {
+        Question::Open { .. } => 1,
+        Question::Legs { legs, .. } => legs.legs.len().max(1),
+    };
+    call.predictions.iter().map(size).sum::<usize>() <= MAX_EXTENSION
+}
+
+impl Ledger {
+    pub(super) fn extend(
+        &mut self,
+        builder: String,
+        call: ExtendHolds,
+        tables: &mut dyn Tables,
+    ) -> Extended {
+        let mut reply = Extended {
+            answers: Vec::new(),
+            stopped: None,
+            sources_version: self.book.changes.version(),
+        };
+        if self.v2.bars.contains_key(&builder) {
+            return Extended { stopped: Some(Stopped::Barred), ..reply };
+        }
+        if (call.epoch, call.after) != (self.list.root.epoch, self.list.tip()) {
+            return Extended { stopped: Some(Stopped::Stale), ..reply };
+        }
+        let builder = Arc::<str>::from(builder);
+        let extended = call.predictions.into_iter().try_for_each(|(question, predicted)| {
+            let answer = self.answer(&question, &predicted, tables)?;
+            let is_predicted = answer.agrees_with(&predicted);
+            self.append(question, answer.clone(), builder.clone());
+            reply.answers.push(answer);
+            is_predicted.then_some(()).ok_or(Stopped::WrongPrediction)
+        });
+        reply.stopped = extended.err();
+        match (reply.stopped, reply.answers.last()) {
+            (None, _) if call.is_caught_up => self.end_edit_wait(tables),
+            // No edit changes a block's end, so only legs give a reason to wait.
+            (Some(Stopped::WrongPrediction), Some(Answer::Held | Answer::Denied(_))) => {
+                self.v2.edit_wait.begin(self.root.now_ms);
+            }
+            _ => {}
+        }
+        if !reply.answers.is_empty() {
+            self.list.root.lead = Some(builder);
+        }
+        reply
+    }
+
+    fn answer(
+        &mut self,
+        question: &Question,
+        predicted: &Answer,
+        tables: &dyn ReadTables,
+    ) -> Result<Answer, Stopped> {
+        if self.list_is_full() {
+            return Err(Stopped::ListFull);
+        }
+        match (question, predicted) {
+            (Question::Open { timestamp_ms, .. }, Answer::End { end_ms, .. }) => {
+                Ok(Answer::End { end_ms: self.name_end(*timestamp_ms, *end_ms)?, amendment: None })
+            }
+            (Question::Legs { legs, timestamp_ms }, Answer::Held | Answer::Denied(_))
+                if self.could_be_made(&legs.legs) =>
+            {
+                let judged = self.judge(&legs.legs, *timestamp_ms, tables);
+                let judged = judged.and_then(|()| self.check_leg_budget(&legs.legs));
+                Ok(judged.map_or_else(Answer::Denied, |()| Answer::Held))
+            }
+            _ => Err(Stopped::BadQuestion),
+        }
+    }
+
+    /// Only a commit makes room, so the head's child must always fit. Its denied entries are
+    /// bounded by nothing but the log's backlog.
+    fn list_is_full(&self) -> bool {
+        let limits = &self.genesis_config.params.limits;
+        let first_block = if self.list.blocks() > 1 { 0 } else { limits.backlog_records as usize };
+        let room = FULL_BLOCKS_IN_LIST * limits.block_legs as usize;
+        self.list.size() >= room.saturating_add(first_block)
+    }
+
+    /// The end of the block whose first record has this timestamp. A rebuilt block keeps the lost
+    /// one's end, and so its time, because what executes may depend on both.
+    fn name_end(&mut self, timestamp_ms: u64, wanted_ms: u64) -> Result<u64, Stopped> {
+        let (params, kept) = (&self.genesis_config.params, &mut self.list.root.kept_ends_ms);
+        if let Some(index) = kept.iter().position(|end_ms| *end_ms > timestamp_ms) {
+            let end_ms = kept[index];
+            kept.drain(..=index);
+            return Ok(end_ms);
+        }
+        if !wanted_ms.is_multiple_of(params.block_interval_ms)
+            || wanted_ms <= timestamp_ms
+            || wanted_ms > latest_end_ms(params, self.root.now_ms)
+        {
+            return Err(Stopped::BadEnd);
+        }
+        kept.clear();
+        Ok(wanted_ms)
+    }
+
+    /// Whether one transaction could have made these legs, which bounds an entry's size.
+    fn could_be_made(&self, legs: &[Leg]) -> bool {
+        let fits = |leg: &Leg| {
+            let details = leg.details.as_ref().map(|d| d.reference.len() + d.beneficiary.len());
+            leg.recipient.len() <= MAX_RECIPIENT_BYTES && details <= Some(MAX_DETAILS_BYTES)
+        };
+        let most = self.genesis_config.params.limits.tx_legs as usize;
+        (1..=most).contains(&legs.len()) && legs.iter().all(fits)
+    }
+
+    fn append(&mut self, question: Question, answer: Answer, builder: Arc<str>) {
+        let entry = HoldEntry::new(&question, answer);
+        let legs = match question {
+            Question::Legs { legs, .. } if entry.answer == Answer::Held => legs.legs,
+            _ => Vec::new(),
+        };
+        legs.iter().for_each(|leg| self.hold(leg));
+        self.list.push(entry, legs, builder);
+    }
+}
