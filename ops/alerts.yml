@@ -10,6 +10,12 @@ groups:
         annotations:
           summary: Every rpc node sees the head standing still. `kestrel status` says why.
 
+      - alert: NodeAlarm
+        expr: kestrel_alarm == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} has stopped on evidence of lost history. `kestrel status` names it."
+
       - alert: NoLeader
         expr: max by (role) (kestrel_raft_leading * kestrel_raft_in_touch) == 0
         for: 10s

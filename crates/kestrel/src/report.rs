@@ -17,7 +17,7 @@ const SHOWN: usize = 12;
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Report {
-    pub stalled: bool,
+    stalled: bool,
     waiting_for: String,
     /// Absent when no rpc node answers.
     head: Option<Head>,
@@ -64,6 +64,11 @@ fn quantity<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error>
 }
 
 impl Report {
+    /// Whether the chain moves, and no node has an alarm.
+    pub fn is_well(&self) -> bool {
+        !self.stalled && self.nodes.iter().all(|node| node.alarm.is_none())
+    }
+
     pub async fn gather(client: &Client) -> Self {
         let listed = &client.cluster.nodes;
         let statuses = client.node_statuses(listed).await;
@@ -107,6 +112,10 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let alarms = self.nodes.iter().filter_map(|node| Some((&node.name, node.alarm.as_ref()?)));
+        for (name, alarm) in alarms.take(SHOWN) {
+            writeln!(f, "ALARM on {name}, {alarm}")?;
+        }
         let verdict = if self.stalled { "STALLED" } else { "Running" };
         writeln!(f, "{verdict}, waiting for {}", self.waiting_for)?;
         if let (Some(head), Some(open)) = (&self.head, self.open_transactions) {
@@ -136,6 +145,7 @@ impl fmt::Display for Report {
             write!(f, "{:<9} {ready:>3} of {} ready", role.to_string(), nodes.len())?;
             write_names(f, "leader", &nodes, NodeReport::leads)?;
             write_names(f, "not ready", &nodes, |node| node.state == State::NotReady)?;
+            write_names(f, "alarm", &nodes, |node| node.alarm.is_some())?;
             write_names(f, "down", &nodes, |node| node.state == State::Down)?;
             writeln!(f)?;
         }

@@ -1,10 +1,14 @@
 //! What a node says about itself at `/ready` and `/status`.
 
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
+use kestrel_net::SetupError;
 use kestrel_protocol::Role;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::Alarm;
 
 /// The body of `/status`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -13,6 +17,8 @@ pub struct Status {
     pub role: Role,
     pub pid: u32,
     pub ready: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub alarm: Option<Alarm>,
     /// Whatever the role has [set](Health::set).
     #[serde(flatten)]
     pub details: serde_json::Map<String, serde_json::Value>,
@@ -20,18 +26,63 @@ pub struct Status {
 
 /// A role's handle on its node's status. A node starts not ready.
 #[derive(Clone, Debug)]
-pub struct Health(Arc<Mutex<Status>>);
+pub struct Health {
+    status: Arc<Mutex<Status>>,
+    /// Set once the alarm is stored, or storing it has failed.
+    raised: watch::Sender<Option<Alarm>>,
+    /// Where an alarm is stored. Without it, one lasts only as long as the process.
+    data_dir: Option<Arc<Path>>,
+}
 
 impl Health {
     pub fn new(name: &str, role: Role) -> Self {
         let (name, pid, details) = (name.to_owned(), std::process::id(), Default::default());
-        Self(Arc::new(Mutex::new(Status { name, role, pid, ready: false, details })))
+        let status = Status { name, role, pid, ready: false, alarm: None, details };
+        Self { status: Arc::new(status.into()), raised: watch::Sender::new(None), data_dir: None }
     }
 
+    /// Takes over the alarm that is stored in `data_dir`, and stores any new one there.
+    pub(crate) fn stored_in(self, data_dir: &Path) -> Result<Self, SetupError> {
+        Alarm::stored(data_dir)?.into_iter().for_each(|alarm| self.raise(alarm));
+        Ok(Self { data_dir: Some(data_dir.into()), ..self })
+    }
+
+    /// A node with an alarm stays not ready.
     pub fn set_ready(&self, ready: bool) {
-        if std::mem::replace(&mut self.0.lock().ready, ready) != ready {
+        let mut status = self.status.lock();
+        let ready = ready && status.alarm.is_none();
+        if std::mem::replace(&mut status.ready, ready) != ready {
             tracing::info!(ready, "readiness changed");
         }
+    }
+
+    /// Stops the node for good, because it holds evidence that history has been lost. The first
+    /// alarm stays. `kestrel node` then drops the role and all its connections, and from then on
+    /// serves only the ops endpoints, also after a restart. The caller must not act on the evidence.
+    pub fn raise(&self, alarm: Alarm) {
+        {
+            let mut status = self.status.lock();
+            if status.alarm.is_some() {
+                return;
+            }
+            (status.ready, status.alarm) = (false, Some(alarm.clone()));
+        }
+        tracing::error!(alarm = alarm.name, "this node has stopped serving: {}", alarm.detail);
+        if let Some(Err(error)) = self.data_dir.as_ref().map(|data_dir| alarm.store(data_dir)) {
+            tracing::error!(%error, "the alarm cannot be stored");
+        }
+        self.raised.send_replace(Some(alarm));
+    }
+
+    pub fn alarm(&self) -> Option<Alarm> {
+        self.status.lock().alarm.clone()
+    }
+
+    /// Waits for an alarm.
+    pub async fn alarmed(&self) -> Alarm {
+        let mut raised = self.raised.subscribe();
+        let alarm = raised.wait_for(Option::is_some).await.ok().and_then(|alarm| alarm.clone());
+        alarm.expect("`self` holds the sender")
     }
 
     /// Sets one key of the status; `None` removes it. `kestrel status` reads these:
@@ -45,7 +96,7 @@ impl Health {
     /// | `waitingFor` | any | a short phrase, such as "a free prover" |
     pub fn set(&self, key: &str, value: impl Serialize) {
         let value = serde_json::to_value(value).unwrap_or_default();
-        let details = &mut self.0.lock().details;
+        let details = &mut self.status.lock().details;
         if value.is_null() {
             details.remove(key);
         } else {
@@ -54,10 +105,35 @@ impl Health {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.0.lock().ready
+        self.status.lock().ready
     }
 
     pub fn status(&self) -> Status {
-        self.0.lock().clone()
+        self.status.lock().clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_first_alarm_keeps_a_node_not_ready_until_it_is_cleared() {
+        let data = tempfile::tempdir().unwrap();
+        let start = || {
+            let health = Health::new("log-1", Role::Log).stored_in(data.path()).unwrap();
+            health.set_ready(true);
+            health
+        };
+        let (health, first) = (start(), Alarm::new("first", "Some evidence."));
+        assert!(health.is_ready());
+        health.raise(first.clone());
+        health.raise(Alarm::new("second", "More evidence."));
+        for health in [health, start()] {
+            assert_eq!(health.alarmed().await, first);
+            assert!(!health.is_ready());
+        }
+        Alarm::clear(data.path()).unwrap();
+        assert!(start().is_ready());
     }
 }

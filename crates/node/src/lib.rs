@@ -20,11 +20,13 @@
 //! # Invariants
 //!
 //! - A data folder is used by one process, for one node of one chain.
+//! - A node with an [`Alarm`] is never ready, and at its next start opens only its ops port.
 //!
 //! # Crash recovery
 //!
-//! The only thing stored here is the data folder's identity file, which is written in one step.
+//! This crate stores the data folder's identity file and its alarm. Each is written in one step.
 
+mod alarm;
 pub mod cluster;
 pub mod config;
 mod data_dir;
@@ -36,6 +38,7 @@ pub mod ports;
 pub mod survey;
 pub mod testing;
 
+pub use alarm::Alarm;
 pub use config::{Participant, Secrets};
 pub use health::{Health, Status};
 pub use node::Node;

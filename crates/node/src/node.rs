@@ -70,10 +70,13 @@ impl Node {
             ));
         }
         let lock: File = data_dir::claim(&config.data_dir, &name, role, genesis.hash)?;
+        let health = Health::new(&name, role).stored_in(&config.data_dir)?;
+        // Closed ports send callers elsewhere at once.
+        let serves = health.alarm().is_none();
 
         let calls = listen::bind(config.listen, "listen")?;
         let ops = listen::bind(config.ops_listen, "ops_listen")?;
-        let public = config.public.as_ref().map(|public| {
+        let public = config.public.as_ref().filter(|_| serves).map(|public| {
             let tls = public.tls.as_ref().map(tls::public_acceptor).transpose()?;
             Ok::<_, SetupError>(PublicListener {
                 listener: listen::bind(public.listen, "public.listen")?,
@@ -82,12 +85,13 @@ impl Node {
         });
         let public = Arc::new(Mutex::new(public.transpose()?));
 
-        let health = Health::new(&name, role);
         let ops = kestrel_admission::serve(ops, None, ops::router(&health));
         let net = Net::new(&keys.identity, topology, injector)?;
         let group_thread = matches!(role, Role::Log | Role::Ledger).then(threads::for_group);
         let group_thread = group_thread.transpose().map_err(SetupError::Thread)?;
-        net.listen(&keys.identity, calls, group_thread.clone().map(|thread| (role, thread)))?;
+        if serves {
+            net.listen(&keys.identity, calls, group_thread.clone().map(|thread| (role, thread)))?;
+        }
         net.spawn(async move {
             let _lock = lock;
             ops.await

@@ -54,6 +54,11 @@ async fn ready(State(health): State<Health>) -> (StatusCode, &'static str) {
 
 async fn render(State(health): State<Health>) -> String {
     metrics::gauge!("kestrel_ready").set(u8::from(health.is_ready()));
+    let alarm = health.alarm();
+    metrics::gauge!("kestrel_alarm").set(u8::from(alarm.is_some()));
+    if let Some(alarm) = alarm {
+        metrics::gauge!("kestrel_alarm_info", "alarm" => alarm.name).set(1);
+    }
     let process = metrics_process::collector::collect();
     metrics::gauge!("process_cpu_seconds_total").set(process.cpu_seconds_total.unwrap_or(0.0));
     for (name, value) in [

@@ -7,7 +7,7 @@ use kestrel_protocol::{Role, ledger::GetConfirmers};
 use serde::Serialize;
 use serde_json::{Map, Value};
 
-use crate::Status;
+use crate::{Alarm, Status};
 
 /// A node that takes longer than this to answer counts as down.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -22,6 +22,8 @@ pub struct NodeReport {
     pub participant: Option<String>,
     pub state: State,
     pub pid: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub alarm: Option<Alarm>,
     pub details: Map<String, Value>,
 }
 
@@ -43,6 +45,7 @@ impl NodeReport {
                 .as_ref()
                 .map_or(State::Down, |s| if s.ready { State::Ready } else { State::NotReady }),
             pid: status.as_ref().map(|status| status.pid),
+            alarm: status.as_ref().and_then(|status| status.alarm.clone()),
             details: status.map(|status| status.details).unwrap_or_default(),
         }
     }

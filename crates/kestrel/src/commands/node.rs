@@ -3,14 +3,16 @@
 use std::{
     io::{self, IsTerminal},
     num::NonZeroUsize,
+    os::unix::process::CommandExt,
     path::PathBuf,
+    process::Command,
     sync::Arc,
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use kestrel_builder::BuilderMode;
 use kestrel_net::FaultInjector;
-use kestrel_node::{Node, config::Config};
+use kestrel_node::{Alarm, Node, config::Config};
 use kestrel_protocol::Role;
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -82,11 +84,31 @@ pub(super) fn run_with(
         let node = Node::open(&config, injector)?;
         let (role, chain) = (node.role, node.genesis.hash);
         tracing::info!(name = node.name, %role, %chain, version = env!("CARGO_PKG_VERSION"), "starting");
-        run_role(node, mode).await
+        until_alarm(node.clone(), run_role(node, mode)).await
     });
     // Waiting for the role's other threads could take for ever.
     runtime.shutdown_background();
     ended.with_context(|| config.name)
+}
+
+/// Runs `role` unless the node has an alarm, and until it raises one.
+async fn until_alarm(
+    node: Node,
+    role: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    if node.health.alarm().is_some() {
+        return std::future::pending().await;
+    }
+    tokio::select! {
+        ended = role => if node.health.alarm().is_none() { return ended },
+        _ = node.health.alarmed() => {}
+    }
+    let alarm = node.health.alarmed().await;
+    ensure!(Alarm::stored(&node.data_dir)?.is_some(), "{alarm}");
+    // Starting over in place ends every task, thread and connection of the role at once. The process
+    // keeps its ID, so it goes on showing the alarm whether or not anything would restart it.
+    let mut again = Command::new(std::env::current_exe()?);
+    Err(again.args(std::env::args_os().skip(1)).exec()).context(alarm)
 }
 
 async fn run_role(node: Node, mode: watch::Receiver<BuilderMode>) -> anyhow::Result<()> {

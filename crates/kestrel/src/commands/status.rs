@@ -9,8 +9,8 @@ use crate::{client::Client, report::Report};
 
 /// Show the head, the blocks in flight, the nodes, and what the chain is waiting for
 ///
-/// Exits 1 when the chain is stalled, so it can serve as a check. docs/operations.md says what to
-/// do about each cause.
+/// Exits 1 when the chain is stalled or a node has raised an alarm, so it can serve as a check.
+/// docs/operations.md says what to do about each cause.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -32,5 +32,5 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     } else {
         print!("{report}");
     }
-    Ok(if report.stalled { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    Ok(if report.is_well() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -170,7 +170,8 @@ impl Devnet {
     pub async fn status(&self) -> Value {
         let ran = self.run(&["status", "--json"]).await;
         let status: Value = serde_json::from_str(&ran.stdout).unwrap();
-        assert_eq!(ran.code, Some(i32::from(status["stalled"] == true)), "{ran:#?}");
+        let alarmed = status["nodes"].as_array().unwrap().iter().any(|n| n["alarm"].is_object());
+        assert_eq!(ran.code, Some(i32::from(status["stalled"] == true || alarmed)), "{ran:#?}");
         status
     }
 

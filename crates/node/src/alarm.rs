@@ -1,0 +1,56 @@
+//! Evidence that history has been lost, which stops a node until an operator has looked.
+
+use std::{
+    fmt, fs, io,
+    path::{Path, PathBuf},
+};
+
+use kestrel_net::{
+    SetupError,
+    files::{self, Access},
+};
+use serde::{Deserialize, Serialize};
+
+/// Why a node serves nothing. It is stored in the data folder, so it lasts as long as the data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alarm {
+    /// The kind, in `snake_case`. It labels `kestrel_alarm_info`; `docs/operations.md` lists it.
+    pub name: String,
+    /// The evidence, as a sentence for the operator.
+    pub detail: String,
+}
+
+fn path(data_dir: &Path) -> PathBuf {
+    data_dir.join("alarm.json")
+}
+
+impl Alarm {
+    pub fn new(name: &'static str, detail: impl ToString) -> Self {
+        Self { name: name.to_owned(), detail: detail.to_string() }
+    }
+
+    /// The alarm that an earlier process raised on this data, if any.
+    pub fn stored(data_dir: &Path) -> Result<Option<Self>, SetupError> {
+        let path = path(data_dir);
+        let exists = path.try_exists().map_err(SetupError::io(&path))?;
+        exists.then(|| files::read_json(&path)).transpose()
+    }
+
+    pub(crate) fn store(&self, data_dir: &Path) -> Result<(), SetupError> {
+        files::write_json(&path(data_dir), self, Access::Everyone)
+    }
+
+    /// Lifts the alarm of a stopped node, whose data an operator has declared to be the true data.
+    pub fn clear(data_dir: &Path) -> io::Result<()> {
+        match fs::remove_file(path(data_dir)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
+    }
+}
+
+impl fmt::Display for Alarm {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.name, self.detail)
+    }
+}
