@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::commands::{
-    audit, backup, bench, devnet,
+    audit, backup, bench, bootstrap, devnet,
     harrowgate::{bank, operator},
     init, node, replica, status, tapped_node,
 };
@@ -37,6 +37,7 @@ enum Command {
     Bench(bench::Args),
     Init(init::Args),
     Node(node::Args),
+    Bootstrap(bootstrap::Args),
     #[command(hide = true)]
     TappedNode(node::Args),
     Replica(replica::Args),
@@ -55,6 +56,7 @@ impl Cli {
             Command::Audit(args) => Ok(audit::run(args)),
             Command::Bench(args) => bench::run(args),
             Command::Replica(args) => block_on(replica::run(args)).map(succeeded),
+            Command::Bootstrap(args) => block_on(bootstrap::run(args)).map(succeeded),
             Command::Backup(args) => block_on(backup::backup(args)).map(succeeded),
             Command::Restore(args) => backup::restore(args).map(succeeded),
             Command::Init(args) => init::run(args).map(succeeded),

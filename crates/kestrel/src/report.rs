@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use alloy_primitives::{B256, U64};
-use kestrel_node::survey::{NodeReport, State, confirmers, missing};
+use kestrel_node::survey::{NodeReport, State, confirmers, missing, strays};
 use kestrel_protocol::Role;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
@@ -19,6 +19,10 @@ const SHOWN: usize = 12;
 pub struct Report {
     stalled: bool,
     waiting_for: String,
+    /// The highest that a node reports. Each restore raises it.
+    generation: Option<u64>,
+    /// Replicas whose data is of another history.
+    strays: Vec<String>,
     /// Absent when no rpc node answers.
     head: Option<Head>,
     blocks: Vec<Block>,
@@ -103,6 +107,11 @@ impl Report {
             stalled: pipeline.stalled || !missing.is_empty(),
             waiting_for: if missing.is_empty() { pipeline.waiting_for } else { missing.join("; ") },
             open_transactions: pipeline.head.is_some().then_some(pipeline.open_transactions),
+            generation: nodes
+                .iter()
+                .filter_map(|node| node.details.get("generation")?.as_u64())
+                .max(),
+            strays: strays(&nodes),
             head: pipeline.head,
             blocks: pipeline.blocks,
             nodes,
@@ -118,6 +127,10 @@ impl fmt::Display for Report {
         }
         let verdict = if self.stalled { "STALLED" } else { "Running" };
         writeln!(f, "{verdict}, waiting for {}", self.waiting_for)?;
+        self.strays.iter().try_for_each(|stray| writeln!(f, "{stray}"))?;
+        if let Some(generation @ 1..) = self.generation {
+            writeln!(f, "Generation {generation}: the chain has been restored from a backup")?;
+        }
         if let (Some(head), Some(open)) = (&self.head, self.open_transactions) {
             writeln!(f, "Head {} {}", head.number, head.hash)?;
             writeln!(f, "Blocks in flight: {}. Open transactions: {open}", self.blocks.len())?;

@@ -42,6 +42,7 @@ async fn main() -> anyhow::Result<()> {
     for name in &names {
         tokio::spawn(kestrel_log::run(cluster.open(name, Secrets::default(), None).await));
     }
+    kestrel_raft::admin::bootstrap_for_test(&cluster, &names[0]).await;
     let log = cluster.client("rpc-1", Role::Rpc).group(Role::Log);
     log.call(&Locate(Vec::new()), LIMIT).await?;
 

@@ -30,5 +30,5 @@ mod machine;
 mod node;
 mod tail;
 
-pub use machine::{Command, Config, Log};
+pub use machine::{Command, Config, Log, STATE};
 pub use node::run;

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// One row, under [`STATE_KEY`].
-const STATE: Table = Table("state");
+pub const STATE: Table = Table("state");
 const STATE_KEY: &[u8] = b"state";
 
 /// Any command first writes the cut that is due.

@@ -51,6 +51,9 @@ fn start(
     let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
     let node = runtime.block_on(cluster.open(name, Secrets::default(), injector));
     runtime.spawn(kestrel_log::run(node.clone()));
+    if name == LOGS[0] {
+        runtime.block_on(kestrel_raft::admin::bootstrap_for_test(cluster, name));
+    }
     (node, runtime)
 }
 

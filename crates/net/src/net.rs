@@ -1,6 +1,9 @@
 //! One node's end of the network.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    sync::{Arc, OnceLock},
+};
 
 use futures::{Stream, StreamExt, TryFutureExt};
 use kestrel_protocol::{Call, Role};
@@ -8,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch};
 use tokio_rustls::TlsConnector;
 use tokio_util::sync::CancellationToken;
+use tonic::metadata::AsciiMetadataValue;
 
 use crate::{
     CallError, Caller, Encoded, FaultInjector, Feed, Followed, Group, Peer, SetupError, Topology,
@@ -30,6 +34,7 @@ pub(crate) struct Link {
     pub connector: TlsConnector,
     pub injector: Option<Arc<dyn FaultInjector>>,
     pub closed: CancellationToken,
+    pub group: OnceLock<AsciiMetadataValue>,
 }
 
 /// Runs HTTP/2's own tasks, which hold the sockets, until the node closes.
@@ -62,6 +67,7 @@ impl Net {
             connector,
             injector,
             closed: CancellationToken::new(),
+            group: OnceLock::new(),
         });
         Ok(Self { link, routes: Routes::default(), peers: Arc::default(), leaders: Arc::default() })
     }
@@ -86,6 +92,12 @@ impl Net {
     /// This node's name.
     pub fn name(&self) -> &str {
         &self.link.name
+    }
+
+    /// Names this replica's group in each of its calls from now on, as [`Caller::group`] shows. It
+    /// takes effect once.
+    pub fn set_group(&self, identity: &str) {
+        self.link.group.get_or_init(|| identity.parse().expect("an identity is printable ASCII"));
     }
 
     /// The nodes as of now.

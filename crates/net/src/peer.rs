@@ -35,6 +35,7 @@ pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
 pub(crate) const FRAME_BYTES: u32 = 256 << 10;
 /// Names HTTP/2 in the handshake of a connection that must stay off a group's thread.
 pub(crate) const BULK: &[u8] = b"kestrel-bulk";
+pub(crate) const GROUP: &str = "kestrel-group";
 pub(crate) const LAST_RESORT: &str = "kestrel-last-resort";
 
 /// After a failed dial, calls fail at once for this long.
@@ -135,6 +136,9 @@ impl Peer {
         let mut request = tonic::Request::new(self.with_faults(requests));
         if last_resort {
             request.metadata_mut().insert(LAST_RESORT, MetadataValue::from_static("1"));
+        }
+        if let Some(group) = self.link.group.get() {
+            request.metadata_mut().insert(GROUP, group.clone());
         }
         let path = PathAndQuery::from_static(C::PATH);
         let exchange = async {

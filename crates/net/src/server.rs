@@ -19,7 +19,7 @@ use crate::{
     CallError, FaultInjector, MAX_MESSAGE_BYTES, Net, Replies,
     codec::{Encoded, Postcard},
     faults, listen,
-    peer::{BULK, CONNECTION_WINDOW_BYTES, FRAME_BYTES, LAST_RESORT, STREAM_WINDOW_BYTES},
+    peer::{BULK, CONNECTION_WINDOW_BYTES, FRAME_BYTES, GROUP, LAST_RESORT, STREAM_WINDOW_BYTES},
     threads, tls,
 };
 
@@ -36,6 +36,14 @@ pub struct Caller {
     /// Set by a [`Feed`](crate::Feed) that no other replica would serve. A leader turns a follower
     /// away, with any error, unless this is set.
     pub last_resort: bool,
+    group: Option<http::HeaderValue>,
+}
+
+impl Caller {
+    /// What the caller gave [`Net::set_group`].
+    pub fn group(&self) -> Option<&str> {
+        self.group.as_ref()?.to_str().ok()
+    }
 }
 
 type Request = http::Request<Incoming>;
@@ -197,7 +205,7 @@ async fn serve_calls(
         role == Role::Operator || topology.node(&name).is_some_and(|node| node.role == role)
     };
     let admitted = is_member(&topology.borrow());
-    let caller = Caller { name: name.as_str().into(), role, last_resort: false };
+    let caller = Caller { name: name.as_str().into(), role, last_resort: false, group: None };
     let service = hyper::service::service_fn(move |request: Request| {
         let route = match admitted {
             true => net.routes.find(request.uri().path(), role),
@@ -207,8 +215,11 @@ async fn serve_calls(
                 net.name()
             ))),
         };
-        let caller =
-            Caller { last_resort: request.headers().contains_key(LAST_RESORT), ..caller.clone() };
+        let caller = Caller {
+            last_resort: request.headers().contains_key(LAST_RESORT),
+            group: request.headers().get(GROUP).cloned(),
+            ..caller.clone()
+        };
         async move {
             Ok::<_, Infallible>(match route {
                 Ok(route) => (route.serve)(caller, request).await,

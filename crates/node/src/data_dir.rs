@@ -1,8 +1,9 @@
-//! The lock and identity file that tie a data folder to one process, node and chain.
+//! The lock and the identity file that tie a data folder to one process, node, chain and generation.
 
 use std::{
     fs::{self, File, TryLockError},
-    path::Path,
+    path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use kestrel_net::{
@@ -10,28 +11,64 @@ use kestrel_net::{
     files::{self, Access},
 };
 use kestrel_protocol::{BlockHash, Role};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-const VERSION: u32 = 1;
+use crate::Health;
+
+const FILE: &str = "stamp.json";
+const VERSION: u32 = 2;
+/// It had no generation, and is read as generation 0.
+const VERSION_WITHOUT_GENERATION: u32 = 1;
 const DAMAGED: &str =
     "is damaged; move the data folder aside, and the node will copy what it needs";
+const MISSING: &str = "is missing, so nothing says which chain and node this replica's data is of; \
+     move the data folder aside, or restore the backup again with this release";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct IdentityFile {
     version: u32,
     name: String,
     role: Role,
     genesis: BlockHash,
+    #[serde(default)]
+    generation: u64,
 }
 
-/// Makes and locks the folder, and writes its identity file. The lock lasts as long as the
-/// returned file.
-pub(crate) fn claim(
+/// What a data folder's identity file says.
+#[derive(Clone)]
+pub struct DataIdentity {
+    path: PathBuf,
+    stored: Arc<Mutex<IdentityFile>>,
+    health: Health,
+}
+
+impl DataIdentity {
+    /// The generation of the chain that the folder's data is from. Only a restore raises it, and a
+    /// new folder has 0.
+    pub fn generation(&self) -> u64 {
+        self.stored.lock().generation
+    }
+
+    /// Records, durably, that the folder holds nothing from any other generation.
+    pub fn set_generation(&self, generation: u64) -> Result<(), SetupError> {
+        let raised = IdentityFile { generation, ..self.stored.lock().clone() };
+        if generation != self.generation() {
+            files::write_json(&self.path, &raised, Access::Everyone)?;
+            *self.stored.lock() = raised;
+        }
+        self.health.set("generation", generation);
+        Ok(())
+    }
+}
+
+/// Makes and locks the folder of the node that `health` names, and writes or checks its identity
+/// file. The lock lasts as long as the returned file.
+pub fn claim(
     path: &Path,
-    name: &str,
-    role: Role,
     genesis: BlockHash,
-) -> Result<File, SetupError> {
+    health: &Health,
+) -> Result<(File, DataIdentity), SetupError> {
     fs::create_dir_all(path).map_err(SetupError::io(path))?;
     let lock = File::open(path).map_err(SetupError::io(path))?;
     lock.try_lock().map_err(|error| match error {
@@ -39,28 +76,45 @@ pub(crate) fn claim(
         TryLockError::Error(cause) => SetupError::Io { path: path.into(), cause },
     })?;
 
-    let identity_path = path.join("stamp.json");
-    if !identity_path.exists() {
-        let identity = IdentityFile { version: VERSION, name: name.into(), role, genesis };
-        files::write_json(&identity_path, &identity, Access::Everyone)?;
+    let (crate::Status { name, role, .. }, file) = (health.status(), path.join(FILE));
+    let is_replica = matches!(role, Role::Ledger | Role::Log);
+    if !file.exists() {
+        if is_replica && path.join("raft").exists() {
+            return Err(SetupError::file(&file, MISSING));
+        }
+        let new =
+            IdentityFile { version: VERSION, name: name.clone(), role, genesis, generation: 0 };
+        files::write_json(&file, &new, Access::Everyone)?;
     }
-    let identity: IdentityFile =
-        files::read_versioned(&identity_path, VERSION).map_err(|error| match error {
-            SetupError::File { .. } => SetupError::file(&identity_path, DAMAGED),
-            other => other,
-        })?;
-    if identity.genesis != genesis {
-        let (found, expected) = (identity.genesis.to_string(), genesis.to_string());
+    let mut stored = read(&file)?;
+    if stored.genesis != genesis {
+        let (found, expected) = (stored.genesis.to_string(), genesis.to_string());
         return Err(SetupError::OtherChain { path: path.into(), found, expected });
     }
     // A replica's folder holds its votes, so it is its own. A follower's may seed another.
-    let is_replica = matches!(role, Role::Ledger | Role::Log);
-    if identity.role != role || (is_replica && identity.name != name) {
+    if stored.role != role || (is_replica && stored.name != name) {
         return Err(SetupError::OtherNode {
             path: path.into(),
-            found: identity.name,
-            expected: name.into(),
+            found: stored.name,
+            expected: name,
         });
     }
-    Ok(lock)
+    if std::mem::replace(&mut stored.version, VERSION) != VERSION {
+        files::write_json(&file, &stored, Access::Everyone)?;
+    }
+    health.set("generation", stored.generation);
+    Ok((lock, DataIdentity { path: file, stored: Arc::new(stored.into()), health: health.clone() }))
+}
+
+fn read(file: &Path) -> Result<IdentityFile, SetupError> {
+    let read = match files::read_versioned(file, VERSION) {
+        Err(SetupError::Version { found: VERSION_WITHOUT_GENERATION, .. }) => {
+            files::read_json(file)
+        }
+        read => read,
+    };
+    read.map_err(|error| match error {
+        SetupError::File { .. } => SetupError::file(file, DAMAGED),
+        other => other,
+    })
 }

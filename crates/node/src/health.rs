@@ -91,6 +91,9 @@ impl Health {
     /// | --- | --- | --- |
     /// | `leader` | log, ledger | whether this replica leads now |
     /// | `head` | ledger, builder, verifier, rpc | the committed block number |
+    /// | `generation` | any | the generation of its data folder |
+    /// | `identity` | log, ledger | its group and generation, once it has them |
+    /// | `data` | log, ledger | `empty` or `restored`, until it has an identity |
     /// | `inFlight` | builder | the number of uncommitted blocks on its preferred chain |
     /// | `oldestOpenMs` | builder | the log's timestamp on the oldest transaction past the head |
     /// | `waitingFor` | any | a short phrase, such as "a free prover" |

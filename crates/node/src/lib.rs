@@ -29,7 +29,7 @@
 mod alarm;
 pub mod cluster;
 pub mod config;
-mod data_dir;
+pub mod data_dir;
 mod health;
 mod node;
 mod ops;

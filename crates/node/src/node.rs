@@ -1,12 +1,11 @@
 //! What every role's `run` is given.
 
 use std::{
-    fs::File,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use axum::Router;
+use axum::{Router, middleware::map_response, response::Response};
 use kestrel_net::{FaultInjector, Net, SetupError, files, listen, threads, tls, topology};
 use kestrel_protocol::{Genesis, Role, genesis};
 use parking_lot::Mutex;
@@ -16,8 +15,12 @@ use tokio_rustls::TlsAcceptor;
 use crate::{
     Health, Secrets,
     config::{Config, Keys, genesis_digest},
-    data_dir, ops,
+    data_dir::{self, DataIdentity},
+    ops,
 };
+
+/// On every response of a public port, so that any client can tell that the chain was restored.
+const GENERATION_HEADER: &str = "kestrel-generation";
 
 /// A node whose files are checked, whose data folder is locked and whose ports are open.
 #[derive(Clone)]
@@ -26,6 +29,7 @@ pub struct Node {
     pub role: Role,
     /// The role's own, apart from the file `stamp.json`.
     pub data_dir: PathBuf,
+    pub data: DataIdentity,
     pub genesis: Arc<Genesis>,
     /// The folder of `genesis.json`, where the bulk wallets' file lies.
     pub genesis_dir: PathBuf,
@@ -69,8 +73,9 @@ impl Node {
                 format!("nodes: lists no {role} named {name}"),
             ));
         }
-        let lock: File = data_dir::claim(&config.data_dir, &name, role, genesis.hash)?;
-        let health = Health::new(&name, role).stored_in(&config.data_dir)?;
+        let health = Health::new(&name, role);
+        let (lock, data) = data_dir::claim(&config.data_dir, genesis.hash, &health)?;
+        let health = health.stored_in(&config.data_dir)?;
         // Closed ports send callers elsewhere at once.
         let serves = health.alarm().is_none();
 
@@ -100,6 +105,7 @@ impl Node {
             name,
             role,
             data_dir: config.data_dir.clone(),
+            data,
             genesis: Arc::new(genesis),
             genesis_dir: config.genesis.parent().unwrap_or(Path::new("")).to_owned(),
             secrets: keys.secrets,
@@ -115,12 +121,13 @@ impl Node {
     /// `/metrics` added. It can be called once.
     pub fn serve_public(&self, router: Router) -> Result<(), SetupError> {
         let public = self.public.lock().take().ok_or(SetupError::NoPublicListener)?;
-        let server = kestrel_admission::serve(
-            public.listener,
-            public.tls,
-            router.merge(ops::probes(&self.health)),
-        );
-        self.net.spawn(server);
+        let data = self.data.clone();
+        let name_generation = map_response(move |mut response: Response| {
+            response.headers_mut().insert(GENERATION_HEADER, data.generation().into());
+            std::future::ready(response)
+        });
+        let router = router.merge(ops::probes(&self.health)).layer(name_generation);
+        self.net.spawn(kestrel_admission::serve(public.listener, public.tls, router));
         Ok(())
     }
 }

@@ -54,6 +54,10 @@ impl NodeReport {
         self.state == State::Ready
     }
 
+    fn detail(&self, key: &str) -> Option<&str> {
+        self.details.get(key)?.as_str()
+    }
+
     pub fn leads(&self) -> bool {
         self.is_ready() && self.details.get("leader") == Some(&Value::Bool(true))
     }
@@ -73,6 +77,39 @@ pub async fn confirmers(net: &Net, nodes: &[NodeReport]) -> Option<Vec<String>> 
     Some(confirmers.into_keys().collect())
 }
 
+/// Why a group does not start, if none of its running replicas is a member of it.
+fn not_started(nodes: &[NodeReport], role: Role, group: &str) -> Option<String> {
+    let running = nodes.iter().filter(|node| node.role == role && node.state != State::Down);
+    let folders: Vec<_> = running.map(|node| node.detail("data")).collect();
+    if folders.contains(&Some("restored")) {
+        return Some(format!("`kestrel bootstrap`, to start {group} from its restored backup"));
+    }
+    (!folders.is_empty() && !folders.contains(&None)).then(|| {
+        format!(
+            "the data of {group} (every running replica has an empty data folder: mount their \
+             volumes and restart them, or for a new chain run `kestrel bootstrap`)"
+        )
+    })
+}
+
+/// The replicas whose data is not of the history that the others have, each with what it holds.
+pub fn strays(nodes: &[NodeReport]) -> Vec<String> {
+    let support = |identity: &&str| {
+        let holders = nodes.iter().filter(|node| node.detail("identity") == Some(identity));
+        (holders.clone().filter(|node| node.is_ready()).count(), holders.count())
+    };
+    let chains = nodes.iter().filter_map(|node| node.detail("identity")).max_by_key(support);
+    let stray = |node: &NodeReport| {
+        let held = match node.detail("data") {
+            Some("restored") => "a restored backup",
+            _ => node.detail("identity")?,
+        };
+        let chains = chains.filter(|chains| *chains != held)?;
+        Some(format!("{} is refused: it holds {held}, and the others hold {chains}", node.name))
+    };
+    nodes.iter().filter_map(stray).collect()
+}
+
 /// What the chain cannot move without, and does not have. This is known before any wallet waits.
 pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
     let of = |role| nodes.iter().filter(move |node| node.role == role);
@@ -81,8 +118,8 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
         let (all, ready) = (of(role).count(), of(role).filter(|node| node.is_ready()).count());
         if ready <= all / 2 {
             let running = of(role).filter(|node| node.state != State::Down).count();
-            missing
-                .push(format!("a quorum of {group} ({running} of {all} running, {ready} ready)"));
+            let quorum = format!("a quorum of {group} ({running} of {all} running, {ready} ready)");
+            missing.push(not_started(nodes, role, group).unwrap_or(quorum));
         }
     }
     if !missing.is_empty() {

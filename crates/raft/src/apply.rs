@@ -197,6 +197,12 @@ impl<M: Machine> Applier<M> {
         *writer = Writer::new(applied, Some(thread));
     }
 
+    /// Tells the machine the generation in which its tables go on. The next checkpoint stores that.
+    pub fn begin_generation(&self, generation: u64) {
+        let State { machine, tables, .. } = &mut *self.state.write();
+        machine.begin_generation(generation, tables);
+    }
+
     /// Gives the present state another place in the log and other members, durably.
     pub fn jump(&self, to: LogId, membership: StoredMembership) {
         let mut state = self.state.write();
@@ -218,7 +224,7 @@ impl<M: Machine> Applier<M> {
     fn install(&self, disk: Disk) {
         let mut writer = self.writer.lock();
         writer.finish();
-        self.folder.select(&disk, false).unwrap_or_else(|fatal| fatal.stop());
+        self.folder.select(&disk).unwrap_or_else(|fatal| fatal.stop());
         let state = State::load(&self.config, disk);
         self.quorum.applied(state.at.applied, &[]);
         let applied = Applied::from(&state.at);

@@ -37,9 +37,12 @@ fn first_members(node: &Node) -> Result<(MemberId, Membership), Fatal> {
     Ok((author, Membership::new(voters, members).map_err(Fatal::raft)?))
 }
 
-/// Writes the first entry, which every member does for itself. openraft's `initialize` would also
-/// start an election with no pre-vote, and so let an emptied replica depose a leader.
+/// Writes the first entry, unless an interrupted start has. Only the group's first member does, so
+/// no other can stand for election until a leader has sent it entries.
 pub async fn from_nothing(node: &Node, log: &Log) -> Result<(), Fatal> {
+    if log.last().is_some() {
+        return Ok(());
+    }
     let (node_id, members) = first_members(node)?;
     let log_id = LogId::new(LeaderId { term: 0, node_id }, 0);
     log.seed(&Entry { log_id, payload: EntryPayload::Membership(members) })

@@ -15,6 +15,7 @@
 //!
 //! - A command is answered only once a quorum has synced it.
 //! - A quorum survives one disk that is old or empty: see `rejoin`. No safety depends on a clock.
+//! - Only an operator starts a group, and replicas of different histories never talk: see `identity`.
 //! - The tables on disk are exactly the result of the log up to the index stored with them.
 //! - Bytes that fail a checksum are never applied, served or sent. The process stops instead.
 //!
@@ -31,6 +32,7 @@ mod clock;
 mod compact;
 mod copy;
 mod error;
+mod identity;
 mod lateness;
 mod machine;
 mod propose;
@@ -48,6 +50,7 @@ mod wire;
 pub use apply::Applied;
 pub use bytes::Bytes;
 pub use error::{Error, Fatal};
+pub use identity::{BackupId, FolderState, Identity};
 pub use machine::Machine;
 pub use queue::MAX_COMMAND_BYTES;
 pub use replica::Replica;

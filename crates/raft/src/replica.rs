@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tokio::{sync::watch, task::spawn_blocking, time::timeout};
 
 use crate::{
-    Applied, Error, Fatal, Machine, ReadTables, Status, View,
+    Applied, Error, Fatal, Identity, Machine, ReadTables, Status, View,
     apply::{Applier, StateMachine},
     encode,
     propose::{PATIENCE, Proposer},
@@ -22,6 +22,7 @@ const NEXT_CHECKPOINT: Duration = Duration::from_millis(700);
 pub type Raft<M> = openraft::Raft<Types, StateMachine<M>>;
 
 pub struct Parts<M: Machine> {
+    pub identity: Identity,
     pub raft: Raft<M>,
     pub applier: Arc<Applier<M>>,
     pub proposer: Proposer<M>,
@@ -107,6 +108,11 @@ impl<M: Machine> Replica<M> {
     /// The time that this replica would stamp on a command now, in Unix milliseconds.
     pub fn now_ms(&self) -> u64 {
         self.0.applier.clock.now_ms()
+    }
+
+    /// The history that this replica belongs to. It never changes while the process runs.
+    pub fn identity(&self) -> Identity {
+        self.0.identity
     }
 
     /// Changes after each entry.

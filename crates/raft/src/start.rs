@@ -7,10 +7,11 @@ use openraft::SnapshotPolicy;
 use tokio::{sync::watch, task::spawn_blocking};
 
 use crate::{
-    Fatal, Machine, Replica, Status,
+    Fatal, FolderState, Machine, Replica, Status,
     apply::{Applier, StateMachine},
     bootstrap, compact,
     copy::Copies,
+    identity,
     propose::Proposer,
     quorum::QuorumTracker,
     rejoin::BootId,
@@ -47,8 +48,9 @@ fn raft_config() -> openraft::Config {
 }
 
 impl<M: Machine> Replica<M> {
-    /// Opens the replica in the node's data folder and joins the other nodes of its role. It
-    /// returns at once, while the replica is still recovering.
+    /// Opens the replica in the node's data folder and joins the other nodes of its role. A
+    /// folder with no identity first waits for one. Otherwise this returns at once, while the
+    /// replica is still recovering.
     pub async fn start(node: &Node, config: M::Config) -> Result<Self, Fatal> {
         Self::start_keeping(node, config, MIN_KEPT_LOG_BYTES).await
     }
@@ -60,13 +62,17 @@ impl<M: Machine> Replica<M> {
         config: M::Config,
         min_kept_log_bytes: u64,
     ) -> Result<Self, Fatal> {
+        let folder = Folder::of::<M>(&node.data_dir);
+        let identity = identity::establish(node, &folder).await?;
         let id = member_id(&node.name);
         let quorum = QuorumTracker::new(id, BootId(rand::random()));
-        let (log, applier) = open(Folder::of::<M>(&node.data_dir), config, quorum.clone()).await?;
+        let (log, applier) = open(folder, config, quorum.clone()).await?;
         if applier.folder.is_forced()? {
+            applier.begin_generation(identity.generation);
             bootstrap::by_force(node, log.clone(), &applier).await?;
-        } else if log.last().or(applier.durable().applied).is_none() {
+        } else if applier.folder.is_first_member()? {
             bootstrap::from_nothing(node, &log).await?;
+            applier.folder.set_state(FolderState::Member(identity))?;
         }
 
         let network = Network { net: node.net.clone(), quorum: quorum.clone() };
@@ -84,7 +90,8 @@ impl<M: Machine> Replica<M> {
             let _inside = thread.enter();
             Proposer::start(raft.clone(), applier.clone(), quorum.clone(), net, status.clone())
         };
-        let replica = Self(Arc::new(Parts { raft, applier, proposer, quorum, status, failure }));
+        let replica =
+            Self(Arc::new(Parts { identity, raft, applier, proposer, quorum, status, failure }));
         let copies = Copies::new(node, &replica);
         server::serve(replica.clone(), &node.net, node.role, copies.clone());
 

@@ -1,19 +1,24 @@
 //! `kestrel backup` and `kestrel restore`.
 
 use std::{
-    fs,
+    fs::{self, File},
     path::{Path, PathBuf},
     time::{Duration, UNIX_EPOCH},
 };
 
+use alloy_primitives::B128;
 use anstream::println;
-use anyhow::{Context, bail, ensure};
-use kestrel_ledger::rules::Ledger;
+use anyhow::{Context, ensure};
+use kestrel_ledger::rules::{self, GenesisConfig, Ledger};
 use kestrel_log::Log;
 use kestrel_net::files;
 use kestrel_node::config::Config;
 use kestrel_protocol::{Genesis, Role, genesis};
-use kestrel_raft::admin::{self, Origin};
+use kestrel_raft::{
+    BackupId, Machine,
+    admin::{self, Contents, Origin},
+};
+use tempfile::TempPath;
 
 use super::cluster_arg::ClusterArg;
 
@@ -35,12 +40,14 @@ pub struct BackupArgs {
 /// Fill one log or ledger node's empty data folder from a backup. LOSES ALL THAT CAME AFTER IT
 ///
 /// Stop the cluster and move every node's data folder aside. Restore one log node and one ledger
-/// node from the same backup, then start all nodes: the others copy or recompute their data.
+/// node from the same backup, start all nodes, and run `kestrel bootstrap`. The other nodes copy or
+/// recompute their data. Each of the two hosts needs the backup's whole folder.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
   kestrel restore backups/monday --config nodes/log-1/config.toml
-  kestrel restore backups/monday --config nodes/ledger-1/config.toml")]
+  kestrel restore backups/monday --config nodes/ledger-1/config.toml
+  kestrel bootstrap --cluster deployment      # once every node runs; a devnet does this itself")]
 pub struct RestoreArgs {
     /// The folder that `kestrel backup` wrote
     folder: PathBuf,
@@ -49,52 +56,104 @@ pub struct RestoreArgs {
     config: PathBuf,
 }
 
+/// The ledger is copied first, so that the log's copy holds every block that the ledger's commits.
+const ROLES: [Role; 2] = [Role::Ledger, Role::Log];
+
 fn file(folder: &Path, role: Role) -> PathBuf {
     folder.join(format!("{role}.backup"))
 }
 
-fn origin(genesis_path: &Path, role: Role) -> anyhow::Result<Origin> {
-    let genesis: Genesis = files::read_versioned(genesis_path, genesis::FORMAT_VERSION)?;
-    Ok(Origin { role, genesis: genesis.hash })
+fn read_genesis(path: &Path) -> anyhow::Result<Genesis> {
+    Ok(files::read_versioned(path, genesis::FORMAT_VERSION)?)
 }
 
-fn moment(unix_ms: u64) -> impl std::fmt::Display {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms))
+/// A backup whose two files are whole, and belong together.
+struct Checked {
+    id: BackupId,
+    head: u64,
+    at_ms: u64,
 }
 
+impl Checked {
+    fn read(ledger_file: &Path, log_file: &Path, genesis: &Genesis) -> anyhow::Result<Self> {
+        let origin = |role| Origin { role, genesis: genesis.hash };
+        let ledger = Contents::read::<Ledger>(ledger_file, origin(Role::Ledger), rules::ROOT)?;
+        let log = Contents::read::<Log>(log_file, origin(Role::Log), kestrel_log::STATE)?;
+        let both = format!("{} and {}", ledger_file.display(), log_file.display());
+        let id = ledger.pair_with(&log);
+        let id = id.with_context(|| format!("{both} are from different backups"))?;
+
+        let config = GenesisConfig::new(genesis, &Default::default())?;
+        let head = Ledger::load(&config.into(), &ledger.tables).record();
+        let end = Log::load(&kestrel_log::Config::new(genesis.params.clone()), &log.tables).end();
+        ensure!(
+            head.end <= end,
+            "{both} do not belong together: the ledger's block {} needs the log's first {} records, \
+             and the log has {}",
+            head.number,
+            head.end.0,
+            end.0
+        );
+        Ok(Self { id, head: head.number, at_ms: ledger.now_ms })
+    }
+}
+
+impl std::fmt::Display for Checked {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let at = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(self.at_ms));
+        let Self { id, head, .. } = self;
+        write!(f, "{id}, of generation {} at block {head}, as of {at}", id.of.generation)
+    }
+}
+
+/// The files get their names only once both have been synced and read back. A failure removes them.
 pub async fn backup(BackupArgs { folder, cluster }: BackupArgs) -> anyhow::Result<()> {
     let cluster = cluster.read()?;
-    let net = cluster.operator_net()?;
-    // The ledger goes first, so that the log's copy holds every block that the ledger's commits.
-    let roles = [Role::Ledger, Role::Log];
-    for path in roles.map(|role| file(&folder, role)) {
+    let (net, genesis) = (cluster.operator_net()?, read_genesis(&cluster.genesis)?);
+    let in_folder = || folder.display().to_string();
+    fs::create_dir_all(&folder).with_context(in_folder)?;
+    let directory = File::open(&folder).with_context(in_folder)?;
+    ensure!(directory.try_lock().is_ok(), "another backup is being written to {}", in_folder());
+    let paths = ROLES.map(|role| file(&folder, role));
+    for path in &paths {
         ensure!(!path.exists(), "{} exists; a backup never overwrites another", path.display());
     }
-    fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
-    for role in roles {
-        let (origin, path) = (origin(&cluster.genesis, role)?, file(&folder, role));
-        let at_ms = match role {
-            Role::Ledger => admin::backup::<Ledger>(&net, origin, &path).await,
-            _ => admin::backup::<Log>(&net, origin, &path).await,
-        };
-        let at_ms = at_ms.with_context(|| format!("backing up the {role}"))?;
-        println!("Wrote {}, as of {}", path.display(), moment(at_ms));
-    }
+
+    let partial = |path: &PathBuf| TempPath::try_from_path(path.with_added_extension("partial"));
+    let (ledger, log) = (partial(&paths[0])?, partial(&paths[1])?);
+    let (id, origin) =
+        (B128::from(rand::random::<u128>()), |role| Origin { role, genesis: genesis.hash });
+    let copied = admin::backup::<Ledger>(&net, origin(Role::Ledger), id, &ledger).await;
+    copied.context("backing up the ledger")?;
+    let copied = admin::backup::<Log>(&net, origin(Role::Log), id, &log).await;
+    copied.context("backing up the log")?;
+    let checked = Checked::read(&ledger, &log, &genesis)?;
+
+    [ledger, log].into_iter().zip(&paths).try_for_each(|(file, path)| file.persist(path))?;
+    directory.sync_all().and_then(|()| File::open(folder.join(".."))?.sync_all())?;
+    println!("Wrote {}: {checked}", folder.display());
     Ok(())
 }
 
 pub fn restore(RestoreArgs { folder, config }: RestoreArgs) -> anyhow::Result<()> {
     let Config { name, role, data_dir, genesis, .. } = Config::read(&config)?;
-    let (origin, path) = (origin(&genesis, role)?, file(&folder, role));
-    let at_ms = match role {
-        Role::Ledger => admin::restore::<Ledger>(&path, origin, &data_dir)?,
-        Role::Log => admin::restore::<Log>(&path, origin, &data_dir)?,
-        _ => bail!("{name} is a {role} node; it needs no backup, so start it with an empty folder"),
-    };
+    ensure!(
+        ROLES.contains(&role),
+        "{name} is a {role} node; it needs no backup, so start it with an empty folder"
+    );
+    let (genesis, [ledger, log]) = (read_genesis(&genesis)?, ROLES.map(|role| file(&folder, role)));
+    for path in [&ledger, &log] {
+        ensure!(path.exists(), "{} is missing, so this is not a whole backup", path.display());
+    }
+    let checked = Checked::read(&ledger, &log, &genesis)?;
+    let source = (Origin { role, genesis: genesis.hash }, checked.id);
+    match role {
+        Role::Ledger => admin::restore::<Ledger>(&ledger, source, &name, &data_dir)?,
+        _ => admin::restore::<Log>(&log, source, &name, &data_dir)?,
+    }
     println!(
-        "Restored {name} as of {}. Start every {role} node in the topology; the others will drop \
-         their data and copy {name}'s.",
-        moment(at_ms)
+        "Restored {name} from {checked}.\nOnce one log node and one ledger node hold it, start \
+         every node and run `kestrel bootstrap`."
     );
     Ok(())
 }

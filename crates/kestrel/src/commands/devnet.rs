@@ -8,12 +8,13 @@ use std::{
 
 use anstream::println;
 use anyhow::{Context, bail};
+use futures::FutureExt;
 use kestrel_node::cluster::{Cluster, ClusterNode};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     client::Client,
-    deploy::Folder,
+    deploy::{Folder, bootstrap},
     devnet::{
         children::{Children, Exit},
         demo, layout,
@@ -91,7 +92,7 @@ async fn supervise(
 ) -> anyhow::Result<()> {
     let client = Client::new(cluster)?;
     tokio::select! {
-        () = until_ready(&client) => {}
+        started = start(&client) => started?,
         Exit { node, how } = children.next_exit() => {
             let log = std::fs::read_to_string(node.log_file()).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
@@ -119,6 +120,13 @@ async fn supervise(
         }
     };
     tokio::select! { ended = demo => ended, ended = report_exits => ended }
+}
+
+/// Bootstraps a new or restored chain, and waits for every node.
+async fn start(client: &Client) -> anyhow::Result<()> {
+    let bootstrap = bootstrap::run(client, None, Duration::MAX);
+    tokio::try_join!(bootstrap, until_ready(client).map(Ok))?;
+    Ok(())
 }
 
 async fn until_ready(client: &Client) {

@@ -83,9 +83,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let dir = args.dir.display();
     println!(
-        "\nCopy each host its files, start its nodes, and watch:
+        "\nCopy each host its files, start its nodes, bootstrap the chain if it is new, and watch:
   rsync -ar --files-from={dir}/hosts/HOST.files {dir} HOST:kestrel
   kestrel node --config kestrel/nodes/NAME/config.toml
+  kestrel bootstrap --cluster {dir}/cluster.json
   kestrel status --cluster {dir}/cluster.json"
     );
     Ok(())

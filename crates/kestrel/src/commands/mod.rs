@@ -3,6 +3,7 @@
 pub mod audit;
 pub mod backup;
 pub mod bench;
+pub mod bootstrap;
 mod cluster_arg;
 pub mod devnet;
 pub mod harrowgate;

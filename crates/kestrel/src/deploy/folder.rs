@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! secrets.json, operator.keys.json, cluster.json    the operator's
+//! bootstrap.json                                    the operator's: whether the chain has started
 //! genesis.json, wallets.bin, topology.json          every host's
 //! authority.pem                                     clients', for https endpoints
 //! nodes/NAME/{config.toml, keys.json, data/}        that node's host's
@@ -33,7 +34,10 @@ use kestrel_protocol::{
 };
 use rayon::prelude::*;
 
-use super::chain::{ChainSecrets, ChainSpec, random_key};
+use super::{
+    bootstrap::Record,
+    chain::{ChainSecrets, ChainSpec, random_key},
+};
 
 const SECRETS: &str = "secrets.json";
 const GENESIS: &str = "genesis.json";
@@ -242,6 +246,7 @@ impl Folder {
             let bytes: Vec<u8> = wallets.iter().flat_map(|address| address.0).collect();
             files::write(&file(BulkWallets::FILE), &bytes, Access::Everyone)?;
         }
+        Record::New.write(&self.path)?;
         Ok(files::write_json(&file(GENESIS), &genesis, Access::Everyone)?)
     }
 

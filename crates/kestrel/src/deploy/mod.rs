@@ -1,5 +1,6 @@
 //! Writing a cluster's files.
 
+pub mod bootstrap;
 mod chain;
 mod description;
 mod folder;

@@ -68,6 +68,7 @@ async fn a_deployment_whose_folder_has_moved_can_be_audited_and_backed_up() {
     let mut cluster = hosts.init(&[("all", &format!("{REPLICAS}\n{WORKERS}"))]).await;
     let moved = hosts.home().join("moved");
     fs::rename(hosts.home().join("deployment"), &moved).unwrap();
+    cluster.topology = moved.join("topology.json");
     for node in &mut cluster.nodes {
         node.config = moved.join("nodes").join(&node.name).join("config.toml");
     }

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use kestrel::client::Client;
 use kestrel_node::{cluster::Cluster, parent_pipe::ParentPipe, ports::Ports};
+use kestrel_protocol::Role;
 use tempfile::TempDir;
 use tokio::{process::Child, sync::SemaphorePermit};
 
@@ -59,8 +60,13 @@ impl Hosts {
         nodes.map(|node| self.parent_pipe.spawn(KESTREL.as_ref(), "node", node).unwrap()).collect()
     }
 
+    /// Starts one host's nodes, and waits for them. If it has the replicas, this bootstraps the chain.
     pub async fn start(&self, cluster: &Cluster, host: &str) -> Vec<Child> {
         let (children, client) = (self.spawn(cluster, host), Client::new(cluster.clone()).unwrap());
+        if cluster.of_role(Role::Ledger).any(|node| node.host == host) {
+            let folder = cluster.topology.parent().unwrap();
+            kestrel(folder, &["bootstrap", "--cluster", "."]).await.succeeded();
+        }
         for node in cluster.nodes.iter().filter(|node| node.host == host) {
             until_ready(&client, node).await;
         }

@@ -73,7 +73,7 @@ async fn the_folders_and_backups_of_release_0_1_open_whole() {
     for name in ["log-1", "ledger-1"] {
         let manifest = net.node(name).data_dir.join("raft/manifest.json");
         let manifest: Value = files::read_json(&manifest).unwrap();
-        assert_eq!(manifest["replication_format"], 2, "the earlier release must now refuse it");
+        assert_eq!(manifest["replication_format"], 3, "the earlier release must now refuse it");
     }
     for name in FOLLOWERS {
         assert_eq!(said(&net, name, "resuming from a checkpoint"), 1, "{name}");

@@ -25,5 +25,6 @@ pub use holding::{Decision, sign_denials};
 pub use ledger::{Account, Command, Ledger, Reply};
 pub use queries::{read_listing, read_proposal, read_submission};
 pub use settled::Settlement;
+pub use tables::ROOT;
 pub use updates::{About, Kind, Recent, Update};
 pub use writes::{Action, CommandError, Done, Write};

@@ -66,6 +66,7 @@ impl Group {
             tokio::spawn(kestrel_ledger::run(node.clone()));
             nodes.push(node);
         }
+        kestrel_raft::admin::bootstrap_for_test(&cluster, LEDGERS[0]).await;
         until(|| nodes.iter().all(|node| node.health.is_ready())).await;
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
         Self { partition, cluster, nodes, http, turn: AtomicU64::new(0), _dir: dir }

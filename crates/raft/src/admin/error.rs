@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use kestrel_net::CallError;
+use kestrel_net::{CallError, SetupError};
 
 use crate::Fatal;
 
@@ -10,6 +10,8 @@ use crate::Fatal;
 pub enum AdminError {
     #[error(transparent)]
     Store(#[from] Fatal),
+    #[error(transparent)]
+    Setup(#[from] SetupError),
     #[error(transparent)]
     Call(#[from] CallError),
     #[error("{}: {problem}", path.display())]

@@ -1,11 +1,18 @@
-//! What an operator does to a group: replace a member, back it up, restore it, recover it by force.
+//! What an operator does to a group: start it, replace a member, back it up, restore it, or recover
+//! it by force.
 
 pub(crate) mod backup;
+mod backup_file;
+mod bootstrap;
 mod error;
 pub(crate) mod members;
 mod recover;
 
-pub use backup::{Origin, backup, restore};
+pub use backup::{Contents, backup, restore};
+pub use backup_file::Origin;
+pub use bootstrap::{bootstrap, bootstrap_for_test};
 pub use error::AdminError;
 pub use members::{ListMembers, MemberState, Replace, Replacing};
 pub use recover::{Holding, force_recovery, holding};
+
+pub use crate::identity::{Bootstrap, Identify};

@@ -1,7 +1,7 @@
 //! The layout of a replica's folder.
 //!
 //! ```text
-//! manifest.json   formats, and which tables are current
+//! manifest.json   formats, the group's identity, and which tables are current
 //! wal/            the Raft log and the vote
 //! tables-N/       the machine's tables; a copy or a backup becomes another N
 //! incoming/       the files of a copy that have arrived so far
@@ -16,12 +16,12 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
-use crate::{Fatal, Machine, Table};
+use crate::{BackupId, Fatal, FolderState, Identity, Machine, Table};
 
 /// The version of the layout, the Raft entries and the checkpoint record.
-pub const FORMAT: u32 = 2;
-/// It had no pages of staged rows, and so is also a valid case of [`FORMAT`].
-const FORMAT_WITHOUT_PAGES: u32 = 1;
+pub const FORMAT: u32 = 3;
+/// Format 2 lacks only the identity, and format 1 also had no pages of staged rows. Both are read.
+pub const FIRST_FORMAT_WITH_IDENTITY: u32 = 3;
 
 const HEADER: &str = "manifest.json";
 const TABLES_PREFIX: &str = "tables-";
@@ -46,7 +46,7 @@ impl Schema {
 
     /// Refuses data at `path` that this release cannot read.
     pub fn check_stored(&self, path: &Path, replication: u32, machine: u32) -> Result<(), Fatal> {
-        let replication = if replication == FORMAT_WITHOUT_PAGES { FORMAT } else { replication };
+        let replication = if (1..FORMAT).contains(&replication) { FORMAT } else { replication };
         self.check(path, replication, machine)
     }
 
@@ -69,6 +69,8 @@ struct FolderHeader {
     tables: String,
     /// An operator has told this replica to bootstrap its group anew.
     forced: bool,
+    /// Absent before [`FIRST_FORMAT_WITH_IDENTITY`].
+    state: Option<FolderState>,
 }
 
 #[derive(Clone, Debug)]
@@ -105,29 +107,15 @@ impl Folder {
         fs::create_dir_all(self.wal()).map_err(|error| Fatal::io(&self.path, &error))?;
         let disk = match self.read_header()? {
             Some(header) => {
-                self.schema.check_stored(
-                    &self.path,
-                    header.replication_format,
-                    header.table_format,
-                )?;
                 let path = self.path.join(&header.tables);
                 if !path.is_dir() {
                     return Err(Fatal::damaged(&path, "the folder is missing"));
                 }
-                if header.replication_format != FORMAT {
-                    // From here on an older release would miss rows, so it must refuse the folder.
-                    let raised = FolderHeader { replication_format: FORMAT, ..header };
-                    self.write_header(&raised).map_err(|error| Fatal::io(&self.path, &error))?;
-                }
                 Disk::open(path, self.schema)?
-            }
-            // The log is opened only once there is a header. Going on would delete the tables.
-            None if self.wal().read_dir().is_ok_and(|mut files| files.next().is_some()) => {
-                return Err(Fatal::damaged(&self.path.join(HEADER), "the file is missing"));
             }
             None => {
                 let disk = self.stage()?;
-                self.select(&disk, false)?;
+                self.select_first(&disk, FolderState::Empty)?;
                 disk
             }
         };
@@ -144,15 +132,51 @@ impl Folder {
     }
 
     /// Makes `disk` the tables that the next start opens, in one step.
-    pub fn select(&self, disk: &Disk, forced: bool) -> Result<(), Fatal> {
+    pub fn select(&self, disk: &Disk) -> Result<(), Fatal> {
+        disk.keep(true);
+        self.edit_header(|header| header.tables = name_of(disk))
+    }
+
+    /// Makes `disk` the tables of a folder that had none, which waits to be bootstrapped.
+    pub fn select_restored(&self, disk: &Disk, backup: BackupId) -> Result<(), Fatal> {
+        self.select_first(disk, FolderState::Restored(backup))
+    }
+
+    fn select_first(&self, disk: &Disk, state: FolderState) -> Result<(), Fatal> {
         let header = FolderHeader {
             replication_format: FORMAT,
             table_format: self.schema.format,
-            tables: disk.path().file_name().unwrap_or_default().to_string_lossy().into_owned(),
-            forced,
+            tables: name_of(disk),
+            forced: matches!(state, FolderState::Restored(_)),
+            state: Some(state),
         };
         disk.keep(true);
         self.write_header(&header).map_err(|error| Fatal::io(&self.path, &error))
+    }
+
+    /// What the folder holds. One from before identities becomes a member of `migrated`, and an
+    /// older release refuses it from then on.
+    pub fn migrate_state(&self, migrated: Identity) -> Result<FolderState, Fatal> {
+        let Some(header) = self.read_header()? else { return Ok(FolderState::Empty) };
+        let state = header.state.unwrap_or(FolderState::Member(migrated));
+        if header.replication_format != FORMAT {
+            self.edit_header(|header| {
+                (header.replication_format, header.state) = (FORMAT, Some(state));
+            })?;
+        }
+        Ok(state)
+    }
+
+    pub fn is_first_member(&self) -> Result<bool, Fatal> {
+        let state = self.read_header()?.and_then(|header| header.state);
+        Ok(matches!(state, Some(FolderState::FirstMember(_))))
+    }
+
+    pub fn set_state(&self, state: FolderState) -> Result<(), Fatal> {
+        match self.is_used() {
+            true => self.edit_header(|header| header.state = Some(state)),
+            false => self.select_first(&self.stage()?, state),
+        }
     }
 
     pub fn is_forced(&self) -> Result<bool, Fatal> {
@@ -160,19 +184,34 @@ impl Folder {
     }
 
     pub fn set_forced(&self, forced: bool) -> Result<(), Fatal> {
-        let header =
-            self.read_header()?.ok_or_else(|| Fatal::damaged(&self.path, "no manifest"))?;
-        self.write_header(&FolderHeader { forced, ..header })
-            .map_err(|error| Fatal::io(&self.path, &error))
+        self.edit_header(|header| header.forced = forced)
     }
 
+    fn edit_header(&self, edit: impl FnOnce(&mut FolderHeader)) -> Result<(), Fatal> {
+        let mut header =
+            self.read_header()?.ok_or_else(|| Fatal::damaged(&self.path, "no manifest"))?;
+        edit(&mut header);
+        self.write_header(&header).map_err(|error| Fatal::io(&self.path, &error))
+    }
+
+    /// None in a new folder. It fails on a format that this release cannot read.
     fn read_header(&self) -> Result<Option<FolderHeader>, Fatal> {
         let path = self.path.join(HEADER);
-        match fs::read(&path) {
-            Ok(json) => serde_json::from_slice(&json).map_err(|error| Fatal::damaged(&path, error)),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(Fatal::io(&path, &error)),
+        let has_log = || self.wal().read_dir().is_ok_and(|mut files| files.next().is_some());
+        let json = match fs::read(&path) {
+            Ok(json) => json,
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(Fatal::io(&path, &error))?,
+            // The log is opened only once there is a header. Going on would delete the tables.
+            Err(_) if has_log() => return Err(Fatal::damaged(&path, "the file is missing")),
+            Err(_) => return Ok(None),
+        };
+        let header: FolderHeader =
+            serde_json::from_slice(&json).map_err(|error| Fatal::damaged(&path, error))?;
+        self.schema.check_stored(&self.path, header.replication_format, header.table_format)?;
+        if header.state.is_some() != (header.replication_format >= FIRST_FORMAT_WITH_IDENTITY) {
+            return Err(Fatal::damaged(&path, "its identity does not fit its format"));
         }
+        Ok(Some(header))
     }
 
     fn write_header(&self, header: &FolderHeader) -> io::Result<()> {
@@ -197,6 +236,10 @@ impl Folder {
         }
         Ok(())
     }
+}
+
+fn name_of(disk: &Disk) -> String {
+    disk.path().file_name().unwrap_or_default().to_string_lossy().into_owned()
 }
 
 pub fn sync_dir(dir: &Path) -> io::Result<()> {

@@ -144,7 +144,7 @@ impl Log {
         self.files.read().log_state().last().map(|id| id.0)
     }
 
-    /// Writes the entry that every member of a new group starts from.
+    /// Writes the entry that a new group starts from.
     pub async fn seed(&self, first: &Entry) -> io::Result<()> {
         self.write_and_wait(|files| files.append([record(first)])).await
     }

@@ -19,6 +19,7 @@ use crate::{
     apply,
     copy::{Copies, pins},
     encode,
+    identity::Gate,
     rejoin::is_new_ballot,
     types::{Types, Vote},
 };
@@ -31,6 +32,7 @@ struct Server<M: Machine> {
     replica: Replica<M>,
     net: Net,
     role: Role,
+    gate: Gate,
     copies: Copies,
     /// Votes are judged one at a time, so that no ballot is found new twice.
     voting: Mutex<()>,
@@ -38,7 +40,8 @@ struct Server<M: Machine> {
 
 pub fn serve<M: Machine>(replica: Replica<M>, net: &Net, role: Role, copies: Copies) {
     let voting = Mutex::default();
-    let server = Arc::new(Server { replica, net: net.clone(), role, copies, voting });
+    let gate = Gate::new(net.name(), replica.identity());
+    let server = Arc::new(Server { replica, net: net.clone(), role, gate, copies, voting });
     server.handle(|server, _, asked: AskVote| async move { server.vote(asked).await });
     server.handle(|server, _, Heartbeat(request)| async move {
         Ok(server.replica.0.raft.append_entries(request).await.map_err(stopped)?.into())
@@ -87,9 +90,10 @@ fn serve_copies<M: Machine>(server: &Arc<Server<M>>) {
 
 impl<M: Machine> Server<M> {
     fn admit(&self, caller: &Caller) -> Result<(), CallError> {
-        match caller.role == self.role || caller.role == Role::Operator {
-            true => Ok(()),
-            false => Err(CallError::Denied(format!("{} is not a {}", caller.name, self.role))),
+        match caller.role {
+            Role::Operator => Ok(()),
+            role if role == self.role => self.gate.admit(caller),
+            _ => Err(CallError::Denied(format!("{} is not a {}", caller.name, self.role))),
         }
     }
 

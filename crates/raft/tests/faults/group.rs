@@ -23,6 +23,10 @@ use kestrel_node::{
     testing::{TestCluster, empty_genesis},
 };
 use kestrel_protocol::Role;
+use kestrel_raft::{
+    BackupId, Identity,
+    admin::{self, Bootstrap},
+};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -140,8 +144,15 @@ impl Group {
     pub async fn of(size: usize) -> Self {
         let mut group = Self::lay_out(size);
         (0..size).for_each(|member| group.start(member));
+        group.bootstrap(0, Identity::random(), None).await;
         group.verify().await;
         group
+    }
+
+    /// Makes a running member the group's first.
+    pub async fn bootstrap(&self, member: usize, identity: Identity, from: Option<BackupId>) {
+        let order = Bootstrap { identity, from };
+        admin::bootstrap(&self.client.net, &name(member), &order).await.unwrap();
     }
 
     pub fn file(&self, name: &str) -> PathBuf {

@@ -22,7 +22,7 @@ pub const BALLAST_BYTES: usize = 1_000_000;
 const PLACES: Table = Table("places");
 const HISTORY: Table = Table("history");
 const BALLAST: Table = Table("ballast");
-const COUNTERS: Table = Table("counters");
+pub const COUNTERS: Table = Table("counters");
 
 /// Gives `id` the next place, unless it has one.
 #[derive(Clone, Serialize, Deserialize)]

@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use kestrel_net::CallError;
 use kestrel_protocol::{BlockHash, Role};
-use kestrel_raft::admin::{self, AdminError, ListMembers, Origin, Replace, Replacing};
+use kestrel_raft::{
+    Identity,
+    admin::{self, AdminError, Contents, ListMembers, Origin, Replace, Replacing},
+};
 
 use crate::{
     group::{Group, eventually, name},
-    member::Numbering,
+    member::{COUNTERS, Numbering},
 };
 
 const ORIGIN: Origin = Origin { role: Role::Log, genesis: BlockHash::repeat_byte(2) };
@@ -20,6 +23,7 @@ async fn a_leader_is_replaced_under_load() {
     let newcomer = group.cluster.topology.nodes.pop().unwrap();
     group.cluster.publish_topology();
     (0..3).for_each(|member| group.start(member));
+    group.bootstrap(0, Identity::random(), None).await;
     group.verify().await;
     let (old, others) = group.roles().await;
     let log = group.client.net.group(Role::Log);
@@ -44,14 +48,26 @@ async fn a_leader_is_replaced_under_load() {
     group.verify().await;
 }
 
+/// Every frame that is left still has the right checksum.
+fn without_a_chunk(file: &[u8]) -> Vec<u8> {
+    let frame_end = |start: usize| {
+        start + 8 + u32::from_be_bytes(*file[start..].first_chunk().unwrap()) as usize
+    };
+    let chunk = (0..3).fold("kestrel backup\n".len(), |start, _| frame_end(start));
+    [&file[..chunk], &file[frame_end(chunk)..]].concat()
+}
+
 #[tokio::test]
 async fn a_backup_restores_a_group_that_lost_every_disk() {
     let mut group = Group::of(3).await;
     group.client.put(300, 10_000).await;
     let file = group.file("log.backup");
-    admin::backup::<Numbering>(&group.client.net, ORIGIN, &file).await.unwrap();
+    admin::backup::<Numbering>(&group.client.net, ORIGIN, Default::default(), &file).await.unwrap();
+    let contents = Contents::read::<Numbering>(&file, ORIGIN, COUNTERS).unwrap();
+    let backup = contents.pair_with(&contents).unwrap();
     (0..3).for_each(|member| group.kill(member));
-    let restore = |origin| admin::restore::<Numbering>(&file, origin, &group.data(1));
+    let restore =
+        |origin| admin::restore::<Numbering>(&file, (origin, backup), &name(1), &group.data(1));
     assert!(matches!(restore(ORIGIN), Err(AdminError::NotEmpty(_))));
     (0..3).for_each(|member| group.wipe(member));
 
@@ -60,7 +76,7 @@ async fn a_backup_restores_a_group_that_lost_every_disk() {
     let whole = std::fs::read(&file).unwrap();
     let mut flipped = whole.clone();
     flipped[whole.len() / 2] ^= 1;
-    for damaged in [&flipped, &whole[..whole.len() - 1]] {
+    for damaged in [&flipped, &whole[..whole.len() - 1], &without_a_chunk(&whole)] {
         std::fs::write(&file, damaged).unwrap();
         assert!(matches!(restore(ORIGIN), Err(AdminError::Backup { .. })));
     }
@@ -68,6 +84,7 @@ async fn a_backup_restores_a_group_that_lost_every_disk() {
     restore(ORIGIN).unwrap();
 
     (0..3).for_each(|member| group.start(member));
+    group.bootstrap(1, Identity { generation: 1, ..backup.of }, Some(backup)).await;
     group.client.put(10, 100).await;
     group.verify().await;
 }

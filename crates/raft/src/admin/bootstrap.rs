@@ -1,0 +1,35 @@
+//! The operator's side of starting a group.
+
+use std::time::Duration;
+
+use kestrel_net::{CallError, Net};
+use kestrel_node::testing::TestCluster;
+use kestrel_protocol::Role;
+use tokio::time::{Instant, sleep};
+
+use crate::{Identity, identity::Bootstrap};
+
+const LIMIT: Duration = Duration::from_secs(60);
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+
+/// Makes the replica `name` its group's first member, waiting up to a minute for it to answer. The
+/// caller answers for the group's never having started from that point before.
+pub async fn bootstrap(net: &Net, name: &str, order: &Bootstrap) -> Result<(), CallError> {
+    let deadline = Instant::now() + LIMIT;
+    loop {
+        match net.peer(name).call(order, LIMIT).await {
+            Err(CallError::Unavailable(_) | CallError::InDoubt(_)) if Instant::now() < deadline => {
+                sleep(RETRY_AFTER).await;
+            }
+            answered => return answered,
+        }
+    }
+}
+
+/// Starts a new group on the replica `name` of a test's cluster.
+#[doc(hidden)]
+pub async fn bootstrap_for_test(cluster: &TestCluster, name: &str) {
+    let operator = cluster.client("operator", Role::Operator);
+    let order = Bootstrap { identity: Identity::random(), from: None };
+    bootstrap(&operator, name, &order).await.expect("the replica is running, and empty");
+}
