@@ -87,7 +87,7 @@ impl Gate for Open {
     }
 }
 
-/// Serves `methods` over HTTP and WebSocket. A [`FaultInjector`](kestrel_net::FaultInjector) may
+/// Serves `methods` over HTTP and WebSocket. The fault injector may
 /// lose the reply to any request that holds a call of the method `losable`.
 pub fn router(
     methods: impl Into<Methods>,

@@ -8,6 +8,7 @@ use hyper_util::{
     server::conn::auto,
     service::TowerToHyperService,
 };
+use kestrel_faults::{Injector, Remote};
 use kestrel_net::listen;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
@@ -21,17 +22,23 @@ use crate::Unread;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Serves HTTP/1.1, HTTP/2 and upgrades to WebSocket, for ever.
-pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) {
+pub async fn serve(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    injector: Option<Injector>,
+) {
     let port = Unread::default();
     listen::accept(listener, |stream, _| {
         let unread = port.sibling();
         let service = TowerToHyperService::new(Extension(unread.clone()).layer(router.clone()));
-        let tls = tls.clone();
+        let (tls, injector) = (tls.clone(), injector.clone());
         async move {
             let stream = match tls {
                 Some(tls) => Either::Left(listen::handshake(&tls, stream).await?),
                 None => Either::Right(stream),
             };
+            let stream = kestrel_faults::wrap(injector.as_ref(), Remote::Client, stream);
             let stream = InspectWriter::new(stream, move |bytes| unread.written(bytes.len()));
             let mut http = auto::Builder::new(TokioExecutor::new());
             http.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);

@@ -138,7 +138,7 @@ fn start_devnet(
     interrupted: &AtomicBool,
 ) -> anyhow::Result<Devnet> {
     if options.random_faults.is_some() || faults::needs_injector(&options.workload.faults) {
-        flags.push("--tapped".into());
+        flags.push("--faults".into());
     }
     anstream::eprintln!("Starting a cluster in {}", dir.display());
     let Options { kestrel_exe, workload, flood, .. } = options;

@@ -7,7 +7,7 @@ use clap::{Parser, Subcommand};
 use crate::commands::{
     audit, backup, bench, bootstrap, devnet,
     harrowgate::{bank, operator},
-    init, node, replica, status, tapped_node,
+    init, node, replica, status,
 };
 
 /// Kestrel: an EVM chain whose blocks are final only when the Harrowgate ledger commits them.
@@ -38,8 +38,6 @@ enum Command {
     Init(init::Args),
     Node(node::Args),
     Bootstrap(bootstrap::Args),
-    #[command(hide = true)]
-    TappedNode(node::Args),
     Replica(replica::Args),
     Backup(backup::BackupArgs),
     Restore(backup::RestoreArgs),
@@ -61,7 +59,6 @@ impl Cli {
             Command::Restore(args) => backup::restore(args).map(succeeded),
             Command::Init(args) => init::run(args).map(succeeded),
             Command::Node(args) => node::run(args).map(succeeded),
-            Command::TappedNode(args) => tapped_node::run(args).map(succeeded),
         }
     }
 }

@@ -1,12 +1,10 @@
 //! Three replicas with real sockets and disks, used as the other roles use them.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::time::Duration;
 
 use alloy_primitives::{Address, B256};
-use kestrel_net::{CallError, FaultInjector};
+use kestrel_faults::{Fault, Injector};
+use kestrel_net::CallError;
 use kestrel_node::{
     Node, Secrets,
     testing::{TestCluster, empty_genesis},
@@ -15,7 +13,6 @@ use kestrel_protocol::{
     Position, Role,
     log::{Append, AppendBy, Appended, Entry, FollowLog, Locate, SignedTx},
 };
-use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 const LIMIT: Duration = Duration::from_secs(60);
@@ -43,11 +40,7 @@ fn position(answer: Appended) -> Position {
 }
 
 /// A replica on a runtime of its own, which takes every task and socket with it.
-fn start(
-    cluster: &TestCluster,
-    name: &str,
-    injector: Option<Arc<dyn FaultInjector>>,
-) -> (Node, Runtime) {
+fn start(cluster: &TestCluster, name: &str, injector: Option<Injector>) -> (Node, Runtime) {
     let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
     let node = runtime.block_on(cluster.open(name, Secrets::default(), injector));
     runtime.spawn(kestrel_log::run(node.clone()));
@@ -108,30 +101,10 @@ async fn use_through_a_failover(cluster: &TestCluster, replicas: &mut Vec<(Node,
     assert_eq!(entries, [1, 2, 3].map(|id| Entry::Transaction(tx(id))));
 }
 
-/// While it has a time, messages from other replicas pass one by one, more slowly than they come.
-#[derive(Default)]
-struct SlowLink(Mutex<Option<Instant>>);
-
-impl FaultInjector for SlowLink {
-    fn cuts(&self, peer: &str) -> bool {
-        let mut next = self.0.lock();
-        let Some(next) = next.as_mut().filter(|_| LOGS.contains(&peer)) else { return false };
-        let is_early = Instant::now() < *next;
-        if !is_early {
-            *next = Instant::now() + Duration::from_millis(100);
-        }
-        is_early
-    }
-
-    fn drops_reply(&self, _: &str) -> bool {
-        false
-    }
-}
-
 #[test]
 fn a_replica_behind_a_slow_link_sends_followers_elsewhere_until_it_catches_up() {
     let dir = tempfile::tempdir().unwrap();
-    let (cluster, links) = (cluster(&dir), LOGS.map(|_| Arc::new(SlowLink::default())));
+    let (cluster, links) = (cluster(&dir), LOGS.map(|_| Injector::default()));
     let replicas = [0, 1, 2].map(|at| start(&cluster, LOGS[at], Some(links[at].clone())));
     let runtime = Builder::new_current_thread().enable_all().build().unwrap();
     let test = async {
@@ -145,9 +118,10 @@ fn a_replica_behind_a_slow_link_sends_followers_elsewhere_until_it_catches_up() 
             slow.stream(&FollowLog { from: Position(0) }, LIMIT).await.map(drop)
         };
         while follow().await.is_err() {}
-        *link.0.lock() = Some(Instant::now());
+        let delay =
+            link.inject(Fault::SlowLink { delay_ms: 1_200, except: ["rpc-1".into()].into() });
         while !matches!(follow().await, Err(CallError::Unavailable(why)) if why.contains("late")) {}
-        *link.0.lock() = None;
+        drop(delay);
         while follow().await.is_err() {}
     };
     runtime.block_on(async { tokio::time::timeout(LIMIT, test).await }).expect("it never happened");

@@ -6,6 +6,7 @@ use std::{
 };
 
 use futures::{Stream, StreamExt, TryFutureExt};
+use kestrel_faults::Injector;
 use kestrel_protocol::{Call, Role};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch};
@@ -14,8 +15,8 @@ use tokio_util::sync::CancellationToken;
 use tonic::metadata::AsciiMetadataValue;
 
 use crate::{
-    CallError, Caller, Encoded, FaultInjector, Feed, Followed, Group, Peer, SetupError, Topology,
-    server::Routes, tls::Identity,
+    CallError, Caller, Encoded, Feed, Followed, Group, Peer, SetupError, Topology, server::Routes,
+    tls::Identity,
 };
 
 /// Serves and makes calls under one identity. Clones share connections and handlers.
@@ -32,7 +33,7 @@ pub(crate) struct Link {
     pub name: String,
     pub topology: watch::Receiver<Arc<Topology>>,
     pub connector: TlsConnector,
-    pub injector: Option<Arc<dyn FaultInjector>>,
+    pub injector: Option<Injector>,
     pub closed: CancellationToken,
     pub group: OnceLock<AsciiMetadataValue>,
 }
@@ -57,7 +58,7 @@ impl Net {
     pub fn new(
         identity: &Identity,
         topology: watch::Receiver<Arc<Topology>>,
-        injector: Option<Arc<dyn FaultInjector>>,
+        injector: Option<Injector>,
     ) -> Result<Self, SetupError> {
         let (name, _) = identity.subject()?;
         let connector = identity.connector()?;
@@ -141,7 +142,7 @@ impl Net {
         F: Future<Output = Result<S, CallError>> + Send + 'static,
         S: Stream<Item = Result<Encoded<C::Reply>, CallError>> + Send + 'static,
     {
-        self.routes.streaming(self.link.injector.clone(), handler);
+        self.routes.streaming(handler);
     }
 
     /// Serves [`Peer::duplex`]: a stream of `C` in, and a stream of replies out.
@@ -153,7 +154,7 @@ impl Net {
         F: Future<Output = Result<S, CallError>> + Send + 'static,
         S: Stream<Item = Result<C::Reply, CallError>> + Send + 'static,
     {
-        self.routes.duplex(self.link.injector.clone(), move |caller, requests| {
+        self.routes.duplex(move |caller, requests| {
             handler(caller, requests).map_ok(|replies| replies.map(|reply| Encoded::new(&reply?)))
         });
     }
@@ -179,10 +180,14 @@ impl Net {
         Feed::spawn(self.clone(), start)
     }
 
-    /// Whether a [`FaultInjector`] wants this reply lost, for replies that leave by a public
-    /// endpoint.
+    /// The fault injector, which only a node under test has.
+    pub fn injector(&self) -> Option<&Injector> {
+        self.link.injector.as_ref()
+    }
+
+    /// Whether the fault injector wants this reply lost, for replies that leave by a public endpoint.
     pub fn drops_reply(&self, path: &str) -> bool {
-        self.link.injector.as_ref().is_some_and(|injector| injector.drops_reply(path))
+        self.injector().is_some_and(|injector| injector.drops_reply(path))
     }
 
     /// Drops every connection, handler and listener, as the end of the process would.

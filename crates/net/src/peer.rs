@@ -11,6 +11,7 @@ use futures::{
 use http::uri::{PathAndQuery, Uri};
 use hyper::client::conn::http2::{self, SendRequest};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use kestrel_faults::Remote;
 use kestrel_protocol::Call;
 use parking_lot::Mutex;
 use tokio::{
@@ -23,7 +24,6 @@ use tonic::{body::Body, client::Grpc, metadata::MetadataValue};
 use crate::{
     CallError, MAX_MESSAGE_BYTES,
     codec::{self, Postcard},
-    faults,
     listen::HANDSHAKE_TIMEOUT,
     net::{Link, Tasks},
 };
@@ -133,7 +133,7 @@ impl Peer {
         let transport = tower::service_fn(move |request| sender.send_request(request));
         let mut grpc = Grpc::with_origin(transport, Uri::from_static("https://kestrel"))
             .max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let mut request = tonic::Request::new(self.with_faults(requests));
+        let mut request = tonic::Request::new(requests);
         if last_resort {
             request.metadata_mut().insert(LAST_RESORT, MetadataValue::from_static("1"));
         }
@@ -141,22 +141,10 @@ impl Peer {
             request.metadata_mut().insert(GROUP, group.clone());
         }
         let path = PathAndQuery::from_static(C::PATH);
-        let exchange = async {
-            let response = grpc.streaming(request, path, Postcard::<C::Reply>::default()).await;
-            faults::pass(&self.link.injector, &self.name).await;
-            response
-        };
+        let exchange = grpc.streaming(request, path, Postcard::<C::Reply>::default());
         let replies =
             timeout_at(deadline, exchange).await.map_err(|_| self.silent())??.into_inner();
-        Ok(self.with_faults(replies.map(|reply| Ok(reply?)).boxed()))
-    }
-
-    /// Holds each item back for as long as a fault injector cuts this peer off.
-    fn with_faults<T: Send + 'static>(
-        &self,
-        items: BoxStream<'static, T>,
-    ) -> BoxStream<'static, T> {
-        faults::hold(items, self.link.injector.clone(), self.name.clone())
+        Ok(replies.map(|reply| Ok(reply?)).boxed())
     }
 
     fn silent(&self) -> CallError {
@@ -164,7 +152,6 @@ impl Peer {
     }
 
     async fn connection(&self) -> Result<SendRequest<Body>, String> {
-        faults::pass(&self.link.injector, &self.name).await;
         let dial = {
             let mut slot = self.dial.lock();
             slot.take_if(|dial| match dial.peek() {
@@ -195,6 +182,10 @@ async fn dial(
         return Err("this node has stopped".into());
     }
     let address = link.topology.borrow().node(&name).ok_or("not in the topology")?.address.clone();
+    let (injector, remote) = (link.injector.as_ref(), Remote::Node(name.clone()));
+    if let Some(injector) = injector {
+        timeout(DIAL_TIMEOUT, injector.until_reachable(&remote)).await?;
+    }
     let stream = timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await??;
     stream.set_nodelay(true)?;
     let server_name = ServerName::try_from(name.to_string())?;
@@ -203,6 +194,7 @@ async fn dial(
         false => link.connector.connect(server_name, stream),
     };
     let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    let stream = kestrel_faults::wrap(injector, remote, stream);
     let (sender, connection) = http2::Builder::new(Tasks(link.closed.clone()))
         .timer(TokioTimer::new())
         .initial_stream_window_size(STREAM_WINDOW_BYTES)

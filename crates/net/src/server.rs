@@ -5,6 +5,7 @@ use std::{collections::HashMap, convert::Infallible, error::Error, sync::Arc, ti
 use futures::{FutureExt, Stream, StreamExt, future::BoxFuture};
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use kestrel_faults::{Injector, Remote};
 use kestrel_protocol::{Call, Role};
 use parking_lot::RwLock;
 use tokio::{
@@ -16,9 +17,9 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, body::Body, server::Grpc};
 
 use crate::{
-    CallError, FaultInjector, MAX_MESSAGE_BYTES, Net, Replies,
+    CallError, MAX_MESSAGE_BYTES, Net, Replies,
     codec::{Encoded, Postcard},
-    faults, listen,
+    listen,
     peer::{BULK, CONNECTION_WINDOW_BYTES, FRAME_BYTES, GROUP, LAST_RESORT, STREAM_WINDOW_BYTES},
     threads, tls,
 };
@@ -61,13 +62,13 @@ impl Routes {
     /// To gRPC, a single reply is a stream of one.
     pub fn unary<C, F>(
         &self,
-        injector: Option<Arc<dyn FaultInjector>>,
+        injector: Option<Injector>,
         handler: impl Fn(Caller, C) -> F + Send + Sync + 'static,
     ) where
         C: Call,
         F: Future<Output = Result<C::Reply, CallError>> + Send + 'static,
     {
-        self.streaming(injector.clone(), move |caller, request| {
+        self.streaming(move |caller, request| {
             let (reply, injector) = (handler(caller, request), injector.clone());
             async move {
                 let reply = reply.await?;
@@ -80,17 +81,14 @@ impl Routes {
     }
 
     /// A single request is a stream of one, too.
-    pub fn streaming<C, F, S>(
-        &self,
-        injector: Option<Arc<dyn FaultInjector>>,
-        handler: impl Fn(Caller, C) -> F + Send + Sync + 'static,
-    ) where
+    pub fn streaming<C, F, S>(&self, handler: impl Fn(Caller, C) -> F + Send + Sync + 'static)
+    where
         C: Call,
         F: Future<Output = Result<S, CallError>> + Send + 'static,
         S: Stream<Item = Result<Encoded<C::Reply>, CallError>> + Send + 'static,
     {
         let handler = Arc::new(handler);
-        self.duplex(injector, move |caller, mut requests: Replies<C>| {
+        self.duplex(move |caller, mut requests: Replies<C>| {
             let handler = handler.clone();
             async move {
                 let request = requests.next().await;
@@ -102,29 +100,21 @@ impl Routes {
         });
     }
 
-    pub fn duplex<C, F, S>(
-        &self,
-        injector: Option<Arc<dyn FaultInjector>>,
-        handler: impl Fn(Caller, Replies<C>) -> F + Send + Sync + 'static,
-    ) where
+    pub fn duplex<C, F, S>(&self, handler: impl Fn(Caller, Replies<C>) -> F + Send + Sync + 'static)
+    where
         C: Call,
         F: Future<Output = Result<S, CallError>> + Send + 'static,
         S: Stream<Item = Result<Encoded<C::Reply>, CallError>> + Send + 'static,
     {
         let handler = Arc::new(handler);
         let serve = move |caller: Caller, request| {
-            let (handler, injector) = (handler.clone(), injector.clone());
+            let handler = handler.clone();
             let service = tower::service_fn(move |request: tonic::Request<tonic::Streaming<C>>| {
-                let (handler, injector, caller) =
-                    (handler.clone(), injector.clone(), caller.clone());
+                let (handler, caller) = (handler.clone(), caller.clone());
                 async move {
-                    let name = caller.name.clone();
                     let requests = request.into_inner().map(|request| Ok(request?)).boxed();
-                    let requests = faults::hold(requests, injector.clone(), name.clone());
-                    let replies = handler(caller, requests).await;
-                    faults::pass(&injector, &name).await;
-                    let send = move |reply| send(reply, injector.clone(), name.clone());
-                    Ok::<_, Status>(tonic::Response::new(replies?.then(send)))
+                    let replies = handler(caller, requests).await?;
+                    Ok::<_, Status>(tonic::Response::new(replies.map(|reply| Ok(reply?.0))))
                 }
             });
             let mut grpc =
@@ -147,15 +137,6 @@ impl Routes {
             Some(_) => Err(CallError::Denied(format!("the role {role} may not call {path}"))),
         }
     }
-}
-
-async fn send<T>(
-    reply: Result<Encoded<T>, CallError>,
-    injector: Option<Arc<dyn FaultInjector>>,
-    caller: Arc<str>,
-) -> Result<bytes::Bytes, Status> {
-    faults::pass(&injector, &caller).await;
-    Ok(reply?.0)
 }
 
 /// Callers with the role in `group` are served on its thread.
@@ -199,6 +180,7 @@ async fn serve_calls(
     name: String,
     role: Role,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
+    let stream = kestrel_faults::wrap(net.injector(), Remote::Node(name.as_str().into()), stream);
     // Taking a node out of the topology shuts it out, though its certificate is still good.
     let mut topology = net.watch_topology();
     let is_member = |topology: &Arc<crate::Topology>| {

@@ -3,22 +3,21 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicUsize, Ordering::SeqCst},
     },
     time::Duration,
 };
 
 use alloy_primitives::Bytes;
 use futures::{StreamExt, stream};
-use kestrel_net::{
-    CallError, Caller, FaultInjector, HEARTBEAT_INTERVAL, MAX_MESSAGE_BYTES, Net, tls::Authority,
-};
+use kestrel_faults::{Fault, Injected, Injector};
+use kestrel_net::{CallError, Caller, HEARTBEAT_INTERVAL, MAX_MESSAGE_BYTES, Net, tls::Authority};
 use kestrel_node::{
     Node, Secrets,
     testing::{TestCluster, empty_genesis},
 };
 use kestrel_protocol::{
-    Position, Role, call,
+    Call, Position, Role, call,
     log::{Entry, FollowLog, LogBatch, Record},
 };
 use serde::{Deserialize, Serialize};
@@ -33,26 +32,10 @@ const SHORT: Duration = Duration::from_millis(300);
 struct Echo(Bytes);
 call!(Echo => (String, String, usize), "/test/Echo", &[Role::Rpc]);
 
-#[derive(Default)]
-struct Switches {
-    cut: AtomicBool,
-    lose_one_reply: AtomicBool,
-}
-
-impl FaultInjector for Switches {
-    fn cuts(&self, _: &str) -> bool {
-        self.cut.load(SeqCst)
-    }
-
-    fn drops_reply(&self, _: &str) -> bool {
-        self.lose_one_reply.swap(false, SeqCst)
-    }
-}
-
 /// Three replicas that agree on who leads, and a caller.
 struct Rig {
     cluster: TestCluster,
-    logs: Vec<(Node, Arc<Switches>)>,
+    logs: Vec<(Node, Injector)>,
     rpc: Net,
     leader: Arc<AtomicUsize>,
     applied: Arc<AtomicUsize>,
@@ -86,9 +69,9 @@ impl Rig {
         rig
     }
 
-    async fn open(&self, index: usize) -> (Node, Arc<Switches>) {
-        let (name, switches) = (format!("log-{index}"), Arc::new(Switches::default()));
-        let node = self.cluster.open(&name, Secrets::default(), Some(switches.clone())).await;
+    async fn open(&self, index: usize) -> (Node, Injector) {
+        let (name, injector) = (format!("log-{index}"), Injector::default());
+        let node = self.cluster.open(&name, Secrets::default(), Some(injector.clone())).await;
         let (leader, applied) = (self.leader.clone(), self.applied.clone());
         node.net.handle(move |caller: Caller, Echo(bytes)| {
             let leader = leader.load(SeqCst);
@@ -99,7 +82,17 @@ impl Rig {
                 Err(CallError::NotLeader { hint: (leader < 3).then(|| format!("log-{leader}")) })
             })
         });
-        (node, switches)
+        (node, injector)
+    }
+
+    fn cut_off(&self, index: usize) -> Injected {
+        self.logs[index].1.inject(Fault::cut(["rpc"]))
+    }
+
+    fn lose_replies(&self, index: usize) -> Injected {
+        self.logs[index]
+            .1
+            .inject(Fault::DropReplies { calls: [Echo::PATH.into()].into(), share: 1.0 })
     }
 
     async fn answerer(&self) -> String {
@@ -179,7 +172,7 @@ async fn a_closed_end_makes_no_more_calls_on_the_connections_that_it_had() {
 async fn a_group_finds_each_new_leader() {
     let mut rig = Rig::start().await;
     assert_eq!(rig.answerer().await, "log-0");
-    rig.logs[0].1.cut.store(true, SeqCst);
+    let _cut = rig.cut_off(0);
     rig.leader.store(1, SeqCst);
     assert_eq!(rig.answerer().await, "log-1");
     rig.logs[1].0.net.close();
@@ -193,8 +186,14 @@ async fn a_group_finds_each_new_leader() {
 #[tokio::test]
 async fn a_lost_reply_is_asked_for_again() {
     let rig = Rig::start().await;
-    rig.logs[0].1.lose_one_reply.store(true, SeqCst);
-    assert_eq!(rig.answerer().await, "log-0");
+    let losing = rig.lose_replies(0);
+    let until_one_is_lost = async {
+        while rig.applied.load(SeqCst) == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        drop(losing);
+    };
+    assert_eq!(tokio::join!(rig.answerer(), until_one_is_lost).0, "log-0");
     assert!(rig.applied.load(SeqCst) >= 2);
 }
 
@@ -203,7 +202,7 @@ async fn doubt_is_told_apart_from_not_applied() {
     let rig = Rig::start().await;
     let group = rig.rpc.group(Role::Log);
     rig.answerer().await;
-    rig.logs[0].1.lose_one_reply.store(true, SeqCst);
+    let _losing = rig.lose_replies(0);
     assert!(matches!(group.call(&Echo::default(), SHORT).await, Err(CallError::InDoubt(_))));
 
     // Nothing listens for the prover, and no ledger is listed.
@@ -246,7 +245,7 @@ async fn a_feed_has_no_gap_or_repeat_as_its_sources_fail() {
     };
     read_until(&|source| source != 0).await;
     let first = serving.load(SeqCst);
-    rig.logs[first].1.cut.store(true, SeqCst);
+    let _cut = rig.cut_off(first);
     read_until(&|source| source == 3 - first).await;
     rig.logs[3 - first].0.net.close();
     read_until(&|source| source == 0).await;

@@ -6,7 +6,8 @@ use std::{
 };
 
 use axum::{Router, middleware::map_response, response::Response};
-use kestrel_net::{FaultInjector, Net, SetupError, files, listen, threads, tls, topology};
+use kestrel_faults::Injector;
+use kestrel_net::{Net, SetupError, files, listen, threads, tls, topology};
 use kestrel_protocol::{Genesis, Role, genesis};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle};
@@ -52,10 +53,7 @@ struct PublicListener {
 impl Node {
     /// Opens the node and starts its ops endpoints and its server for calls. The data folder stays
     /// locked until the process ends or [`Net::close`] is called.
-    pub fn open(
-        config: &Config,
-        injector: Option<Arc<dyn FaultInjector>>,
-    ) -> Result<Self, SetupError> {
+    pub fn open(config: &Config, injector: Option<Injector>) -> Result<Self, SetupError> {
         let (name, role) = (config.name.clone(), config.role);
         let genesis = read_genesis(&config.genesis)?;
         let keys = Keys::read(&config.keys)?;
@@ -90,7 +88,7 @@ impl Node {
         });
         let public = Arc::new(Mutex::new(public.transpose()?));
 
-        let ops = kestrel_admission::serve(ops, None, ops::router(&health));
+        let ops = kestrel_admission::serve(ops, None, ops::router(&health), None);
         let net = Net::new(&keys.identity, topology, injector)?;
         let group_thread = matches!(role, Role::Log | Role::Ledger).then(threads::for_group);
         let group_thread = group_thread.transpose().map_err(SetupError::Thread)?;
@@ -127,7 +125,8 @@ impl Node {
             std::future::ready(response)
         });
         let router = router.merge(ops::probes(&self.health)).layer(name_generation);
-        self.net.spawn(kestrel_admission::serve(public.listener, public.tls, router));
+        let injector = self.net.injector().cloned();
+        self.net.spawn(kestrel_admission::serve(public.listener, public.tls, router, injector));
         Ok(())
     }
 }

@@ -4,12 +4,12 @@ use std::{
     collections::HashMap,
     net::SocketAddr,
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
 use alloy_primitives::{Address, B256};
+use kestrel_faults::Injector;
 use kestrel_net::{
-    FaultInjector, Net, NodeInfo, Topology,
+    Net, NodeInfo, Topology,
     files::{self, Access},
     tls::Authority,
 };
@@ -91,12 +91,7 @@ impl TestCluster {
     }
 
     /// Opens a node. After `node.net.close()` it can be opened again, on the same ports and folder.
-    pub async fn open(
-        &self,
-        name: &str,
-        secrets: Secrets,
-        injector: Option<Arc<dyn FaultInjector>>,
-    ) -> Node {
+    pub async fn open(&self, name: &str, secrets: Secrets, injector: Option<Injector>) -> Node {
         let config = self.config(name, secrets);
         // A closed node's tasks let go of its ports and folder when they next run.
         for _ in 0..500 {

@@ -1,6 +1,6 @@
 //! Why a fault could not be applied, which makes the run invalid.
 
-use std::{io, path::PathBuf};
+use std::io;
 
 use kestrel_net::SetupError;
 use kestrel_protocol::Role;
@@ -16,10 +16,10 @@ pub enum FaultError {
     #[error("{0} stopped, though no fault stopped it: see its log")]
     Crashed(String),
     #[error(
-        "cut_off, drop_replies and compete need a cluster that `kestrel bench` starts itself: \
-         there is no {}", .0.display()
+        "these faults need a cluster that `kestrel bench` starts itself, or one from \
+         `kestrel devnet --faults`: {0} has no fault injector"
     )]
-    NoInjector(PathBuf),
+    NoInjector(String),
     #[error("the fault at {at_s} s needs {wanted} {role} under no other fault, and found {found}")]
     TooFew { at_s: f64, role: Role, wanted: usize, found: usize },
     #[error("the fault at {at_s} s found no {role} leader under no other fault")]

@@ -2,22 +2,21 @@
 //!
 //! | Action | How |
 //! | --- | --- |
-//! | `kill`, `pause` | `SIGKILL`, `SIGSTOP` |
+//! | `kill`, `pause`, `slow_cpu` | `SIGKILL`, `SIGSTOP`, and `SIGSTOP` for part of every 100 ms |
 //! | `restart_empty`, `restart_old` | `SIGKILL`, then the data folder is emptied or swapped for a copy |
-//! | `cut_off`, `drop_replies`, `compete` | a connection to the node's [`RemoteInjector`] |
+//! | all others | the node's fault injector, which it has on a devnet started with `--faults` |
 //!
-//! Only a node started as `kestrel tapped-node` has a fault injector; `kestrel node` has no such
-//! thing. Faults may overlap on one process, which runs again when the last of them is undone.
+//! Faults may overlap on one process, which runs again when the last of them is undone.
 
 mod disk;
 mod error;
-mod injector;
 mod pick;
 mod process;
 mod random;
 mod runner;
+mod strike;
 
 pub use error::FaultError;
-pub use injector::RemoteInjector;
 pub use random::RandomFaults;
-pub use runner::{Event, Runner, Setup, needs_injector};
+pub use runner::{Runner, Setup};
+pub use strike::{Event, needs_injector};

@@ -11,7 +11,7 @@ use crate::workload::{Action, Fault, Pick};
 
 /// When a fault's processes are chosen.
 pub fn pick_time(fault: &Fault) -> Duration {
-    if fault.action == Action::RestartOld { fault.at - fault.disk_age } else { fault.at }
+    fault.at - fault.picked_before
 }
 
 pub fn needs_leader(fault: &Fault) -> bool {
@@ -53,9 +53,12 @@ impl Roster {
         Self { members, rng: StdRng::seed_from_u64(seed) }
     }
 
-    /// The processes of the fault's role that no other fault has.
+    /// The processes of the fault's role that no other fault has. A clock leap can come on top of any.
     pub fn free(&self, fault: &Fault) -> Vec<usize> {
-        let free = |&index: &usize| self.members[index].claimed_until <= pick_time(fault);
+        let free = |&index: &usize| {
+            fault.action == Action::ClockLeap
+                || self.members[index].claimed_until <= pick_time(fault)
+        };
         self.of_role(fault.role).filter(free).collect()
     }
 
@@ -82,7 +85,7 @@ impl Roster {
         picked.truncate(wanted);
         picked.sort_unstable();
         let until = fault.lasts.map_or(Duration::MAX, |lasts| fault.at + lasts);
-        for &index in &picked {
+        for &index in picked.iter().filter(|_| fault.action != Action::ClockLeap) {
             self.members[index].claimed_until = self.members[index].claimed_until.max(until);
         }
         Ok(picked)
@@ -98,9 +101,13 @@ mod tests {
     use super::*;
 
     fn fault(at_s: u64, action: Action, pick: Pick) -> Fault {
-        let (at, lasts) = (Duration::from_secs(at_s), Some(Duration::from_secs(10)));
-        let disk_age = Duration::from_secs(5);
-        Fault { at, action, role: Role::Builder, pick, lasts, disk_age, drop_share: 1.0 }
+        let picked_before = Duration::from_secs(if action == Action::RestartOld { 5 } else { 0 });
+        Fault {
+            at: Duration::from_secs(at_s),
+            pick,
+            picked_before,
+            ..Fault::new(action, Role::Builder)
+        }
     }
 
     fn roster() -> Roster {
@@ -117,6 +124,14 @@ mod tests {
         assert!(matches!(copied_too_early, Err(FaultError::TooFew { wanted: 1, found: 0, .. })));
         assert_eq!(roster.free(&fault(10, Action::Kill, Pick::Any)), first);
         assert_eq!(roster.pick(&fault(2, Action::Kill, Pick::All), None).unwrap(), [1, 2, 3]);
+    }
+
+    #[test]
+    fn a_clock_leap_neither_needs_nor_takes_a_free_process() {
+        let mut roster = roster();
+        roster.pick(&fault(0, Action::ClockLeap, Pick::All), None).unwrap();
+        roster.pick(&fault(1, Action::Kill, Pick::Count(3)), None).unwrap();
+        roster.pick(&fault(2, Action::ClockLeap, Pick::Count(3)), None).unwrap();
     }
 
     #[test]

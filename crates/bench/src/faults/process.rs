@@ -1,6 +1,7 @@
 //! One node's process: stopping it, freezing it, and starting it again.
 
 use std::{
+    collections::BTreeSet,
     fs::File,
     io,
     path::PathBuf,
@@ -9,26 +10,24 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use kestrel_faults::{Control, Fault};
 use kestrel_node::{Status, cluster::ClusterNode, config::Config, parent_pipe::ParentPipe};
 use nix::{
+    errno::Errno,
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
 use tokio::{
-    io::AsyncReadExt,
-    net::UnixStream,
     process::{Child, Command},
     sync::Mutex,
     task::spawn_blocking,
     time::{sleep, timeout},
 };
 
-use super::{
-    FaultError, disk,
-    injector::{self, Interference},
-};
+use super::{FaultError, disk};
 
 const STATUS_LIMIT: Duration = Duration::from_secs(2);
+const INJECTOR_LIMIT: Duration = Duration::from_millis(200);
 /// How long a killed process may take to let go of its data folder.
 const EXIT_LIMIT: Duration = Duration::from_secs(30);
 /// Covers the time that a signal takes to reach every thread.
@@ -44,12 +43,12 @@ pub struct Launcher {
 }
 
 impl Launcher {
-    fn spawn(&self, command: &str, node: &ClusterNode) -> io::Result<Child> {
+    fn spawn(&self, node: &ClusterNode) -> io::Result<Child> {
         if let Some(parent_pipe) = &self.parent_pipe {
-            return parent_pipe.spawn(&self.kestrel_exe, command, node);
+            return parent_pipe.spawn(&self.kestrel_exe, "node", node);
         }
         Command::new(&self.kestrel_exe)
-            .args([command, "--config"])
+            .args(["node", "--config"])
             .arg(&node.config)
             .stdout(Stdio::null())
             .stderr(File::options().create(true).append(true).open(node.log_file())?)
@@ -61,13 +60,15 @@ impl Launcher {
 /// What a stopped node finds in its data folder when it starts again.
 pub enum Disk {
     Own,
+    /// Only what it had synced.
+    Synced,
     Empty,
     Copy(PathBuf),
 }
 
 pub struct Process {
     pub node: ClusterNode,
-    tapped: bool,
+    control: Control,
     launcher: Arc<Launcher>,
     http: reqwest::Client,
     state: Mutex<State>,
@@ -79,6 +80,10 @@ struct State {
     /// The faults that keep it dead, and frozen.
     kills: u32,
     pauses: u32,
+    /// The faults under which it may stop by itself.
+    excuses: u32,
+    /// The names of the faults that its injector has.
+    injected: BTreeSet<String>,
 }
 
 enum Running {
@@ -98,8 +103,8 @@ impl Process {
         if !Config::read(&node.config)?.ops_listen.ip().is_loopback() {
             return Err(FaultError::NotLocal(node.name));
         }
-        let tapped = UnixStream::connect(injector::socket_of(&node.config)).await.is_ok();
-        let mut process = Self { node, tapped, launcher, http, state: Mutex::default() };
+        let control = Control::beside(&node.config);
+        let mut process = Self { node, control, launcher, http, state: Mutex::default() };
         let status = process.status().await.filter(|_| disk::in_use(&process.node.data_dir));
         let status = status.ok_or_else(|| FaultError::NotRunning(process.node.name.clone()))?;
         process.state.get_mut().running = Some(Running::Found(Pid::from_raw(status.pid as i32)));
@@ -113,9 +118,21 @@ impl Process {
         (status.name == self.node.name).then_some(status)
     }
 
-    pub fn require_injector(&self) -> Result<(), FaultError> {
-        let missing = || FaultError::NoInjector(injector::socket_of(&self.node.config));
-        self.tapped.then_some(()).ok_or_else(missing)
+    pub async fn require_injector(&self) -> Result<(), FaultError> {
+        let has_one = self.control.apply().await.map_err(self.failed("reach the injector of"))?;
+        has_one.then_some(()).ok_or_else(|| FaultError::NoInjector(self.node.name.clone()))
+    }
+
+    /// Lets it stop by itself from now until [`Process::kill_excused`].
+    pub async fn excuse(&self) {
+        self.state.lock().await.excuses += 1;
+    }
+
+    /// A [`Process::kill`] that undoes one [`Process::excuse`].
+    pub async fn kill_excused(&self) -> Result<(), FaultError> {
+        self.kill().await?;
+        self.state.lock().await.excuses -= 1;
+        Ok(())
     }
 
     pub async fn kill(&self) -> Result<(), FaultError> {
@@ -127,9 +144,10 @@ impl Process {
     /// Undoes one [`Process::kill`].
     pub async fn restart(&self, disk: Disk) -> Result<(), FaultError> {
         let mut state = self.state.lock().await;
-        let data_dir = self.node.data_dir.clone();
+        let (data_dir, control) = (self.node.data_dir.clone(), self.control.clone());
         let swap = move || match disk {
             Disk::Own => Ok(()),
+            Disk::Synced => control.cut_power(),
             Disk::Empty => disk::remove(&data_dir),
             Disk::Copy(copy) => disk::remove(&data_dir).and(std::fs::rename(copy, &data_dir)),
         };
@@ -167,20 +185,36 @@ impl Process {
         copied.map(|()| Disk::Copy(copy))
     }
 
-    /// Keeps `interference` on the node, through its restarts, until this is dropped.
-    pub async fn interfere(&self, interference: &Interference) -> ! {
-        loop {
-            if let Ok(mut stream) = injector::apply(&self.node.config, interference).await {
-                let _node_ended = stream.read_u8().await;
-            }
-            sleep(MOMENT).await;
-        }
+    /// Keeps `fault` on the node, through its restarts, until [`Process::heal`].
+    pub async fn inject(&self, name: &str, fault: &Fault) -> Result<(), FaultError> {
+        self.state.lock().await.injected.insert(name.into());
+        self.control.add(name, fault).map_err(self.failed("inject a fault into"))?;
+        self.apply_faults().await
+    }
+
+    pub async fn heal(&self, name: &str) -> Result<(), FaultError> {
+        self.control.remove(name).map_err(self.failed("heal"))?;
+        self.state.lock().await.injected.remove(name);
+        self.apply_faults().await
+    }
+
+    /// A node that is dead or frozen reads its faults when it comes back.
+    async fn apply_faults(&self) -> Result<(), FaultError> {
+        let applied = timeout(INJECTOR_LIMIT, self.control.apply()).await.unwrap_or(Ok(false));
+        applied.map(drop).map_err(self.failed("change the faults of"))
     }
 
     /// Ends a process that the bench owns, and leaves any other running.
     pub async fn release(&self) -> Result<(), FaultError> {
+        let injected = self.state.lock().await.injected.clone();
+        for name in injected {
+            self.heal(&name).await?;
+        }
         let mut state = self.state.lock().await;
         state.pauses = 0;
+        if state.excuses > 0 {
+            self.end(&mut state).await?;
+        }
         match (&state.running, self.launcher.parent_pipe.is_some()) {
             (Some(Running::Restarted(_)), true) => self.end(&mut state).await,
             (Some(_), _) => self.signal(&mut state, Signal::SIGCONT),
@@ -190,8 +224,7 @@ impl Process {
     }
 
     fn start(&self, state: &mut State) -> Result<(), FaultError> {
-        let command = if self.tapped { "tapped-node" } else { "node" };
-        let child = self.launcher.spawn(command, &self.node).map_err(self.failed("restart"))?;
+        let child = self.launcher.spawn(&self.node).map_err(self.failed("restart"))?;
         state.running = Some(Running::Restarted(child));
         if state.pauses > 0 { self.signal(state, Signal::SIGSTOP) } else { Ok(()) }
     }
@@ -221,8 +254,11 @@ impl Process {
                 child.id().map(|pid| Pid::from_raw(pid as i32))
             }
         };
-        let pid = pid.ok_or_else(|| FaultError::Crashed(self.node.name.clone()))?;
-        kill(pid, signal).map_err(Into::into).map_err(self.failed("signal"))
+        match pid.map(|pid| kill(pid, signal)) {
+            None | Some(Err(Errno::ESRCH)) if state.excuses > 0 => Ok(()),
+            None => Err(FaultError::Crashed(self.node.name.clone())),
+            Some(sent) => sent.map_err(Into::into).map_err(self.failed("signal")),
+        }
     }
 
     async fn blocking(

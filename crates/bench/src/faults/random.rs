@@ -1,16 +1,30 @@
-//! A seeded schedule of overlapping faults that leaves every role able to work.
+//! A seeded schedule of overlapping faults, from which every role is able to recover.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use kestrel_protocol::Role;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use strum::VariantArray;
 
-use super::pick::pick_time;
 use crate::workload::{Action, Fault, Pick};
 
 const ROLES: [Role; 6] =
     [Role::Ledger, Role::Log, Role::Builder, Role::Prover, Role::Verifier, Role::Rpc];
+
+/// Slow and stuck machines are not among them, since nothing replaces such a leader.
+const ACTIONS: [Action; 10] = [
+    Action::Kill,
+    Action::Pause,
+    Action::CutOff,
+    Action::RestartEmpty,
+    Action::RestartOld,
+    Action::DropReplies,
+    Action::Compete,
+    Action::FailSync,
+    Action::ClockLeap,
+    Action::Reboot,
+];
+/// How often a fault on a healthy group is [`bad_disks`] instead.
+const BAD_DISKS_SHARE: f64 = 0.25;
 
 /// A process counts as lost for this long after its fault is undone, while it catches up.
 const RECOVERY: Duration = Duration::from_secs(10);
@@ -33,15 +47,21 @@ impl RandomFaults {
             if rng.random_bool(0.9) {
                 now += Duration::from_millis(rng.random_range(0..6_000));
             }
-            let mut fault = draw(&mut rng, now);
-            let processes = roles.iter().filter(|&&role| role == fault.role).count();
-            let rival = |other: &&Fault| other.role == fault.role && recovered_at(other) > now;
-            let lost = faults.iter().filter(rival).count();
-            if lost == 0 && fault.action != Action::Compete && rng.random_bool(0.6) {
-                fault.pick = Pick::Leader;
-            }
-            if lost < self.spare(fault.role, processes) && recovered_at(&fault) <= self.duration {
-                faults.push(fault);
+            let role = *ROLES.choose(&mut rng).expect("there are roles");
+            let spare = self.spare(role, roles.iter().filter(|&&other| other == role).count());
+            let is_lost = |fault: &&Fault| fault.role == role && is_lost_at(fault, now);
+            let lost = faults.iter().filter(is_lost).count();
+            let is_healthy_group = matches!(role, Role::Ledger | Role::Log) && lost == 0;
+            let drawn = if is_healthy_group && spare > 0 && rng.random_bool(BAD_DISKS_SHARE) {
+                bad_disks(&mut rng, role, now, spare)
+            } else {
+                vec![draw(&mut rng, role, now, lost == 0)]
+            };
+            let fits = |fault: &Fault| {
+                (lost < spare || !is_lost_at(fault, now)) && recovered_at(fault) <= self.duration
+            };
+            if drawn.iter().all(fits) {
+                faults.extend(drawn);
             }
         }
         faults
@@ -59,29 +79,74 @@ impl RandomFaults {
     }
 }
 
-/// A fault whose [`pick_time`] is `now`.
-fn draw(rng: &mut StdRng, now: Duration) -> Fault {
-    let role = *ROLES.choose(rng).expect("there are roles");
-    let applies = |action: &&Action| match action {
+fn millis(rng: &mut StdRng, range: Range<u64>) -> Duration {
+    Duration::from_millis(rng.random_range(range))
+}
+
+/// A fault whose processes are picked `now`.
+fn draw(rng: &mut StdRng, role: Role, now: Duration, may_take_leader: bool) -> Fault {
+    let applies = |action: &Action| match action {
         Action::DropReplies => matches!(role, Role::Ledger | Role::Log | Role::Rpc),
         Action::Compete => role == Role::Builder,
         _ => true,
     };
-    let actions: Vec<_> = Action::VARIANTS.iter().filter(applies).collect();
-    let action = **actions.choose(rng).expect("every role can be killed");
-    let disk_age = Duration::from_millis(rng.random_range(1_000..20_000));
+    let actions: Vec<_> = ACTIONS.into_iter().filter(applies).collect();
+    let action = *actions.choose(rng).expect("every role can be killed");
+    let disk_age = millis(rng, 1_000..20_000);
+    let picked_before = if action == Action::RestartOld { disk_age } else { Duration::ZERO };
     let longest_ms = *[2_000, 10_000, 30_000].choose(rng).expect("there are three");
-    let fault = Fault {
-        at: if action == Action::RestartOld { now + disk_age } else { now },
-        action,
-        role,
-        pick: Pick::Any,
-        lasts: Some(Duration::from_millis(rng.random_range(100..=longest_ms))),
-        disk_age,
-        drop_share: if rng.random() { 1.0 } else { 0.3 },
+    let pick = match action {
+        Action::ClockLeap if rng.random_bool(0.6) => Pick::All,
+        Action::Compete => Pick::Any,
+        _ if may_take_leader && rng.random_bool(0.6) => Pick::Leader,
+        _ => Pick::Any,
     };
-    debug_assert_eq!(pick_time(&fault), now);
-    fault
+    let leap_ms = [5_000, 3_600_000, 8 * 3_600_000].choose(rng).expect("there are three");
+    Fault {
+        at: now + picked_before,
+        pick,
+        lasts: Some(millis(rng, 100..longest_ms)),
+        picked_before,
+        drop_share: if rng.random() { 1.0 } else { 0.3 },
+        leap_ms: if rng.random() { *leap_ms } else { -leap_ms },
+        ..Fault::new(action, role)
+    }
+}
+
+/// The worst that a group of `2 * minority + 1` must survive, with all its replicas picked `now`.
+///
+/// A minority is paused and falls behind. Another minority then returns on old or empty disks. The
+/// last replica, which alone has every entry, is away when the paused ones wake. Until it is back the
+/// group must not go on, unless it has refilled a disk by then.
+fn bad_disks(rng: &mut StdRng, role: Role, now: Duration, minority: usize) -> Vec<Fault> {
+    let fault = |action, from: Duration, until: Duration| Fault {
+        at: now + from,
+        lasts: Some(until - from),
+        picked_before: from,
+        ..Fault::new(action, role)
+    };
+    let lost = millis(rng, 3_000..7_000);
+    let restarted = lost + millis(rng, 100..500);
+    // It leaves just before the disks are lost, or while they are being refilled.
+    let away =
+        if rng.random() { lost - millis(rng, 0..200) } else { restarted + millis(rng, 0..1_500) };
+    let woken = away.max(restarted) + millis(rng, 0..500);
+    let absence = if rng.random() { Action::CutOff } else { Action::Pause };
+    let mut faults = vec![fault(absence, away, woken + millis(rng, 2_000..5_000))];
+    for _ in 0..minority {
+        let disk = if rng.random() { Action::RestartEmpty } else { Action::RestartOld };
+        faults.push(fault(disk, lost, restarted));
+    }
+    let leader = rng.random_range(0..2);
+    faults[leader].pick = Pick::Leader;
+    let lagging = millis(rng, 500..1_500);
+    faults.extend((0..minority).map(|_| fault(Action::Pause, lagging, woken)));
+    faults
+}
+
+/// Whether this fault, which has picked its processes by `now`, still counts against their role.
+fn is_lost_at(fault: &Fault, now: Duration) -> bool {
+    fault.action != Action::ClockLeap && recovered_at(fault) > now
 }
 
 fn recovered_at(fault: &Fault) -> Duration {
@@ -90,10 +155,13 @@ fn recovered_at(fault: &Fault) -> Duration {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
+    use crate::faults::pick::pick_time;
 
     #[test]
-    fn a_schedule_repeats_uses_every_action_and_spares_a_quorum() {
+    fn a_schedule_repeats_uses_every_action_and_leaves_each_role_able_to_recover() {
         let counts = [5, 3, 3, 12, 8, 2];
         let roles = ROLES.into_iter().zip(counts).flat_map(|(role, count)| vec![role; count]);
         let roles: Vec<_> = roles.collect();
@@ -101,16 +169,23 @@ mod tests {
             let random = RandomFaults { seed, duration: Duration::from_secs(1800), confirmers: 4 };
             let faults = random.schedule(&roles);
             assert_eq!(faults, random.schedule(&roles));
-            assert!(Action::VARIANTS.iter().all(|&a| faults.iter().any(|fault| fault.action == a)));
-            let most_at_once = ROLES.map(|role| {
-                let of_role = || faults.iter().filter(move |fault| fault.role == role);
-                let under = |at| of_role().filter(move |f| f.at <= at && at < recovered_at(f));
-                of_role().map(|fault| under(fault.at).count()).max().unwrap()
-            });
-            assert!(
-                most_at_once.iter().zip([2, 1, 2, 4, 1, 1]).all(|(&most, limit)| most <= limit)
-            );
-            assert_eq!(most_at_once[0], 2);
+            assert!(ACTIONS.iter().all(|&a| faults.iter().any(|fault| fault.action == a)));
+            for ((role, count), spare) in ROLES.into_iter().zip(counts).zip([2, 1, 2, 4, 1, 1]) {
+                let of_role = || faults.iter().filter(|fault| fault.role == role);
+                let mut wholly_hit = 0;
+                for now in of_role().map(pick_time) {
+                    let lost = of_role().filter(|f| pick_time(f) <= now && is_lost_at(f, now));
+                    let count_lost = lost.clone().count();
+                    let is_bad =
+                        |f: &&Fault| matches!(f.action, Action::RestartEmpty | Action::RestartOld);
+                    assert!(lost.clone().filter(is_bad).count() <= spare);
+                    // Only the aimed faults take more, and they pick all their replicas at once.
+                    let is_aimed = lost.map(pick_time).collect::<BTreeSet<_>>().len() == 1;
+                    assert!(count_lost <= spare || is_aimed && count_lost <= count);
+                    wholly_hit += usize::from(count_lost == count);
+                }
+                assert_eq!(wholly_hit > 0, matches!(role, Role::Ledger | Role::Log));
+            }
         }
     }
 }

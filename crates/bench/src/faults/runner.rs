@@ -1,6 +1,6 @@
 //! Plays a schedule of faults.
 
-use std::{fmt, future::pending, path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use futures::{
     StreamExt, TryStreamExt,
@@ -10,7 +10,6 @@ use futures::{
 use kestrel_net::SetupError;
 use kestrel_node::{cluster::Cluster, parent_pipe::ParentPipe};
 use kestrel_protocol::Role;
-use serde::{Deserialize, Serialize};
 use tokio::{
     sync::mpsc,
     task::JoinSet,
@@ -18,12 +17,12 @@ use tokio::{
 };
 
 use super::{
-    FaultError, RandomFaults,
-    injector::Interference,
+    Event, FaultError, RandomFaults, needs_injector,
     pick::{self, Roster, needs_leader, pick_time},
-    process::{Disk, Launcher, Process},
+    process::{Launcher, Process},
+    strike::Strike,
 };
-use crate::workload::{Action, Fault, Pick};
+use crate::workload::{Fault, Pick};
 
 /// How long a fault waits for an election to produce the leader that it is to hit.
 const ELECTION_LIMIT: Duration = Duration::from_secs(5);
@@ -37,33 +36,6 @@ pub struct Setup {
     pub kestrel_exe: PathBuf,
     /// Whether the bench started the cluster, so that restarted nodes must end with it.
     pub owned: bool,
-}
-
-/// Whether the nodes must be started with a [`RemoteInjector`](super::RemoteInjector).
-pub fn needs_injector(faults: &[Fault]) -> bool {
-    let inside = [Action::CutOff, Action::DropReplies, Action::Compete];
-    faults.iter().any(|fault| inside.contains(&fault.action))
-}
-
-/// A fault struck, or was undone.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Event {
-    /// From time 0, as it happened.
-    pub at_s: f64,
-    pub action: String,
-    pub nodes: Vec<String>,
-    pub undone: bool,
-}
-
-impl fmt::Display for Event {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { at_s, action, nodes, undone } = self;
-        let (shown, more) = nodes.split_at(nodes.len().min(6));
-        let verb = if *undone { "ends" } else { "strikes" };
-        write!(f, "{at_s:.1} s: {action} {verb}: {}", shown.join(", "))?;
-        if more.is_empty() { Ok(()) } else { write!(f, " and {} more", more.len()) }
-    }
 }
 
 pub struct Runner {
@@ -84,7 +56,7 @@ impl Runner {
         // Among faults that strike together, `any` must not take the leader from the one that names it.
         faults.sort_by_key(|fault| (pick_time(fault), fault.pick != Pick::Leader));
         if needs_injector(&faults) {
-            processes.iter().try_for_each(|process| process.require_injector())?;
+            try_join_all(processes.iter().map(|process| process.require_injector())).await?;
         }
         let mut rehearsal = Roster::new(roles.into_iter(), setup.seed);
         for fault in &faults {
@@ -141,11 +113,10 @@ impl Runner {
                 picks.push((fault.clone(), roster.pick(fault, leader)?));
             }
             for ((fault, picked), number) in picks.into_iter().zip(&mut numbers) {
-                let interference = self.interference(&fault, &picked, number);
                 let targets = picked.iter().map(|&index| self.processes[index].clone()).collect();
-                let events = events.clone();
-                let _ =
-                    strikes.send(Strike { number, fault, targets, interference, start, events });
+                let everyone = self.processes.iter().map(|process| process.node.name.clone());
+                let (everyone, events) = (everyone.collect(), events.clone());
+                let _ = strikes.send(Strike { number, fault, targets, everyone, start, events });
             }
         }
         Ok(())
@@ -166,21 +137,6 @@ impl Runner {
             sleep(Duration::from_millis(20)).await;
         }
     }
-
-    fn interference(&self, fault: &Fault, picked: &[usize], number: usize) -> Option<Interference> {
-        let others = self.processes.iter().enumerate().filter(|(index, _)| !picked.contains(index));
-        let seed = self.seed.wrapping_add(number as u64);
-        match fault.action {
-            Action::CutOff => Some(Interference::CutFrom(
-                others.map(|(_, other)| other.node.name.clone()).collect(),
-            )),
-            Action::DropReplies => {
-                Some(Interference::DropReplies { share: fault.drop_share, seed })
-            }
-            Action::Compete => Some(Interference::Compete),
-            Action::Kill | Action::Pause | Action::RestartEmpty | Action::RestartOld => None,
-        }
-    }
 }
 
 async fn find_processes(setup: &Setup) -> Result<Vec<Arc<Process>>, FaultError> {
@@ -191,65 +147,4 @@ async fn find_processes(setup: &Setup) -> Result<Vec<Arc<Process>>, FaultError> 
     let http = reqwest::Client::builder().no_proxy().build().expect("a plain HTTP client");
     let find = |node| Process::find(node, launcher.clone(), http.clone());
     stream::iter(cluster.nodes).map(find).buffered(32).map_ok(Arc::new).try_collect().await
-}
-
-/// One fault, with the processes that it has picked.
-struct Strike {
-    number: usize,
-    fault: Fault,
-    targets: Vec<Arc<Process>>,
-    interference: Option<Interference>,
-    start: Instant,
-    events: mpsc::UnboundedSender<Event>,
-}
-
-impl Strike {
-    async fn play(self) -> Result<(), FaultError> {
-        let targets = || self.targets.iter();
-        match (&self.interference, self.fault.action) {
-            (Some(interference), _) => tokio::select! {
-                _ = join_all(targets().map(|target| target.interfere(interference))) => {}
-                () = self.last() => {}
-            },
-            (None, Action::Pause) => {
-                try_join_all(targets().map(|target| target.pause())).await?;
-                self.last().await;
-                try_join_all(targets().map(|target| target.resume())).await?;
-            }
-            (None, _) => {
-                let disks = try_join_all(targets().map(|target| self.next_disk(target))).await?;
-                sleep_until(self.start + self.fault.at).await;
-                try_join_all(targets().map(|target| target.kill())).await?;
-                self.last().await;
-                try_join_all(targets().zip(disks).map(|(target, disk)| target.restart(disk)))
-                    .await?;
-            }
-        }
-        self.announce(true);
-        Ok(())
-    }
-
-    async fn next_disk(&self, target: &Process) -> Result<Disk, FaultError> {
-        match self.fault.action {
-            Action::RestartOld => target.copy_disk(self.number).await,
-            Action::RestartEmpty => Ok(Disk::Empty),
-            _ => Ok(Disk::Own),
-        }
-    }
-
-    /// Announces the fault, and waits until it is to be undone.
-    async fn last(&self) {
-        self.announce(false);
-        match self.fault.lasts {
-            Some(lasts) => sleep_until(self.start + self.fault.at + lasts).await,
-            None => pending().await,
-        }
-    }
-
-    fn announce(&self, undone: bool) {
-        let at_s = self.start.elapsed().as_secs_f64();
-        let nodes = self.targets.iter().map(|target| target.node.name.clone()).collect();
-        let _ =
-            self.events.send(Event { at_s, action: self.fault.action.to_string(), nodes, undone });
-    }
 }

@@ -5,10 +5,24 @@ use std::time::Duration;
 use kestrel_protocol::Role;
 use toml::Value;
 
-use super::section::{ANY_TIME, Integer, Kind, Name, Parsed, SHARE, Section};
+use super::section::{ANY_TIME, Integer, Kind, Name, Number, Parsed, SHARE, Section};
 
 const ROLES: Name<Role> =
     Name(&[Role::Ledger, Role::Log, Role::Builder, Role::Prover, Role::Verifier, Role::Rpc]);
+
+/// The keys that only some actions take.
+const OWN_KEYS: [(&str, &[Action]); 7] = [
+    ("disk_age_s", &[Action::RestartOld]),
+    ("drop_share", &[Action::DropReplies]),
+    ("delay_ms", &[Action::SlowLink]),
+    ("sync_ms", &[Action::SlowDisk]),
+    ("cpu_share", &[Action::SlowCpu]),
+    ("leap_s", &[Action::ClockLeap]),
+    ("files", &[Action::SlowDisk, Action::FailSync, Action::StuckSync]),
+];
+const DELAY_MS: Number = Number(0.0..=3_600_000.0);
+/// Ten years either way.
+const LEAP_S: Number = Number(-315_360_000.0..=315_360_000.0);
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString, strum::VariantArray,
@@ -22,6 +36,13 @@ pub enum Action {
     RestartOld,
     DropReplies,
     Compete,
+    SlowLink,
+    SlowDisk,
+    SlowCpu,
+    FailSync,
+    StuckSync,
+    ClockLeap,
+    Reboot,
 }
 
 /// Which processes of the role a fault hits.
@@ -43,10 +64,33 @@ pub struct Fault {
     pub pick: Pick,
     /// How long until it is undone, if ever.
     pub lasts: Option<Duration>,
-    /// For [`Action::RestartOld`]: how long before `at` the disk is copied. At most `at`.
-    pub disk_age: Duration,
+    /// How long before `at` its processes are picked, which is at most `at`. That is also when
+    /// [`Action::RestartOld`] copies their disks.
+    pub picked_before: Duration,
     /// For [`Action::DropReplies`].
     pub drop_share: f64,
+    /// For [`Action::SlowLink`] and [`Action::SlowDisk`].
+    pub delay: Duration,
+    /// For [`Action::SlowCpu`].
+    pub cpu_share: f64,
+    /// For [`Action::ClockLeap`].
+    pub leap_ms: i64,
+    /// For the actions on syncs: they hit the files whose path contains this.
+    pub files: String,
+}
+
+struct Text;
+
+impl Kind for Text {
+    type Value = String;
+
+    fn read(&self, value: &Value) -> Option<String> {
+        value.as_str().map(String::from)
+    }
+
+    fn expected(&self) -> String {
+        "text".into()
+    }
 }
 
 struct Selector;
@@ -69,23 +113,47 @@ impl Kind for Selector {
 }
 
 impl Fault {
+    /// A fault with every default.
+    pub fn new(action: Action, role: Role) -> Self {
+        let disk_age = Duration::from_secs(20);
+        Self {
+            at: Duration::ZERO,
+            action,
+            role,
+            pick: Pick::Any,
+            lasts: Some(Duration::from_secs(10)),
+            picked_before: if action == Action::RestartOld { disk_age } else { Duration::ZERO },
+            drop_share: 1.0,
+            delay: Duration::from_millis(200),
+            cpu_share: 0.1,
+            leap_ms: 8 * 3_600_000,
+            files: String::new(),
+        }
+    }
+
     pub(super) fn read(mut keys: Section) -> Parsed<Self> {
         let action = keys.get("action", Name::ANY, Action::Kill)?;
-        for (key, only) in [("disk_age_s", Action::RestartOld), ("drop_share", Action::DropReplies)]
-        {
-            if keys.has(key) && action != only {
-                return Err(keys.error(key, format!("applies only to the action \"{only}\"")));
+        for (key, only) in OWN_KEYS {
+            if keys.has(key) && !only.contains(&action) {
+                let only: Vec<_> = only.iter().map(|action| format!("\"{action}\"")).collect();
+                return Err(keys.error(key, format!("applies only to {}", only.join(", "))));
             }
         }
-        let lasts = keys.get("for_s", ANY_TIME, Duration::from_secs(10))?;
+        let usual = Self::new(action, keys.get("role", ROLES, Role::Builder)?);
+        let lasts = keys.get("for_s", ANY_TIME, usual.lasts.unwrap_or_default())?;
+        let delay_key = if action == Action::SlowDisk { "sync_ms" } else { "delay_ms" };
+        let delay_ms = keys.get(delay_key, DELAY_MS, usual.delay.as_millis() as f64)?;
         let fault = Self {
-            at: keys.get("at_s", ANY_TIME, Duration::ZERO)?,
-            action,
-            role: keys.get("role", ROLES, Role::Builder)?,
-            pick: keys.get("pick", Selector, Pick::Any)?,
+            at: keys.get("at_s", ANY_TIME, usual.at)?,
+            pick: keys.get("pick", Selector, usual.pick)?,
             lasts: Some(lasts).filter(|lasts| !lasts.is_zero()),
-            disk_age: keys.get("disk_age_s", ANY_TIME, Duration::from_secs(20))?,
-            drop_share: keys.get("drop_share", SHARE, 1.0)?,
+            picked_before: keys.get("disk_age_s", ANY_TIME, usual.picked_before)?,
+            drop_share: keys.get("drop_share", SHARE, usual.drop_share)?,
+            delay: Duration::from_millis(delay_ms.round() as u64),
+            cpu_share: keys.get("cpu_share", Number(0.01..=1.0), usual.cpu_share)?,
+            leap_ms: (keys.get("leap_s", LEAP_S, usual.leap_ms as f64 / 1e3)? * 1e3) as i64,
+            files: keys.get("files", Text, String::new())?,
+            ..usual
         };
         match fault.contradiction() {
             Some((key, problem)) => Err(keys.error(key, problem)),
@@ -95,7 +163,7 @@ impl Fault {
 
     fn contradiction(&self) -> Option<(&'static str, &'static str)> {
         match self.action {
-            Action::RestartOld if self.disk_age > self.at => {
+            Action::RestartOld if self.picked_before > self.at => {
                 Some(("disk_age_s", "(20 unless set) must be at most at_s"))
             }
             Action::DropReplies if !matches!(self.role, Role::Ledger | Role::Log | Role::Rpc) => {

@@ -77,6 +77,10 @@ fn each_mistake_names_its_key() {
         ("[[fault]]\naction = 'drop_replies'", "fault[1].role"),
         ("[[fault]]\naction = 'compete'\npick = 'leader'", "fault[1].pick"),
         ("[[fault]]\ndrop_share = 0.5", "fault[1].drop_share"),
+        ("[[fault]]\naction = 'slow_link'\nsync_ms = 5", "fault[1].sync_ms"),
+        ("[[fault]]\naction = 'slow_disk'\nsync_ms = -1", "fault[1].sync_ms"),
+        ("[[fault]]\naction = 'slow_cpu'\ncpu_share = 0", "fault[1].cpu_share"),
+        ("[[fault]]\naction = 'fail_sync'\nfiles = 3", "fault[1].files"),
     ] {
         match parse(text) {
             Err(WorkloadError::Key { key, .. }) => assert_eq!(key, expected),

@@ -17,7 +17,7 @@ use crate::{
     deploy::{Folder, bootstrap},
     devnet::{
         children::{Children, Exit},
-        demo, layout,
+        demo, faults, layout,
         settings::{Flags, Settings},
     },
     wallet,
@@ -44,9 +44,9 @@ pub struct Args {
     /// Once it is ready, play a little traffic and explain what happens
     #[arg(long)]
     demo: bool,
-    /// Run the nodes with the fault injector that `kestrel bench` uses
-    #[arg(long, hide = true)]
-    tapped: bool,
+    /// Let tests give the nodes bad links, bad disks and wrong clocks (see docs/faults.md)
+    #[arg(long)]
+    faults: bool,
     /// Stop when standard input closes, which it does when the parent process ends
     #[arg(long, hide = true)]
     supervised: bool,
@@ -73,8 +73,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     println!("Starting {}", census(&cluster.nodes));
-    let command = if args.tapped { "tapped-node" } else { "node" };
-    let mut children = Children::start(&mut cluster.nodes, command)?;
+    faults::prepare(&cluster.nodes, args.faults)?;
+    let mut children = Children::start(&mut cluster.nodes)?;
     let ended = tokio::select! {
         ended = supervise(&args, &folder, cluster, &mut children) => ended,
         _ = terminate.recv() => Ok(()),

@@ -11,4 +11,3 @@ pub mod init;
 pub mod node;
 pub mod replica;
 pub mod status;
-pub mod tapped_node;

@@ -6,21 +6,15 @@ use std::{
     os::unix::process::CommandExt,
     path::PathBuf,
     process::Command,
-    sync::Arc,
 };
 
 use anyhow::{Context, ensure};
-use kestrel_builder::BuilderMode;
-use kestrel_net::FaultInjector;
 use kestrel_node::{Alarm, Node, config::Config};
 use kestrel_protocol::Role;
-use tokio::{
-    signal::unix::{SignalKind, signal},
-    sync::watch,
-};
+use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use crate::scheduling::wake_promptly;
+use crate::{devnet::faults, scheduling::wake_promptly};
 
 /// Run one node of any role
 ///
@@ -41,20 +35,13 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    run_with(args, None, watch::channel(BuilderMode::Cooperate).1)
-}
-
-pub(super) fn run_with(
-    args: Args,
-    injector: Option<Arc<dyn FaultInjector>>,
-    mode: watch::Receiver<BuilderMode>,
-) -> anyhow::Result<()> {
     let config = Config::read(&args.config)?;
     start_logging()?;
     exit_on_panic();
     if args.supervised {
         kestrel_node::parent_pipe::when_parent_ends(|| std::process::exit(0));
     }
+    let injector = faults::injector(&args.config, &config)?;
 
     #[cfg(target_os = "linux")]
     if matches!(config.role, Role::Builder | Role::Rpc) {
@@ -84,7 +71,7 @@ pub(super) fn run_with(
         let node = Node::open(&config, injector)?;
         let (role, chain) = (node.role, node.genesis.hash);
         tracing::info!(name = node.name, %role, %chain, version = env!("CARGO_PKG_VERSION"), "starting");
-        until_alarm(node.clone(), run_role(node, mode)).await
+        until_alarm(node.clone(), run_role(node)).await
     });
     // Waiting for the role's other threads could take for ever.
     runtime.shutdown_background();
@@ -111,11 +98,14 @@ async fn until_alarm(
     Err(again.args(std::env::args_os().skip(1)).exec()).context(alarm)
 }
 
-async fn run_role(node: Node, mode: watch::Receiver<BuilderMode>) -> anyhow::Result<()> {
+async fn run_role(node: Node) -> anyhow::Result<()> {
     match node.role {
         Role::Ledger => kestrel_ledger::run(node).await,
         Role::Log => kestrel_log::run(node).await,
-        Role::Builder => kestrel_builder::run_builder_with(node, mode).await,
+        Role::Builder => {
+            let mode = faults::builder_mode(node.net.injector());
+            kestrel_builder::run_builder_with(node, mode).await
+        }
         Role::Prover => kestrel_builder::run_prover(node).await,
         Role::Verifier => kestrel_verifier::run(node).await,
         Role::Rpc => kestrel_rpc::run(node).await,

@@ -17,14 +17,14 @@ pub struct Children {
 }
 
 impl Children {
-    /// Starts `kestrel COMMAND --config ..` for each node, and fills in its `pid`.
-    pub fn start(nodes: &mut [ClusterNode], command: &str) -> anyhow::Result<Self> {
+    /// Starts `kestrel node --config ..` for each node, and fills in its `pid`.
+    pub fn start(nodes: &mut [ClusterNode]) -> anyhow::Result<Self> {
         let program = std::env::current_exe()?;
         let parent_pipe = ParentPipe::new()?;
         let (mut running, stop) = (JoinSet::new(), watch::Sender::new(()));
         for node in nodes {
             let mut child = parent_pipe
-                .spawn(&program, command, node)
+                .spawn(&program, "node", node)
                 .with_context(|| format!("cannot start {}", node.name))?;
             node.pid = child.id();
             let (node, mut stopped) = (node.clone(), stop.subscribe());

@@ -2,5 +2,6 @@
 
 pub mod children;
 pub mod demo;
+pub mod faults;
 pub mod layout;
 pub mod settings;

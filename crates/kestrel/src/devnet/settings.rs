@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::deploy::{ChainSpec, Folder, Millis, MillisRange};
 
-const FILE: &str = "devnet.json";
+pub(super) const FILE: &str = "devnet.json";
 const VERSION: u32 = 1;
 
 #[derive(clap::Args)]

@@ -82,6 +82,28 @@ async fn every_node_is_killed_at_once() {
 }
 
 #[tokio::test]
+async fn every_node_loses_power_at_once() {
+    survives(ROLES.map(|role| fault("reboot", role, "all", "")).concat(), 17).await;
+}
+
+#[tokio::test]
+async fn every_leaders_syncs_fail() {
+    survives(every_leader("fail_sync", ""), 6).await;
+}
+
+#[tokio::test]
+async fn machines_are_slow_or_stuck_in_every_way() {
+    let faults = [
+        fault("slow_link", "rpc", "all", ", delay_ms = 150"),
+        fault("slow_link", "ledger", "leader", ", delay_ms = 50"),
+        fault("slow_disk", "log", "any", ", sync_ms = 300"),
+        fault("stuck_sync", "ledger", "any", ", files = '.jnl'"),
+        fault("slow_cpu", "builder", "leader", ", cpu_share = 0.2"),
+    ];
+    survives(faults.concat(), 6).await;
+}
+
+#[tokio::test]
 async fn builders_compete_while_replies_are_lost() {
     let lost = ["ledger", "log", "rpc"].map(|role| fault("drop_replies", role, "all", ""));
     survives(lost.concat() + &fault("compete", "builder", "all", ""), 10).await;

@@ -1,17 +1,15 @@
 //! Three real replicas on loopback, and a plain HTTP client for them.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
-    },
+    sync::atomic::{AtomicU64, Ordering},
     time::Duration,
 };
 
 use alloy_primitives::B256;
 use jsonrpsee::ws_client::{HeaderMap, WsClient, WsClientBuilder};
+use kestrel_faults::{Fault, Injected, Injector};
 use kestrel_ledger::rules::{ChainRecord, token_hash};
-use kestrel_net::{FaultInjector, Net};
+use kestrel_net::Net;
 use kestrel_node::{Node, Secrets, testing::TestCluster};
 use kestrel_protocol::{Role, Submission};
 use serde_json::{Value, json};
@@ -26,22 +24,8 @@ const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
 /// Only ends a test that has hung.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Once set, keeps the replicas from reaching each other.
-#[derive(Default)]
-pub struct Partition(pub AtomicBool);
-
-impl FaultInjector for Partition {
-    fn cuts(&self, peer: &str) -> bool {
-        self.0.load(Ordering::Relaxed) && LEDGERS.contains(&peer)
-    }
-
-    fn drops_reply(&self, _path: &str) -> bool {
-        false
-    }
-}
-
 pub struct Group {
-    pub partition: Arc<Partition>,
+    injector: Injector,
     pub cluster: TestCluster,
     pub nodes: Vec<Node>,
     http: reqwest::Client,
@@ -50,6 +34,11 @@ pub struct Group {
 }
 
 impl Group {
+    /// Cuts the replicas off from each other.
+    pub fn partition(&self) -> Injected {
+        self.injector.inject(Fault::cut(LEDGERS))
+    }
+
     /// Each party's token is its name.
     pub async fn start() -> Self {
         let dir = TempDir::new().unwrap();
@@ -60,16 +49,16 @@ impl Group {
         let token_hashes = Some(names.map(|name| (name.to_owned(), token_hash(name))).collect());
         let secrets =
             Secrets { ledger_key: Some(key("ledger")), token_hashes, ..Default::default() };
-        let (mut nodes, partition) = (Vec::new(), Arc::<Partition>::default());
+        let (mut nodes, injector) = (Vec::new(), Injector::default());
         for name in LEDGERS {
-            let node = cluster.open(name, secrets.clone(), Some(partition.clone())).await;
+            let node = cluster.open(name, secrets.clone(), Some(injector.clone())).await;
             tokio::spawn(kestrel_ledger::run(node.clone()));
             nodes.push(node);
         }
         kestrel_raft::admin::bootstrap_for_test(&cluster, LEDGERS[0]).await;
         until(|| nodes.iter().all(|node| node.health.is_ready())).await;
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
-        Self { partition, cluster, nodes, http, turn: AtomicU64::new(0), _dir: dir }
+        Self { injector, cluster, nodes, http, turn: AtomicU64::new(0), _dir: dir }
     }
 
     pub fn builder(&self) -> Net {

@@ -1,6 +1,6 @@
 //! Builders and banks on a real group.
 
-use std::{collections::BTreeSet, sync::atomic::Ordering};
+use std::collections::BTreeSet;
 
 use futures::future::join_all;
 use jsonrpsee::{core::client::SubscriptionClientT, rpc_params};
@@ -124,7 +124,7 @@ async fn a_batch_is_listed_in_pages_and_pushed_without_gaps_until_the_token_is_r
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_replica_without_a_quorum_is_not_ready_and_serves_no_read_or_heartbeat() {
     let group = Group::start().await;
-    group.partition.0.store(true, Ordering::Relaxed);
+    let _partition = group.partition();
     until(|| !group.nodes[0].health.is_ready()).await;
     let alone = group.builder().peer("ledger-1");
     let feed = alone.stream(&FollowCommits { from: 1 }, TIMEOUT).await;

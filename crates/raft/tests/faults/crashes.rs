@@ -33,9 +33,8 @@ async fn killing_each_leader_in_turn_under_load_loses_nothing() {
 async fn a_power_cut_just_after_acknowledgements_loses_nothing() {
     let mut group = Group::of(5).await;
     group.client.put(500, 100).await;
-    (0..5).for_each(|member| group.kill(member));
-    // Four of five are enough to come back.
-    (0..4).for_each(|member| group.start(member));
+    (0..5).for_each(|member| group.cut_power(member));
+    (0..5).for_each(|member| group.start(member));
     group.verify().await;
     group.client.put(10, 100).await;
 }

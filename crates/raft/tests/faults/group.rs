@@ -13,6 +13,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
+use kestrel_faults::{Control, Fault, Syncs};
 use kestrel_net::{
     CallError, Net,
     files::{self, Access},
@@ -31,7 +32,7 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
-use crate::member::{CONFIG_VARIABLE, List, Look, Put, Seen, cut_marker, midway_marker};
+use crate::member::{CONFIG_VARIABLE, List, Look, Put, Seen, arrived, control};
 
 /// Only a hang takes this long.
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -197,20 +198,55 @@ impl Group {
         assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
     }
 
-    pub fn cut_off(&self, member: usize) {
-        fs::write(cut_marker(self.dir.path(), &name(member)), "").unwrap();
+    fn control(&self, member: usize) -> Control {
+        control(self.dir.path(), &name(member))
     }
 
-    /// Starts a member that needs a copy, and cuts it off when it has part of one.
-    pub async fn start_and_cut_off_midway(&mut self, member: usize) {
-        let midway = midway_marker(self.dir.path(), &name(member));
-        fs::write(&midway, "").unwrap();
-        self.start(member);
-        eventually("part of a copy", async || (!midway.exists()).then_some(())).await;
+    /// Puts a member under a fault, through its restarts too, until [`Group::heal`].
+    pub fn inject(&self, member: usize, fault: Fault) {
+        self.control(member).add("fault", &fault).unwrap();
+        self.apply(member);
     }
 
     pub fn heal(&self, member: usize) {
-        fs::remove_file(cut_marker(self.dir.path(), &name(member))).unwrap();
+        self.control(member).remove("fault").unwrap();
+        self.apply(member);
+    }
+
+    fn apply(&self, member: usize) {
+        let control = self.control(member);
+        let apply = move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            // A paused member reads its faults when it wakes.
+            runtime.block_on(async { timeout(ATTEMPT, control.apply()).await.unwrap_or(Ok(false)) })
+        };
+        std::thread::spawn(apply).join().unwrap().unwrap();
+    }
+
+    /// Cuts a member off from the other members. The client still reaches it.
+    pub fn cut_off(&self, member: usize) {
+        self.inject(member, Fault::cut(self.cluster.topology.nodes.iter().map(|node| &node.name)));
+    }
+
+    /// Kills a member if it is running, and drops all that it had not synced.
+    pub fn cut_power(&mut self, member: usize) {
+        if self.processes.contains_key(&member) {
+            self.kill(member);
+        }
+        self.control(member).cut_power().unwrap();
+    }
+
+    /// Starts a member that needs a copy, and cuts it off when it has part of one. There are more
+    /// files than streams, so some have not been asked for by then.
+    pub async fn start_and_cut_off_midway(&mut self, member: usize) {
+        let only = Syncs { path: ".partial".into(), after: 1 };
+        self.control(member).add("midway", &Fault::StuckSync { only }).unwrap();
+        self.start(member);
+        let data = self.data(member);
+        eventually("part of a copy", async || arrived(&data).pop()).await;
+        self.cut_off(member);
+        self.control(member).remove("midway").unwrap();
+        self.apply(member);
     }
 
     pub fn wipe(&self, member: usize) {

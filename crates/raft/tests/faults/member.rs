@@ -2,11 +2,10 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
     time::Duration,
 };
 
-use kestrel_net::FaultInjector;
+use kestrel_faults::Control;
 use kestrel_node::{Node, config::Config};
 use kestrel_protocol::{Role, call};
 use kestrel_raft::{Bytes, Machine, ReadTables, Replica, Table, Tables, decode, encode};
@@ -100,17 +99,9 @@ impl Machine for Numbering {
     }
 }
 
-/// Cuts a node off from the other replicas for as long as a file with its name exists.
-struct CutOff {
-    dir: PathBuf,
-    name: String,
-    data: PathBuf,
-}
-
-/// While this exists, the member is cut off as soon as a file of a copy has arrived. There are
-/// more files than streams, so some have not been asked for by then.
-pub fn midway_marker(dir: &Path, name: &str) -> PathBuf {
-    dir.join(format!("{name}.midway"))
+/// The member's folder of faults.
+pub fn control(dir: &Path, name: &str) -> Control {
+    Control(dir.join(format!("{name}.faults")))
 }
 
 /// The whole files that a member has of a copy.
@@ -119,33 +110,10 @@ pub fn arrived(data: &Path) -> Vec<PathBuf> {
     entries.map(|entry| entry.path()).filter(|path| path.extension().is_none()).collect()
 }
 
-pub fn cut_marker(dir: &Path, name: &str) -> PathBuf {
-    dir.join(format!("{name}.cut"))
-}
-
-impl FaultInjector for CutOff {
-    fn cuts(&self, peer: &str) -> bool {
-        let midway = midway_marker(&self.dir, &self.name);
-        if midway.exists() && !arrived(&self.data).is_empty() {
-            std::fs::rename(midway, cut_marker(&self.dir, &self.name)).ok();
-        }
-        peer.starts_with("log")
-            && [peer, &self.name].iter().any(|n| cut_marker(&self.dir, n).exists())
-    }
-
-    fn drops_reply(&self, _: &str) -> bool {
-        false
-    }
-}
-
 async fn run(path: &Path) -> Result<(), Box<dyn std::error::Error>> {
     let config = Config::read(path)?;
-    let injector = CutOff {
-        dir: path.parent().unwrap().into(),
-        name: config.name.clone(),
-        data: config.data_dir.clone(),
-    };
-    let node = Node::open(&config, Some(Arc::new(injector)))?;
+    let injector = control(path.parent().unwrap(), &config.name).obey(&config.data_dir)?;
+    let node = Node::open(&config, Some(injector))?;
     let slow = slow_marker(path.parent().unwrap(), &config.name);
     let replica = Replica::<Numbering>::start_keeping(&node, slow, KEPT_LOG_BYTES).await?;
     let this = replica.clone();

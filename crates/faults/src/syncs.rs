@@ -1,0 +1,107 @@
+//! Catches every sync that the process makes.
+//!
+//! The stores' libraries sync their own files, and offer no hook. So the program defines `fsync` and
+//! `fdatasync` itself, which the linker prefers to the C library's, and passes each call on.
+
+use std::{
+    ffi::{CStr, c_int},
+    fs, io,
+    path::{Path, PathBuf},
+    sync::{Arc, LazyLock},
+};
+
+use nix::errno::Errno;
+use parking_lot::RwLock;
+
+use crate::{Injector, durable::Durable};
+
+static CATCHERS: RwLock<Vec<Arc<Catcher>>> = RwLock::new(Vec::new());
+
+struct Catcher {
+    under: PathBuf,
+    injector: Injector,
+    durable: Durable,
+}
+
+/// While this lives, an injector acts on syncs, and a record is kept of what they make durable.
+pub struct Caught(Arc<Catcher>);
+
+impl Drop for Caught {
+    fn drop(&mut self) {
+        CATCHERS.write().retain(|catcher| !Arc::ptr_eq(catcher, &self.0));
+    }
+}
+
+impl Injector {
+    /// Catches the syncs under `data`, for a test that runs a store in its own process. The record
+    /// goes in the folder `record`, which must be on the same filesystem.
+    pub fn catch_syncs(&self, data: &Path, record: &Path) -> io::Result<Caught> {
+        let durable = Durable::open(data, record)?;
+        Ok(self.catch_syncs_under(durable.data().to_owned(), durable))
+    }
+
+    pub(crate) fn catch_syncs_under(&self, under: PathBuf, durable: Durable) -> Caught {
+        let catcher = Arc::new(Catcher { under, injector: self.clone(), durable });
+        CATCHERS.write().push(catcher.clone());
+        Caught(catcher)
+    }
+}
+
+impl Caught {
+    /// Leaves only what was synced. None of the files may be open.
+    pub fn cut_power(&self) -> io::Result<()> {
+        self.0.durable.cut_power()
+    }
+}
+
+/// Applies the faults to a sync that is about to be made.
+fn before_sync(descriptor: c_int) -> io::Result<()> {
+    if CATCHERS.read().is_empty() {
+        return Ok(());
+    }
+    // This names the open file itself, whatever becomes of its path meanwhile.
+    let handle = PathBuf::from(format!("/proc/self/fd/{descriptor}"));
+    let path = fs::read_link(&handle)?;
+    let catcher = CATCHERS.read().iter().find(|catcher| path.starts_with(&catcher.under)).cloned();
+    let Some(catcher) = catcher else { return Ok(()) };
+    let succeeds = catcher.injector.admits_sync(&path);
+    catcher.durable.note_sync(&handle, succeeds)?;
+    if succeeds { Ok(()) } else { Err(Errno::EIO.into()) }
+}
+
+type SyncCall = extern "C" fn(c_int) -> c_int;
+
+/// The definition that ours hides: the C library's, or that of a library preloaded before it.
+#[allow(unsafe_code)]
+fn next(name: &CStr) -> SyncCall {
+    // SAFETY: both names are of functions with this signature, and a null pointer becomes `None`.
+    let found: Option<SyncCall> =
+        unsafe { std::mem::transmute(libc::dlsym(libc::RTLD_NEXT, name.as_ptr())) };
+    found.expect("the C library is linked dynamically")
+}
+
+fn sync(descriptor: c_int, next: SyncCall) -> c_int {
+    match before_sync(descriptor) {
+        Ok(()) => next(descriptor),
+        Err(error) => {
+            Errno::set_raw(error.raw_os_error().unwrap_or(libc::EIO));
+            -1
+        }
+    }
+}
+
+// SAFETY: it keeps the signature and the meaning of the function that it replaces.
+#[allow(unsafe_code)]
+#[cfg_attr(not(target_feature = "crt-static"), unsafe(no_mangle))]
+extern "C" fn fsync(descriptor: c_int) -> c_int {
+    static NEXT: LazyLock<SyncCall> = LazyLock::new(|| next(c"fsync"));
+    sync(descriptor, *NEXT)
+}
+
+// SAFETY: as for `fsync`.
+#[allow(unsafe_code)]
+#[cfg_attr(not(target_feature = "crt-static"), unsafe(no_mangle))]
+extern "C" fn fdatasync(descriptor: c_int) -> c_int {
+    static NEXT: LazyLock<SyncCall> = LazyLock::new(|| next(c"fdatasync"));
+    sync(descriptor, *NEXT)
+}
