@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::files::Pinned;
-use crate::{Error, FileId, Files, Pool, Store, Table};
+use crate::{Error, FileId, Files, Pool, Store, Table, sync_folder};
 
 const CURRENT: &str = "current";
 const ROWS: &str = "tables";
@@ -102,6 +102,7 @@ impl Store {
             if version.number == pinned.version {
                 break Ok((version, pinned));
             }
+            self.wait_for_workers()?;
         };
         let listing = self.keyspaces().map(&mut list).collect::<Result<_, Error>>()?;
         Ok(FileSnapshot { listing: Listing(listing), files })
@@ -110,10 +111,15 @@ impl Store {
     fn flush(&self) -> Result<(), Error> {
         self.keyspaces().try_for_each(|table| table.rotate_memtable().map(drop))?;
         while self.keyspaces().any(|table| table.sealed_memtable_count() > 0) {
-            // This is how a flush that has failed shows.
-            self.db.persist(PersistMode::Buffer)?;
-            std::thread::sleep(POLL);
+            self.wait_for_workers()?;
         }
+        Ok(())
+    }
+
+    /// Pauses for a moment, or fails if a flush or a compaction has failed and so will never end.
+    fn wait_for_workers(&self) -> Result<(), Error> {
+        self.db.persist(PersistMode::Buffer)?;
+        std::thread::sleep(POLL);
         Ok(())
     }
 }
@@ -159,10 +165,10 @@ impl Blank {
                 for (number, id) in files {
                     fs::hard_link(pool.path(*id), home.join(number.to_string()))?;
                 }
-                File::open(home)?.sync_all()?;
+                sync_folder(&home)?;
             }
-            version.write(folder)?;
-            Ok::<_, Error>(File::open(folder)?.sync_all()?)
+            // Opening the store syncs the table's own folder.
+            version.write(folder)
         };
         // Side by side, the tables' syncs share their waits.
         std::thread::scope(|scope| {

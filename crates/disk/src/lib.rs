@@ -10,6 +10,8 @@
 //!
 //! # Crash recovery
 //!
+//! A start trusts nothing in the page cache: see `reopen`.
+//!
 //! fjall replays its journals, and takes anything that it cannot parse for a torn end, even in the
 //! middle of an old journal. Tables are flushed at different times, so damage could leave a hole in
 //! one, or leave one ahead of the rest. The marks in `batch_marks` show both.
@@ -19,11 +21,11 @@ mod error;
 mod file_snapshot;
 mod files;
 mod pool;
+mod reopen;
 mod table;
 #[cfg(test)]
 mod tests;
 
-use std::fs::File;
 use std::ops::Bound;
 use std::path::Path;
 
@@ -38,6 +40,7 @@ pub use files::{FileId, FileReader, Files};
 /// comparisons follow no pointer.
 pub use fjall::Slice;
 pub use pool::{Arriving, Pool};
+pub use reopen::{rewrite, sync_folder};
 pub use table::Table;
 
 /// Bounds what a start has to read back.
@@ -79,6 +82,7 @@ impl Store {
         cache_bytes: u64,
         journal_bytes: u64,
     ) -> Result<Self, Error> {
+        reopen::prepare(path)?;
         file_snapshot::check_versions(path)?;
         let db = Database::builder(path)
             .cache_size(cache_bytes)
@@ -90,6 +94,7 @@ impl Store {
         let open = |table: &Table| db.keyspace(table.name, || table.options());
         let tables: Vec<_> = tables.iter().map(open).collect::<fjall::Result<_>>()?;
         let batch_marks = BatchMarks::check(open(&Table::plain(batch_marks::TABLE))?, &tables)?;
+        reopen::sync_new_folders(path)?;
         Ok(Self { latest: RwLock::new(db.snapshot()), tables, batch_marks, db })
     }
 
@@ -141,7 +146,7 @@ impl Store {
         )?;
         if self.tables[table].is_kv_separated() {
             // Every blob file has its name by now. fjall would sync the files, and not their folder.
-            File::open(self.tables[table].path().join(file_snapshot::BLOBS))?.sync_all()?;
+            sync_folder(&self.tables[table].path().join(file_snapshot::BLOBS))?;
         }
         ingestion.finish()?;
         let mut marks = self.batch();

@@ -1,4 +1,5 @@
 mod blobs;
+mod power_cuts;
 
 use std::fs::{self, File};
 use std::ops::Bound::Unbounded;
