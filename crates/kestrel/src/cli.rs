@@ -5,9 +5,9 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::commands::{
-    audit, backup, bench, devnet,
+    audit, backup, bench, bootstrap, devnet,
     harrowgate::{bank, operator},
-    init, node, replica, status, tapped_node,
+    init, node, replica, status,
 };
 
 /// Kestrel: an EVM chain whose blocks are final only when the Harrowgate ledger commits them.
@@ -37,8 +37,7 @@ enum Command {
     Bench(bench::Args),
     Init(init::Args),
     Node(node::Args),
-    #[command(hide = true)]
-    TappedNode(node::Args),
+    Bootstrap(bootstrap::Args),
     Replica(replica::Args),
     Backup(backup::BackupArgs),
     Restore(backup::RestoreArgs),
@@ -55,11 +54,11 @@ impl Cli {
             Command::Audit(args) => Ok(audit::run(args)),
             Command::Bench(args) => bench::run(args),
             Command::Replica(args) => block_on(replica::run(args)).map(succeeded),
+            Command::Bootstrap(args) => block_on(bootstrap::run(args)).map(succeeded),
             Command::Backup(args) => block_on(backup::backup(args)).map(succeeded),
             Command::Restore(args) => backup::restore(args).map(succeeded),
             Command::Init(args) => init::run(args).map(succeeded),
             Command::Node(args) => node::run(args).map(succeeded),
-            Command::TappedNode(args) => tapped_node::run(args).map(succeeded),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use alloy_primitives::{B256, U64};
-use kestrel_node::survey::{NodeReport, State, confirmers, missing};
+use kestrel_node::survey::{NodeReport, State, confirmers, missing, strays};
 use kestrel_protocol::Role;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
@@ -17,8 +17,12 @@ const SHOWN: usize = 12;
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Report {
-    pub stalled: bool,
+    stalled: bool,
     waiting_for: String,
+    /// The highest that a node reports. Each restore raises it.
+    generation: Option<u64>,
+    /// Replicas whose data is of another history.
+    strays: Vec<String>,
     /// Absent when no rpc node answers.
     head: Option<Head>,
     blocks: Vec<Block>,
@@ -64,6 +68,11 @@ fn quantity<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error>
 }
 
 impl Report {
+    /// Whether the chain moves, and no node has an alarm.
+    pub fn is_well(&self) -> bool {
+        !self.stalled && self.nodes.iter().all(|node| node.alarm.is_none())
+    }
+
     pub async fn gather(client: &Client) -> Self {
         let listed = &client.cluster.nodes;
         let statuses = client.node_statuses(listed).await;
@@ -98,6 +107,11 @@ impl Report {
             stalled: pipeline.stalled || !missing.is_empty(),
             waiting_for: if missing.is_empty() { pipeline.waiting_for } else { missing.join("; ") },
             open_transactions: pipeline.head.is_some().then_some(pipeline.open_transactions),
+            generation: nodes
+                .iter()
+                .filter_map(|node| node.details.get("generation")?.as_u64())
+                .max(),
+            strays: strays(&nodes),
             head: pipeline.head,
             blocks: pipeline.blocks,
             nodes,
@@ -107,8 +121,16 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let alarms = self.nodes.iter().filter_map(|node| Some((&node.name, node.alarm.as_ref()?)));
+        for (name, alarm) in alarms.take(SHOWN) {
+            writeln!(f, "ALARM on {name}, {alarm}")?;
+        }
         let verdict = if self.stalled { "STALLED" } else { "Running" };
         writeln!(f, "{verdict}, waiting for {}", self.waiting_for)?;
+        self.strays.iter().try_for_each(|stray| writeln!(f, "{stray}"))?;
+        if let Some(generation @ 1..) = self.generation {
+            writeln!(f, "Generation {generation}: the chain has been restored from a backup")?;
+        }
         if let (Some(head), Some(open)) = (&self.head, self.open_transactions) {
             writeln!(f, "Head {} {}", head.number, head.hash)?;
             writeln!(f, "Blocks in flight: {}. Open transactions: {open}", self.blocks.len())?;
@@ -136,6 +158,7 @@ impl fmt::Display for Report {
             write!(f, "{:<9} {ready:>3} of {} ready", role.to_string(), nodes.len())?;
             write_names(f, "leader", &nodes, NodeReport::leads)?;
             write_names(f, "not ready", &nodes, |node| node.state == State::NotReady)?;
+            write_names(f, "alarm", &nodes, |node| node.alarm.is_some())?;
             write_names(f, "down", &nodes, |node| node.state == State::Down)?;
             writeln!(f)?;
         }

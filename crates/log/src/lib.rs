@@ -32,5 +32,5 @@ mod tail;
 mod v1;
 
 pub use command::{Command, Request};
-pub use machine::{Config, Log};
+pub use machine::{Config, Log, STATE};
 pub use node::run;

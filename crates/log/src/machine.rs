@@ -16,7 +16,8 @@ use crate::{
     v1::{self, HASHES},
 };
 
-const STATE: Table = Table("state");
+/// A few small rows, which a replica can read at any time.
+pub const STATE: Table = Table("state");
 /// The [`Marks`], and version 1's schedule of cuts.
 const MARKS_KEY: &[u8] = b"state";
 /// The grid point at which the next cut is due. The row exists from version 2 on.

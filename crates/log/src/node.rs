@@ -24,7 +24,8 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
 
     let disk = replica.clone();
     let read_disk = move |from| history::one_batch(history::chunks(&disk.view(), from));
-    let feed = Arc::new(Feed::new(tail.clone(), Arc::new(read_disk), replica.status(), 0));
+    let generation = replica.identity().generation;
+    let feed = Arc::new(Feed::new(tail.clone(), Arc::new(read_disk), replica.status(), generation));
     serve_calls(&node.net, &replica, &tail);
     serve_followers(&node.net, &feed);
     tokio::select! {

@@ -1,8 +1,12 @@
 //! One node's end of the network.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    sync::{Arc, OnceLock},
+};
 
 use futures::{Stream, StreamExt, TryFutureExt};
+use kestrel_faults::Injector;
 use kestrel_protocol::{
     Call, Params, Role, judge::FollowSources, ledger::FollowLedger, log::FollowLog,
 };
@@ -10,10 +14,11 @@ use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch};
 use tokio_rustls::TlsConnector;
 use tokio_util::sync::CancellationToken;
+use tonic::metadata::AsciiMetadataValue;
 
 use crate::{
-    CallError, Caller, Encoded, FaultInjector, Feed, Group, Peer, SetupError, Suspects, Topology,
-    server::Routes, tls::Identity,
+    CallError, Caller, Encoded, Feed, Group, Peer, SetupError, Suspects, Topology, server::Routes,
+    tls::Identity,
 };
 
 /// Serves and makes calls under one identity. Clones share connections and handlers.
@@ -30,9 +35,10 @@ pub(crate) struct Link {
     pub name: String,
     pub topology: watch::Receiver<Arc<Topology>>,
     pub connector: TlsConnector,
-    pub injector: Option<Arc<dyn FaultInjector>>,
+    pub injector: Option<Injector>,
     pub closed: CancellationToken,
     pub suspects: watch::Sender<Suspects>,
+    pub group: OnceLock<AsciiMetadataValue>,
 }
 
 /// Runs HTTP/2's own tasks, which hold the sockets, until the node closes.
@@ -55,7 +61,7 @@ impl Net {
     pub fn new(
         identity: &Identity,
         topology: watch::Receiver<Arc<Topology>>,
-        injector: Option<Arc<dyn FaultInjector>>,
+        injector: Option<Injector>,
     ) -> Result<Self, SetupError> {
         let (name, _) = identity.subject()?;
         let connector = identity.connector()?;
@@ -66,6 +72,7 @@ impl Net {
             injector,
             closed: CancellationToken::new(),
             suspects: watch::Sender::default(),
+            group: OnceLock::new(),
         });
         Ok(Self { link, routes: Routes::default(), peers: Arc::default(), leaders: Arc::default() })
     }
@@ -90,6 +97,12 @@ impl Net {
     /// This node's name.
     pub fn name(&self) -> &str {
         &self.link.name
+    }
+
+    /// Names this replica's group in each of its calls from now on, as [`Caller::group`] shows. It
+    /// takes effect once.
+    pub fn set_group(&self, identity: &str) {
+        self.link.group.get_or_init(|| identity.parse().expect("an identity is printable ASCII"));
     }
 
     /// The nodes as of now.
@@ -133,7 +146,7 @@ impl Net {
         F: Future<Output = Result<S, CallError>> + Send + 'static,
         S: Stream<Item = Result<Encoded<C::Reply>, CallError>> + Send + 'static,
     {
-        self.routes.streaming(self.link.injector.clone(), handler);
+        self.routes.streaming(handler);
     }
 
     /// Serves [`Peer::duplex`]: a stream of `C` in, and a stream of replies out.
@@ -145,7 +158,7 @@ impl Net {
         F: Future<Output = Result<S, CallError>> + Send + 'static,
         S: Stream<Item = Result<C::Reply, CallError>> + Send + 'static,
     {
-        self.routes.duplex(self.link.injector.clone(), move |caller, requests| {
+        self.routes.duplex(move |caller, requests| {
             handler(caller, requests).map_ok(|replies| replies.map(|reply| Encoded::new(&reply?)))
         });
     }
@@ -181,10 +194,14 @@ impl Net {
         Feed::spawn(self.clone(), FollowSources::default(), ())
     }
 
-    /// Whether a [`FaultInjector`] wants this reply lost, for replies that leave by a public
-    /// endpoint.
+    /// The fault injector, which only a node under test has.
+    pub fn injector(&self) -> Option<&Injector> {
+        self.link.injector.as_ref()
+    }
+
+    /// Whether the fault injector wants this reply lost, for replies that leave by a public endpoint.
     pub fn drops_reply(&self, path: &str) -> bool {
-        self.link.injector.as_ref().is_some_and(|injector| injector.drops_reply(path))
+        self.injector().is_some_and(|injector| injector.drops_reply(path))
     }
 
     /// Drops every connection, handler and listener, as the end of the process would.

@@ -1,13 +1,13 @@
 //! What every role's `run` is given.
 
 use std::{
-    fs::File,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use axum::Router;
-use kestrel_net::{FaultInjector, Net, SetupError, files, listen, threads, tls, topology};
+use axum::{Router, middleware::map_response, response::Response};
+use kestrel_faults::Injector;
+use kestrel_net::{Net, SetupError, files, listen, threads, tls, topology};
 use kestrel_protocol::{Genesis, Role, genesis};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle};
@@ -16,8 +16,12 @@ use tokio_rustls::TlsAcceptor;
 use crate::{
     Health, Secrets,
     config::{Config, Keys, genesis_digest},
-    data_dir, ops,
+    data_dir::{self, DataIdentity},
+    ops,
 };
+
+/// On every response of a public port, so that any client can tell that the chain was restored.
+const GENERATION_HEADER: &str = "kestrel-generation";
 
 /// A node whose files are checked, whose data folder is locked and whose ports are open.
 #[derive(Clone)]
@@ -26,6 +30,7 @@ pub struct Node {
     pub role: Role,
     /// The role's own, apart from the file `stamp.json`.
     pub data_dir: PathBuf,
+    pub data: DataIdentity,
     pub genesis: Arc<Genesis>,
     /// The folder of `genesis.json`, where the bulk wallets' file lies.
     pub genesis_dir: PathBuf,
@@ -48,10 +53,7 @@ struct PublicListener {
 impl Node {
     /// Opens the node and starts its ops endpoints and its server for calls. The data folder stays
     /// locked until the process ends or [`Net::close`] is called.
-    pub fn open(
-        config: &Config,
-        injector: Option<Arc<dyn FaultInjector>>,
-    ) -> Result<Self, SetupError> {
+    pub fn open(config: &Config, injector: Option<Injector>) -> Result<Self, SetupError> {
         let (name, role) = (config.name.clone(), config.role);
         let genesis = read_genesis(&config.genesis)?;
         let keys = Keys::read(&config.keys)?;
@@ -69,11 +71,15 @@ impl Node {
                 format!("nodes: lists no {role} named {name}"),
             ));
         }
-        let lock: File = data_dir::claim(&config.data_dir, &name, role, genesis.hash)?;
+        let health = Health::new(&name, role);
+        let (lock, data) = data_dir::claim(&config.data_dir, genesis.hash, &health)?;
+        let health = health.stored_in(&config.data_dir)?;
+        // Closed ports send callers elsewhere at once.
+        let serves = health.alarm().is_none();
 
         let calls = listen::bind(config.listen, "listen")?;
         let ops = listen::bind(config.ops_listen, "ops_listen")?;
-        let public = config.public.as_ref().map(|public| {
+        let public = config.public.as_ref().filter(|_| serves).map(|public| {
             let tls = public.tls.as_ref().map(tls::public_acceptor).transpose()?;
             Ok::<_, SetupError>(PublicListener {
                 listener: listen::bind(public.listen, "public.listen")?,
@@ -82,12 +88,13 @@ impl Node {
         });
         let public = Arc::new(Mutex::new(public.transpose()?));
 
-        let health = Health::new(&name, role);
-        let ops = kestrel_admission::serve(ops, None, ops::router(&health));
+        let ops = kestrel_admission::serve(ops, None, ops::router(&health), None);
         let net = Net::new(&keys.identity, topology, injector)?;
         let group_thread = matches!(role, Role::Log | Role::Ledger).then(threads::for_group);
         let group_thread = group_thread.transpose().map_err(SetupError::Thread)?;
-        net.listen(&keys.identity, calls, group_thread.clone().map(|thread| (role, thread)))?;
+        if serves {
+            net.listen(&keys.identity, calls, group_thread.clone().map(|thread| (role, thread)))?;
+        }
         net.spawn(ops::report_peers(net.clone(), health.clone()));
         net.spawn(async move {
             let _lock = lock;
@@ -97,6 +104,7 @@ impl Node {
             name,
             role,
             data_dir: config.data_dir.clone(),
+            data,
             genesis: Arc::new(genesis),
             genesis_dir: config.genesis.parent().unwrap_or(Path::new("")).to_owned(),
             secrets: keys.secrets,
@@ -112,12 +120,14 @@ impl Node {
     /// `/metrics` added. It can be called once.
     pub fn serve_public(&self, router: Router) -> Result<(), SetupError> {
         let public = self.public.lock().take().ok_or(SetupError::NoPublicListener)?;
-        let server = kestrel_admission::serve(
-            public.listener,
-            public.tls,
-            router.merge(ops::probes(&self.health)),
-        );
-        self.net.spawn(server);
+        let data = self.data.clone();
+        let name_generation = map_response(move |mut response: Response| {
+            response.headers_mut().insert(GENERATION_HEADER, data.generation().into());
+            std::future::ready(response)
+        });
+        let router = router.merge(ops::probes(&self.health)).layer(name_generation);
+        let injector = self.net.injector().cloned();
+        self.net.spawn(kestrel_admission::serve(public.listener, public.tls, router, injector));
         Ok(())
     }
 }

@@ -8,15 +8,16 @@ use std::{
 
 use anstream::println;
 use anyhow::{Context, bail};
+use futures::FutureExt;
 use kestrel_node::cluster::{Cluster, ClusterNode};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     client::Client,
-    deploy::Folder,
+    deploy::{Folder, bootstrap},
     devnet::{
         children::{Children, Exit},
-        demo, layout,
+        demo, faults, layout,
         settings::{Flags, Settings},
     },
     wallet,
@@ -43,9 +44,9 @@ pub struct Args {
     /// Once it is ready, play a little traffic and explain what happens
     #[arg(long)]
     demo: bool,
-    /// Run the nodes with the fault injector that `kestrel bench` uses
-    #[arg(long, hide = true)]
-    tapped: bool,
+    /// Let tests give the nodes bad links, bad disks and wrong clocks (see docs/faults.md)
+    #[arg(long)]
+    faults: bool,
     /// Stop when standard input closes, which it does when the parent process ends
     #[arg(long, hide = true)]
     supervised: bool,
@@ -72,8 +73,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     println!("Starting {}", census(&cluster.nodes));
-    let command = if args.tapped { "tapped-node" } else { "node" };
-    let mut children = Children::start(&mut cluster.nodes, command)?;
+    faults::prepare(&cluster.nodes, args.faults)?;
+    let mut children = Children::start(&mut cluster.nodes)?;
     let ended = tokio::select! {
         ended = supervise(&args, &folder, cluster, &mut children) => ended,
         _ = terminate.recv() => Ok(()),
@@ -91,7 +92,7 @@ async fn supervise(
 ) -> anyhow::Result<()> {
     let client = Client::new(cluster)?;
     tokio::select! {
-        () = until_ready(&client) => {}
+        started = start(&client) => started?,
         Exit { node, how } = children.next_exit() => {
             let log = std::fs::read_to_string(node.log_file()).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
@@ -119,6 +120,13 @@ async fn supervise(
         }
     };
     tokio::select! { ended = demo => ended, ended = report_exits => ended }
+}
+
+/// Bootstraps a new or restored chain, and waits for every node.
+async fn start(client: &Client) -> anyhow::Result<()> {
+    let bootstrap = bootstrap::run(client, None, Duration::MAX);
+    tokio::try_join!(bootstrap, until_ready(client).map(Ok))?;
+    Ok(())
 }
 
 async fn until_ready(client: &Client) {

@@ -3,6 +3,7 @@
 pub mod audit;
 pub mod backup;
 pub mod bench;
+pub mod bootstrap;
 mod cluster_arg;
 pub mod devnet;
 pub mod harrowgate;
@@ -10,4 +11,3 @@ pub mod init;
 pub mod node;
 pub mod replica;
 pub mod status;
-pub mod tapped_node;

@@ -3,22 +3,18 @@
 use std::{
     io::{self, IsTerminal},
     num::NonZeroUsize,
+    os::unix::process::CommandExt,
     path::PathBuf,
-    sync::Arc,
+    process::Command,
 };
 
-use anyhow::Context;
-use kestrel_builder::BuilderMode;
-use kestrel_net::FaultInjector;
-use kestrel_node::{Node, config::Config};
+use anyhow::{Context, ensure};
+use kestrel_node::{Alarm, Node, config::Config};
 use kestrel_protocol::Role;
-use tokio::{
-    signal::unix::{SignalKind, signal},
-    sync::watch,
-};
+use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use crate::scheduling::wake_promptly;
+use crate::{devnet::faults, scheduling::wake_promptly};
 
 /// Run one node of any role
 ///
@@ -39,20 +35,13 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    run_with(args, None, watch::channel(BuilderMode::Cooperate).1)
-}
-
-pub(super) fn run_with(
-    args: Args,
-    injector: Option<Arc<dyn FaultInjector>>,
-    mode: watch::Receiver<BuilderMode>,
-) -> anyhow::Result<()> {
     let config = Config::read(&args.config)?;
     start_logging()?;
     exit_on_panic();
     if args.supervised {
         kestrel_node::parent_pipe::when_parent_ends(|| std::process::exit(0));
     }
+    let injector = faults::injector(&args.config, &config)?;
 
     #[cfg(target_os = "linux")]
     if matches!(config.role, Role::Builder | Role::Rpc) {
@@ -82,18 +71,41 @@ pub(super) fn run_with(
         let node = Node::open(&config, injector)?;
         let (role, chain) = (node.role, node.genesis.hash);
         tracing::info!(name = node.name, %role, %chain, version = env!("CARGO_PKG_VERSION"), "starting");
-        run_role(node, mode).await
+        until_alarm(node.clone(), run_role(node)).await
     });
     // Waiting for the role's other threads could take for ever.
     runtime.shutdown_background();
     ended.with_context(|| config.name)
 }
 
-async fn run_role(node: Node, mode: watch::Receiver<BuilderMode>) -> anyhow::Result<()> {
+/// Runs `role` unless the node has an alarm, and until it raises one.
+async fn until_alarm(
+    node: Node,
+    role: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    if node.health.alarm().is_some() {
+        return std::future::pending().await;
+    }
+    tokio::select! {
+        ended = role => if node.health.alarm().is_none() { return ended },
+        _ = node.health.alarmed() => {}
+    }
+    let alarm = node.health.alarmed().await;
+    ensure!(Alarm::stored(&node.data_dir)?.is_some(), "{alarm}");
+    // Starting over in place ends every task, thread and connection of the role at once. The process
+    // keeps its ID, so it goes on showing the alarm whether or not anything would restart it.
+    let mut again = Command::new(std::env::current_exe()?);
+    Err(again.args(std::env::args_os().skip(1)).exec()).context(alarm)
+}
+
+async fn run_role(node: Node) -> anyhow::Result<()> {
     match node.role {
         Role::Ledger => kestrel_ledger::run(node).await,
         Role::Log => kestrel_log::run(node).await,
-        Role::Builder => kestrel_builder::run_builder_with(node, mode).await,
+        Role::Builder => {
+            let mode = faults::builder_mode(node.net.injector());
+            kestrel_builder::run_builder_with(node, mode).await
+        }
         Role::Prover => kestrel_builder::run_prover(node).await,
         Role::Verifier => kestrel_verifier::run(node).await,
         Role::Rpc => kestrel_rpc::run(node).await,

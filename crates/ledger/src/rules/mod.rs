@@ -48,5 +48,6 @@ pub use ledger::{Account, Ledger};
 pub use queries::read_listing;
 pub use settled::Settlement;
 pub use sources::SourceFeed;
+pub use tables::ROOT;
 pub use updates::{About, Kind, Recent, SettledLeg, Update};
 pub use writes::{Action, CommandError, Done, Expiry, Outcome, Write};
