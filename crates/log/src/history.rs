@@ -123,6 +123,12 @@ pub(crate) fn chunks(tables: &dyn ReadTables, from: Position) -> impl Iterator<I
     tables.range(CHUNKS, &from.0.saturating_add(1).to_be_bytes(), None).map(Chunk::from_row)
 }
 
+/// The record just before `position`, if the log has one there.
+pub(crate) fn record_before(tables: &dyn ReadTables, position: Position) -> Option<Record> {
+    let at = Position(position.0.checked_sub(1)?);
+    Some(decode(&chunks(tables, at).next()?.starting_at(at).records))
+}
+
 /// As many of `chunks` as make one batch.
 pub(crate) fn one_batch(chunks: impl Iterator<Item = Chunk>) -> Vec<Chunk> {
     let mut taken = Vec::new();

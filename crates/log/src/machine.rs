@@ -169,8 +169,8 @@ impl Log {
 
     /// Version 2 starts to cut at the first grid point after version 1's last record.
     fn first_cut_ms(&self, tables: &dyn ReadTables) -> u64 {
-        let Some(last) = self.end().0.checked_sub(1) else { return 0 };
-        grid_around(self.read(Position(last), tables).records[0].timestamp_ms, &self.params).1
+        let last = history::record_before(tables, self.end());
+        last.map_or(0, |last| grid_around(last.timestamp_ms, &self.params).1)
     }
 
     fn append(

@@ -2,10 +2,14 @@
 
 use std::{future::ready, sync::Arc, time::Duration};
 
-use futures::StreamExt;
-use kestrel_net::{CallError, Caller, Encoded, Net};
+use bytes::Bytes;
+use futures::{Stream, StreamExt};
+use kestrel_net::{CallError, Caller, Encoded, Net, blocking};
 use kestrel_node::Node;
-use kestrel_protocol::log::{AppendReply, FollowLog, GetLogEnd, Publish};
+use kestrel_protocol::{
+    Position,
+    log::{AppendReply, CheckLog, FollowLog, FollowSignedLog, GetLogEnd, LogChecked, Publish},
+};
 use kestrel_raft::Replica;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -27,7 +31,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let generation = replica.identity().generation;
     let feed = Arc::new(Feed::new(tail.clone(), Arc::new(read_disk), replica.status(), generation));
     serve_calls(&node.net, &replica, &tail);
-    serve_followers(&node.net, &feed);
+    serve_followers(&node.net, &replica, &feed);
     tokio::select! {
         fatal = replica.failed() => Err(fatal.into()),
         _ = async { tokio::join!(feed.pace(), tick(&replica, &tail), report(&feed, &tail)) } => Ok(()),
@@ -48,6 +52,8 @@ fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>) {
         let (log, tail) = (log.clone(), tail.clone());
         async move { Ok(log.barrier().await.map(|()| tail.end())?) }
     });
+    let log = replica.clone();
+    net.handle(move |_, CheckLog { before }| check(log.clone(), before));
     let (log, allowances) = (replica.clone(), Arc::<Mutex<Allowances>>::default());
     net.handle(move |Caller { name, role, .. }, Publish(records)| {
         let (log, allowances) = (log.clone(), allowances.clone());
@@ -58,21 +64,41 @@ fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>) {
     });
 }
 
-fn serve_followers(net: &Net, feed: &Arc<Feed>) {
-    let feed = feed.clone();
-    net.handle_encoded_stream(move |caller: Caller, FollowLog { from }| {
-        let feed = feed.clone();
-        let drawback = move |feed: &Feed| feed.drawback().filter(|_| !caller.last_resort);
-        ready(if !feed.in_touch() {
-            Err(CallError::Unavailable("this replica is not in touch with a leader".into()))
-        } else if let Some(drawback) = drawback(&feed) {
-            Err(CallError::Unavailable(drawback.into()))
-        } else {
-            let batches = feed.clone().follow(caller.role, from);
-            let batches = batches.take_while(move |_| ready(drawback(&feed).is_none()));
-            Ok(batches.map(|bytes| Ok(Encoded::from_postcard(bytes))))
-        })
+async fn check(log: Replica<Log>, before: Position) -> Result<LogChecked, CallError> {
+    log.barrier().await?;
+    let (end, generation) = (log.read(|log, _| log.end()), log.identity().generation);
+    let read = move || history::record_before(&log.view(), before);
+    Ok(LogChecked { end, generation, record: blocking(read).await.map(|record| record.digest()) })
+}
+
+fn serve_followers(net: &Net, replica: &Replica<Log>, feed: &Arc<Feed>) {
+    let plain = feed.clone();
+    net.handle_encoded_stream(move |caller, FollowLog { from }| {
+        let batches = follow(&plain, caller, from);
+        ready(batches.map(|batches| batches.map(|bytes| Ok(Encoded::from_postcard(bytes)))))
     });
+    let (signer, log, feed) = (net.clone(), replica.clone(), feed.clone());
+    net.handle_stream(move |caller, FollowSignedLog { from }| {
+        let (signer, log) = (signer.clone(), log.clone());
+        let sign = move |bytes| Ok(signer.sign_batch(bytes, log.now_ms()));
+        ready(follow(&feed, caller, from).map(|batches| batches.map(sign)))
+    });
+}
+
+fn follow(
+    feed: &Arc<Feed>,
+    caller: Caller,
+    from: Position,
+) -> Result<impl Stream<Item = Bytes> + use<>, CallError> {
+    let drawback = move |feed: &Feed| feed.drawback().filter(|_| !caller.last_resort);
+    if !feed.in_touch() {
+        return Err(CallError::Unavailable("this replica is not in touch with a leader".into()));
+    }
+    if let Some(drawback) = drawback(feed) {
+        return Err(CallError::Unavailable(drawback.into()));
+    }
+    let (batches, feed) = (feed.clone().follow(caller.role, from), feed.clone());
+    Ok(batches.take_while(move |_| ready(drawback(&feed).is_none())))
 }
 
 /// While this replica leads, sends a tick at each grid point.

@@ -1,10 +1,12 @@
 //! Following the log or the ledger from whichever replica or relay is healthy.
 
 mod followed;
+mod lag;
 
 use std::{collections::VecDeque, time::Duration};
 
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt, future::Either};
+use kestrel_protocol::Call;
 use tokio::{
     sync::mpsc,
     task::JoinSet,
@@ -12,8 +14,9 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-pub use self::followed::{BadBatch, Followed, LedgerKey, VerifiedUpdate};
-use crate::{CallError, Net, codec, fanout::Sources};
+pub use self::followed::{BadBatch, Followed, LedgerKey, VerifiedBatch, VerifiedUpdate};
+use self::lag::Lag;
+use crate::{CallError, Net, Replies, codec, fanout::Sources};
 
 /// A source sends something at least this often, if only an empty batch.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -40,7 +43,7 @@ pub struct Feed<C: Followed> {
 impl<C: Followed> Feed<C> {
     pub(crate) fn spawn(net: Net, request: C, key: C::Key) -> Self {
         let (sender, batches) = mpsc::channel(READ_AHEAD);
-        let reader = Reader { net, request, key, sender, silence: SILENCE };
+        let reader = Reader { net, request, key, sender, silence: SILENCE, lag: Lag::default() };
         Self { batches, _task: AbortOnDropHandle::new(tokio::spawn(reader.run())) }
     }
 
@@ -65,7 +68,11 @@ struct Reader<C: Followed> {
     key: C::Key,
     sender: mpsc::Sender<C::Batch>,
     silence: Duration,
+    lag: Lag,
 }
+
+/// A replica's reply, or a relay's.
+type Reply<C> = Either<<C as Call>::Reply, <<C as Followed>::Relayed as Call>::Reply>;
 
 /// Why a reader left a source that had not failed.
 enum Left {
@@ -86,7 +93,7 @@ impl<C: Followed> Reader<C> {
                 let mut batches = 0;
                 let is_replica = sources.replicas.contains(&source);
                 let insist = is_replica && (last_resort || sources.replicas.len() == 1);
-                let ended = self.read(&source, insist, &mut batches).await;
+                let ended = self.read(&source, is_replica, insist, &mut batches).await;
                 all_silent &= !is_replica || ended.as_ref().is_err_and(CallError::may_have_applied);
                 if batches > 0 {
                     (served, last_resort) = (true, false);
@@ -115,21 +122,61 @@ impl<C: Followed> Reader<C> {
 
     fn sources(&self) -> Sources {
         let mut sources = Sources::new(&self.net.topology(), self.net.name(), C::SOURCE);
-        sources.relays.retain(|relay| !self.net.shuns(relay));
+        sources.relays.retain(|relay| !self.net.shuns(relay) && !self.lag.passes_over(relay));
         sources.replicas.sort_by_key(|replica| self.net.shuns(replica));
         sources
+    }
+
+    async fn open(
+        &self,
+        source: &str,
+        is_replica: bool,
+        last_resort: bool,
+    ) -> Result<Replies<Reply<C>>, CallError> {
+        let (peer, deadline) = (self.net.peer(source), Instant::now() + self.silence);
+        if is_replica {
+            let replies = peer.open::<C>(codec::encode(&self.request)?, last_resort, deadline);
+            return Ok(replies.await?.map_ok(Either::Left).boxed());
+        }
+        let request = codec::encode(&C::Relayed::from(self.request.clone()))?;
+        Ok(peer.open::<C::Relayed>(request, false, deadline).await?.map_ok(Either::Right).boxed())
+    }
+
+    fn check(
+        &mut self,
+        source: &str,
+        reply: Reply<C>,
+        waited: Duration,
+    ) -> Result<C::Batch, CallError> {
+        let Self { net, request, key, lag, .. } = self;
+        let checked = match reply {
+            Either::Left(reply) => request.accept(reply, net, key),
+            Either::Right(reply) => {
+                request.accept_relayed(reply, net, key).map(|(batch, sent_ms)| {
+                    lag.note(source, waited, sent_ms);
+                    batch
+                })
+            }
+        };
+        checked.map_err(|bad| {
+            if bad.is_dishonest() {
+                net.accuse(source, &bad);
+            }
+            CallError::Invalid(bad.to_string())
+        })
     }
 
     /// Reads from one source until it fails or there is a reason to leave.
     async fn read(
         &mut self,
         source: &str,
+        is_replica: bool,
         last_resort: bool,
         batches: &mut u64,
     ) -> Result<Left, CallError> {
-        let (peer, start) = (self.net.peer(source), Instant::now());
-        let request = codec::encode(&self.request)?;
-        let mut replies = peer.open::<C>(request, last_resort, start + self.silence).await?;
+        let start = Instant::now();
+        let mut replies = self.open(source, is_replica, last_resort).await?;
+        self.lag.start_on_new_source();
         let mut review_at = start + REVIEW.mul_f64(rand::random_range(0.5..1.0));
         let mut probes = JoinSet::new();
         while !last_resort || start.elapsed() < LAST_RESORT_STAY {
@@ -138,10 +185,7 @@ impl<C: Followed> Reader<C> {
                 .await
                 .map_err(|_| CallError::InDoubt("the source is silent".into()))?
                 .ok_or_else(|| CallError::Unavailable("the source ended the stream".into()))??;
-            let batch = self.request.accept(reply, &self.key).map_err(|bad| {
-                self.net.accuse(source, bad);
-                CallError::Invalid(bad.to_string())
-            })?;
+            let batch = self.check(source, reply, asked.elapsed())?;
             if asked.elapsed() < SILENCE / 2 {
                 self.silence = SILENCE;
             }
@@ -149,6 +193,9 @@ impl<C: Followed> Reader<C> {
             // The feed aborts this task when it drops the receiver.
             let _ = self.sender.send(batch).await;
 
+            if self.lag.is_too_long() {
+                return Err(CallError::Unavailable("the relay has fallen behind".into()));
+            }
             if let Some(Ok(Some(relay))) = probes.try_join_next() {
                 return Ok(Left::For(relay));
             }
@@ -159,11 +206,8 @@ impl<C: Followed> Reader<C> {
                     break;
                 }
                 let better = sources.relays.into_iter().take_while(|relay| relay != source);
-                probes.spawn(first_serving(
-                    self.net.clone(),
-                    better.collect(),
-                    self.request.clone(),
-                ));
+                let request = C::Relayed::from(self.request.clone());
+                probes.spawn(first_serving(self.net.clone(), better.collect(), request));
             }
         }
         Ok(Left::Done)
@@ -171,7 +215,7 @@ impl<C: Followed> Reader<C> {
 }
 
 /// Tries relays beside the stream in use, so that a dead one costs the follower no time.
-async fn first_serving<C: Followed>(net: Net, relays: Vec<String>, request: C) -> Option<String> {
+async fn first_serving<C: Call>(net: Net, relays: Vec<String>, request: C) -> Option<String> {
     for relay in relays {
         let first_batch =
             async { net.peer(&relay).stream(&request, SILENCE).await.ok()?.next().await?.ok() };

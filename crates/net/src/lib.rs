@@ -9,7 +9,8 @@
 //!   certificate names the node and its role, and a call outside `Call::CALLERS` reaches no handler.
 //! - Only [`CallError::InDoubt`] leaves open whether a call took effect.
 //! - A feed yields each record or commit once and in order, whatever happens to its sources.
-//!   It yields nothing of the ledger's that Harrowgate did not sign.
+//!   It takes nothing from a relay that a replica did not sign.
+//! - No call is served between two nodes that share no protocol version.
 //!
 //! # Crash recovery
 //!
@@ -29,10 +30,12 @@ mod net;
 mod peer;
 mod relay;
 mod server;
+mod signatures;
 mod suspects;
 pub mod threads;
 pub mod tls;
 pub mod topology;
+mod versions;
 
 pub use blocking::blocking;
 pub use clock::{boot_id, unix_ms};
@@ -43,5 +46,4 @@ pub use group::Group;
 pub use net::Net;
 pub use peer::{Peer, Replies};
 pub use server::Caller;
-pub use suspects::{Offence, Suspects};
 pub use topology::{NodeInfo, Topology};

@@ -5,10 +5,14 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use bytes::Bytes;
 use futures::{Stream, StreamExt, TryFutureExt};
 use kestrel_faults::Injector;
 use kestrel_protocol::{
-    Call, Params, Role, judge::FollowSources, ledger::FollowLedger, log::FollowLog,
+    Call, Params, Role,
+    judge::FollowSources,
+    ledger::FollowLedger,
+    log::{FollowLog, SignedBatch},
 };
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch};
@@ -17,8 +21,8 @@ use tokio_util::sync::CancellationToken;
 use tonic::metadata::AsciiMetadataValue;
 
 use crate::{
-    CallError, Caller, Encoded, Feed, Group, Peer, SetupError, Suspects, Topology, server::Routes,
-    tls::Identity,
+    CallError, Caller, Encoded, Feed, Group, Peer, SetupError, Topology, server::Routes,
+    signatures::Signatures, suspects::Offence, tls::Identity, versions::Refusals,
 };
 
 /// Serves and makes calls under one identity. Clones share connections and handlers.
@@ -37,7 +41,11 @@ pub(crate) struct Link {
     pub connector: TlsConnector,
     pub injector: Option<Injector>,
     pub closed: CancellationToken,
-    pub suspects: watch::Sender<Suspects>,
+    pub signatures: Signatures,
+    pub suspects: Mutex<HashMap<String, Offence>>,
+    pub refusals: Refusals,
+    /// The only generation of the chain that this node's feeds take, once it has chosen one.
+    pub generation: OnceLock<u64>,
     pub group: OnceLock<AsciiMetadataValue>,
 }
 
@@ -71,7 +79,10 @@ impl Net {
             connector,
             injector,
             closed: CancellationToken::new(),
-            suspects: watch::Sender::default(),
+            signatures: Signatures::new(identity)?,
+            suspects: Mutex::default(),
+            refusals: Refusals::default(),
+            generation: OnceLock::new(),
             group: OnceLock::new(),
         });
         Ok(Self { link, routes: Routes::default(), peers: Arc::default(), leaders: Arc::default() })
@@ -177,6 +188,17 @@ impl Net {
     /// The leader of the log or the ledger, whichever replica that is.
     pub fn group(&self, role: Role) -> Group {
         Group { net: self.clone(), role, leaders: self.leaders.clone() }
+    }
+
+    /// Makes every feed refuse any other generation of the chain. Only the first call counts.
+    pub fn follow_only(&self, generation: u64) {
+        self.link.generation.get_or_init(|| generation);
+    }
+
+    /// Signs an encoded batch of the log as this node, so that relays can pass it on.
+    pub fn sign_batch(&self, encoded: Bytes, sent_ms: u64) -> SignedBatch {
+        let signature = self.link.signatures.sign(&SignedBatch::message(sent_ms, &encoded));
+        SignedBatch { encoded: encoded.into(), sent_ms, signature }
     }
 
     /// Follows the log from where `start` says, until the feed is dropped.

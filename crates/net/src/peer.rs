@@ -1,15 +1,22 @@
 //! Calls to one node, over one connection that is made when needed.
 
-use std::{error::Error, sync::Arc, time::Duration};
+use std::{
+    error::Error,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{
-    FutureExt, Stream, StreamExt,
+    FutureExt, Stream, StreamExt, TryFutureExt,
     future::{BoxFuture, Shared},
     stream::BoxStream,
 };
 use http::uri::{PathAndQuery, Uri};
-use hyper::client::conn::http2::{self, SendRequest};
+use hyper::{
+    body::Incoming,
+    client::conn::http2::{self, SendRequest},
+};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use kestrel_faults::Remote;
 use kestrel_protocol::Call;
@@ -19,13 +26,14 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 use tokio_rustls::rustls::pki_types::ServerName;
-use tonic::{body::Body, client::Grpc, metadata::MetadataValue};
+use tonic::{Status, body::Body, client::Grpc, metadata::MetadataValue};
 
 use crate::{
     CallError, MAX_MESSAGE_BYTES,
     codec::{self, Postcard},
     listen::HANDSHAKE_TIMEOUT,
     net::{Link, Tasks},
+    versions,
 };
 
 /// A stream's window covers 100 ms at 80 MB/s. A connection's is far larger, so that a stream that
@@ -44,6 +52,10 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A silent connection with calls open is replaced, not left to TCP's ever longer retransmissions.
 const PING_AFTER: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
+
+static ORIGIN: LazyLock<Uri> = LazyLock::new(|| {
+    format!("https://kestrel{}", versions::PATH_PREFIX).parse().expect("a constant that parses")
+});
 
 /// The items of a streamed reply. It ends after an error.
 pub type Replies<T> = BoxStream<'static, Result<T, CallError>>;
@@ -130,8 +142,11 @@ impl Peer {
             .await
             .unwrap_or_else(|_| Err("no connection in time".to_owned()))
             .map_err(|cause| CallError::Unavailable(format!("{}: {cause}", self.name)))?;
-        let transport = tower::service_fn(move |request| sender.send_request(request));
-        let mut grpc = Grpc::with_origin(transport, Uri::from_static("https://kestrel"))
+        let transport = tower::service_fn(|mut request: http::Request<Body>| {
+            versions::state_ours(request.headers_mut());
+            sender.send_request(request).map_ok(|response| self.unless_incompatible(response))
+        });
+        let mut grpc = Grpc::with_origin(transport, ORIGIN.clone())
             .max_decoding_message_size(MAX_MESSAGE_BYTES);
         let mut request = tonic::Request::new(requests);
         if last_resort {
@@ -145,6 +160,13 @@ impl Peer {
         let replies =
             timeout_at(deadline, exchange).await.map_err(|_| self.silent())??.into_inner();
         Ok(replies.map(|reply| Ok(reply?)).boxed())
+    }
+
+    fn unless_incompatible(&self, response: http::Response<Incoming>) -> http::Response<Body> {
+        match self.link.refusals.check(&self.link.name, &self.name, response.headers()) {
+            Ok(()) => response.map(Body::new),
+            Err(refusal) => Status::from(refusal).into_http(),
+        }
     }
 
     fn silent(&self) -> CallError {

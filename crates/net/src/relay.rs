@@ -4,49 +4,24 @@
 //! execution. It only repeats what it hears: when its source is silent so is it, and its followers
 //! move on. One that falls out of its memory is dropped, and catches up from a replica.
 
-mod records;
-mod updates;
+mod memory;
 
 use std::{sync::Arc, time::Duration};
 
 use futures::{Stream, stream};
 use kestrel_protocol::{
-    Call, Params, Role,
+    Params, Role,
     ledger::{FollowLedger, GetHead},
-    log::FollowLog,
+    log::FollowSignedLog,
 };
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
-use crate::{CallError, Caller, Encoded, Feed, Followed, LedgerKey, Net, fanout::Fanout};
+use self::memory::{Memory, Relayed};
+use crate::{CallError, Caller, Encoded, Feed, LedgerKey, Net, fanout::Fanout};
 
-/// What a relay keeps of each feed, as encoded: about 3 s of the log at 100,000 transactions a second.
-const KEPT_BYTES: usize = 64 << 20;
 /// A relay that has heard nothing for this long takes no new follower.
 const STALE: Duration = Duration::from_millis(400);
-
-/// The recent part of one feed.
-trait Memory: Send + 'static {
-    type Request: Followed;
-
-    fn new(start: &Self::Request) -> Self;
-
-    fn push(&mut self, batch: <Self::Request as Followed>::Batch);
-
-    /// What to send `follower` now, which it is moved past. There is nothing for one that is
-    /// ahead: a heartbeat would tell it that it has everything.
-    fn next(
-        &mut self,
-        follower: &mut Self::Request,
-    ) -> Result<Option<Next<Reply<Self>>>, CallError>;
-}
-
-type Reply<M> = <<M as Memory>::Request as Call>::Reply;
-
-struct Next<T> {
-    encoded: Encoded<T>,
-    is_last: bool,
-}
 
 impl Net {
     /// Relays the feeds whenever the topology makes this node a relay.
@@ -68,25 +43,24 @@ impl Net {
 async fn relay_both(net: &Net, key: LedgerKey) {
     let head = loop {
         match net.group(Role::Ledger).call(&GetHead, Duration::from_secs(5)).await {
-            Ok(head) => break head,
-            Err(_) => tokio::time::sleep(STALE).await,
+            Ok(head) if net.link.generation.get().is_none_or(|own| *own == head.generation) => {
+                break head;
+            }
+            _ => tokio::time::sleep(STALE).await,
         }
     };
     tracing::info!("relaying the feeds");
     let ledger =
         FollowLedger { commit: head.number + 1, holds_epoch: 0, holds_len: head.holds.len };
-    tokio::join!(
-        relay::<records::Records>(net, FollowLog { from: head.end }, ()),
-        relay::<updates::Updates>(net, ledger, key),
-    );
+    tokio::join!(relay(net, FollowSignedLog { from: head.end }, ()), relay(net, ledger, key),);
 }
 
 /// Serves one feed until it is dropped, which ends every follower's stream.
-async fn relay<M: Memory>(net: &Net, from: M::Request, key: <M::Request as Followed>::Key) {
-    let memory = Arc::new(Mutex::new(M::new(&from)));
+async fn relay<C: Relayed>(net: &Net, from: C, key: C::Key) {
+    let memory = Arc::new(Mutex::new(Memory::new(from)));
     let (wake, heard) = watch::channel(None::<Instant>);
     let (shared, topology) = (Arc::downgrade(&memory), net.watch_topology());
-    net.handle_encoded_stream(move |caller: Caller, request: M::Request| {
+    net.handle_encoded_stream(move |caller: Caller, request: C| {
         // While two nodes disagree on the topology, each could otherwise feed the other.
         let is_relay = Fanout::new(&topology.borrow()).is_relay(&caller.name);
         let is_fresh = heard.borrow().is_some_and(|at| at.elapsed() < STALE);
@@ -102,11 +76,11 @@ async fn relay<M: Memory>(net: &Net, from: M::Request, key: <M::Request as Follo
     }
 }
 
-fn follow<M: Memory>(
-    memory: Arc<Mutex<M>>,
+fn follow<C: Relayed>(
+    memory: Arc<Mutex<Memory<C>>>,
     mut heard: watch::Receiver<Option<Instant>>,
-    follower: M::Request,
-) -> impl Stream<Item = Result<Encoded<Reply<M>>, CallError>> {
+    follower: C,
+) -> impl Stream<Item = Result<Encoded<C::Reply>, CallError>> {
     heard.mark_changed();
     stream::try_unfold((memory, heard, follower), |(memory, mut heard, mut follower)| async move {
         while heard.changed().await.is_ok() {

@@ -21,7 +21,7 @@ use crate::{
     codec::{Encoded, Postcard},
     listen,
     peer::{BULK, CONNECTION_WINDOW_BYTES, FRAME_BYTES, GROUP, LAST_RESORT, STREAM_WINDOW_BYTES},
-    threads, tls,
+    threads, tls, versions,
 };
 
 /// Calls in progress on one connection. Further ones wait at the caller.
@@ -189,8 +189,10 @@ async fn serve_calls(
     let admitted = is_member(&topology.borrow());
     let caller = Caller { name: name.as_str().into(), role, last_resort: false, group: None };
     let service = hyper::service::service_fn(move |request: Request| {
+        let path = request.uri().path().strip_prefix(versions::PATH_PREFIX).unwrap_or_default();
         let route = match admitted {
-            true => net.routes.find(request.uri().path(), role),
+            true => (net.link.refusals.check(net.name(), &caller.name, request.headers()))
+                .and_then(|()| net.routes.find(path, role)),
             false => Err(CallError::Unavailable(format!(
                 "{} is not in {}'s topology",
                 caller.name,
@@ -203,10 +205,12 @@ async fn serve_calls(
             ..caller.clone()
         };
         async move {
-            Ok::<_, Infallible>(match route {
+            let mut response = match route {
                 Ok(route) => (route.serve)(caller, request).await,
                 Err(error) => Status::from(error).into_http(),
-            })
+            };
+            versions::state_ours(response.headers_mut());
+            Ok::<_, Infallible>(response)
         }
     });
     let connection = hyper::server::conn::http2::Builder::new(TokioExecutor::new())

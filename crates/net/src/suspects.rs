@@ -1,20 +1,18 @@
-//! The nodes that this one has caught sending false data.
+//! The nodes that this one has caught sending false data, or cannot work with.
 
 use std::{collections::BTreeMap, fmt::Display, time::Duration};
 
-use tokio::{sync::watch, time::Instant};
+use tokio::time::Instant;
 
 use crate::Net;
 
 /// How long a relay or a peer that was caught is passed over. It stays named for longer.
 const SHUNNED_FOR: Duration = Duration::from_secs(600);
+/// One node's offences are all counted, but logged no more often than this.
+const LOG_EVERY: Duration = Duration::from_secs(1);
 
-/// What each node last did wrong, by its name. It lasts until this process ends.
-pub type Suspects = BTreeMap<String, Offence>;
-
-#[derive(Clone, Debug)]
-pub struct Offence {
-    pub what: String,
+pub(crate) struct Offence {
+    what: String,
     at: Instant,
 }
 
@@ -22,18 +20,27 @@ impl Net {
     /// Names `source` in the log, in a metric and in this node's status, for having sent something
     /// that no honest node sends.
     pub fn accuse(&self, source: &str, what: impl Display) {
-        tracing::error!(source, "{source} {what}");
         metrics::counter!("kestrel_false_data_total", "source" => source.to_owned()).increment(1);
-        let offence = Offence { what: what.to_string(), at: Instant::now() };
-        self.link.suspects.send_modify(|suspects| drop(suspects.insert(source.into(), offence)));
+        let mut suspects = self.link.suspects.lock();
+        if suspects.get(source).is_none_or(|last| last.at.elapsed() >= LOG_EVERY) {
+            tracing::error!(source, "{source} {what}");
+            suspects.insert(source.into(), Offence { what: what.to_string(), at: Instant::now() });
+        }
     }
 
     /// Whether `name` was accused so lately that it should not be asked again yet.
     pub fn shuns(&self, name: &str) -> bool {
-        self.link.suspects.borrow().get(name).is_some_and(|last| last.at.elapsed() < SHUNNED_FOR)
+        self.link.suspects.lock().get(name).is_some_and(|last| last.at.elapsed() < SHUNNED_FOR)
     }
 
-    pub fn watch_suspects(&self) -> watch::Receiver<Suspects> {
-        self.link.suspects.subscribe()
+    /// What each node that this process has accused last did, by its name.
+    pub fn accused(&self) -> BTreeMap<String, String> {
+        let suspects = self.link.suspects.lock();
+        suspects.iter().map(|(name, last)| (name.clone(), last.what.clone())).collect()
+    }
+
+    /// The nodes lately found to share no protocol version with this one, each with a message.
+    pub fn incompatible(&self) -> BTreeMap<String, String> {
+        self.link.refusals.recent().collect()
     }
 }

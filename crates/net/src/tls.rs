@@ -17,7 +17,7 @@ use tokio_rustls::{
         self, ClientConfig, RootCertStore, ServerConfig,
         crypto::CryptoProvider,
         pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-        server::WebPkiClientVerifier,
+        server::{WebPkiClientVerifier, danger::ClientCertVerifier},
     },
 };
 
@@ -107,15 +107,18 @@ impl Identity {
 
     pub(crate) fn acceptor(&self) -> Result<TlsAcceptor, SetupError> {
         let (chain, key) = parse(&self.certificate, &self.key)?;
-        let callers = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider());
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(bad)?
-            .with_client_cert_verifier(callers.build().map_err(bad)?)
+            .with_client_cert_verifier(self.caller_verifier()?)
             .with_single_cert(chain, key)
             .map_err(bad)?;
         config.alpn_protocols = vec![b"h2".to_vec(), crate::peer::BULK.to_vec()];
         Ok(Arc::new(config).into())
+    }
+
+    pub(crate) fn caller_verifier(&self) -> Result<Arc<dyn ClientCertVerifier>, SetupError> {
+        WebPkiClientVerifier::builder_with_provider(self.roots()?, provider()).build().map_err(bad)
     }
 
     fn roots(&self) -> Result<Arc<RootCertStore>, SetupError> {
@@ -146,7 +149,7 @@ pub(crate) fn subject(certificate: &CertificateDer<'_>) -> Option<(String, Role)
     Some((name.to_owned(), role.parse().ok()?))
 }
 
-fn parse(
+pub(crate) fn parse(
     chain: &str,
     key: &str,
 ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), SetupError> {
@@ -159,6 +162,6 @@ pub fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
-fn bad(error: impl ToString) -> SetupError {
+pub(crate) fn bad(error: impl ToString) -> SetupError {
     SetupError::Tls(error.to_string())
 }

@@ -38,7 +38,11 @@ impl Health {
     pub fn new(name: &str, role: Role) -> Self {
         let (name, pid, details) = (name.to_owned(), std::process::id(), Default::default());
         let status = Status { name, role, pid, ready: false, alarm: None, details };
-        Self { status: Arc::new(status.into()), raised: watch::Sender::new(None), data_dir: None }
+        let (status, raised) = (Arc::new(status.into()), watch::Sender::new(None));
+        let health = Self { status, raised, data_dir: None };
+        health.set("version", crate::RELEASE);
+        health.set("protocolVersion", kestrel_protocol::VERSION);
+        health
     }
 
     /// Takes over the alarm that is stored in `data_dir`, and stores any new one there.
@@ -91,6 +95,9 @@ impl Health {
     /// | --- | --- | --- |
     /// | `leader` | log, ledger | whether this replica leads now |
     /// | `head` | ledger, builder, verifier, rpc | the committed block number |
+    /// | `version`, `protocolVersion` | any | its release, and the newest protocol version that it knows |
+    /// | `incompatible` | any | the nodes that share no protocol version with it, each with a message |
+    /// | `falseSources` | any | the nodes that it has caught sending false data, each with what they did |
     /// | `generation` | any | the generation of its data folder |
     /// | `identity` | log, ledger | its group and generation, once it has them |
     /// | `data` | log, ledger | `empty` or `restored`, until it has an identity |

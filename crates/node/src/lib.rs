@@ -42,3 +42,6 @@ pub use alarm::Alarm;
 pub use config::{Participant, Secrets};
 pub use health::{Health, Status};
 pub use node::Node;
+
+/// This release, as `kestrel --version` gives it.
+pub const RELEASE: &str = env!("CARGO_PKG_VERSION");

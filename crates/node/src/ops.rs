@@ -1,18 +1,19 @@
 //! The ops endpoints: `/ready`, `/metrics` and `/status`.
 
-use std::{collections::BTreeMap, sync::LazyLock, time::Duration};
+use std::{sync::LazyLock, time::Duration};
 
 use axum::{Json, Router, extract::State, http::StatusCode, routing::get};
 use kestrel_net::Net;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 
-use crate::Health;
+use crate::{Health, RELEASE};
 
 /// Buckets for every histogram whose name ends in `_seconds`.
 const SECONDS: &[f64] = &[
     0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 15.0, 17.0, 17.5,
     18.0, 20.0, 25.0, 30.0, 60.0, 120.0,
 ];
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The process's metrics recorder, installed on first use.
@@ -46,13 +47,14 @@ pub(crate) fn router(health: &Health) -> Router {
     probes(health).route("/status", get(status).with_state(health.clone()))
 }
 
-/// Keeps the status's list of the nodes that this one has caught sending false data.
+/// Keeps the status's lists of the nodes that this one has caught lying, or cannot work with.
 pub(crate) async fn report_peers(net: Net, health: Health) {
-    let mut suspects = net.watch_suspects();
-    while suspects.changed().await.is_ok() {
-        let suspects = suspects.borrow_and_update();
-        let named = suspects.iter().map(|(name, offence)| (name, &offence.what));
-        health.set("falseSources", named.collect::<BTreeMap<_, _>>());
+    loop {
+        for (key, nodes) in [("falseSources", net.accused()), ("incompatible", net.incompatible())]
+        {
+            health.set(key, (!nodes.is_empty()).then_some(nodes));
+        }
+        tokio::time::sleep(REPORT_INTERVAL).await;
     }
 }
 
@@ -65,6 +67,8 @@ async fn ready(State(health): State<Health>) -> (StatusCode, &'static str) {
 
 async fn render(State(health): State<Health>) -> String {
     metrics::gauge!("kestrel_ready").set(u8::from(health.is_ready()));
+    metrics::gauge!("kestrel_build_info", "version" => RELEASE).set(1);
+    metrics::gauge!("kestrel_protocol_version").set(kestrel_protocol::VERSION);
     let alarm = health.alarm();
     metrics::gauge!("kestrel_alarm").set(u8::from(alarm.is_some()));
     if let Some(alarm) = alarm {

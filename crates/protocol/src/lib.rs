@@ -43,3 +43,5 @@ pub use reason::Reason;
 
 /// The newest protocol version that this release knows.
 pub const VERSION: u32 = 2;
+/// The oldest under which it can work with other nodes. It reads older blocks, but makes none.
+pub const OLDEST_VERSION: u32 = 2;

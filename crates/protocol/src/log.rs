@@ -1,6 +1,6 @@
 //! The log's records, and the calls that it serves.
 
-use alloy_primitives::{Address, B256, B512, Bytes};
+use alloy_primitives::{Address, B256, B512, Bytes, keccak256};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{BlockHash, NodeTag, Proof, Role, call, v1};
@@ -110,6 +110,12 @@ pub struct Record {
     pub entry: Entry,
 }
 
+impl Record {
+    pub fn digest(&self) -> B256 {
+        keccak256(postcard::to_stdvec(self).expect("a record can be encoded"))
+    }
+}
+
 /// Transactions to append. The log takes any number of copies, and execution skips them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
@@ -153,6 +159,21 @@ call!(Publish => (), "/log/Publish", &[Role::Prover, Role::Verifier]);
 pub struct GetLogEnd;
 call!(GetLogEnd => Position, "/log/GetEnd", Role::FOLLOWERS);
 
+/// Asks, linearizably, whether the log still has what a follower read just before this position.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckLog {
+    pub before: Position,
+}
+call!(CheckLog => LogChecked, "/log/Check", Role::FOLLOWERS);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogChecked {
+    pub end: Position,
+    pub generation: u64,
+    /// The [digest](Record::digest) of the record just before the position, if there is one.
+    pub record: Option<B256>,
+}
+
 /// Streams the log from a position. Served by any replica in touch with its leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FollowLog {
@@ -169,4 +190,44 @@ pub struct LogBatch {
     pub end: Position,
     /// Rises only when the log is deliberately restored.
     pub generation: u64,
+}
+
+/// Streams the log in batches that a relay can pass on, but not change. From a relay, the first
+/// may start before `from`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FollowSignedLog {
+    pub from: Position,
+}
+call!(FollowSignedLog => SignedBatch, "/log/FollowSigned", Role::FOLLOWERS);
+
+impl From<FollowLog> for FollowSignedLog {
+    fn from(FollowLog { from }: FollowLog) -> Self {
+        Self { from }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedBatch {
+    /// A [`LogBatch`].
+    pub encoded: Bytes,
+    /// The log's time when a replica sent it.
+    pub sent_ms: u64,
+    pub signature: NodeSignature,
+}
+
+impl SignedBatch {
+    /// What the replica signs.
+    pub fn message(sent_ms: u64, encoded: &[u8]) -> Vec<u8> {
+        [b"kestrel/log-batch/2".as_slice(), &sent_ms.to_be_bytes(), encoded].concat()
+    }
+}
+
+/// A signature by the key of a node's own certificate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeSignature {
+    /// In DER, the node's own first.
+    pub certificates: Vec<Bytes>,
+    /// As TLS numbers signature schemes.
+    pub scheme: u16,
+    pub signature: Bytes,
 }

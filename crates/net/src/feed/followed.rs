@@ -1,45 +1,121 @@
 //! The feeds, and what a follower checks in each batch before it takes it.
+//!
+//! Replicas do not lie, but a relay may. So whatever a relay passes on is signed at its source.
 
 use kestrel_protocol::{
     Call, Params, PublicKey, Role,
     judge::{FollowSources, SourceBatch},
     ledger::{FollowLedger, LedgerUpdate, SignedUpdate},
-    log::{FollowLog, LogBatch},
+    log::{FollowLog, FollowSignedLog, LogBatch, SignedBatch},
 };
+
+use crate::Net;
 
 /// A streaming call that can resume where it stopped.
 pub trait Followed: Call {
     /// The role whose replicas serve it.
     const SOURCE: Role;
-    /// What the replies are checked against.
+    /// What the replies are checked against, besides the deployment's certificates.
     type Key: Clone + Send + Sync;
     /// A reply that passed the checks.
     type Batch: Send;
+    /// The form in which a relay is asked for it.
+    type Relayed: Call + From<Self>;
 
-    /// Checks `reply` and moves the request past it. An error changes nothing.
-    fn accept(&mut self, reply: Self::Reply, key: &Self::Key) -> Result<Self::Batch, BadBatch>;
+    /// Checks a replica's reply and moves the request past it. An error changes nothing.
+    fn accept(&mut self, reply: Self::Reply, net: &Net, key: &Self::Key) -> Checked<Self::Batch>;
+
+    /// The same for a relay's reply, with the time at which its source signed it.
+    fn accept_relayed(
+        &mut self,
+        _reply: <Self::Relayed as Call>::Reply,
+        _net: &Net,
+        _key: &Self::Key,
+    ) -> Checked<(Self::Batch, u64)> {
+        Err(BadBatch::Unsigned)
+    }
 }
 
-/// Something that no honest source sends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+type Checked<T> = Result<T, BadBatch>;
+
+/// Why a follower leaves a source that is answering.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadBatch {
     #[error("sent a batch out of order")]
     OutOfOrder,
-    #[error("sent an update that Harrowgate did not sign")]
+    #[error("sent a batch without its source's signature")]
     Unsigned,
+    #[error("sent a batch from {0}, which is no replica of the log in this node's topology")]
+    UnlistedSigner(String),
+    #[error("serves generation {found} of the chain, and this node follows generation {wanted}")]
+    OtherGeneration { found: u64, wanted: u64 },
+}
+
+impl BadBatch {
+    /// Whether no honest source sends it, however stale its files or its data.
+    pub(super) fn is_dishonest(&self) -> bool {
+        matches!(self, Self::OutOfOrder | Self::Unsigned)
+    }
+}
+
+fn check_generation(net: &Net, found: u64) -> Checked<()> {
+    match net.link.generation.get() {
+        Some(&wanted) if wanted != found => Err(BadBatch::OtherGeneration { found, wanted }),
+        _ => Ok(()),
+    }
 }
 
 impl Followed for FollowLog {
     const SOURCE: Role = Role::Log;
     type Key = ();
     type Batch = LogBatch;
+    type Relayed = FollowSignedLog;
 
-    fn accept(&mut self, batch: LogBatch, (): &()) -> Result<LogBatch, BadBatch> {
-        if batch.first != self.from {
-            return Err(BadBatch::OutOfOrder);
-        }
+    fn accept(&mut self, mut batch: LogBatch, net: &Net, (): &()) -> Checked<LogBatch> {
+        check_generation(net, batch.generation)?;
+        let known = self.from.0.checked_sub(batch.first.0);
+        let known = known.filter(|known| *known <= batch.records.len() as u64);
+        batch.records.drain(..known.ok_or(BadBatch::OutOfOrder)? as usize);
+        batch.first = self.from;
         self.from.0 += batch.records.len() as u64;
         Ok(batch)
+    }
+
+    fn accept_relayed(
+        &mut self,
+        signed: SignedBatch,
+        net: &Net,
+        (): &(),
+    ) -> Checked<(LogBatch, u64)> {
+        let message = SignedBatch::message(signed.sent_ms, &signed.encoded);
+        let signer = net.link.signatures.signer(&message, &signed.signature);
+        let Some((name, Role::Log)) = signer else { return Err(BadBatch::Unsigned) };
+        if net.topology().node(&name).is_none_or(|node| node.role != Role::Log) {
+            return Err(BadBatch::UnlistedSigner(name));
+        }
+        let batch = postcard::from_bytes(&signed.encoded).map_err(|_| BadBatch::Unsigned)?;
+        Ok((self.accept(batch, net, &())?, signed.sent_ms))
+    }
+}
+
+/// Records that a replica of the log signed.
+pub struct VerifiedBatch {
+    pub batch: LogBatch,
+    /// As it arrived, for passing on.
+    pub signed: SignedBatch,
+}
+
+impl Followed for FollowSignedLog {
+    const SOURCE: Role = Role::Log;
+    type Key = ();
+    type Batch = VerifiedBatch;
+    type Relayed = Self;
+
+    fn accept(&mut self, signed: SignedBatch, net: &Net, (): &()) -> Checked<VerifiedBatch> {
+        let mut plain = FollowLog { from: self.from };
+        let (batch, _) = plain.accept_relayed(signed.clone(), net, &())?;
+        self.from = plain.from;
+        Ok(VerifiedBatch { batch, signed })
     }
 }
 
@@ -47,8 +123,9 @@ impl Followed for FollowSources {
     const SOURCE: Role = Role::Ledger;
     type Key = ();
     type Batch = SourceBatch;
+    type Relayed = Self;
 
-    fn accept(&mut self, batch: SourceBatch, (): &()) -> Result<SourceBatch, BadBatch> {
+    fn accept(&mut self, batch: SourceBatch, _: &Net, (): &()) -> Checked<SourceBatch> {
         if batch.is_reset || batch.version.is_some() {
             self.version = batch.version;
         }
@@ -82,14 +159,27 @@ impl Followed for FollowLedger {
     const SOURCE: Role = Role::Ledger;
     type Key = LedgerKey;
     type Batch = VerifiedUpdate;
+    type Relayed = Self;
 
-    fn accept(&mut self, signed: SignedUpdate, key: &LedgerKey) -> Result<Self::Batch, BadBatch> {
+    fn accept(&mut self, signed: SignedUpdate, net: &Net, key: &LedgerKey) -> Checked<Self::Batch> {
         let mut update = signed.open(key.chain_id, &key.key).ok_or(BadBatch::Unsigned)?;
+        check_generation(net, update.heartbeat.generation)?;
         let needed = self.commit;
         if !self.advance(&update) {
             return Err(BadBatch::OutOfOrder);
         }
         update.commits.retain(|commit| commit.header.number >= needed);
         Ok(VerifiedUpdate { update, signed })
+    }
+
+    fn accept_relayed(
+        &mut self,
+        signed: SignedUpdate,
+        net: &Net,
+        key: &LedgerKey,
+    ) -> Checked<(Self::Batch, u64)> {
+        let verified = self.accept(signed, net, key)?;
+        let sent_ms = verified.update.heartbeat.time_ms;
+        Ok((verified, sent_ms))
     }
 }

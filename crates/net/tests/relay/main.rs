@@ -1,0 +1,5 @@
+//! Followers of a large cluster, over real connections, while relays die, return and lie.
+
+mod cluster;
+mod failing;
+mod lying;
