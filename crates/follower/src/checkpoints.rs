@@ -52,18 +52,18 @@ async fn keep_saving(
 ) {
     // Each wait is drawn afresh, so that nodes drift apart.
     let about = |intervals: f64| block_interval.mul_f64(intervals * rand::random_range(0.5..1.5));
-    let mut saved_end = newest.borrow().manifest.end;
+    let mut saved_end = newest.borrow().manifest.end();
     loop {
         if store.has_base() {
-            let is_due = |block: &Arc<Block>| block.manifest.end.0 - saved_end.0 >= DUE_RECORDS;
+            let is_due = |block: &Arc<Block>| block.manifest.end().0 - saved_end.0 >= DUE_RECORDS;
             let _ = timeout(about(DUE_INTERVALS), newest.wait_for(is_due)).await;
-            let _ = newest.wait_for(|block| block.manifest.end > saved_end).await;
+            let _ = newest.wait_for(|block| block.manifest.end() > saved_end).await;
         }
         if newest.has_changed().is_err() {
             return;
         }
         let (block, began) = (newest.borrow().clone(), Instant::now());
-        let (number, end) = (block.header.number, block.manifest.end);
+        let (number, end) = (block.header.number, block.manifest.end());
         let result;
         (result, store) = blocking(move || (store.save(&block), store)).await;
         match result {

@@ -11,6 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::inputs::LogInput;
+use super::watchdog::Witness;
 
 /// The most records in a batch.
 const BATCH_RECORDS: usize = 2048;
@@ -30,6 +31,7 @@ const GATHER_SHARE: f64 = 0.125;
 /// checks no signature there.
 pub(super) async fn decode_log(
     feed: Feed<FollowLog>,
+    witness: Witness,
     mode: Mode,
     proof_ms: u64,
     committed: Position,
@@ -43,7 +45,7 @@ pub(super) async fn decode_log(
         let (batch, rest) = gather(&mut feed, rest, mode, timeout).await;
         Some((batch, (feed, rest)))
     });
-    let decode = move |LogBatch { first, records, end }| async move {
+    let decode = move |LogBatch { first, records, end, .. }| async move {
         let is_committed = first.0 + records.len() as u64 <= committed.0;
         let mode = if is_committed { Mode::Speculate } else { mode };
         let (count, work) = (records.len(), move || Decoded::batch(first, records, mode));
@@ -52,6 +54,7 @@ pub(super) async fn decode_log(
         let records = if count > few { blocking(work).await } else { work() };
         LogInput { first, records, end }
     };
+    let batches = batches.inspect(|batch| witness.on_log(batch));
     // Execution keeps at least half the cores.
     let inputs = batches.map(decode).buffered(rayon::current_num_threads().div_ceil(2));
     let mut inputs = std::pin::pin!(inputs.take_until(out.closed()));
@@ -92,7 +95,7 @@ async fn gather(
     let rest = (batch.records.len() > most).then(|| LogBatch {
         first: Position(batch.first.0 + most as u64),
         records: batch.records.split_off(most),
-        end: batch.end,
+        ..batch
     });
     (batch, rest)
 }

@@ -7,14 +7,16 @@
 use std::io::{self, Read, Write};
 
 use alloy_primitives::{B256, keccak256};
-use kestrel_chain::{Block, Checkpoint, CheckpointError};
-use kestrel_protocol::BlockHash;
+use kestrel_chain::{Block, Checkpoint, CheckpointError, CheckpointV1};
+use kestrel_protocol::{BlockHash, Params};
 use kestrel_state::State;
 use serde::{Deserialize, Serialize};
 
 const MAGIC: [u8; 4] = *b"KCKP";
 /// It also rises with the version of the state's format.
-pub(super) const VERSION: u32 = 1;
+pub(super) const VERSION: u32 = 2;
+/// Release 0.1.0 wrote it, with blocks of protocol version 1. Its state is encoded in the same way.
+const OLD_VERSION: u32 = 1;
 const PREFIX_BYTES: usize = 12;
 
 #[derive(Debug, thiserror::Error)]
@@ -75,18 +77,26 @@ impl Summary {
         if !front.starts_with(&MAGIC) || keccak256(&front) != hash {
             return Err(FormatError::Summary);
         }
-        if version != VERSION {
-            return Err(FormatError::UnknownVersion(version));
-        }
-        postcard::from_bytes(&front[PREFIX_BYTES..]).map_err(|_| FormatError::Summary)
+        let summary = match (version, &front[PREFIX_BYTES..]) {
+            (VERSION, bytes) => postcard::from_bytes(bytes),
+            (OLD_VERSION, bytes) => postcard::from_bytes::<(_, CheckpointV1)>(bytes)
+                .map(|(base, old)| Self { base, checkpoint: old.into() }),
+            _ => return Err(FormatError::UnknownVersion(version)),
+        };
+        summary.map_err(|_| FormatError::Summary)
     }
 
     /// Reads the state that follows, and checks all of it against the header.
-    pub fn read_block(self, base: Option<&Base>, input: impl Read) -> Result<Block, FormatError> {
+    pub fn read_block(
+        self,
+        params: &Params,
+        base: Option<&Base>,
+        input: impl Read,
+    ) -> Result<Block, FormatError> {
         if self.base != base.map(|base| base.hash) {
             return Err(FormatError::WrongBase);
         }
-        Ok(Block::from_checkpoint(self.checkpoint, state_of(base).read_delta(input)?)?)
+        Ok(Block::from_checkpoint(params, self.checkpoint, state_of(base).read_delta(input)?)?)
     }
 }
 

@@ -1,14 +1,18 @@
-//! The log and the commits, decoded on arrival and queued for the role's own loop.
+//! The log and the ledger's feed, decoded on arrival and queued for the role's own loop.
+
+use std::{future::pending, sync::Arc};
 
 use kestrel_chain::{Block, Chain, Decoded, Mode};
+use kestrel_net::Feed;
 use kestrel_node::Node;
 use kestrel_protocol::Position;
-use kestrel_protocol::ledger::{CommitBatch, FollowCommits};
+use kestrel_protocol::ledger::{FollowLedger, LedgerUpdate};
 use kestrel_protocol::log::FollowLog;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
-use super::catch_up::CatchUp;
 use super::decode::decode_log;
+use super::replay::upgrade;
+use super::watchdog::{Watchdog, Witness};
 
 /// Inputs of each kind that wait for the role. When they are full, the source waits.
 const QUEUE: usize = 64;
@@ -21,54 +25,74 @@ pub struct LogInput {
     pub end: Position,
 }
 
+#[allow(clippy::large_enum_variant, reason = "an input is moved once, and never stored")]
 pub enum Input {
     Log(LogInput),
-    Commits(CommitBatch),
+    Ledger(LedgerUpdate),
+    /// The head, which is the last block of protocol version 1, prepared for version 2.
+    Upgraded(Arc<Block>),
 }
 
 impl Input {
     pub fn feed(self, chain: &mut Chain) {
         match self {
             Self::Log(log) => chain.on_log(log.first, log.records),
-            Self::Commits(batch) => chain.on_commits(batch),
+            Self::Ledger(update) => chain.on_ledger(update),
+            Self::Upgraded(head) => chain.upgrade(head),
         }
     }
 }
 
-/// Both feeds, in order and with no gap. Each stops when its receiver is dropped.
+/// Both feeds, in order and with no gap. They stop when this is dropped.
 pub struct Inputs {
     pub log: mpsc::Receiver<LogInput>,
-    pub commits: mpsc::Receiver<CommitBatch>,
-    catch_up: CatchUp,
+    ledger: mpsc::Receiver<LedgerUpdate>,
+    /// Takes the head to upgrade, until that has been asked for.
+    to_upgrade: Option<oneshot::Sender<Arc<Block>>>,
+    upgraded: mpsc::Receiver<Arc<Block>>,
+    watchdog: Watchdog,
 }
 
 impl Inputs {
-    pub(super) fn spawn(node: &Node, head: &Block, mode: Mode, catch_up: CatchUp) -> Self {
-        let (net, (proof_ms, _)) = (&node.net, node.genesis.params.proof_ms);
-        let (decoded, log) = mpsc::channel(QUEUE);
-        let feed = net.feed(FollowLog { from: head.manifest.end });
-        tokio::spawn(decode_log(feed, mode, proof_ms, catch_up.committed_end(), decoded));
+    pub(super) fn spawn(node: &Node, head: &Block, mode: Mode, watchdog: Watchdog) -> Self {
+        let (net, params, witness) = (&node.net, &node.genesis.params, &watchdog.witness);
+        witness.start_from(head);
 
-        let (sender, commits) = mpsc::channel(QUEUE);
-        let mut feed = net.feed(FollowCommits { from: head.header.number + 1 });
-        tokio::spawn(async move {
-            while let Some(batch) = unless_closed(&sender, feed.next()).await {
-                let _ = sender.send(batch).await;
+        let (decoded, log) = mpsc::channel(QUEUE);
+        let feed = net.feed(FollowLog { from: head.manifest.end() });
+        let (proof_ms, committed) = (params.proof_ms.0, watchdog.committed_end());
+        tokio::spawn(decode_log(feed, witness.clone(), mode, proof_ms, committed, decoded));
+
+        let (updates, ledger) = mpsc::channel(QUEUE);
+        let feed = net.ledger_feed(FollowLedger::after(&head.proposal()), params);
+        tokio::spawn(pass_on_updates(feed, witness.clone(), updates));
+
+        let ((to_upgrade, last), (done, upgraded)) = (oneshot::channel(), mpsc::channel(1));
+        let node = node.clone();
+        net.spawn(async move {
+            if let Ok(last) = last.await {
+                node.health.set("upgrading", true);
+                let _ = done.send(upgrade(&node.net, last).await).await;
+                node.health.set("upgrading", ());
             }
         });
-        Self { log, commits, catch_up }
+        Self { log, ledger, to_upgrade: Some(to_upgrade), upgraded, watchdog }
     }
 
-    /// Waits for an input that `chain` has room for, commits first. The future is safe to cancel,
-    /// needs no runtime, and does not borrow `chain`.
+    /// Waits for an input that `chain` has room for, the ledger's first. The future is safe to
+    /// cancel, needs no runtime, and does not borrow `chain`.
     pub fn next<'a>(&'a mut self, chain: &Chain) -> impl Future<Output = Input> + Send + use<'a> {
+        if let Some(to_upgrade) = self.to_upgrade.take_if(|_| chain.upgrade_due()) {
+            let _ = to_upgrade.send(chain.head().clone());
+        }
         let (for_log, for_commits) = (chain.has_capacity(), chain.has_capacity_for_commits());
         async move {
             tokio::select! {
                 biased;
-                Some(batch) = self.commits.recv(), if for_commits => Input::Commits(batch),
+                Some(head) = self.upgraded.recv() => Input::Upgraded(head),
+                Some(update) = self.ledger.recv(), if for_commits => Input::Ledger(update),
                 Some(log) = self.log.recv(), if for_log => Input::Log(log),
-                else => std::future::pending().await,
+                else => pending().await,
             }
         }
     }
@@ -81,14 +105,22 @@ impl Inputs {
     /// Whether `chain` has reached the head and the end of the log as they were after this node
     /// started. Once true, it stays true. Until then the node must answer nobody.
     pub fn has_caught_up(&mut self, chain: &Chain) -> bool {
-        self.catch_up.is_done(chain)
+        self.watchdog.has_caught_up(chain)
     }
 }
 
-async fn unless_closed<T, U>(sender: &mpsc::Sender<T>, next: impl Future<Output = U>) -> Option<U> {
-    tokio::select! {
-        biased;
-        () = sender.closed() => None,
-        item = next => Some(item),
+async fn pass_on_updates(
+    mut feed: Feed<FollowLedger>,
+    witness: Witness,
+    out: mpsc::Sender<LedgerUpdate>,
+) {
+    loop {
+        let update = tokio::select! {
+            () = out.closed() => return,
+            verified = feed.next() => verified.update,
+        };
+        if !witness.accepts(&update) || out.send(update).await.is_err() {
+            return;
+        }
     }
 }

@@ -6,7 +6,7 @@
 //! # async fn run(node: kestrel_node::Node) -> Result<(), Box<dyn std::error::Error>> {
 //! let options = Options { mode: Mode::Verify, latest_start: None };
 //! let Follower { head, mut inputs, checkpoints } = kestrel_follower::start(&node, options).await?;
-//! let mut chain = Chain::new(node.genesis.params.clone().into(), head, Mode::Verify);
+//! let mut chain = Chain::new(head, Mode::Verify);
 //! loop {
 //!     inputs.next(&chain).await.feed(&mut chain);
 //!     while chain.has_work() {
@@ -23,20 +23,26 @@
 //!
 //! A follower only ever starts from a committed block: its own checkpoint, a peer's snapshot that
 //! matches Harrowgate's header, or genesis. Losing or damaging checkpoints costs time and nothing else.
+//!
+//! It follows one generation of the chain, and stops on evidence that either group has lost history:
+//! see `watchdog`. [`Replay`] derives old blocks, for a reader that needs no uncommitted ones.
 
-mod catch_up;
 mod checkpoints;
 mod decode;
 mod format;
 mod inputs;
+mod replay;
 mod snapshot;
 mod start;
 mod store;
 #[cfg(test)]
 mod tests;
 mod thread;
+mod watchdog;
 
 pub use checkpoints::Checkpoints;
 pub use inputs::{Input, Inputs, LogInput};
+pub use replay::{Replay, Replayed};
 pub use start::{Follower, Options, StartError, load_genesis, start};
 pub use thread::on_own_thread;
+pub use watchdog::until_restored;

@@ -1,7 +1,7 @@
 //! Sending a committed block and its whole state to a peer, and fetching one.
 //!
 //! The sender is not trusted. The header must be the one that Harrowgate committed at its height,
-//! and everything else is checked against the header.
+//! and everything else is checked against the header. A peer that fails a check is named.
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -11,8 +11,9 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use kestrel_chain::Block;
 use kestrel_net::{CallError, Caller, Net, Replies, blocking};
-use kestrel_protocol::ledger::FollowCommits;
-use kestrel_protocol::{BlockHash, Position, Role, call};
+use kestrel_protocol::ledger::FollowLedger;
+use kestrel_protocol::{BlockHash, Params, Position, Role, call};
+use kestrel_state::ReadError;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -27,6 +28,8 @@ const BYTES_PER_S: f64 = 64e6;
 const PART_BYTES: usize = 256 << 10;
 /// Either end gives up after the other has done nothing for this long.
 const STALL: Duration = Duration::from_secs(10);
+/// The receiver also gives up on a transfer that is slower than this, by more than one such wait.
+const LEAST_BYTES_PER_S: f64 = 1e6;
 const OPEN_LIMIT: Duration = Duration::from_secs(1);
 const PEERS_PER_ROUND: usize = 16;
 /// While some peer is only busy, the node asks again each second, for this many rounds.
@@ -37,6 +40,7 @@ const FAILED_ROUNDS: usize = 3;
 /// Asks for the peer's newest committed block, if it is within these bounds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct GetSnapshot {
+    pub generation: u64,
     pub earliest_end: Position,
     pub latest_number: u64,
 }
@@ -59,8 +63,30 @@ enum FetchError {
     Snapshot(#[from] FormatError),
     #[error("block {0} is not one that was asked for")]
     Unwanted(u64),
-    #[error("Harrowgate does not confirm {hash} as block {number}")]
+    #[error("Harrowgate committed another block {number} than {hash}")]
     NotCommitted { number: u64, hash: BlockHash },
+    #[error("block {0} does not start where its parent ends")]
+    WrongStart(u64),
+    #[error("Harrowgate has not said that block {0} is committed")]
+    Unconfirmed(u64),
+}
+
+impl FetchError {
+    /// Whether no honest peer causes it, whatever becomes of the peer or the network.
+    fn is_dishonest(&self) -> bool {
+        match self {
+            Self::Snapshot(
+                FormatError::Io(_)
+                | FormatError::UnknownVersion(_)
+                | FormatError::State(ReadError::Io(_) | ReadError::UnknownVersion(_)),
+            ) => false,
+            Self::Busy | Self::Call(_) | Self::Unconfirmed(_) => false,
+            Self::Snapshot(_)
+            | Self::Unwanted(_)
+            | Self::NotCommitted { .. }
+            | Self::WrongStart(_) => true,
+        }
+    }
 }
 
 impl GetSnapshot {
@@ -69,14 +95,16 @@ impl GetSnapshot {
     }
 }
 
-pub(super) fn serve(net: &Net, newest: watch::Receiver<Arc<Block>>) {
+pub(super) fn serve(net: &Net, generation: u64, newest: watch::Receiver<Arc<Block>>) {
     let turn = Arc::new(Semaphore::new(1));
     net.handle_stream(move |_: Caller, wanted: GetSnapshot| {
         let (block, turn) = (newest.borrow().clone(), turn.clone());
         async move {
-            if !wanted.accepts(block.header.number, block.manifest.end) {
+            if wanted.generation != generation
+                || !wanted.accepts(block.header.number, block.manifest.end())
+            {
                 return Err(CallError::Unavailable(format!(
-                    "this node is at block {}",
+                    "this node is at block {} of generation {generation}",
                     block.header.number
                 )));
             }
@@ -123,17 +151,20 @@ impl Write for PacedWriter {
 }
 
 /// A checked snapshot from some peer, or `None` if none of those asked could give one.
-pub(super) async fn fetch(net: &Net, wanted: &GetSnapshot) -> Option<Block> {
+pub(super) async fn fetch(net: &Net, params: &Params, wanted: &GetSnapshot) -> Option<Block> {
     for round in 1..=BUSY_ROUNDS {
         let mut ask_again = false;
         for peer in peers(net) {
-            match fetch_from(net, &peer, wanted).await {
+            match fetch_from(net, params, &peer, wanted).await {
                 Ok(block) => {
                     tracing::info!(peer, number = block.header.number, "took a snapshot");
                     return Some(block);
                 }
                 Err(FetchError::Busy) => ask_again = true,
                 Err(FetchError::Call(CallError::Unavailable(_))) => {}
+                Err(error) if error.is_dishonest() => {
+                    net.accuse(&peer, format_args!("sent a false snapshot: {error}"))
+                }
                 Err(error) => {
                     tracing::warn!(peer, %error, "cannot use this peer's snapshot");
                     ask_again |= round < FAILED_ROUNDS;
@@ -155,7 +186,7 @@ fn peers(net: &Net) -> Vec<String> {
     let site = topology.node(net.name()).map(|me| &me.site);
     let mut peers: Vec<_> =
         Role::FOLLOWERS.iter().flat_map(|&role| topology.of_role(role)).collect();
-    peers.retain(|peer| peer.name != net.name());
+    peers.retain(|peer| peer.name != net.name() && !net.shuns(&peer.name));
     peers.shuffle(&mut rand::rng());
     // Half are from anywhere, in case the whole site is starting afresh.
     let anywhere = peers.split_off(peers.len().saturating_sub(PEERS_PER_ROUND / 2));
@@ -168,7 +199,12 @@ fn peers(net: &Net) -> Vec<String> {
     peers.into_iter().map(|peer| peer.name.clone()).collect()
 }
 
-async fn fetch_from(net: &Net, peer: &str, wanted: &GetSnapshot) -> Result<Block, FetchError> {
+async fn fetch_from(
+    net: &Net,
+    params: &Params,
+    peer: &str,
+    wanted: &GetSnapshot,
+) -> Result<Block, FetchError> {
     let mut parts = net.peer(peer).stream(wanted, OPEN_LIMIT).await?;
     let Part::Snapshot(first) = next_part(&mut parts).await? else { return Err(FetchError::Busy) };
     let mut input = SyncIoBridge::new(StreamReader::new(snapshot_bytes(first, parts).boxed()));
@@ -177,13 +213,17 @@ async fn fetch_from(net: &Net, peer: &str, wanted: &GetSnapshot) -> Result<Block
 
     let proposal = &summary.checkpoint.proposal;
     let (number, hash) = (proposal.header.number, proposal.header.hash());
-    if !wanted.accepts(number, proposal.manifest.end) {
+    if number == 0 || !wanted.accepts(number, proposal.manifest.end()) {
         return Err(FetchError::Unwanted(number));
     }
-    if timeout(STALL / 2, committed_hash(net, number)).await != Ok(hash) {
+    let commits = timeout(STALL / 2, committed(net, params, number)).await;
+    let (start, committed) = commits.map_err(|_| FetchError::Unconfirmed(number))?;
+    if committed != hash {
         return Err(FetchError::NotCommitted { number, hash });
     }
-    Ok(blocking(move || summary.read_block(None, input)).await?)
+    let params = params.clone();
+    let block = blocking(move || summary.read_block(&params, None, input)).await?;
+    (block.start == start).then_some(block).ok_or(FetchError::WrongStart(number))
 }
 
 async fn next_part(parts: &mut Replies<Part>) -> Result<Part, CallError> {
@@ -193,22 +233,30 @@ async fn next_part(parts: &mut Replies<Part>) -> Result<Part, CallError> {
 
 /// A snapshot says where it ends, so this stream has no good end: reading past the last part fails.
 fn snapshot_bytes(first: Bytes, parts: Replies<Part>) -> impl Stream<Item = io::Result<Bytes>> {
-    let rest = stream::unfold(parts, |mut parts| async move {
+    let rest = stream::unfold((parts, Instant::now() + STALL), |(mut parts, due)| async move {
         let bytes = match next_part(&mut parts).await {
+            Ok(_) if Instant::now() > due => Err(io::Error::other("the snapshot comes too slowly")),
             Ok(Part::Snapshot(bytes)) => Ok(bytes),
             Ok(Part::Busy) => Err(io::Error::other(FetchError::Busy)),
             Err(error) => Err(io::Error::other(error)),
         };
-        Some((bytes, parts))
+        let earned = bytes.as_ref().map_or(0.0, |bytes| bytes.len() as f64 / LEAST_BYTES_PER_S);
+        Some((bytes, (parts, due + Duration::from_secs_f64(earned))))
     });
     stream::iter([Ok(first)]).chain(rest)
 }
 
-async fn committed_hash(net: &Net, number: u64) -> BlockHash {
-    let mut commits = net.feed(FollowCommits { from: number });
+/// Where Harrowgate says that block `number` starts in the log, and its hash.
+async fn committed(net: &Net, params: &Params, number: u64) -> (Position, BlockHash) {
+    // Block 0 covers none of the log, and is no commit.
+    let from = FollowLedger { commit: (number - 1).max(1), holds_epoch: 0, holds_len: 0 };
+    let (mut feed, mut start) = (net.ledger_feed(from, params), Position(0));
     loop {
-        if let Some(commit) = commits.next().await.commits.first() {
-            return commit.header.hash();
+        for commit in feed.next().await.update.commits {
+            if commit.header.number == number {
+                return (start, commit.header.hash());
+            }
+            start = commit.manifest.end();
         }
     }
 }

@@ -11,9 +11,9 @@ use kestrel_node::Node;
 use kestrel_protocol::genesis::BulkWallets;
 use kestrel_protocol::{BlockHash, Genesis, Position};
 
-use super::catch_up::CatchUp;
 use super::snapshot::{self, GetSnapshot};
 use super::store::Store;
+use super::watchdog::Watchdog;
 use super::{Checkpoints, Inputs};
 
 /// A node that is further behind than this many records looks for a snapshot.
@@ -55,43 +55,46 @@ pub enum StartError {
 ///
 /// A node with no checkpoint waits here until Harrowgate answers.
 pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError> {
-    node.net.relay_when_chosen();
-    let mut catch_up = CatchUp::ask(&node.net);
+    let generation = node.data.generation();
+    node.net.follow_only(generation);
+    node.net.relay_when_chosen(&node.genesis.params);
     let latest = options.latest_start.unwrap_or(u64::MAX);
 
     node.health.set("waitingFor", "its checkpoint");
     let (folder, genesis, genesis_dir) =
         (node.data_dir.join("checkpoints"), node.genesis.clone(), node.genesis_dir.clone());
     let began = Instant::now();
-    let (store, mut head) =
-        blocking(move || Store::open(folder, latest, || load_genesis(&genesis, &genesis_dir)))
-            .await?;
+    let open = move || {
+        Store::open(folder, &genesis.params, latest, || load_genesis(&genesis, &genesis_dir))
+    };
+    let (store, mut head) = blocking(open).await?;
     let wallets = node.genesis.wallets.as_ref().map_or(0, |bulk| bulk.count);
     let store = store.with_genesis_bytes(wallets * WALLET_BYTES);
     tracing::info!(seconds = began.elapsed().as_secs_f32(), "loaded the state");
 
     node.health.set("waitingFor", "Harrowgate");
+    let mut watchdog = Watchdog::spawn(node, &head);
     let timeout = if head.header.number == 0 { Duration::MAX } else { HEAD_WAIT };
     let longest_replay = LONGEST_REPLAY.max(store.snapshot_bytes() / SNAPSHOT_BYTES_PER_RECORD);
-    let worth_it = Position(head.manifest.end.0 + longest_replay);
-    let committed = tokio::time::timeout(timeout, catch_up.ledger_head()).await;
+    let worth_it = Position(head.manifest.end().0 + longest_replay);
+    let committed = tokio::time::timeout(timeout, watchdog.ledger_head()).await;
     let mut is_stored = true;
     if committed.is_ok_and(|committed| committed.end >= worth_it) {
         node.health.set("waitingFor", "a snapshot");
-        let wanted = GetSnapshot { earliest_end: worth_it, latest_number: latest };
-        if let Some(block) = snapshot::fetch(&node.net, &wanted).await {
+        let wanted = GetSnapshot { generation, earliest_end: worth_it, latest_number: latest };
+        if let Some(block) = snapshot::fetch(&node.net, &node.genesis.params, &wanted).await {
             (head, is_stored) = (block, false);
         }
     }
     node.health.set("waitingFor", ());
-    tracing::info!(number = head.header.number, position = %head.manifest.end, "following");
+    tracing::info!(number = head.header.number, position = %head.manifest.end(), "following");
 
     let head = Arc::new(head);
     let store = if is_stored { store } else { store.without_base() };
     let block_interval = Duration::from_millis(node.genesis.params.block_interval_ms);
     let checkpoints = Checkpoints::spawn(store, &head, block_interval);
-    snapshot::serve(&node.net, checkpoints.newest());
-    let inputs = Inputs::spawn(node, &head, options.mode, catch_up);
+    snapshot::serve(&node.net, generation, checkpoints.newest());
+    let inputs = Inputs::spawn(node, &head, options.mode, watchdog);
     Ok(Follower { head, inputs, checkpoints })
 }
 

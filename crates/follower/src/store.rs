@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use kestrel_chain::{Block, Checkpoint};
 use kestrel_net::SetupError;
+use kestrel_protocol::Params;
 
 use super::StartError;
 use super::format::{self, Base, FormatError, Summary, VERSION};
@@ -40,6 +41,7 @@ impl Store {
     /// Reads as far as the files are good, up to block `latest`, and removes all the others.
     pub fn open(
         folder: PathBuf,
+        params: &Params,
         latest: u64,
         genesis: impl FnOnce() -> Result<Block, StartError>,
     ) -> Result<(Self, Block), StartError> {
@@ -54,7 +56,7 @@ impl Store {
         let mut used = Vec::new();
         let mut snapshot = None;
         for (_, path) in numbered(SNAPSHOT).rev() {
-            if let Some((block, bytes)) = read(path, None)? {
+            if let Some((block, bytes)) = read(path, params, None)? {
                 (snapshot, store.snapshot_bytes) = (Some(block), bytes);
                 used.push(path);
                 break;
@@ -64,13 +66,13 @@ impl Store {
         let first = head.header.number;
         let deltas = numbered(DELTA).filter(|(number, _)| *number > first);
         let deltas: Vec<_> = deltas.map(|(_, path)| path).collect();
-        if let Ok(Some(block)) = read_together(&head, &deltas) {
+        if let Ok(Some(block)) = read_together(&head, params, &deltas) {
             head = block;
             used.extend(&deltas);
         } else {
             // A delta whose last sync failed may lie between two that follow each other.
             for &path in &deltas {
-                if let Some((block, _)) = read(path, Some(&Base::from(&head)))? {
+                if let Some((block, _)) = read(path, params, Some(&Base::from(&head)))? {
                     head = block;
                     used.push(path);
                 }
@@ -172,7 +174,11 @@ fn number(path: &Path, kind: &str) -> Option<u64> {
 
 /// The block that all of `deltas` lead to. It is much faster than reading one at a time, but an
 /// error does not say which of them are good.
-fn read_together(base: &Block, deltas: &[&PathBuf]) -> Result<Option<Block>, FormatError> {
+fn read_together(
+    base: &Block,
+    params: &Params,
+    deltas: &[&PathBuf],
+) -> Result<Option<Block>, FormatError> {
     let mut last: Option<Checkpoint> = None;
     let state = base.state.read_deltas(deltas.iter().map(|path| {
         let mut input = BufReader::new(File::open(path)?);
@@ -184,14 +190,18 @@ fn read_together(base: &Block, deltas: &[&PathBuf]) -> Result<Option<Block>, For
         last = Some(summary.checkpoint);
         Ok(input)
     }))?;
-    Ok(last.map(|last| Block::from_checkpoint(last, state)).transpose()?)
+    Ok(last.map(|last| Block::from_checkpoint(params, last, state)).transpose()?)
 }
 
 /// A file's block and size, or `None` if it is of no use. Another release's file is an error.
-fn read(path: &Path, base: Option<&Base>) -> Result<Option<(Block, u64)>, SetupError> {
+fn read(
+    path: &Path,
+    params: &Params,
+    base: Option<&Base>,
+) -> Result<Option<(Block, u64)>, SetupError> {
     let read = || {
         let mut input = BufReader::new(File::open(path)?);
-        let block = Summary::read(&mut input)?.read_block(base, &mut input)?;
+        let block = Summary::read(&mut input)?.read_block(params, base, &mut input)?;
         Ok((block, input.get_ref().metadata()?.len()))
     };
     match read() {

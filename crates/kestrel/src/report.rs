@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use alloy_primitives::{B256, U64};
-use kestrel_node::survey::{NodeReport, State, confirmers, missing, strays};
+use kestrel_node::survey::{
+    NodeReport, State, confirmers, missing, protocol_version, refusals, strays,
+};
 use kestrel_protocol::Role;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
@@ -19,6 +21,12 @@ const SHOWN: usize = 12;
 pub struct Report {
     stalled: bool,
     waiting_for: String,
+    /// This program's release.
+    version: &'static str,
+    /// The version under which the next block is built. Absent when Harrowgate does not answer.
+    protocol_version: Option<u32>,
+    /// Nodes that cannot work together, or that have sent false data.
+    refusals: Vec<String>,
     /// The highest that a node reports. Each restore raises it.
     generation: Option<u64>,
     /// Replicas whose data is of another history.
@@ -94,9 +102,9 @@ impl Report {
         let pipeline =
             tokio::time::timeout(PIPELINE_TIMEOUT, pipeline).await.ok().and_then(Result::ok);
 
-        let current = match client.cluster.operator_net() {
-            Ok(net) => confirmers(&net, &nodes).await,
-            Err(_) => None,
+        let (current, protocol_version) = match client.cluster.operator_net() {
+            Ok(net) => tokio::join!(confirmers(&net, &nodes), protocol_version(&net, &nodes)),
+            Err(_) => (None, None),
         };
         let mut missing = missing(&nodes, current.as_ref().unwrap_or(&client.cluster.confirmers));
         if pipeline.is_none() {
@@ -111,6 +119,9 @@ impl Report {
                 .iter()
                 .filter_map(|node| node.details.get("generation")?.as_u64())
                 .max(),
+            version: kestrel_node::RELEASE,
+            protocol_version,
+            refusals: refusals(&nodes),
             strays: strays(&nodes),
             head: pipeline.head,
             blocks: pipeline.blocks,
@@ -128,6 +139,9 @@ impl fmt::Display for Report {
         let verdict = if self.stalled { "STALLED" } else { "Running" };
         writeln!(f, "{verdict}, waiting for {}", self.waiting_for)?;
         self.strays.iter().try_for_each(|stray| writeln!(f, "{stray}"))?;
+        self.refusals.iter().take(SHOWN).try_for_each(|refusal| writeln!(f, "{refusal}"))?;
+        let protocol = self.protocol_version.map_or("unknown".into(), |known| known.to_string());
+        writeln!(f, "Kestrel {}, protocol version {protocol}", self.version)?;
         if let Some(generation @ 1..) = self.generation {
             writeln!(f, "Generation {generation}: the chain has been restored from a backup")?;
         }

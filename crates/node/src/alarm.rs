@@ -20,8 +20,10 @@ pub struct Alarm {
     pub detail: String,
 }
 
+pub(crate) const FILE: &str = "alarm.json";
+
 fn path(data_dir: &Path) -> PathBuf {
-    data_dir.join("alarm.json")
+    data_dir.join(FILE)
 }
 
 impl Alarm {

@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File, TryLockError},
+    io::ErrorKind,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -13,6 +14,7 @@ use kestrel_net::{
 use kestrel_protocol::{BlockHash, Role};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use crate::Health;
 
@@ -20,6 +22,9 @@ const FILE: &str = "stamp.json";
 const VERSION: u32 = 2;
 /// It had no generation, and is read as generation 0.
 const VERSION_WITHOUT_GENERATION: u32 = 1;
+/// All that a builder, a verifier or an rpc node keeps. Whatever else lies in its folder is not
+/// this program's to delete.
+const FOLLOWER_DATA: [&str; 4] = ["checkpoints", "history", "settled-ids", crate::alarm::FILE];
 const DAMAGED: &str =
     "is damaged; move the data folder aside, and the node will copy what it needs";
 const MISSING: &str = "is missing, so nothing says which chain and node this replica's data is of; \
@@ -33,6 +38,9 @@ struct IdentityFile {
     genesis: BlockHash,
     #[serde(default)]
     generation: u64,
+    /// A follower has found the chain restored to this generation, and has yet to drop its data.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    restored_to: Option<u64>,
 }
 
 /// What a data folder's identity file says.
@@ -41,6 +49,7 @@ pub struct DataIdentity {
     path: PathBuf,
     stored: Arc<Mutex<IdentityFile>>,
     health: Health,
+    has_left: watch::Sender<bool>,
 }
 
 impl DataIdentity {
@@ -59,6 +68,20 @@ impl DataIdentity {
         }
         self.health.set("generation", generation);
         Ok(())
+    }
+
+    /// Records, durably, that a follower's next start must drop its data and take `generation`.
+    /// Its files are open until then, so `kestrel node` starts over at once.
+    pub fn leave_for(&self, generation: u64) -> Result<(), SetupError> {
+        let left = IdentityFile { restored_to: Some(generation), ..self.stored.lock().clone() };
+        files::write_json(&self.path, &left, Access::Everyone)?;
+        self.has_left.send_replace(true);
+        Ok(())
+    }
+
+    /// Waits for [`DataIdentity::leave_for`].
+    pub async fn left(&self) {
+        let _ = self.has_left.subscribe().wait_for(|has_left| *has_left).await;
     }
 }
 
@@ -82,8 +105,14 @@ pub fn claim(
         if is_replica && path.join("raft").exists() {
             return Err(SetupError::file(&file, MISSING));
         }
-        let new =
-            IdentityFile { version: VERSION, name: name.clone(), role, genesis, generation: 0 };
+        let new = IdentityFile {
+            version: VERSION,
+            name: name.clone(),
+            role,
+            genesis,
+            generation: 0,
+            restored_to: None,
+        };
         files::write_json(&file, &new, Access::Everyone)?;
     }
     let mut stored = read(&file)?;
@@ -99,11 +128,28 @@ pub fn claim(
             expected: name,
         });
     }
+    if let Some(generation) = stored.restored_to.take() {
+        FOLLOWER_DATA.iter().try_for_each(|name| remove(&path.join(name)))?;
+        lock.sync_all().map_err(SetupError::io(path))?;
+        stored.generation = generation;
+        files::write_json(&file, &stored, Access::Everyone)?;
+    }
     if std::mem::replace(&mut stored.version, VERSION) != VERSION {
         files::write_json(&file, &stored, Access::Everyone)?;
     }
     health.set("generation", stored.generation);
-    Ok((lock, DataIdentity { path: file, stored: Arc::new(stored.into()), health: health.clone() }))
+    let (stored, has_left) = (Arc::new(stored.into()), watch::Sender::default());
+    Ok((lock, DataIdentity { path: file, stored, health: health.clone(), has_left }))
+}
+
+fn remove(path: &Path) -> Result<(), SetupError> {
+    let removed = match path.metadata() {
+        Ok(found) if found.is_dir() => fs::remove_dir_all(path),
+        Ok(_) => fs::remove_file(path),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(error),
+    };
+    removed.map_err(SetupError::io(path))
 }
 
 fn read(file: &Path) -> Result<IdentityFile, SetupError> {

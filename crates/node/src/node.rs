@@ -28,7 +28,8 @@ const GENERATION_HEADER: &str = "kestrel-generation";
 pub struct Node {
     pub name: String,
     pub role: Role,
-    /// The role's own, apart from the file `stamp.json`.
+    /// The role's own, apart from the file `stamp.json`. Whatever a follower keeps here must be
+    /// listed in `data_dir::FOLLOWER_DATA`, so that a restore drops it.
     pub data_dir: PathBuf,
     pub data: DataIdentity,
     pub genesis: Arc<Genesis>,

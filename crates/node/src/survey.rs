@@ -1,9 +1,12 @@
 //! Asking nodes how they are, and what the chain lacks. `kestrel status` and the page share it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use kestrel_net::Net;
-use kestrel_protocol::{Role, ledger::GetConfirmers};
+use kestrel_protocol::{
+    Role,
+    ledger::{GetConfirmers, GetHead},
+};
 use serde::Serialize;
 use serde_json::{Map, Value};
 
@@ -58,6 +61,11 @@ impl NodeReport {
         self.details.get(key)?.as_str()
     }
 
+    /// That release's status names no version.
+    fn is_release_0_1(&self) -> bool {
+        self.state != State::Down && !self.details.contains_key("version")
+    }
+
     pub fn leads(&self) -> bool {
         self.is_ready() && self.details.get("leader") == Some(&Value::Bool(true))
     }
@@ -75,6 +83,40 @@ pub async fn confirmers(net: &Net, nodes: &[NodeReport]) -> Option<Vec<String>> 
     nodes.iter().find(|node| node.role == Role::Ledger && node.leads())?;
     let confirmers = net.group(Role::Ledger).call(&GetConfirmers, TIMEOUT).await.ok()?;
     Some(confirmers.into_keys().collect())
+}
+
+/// The protocol version under which the next block is built, if Harrowgate can say.
+pub async fn protocol_version(net: &Net, nodes: &[NodeReport]) -> Option<u32> {
+    let leader = nodes.iter().find(|node| node.role == Role::Ledger && node.leads())?;
+    if leader.is_release_0_1() {
+        return Some(1);
+    }
+    let head = net.group(Role::Ledger).call(&GetHead, TIMEOUT).await.ok()?;
+    Some(head.protocol_version)
+}
+
+/// A sentence for each node that is of the last release, that another cannot work with, or that
+/// has been caught sending false data.
+pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
+    let (mut by_peer, mut others) = (BTreeMap::new(), Vec::new());
+    for node in nodes {
+        let named = |key| node.details.get(key).and_then(Value::as_object).into_iter().flatten();
+        let text = |value: &Value| value.as_str().unwrap_or_default().to_owned();
+        if node.is_release_0_1() {
+            let why = format!("{} runs release 0.1.0, with protocol version 1", node.name);
+            by_peer.entry((&node.name, "incompatible")).or_insert(why);
+        }
+        for (peer, why) in named("incompatible") {
+            by_peer.insert((peer, "incompatible"), text(why));
+        }
+        for (peer, what) in named("falseSources") {
+            by_peer
+                .insert((peer, "false"), format!("{} says that {peer} {}", node.name, text(what)));
+        }
+        let older = ["olderLedger", "olderLog"].into_iter().filter_map(|key| node.detail(key));
+        others.extend(older.map(str::to_owned));
+    }
+    by_peer.into_values().chain(others).collect()
 }
 
 /// Why a group does not start, if none of its running replicas is a member of it.

@@ -71,7 +71,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let node = Node::open(&config, injector)?;
         let (role, chain) = (node.role, node.genesis.hash);
         tracing::info!(name = node.name, %role, %chain, version = env!("CARGO_PKG_VERSION"), "starting");
-        until_alarm(node.clone(), run_role(node)).await
+        tokio::select! {
+            biased;
+            () = node.data.left() => Err(start_over()).context("cannot follow the restored chain"),
+            ended = until_alarm(node.clone(), run_role(node.clone())) => ended,
+        }
     });
     // Waiting for the role's other threads could take for ever.
     runtime.shutdown_background();
@@ -84,6 +88,9 @@ async fn until_alarm(
     role: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
     if node.health.alarm().is_some() {
+        if Role::FOLLOWERS.contains(&node.role) {
+            kestrel_follower::until_restored(&node).await;
+        }
         return std::future::pending().await;
     }
     tokio::select! {
@@ -92,10 +99,16 @@ async fn until_alarm(
     }
     let alarm = node.health.alarmed().await;
     ensure!(Alarm::stored(&node.data_dir)?.is_some(), "{alarm}");
-    // Starting over in place ends every task, thread and connection of the role at once. The process
-    // keeps its ID, so it goes on showing the alarm whether or not anything would restart it.
-    let mut again = Command::new(std::env::current_exe()?);
-    Err(again.args(std::env::args_os().skip(1)).exec()).context(alarm)
+    Err(start_over()).context(alarm)
+}
+
+/// Ends every task, thread and connection of the role at once, by running this program again in
+/// place. The process keeps its ID, so it goes on whether or not anything would restart it.
+fn start_over() -> io::Error {
+    match std::env::current_exe() {
+        Ok(program) => Command::new(program).args(std::env::args_os().skip(1)).exec(),
+        Err(error) => error,
+    }
 }
 
 async fn run_role(node: Node) -> anyhow::Result<()> {

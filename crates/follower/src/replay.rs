@@ -1,0 +1,115 @@
+//! Deriving committed blocks one after another, from the log and their manifests alone.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use kestrel_chain::{Block, Diverged, Step, Upgrade, derive};
+use kestrel_net::{Feed, Net, blocking};
+use kestrel_protocol::{Position, Proposal, ledger::FollowLedger, log::FollowLog};
+
+/// The most records of the old log that an upgrade holds at once.
+const UPGRADE_STEPS: u64 = 16_384;
+
+/// A committed block, as it was derived again.
+pub struct Replayed {
+    pub block: Arc<Block>,
+    /// Prepared for version 2, if the block is the first of that version.
+    pub parent: Arc<Block>,
+    /// The block's range of the log. A record that the block voids is still a [`Step::Tx`] here.
+    pub steps: Vec<Step>,
+}
+
+/// Follows the committed chain, of either protocol version, until it is dropped.
+pub struct Replay {
+    net: Net,
+    head: Arc<Block>,
+    steps: Steps,
+    ledger: Feed<FollowLedger>,
+    commits: VecDeque<Proposal>,
+}
+
+impl Replay {
+    /// Starts after `head`, which is a committed block.
+    pub fn new(net: &Net, head: Arc<Block>) -> Self {
+        Self {
+            net: net.clone(),
+            steps: Steps::new(net, head.manifest.end()),
+            ledger: net.ledger_feed(FollowLedger::after(&head.proposal()), &head.params),
+            commits: VecDeque::new(),
+            head,
+        }
+    }
+
+    /// The last block that was derived, or the one that the replay started after.
+    pub fn head(&self) -> &Arc<Block> {
+        &self.head
+    }
+
+    /// Waits for the next commit, and derives it. After an error, or if the future is dropped, the
+    /// replay cannot go on.
+    pub async fn next(&mut self) -> Result<Replayed, Diverged> {
+        let commit = loop {
+            match self.commits.pop_front() {
+                Some(commit) => break commit,
+                None => self.commits = self.ledger.next().await.update.commits.into(),
+            }
+        };
+        let mut parent = self.head.clone();
+        if commit.manifest.version() > 1 && parent.needs_upgrade() {
+            parent = upgrade(&self.net, parent).await;
+        }
+        let steps = self.steps.take_until(commit.manifest.end()).await;
+        let replayed = blocking(move || {
+            let (number, hash) = (commit.header.number, commit.header.hash());
+            let block = derive(parent.clone(), &steps, &commit);
+            let block = block.map_err(|cause| Diverged { number, hash, cause })?;
+            Ok(Replayed { block: Arc::new(block), parent, steps })
+        });
+        replayed.await.inspect(|replayed| self.head = replayed.block.clone())
+    }
+}
+
+/// Prepares the last block of protocol version 1 as the parent of version 2, which takes the whole
+/// log before its end.
+pub(super) async fn upgrade(net: &Net, last: Arc<Block>) -> Arc<Block> {
+    let (number, end) = (last.header.number, last.manifest.end());
+    tracing::info!(number, records = end.0, "reading the old log, to leave protocol version 1");
+    let (mut log, mut upgrade) = (Steps::new(net, Position(0)), Upgrade::new(last));
+    while log.next < end {
+        let steps = log.take_until(end.min(Position(log.next.0 + UPGRADE_STEPS))).await;
+        upgrade = blocking(move || {
+            steps.iter().for_each(|step| upgrade.push(step));
+            upgrade
+        })
+        .await;
+        metrics::gauge!("kestrel_upgrade_records_left").set((end.0 - log.next.0) as f64);
+    }
+    Arc::new(blocking(move || upgrade.finish()).await)
+}
+
+/// The log, read in ranges of the caller's choosing.
+struct Steps {
+    feed: Feed<FollowLog>,
+    next: Position,
+    /// From `next` on.
+    arrived: VecDeque<Step>,
+}
+
+impl Steps {
+    fn new(net: &Net, from: Position) -> Self {
+        Self { feed: net.feed(FollowLog { from }), next: from, arrived: VecDeque::new() }
+    }
+
+    async fn take_until(&mut self, end: Position) -> Vec<Step> {
+        let count = end.0.saturating_sub(self.next.0) as usize;
+        while self.arrived.len() < count {
+            let batch = self.feed.next().await;
+            let decode = move || {
+                let records = (batch.first.0..).map(Position).zip(&batch.records);
+                Vec::from_iter(records.map(|(position, record)| Step::decode(position, record)))
+            };
+            self.arrived.extend(blocking(decode).await);
+        }
+        self.next.0 += count as u64;
+        self.arrived.drain(..count).collect()
+    }
+}

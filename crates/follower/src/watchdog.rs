@@ -1,0 +1,274 @@
+//! Compares what this node has read with what the two groups say now.
+//!
+//! A node cannot tell that its disk is old, or that a group has lost history. So it keeps asking
+//! both groups linearizably, each time about what it had read *before* it asked.
+//!
+//! | The answer | Meaning | The node |
+//! | --- | --- | --- |
+//! | has all of that | nothing is wrong | must reach the first such answer before it serves |
+//! | lacks or contradicts it | history has been lost | raises an alarm |
+//! | is of a higher generation | an operator has restored the chain | drops its data and starts over |
+//! | is of a lower generation | the group runs on data from before a restore | takes nothing from it |
+
+use std::{sync::Arc, time::Duration};
+
+use kestrel_chain::{Block, Chain};
+use kestrel_node::{Alarm, Node};
+use kestrel_protocol::{
+    BlockHash, Call, Position, Role,
+    ledger::{GetHead, Heartbeat, LedgerUpdate},
+    log::{CheckLog, LogBatch, LogChecked, Record},
+};
+use parking_lot::Mutex;
+use tokio::{sync::watch, time::sleep};
+
+const ATTEMPT: Duration = Duration::from_secs(5);
+const PAUSE: Duration = Duration::from_millis(100);
+/// Each node asks this often, or less often if all together would ask more than 25 times a second.
+const SHORTEST_PERIOD: Duration = Duration::from_secs(1);
+const PERIOD_PER_NODE: Duration = Duration::from_millis(40);
+
+const LEDGER_ALARM: &str = "ledger_contradicted";
+const LOG_ALARM: &str = "log_contradicted";
+
+/// The furthest that this node has read, whether or not it has executed it.
+#[derive(Clone)]
+struct Read {
+    number: u64,
+    hash: BlockHash,
+    /// The log must reach this far, since a committed block does.
+    committed_end: Position,
+    /// The last record, with the position after it.
+    record: Option<(Position, Record)>,
+}
+
+/// Where the groups stood when they first answered, and had all that this node had read.
+#[derive(Clone, Copy, Default)]
+struct Targets {
+    ledger: Option<Heartbeat>,
+    log: Option<Position>,
+}
+
+/// Told of everything that the feeds bring.
+#[derive(Clone)]
+pub(super) struct Witness {
+    node: Node,
+    read: Arc<Mutex<Read>>,
+}
+
+/// It asks until it is dropped.
+pub(super) struct Watchdog {
+    pub witness: Witness,
+    targets: watch::Receiver<Targets>,
+    has_caught_up: bool,
+}
+
+impl Watchdog {
+    pub fn spawn(node: &Node, head: &Block) -> Self {
+        let witness = Witness { node: node.clone(), read: Arc::new(Mutex::new(Read::of(head))) };
+        let (found, targets) = watch::channel(Targets::default());
+        let asker = witness.clone();
+        node.net.spawn(async move {
+            tokio::select! {
+                () = found.closed() => {}
+                () = asker.keep_checking_ledger(&found) => {}
+                () = asker.keep_checking_log(&found) => {}
+            }
+        });
+        Self { witness, targets, has_caught_up: false }
+    }
+
+    /// Waits for as long as Harrowgate does not answer, or its answer stops this node.
+    pub async fn ledger_head(&mut self) -> Heartbeat {
+        let targets = self.targets.wait_for(|targets| targets.ledger.is_some()).await;
+        match targets.ok().and_then(|targets| targets.ledger) {
+            Some(head) => head,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Where the committed head ended when Harrowgate first answered, or 0 if it has not.
+    pub fn committed_end(&self) -> Position {
+        self.targets.borrow().ledger.map_or(Position(0), |head| head.end)
+    }
+
+    pub fn has_caught_up(&mut self, chain: &Chain) -> bool {
+        if !self.has_caught_up
+            && let Targets { ledger: Some(ledger), log: Some(log_end) } = *self.targets.borrow()
+        {
+            // Execution may wait at a question for as long as no builder runs.
+            let is_waiting = chain.log_end() >= log_end && !chain.has_work();
+            self.has_caught_up = chain.head().header.number >= ledger.number
+                && (chain.executed_to() >= log_end || is_waiting)
+                && !chain.is_behind_ledger()
+                && !chain.head().needs_upgrade();
+        }
+        self.has_caught_up
+    }
+}
+
+impl Read {
+    fn of(head: &Block) -> Self {
+        let (number, committed_end) = (head.header.number, head.manifest.end());
+        Self { number, hash: head.hash(), committed_end, record: None }
+    }
+
+    /// `hash` is what Harrowgate says that block `number` is.
+    fn check_block(&self, number: u64, hash: BlockHash) -> Result<(), Alarm> {
+        if number != self.number || hash == self.hash {
+            return Ok(());
+        }
+        let detail = format!(
+            "Harrowgate committed {} as block {number}, and now has {hash} there.",
+            self.hash
+        );
+        Err(Alarm::new(LEDGER_ALARM, detail))
+    }
+
+    fn check_head(&self, head: &Heartbeat) -> Result<(), Alarm> {
+        if head.number >= self.number {
+            return self.check_block(head.number, head.hash);
+        }
+        let Self { number, hash, .. } = self;
+        let detail = format!(
+            "Harrowgate committed {hash} as block {number}, and now says that its head is block {}.",
+            head.number
+        );
+        Err(Alarm::new(LEDGER_ALARM, detail))
+    }
+
+    fn check_log(&self, log: &LogChecked) -> Result<(), Alarm> {
+        let end = log.end;
+        let detail = match &self.record {
+            _ if end < self.committed_end => {
+                format!("The log ends at {end}, and committed blocks reach {}.", self.committed_end)
+            }
+            Some((after, _)) if end < *after => {
+                format!("The log ends at {end}, and this node has read it up to {after}.")
+            }
+            Some((after, record)) if log.record != Some(record.digest()) => {
+                format!("The log's record {} is not the one that this node read.", after.0 - 1)
+            }
+            _ => return Ok(()),
+        };
+        Err(Alarm::new(LOG_ALARM, detail))
+    }
+}
+
+impl Witness {
+    /// For a node that goes on from a peer's snapshot.
+    pub fn start_from(&self, head: &Block) {
+        *self.read.lock() = Read::of(head);
+    }
+
+    pub fn on_log(&self, batch: &LogBatch) {
+        if let Some(last) = batch.records.last() {
+            let after = Position(batch.first.0 + batch.records.len() as u64);
+            self.read.lock().record = Some((after, last.clone()));
+        }
+    }
+
+    /// Whether the update continues what this node has read. If not, it has raised an alarm.
+    pub fn accepts(&self, update: &LedgerUpdate) -> bool {
+        let mut read = self.read.lock();
+        let followed = update.commits.iter().try_for_each(|commit| {
+            read.check_block(commit.header.number - 1, commit.header.parent_hash)?;
+            (read.number, read.hash) = (commit.header.number, commit.header.hash());
+            read.committed_end = read.committed_end.max(commit.manifest.end());
+            Ok(())
+        });
+        let Heartbeat { number, hash, .. } = update.heartbeat;
+        self.is_clear(followed.and_then(|()| read.check_block(number, hash)))
+    }
+
+    fn is_clear(&self, checked: Result<(), Alarm>) -> bool {
+        checked.map_err(|alarm| self.node.health.raise(alarm)).is_ok()
+    }
+
+    /// Returns once the node must stop.
+    async fn keep_checking_ledger(&self, found: &watch::Sender<Targets>) {
+        let own = self.node.data.generation();
+        loop {
+            let read = self.read.lock().clone();
+            let head = ask(&self.node, Role::Ledger, &GetHead).await;
+            if head.generation > own {
+                return leave_for(&self.node, head.generation).await;
+            }
+            self.note_generation("Harrowgate", "olderLedger", head.generation);
+            if head.generation == own {
+                if !self.is_clear(read.check_head(&head)) {
+                    return;
+                }
+                let mut read = self.read.lock();
+                read.committed_end = read.committed_end.max(head.end);
+                found.send_modify(|targets| _ = targets.ledger.get_or_insert(head));
+            }
+            sleep(period(&self.node)).await;
+        }
+    }
+
+    /// Returns once the node must stop. Only the ledger's generation makes it start over.
+    async fn keep_checking_log(&self, found: &watch::Sender<Targets>) {
+        loop {
+            let read = self.read.lock().clone();
+            let before = read.record.as_ref().map_or(Position(0), |(after, _)| *after);
+            let log = ask(&self.node, Role::Log, &CheckLog { before }).await;
+            self.note_generation("the log", "olderLog", log.generation);
+            if log.generation == self.node.data.generation() {
+                if !self.is_clear(read.check_log(&log)) {
+                    return;
+                }
+                found.send_modify(|targets| _ = targets.log.get_or_insert(log.end));
+            }
+            sleep(period(&self.node)).await;
+        }
+    }
+
+    /// Shows in the status, under `key`, whether this node refuses a group as too old.
+    fn note_generation(&self, group: &str, key: &str, found: u64) {
+        let (name, own) = (&self.node.name, self.node.data.generation());
+        let refusal = (found < own).then(|| {
+            format!(
+                "{name} follows generation {own}, and refuses {group}, which has generation {found}"
+            )
+        });
+        refusal.iter().for_each(|refusal| tracing::error!("{refusal}"));
+        self.node.health.set(key, refusal);
+    }
+}
+
+/// For a follower that an alarm has stopped: returns once a restore has made the alarm moot, and
+/// the next start will drop this node's data.
+pub async fn until_restored(node: &Node) {
+    loop {
+        let head = ask(node, Role::Ledger, &GetHead).await;
+        if head.generation > node.data.generation() {
+            return leave_for(node, head.generation).await;
+        }
+        sleep(period(node)).await;
+    }
+}
+
+async fn leave_for(node: &Node, generation: u64) {
+    tracing::warn!(generation, "the chain has been restored; dropping this node's data");
+    while let Err(error) = node.data.leave_for(generation) {
+        node.health.set_ready(false);
+        tracing::error!(%error, "cannot leave the old generation");
+        sleep(SHORTEST_PERIOD).await;
+    }
+}
+
+async fn ask<C: Call>(node: &Node, group: Role, request: &C) -> C::Reply {
+    loop {
+        match node.net.group(group).call(request, ATTEMPT).await {
+            Ok(reply) => return reply,
+            Err(error) => tracing::warn!(call = C::PATH, %error, "no answer yet"),
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+fn period(node: &Node) -> Duration {
+    let period = SHORTEST_PERIOD.max(PERIOD_PER_NODE * node.net.topology().nodes.len() as u32);
+    period.mul_f64(rand::random_range(0.75..1.25))
+}
