@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 
 use alloy_primitives::{B256, U64};
 use kestrel_node::survey::{
-    NodeReport, State, confirmers, missing, protocol_version, refusals, strays,
+    NodeReport, State, confirmers, is_barred, missing, protocol_version, refusals, strays,
 };
 use kestrel_protocol::Role;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -171,6 +171,7 @@ impl fmt::Display for Report {
             let ready = nodes.iter().filter(|node| node.is_ready()).count();
             write!(f, "{:<9} {ready:>3} of {} ready", role.to_string(), nodes.len())?;
             write_names(f, "leader", &nodes, NodeReport::leads)?;
+            write_names(f, "barred", &nodes, |node| is_barred(node, &self.nodes))?;
             write_names(f, "not ready", &nodes, |node| node.state == State::NotReady)?;
             write_names(f, "alarm", &nodes, |node| node.alarm.is_some())?;
             write_names(f, "down", &nodes, |node| node.state == State::Down)?;
@@ -184,7 +185,7 @@ fn write_names(
     f: &mut fmt::Formatter<'_>,
     label: &str,
     nodes: &[&NodeReport],
-    wanted: fn(&NodeReport) -> bool,
+    wanted: impl Fn(&NodeReport) -> bool,
 ) -> fmt::Result {
     let names: Vec<_> =
         nodes.iter().filter(|node| wanted(node)).map(|node| node.name.as_str()).collect();

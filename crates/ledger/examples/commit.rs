@@ -6,12 +6,15 @@
 #[path = "../tests/ledger/blocks.rs"]
 mod blocks;
 #[allow(dead_code, reason = "the tests use the rest")]
+#[path = "../tests/ledger/builder.rs"]
+mod builder;
+#[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/ledger/world.rs"]
 mod world;
 
-use std::{collections::VecDeque, time::Instant};
+use std::time::Instant;
 
-use kestrel_ledger::rules::{Command, Reply};
+use kestrel_ledger::rules::{Command, Entry, Reply};
 use kestrel_protocol::ledger::Verdict;
 use kestrel_raft::{Machine, decode, encode};
 use rand::seq::IndexedRandom;
@@ -24,27 +27,24 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const ALLOCATIONS: usize = 200_000;
 const LEGS: u64 = 8_000;
 const BLOCKS: u64 = 48;
-const BLOCKS_IN_FLIGHT: usize = 8;
+const BLOCKS_IN_FLIGHT: u64 = 8;
 
 fn main() {
     let mut world = World::new();
     let ids: Vec<_> = (0..ALLOCATIONS).map(|_| world.live(1_000, None)).collect();
-    let (mut in_flight, mut stalls) = (VecDeque::new(), Vec::new());
+    let mut stalls = Vec::new();
     for block in 0..BLOCKS {
-        let positions = block * LEGS..(block + 1) * LEGS;
-        let end = positions.end;
-        let hold = |position| {
-            let leg = leg(position, *ids.choose(&mut rand::rng()).unwrap(), 1);
-            world.hold(position, std::slice::from_ref(&leg)).unwrap();
-            leg
-        };
-        in_flight.push_back((end, positions.map(hold).collect::<Vec<_>>()));
-        if in_flight.len() > BLOCKS_IN_FLIGHT {
-            let (end, legs) = in_flight.pop_front().unwrap();
-            let submission = world.next_block(end, &legs);
+        world.open();
+        for reference in block * LEGS..(block + 1) * LEGS {
+            world.hold(&[leg(reference, *ids.choose(&mut rand::rng()).unwrap(), 1)]).unwrap();
+        }
+        if block >= BLOCKS_IN_FLIGHT {
+            let submission = world.builder.first_block();
+            world.builder.on_commit(&submission);
             let context = world.ledger.context_for(&submission.header, &world.tables);
             let examined = context.examine(world.genesis_config.params(), submission).unwrap();
-            let (entry, start) = (encode(&Command::Commit(Box::new(examined))), Instant::now());
+            let (entry, start) =
+                (encode(&Entry::V2(Command::Commit(examined.into()))), Instant::now());
             let reply = world.ledger.apply(world.now_ms, decode(&entry), &mut world.tables);
             stalls.push(start.elapsed());
             assert_eq!(reply, Reply::Commit(Verdict::Committed));

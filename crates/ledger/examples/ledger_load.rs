@@ -6,6 +6,9 @@
 #[path = "../tests/ledger/blocks.rs"]
 mod blocks;
 #[allow(dead_code, reason = "the tests use the rest")]
+#[path = "../tests/ledger/builder.rs"]
+mod builder;
+#[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/ledger/group.rs"]
 mod group;
 #[allow(dead_code, reason = "the tests use the rest")]
@@ -16,11 +19,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use alloy_primitives::B256;
 use futures::{StreamExt, future::join_all, stream};
-use kestrel_ledger::rules::ChainRecord;
-use kestrel_protocol::{
-    Leg, Position, Role,
-    ledger::{Hold, HoldAnswer, Verdict},
-};
+use kestrel_protocol::{Answer, Role, ledger::Verdict};
 use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
 use tokio::time::{Instant, interval, sleep_until};
@@ -94,31 +93,25 @@ async fn edit(group: &Arc<Group>, ids: &[B256], per_s: usize, end: Instant) -> V
 
 async fn build(group: Arc<Group>, ids: Arc<Vec<B256>>, legs: usize, end: Instant) -> Vec<Duration> {
     let ledger = group.builder().group(Role::Ledger);
-    let (mut parent, mut position) = (world::World::new().ledger.record(), 0);
+    let (mut builder, mut reference) = (world::World::new().builder, 0);
     let (mut in_flight, mut commits, mut steps) =
         (VecDeque::new(), Vec::new(), interval(HOLD_STEP));
     while Instant::now() < end {
-        let mut block = Vec::<Leg>::new();
+        let mut asked = vec![builder.open(0, 2_000)];
         for _ in 0..HOLDS_PER_BLOCK {
             steps.tick().await;
-            let mut txs = Vec::new();
             for id in ids.choose_multiple(&mut rand::rng(), legs / HOLDS_PER_BLOCK) {
-                txs.push(world::tx(position, &[world::leg(position, *id, 1)]));
-                position += 1;
+                asked.push((builder.legs(0, &[world::leg(reference, *id, 1)]), Answer::Held));
+                reference += 1;
             }
-            block.extend(txs.iter().map(|tx| tx.legs[0].clone()));
-            let answers = ledger.call(&Hold { txs, needed_ms: 20_000 }, TIMEOUT).await.unwrap();
-            assert!(answers.iter().all(|answer| matches!(answer, HoldAnswer::Held { .. })));
+            let call = builder.call(std::mem::take(&mut asked));
+            let reply = ledger.call(&call, TIMEOUT).await.unwrap();
+            assert_eq!(reply.stopped, None);
+            builder.on_reply(call, &reply);
         }
-        let sealing = tokio::task::spawn_blocking(move || {
-            (
-                blocks::submission(parent, position, &block),
-                Leg::fold_all(parent.running_hash, &block),
-            )
-        });
-        let (submission, running_hash) = sealing.await.unwrap();
-        let (number, hash) = (submission.header.number, submission.header.hash());
-        parent = ChainRecord { number, hash, end: Position(position), running_hash };
+        // The builder goes on as if the block had committed.
+        let submission = tokio::task::block_in_place(|| builder.first_block());
+        builder.on_commit(&submission);
         in_flight.push_back(submission);
         if in_flight.len() > BLOCKS_IN_FLIGHT {
             let (submission, start) = (in_flight.pop_front().unwrap(), Instant::now());

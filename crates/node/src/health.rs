@@ -102,6 +102,7 @@ impl Health {
     /// | `generation` | any | the generation of its data folder |
     /// | `identity` | log, ledger | its group and generation, once it has them |
     /// | `data` | log, ledger | `empty` or `restored`, until it has an identity |
+    /// | `barredBuilders` | ledger | the names of the builders that may not extend the hold list |
     /// | `inFlight` | builder | the number of uncommitted blocks on its preferred chain |
     /// | `oldestOpenMs` | builder | the log's timestamp on the oldest transaction past the head |
     /// | `waitingFor` | any | a short phrase, such as "a free prover" |

@@ -152,6 +152,13 @@ pub fn strays(nodes: &[NodeReport]) -> Vec<String> {
     nodes.iter().filter_map(stray).collect()
 }
 
+/// Whether Harrowgate's leader says that this builder is barred.
+pub fn is_barred(builder: &NodeReport, nodes: &[NodeReport]) -> bool {
+    let leaders = nodes.iter().filter(|node| node.role == Role::Ledger && node.leads());
+    let mut barred = leaders.filter_map(|node| node.details.get("barredBuilders")?.as_array());
+    barred.any(|names| names.iter().any(|name| *name == builder.name))
+}
+
 /// What the chain cannot move without, and does not have. This is known before any wallet waits.
 pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
     let of = |role| nodes.iter().filter(move |node| node.role == role);
@@ -173,10 +180,41 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
             missing.push(format!("a {role} (none is ready)"));
         }
     }
+    let (barred, free): (Vec<_>, Vec<_>) =
+        of(Role::Builder).partition(|node| is_barred(node, nodes));
+    if !barred.is_empty() && !free.into_iter().any(NodeReport::is_ready) {
+        let names: Vec<_> = barred.iter().map(|node| node.name.as_str()).collect();
+        missing.push(format!("the operator to lift the bar on {}", names.join(" or ")));
+    }
     for name in confirmers {
         if !nodes.iter().any(|node| node.participant.as_ref() == Some(name) && node.is_ready()) {
             missing.push(format!("a verifier of {name} (none is ready)"));
         }
     }
     missing
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Health;
+
+    #[test]
+    fn a_bar_stalls_the_chain_only_when_no_other_builder_is_ready() {
+        let missing_with = |barred: &[&str]| {
+            let others = [("log-1", Role::Log), ("ledger-1", Role::Ledger), ("p", Role::Prover)];
+            let builders = ["builder-1", "builder-2"].map(|name| (name, Role::Builder));
+            let report = |&(name, role): &(&str, Role)| {
+                let health = Health::new(name, role);
+                health.set_ready(true);
+                health.set("leader", true);
+                health.set("barredBuilders", (role == Role::Ledger).then_some(barred));
+                NodeReport::new(name, role, None, Some(health.status()))
+            };
+            missing(&others.iter().chain(&builders).map(report).collect::<Vec<_>>(), &[])
+        };
+        assert!(missing_with(&["builder-1"]).is_empty());
+        let expected = "the operator to lift the bar on builder-1 or builder-2";
+        assert_eq!(missing_with(&["builder-1", "builder-2"]), [expected]);
+    }
 }

@@ -28,7 +28,7 @@ async fn a_statement_shows_a_withdrawal_and_a_deposit_as_kestrel_settled_them() 
     let (client, key) = (&devnet.client, BulkWallets::dev_key(0));
     let bank = async |line: &str| run(&devnet, &format!("bank --as bank-01 {line}")).await;
 
-    let allocate = "allocate 10.5 --to bank-02 --drawer any --command-id once";
+    let allocate = "allocate 10.5 --to bank-02 --drawer any --expires 1h --command-id once";
     let offered = bank(allocate).await.succeeded();
     assert_eq!(bank(allocate).await.succeeded(), offered);
     let id: B256 = field(&offered, "id").parse().unwrap();
@@ -60,7 +60,8 @@ async fn a_statement_shows_a_withdrawal_and_a_deposit_as_kestrel_settled_them() 
         ["6", "revoked", "6.5", "0"],
     ];
     assert_eq!(rows.iter().map(|row| [0, 2, 3, 5].map(|i| row[i])).collect::<Vec<_>>(), expected);
-    assert_eq!(rows[3][11..], [withdrawal.to_string(), block]);
+    assert_eq!(rows[3][11..13], [withdrawal.to_string(), block]);
+    assert_eq!(rows[0][13..], ["reference", "beneficiary"]);
     assert_eq!(rows[6][4], field(&bank("balance").await.succeeded(), "free"));
 }
 
@@ -76,10 +77,16 @@ async fn the_operator_freezes_a_bank_changes_confirmers_and_rotates_a_token() {
 
     let listed = json(&devnet, "operator confirmers").await;
     let [name, key] = ["participant", "key"].map(|field| listed[0][field].as_str().unwrap());
+    pay(&devnet.client, BulkWallets::dev_key(0), Default::default()).await;
     assert_eq!(json(&devnet, &format!("operator remove-confirmer {name}")).await[0], listed[1]);
     pay(&devnet.client, BulkWallets::dev_key(0), Default::default()).await;
     assert_eq!(json(&devnet, &format!("operator set-confirmer {name} {key}")).await, listed);
     pay(&devnet.client, BulkWallets::dev_key(0), Default::default()).await;
+
+    assert_eq!(json(&devnet, "operator confirmers --block 1").await, listed);
+    run(&devnet, "operator confirmers --block 999999").await.failed_naming(&["--block"]);
+    assert_eq!(json(&devnet, "operator bars").await, Value::Array(Vec::new()));
+    run(&devnet, "operator lift-bar builder-1").await.failed_naming(&["not_barred"]);
 
     run(&devnet, "operator rotate-token bank-01 --new-token-file token").await.succeeded();
     run(&devnet, "bank --as bank-01 balance").await.failed_naming(&["unauthenticated"]);

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::{
     blocks::{WALLET, key},
-    group::{Group, first_block, offer},
+    group::{Group, offer},
     world::leg,
 };
 
@@ -49,13 +49,15 @@ async fn each_party_can_do_and_see_only_its_own_business() {
         json!({ "id": group.write("alder", "createDeposit", deposit.clone()).await["id"] });
     let (alder, settled) = (json!({ "bank": "alder" }), leg(0, id, 1));
 
+    let block = group.list(std::slice::from_ref(&settled)).await.first_block();
     let reads = [
-        ("commit", json!(first_block(std::slice::from_ref(&settled))), [NO, NO, NO, NO, OK]),
+        ("commit", json!(block), [NO, NO, NO, NO, OK]),
         ("getHead", json!({}), [OK; 5]),
         ("getParty", json!({}), [OK; 5]),
         ("getCommit", json!({ "number": "0x1" }), [NO, NO, NO, OK, OK]),
         ("getBacking", json!({}), [NO, NO, NO, OK, OK]),
         ("getConfirmers", json!({}), [NO, NO, NO, OK, OK]),
+        ("listBars", json!({}), OPERATOR),
         ("listBanks", json!({}), OPERATOR),
         ("getAllocation", json!({ "id": id }), [OK, OK, HIDDEN, OK, NO]),
         ("getDeposit", deposit_id.clone(), [OK, NO_DEPOSIT, NO_DEPOSIT, OK, NO]),
@@ -82,6 +84,7 @@ async fn each_party_can_do_and_see_only_its_own_business() {
         ("cancelDeposit", deposit_id, [OK, NO_DEPOSIT, NO_DEPOSIT, NO, NO]),
         ("freezeBank", alder.clone(), OPERATOR),
         ("unfreezeBank", alder, OPERATOR),
+        ("liftBar", json!({ "builder": "builder-1" }), [NO, NO, NO, "not_barred", NO]),
         ("setConfirmer", east, OPERATOR),
         ("removeConfirmer", json!({ "participant": "east" }), OPERATOR),
         ("rotateToken", json!({ "party": "alder", "tokenHash": token_hash("new") }), OPERATOR),
@@ -110,4 +113,14 @@ async fn only_a_bank_and_the_operator_can_subscribe_to_its_updates() {
         });
         assert_eq!(code, expected, "as {token:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_public_metrics_do_not_count_the_operators_changes() {
+    let group = Group::start().await;
+    group.live().await;
+    group.write("operator", "freezeBank", json!({ "bank": "alder" })).await;
+    let metrics = group.metrics().await.to_lowercase();
+    assert!(metrics.contains("harrowgate_createallocation"));
+    assert!(!metrics.contains("freeze") && !metrics.contains("frozen"));
 }

@@ -3,8 +3,9 @@
 use serde_json::{Value, json};
 
 use crate::{
-    group::{Group, first_block, offer, request},
-    world::leg,
+    blocks,
+    group::{Group, offer, request},
+    world::{World, leg},
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -26,6 +27,9 @@ async fn errors_name_the_field() {
         ("expiresAt", json!("tomorrow")),
         ("expiresAt", json!("0x1")),
         ("expiresAt", json!("0x10000000000000000")),
+        ("expiresIn", json!("0x0")),
+        ("expiresIn", json!("1h")),
+        ("showFunds", json!("yes")),
         ("expiry", json!("0x1")),
     ];
     let amounts = amounts.as_array().unwrap().iter().map(|amount| ("amount", amount.clone()));
@@ -34,7 +38,10 @@ async fn errors_name_the_field() {
         params[field] = value.clone();
         assert_eq!(field_of("alder", "createAllocation", json!([params])).await, field, "{value}");
     }
+    let mut both = group.command(offer());
+    (both["expiresAt"], both["expiresIn"]) = (json!("0xffffffffffff"), json!("0x1"));
     let calls = [
+        ("createAllocation", json!([both]), "expiresIn"),
         ("createAllocation", json!([offer()]), "commandId"),
         ("getAllocation", json!([{ "id": "0x12" }]), "id"),
         ("getAllocation", json!([]), "id"),
@@ -48,7 +55,8 @@ async fn errors_name_the_field() {
     }
     assert_eq!(group.read("alder", "getUpdates", json!({})).await["last"], "0x0");
 
-    let mut submission = json!(first_block(&[leg(0, Default::default(), 1)]));
+    let (genesis, legs) = (World::new().ledger.record(), [leg(0, Default::default(), 1)]);
+    let mut submission = json!(blocks::submission(genesis, Default::default(), &legs));
     submission["legs"][0]["sender"] = json!("0x12");
     assert_eq!(field_of("builder", "commit", json!([submission])).await, "legs[0].sender");
     submission["header"] = json!("0xc0");

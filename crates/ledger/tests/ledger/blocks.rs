@@ -8,7 +8,7 @@ use alloy_trie::{HashBuilder, Nibbles, TrieAccount, proof::ProofRetainer};
 use kestrel_ledger::rules::ChainRecord;
 use kestrel_node::testing::empty_genesis;
 use kestrel_protocol::{
-    Amount, Confirmation, GatewayProof, Genesis, Leg, LegKind, Manifest, Position, Proof,
+    Amount, Confirmation, GatewayProof, Genesis, Leg, LegKind, Manifest, ManifestV2, Proof,
     SecretKey, Submission, gateway, genesis::GenesisAccount,
 };
 
@@ -25,6 +25,7 @@ pub fn key(name: &str) -> SecretKey {
 
 pub fn genesis() -> Genesis {
     let mut genesis = empty_genesis().0;
+    genesis.version = 2;
     genesis.params.ledger_key = key("ledger").public();
     genesis.params.prover_key = key("prover").public();
     genesis.banks = BANKS.map(|name| (name.to_owned(), U256::from(OPENING_CASH))).into();
@@ -37,18 +38,26 @@ pub fn genesis() -> Genesis {
 pub fn withdrawal(reference: u64, allocation: B256, recipient: &str, amount: Amount) -> Leg {
     let id = gateway::withdrawal_id(CHAIN_ID, WALLET, U256::from(reference).into());
     let recipient = recipient.to_owned();
-    Leg { kind: LegKind::Withdrawal, id, sender: WALLET, allocation, recipient, amount }
+    Leg {
+        kind: LegKind::Withdrawal,
+        id,
+        sender: WALLET,
+        allocation,
+        recipient,
+        amount,
+        details: None,
+    }
 }
 
 pub fn claim(id: B256, amount: Amount) -> Leg {
     let (allocation, recipient) = Default::default();
-    Leg { kind: LegKind::Deposit, id, sender: WALLET, allocation, recipient, amount }
+    Leg { kind: LegKind::Deposit, id, sender: WALLET, allocation, recipient, amount, details: None }
 }
 
-/// The child of `parent` that ends at `end` and carries `legs`, proved and fully confirmed.
-pub fn submission(parent: ChainRecord, end: u64, legs: &[Leg]) -> Submission {
+/// The child of `parent` with this manifest and these legs, proved and fully confirmed.
+pub fn submission(parent: ChainRecord, manifest: ManifestV2, legs: &[Leg]) -> Submission {
     let (state_root, gateway_proof) = state(Leg::fold_all(parent.running_hash, legs));
-    let manifest = Manifest { end: Position(end), ..Default::default() };
+    let manifest = Manifest::V2(manifest);
     let header = Header {
         number: parent.number + 1,
         parent_hash: parent.hash,

@@ -3,24 +3,30 @@
 use alloy_primitives::{Address, B256, Bytes};
 use kestrel_ledger::rules::{Action, ChainRecord, Command, Edit, Reply, State};
 use kestrel_protocol::{
-    Confirmation, Leg, LegKind, Position, Proof, Reason, Submission,
+    Amendment, Confirmation, Denial, HoldPoint, Leg, LegKind, Manifest, ManifestV2, PaymentDetails,
+    Position, Proof, Reason, Submission,
     ledger::{Rejection, Verdict},
 };
-use kestrel_raft::Machine;
 
 use crate::{
     blocks::{self, CHAIN_ID, CIRCULATION, OPENING_CASH, WALLET, claim, key},
     world::{World, leg, made},
 };
 
-/// A ledger at block 1, and three good legs of which the first is held.
+/// A ledger at block 1, whose list has a block with three held legs and a denied one.
 fn ready() -> (World, Vec<Leg>) {
     let mut world = World::new();
     let id = world.live(100, None);
-    world.commit(5, &[leg(0, id, 1)]);
+    world.settle(&[leg(0, id, 1)]);
     let legs = vec![leg(1, id, 10), leg(2, id, 20), leg(3, id, 30)];
-    world.hold(6, &legs[..1]).unwrap();
+    world.hold(&legs[..1]).unwrap();
+    world.hold(&[leg(9, id, 100)]).unwrap_err();
+    world.hold(&legs[1..]).unwrap();
     (world, legs)
+}
+
+fn details() -> Box<PaymentDetails> {
+    Box::new(PaymentDetails { reference: "invoice 7".into(), beneficiary: "Ann".into() })
 }
 
 #[track_caller]
@@ -32,8 +38,8 @@ fn assert_rejected(world: &mut World, submission: Submission, expected: Rejectio
 
 #[track_caller]
 fn assert_doctored(expected: Rejection, doctor: impl Fn(&mut Submission)) {
-    let (mut world, legs) = ready();
-    let honest = world.next_block(10, &legs);
+    let (mut world, _) = ready();
+    let honest = world.builder.first_block();
     let mut doctored = honest.clone();
     doctor(&mut doctored);
     assert_rejected(&mut world, doctored.clone(), expected.clone());
@@ -44,12 +50,12 @@ fn assert_doctored(expected: Rejection, doctor: impl Fn(&mut Submission)) {
 #[test]
 fn a_withdrawal_pays_the_recipient_and_the_backing_account_repays_the_owner() {
     let (mut world, legs) = ready();
-    world.commit(10, &legs);
+    world.commit();
     let (alder, birch) = (world.account("alder"), world.account("birch"));
     assert_eq!((alder.free, alder.allocated), (OPENING_CASH - 39, 39));
     assert_eq!((birch.free, world.ledger.backing()), (OPENING_CASH + 61, CIRCULATION - 61));
     assert_eq!(world.ledger.settlement(legs[2].id, &world.tables).unwrap().block_number, 2);
-    assert_eq!((world.ledger.record().end, world.ledger.held_count()), (Position(10), 0));
+    assert_eq!((world.ledger.record().end, world.ledger.held_count()), (Position(7), 0));
 }
 
 #[test]
@@ -57,27 +63,27 @@ fn a_claim_moves_a_whole_deposit_into_the_backing_account_even_while_it_is_being
     let mut world = World::new();
     let deposit = Action::CreateDeposit { wallet: WALLET, amount: 50 };
     let id = made(world.write("cedar", deposit).unwrap()).0;
-    assert_eq!(world.hold(0, &[claim(id, 49)]), Err(Reason::DepositMismatch));
+    assert_eq!(world.hold(&[claim(id, 49)]), Err(Reason::DepositMismatch));
     let stranger = Leg { sender: Address::ZERO, ..claim(id, 50) };
-    assert_eq!(world.hold(1, &[stranger]), Err(Reason::DepositMismatch));
-    assert_eq!(world.hold(2, &[leg(0, id, 50)]), Err(Reason::AllocationMissing));
-    world.hold(3, &[claim(id, 50)]).unwrap();
+    assert_eq!(world.hold(&[stranger]), Err(Reason::DepositMismatch));
+    assert_eq!(world.hold(&[leg(0, id, 50)]), Err(Reason::AllocationMissing));
+    world.hold(&[claim(id, 50)]).unwrap();
     assert_eq!(world.edit("cedar", id, Edit::CancelDeposit).unwrap().state(), State::Closing);
 
-    world.commit(4, &[claim(id, 50)]);
+    world.commit();
     assert_eq!(world.allocation(id).state(), State::Spent);
     let cedar = world.account("cedar");
     assert_eq!((cedar.free, cedar.allocated), (OPENING_CASH - 50, 0));
     assert_eq!(world.ledger.backing(), CIRCULATION + 50);
-    assert_eq!(world.hold(4, &[claim(id, 50)]), Err(Reason::AlreadySettled));
+    assert_eq!(world.hold(&[claim(id, 50)]), Err(Reason::AlreadySettled));
 }
 
 #[test]
 fn a_second_copy_is_committed_and_changes_nothing() {
-    let (mut world, legs) = ready();
-    let submission = world.next_block(10, &legs);
-    world.commit(10, &legs);
-    world.commit(11, &[]);
+    let (mut world, _) = ready();
+    let submission = world.builder.first_block();
+    world.commit();
+    world.settle(&[]);
     let before = world.saved();
     assert_eq!(world.submit(submission), Verdict::Committed);
     assert!(world.saved() == before);
@@ -85,7 +91,7 @@ fn a_second_copy_is_committed_and_changes_nothing() {
 
 #[test]
 fn a_leg_added_missing_reordered_or_altered_is_rejected() {
-    let doctors: [fn(&mut Vec<Leg>); 10] = [
+    let doctors: [fn(&mut Vec<Leg>); 11] = [
         |legs| legs.push(leg(4, legs[0].allocation, 1)),
         |legs| legs.truncate(2),
         Vec::clear,
@@ -96,6 +102,7 @@ fn a_leg_added_missing_reordered_or_altered_is_rejected() {
         |legs| legs[1].allocation = B256::ZERO,
         |legs| legs[1].recipient = "cedar".into(),
         |legs| legs[1].amount += 1,
+        |legs| legs[1].details = Some(details()),
     ];
     for doctor in doctors {
         assert_doctored(Rejection::LegMismatch, |submission| doctor(&mut submission.legs));
@@ -146,54 +153,88 @@ fn a_missing_or_foreign_confirmation_is_rejected() {
 
 #[test]
 fn a_manifest_that_was_changed_or_goes_back_is_rejected() {
-    assert_doctored(Rejection::WrongManifest, |s| s.manifest.end = Position(11));
+    assert_doctored(Rejection::WrongManifest, |s| s.manifest = Manifest::V2(Default::default()));
     let (mut world, legs) = ready();
-    let backwards = world.next_block(4, &legs);
+    let manifest = ManifestV2 { end: Position(1), ..world.builder.first_manifest().0 };
+    let backwards = blocks::submission(world.ledger.record(), manifest, &legs);
     assert_rejected(&mut world, backwards, Rejection::WrongManifest);
 }
 
 #[test]
 fn a_wrong_parent_a_skipped_height_and_a_rival_that_lost_are_rejected() {
     let (mut world, legs) = ready();
-    let head = world.ledger.record();
-    let orphan = blocks::submission(ChainRecord { hash: B256::ZERO, ..head }, 10, &legs);
+    let (head, manifest) = (world.ledger.record(), world.builder.first_manifest().0);
+    let orphan =
+        blocks::submission(ChainRecord { hash: B256::ZERO, ..head }, manifest.clone(), &legs);
     assert_rejected(&mut world, orphan, Rejection::WrongParent { head: head.hash });
-    let skipping = blocks::submission(ChainRecord { number: 2, ..head }, 10, &legs);
+    let skipping = blocks::submission(ChainRecord { number: 2, ..head }, manifest.clone(), &legs);
     assert_rejected(&mut world, skipping, Rejection::WrongNumber { expected: 2 });
-    let rival = world.next_block(9, &[]);
-    world.commit(10, &legs);
+    let rival = blocks::submission(head, manifest, &[]);
+    world.commit();
     assert_rejected(&mut world, rival, Rejection::WrongNumber { expected: 3 });
 }
 
 #[test]
-fn a_failing_last_leg_sinks_the_block_and_settles_none() {
+fn a_proved_and_confirmed_block_that_the_list_does_not_start_with_settles_nothing() {
     let (mut world, legs) = ready();
-    let id = legs[0].allocation;
-    let cases = [
-        (leg(0, id, 1), Reason::AlreadySettled),
-        (legs[0].clone(), Reason::AlreadySettled),
-        (leg(4, id, 40), Reason::AllocationInsufficient),
-        (leg(4, B256::ZERO, 1), Reason::AllocationMissing),
-        (blocks::withdrawal(4, id, "cedar", 1), Reason::WrongRecipient),
-        (Leg { sender: Address::ZERO, ..leg(4, id, 1) }, Reason::WrongDrawer),
-        (claim(id, 1), Reason::DepositMissing),
+    let (honest, head) = (world.builder.first_manifest().0, world.ledger.record());
+    world.open();
+    let (two_blocks, mid_block) = (world.builder.tip(), world.builder.entries[1].2);
+    let params = world.genesis_config.params().clone().into();
+    let other_reason = vec![(honest.denials[0].0, Denial { leg: 0, reason: Reason::BankFrozen })];
+    let manifests = [
+        ManifestV2 { holds: two_blocks, ..honest.clone() },
+        ManifestV2 { holds: mid_block, ..honest.clone() },
+        ManifestV2 { holds: world.builder.head, ..honest.clone() },
+        ManifestV2 { holds: HoldPoint { hash: B256::ZERO, ..honest.holds }, ..honest.clone() },
+        ManifestV2 { end_ms: honest.end_ms + 2_000, ..honest.clone() },
+        ManifestV2 { amendment: Some(Amendment { version: 2, params }), ..honest.clone() },
+        ManifestV2 { denials: Vec::new(), ..honest.clone() },
+        ManifestV2 { denials: other_reason, ..honest.clone() },
     ];
-    for (last, reason) in cases {
-        let submission = world.next_block(10, &[&legs[..], &[last]].concat());
-        assert_rejected(&mut world, submission, Rejection::LegFailed { index: 3, reason });
+    let good_but_unheld = [&legs[..], &[leg(4, legs[0].allocation, 1)]].concat();
+    let other_legs = [legs[..2].to_vec(), legs.iter().rev().cloned().collect(), good_but_unheld];
+    let blocks = manifests.map(|manifest| (manifest, legs.clone())).into_iter();
+    for (manifest, legs) in blocks.chain(other_legs.map(|legs| (honest.clone(), legs))) {
+        assert_rejected(&mut world, blocks::submission(head, manifest, &legs), Rejection::NotHeld);
+    }
+    let unknown = blocks::submission(head, ManifestV2 { version: 3, ..honest }, &legs);
+    assert_rejected(&mut world, unknown, Rejection::WrongManifest);
+    world.commit();
+}
+
+#[test]
+fn no_more_cash_leaves_kestrel_than_circulates_there() {
+    let mut world = World::new();
+    let id = world.live(2 * CIRCULATION, None);
+    world.hold(&[leg(0, id, CIRCULATION), leg(1, id, 1)]).unwrap();
+    let rejection = Rejection::LegFailed { index: 1, reason: Reason::InsufficientFunds };
+    let submission = world.builder.first_block();
+    assert_rejected(&mut world, submission, rejection);
+}
+
+#[test]
+fn a_payments_details_are_stored_with_its_settlement() {
+    let mut world = World::new();
+    let id = world.live(2, None);
+    let legs = [leg(0, id, 1), Leg { details: Some(details()), ..leg(1, id, 1) }];
+    world.settle(&legs);
+    world.reload();
+    for leg in legs {
+        assert_eq!(world.ledger.settlement(leg.id, &world.tables).unwrap().details, leg.details);
     }
 }
 
 #[test]
 fn what_changes_between_examining_and_applying_is_noticed() {
     let apply_after = |change: &dyn Fn(&mut World)| {
-        let (mut world, legs) = ready();
-        let submission = world.next_block(10, &legs);
+        let (mut world, _) = ready();
+        let submission = world.builder.first_block();
         let context = world.ledger.context_for(&submission.header, &world.tables);
         let examined =
             Box::new(context.examine(world.genesis_config.params(), submission).unwrap());
         change(&mut world);
-        world.ledger.apply(world.now_ms, Command::Commit(examined), &mut world.tables)
+        world.execute(Command::Commit(examined))
     };
     let rejected = |rejection| Reply::Commit(Verdict::Rejected(rejection));
     let add_east = Action::SetConfirmer("east".into(), Some(Box::new(key("east").public())));
@@ -201,17 +242,19 @@ fn what_changes_between_examining_and_applying_is_noticed() {
         apply_after(&|world| assert!(world.write("operator", add_east.clone()).is_ok())),
         rejected(Rejection::MissingConfirmation { participant: "east".into() })
     );
-    assert_eq!(
-        apply_after(&|world| world.commit(7, &[])),
-        rejected(Rejection::WrongNumber { expected: 3 })
-    );
+    assert_eq!(apply_after(&|world| world.freeze("birch", true)), rejected(Rejection::NotHeld));
+    let commit_a_rival = |world: &mut World| {
+        world.freeze("birch", true);
+        world.commit();
+    };
+    assert_eq!(apply_after(&commit_a_rival), rejected(Rejection::WrongNumber { expected: 3 }));
 }
 
 #[test]
 fn a_removed_participant_need_not_confirm() {
-    let (mut world, legs) = ready();
+    let (mut world, _) = ready();
     world.write("operator", Action::SetConfirmer("west".into(), None)).unwrap();
-    let mut submission = world.next_block(10, &legs);
+    let mut submission = world.builder.first_block();
     submission.confirmations.truncate(2);
     assert_eq!(world.submit(submission), Verdict::Committed);
     assert_eq!(world.ledger.heartbeat().confirmers_epoch, 1);
@@ -221,18 +264,17 @@ fn a_removed_participant_need_not_confirm() {
 fn a_large_blocks_legs_stay_settled_while_their_rows_are_written_and_after_a_restart() {
     let mut world = World::new();
     let legs: Vec<Leg> = (0..1_000).map(|n| leg(n, world.live(1, None), 1)).collect();
-    world.commit(1, &legs);
+    world.settle(&legs);
     let check = |world: &World| {
         for leg in &legs {
-            let again = world.ledger.test_legs(std::slice::from_ref(leg), &world.tables);
-            assert_eq!(again, Err((0, Reason::AlreadySettled)));
+            let again = world.ledger.judge(std::slice::from_ref(leg), 0, &world.tables);
+            assert_eq!(again, Err(Denial { leg: 0, reason: Reason::AlreadySettled }));
             assert_eq!(world.allocation(leg.allocation).state(), State::Spent);
         }
     };
     check(&world);
     world.pass(1);
     check(&world);
-    let (_, tables) = world.saved();
-    world.ledger = Machine::load(&world.genesis_config, &tables);
+    world.reload();
     check(&world);
 }

@@ -1,6 +1,6 @@
 //! Commands: once each, and only by the party that may give them.
 
-use kestrel_ledger::rules::{Action, CommandError, Edit, Party, State, token_hash};
+use kestrel_ledger::rules::{Action, CommandError, Edit, Expiry, Party, State, token_hash};
 
 use crate::{
     blocks::OPENING_CASH,
@@ -23,6 +23,17 @@ fn a_repeated_command_returns_its_first_result_even_if_that_was_a_refusal() {
     );
     assert_eq!(world.account("alder").free, OPENING_CASH);
     assert!(world.write_as("cedar", "a", world.offer(1, None)).is_ok(), "IDs are per party");
+}
+
+#[test]
+fn a_repeated_offer_with_a_lifetime_is_the_same_command() {
+    let mut world = World::new();
+    let (recipient, drawer, expiry) = (world.bank("birch"), None.into(), Expiry::AfterMs(500));
+    let offer = Action::CreateAllocation { recipient, amount: 1, drawer, expiry };
+    let first = world.write_as("alder", "a", offer.clone());
+    assert_eq!(made(first.clone().unwrap()).1.expires_at_ms, Some(world.now_ms + 500));
+    world.pass(1_000);
+    assert_eq!(world.write_as("alder", "a", offer), first);
 }
 
 #[test]

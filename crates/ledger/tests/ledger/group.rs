@@ -8,15 +8,16 @@ use std::{
 use alloy_primitives::B256;
 use jsonrpsee::ws_client::{HeaderMap, WsClient, WsClientBuilder};
 use kestrel_faults::{Fault, Injected, Injector};
-use kestrel_ledger::rules::{ChainRecord, token_hash};
+use kestrel_ledger::rules::token_hash;
 use kestrel_net::Net;
 use kestrel_node::{Node, Secrets, testing::TestCluster};
-use kestrel_protocol::{Role, Submission};
+use kestrel_protocol::{Answer, Genesis, Leg, Role, genesis};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::{
     blocks::{self, BANKS, key},
+    builder::Builder,
     world::World,
 };
 
@@ -42,9 +43,11 @@ impl Group {
     /// Each party's token is its name.
     pub async fn start() -> Self {
         let dir = TempDir::new().unwrap();
-        let others = [("builder-1", Role::Builder), ("rpc-1", Role::Rpc)];
+        let others =
+            [("builder-1", Role::Builder), ("rpc-1", Role::Rpc), ("verifier-1", Role::Verifier)];
         let layout = [&LEDGERS.map(|name| (name, Role::Ledger))[..], &others].concat();
-        let cluster = TestCluster::new(dir.path(), &blocks::genesis(), &layout);
+        let genesis = Genesis { version: genesis::FORMAT_VERSION, ..blocks::genesis() };
+        let cluster = TestCluster::new(dir.path(), &genesis, &layout);
         let names = BANKS.into_iter().chain(["operator", "builder"]);
         let token_hashes = Some(names.map(|name| (name.to_owned(), token_hash(name))).collect());
         let secrets =
@@ -63,6 +66,25 @@ impl Group {
 
     pub fn builder(&self) -> Net {
         self.cluster.client("builder-1", Role::Builder)
+    }
+
+    /// Opens the first block, and has each of `legs` held in it.
+    pub async fn list(&self, legs: &[Leg]) -> Builder {
+        let mut builder = World::new().builder;
+        let mut asked = vec![builder.open(0, 2_000)];
+        asked.extend(legs.chunks(1).map(|legs| (builder.legs(0, legs), Answer::Held)));
+        let call = builder.call(asked);
+        let mut reply = self.builder().group(Role::Ledger).call(&call, TIMEOUT).await.unwrap();
+        // A call that was sent twice finds its own entries in the list, and is stale.
+        reply.answers = call.predictions.iter().map(|(_, answer)| answer.clone()).collect();
+        builder.on_reply(call, &reply);
+        builder
+    }
+
+    /// What anybody can read on a replica's public port.
+    pub async fn metrics(&self) -> String {
+        let reply = self.http.get(format!("{}/metrics", self.url())).send().await;
+        reply.unwrap().text().await.unwrap()
     }
 
     /// Each replica in turn, so that every test also shows that any of them will do.
@@ -136,11 +158,6 @@ pub fn offer() -> Value {
 
 pub fn request(method: &str, params: Value) -> Value {
     json!({ "jsonrpc": "2.0", "id": 1, "method": format!("harrowgate_{method}"), "params": params })
-}
-
-pub fn first_block(legs: &[kestrel_protocol::Leg]) -> Submission {
-    let genesis: ChainRecord = World::new().ledger.record();
-    blocks::submission(genesis, 10, legs)
 }
 
 pub async fn until(done: impl Fn() -> bool) {

@@ -1,28 +1,31 @@
-//! Holds, and the edits that wait for them.
+//! Extending the hold list, and the edits that wait for its holds.
 
+use alloy_primitives::B256;
 use kestrel_ledger::rules::{CommandError, Edit, Kind, State};
 use kestrel_protocol::{
-    Denial, LegPolicy, Position, Reason, TxLegs,
-    ledger::{HoldAnswer, Rejection, Screen, Verdict},
+    Amendment, Answer, Denial, Leg, LegPolicy, NodeTag, PaymentDetails, Reason,
+    holds::{ExtendHolds, Stopped, latest_end_ms},
 };
 
 use crate::{
-    blocks::{CHAIN_ID, OPENING_CASH, key},
-    world::{HOLD_MS, World, leg, tx},
+    blocks::{self, OPENING_CASH},
+    builder::DENIED,
+    world::{HOLD_MS, World, leg},
 };
 
 #[test]
 fn a_revocation_returns_the_unheld_part_at_once_and_completes_when_the_leg_settles() {
     let mut world = World::new();
     let id = world.live(100, None);
-    let until_ms = world.hold(0, &[leg(0, id, 30)]).unwrap();
+    world.hold(&[leg(0, id, 30)]).unwrap();
+    world.pass(5_000);
     let closing = world.edit("alder", id, Edit::Revoke).unwrap();
     assert_eq!((closing.state(), closing.amount), (State::Closing, 30));
-    assert_eq!(closing.held_until_ms, until_ms);
-    assert_eq!(world.hold(1, &[leg(1, id, 0)]), Err(Reason::AllocationRevoked));
+    assert_eq!(closing.closes_by_ms, world.now_ms + HOLD_MS);
+    assert_eq!(world.hold(&[leg(1, id, 0)]), Err(Reason::AllocationRevoked));
     assert_eq!(world.edit("alder", id, Edit::TopUp(1)), Err(CommandError::AllocationClosing));
 
-    world.commit(1, &[leg(0, id, 30)]);
+    world.commit();
     assert_eq!(world.allocation(id).state(), State::Revoked);
     assert_eq!(
         world.story("alder", 2),
@@ -32,37 +35,18 @@ fn a_revocation_returns_the_unheld_part_at_once_and_completes_when_the_leg_settl
 }
 
 #[test]
-fn a_hold_that_an_edit_waits_on_is_not_renewed_and_is_denied_only_once_it_is_too_short() {
-    let mut world = World::new();
-    let id = world.live(100, None);
-    let legs = [leg(0, id, 30)];
-    world.hold(0, &legs).unwrap();
-    world.pass(10_000);
-    let renewed_ms = world.hold(0, &legs).unwrap();
-    assert_eq!(renewed_ms, world.now_ms + HOLD_MS);
-
-    world.edit("birch", id, Edit::WithdrawAcceptance).unwrap();
-    world.pass(40_000);
-    assert_eq!(world.hold(0, &legs), Ok(renewed_ms));
-    assert_eq!(world.ledger.heartbeat().holds_epoch, 0);
-    world.pass(1);
-    assert_eq!(world.hold(0, &legs), Err(Reason::AllocationNotAccepted));
-    assert_eq!(world.ledger.heartbeat().holds_epoch, 1);
-    assert_eq!(world.allocation(id).state(), State::Offered);
-}
-
-#[test]
 fn a_reduction_takes_what_holds_release_and_shrinks_with_what_settles() {
     let mut world = World::new();
     let id = world.live(100, None);
-    for position in 0..3 {
-        world.hold(position, &[leg(position, id, 30)]).unwrap();
+    for reference in 0..3 {
+        world.open();
+        world.hold(&[leg(reference, id, 30)]).unwrap();
     }
     assert_eq!(world.edit("alder", id, Edit::Reduce(90)).unwrap().reducing, 80);
     let too_much = world.edit("alder", id, Edit::Reduce(11));
     assert_eq!(too_much, Err(CommandError::AllocationInsufficient { reducible: 10 }));
-    world.commit(2, &[leg(0, id, 30)]);
-    assert_eq!(world.allocation(id).reducing, 30);
+    world.commit();
+    assert_eq!(world.allocation(id).reducing, 60);
     world.pass(HOLD_MS);
     let expected = [
         (Kind::Closing, 10),
@@ -78,12 +62,20 @@ fn a_reduction_takes_what_holds_release_and_shrinks_with_what_settles() {
 fn expiry_waits_for_a_hold() {
     let mut world = World::new();
     let id = world.live(100, Some(5_000));
-    world.hold(0, &[leg(0, id, 30)]).unwrap();
+    world.hold(&[leg(0, id, 30)]).unwrap();
     world.pass(4_000);
     assert_eq!(world.allocation(id).state(), State::Closing);
-    assert_eq!(world.hold(1, &[leg(1, id, 1)]), Err(Reason::AllocationExpired));
-    world.commit(2, &[leg(0, id, 30)]);
+    assert_eq!(world.hold_at(4_999, &[leg(1, id, 1)]), Err(Reason::AllocationExpired));
+    world.commit();
     assert_eq!(world.allocation(id).state(), State::Expired);
+}
+
+#[test]
+fn a_leg_that_was_sent_after_the_expiry_is_denied_though_the_ledgers_clock_is_behind() {
+    let mut world = World::new();
+    let id = world.live(100, Some(5_000));
+    assert_eq!(world.hold_at(5_000, &[leg(0, id, 1)]), Err(Reason::AllocationExpired));
+    assert_eq!(world.hold_at(4_999, &[leg(0, id, 1)]), Ok(()));
 }
 
 #[test]
@@ -91,8 +83,9 @@ fn a_mass_expiry_is_spread_over_commands_but_no_leg_or_edit_slips_in() {
     let mut world = World::new();
     let ids: Vec<_> = (0..4_000).map(|_| world.live(1, Some(5_000))).collect();
     let last = *ids.iter().max().unwrap();
+    world.open();
     world.pass(4_000);
-    assert_eq!(world.hold(0, &[leg(0, last, 1)]), Err(Reason::AllocationExpired));
+    assert_eq!(world.hold(&[leg(0, last, 1)]), Err(Reason::AllocationExpired));
     assert_eq!(world.edit("alder", last, Edit::TopUp(1)), Err(CommandError::AllocationExpired));
     assert!(world.ledger.has_overdue());
     world.pass(0);
@@ -100,108 +93,140 @@ fn a_mass_expiry_is_spread_over_commands_but_no_leg_or_edit_slips_in() {
 }
 
 #[test]
-fn a_denial_is_signed_and_remembered_until_the_head_passes_it() {
+fn each_leg_is_judged_after_the_amounts_and_ids_that_are_held_before_it() {
     let mut world = World::new();
     let id = world.live(10, None);
-    let asked = tx(3, &[leg(0, id, 5), leg(1, id, 6)]);
-    let answer = world.ask(asked.clone(), 0);
-    let HoldAnswer::Denied(denial) = &answer else { panic!("{answer:?}") };
-    assert_eq!((denial.reason, denial.legs), (Reason::AllocationInsufficient, asked.digest()));
-    assert!(denial.is_signed_by(CHAIN_ID, &key("ledger").public()));
+    let both = [leg(0, id, 5), leg(1, id, 6)];
+    assert_eq!(world.hold(&both), Err(Reason::AllocationInsufficient));
     assert_eq!(world.allocation(id).held, 0, "legs are held together or not at all");
-
-    world.edit("alder", id, Edit::TopUp(100)).unwrap();
-    world.commit(3, &[]);
-    assert_eq!(world.ask(asked.clone(), 0), answer);
-    assert!(world.hold(3, &asked.legs[..1]).is_ok(), "other legs get their own answer");
-    world.commit(4, &[]);
-    assert_eq!(world.ask(asked.clone(), 0), HoldAnswer::Stale);
-    let later = TxLegs { position: Position(9), ..asked };
-    assert!(matches!(world.ask(later, 0), HoldAnswer::Held { .. }));
-}
-
-#[test]
-fn a_shared_hold_counts_once_and_lasts_until_the_head_passes_its_highest_position() {
-    let mut world = World::new();
-    let id = world.live(10, None);
-    world.hold(8, &[leg(0, id, 10)]).unwrap();
-    world.hold(2, &[leg(0, id, 10)]).unwrap();
-    assert!(world.hold(3, &[leg(0, id, 10), leg(1, id, 1)]).is_err());
-    world.commit(8, &[]);
+    world.hold(&both[..1]).unwrap();
+    assert_eq!(world.hold(&both[1..]), Err(Reason::AllocationInsufficient));
+    assert_eq!(world.hold(&[leg(0, id, 1)]), Err(Reason::AlreadySettled));
+    world.hold(&[leg(1, id, 5)]).unwrap();
     assert_eq!(world.allocation(id).held, 10);
-    world.commit(9, &[]);
-    assert_eq!((world.allocation(id).held, world.ledger.heartbeat().holds_epoch), (0, 0));
 }
 
 #[test]
-fn an_id_held_on_two_sets_of_terms_settles_once() {
-    let mut world = World::new();
-    let id = world.live(100, None);
-    world.hold(0, &[leg(0, id, 10)]).unwrap();
-    world.hold(9, &[leg(0, id, 20)]).unwrap();
-    world.commit(1, &[leg(0, id, 10)]);
-    let rejection = Rejection::LegFailed { index: 0, reason: Reason::AlreadySettled };
-    let again = world.next_block(10, &[leg(0, id, 20)]);
-    assert_eq!(world.submit(again), Verdict::Rejected(rejection));
-    assert_eq!(world.allocation(id).held, 0);
-}
-
-#[test]
-fn a_lapsed_leg_settles_only_without_touching_other_holds() {
+fn harrowgate_stops_at_the_first_wrong_prediction_but_not_at_a_wrong_reason() {
     let mut world = World::new();
     let id = world.live(10, None);
-    world.hold(0, &[leg(0, id, 6)]).unwrap();
-    world.pass(HOLD_MS);
-    assert_eq!(world.ledger.heartbeat().holds_epoch, 1);
-    world.hold(5, &[leg(1, id, 5)]).unwrap();
-    let rejection = Rejection::LegFailed { index: 0, reason: Reason::AllocationInsufficient };
-    assert_eq!(world.submit(world.next_block(1, &[leg(0, id, 6)])), Verdict::Rejected(rejection));
-    world.edit("alder", id, Edit::TopUp(1)).unwrap();
-    world.commit(1, &[leg(0, id, 6)]);
+    world.open();
+    let asked = [(11, DENIED), (1, Answer::Held), (10, Answer::Held), (1, Answer::Held)];
+    let predictions =
+        (0..).zip(asked).map(|(n, (sum, guess))| (world.ask(&[leg(n, id, sum)]), guess));
+    let predictions = predictions.collect();
+    let reply = world.extend(predictions);
+    let denied = Answer::Denied(Denial { leg: 0, reason: Reason::AllocationInsufficient });
+    assert_eq!(reply.answers, [denied.clone(), Answer::Held, denied]);
+    assert_eq!((reply.stopped, world.allocation(id).held), (Some(Stopped::WrongPrediction), 1));
+
+    let good = (world.ask(&[leg(5, id, 1)]), DENIED);
+    let reply = world.extend(vec![good.clone(), good]);
+    assert_eq!(
+        (reply.answers, reply.stopped),
+        (vec![Answer::Held], Some(Stopped::WrongPrediction))
+    );
 }
 
 #[test]
-fn freezing_either_bank_breaks_its_holds_at_once() {
-    for bank in ["alder", "birch"] {
-        let mut world = World::new();
-        let id = world.live(10, None);
-        world.hold(0, &[leg(0, id, 6)]).unwrap();
-        world.freeze("cedar", true);
-        assert_eq!((world.allocation(id).held, world.ledger.heartbeat().holds_epoch), (6, 0));
-        world.freeze(bank, true);
-        assert_eq!((world.allocation(id).held, world.ledger.heartbeat().holds_epoch), (0, 1));
-        assert_eq!(world.hold(0, &[leg(0, id, 6)]), Err(Reason::BankFrozen));
-        assert_eq!(world.edit(bank, id, Edit::Revoke), Err(CommandError::BankFrozen));
-        world.freeze(bank, false);
-        assert!(world.hold(1, &[leg(1, id, 6)]).is_ok());
+fn a_call_that_does_not_follow_the_lists_last_entry_changes_nothing() {
+    let mut world = World::new();
+    let id = world.live(10, None);
+    world.open();
+    let asked = vec![(world.ask(&[leg(0, id, 1)]), Answer::Held)];
+    let first = world.builder.call(asked.clone());
+    world.extend(asked);
+    let asked = vec![(world.ask(&[leg(1, id, 1)]), Answer::Held)];
+    let next = world.builder.call(asked);
+    let (mut other_hash, mut too_long) = (next.clone(), next.clone());
+    other_hash.after.hash = B256::ZERO;
+    too_long.after.len += 1;
+    for call in [first, other_hash, too_long, ExtendHolds { epoch: 1, ..next.clone() }] {
+        let before = world.saved();
+        assert_eq!(world.send("rival", call).stopped, Some(Stopped::Stale));
+        assert!(world.saved() == before);
     }
+    assert_eq!(world.send("rival", world.builder.call(vec![])).stopped, None);
+    assert_eq!(world.ledger.heartbeat().lead, Some(NodeTag::of("builder-1")));
+    assert_eq!(world.send("rival", next).stopped, None);
+    assert_eq!(world.ledger.heartbeat().lead, Some(NodeTag::of("rival")));
 }
 
 #[test]
-fn under_the_other_policies_edits_break_holds_silently() {
-    for policy in [LegPolicy::Rebuild, LegPolicy::Budget] {
-        let mut world = World::with_policy(policy);
-        let id = world.live(100, None);
-        let held = (0..20).filter(|&n| world.hold(n, &[leg(n, id, 1)]).is_ok()).count();
-        assert_eq!(held, if policy == LegPolicy::Budget { LegPolicy::BUDGET_LEGS } else { 20 });
-        assert_eq!(world.edit("alder", id, Edit::Revoke).unwrap().state(), State::Revoked);
-        assert_eq!((world.ledger.held_count(), world.ledger.heartbeat().holds_epoch), (0, 0));
+fn an_end_is_on_the_grid_after_its_first_record_and_not_far_ahead() {
+    let mut world = World::new();
+    world.pass(1_000);
+    assert_eq!(latest_end_ms(world.genesis_config.params(), world.now_ms), 24_000);
+    let mut stopped = |timestamp_ms, end_ms| {
+        let open = world.builder.open(timestamp_ms, end_ms);
+        world.extend(vec![open]).stopped
+    };
+    for (timestamp_ms, end_ms) in [(0, 2_001), (2_000, 2_000), (0, 0), (0, 26_000)] {
+        assert_eq!(stopped(timestamp_ms, end_ms), Some(Stopped::BadEnd), "{end_ms}");
     }
+    assert_eq!([stopped(1_999, 2_000), stopped(2_000, 24_000)], [None; 2]);
 }
 
 #[test]
-fn screening_denies_for_good_and_holds_nothing() {
+fn a_builder_cannot_amend_the_rules() {
+    let mut world = World::new();
+    let params = world.genesis_config.params().clone().into();
+    let amendment = Some(Amendment { version: 3, params });
+    let (open, plain) = world.builder.open(0, 2_000);
+    let reply = world.extend(vec![(open, Answer::End { end_ms: 2_000, amendment })]);
+    assert_eq!((reply.answers, reply.stopped), (vec![plain], Some(Stopped::WrongPrediction)));
+}
+
+#[test]
+fn a_question_that_no_execution_asks_is_not_listed() {
     let mut world = World::new();
     let id = world.live(100, None);
-    let [good, bad, also_bad] =
-        [(0, 30), (1, 101), (2, 102)].map(|(n, sum)| tx(n, &[leg(n, id, sum)]));
-    let call = Screen(vec![good, bad.clone(), also_bad]);
-    let denials = world.ledger.answer_screen(world.now_ms, call, &key("ledger"), &mut world.tables);
-    // A sender's later transactions fall with its first.
-    let denial = Denial::sign(CHAIN_ID, &bad, Reason::AllocationInsufficient, &key("ledger"));
-    assert_eq!(denials, std::slice::from_ref(&denial));
-    assert_eq!(world.allocation(id).held, 0);
+    let details = PaymentDetails { reference: "r".repeat(513), beneficiary: String::new() };
+    let impossible = [
+        vec![],
+        (0..65).map(|reference| leg(reference, id, 1)).collect(),
+        vec![blocks::withdrawal(0, id, &"b".repeat(65), 1)],
+        vec![Leg { details: Some(details.into()), ..leg(0, id, 1) }],
+    ];
+    let (open, end) = world.builder.open(0, 2_000);
+    let mut bad = vec![(open, Answer::Held), (world.ask(&[leg(0, id, 1)]), end)];
+    bad.extend(impossible.map(|legs| (world.ask(&legs), Answer::Held)));
+    for prediction in bad {
+        let reply = world.extend(vec![prediction]);
+        assert_eq!((reply.answers, reply.stopped), (vec![], Some(Stopped::BadQuestion)));
+    }
+}
 
-    world.edit("alder", id, Edit::TopUp(50)).unwrap();
-    assert_eq!(world.ask(bad, 0), HoldAnswer::Denied(denial));
+#[test]
+fn a_full_list_waits_for_a_commit_but_the_heads_child_always_fits() {
+    let mut world = World::with(|params| {
+        (params.limits.block_legs, params.limits.backlog_records) = (1, 100);
+    });
+    let deny = |world: &mut World, count| {
+        let bad = (0..count).map(|n| (world.ask(&[leg(n, B256::ZERO, 1)]), DENIED)).collect();
+        let reply = world.extend(bad);
+        (reply.answers.len(), reply.stopped)
+    };
+    world.open();
+    assert_eq!(deny(&mut world, 100), (100, None));
+    world.open();
+    assert_eq!(deny(&mut world, 1), (0, Some(Stopped::ListFull)));
+    world.commit();
+    assert_eq!(deny(&mut world, 200), (32 + 100 - 1, Some(Stopped::ListFull)));
+}
+
+#[test]
+fn under_the_other_policies_an_edit_cuts_the_list_back_and_never_waits() {
+    for policy in [LegPolicy::Rebuild, LegPolicy::Budget] {
+        let mut world = World::with(|params| params.leg_policy = policy);
+        let [other, id] = [(); 2].map(|()| world.live(100, None));
+        world.hold(&[leg(20, other, 1)]).unwrap();
+        let held = 1 + (0..19).filter(|&n| world.hold(&[leg(n, id, 1)]).is_ok()).count();
+        assert_eq!(held, if policy == LegPolicy::Budget { LegPolicy::BUDGET_LEGS } else { 20 });
+        world.catch_up();
+        assert_eq!(world.edit("alder", id, Edit::Reduce(10)).unwrap().state(), State::Live);
+        assert_eq!(world.ledger.held_count(), held, "that edit needed no held cash");
+        assert_eq!(world.edit("alder", id, Edit::Revoke).unwrap().state(), State::Revoked);
+        assert_eq!((world.ledger.held_count(), world.builder.epoch), (1, 1));
+    }
 }

@@ -3,10 +3,17 @@
 mod access;
 mod bad_input;
 mod blocks;
+mod builder;
 mod commits;
+mod cutting_back;
+mod edit_wait;
 mod edits;
+mod estimates;
+mod feeds;
 mod group;
 mod holds;
+mod migration;
+mod nodes;
 mod properties;
 mod service;
 mod world;

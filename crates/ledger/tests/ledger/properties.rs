@@ -1,41 +1,44 @@
-//! Random edits, holds, freezes, time and commits, with the promises checked after every step.
+//! Random edits, questions, freezes, objections, time and commits, with the promises checked after
+//! every step. The builder guesses its predictions, so many are wrong.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::B256;
-use kestrel_ledger::rules::{About, Action, Allocation, Edit, Kind, Ledger, Party, State};
+use kestrel_ledger::rules::{
+    About, Action, Allocation, BankId, Edit, Expiry, Kind, LONGEST_EDIT_WAIT_MS, Ledger, Party,
+    Payee, SourceFeed, State, Write, Written,
+};
 use kestrel_protocol::{
-    Amount, Leg, LegKind,
-    ledger::{HoldAnswer, Verdict},
+    Amount, Answer, Leg, Question,
+    holds::{ExtendHolds, Stopped},
+    ledger::{Rejection, Verdict},
 };
 use kestrel_raft::{Machine, ReadTables};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{
     blocks::{self, BANKS, CIRCULATION, OPENING_CASH, WALLET},
-    world::{HOLD_MS, World, made, tx},
+    builder::{DENIED, held},
+    feeds::SourceCopy,
+    world::{HOLD_MS, World, made},
 };
 
-const SEEDS: u64 = 100;
+const SEEDS: u64 = 200;
 const STEPS: usize = 400;
-
-/// A transaction that Harrowgate has said is held.
-struct Promise {
-    legs: Vec<Leg>,
-    until_ms: u64,
-}
 
 struct Run {
     world: World,
     rng: StdRng,
     ids: Vec<B256>,
-    /// By position.
-    promises: BTreeMap<u64, Promise>,
-    position: u64,
+    /// Writes that wait for the builder, each with its wait's number and its own time.
+    queued: Vec<(u64, Write, u64)>,
     settled: BTreeSet<B256>,
     ended: BTreeMap<B256, Allocation>,
     closing_since_ms: BTreeMap<B256, u64>,
-    settled_while_closing: usize,
+    copy: SourceCopy,
+    feed: SourceFeed,
+    /// How often each interesting thing happened.
+    seen: BTreeMap<&'static str, usize>,
 }
 
 impl Run {
@@ -44,33 +47,51 @@ impl Run {
             world: World::new(),
             rng: StdRng::seed_from_u64(seed),
             ids: Vec::new(),
-            promises: BTreeMap::new(),
-            position: 0,
+            queued: Vec::new(),
             settled: BTreeSet::new(),
             ended: BTreeMap::new(),
             closing_since_ms: BTreeMap::new(),
-            settled_while_closing: 0,
+            copy: SourceCopy::default(),
+            feed: SourceCopy::default().resume(),
+            seen: BTreeMap::new(),
         }
     }
 
     fn step(&mut self) {
-        match self.rng.random_range(0..100) {
+        let (epoch, proved) = (self.world.builder.epoch, self.world.builder.clone());
+        let cause = match self.rng.random_range(0..100) {
             _ if self.ids.is_empty() => self.create(),
-            0..12 => self.create(),
-            12..40 => self.edit(),
-            40..72 => self.hold(),
-            72..80 => self.ask_again(),
-            80..88 => self.commit(),
-            88..90 => self.freeze(),
-            _ => self.world.pass(self.rng.random_range(0..20_000)),
+            0..14 => self.create(),
+            14..36 => self.edit(),
+            36..76 => self.extend(),
+            76..86 => self.commit(),
+            86..88 => self.freeze(),
+            88..89 => self.object(),
+            _ => self.pass(),
+        };
+        if self.world.builder.epoch > epoch {
+            self.count(cause.expect("nothing else may cut the list back"), 1);
+            if proved.first_manifest().0.holds.len > self.world.builder.tip().len {
+                let verdict = self.world.submit(proved.first_block());
+                assert_eq!(verdict, Verdict::Rejected(Rejection::NotHeld));
+            }
         }
+        self.check_cash();
+        self.check_allocations();
+        self.check_queued();
+        self.copy.take(self.feed.next(&self.world.ledger));
+        self.copy.assert_copies(&self.world);
+    }
+
+    fn count(&mut self, what: &'static str, times: usize) {
+        *self.seen.entry(what).or_default() += times;
     }
 
     fn bank(&mut self) -> &'static str {
         BANKS.choose(&mut self.rng).unwrap()
     }
 
-    fn name(&self, bank: kestrel_ledger::rules::BankId) -> String {
+    fn name(&self, bank: BankId) -> String {
         self.world.genesis_config.name(Party::Bank(bank)).to_owned()
     }
 
@@ -79,25 +100,36 @@ impl Run {
         (id, self.world.allocation(id))
     }
 
-    fn create(&mut self) {
+    fn write(&mut self, bank: &str, action: Action) -> Option<B256> {
+        let write = self.world.command(bank, action);
+        match self.world.try_write(write.clone()) {
+            Written::Applied(outcome) => return Some(made(outcome.ok()?).0),
+            Written::Queued { wait } => self.queued.push((wait, write, self.world.now_ms)),
+        }
+        self.count("queued writes", 1);
+        None
+    }
+
+    /// Each step returns why it may cut the list back, if it may.
+    fn create(&mut self) -> Option<&'static str> {
         let (owner, recipient, amount) = (self.bank(), self.bank(), self.rng.random_range(1..20));
-        let expires_at_ms = self.world.now_ms + self.rng.random_range(1..40_000);
+        let expiry = Expiry::AfterMs(self.rng.random_range(1..40_000));
         let action = match self.rng.random_range(0..5) {
             0 => Action::CreateDeposit { wallet: WALLET, amount },
             kind => Action::CreateAllocation {
                 recipient: self.world.bank(recipient),
                 amount,
-                drawer: None,
-                expires_at_ms: (kind == 1).then_some(expires_at_ms),
+                drawer: None.into(),
+                expiry: if kind == 1 { expiry } else { Expiry::Never },
             },
         };
-        if let Ok((id, _)) = self.world.write(owner, action).map(made) {
-            self.ids.push(id);
-            let _ = self.world.edit(recipient, id, Edit::Accept);
-        }
+        let id = self.write(owner, action)?;
+        self.ids.push(id);
+        self.write(recipient, Action::Edit(id, Edit::Accept));
+        None
     }
 
-    fn edit(&mut self) {
+    fn edit(&mut self) -> Option<&'static str> {
         let (id, allocation) = self.recent();
         let amount = self.rng.random_range(1..=allocation.amount.max(1));
         let recipient = allocation.recipient().unwrap_or(allocation.owner);
@@ -112,97 +144,99 @@ impl Run {
             (allocation.owner, Edit::CancelDeposit),
         ];
         let (bank, edit) = *edits.choose(&mut self.rng).unwrap();
-        if self.world.edit(&self.name(bank), id, edit).is_ok() {
-            self.closing_since_ms.entry(id).or_insert(self.world.now_ms);
-        }
+        self.write(&self.name(bank), Action::Edit(id, edit));
+        None
     }
 
+    /// References come from a small range, so that some repeat an ID that is held or has settled.
     fn leg(&mut self) -> Leg {
         let (id, allocation) = self.recent();
-        let (reference, amount) = (self.rng.random(), self.rng.random_range(0..6));
-        match allocation.recipient() {
-            Some(recipient) => blocks::withdrawal(reference, id, &self.name(recipient), amount),
-            None => blocks::claim(id, allocation.opening_amount),
-        }
+        let reference = self.settled.len() as u64 * 4 + self.rng.random_range(0..40);
+        let Some(recipient) = allocation.recipient() else {
+            return blocks::claim(id, allocation.opening_amount);
+        };
+        blocks::withdrawal(reference, id, &self.name(recipient), self.rng.random_range(0..6))
     }
 
-    fn hold(&mut self) {
+    fn extend(&mut self) -> Option<&'static str> {
+        if self.world.builder.entries.is_empty() || self.rng.random_bool(0.25) {
+            self.world.open();
+        }
+        let predictions: Vec<_> = (0..self.rng.random_range(1..4)).map(|_| self.guess()).collect();
+        let before: BTreeMap<_, _> =
+            self.ids.iter().map(|id| (*id, self.world.allocation(*id))).collect();
+        let call = self.world.builder.call(predictions.clone());
+        let call = ExtendHolds { is_caught_up: self.rng.random_bool(0.8), ..call };
+        let reply = self.world.send("builder-1", call);
+        let is_wrong =
+            |(index, answer): (usize, &Answer)| !answer.agrees_with(&predictions[index].1);
+        let wrong = reply.answers.iter().enumerate().position(is_wrong);
+        assert_eq!(reply.answers.len(), wrong.map_or(predictions.len(), |index| index + 1));
+        assert_eq!(reply.stopped, wrong.map(|_| Stopped::WrongPrediction));
+        for ((question, _), answer) in predictions.iter().zip(&reply.answers) {
+            let Question::Legs { timestamp_ms, .. } = question else { unreachable!() };
+            for source in held(question, answer).iter().map(|leg| before[&leg.source()]) {
+                assert_eq!(source.state(), State::Live, "a hold followed a reported edit");
+                assert!(source.expires_at_ms.is_none_or(|at_ms| *timestamp_ms < at_ms));
+            }
+        }
+        None
+    }
+
+    /// The log's clock may be behind the ledger's, or ahead of it.
+    fn guess(&mut self) -> (Question, Answer) {
         let legs: Vec<Leg> = (0..self.rng.random_range(1..3)).map(|_| self.leg()).collect();
-        self.position += 1;
-        self.ask(self.position, legs);
+        let timestamp_ms =
+            (self.world.now_ms + self.rng.random_range(0..10_000)).saturating_sub(5_000);
+        let passes = self.world.ledger.judge(&legs, timestamp_ms, &self.world.tables).is_ok();
+        let guess = if passes == self.rng.random_bool(0.95) { Answer::Held } else { DENIED };
+        (self.world.builder.legs(timestamp_ms, &legs), guess)
     }
 
-    fn ask_again(&mut self) {
-        let positions: Vec<u64> = self.promises.keys().copied().collect();
-        if let Some(position) = positions.choose(&mut self.rng) {
-            let promise = self.promises.remove(position).unwrap();
-            self.ask(*position, promise.legs);
-        }
-    }
-
-    fn ask(&mut self, position: u64, legs: Vec<Leg>) {
-        let needed_ms = self.rng.random_range(0..HOLD_MS);
-        let epoch = self.world.ledger.heartbeat().holds_epoch;
-        match self.world.ask(tx(position, &legs), needed_ms) {
-            HoldAnswer::Held { until_ms } => {
-                assert!(until_ms >= self.world.now_ms + needed_ms);
-                self.promises.insert(position, Promise { legs, until_ms });
-            }
-            // Holds were ended, and a transaction that shared one has been told by the epoch.
-            _ if self.world.ledger.heartbeat().holds_epoch > epoch => {
-                self.promises
-                    .retain(|_, promise| !promise.legs.iter().any(|leg| legs.contains(leg)));
-            }
-            _ => {}
-        }
-    }
-
-    fn freeze(&mut self) {
-        let (name, frozen) = (self.bank(), self.rng.random_bool(0.3));
-        let (bank, epoch) = (self.world.bank(name), self.world.ledger.heartbeat().holds_epoch);
-        self.world.freeze(name, frozen);
-        let world = &self.world;
-        let hit = |leg: &Leg| frozen && world.allocation(source(leg)).involves(bank);
-        let broken =
-            self.promises.extract_if(.., |_, promise| promise.legs.iter().any(hit)).count();
-        assert!(broken == 0 || world.ledger.heartbeat().holds_epoch > epoch);
-    }
-
-    /// Commits most of the promised legs up to some position, perhaps with one that was never held.
-    fn commit(&mut self) {
-        let end = self.rng.random_range(self.world.ledger.record().end.0..=self.position + 1);
-        self.position = self.position.max(end);
-        let later = self.promises.split_off(&end);
-        let mut legs = Vec::<Leg>::new();
-        for promise in std::mem::replace(&mut self.promises, later).into_values() {
-            if self.rng.random_bool(0.8) && !promise.legs.iter().any(|leg| legs.contains(leg)) {
-                legs.extend(promise.legs);
-            }
-        }
-        let closing = |leg: &&Leg| self.world.allocation(source(leg)).state() == State::Closing;
-        self.settled_while_closing += legs.iter().filter(closing).count();
-
-        let with_unheld = [vec![self.leg()], legs.clone()].concat();
-        match self.world.submit(self.world.next_block(end, &with_unheld)) {
-            Verdict::Committed => legs = with_unheld,
-            Verdict::Rejected(_) => self.world.commit(end, &legs),
-        }
-        for leg in &legs {
+    /// Whatever has happened since its legs were held, the block that the list starts with commits.
+    fn commit(&mut self) -> Option<&'static str> {
+        self.world.builder.entries.front()?;
+        for leg in self.world.builder.first_manifest().1 {
+            let source = self.world.allocation(leg.source());
             assert!(self.settled.insert(leg.id), "an ID settled twice");
-            assert!(!self.ended.contains_key(&source(leg)), "it settled on an ended allocation");
+            assert!(!self.ended.contains_key(&leg.source()), "it settled on an ended allocation");
+            assert!(source.accepted, "it settled on an allocation that was reported as offered");
+            let mut banks = source.recipient().into_iter().chain([source.owner]);
+            assert!(!banks.any(|bank| self.world.ledger.account(bank).frozen));
+            self.count("legs that raced an edit", usize::from(source.state() == State::Closing));
         }
-        // The gateway would revert a later transaction that used one of these IDs.
-        self.promises.retain(|_, promise| !promise.legs.iter().any(|leg| legs.contains(leg)));
+        self.world.commit();
+        None
     }
 
-    fn check(&mut self) {
-        let World { ledger, tables, now_ms, .. } = &self.world;
-        self.promises.retain(|_, promise| promise.until_ms > *now_ms);
-        let promised = self.promises.values().flat_map(|promise| &promise.legs);
-        let promised: BTreeMap<B256, Leg> = promised.map(|leg| (leg.id, leg.clone())).collect();
-        let promised: Vec<Leg> = promised.into_values().collect();
-        assert_eq!(ledger.test_legs(&promised, tables), Ok(()), "a hold did not protect its leg");
+    fn freeze(&mut self) -> Option<&'static str> {
+        let (name, frozen) = (self.bank(), self.rng.random_bool(0.3));
+        let (World { builder, .. }, bank) = (&self.world, self.world.bank(name));
+        let is_hit = |leg: &Leg| frozen && self.world.allocation(leg.source()).involves(bank);
+        let entries = builder.entries.iter();
+        let kept = entries.take_while(|(asked, answer, _)| !held(asked, answer).iter().any(is_hit));
+        let kept = kept.count();
+        self.world.freeze(name, frozen);
+        assert_eq!(self.world.builder.entries.len(), kept);
+        Some("freezes")
+    }
 
+    fn object(&mut self) -> Option<&'static str> {
+        let kept = self.rng.random_range(0..=self.world.builder.entries.len());
+        self.world.object("north", self.world.builder.entries.get(kept)?.2, false);
+        assert_eq!(self.world.builder.entries.len(), kept);
+        Some("objections")
+    }
+
+    fn pass(&mut self) -> Option<&'static str> {
+        let most_ms = *[500, 30_000].choose(&mut self.rng).unwrap();
+        self.world.pass(self.rng.random_range(0..most_ms));
+        let has_lapsed = |since_ms: &u64| self.world.now_ms >= since_ms + HOLD_MS;
+        self.closing_since_ms.values().any(has_lapsed).then_some("lapses")
+    }
+
+    fn check_cash(&self) {
+        let ledger = &self.world.ledger;
         let accounts = BANKS.map(|name| self.world.account(name));
         let cash: Amount = accounts.iter().map(|account| account.free + account.allocated).sum();
         assert_eq!(cash + ledger.backing(), 3 * OPENING_CASH + CIRCULATION);
@@ -210,30 +244,35 @@ impl Run {
             let owned = ledger.open_allocations().filter(|(_, open)| open.owner == bank);
             assert_eq!(owned.map(|(_, open)| open.amount).sum::<Amount>(), account.allocated);
         }
+    }
+
+    fn check_allocations(&mut self) {
+        let World { builder, now_ms, .. } = &self.world;
         for &id in &self.ids {
             let allocation = self.world.allocation(id);
-            let legs = promised.iter().filter(|leg| source(leg) == id);
-            assert!(legs.map(|leg| leg.amount).sum::<Amount>() <= allocation.held);
+            let listed = builder.held_legs().filter(|leg| leg.source() == id);
+            let listed = listed.fold((0, 0), |(count, sum), leg| (count + 1, sum + leg.amount));
+            assert_eq!((allocation.holds, allocation.held), listed, "a hold outlived its entry");
             assert!(allocation.held <= allocation.amount);
             if allocation.ended || self.ended.contains_key(&id) {
                 assert_eq!(*self.ended.entry(id).or_insert(allocation), allocation);
             }
             if allocation.state() == State::Closing {
-                let since_ms = *self.closing_since_ms.entry(id).or_insert(*now_ms);
-                assert!(*now_ms < allocation.held_until_ms, "it outlived closesBy");
-                assert!(allocation.held_until_ms <= since_ms + HOLD_MS, "a bank waits too long");
+                assert!(*now_ms < allocation.closes_by_ms, "it outlived closesBy");
+                let since_ms = allocation.closes_by_ms - HOLD_MS;
+                let before_ms = self.closing_since_ms.insert(id, since_ms);
+                assert!(since_ms == *now_ms || before_ms == Some(since_ms), "closesBy moved");
             } else {
                 self.closing_since_ms.remove(&id);
             }
         }
     }
 
-    fn reload(&mut self) {
-        let World { ledger, tables, genesis_config, .. } = &mut self.world;
-        ledger.checkpoint(tables);
-        let loaded = Ledger::load(genesis_config, tables);
-        assert!(loaded == *ledger, "the tables do not give the same state");
-        *ledger = loaded;
+    fn check_queued(&mut self) {
+        let World { ledger, tables, now_ms, .. } = &self.world;
+        self.queued
+            .retain(|(wait, write, _)| ledger.queued_outcome(*wait, write, tables).is_none());
+        assert!(self.queued.iter().all(|(.., sent_ms)| *now_ms < sent_ms + LONGEST_EDIT_WAIT_MS));
     }
 
     /// Each bank's balances follow from its updates alone, at every update.
@@ -243,7 +282,6 @@ impl Run {
             let updates = self.world.updates(Party::Bank(bank), 0);
             for update in &updates {
                 if let About::Allocation { owner, payee, .. } = update.about {
-                    use kestrel_ledger::rules::Payee;
                     let own = if owner == bank { update.amount } else { 0 };
                     let paid = if payee == Payee::Bank(bank) { update.amount } else { 0 };
                     (free, allocated) = match update.kind {
@@ -264,41 +302,33 @@ impl Run {
     }
 }
 
-fn source(leg: &Leg) -> B256 {
-    if leg.kind == LegKind::Deposit { leg.id } else { leg.allocation }
-}
-
 #[test]
 fn cash_is_conserved_and_holds_protect_their_legs_whatever_happens() {
-    let mut settled_while_closing = 0;
+    let mut seen = BTreeMap::<&str, usize>::new();
     for seed in 0..SEEDS {
         println!("seed {seed}");
         let mut run = Run::new(seed);
-        for _ in 0..STEPS {
-            run.step();
-            run.check();
-        }
+        (0..STEPS).for_each(|_| run.step());
         run.check_statements();
-        settled_while_closing += run.settled_while_closing;
+        run.seen.into_iter().for_each(|(what, times)| *seen.entry(what).or_default() += times);
     }
-    assert!(settled_while_closing > 200, "only {settled_while_closing} legs raced an edit");
+    println!("{seen:?}");
+    assert!(seen.len() == 5 && seen.values().all(|times| *times >= 50), "{seen:?}");
 }
 
 #[test]
 fn a_replica_that_keeps_reloading_ends_with_the_same_state_and_tables() {
-    for seed in 0..SEEDS / 4 {
+    for seed in 0..SEEDS / 8 {
         let (mut steady, mut restarting) = (Run::new(seed), Run::new(seed));
         for step in 0..STEPS {
-            for run in [&mut steady, &mut restarting] {
-                run.step();
-                run.check();
-            }
+            steady.step();
+            restarting.step();
             if step % 7 == 0 {
-                restarting.reload();
+                restarting.world.reload();
             }
         }
-        steady.reload();
-        restarting.reload();
+        steady.world.reload();
+        restarting.world.reload();
         assert!(steady.world.ledger == restarting.world.ledger, "seed {seed}");
         for &table in Ledger::TABLES {
             let rows = |run: &Run| run.world.tables.range(table, &[0], None).collect::<Vec<_>>();

@@ -1,4 +1,4 @@
-//! Builders and banks on a real group.
+//! Banks on a real group.
 
 use std::collections::BTreeSet;
 
@@ -6,77 +6,13 @@ use futures::future::join_all;
 use jsonrpsee::{core::client::SubscriptionClientT, rpc_params};
 use kestrel_ledger::rules::token_hash;
 use kestrel_net::CallError;
-use kestrel_protocol::{
-    Reason, Role,
-    ledger::{CheckLegs, FollowCommits, GetHead, Hold, HoldAnswer, Screen, Verdict},
-};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::{
-    group::{Group, TIMEOUT, first_block, offer, request, until},
-    world::{leg, tx},
+    feeds::FROM_GENESIS,
+    group::{Group, TIMEOUT, offer, request, until},
 };
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_held_leg_outlasts_a_revocation_and_everyone_hears_of_its_commit() {
-    let group = Group::start().await;
-    let (id, net) = (group.live().await, group.builder());
-    let (ledger, mut feed) = (net.group(Role::Ledger), net.feed(FollowCommits { from: 1 }));
-    let legs = [leg(0, id, 30)];
-    let hold = Hold { txs: vec![tx(1, &legs), tx(2, &[leg(1, id, 71)])], needed_ms: 1_000 };
-    let answers = ledger.call(&hold, TIMEOUT).await.unwrap();
-    let [HoldAnswer::Held { until_ms }, HoldAnswer::Denied(_)] = answers[..] else {
-        panic!("{answers:?}")
-    };
-
-    let closing = json!({
-        "id": id, "owner": "alder", "recipient": "birch", "drawer": "any",
-        "amount": "0x1e", "held": "0x1e", "state": "closing",
-        "closesBy": format!("{until_ms:#x}"), "pending": { "close": "revoke" },
-    });
-    assert_eq!(group.write("alder", "revokeAllocation", json!({ "id": id })).await, closing);
-    let rpc = group.cluster.client("rpc-1", Role::Rpc).group(Role::Ledger);
-    let checked = rpc.call(&CheckLegs(vec![leg(2, id, 1)]), TIMEOUT).await;
-    assert_eq!(checked, Ok(Some(Reason::AllocationRevoked)));
-
-    let submission = first_block(&legs);
-    assert_eq!(ledger.call(&submission, TIMEOUT).await, Ok(Verdict::Committed));
-    assert_eq!(ledger.call(&GetHead, TIMEOUT).await.unwrap().hash, submission.header.hash());
-    let commit = loop {
-        if let Some(commit) = timeout(TIMEOUT, feed.next()).await.unwrap().commits.pop() {
-            break commit;
-        }
-    };
-    assert_eq!(commit.header, submission.header);
-    assert_eq!(group.read("birch", "getAllocation", json!({ "id": id })).await["state"], "revoked");
-    assert_eq!(
-        group.read("birch", "getWithdrawal", json!({ "id": legs[0].id })).await["amount"],
-        "0x1e"
-    );
-
-    let mut kept =
-        group.read("operator", "getCommit", json!({ "number": "0x1" })).await["submission"].take();
-    assert_eq!(
-        group.read("builder", "commit", kept.clone()).await,
-        json!({ "outcome": "committed" })
-    );
-    kept["legs"][0]["amount"] = json!("0x1f");
-    assert_eq!(group.read("builder", "commit", kept).await["reason"], "leg_mismatch");
-    assert!(group.read("operator", "getCommit", json!({ "number": "0x2" })).await.is_null());
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_screen_gives_the_denial_that_a_hold_then_repeats() {
-    let group = Group::start().await;
-    let (id, ledger) = (group.live().await, group.builder().group(Role::Ledger));
-    let (bad, good) = (tx(1, &[leg(0, Default::default(), 1)]), tx(2, &[leg(1, id, 1)]));
-    let denials = ledger.call(&Screen(vec![bad.clone(), good]), TIMEOUT).await.unwrap();
-    let [denial] = &denials[..] else { panic!("{denials:?}") };
-    assert_eq!((denial.tx, denial.reason), (bad.tx, Reason::AllocationMissing));
-    let answers = ledger.call(&Hold { txs: vec![bad], needed_ms: 0 }, TIMEOUT).await;
-    assert_eq!(answers, Ok(vec![HoldAnswer::Denied(denial.clone())]));
-}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_batch_is_listed_in_pages_and_pushed_without_gaps_until_the_token_is_rotated() {
@@ -127,7 +63,7 @@ async fn a_replica_without_a_quorum_is_not_ready_and_serves_no_read_or_heartbeat
     let _partition = group.partition();
     until(|| !group.nodes[0].health.is_ready()).await;
     let alone = group.builder().peer("ledger-1");
-    let feed = alone.stream(&FollowCommits { from: 1 }, TIMEOUT).await;
+    let feed = alone.stream(&FROM_GENESIS, TIMEOUT).await;
     assert!(matches!(feed, Err(CallError::Unavailable(why)) if why.contains("not in touch")));
     let body = request("getHead", json!([])).to_string();
     let reply: Value = group.post(Some("alder"), body).await.json().await.unwrap();

@@ -1,50 +1,65 @@
-//! One ledger in memory, with a clock that tests move.
+//! One ledger in memory, with a clock that tests move and a builder that follows it.
 
 use std::sync::Arc;
 
 use alloy_primitives::B256;
 use kestrel_ledger::rules::{
-    Account, Action, Allocation, BankId, Command, CommandError, Done, Edit, GenesisConfig, Kind,
-    Ledger, Party, Reply, Update, Write, token_hash,
+    Account, Action, Allocation, BankId, Command, CommandError, Done, Edit, Expiry, GenesisConfig,
+    Kind, Ledger, Party, Reply, Update, Write, Written, token_hash,
 };
 use kestrel_protocol::{
-    Amount, Leg, LegPolicy, Params, Position, Reason, Submission, TxLegs,
-    ledger::{Hold, HoldAnswer, Verdict},
+    Amount, Answer, Genesis, HoldPoint, Leg, Params, Question, Reason, Submission,
+    holds::{ExtendHolds, Extended, Object},
+    ledger::{FollowLedger, Verdict},
 };
 use kestrel_raft::{Machine, MemoryTables};
 
-use crate::blocks::{self, BANKS, key};
+use crate::{
+    blocks::{self, BANKS},
+    builder::{Builder, DENIED},
+};
 
 pub const HOLD_MS: u64 = 60_000;
 
+#[derive(Clone)]
 pub struct World {
     pub genesis_config: Arc<GenesisConfig>,
     pub ledger: Ledger,
     pub tables: MemoryTables,
     pub now_ms: u64,
+    pub builder: Builder,
+    /// The name under which the builder calls.
+    pub name: &'static str,
     commands: u64,
 }
 
 impl World {
     pub fn new() -> Self {
-        Self::with_policy(LegPolicy::Hold)
-    }
-
-    pub fn with_policy(policy: LegPolicy) -> Self {
-        Self::with(|params| params.leg_policy = policy)
+        Self::with(|_| ())
     }
 
     pub fn with(change: impl FnOnce(&mut Params)) -> Self {
         let mut genesis = blocks::genesis();
         change(&mut genesis.params);
-        let names = BANKS.into_iter().chain(["operator", "builder"]);
-        let tokens = names.map(|name| (name.to_owned(), token_hash(name))).collect();
-        let genesis_config = Arc::new(GenesisConfig::new(&genesis, &tokens).unwrap());
-        let tables = MemoryTables::default();
-        let ledger = Ledger::load(&genesis_config, &tables);
-        let mut world = Self { genesis_config, ledger, tables, now_ms: 0, commands: 0 };
+        let mut world = Self::load(&genesis, MemoryTables::default());
         world.pass(1_000);
         world
+    }
+
+    pub fn load(genesis: &Genesis, tables: MemoryTables) -> Self {
+        let names = BANKS.into_iter().chain(["operator", "builder"]);
+        let tokens = names.map(|name| (name.to_owned(), token_hash(name))).collect();
+        let genesis_config = Arc::new(GenesisConfig::new(genesis, &tokens).unwrap());
+        let ledger = Ledger::load(&genesis_config, &tables);
+        let (builder, name) = (Builder::after(ledger.record()), "builder-1");
+        Self { genesis_config, ledger, tables, now_ms: 0, builder, name, commands: 0 }
+    }
+
+    pub fn reload(&mut self) {
+        self.ledger.checkpoint(&mut self.tables);
+        let loaded = Ledger::load(&self.genesis_config, &self.tables);
+        assert!(loaded == self.ledger, "the tables do not give the same state");
+        self.ledger = loaded;
     }
 
     /// The whole state, in memory and in the tables.
@@ -65,14 +80,37 @@ impl World {
         self.ledger.allocation(id, &self.tables).unwrap()
     }
 
+    pub fn execute(&mut self, command: Command) -> Reply {
+        let reply = self.ledger.apply(self.now_ms, command.into(), &mut self.tables);
+        self.follow();
+        reply
+    }
+
+    fn follow(&mut self) {
+        if self.ledger.holds_tip() != (self.builder.epoch, self.builder.tip()) {
+            let from_head = FollowLedger { commit: u64::MAX, holds_epoch: 0, holds_len: 0 };
+            self.builder.on_list(&self.ledger.holds_update(&from_head).holds);
+        }
+    }
+
     pub fn pass(&mut self, ms: u64) {
         self.now_ms += ms;
-        self.ledger.apply(self.now_ms, Command::Tick, &mut self.tables);
+        self.execute(Command::Tick);
+    }
+
+    /// A write with a new command ID.
+    pub fn command(&mut self, name: &str, action: Action) -> Write {
+        self.commands += 1;
+        let (party, token_hash) = (self.genesis_config.party(name).unwrap(), token_hash(name));
+        Write { party, token_hash, command_id: format!("#{}", self.commands), action }
+    }
+
+    pub fn try_write(&mut self, write: Write) -> Written {
+        self.execute(Command::Writes(vec![write])).written().remove(0)
     }
 
     pub fn write(&mut self, party: &str, action: Action) -> Result<Done, CommandError> {
-        self.commands += 1;
-        self.write_as(party, &self.commands.to_string(), action)
+        self.write_as(party, &format!("new {}", self.commands), action)
     }
 
     pub fn write_as(
@@ -81,12 +119,9 @@ impl World {
         command: &str,
         action: Action,
     ) -> Result<Done, CommandError> {
-        let (party, token_hash) = (self.genesis_config.party(name).unwrap(), token_hash(name));
-        let write = Write { party, token_hash, command_id: command.to_owned(), action };
-        match self.ledger.apply(self.now_ms, Command::Writes(vec![write]), &mut self.tables) {
-            Reply::Writes(mut outcomes) => outcomes.remove(0),
-            other => panic!("{other:?}"),
-        }
+        let write = Write { command_id: command.to_owned(), ..self.command(name, action) };
+        let Written::Applied(outcome) = self.try_write(write) else { panic!("it was queued") };
+        outcome
     }
 
     pub fn edit(&mut self, party: &str, id: B256, edit: Edit) -> Result<Allocation, CommandError> {
@@ -94,13 +129,22 @@ impl World {
     }
 
     pub fn offer(&self, amount: Amount, expires_at_ms: Option<u64>) -> Action {
-        let recipient = self.bank("birch");
-        Action::CreateAllocation { recipient, amount, drawer: Some(blocks::WALLET), expires_at_ms }
+        let (recipient, drawer) = (self.bank("birch"), Some(blocks::WALLET).into());
+        let expiry = expires_at_ms.map_or(Expiry::Never, Expiry::AtMs);
+        Action::CreateAllocation { recipient, amount, drawer, expiry }
     }
 
     /// An accepted allocation from alder to birch.
     pub fn live(&mut self, amount: Amount, expires_at_ms: Option<u64>) -> B256 {
-        let id = made(self.write("alder", self.offer(amount, expires_at_ms)).unwrap()).0;
+        self.accept("alder", self.offer(amount, expires_at_ms))
+    }
+
+    pub fn live_from(&mut self, owner: &str, amount: Amount) -> B256 {
+        self.accept(owner, self.offer(amount, None))
+    }
+
+    fn accept(&mut self, owner: &str, offer: Action) -> B256 {
+        let id = made(self.write(owner, offer).unwrap()).0;
         self.edit("birch", id, Edit::Accept).unwrap();
         id
     }
@@ -109,30 +153,77 @@ impl World {
         self.write("operator", Action::SetFrozen(self.bank(name), frozen)).unwrap();
     }
 
-    pub fn ask(&mut self, tx: TxLegs, needed_ms: u64) -> HoldAnswer {
-        let hold = Hold { txs: vec![tx], needed_ms };
-        self.ledger.answer_hold(self.now_ms, &hold, &key("ledger"), &mut self.tables).remove(0)
+    pub fn send(&mut self, builder: &str, call: ExtendHolds) -> Extended {
+        let reply =
+            self.ledger.answer_extension(self.now_ms, builder, call.clone(), &mut self.tables);
+        self.builder.on_reply(call, &reply);
+        self.follow();
+        reply
     }
 
-    /// Holds the legs of the transaction at `position`, and gives their deadline.
-    pub fn hold(&mut self, position: u64, legs: &[Leg]) -> Result<u64, Reason> {
-        match self.ask(tx(position, legs), 20_000) {
-            HoldAnswer::Held { until_ms } => Ok(until_ms),
-            HoldAnswer::Denied(denial) => Err(denial.reason),
-            other => panic!("{other:?} at {position}"),
+    pub fn extend(&mut self, predictions: Vec<(Question, Answer)>) -> Extended {
+        self.send(self.name, self.builder.call(predictions))
+    }
+
+    pub fn catch_up(&mut self) {
+        self.send(self.name, ExtendHolds { is_caught_up: true, ..self.builder.call(vec![]) });
+    }
+
+    /// Starts a block that ends at the next cut.
+    pub fn open(&mut self) {
+        let open = self.builder.open(self.now_ms, (self.now_ms + 1).next_multiple_of(2_000));
+        assert_eq!(self.extend(vec![open]).answers.len(), 1);
+    }
+
+    /// The question about a transaction that was sent just now.
+    pub fn ask(&mut self, legs: &[Leg]) -> Question {
+        self.builder.legs(self.now_ms, legs)
+    }
+
+    /// Lists one transaction's legs in the last block, as a builder whose copy is current would.
+    pub fn hold(&mut self, legs: &[Leg]) -> Result<(), Reason> {
+        self.hold_at(self.now_ms, legs)
+    }
+
+    pub fn hold_at(&mut self, timestamp_ms: u64, legs: &[Leg]) -> Result<(), Reason> {
+        if self.builder.entries.is_empty() {
+            self.open();
+        }
+        let predicted = self.ledger.judge(legs, timestamp_ms, &self.tables);
+        let question = self.builder.legs(timestamp_ms, legs);
+        match self.extend(vec![(question, predicted.map_or(DENIED, |()| Answer::Held))]).answers[..]
+        {
+            [Answer::Held] => Ok(()),
+            [Answer::Denied(denial)] => Err(denial.reason),
+            ref other => panic!("{other:?}"),
         }
     }
 
-    pub fn next_block(&self, end: u64, legs: &[Leg]) -> Submission {
-        blocks::submission(self.ledger.record(), end, legs)
+    pub fn object(&mut self, participant: &str, entry: HoldPoint, blames_builder: bool) {
+        let call = Object { entry, blames_builder };
+        self.ledger.answer_objection(self.now_ms, participant, call, &mut self.tables);
+        self.follow();
     }
 
     pub fn submit(&mut self, submission: Submission) -> Verdict {
-        self.ledger.answer_submission(self.now_ms, submission, &mut self.tables)
+        let verdict =
+            self.ledger.answer_submission(self.now_ms, submission.clone(), &mut self.tables);
+        if self.ledger.record() != self.builder.parent {
+            self.builder.on_commit(&submission);
+        }
+        verdict
     }
 
-    pub fn commit(&mut self, end: u64, legs: &[Leg]) {
-        assert_eq!(self.submit(self.next_block(end, legs)), Verdict::Committed);
+    /// Commits the block that the list starts with.
+    pub fn commit(&mut self) {
+        assert_eq!(self.submit(self.builder.first_block()), Verdict::Committed);
+    }
+
+    /// Commits a block in which each of `legs` is one transaction's. The list must be empty.
+    pub fn settle(&mut self, legs: &[Leg]) {
+        self.open();
+        legs.chunks(1).for_each(|legs| self.hold(legs).unwrap());
+        self.commit();
     }
 
     pub fn updates(&self, party: Party, after: u64) -> Vec<Update> {
@@ -144,11 +235,6 @@ impl World {
         let updates = self.updates(Party::Bank(self.bank(name)), after);
         updates.iter().map(|update| (update.kind, update.amount)).collect()
     }
-}
-
-pub fn tx(position: u64, legs: &[Leg]) -> TxLegs {
-    let hash = B256::left_padding_from(&position.to_be_bytes());
-    TxLegs { tx: hash, position: Position(position), legs: legs.to_vec() }
 }
 
 pub fn made(done: Done) -> (B256, Allocation) {

@@ -19,13 +19,23 @@ const PAGE: usize = 1_000;
 pub const BALANCE: &[&str] = &["bank", "free", "allocated", "frozen"];
 const LISTED: &[&str] = &["id", "owner", "recipient", "amount", "held", "state", "expiresAt"];
 const DEPOSIT: &[&str] = &["id", "bank", "wallet", "amount", "state", "closesBy"];
-const WITHDRAWAL: &[&str] =
-    &["id", "blockNumber", "settledAt", "sender", "allocation", "owner", "recipient", "amount"];
+const WITHDRAWAL: &[&str] = &[
+    "id",
+    "blockNumber",
+    "settledAt",
+    "sender",
+    "allocation",
+    "owner",
+    "recipient",
+    "amount",
+    "details",
+];
 const ALLOCATION: &[&str] = &[
     "id",
     "owner",
     "recipient",
     "drawer",
+    "showFunds",
     "amount",
     "held",
     "state",
@@ -74,6 +84,10 @@ enum Command {
         /// A time from now, such as 90m, or in UTC, such as 2030-01-31T17:00:00Z [default: never]
         #[arg(long, value_name = "WHEN", value_parser = expiry)]
         expires: Option<Expiry>,
+        /// Let Kestrel's estimates tell anybody who has its ID that too little is left in it, or
+        /// that you are frozen
+        #[arg(long)]
+        show_funds: bool,
     },
     /// Accept an allocation that was offered to you
     Accept { id: B256 },
@@ -172,9 +186,11 @@ pub async fn run(Args { bank, options, command }: Args) -> anyhow::Result<()> {
             Value::Null => bail!("no withdrawal with this ID has settled for this bank"),
             withdrawal => (withdrawal, WITHDRAWAL),
         },
-        Command::Allocate { amount, to, drawer, expires } => {
-            let expires_at = expires.map(unix_ms).transpose()?;
-            let terms = json!({ "recipient": to, "amount": amount, "drawer": drawer, "expiresAt": expires_at });
+        Command::Allocate { amount, to, drawer, expires, show_funds } => {
+            let mut terms = json!({ "recipient": to, "amount": amount, "drawer": drawer, "showFunds": show_funds });
+            if let Some((field, ms)) = expires.map(Expiry::field).transpose()? {
+                terms[field] = json!(ms);
+            }
             (session.write("createAllocation", terms).await?, ALLOCATION)
         }
         Command::Accept { id } => (session.write("acceptAllocation", by_id(id)).await?, ALLOCATION),
@@ -222,14 +238,16 @@ impl Target {
     }
 }
 
-fn unix_ms(expiry: Expiry) -> anyhow::Result<U64> {
-    let time = match expiry {
-        Expiry::At(time) => Some(time),
-        Expiry::After(duration) => SystemTime::now().checked_add(duration),
-    };
-    let ms =
-        time.and_then(|time| time.duration_since(UNIX_EPOCH).ok()?.as_millis().try_into().ok());
-    ms.map(|ms: u64| U64::from(ms)).context("--expires: that is too far away")
+impl Expiry {
+    /// Harrowgate adds a duration to its own clock, so a command that is run again is the same.
+    fn field(self) -> anyhow::Result<(&'static str, U64)> {
+        let (field, duration) = match self {
+            Self::At(time) => ("expiresAt", time.duration_since(UNIX_EPOCH).ok()),
+            Self::After(duration) => ("expiresIn", Some(duration)),
+        };
+        let ms = duration.and_then(|duration| U64::try_from(duration.as_millis()).ok());
+        Ok((field, ms.context("--expires: that is too far away")?))
+    }
 }
 
 async fn list(session: &Session, mut filter: Value, limit: usize) -> anyhow::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, U64};
 use anyhow::Context;
 use kestrel_ledger::rules::token_hash;
 use kestrel_net::files::{self, Access};
@@ -16,7 +16,7 @@ use super::{
 
 const SHORTEST_TOKEN: usize = 32;
 
-/// The operator's business on Harrowgate: freezes, confirming participants and tokens
+/// The operator's business on Harrowgate: freezes, confirming participants, bars and tokens
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -42,7 +42,11 @@ enum Command {
     /// Undo a freeze. Transactions that it refused stay refused
     Unfreeze { bank: String },
     /// List the participants that must confirm each block
-    Confirmers,
+    Confirmers {
+        /// List those that this committed block faced instead
+        #[arg(long, value_name = "NUMBER")]
+        block: Option<u64>,
+    },
     /// Add a confirming participant, or change its key. No block commits until it confirms
     SetConfirmer {
         participant: String,
@@ -51,6 +55,10 @@ enum Command {
     },
     /// Let blocks commit without a participant
     RemoveConfirmer { participant: String },
+    /// List the builders that are barred, because a verifier found a false entry of theirs
+    Bars,
+    /// Let a barred builder build again. First find out why it wrote a false entry
+    LiftBar { builder: String },
     /// Replace a party's token. The old one stops working at once, also where cluster.json lists it
     RotateToken {
         /// A bank's name, `operator` or `builder`
@@ -68,7 +76,12 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
     let output = session.output;
     match command {
         Command::Updates(args) => updates::print(&session, args).await?,
-        Command::Confirmers => list_confirmers(&session).await?,
+        Command::Confirmers { block } => list_confirmers(&session, block).await?,
+        Command::Bars => list_bars(&session).await?,
+        Command::LiftBar { builder } => {
+            session.write("liftBar", json!({ "builder": builder })).await?;
+            list_bars(&session).await?;
+        }
         Command::Banks => {
             let reply = session.read("listBanks", json!({})).await?;
             output.table(reply["banks"].as_array().context("the reply has no banks")?, BALANCE)?;
@@ -90,11 +103,11 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
             session
                 .write("setConfirmer", json!({ "participant": participant, "key": key }))
                 .await?;
-            list_confirmers(&session).await?;
+            list_confirmers(&session, None).await?;
         }
         Command::RemoveConfirmer { participant } => {
             session.write("removeConfirmer", json!({ "participant": participant })).await?;
-            list_confirmers(&session).await?;
+            list_confirmers(&session, None).await?;
         }
         Command::RotateToken { party, new_token_file } => {
             rotate_token(&session, &party, new_token_file).await?;
@@ -103,8 +116,16 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn list_confirmers(session: &Session) -> anyhow::Result<()> {
-    let reply = session.read("getConfirmers", json!({})).await?;
+async fn list_bars(session: &Session) -> anyhow::Result<()> {
+    let reply = session.read("listBars", json!({})).await?;
+    let bars = reply["bars"].as_array().context("the reply has no bars")?;
+    Ok(session.output.table(bars, &["builder", "participant", "entry", "time"])?)
+}
+
+async fn list_confirmers(session: &Session, block: Option<u64>) -> anyhow::Result<()> {
+    let reply =
+        session.read("getConfirmers", json!({ "blockNumber": block.map(U64::from) })).await?;
+    anyhow::ensure!(!reply.is_null(), "--block: no block with this number has committed");
     let confirmers = reply["confirmers"].as_object().context("the reply has no confirmers")?;
     let row = |(name, key): (&String, &Value)| json!({ "participant": name, "key": key });
     let rows: Vec<Value> = confirmers.iter().map(row).collect();

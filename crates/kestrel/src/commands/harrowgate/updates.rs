@@ -33,6 +33,8 @@ const DETAILS: &[&str] = &[
     "blockNumber",
     "party",
     "participant",
+    "builder",
+    "details",
 ];
 const STATEMENT: &[&str] = &[
     "seq",
@@ -49,6 +51,8 @@ const STATEMENT: &[&str] = &[
     "leg",
     "blockNumber",
 ];
+/// The last columns of a statement, which come from an update's `details`.
+const PAYMENT: &[&str] = &["reference", "beneficiary"];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -134,16 +138,20 @@ pub async fn statement(session: &Session, after: u64) -> anyhow::Result<()> {
     }
     let mut reader = Reader { session, after, end: None };
     let mut csv = csv::Writer::from_writer(Vec::new());
-    csv.write_record(STATEMENT)?;
+    csv.write_record([STATEMENT, PAYMENT].concat())?;
     while !reader.is_done() {
         let page = reader.fetch().await.map_err(explain)?;
-        let row = |update| Vec::from_iter(STATEMENT.iter().map(|key| as_text(cell(update, key))));
         let rows: Vec<_> = reader.accept(&page)?.par_iter().map(row).collect();
         rows.iter().try_for_each(|row| csv.write_record(row))?;
         let written = std::mem::replace(&mut csv, csv::Writer::from_writer(Vec::new()));
         io::stdout().write_all(&written.into_inner()?)?;
     }
     Ok(())
+}
+
+fn row(update: &Value) -> Vec<String> {
+    let payment = PAYMENT.iter().map(|key| cell(&update["details"], key));
+    STATEMENT.iter().map(|key| cell(update, key)).chain(payment).map(as_text).collect()
 }
 
 /// Keeps a spreadsheet from taking a name for a formula.
@@ -154,6 +162,12 @@ fn as_text(cell: String) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_payers_text_stays_text() {
+        let update = json!({ "details": { "reference": "=cmd()", "beneficiary": "A\r\nB" } });
+        assert_eq!(row(&update)[STATEMENT.len()..], ["'=cmd()", "A\u{fffd}\u{fffd}B"]);
+    }
 
     #[test]
     fn a_name_is_never_a_formula() {
