@@ -4,14 +4,14 @@
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import solc from "solc";
 
-const contracts = ["Gateway", "DevToken", "Probe"];
+const contracts = ["Gateway", "GatewayV1", "DevToken", "DevPayout", "Probe"];
 /** @param {string} path */
 const here = (path) => new URL(path, import.meta.url);
 
 const input = {
   language: "Solidity",
   sources: Object.fromEntries(
-    contracts.map((name) => [name, { content: readFileSync(here(`${name}.sol`), "utf8") }]),
+    contracts.map((name) => [`${name}.sol`, { content: readFileSync(here(`${name}.sol`), "utf8") }]),
   ),
   settings: {
     evmVersion: "osaka",
@@ -29,7 +29,7 @@ for (const problem of output.errors ?? []) {
 }
 
 for (const name of process.exitCode ? [] : contracts) {
-  const { abi, evm } = output.contracts[name][name];
+  const { abi, evm } = output.contracts[`${name}.sol`][name];
   const files = {
     [`compiled/${name}.hex`]: evm.deployedBytecode.object,
     [`compiled/${name}.abi.json`]: `${JSON.stringify(abi)}\n`,

@@ -3,25 +3,27 @@
 use std::sync::Arc;
 
 use alloy_consensus::{EMPTY_ROOT_HASH, Header};
+use alloy_eips::eip4895::Withdrawal;
 use alloy_eips::eip7685::EMPTY_REQUESTS_HASH;
-use alloy_primitives::{Address, B256, Bloom, Bytes, Log, U256};
+use alloy_primitives::{Address, B256, Bytes, U256};
+use kestrel_executor::{Fast, account_in};
 use kestrel_protocol::{
-    BlockHash, BlockHeader, GatewayProof, Manifest, Params, Position, Proposal, Reason, TxLegs,
+    BlockHash, BlockHeader, GatewayProof, HoldPoint, Manifest, Params, Position, Proposal, TxLegs,
     gateway,
 };
+use kestrel_rules::{
+    AccountView, BlockEnv, CrossBlockState, Execution, Parent, PriceFloor, Receipt, Refusal,
+    StateView, Tx, upgrade,
+};
 use kestrel_state::State;
-
-use crate::cross_block::CrossBlockState;
-use crate::{AccountView, StateView, Tx};
-
-/// How far back `BLOCKHASH` reaches.
-const ANCESTORS: usize = 256;
 
 /// A block and the state after it. It never changes, and does not keep its parent alive.
 #[derive(Clone, Debug)]
 pub struct Block {
     pub header: BlockHeader,
     pub manifest: Manifest,
+    /// The rules under which it ran, and under which its child does unless they are amended.
+    pub params: Arc<Params>,
     /// The first log position that it covers: its parent's end.
     pub start: Position,
     /// The included transactions, in order of execution.
@@ -30,64 +32,58 @@ pub struct Block {
     pub receipts: Vec<Receipt>,
     pub legs: Vec<TxLegs>,
     pub refusals: Vec<Refusal>,
+    /// The EIP-4895 withdrawal that pays the operator what the base fee has burnt.
+    pub withdrawal: Option<Withdrawal>,
     pub state: State,
+    pub(crate) env: BlockEnv,
     pub(crate) cross_block: CrossBlockState,
-    /// The hashes of up to 256 blocks before this one, oldest first.
-    pub(crate) ancestors: Vec<BlockHash>,
-}
-
-/// The outcome of an included transaction.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Receipt {
-    pub success: bool,
-    pub gas_used: u64,
-    pub cumulative_gas_used: u64,
-    pub logs: Vec<Log>,
-}
-
-impl Receipt {
-    pub fn bloom(&self) -> Bloom {
-        alloy_primitives::logs_bloom(&self.logs)
-    }
-}
-
-/// An accepted transaction that is in no block, and why.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Refusal {
-    pub tx: Arc<Tx>,
-    pub reason: Reason,
-    /// The nonce that the sender's next transaction needed at that moment.
-    pub next_nonce: u64,
-    /// The step that refused it: later than `tx.position` if it was queued.
-    pub position: Position,
+    pub(crate) needs_upgrade: bool,
 }
 
 impl Block {
     pub(crate) fn without_body(
-        header: BlockHeader,
-        manifest: Manifest,
+        Proposal { header, manifest }: Proposal,
+        env: BlockEnv,
         start: Position,
         state: State,
         cross_block: CrossBlockState,
-        ancestors: Vec<BlockHash>,
     ) -> Self {
-        let (txs, receipts, legs, refusals) = Default::default();
+        let (txs, receipts, legs, refusals, withdrawal) = Default::default();
+        let (params, needs_upgrade) = (env.params.clone(), env.is_v1());
         Self {
             header,
             manifest,
+            params,
             start,
             txs,
             receipts,
             legs,
             refusals,
+            withdrawal,
             state,
+            env,
             cross_block,
-            ancestors,
+            needs_upgrade,
         }
     }
 
     pub fn hash(&self) -> BlockHash {
         self.header.hash()
+    }
+
+    /// The first log position that it does not cover.
+    pub fn end(&self) -> Position {
+        self.manifest.end()
+    }
+
+    /// The hold list after it.
+    pub fn holds(&self) -> HoldPoint {
+        self.manifest.holds()
+    }
+
+    /// Whether it is of version 1, and has not been through [`Upgrade`](crate::Upgrade).
+    pub fn needs_upgrade(&self) -> bool {
+        self.needs_upgrade
     }
 
     pub fn proposal(&self) -> Proposal {
@@ -110,25 +106,48 @@ impl Block {
         self.cross_block.queued()
     }
 
-    pub(crate) fn child_ancestors(&self) -> Vec<BlockHash> {
-        let kept = &self.ancestors[self.ancestors.len().saturating_sub(ANCESTORS - 1)..];
-        [kept, &[self.hash()]].concat()
+    /// Whether this transaction has been refused, and its nonce is still unspent.
+    pub fn is_tombstoned(&self, tx: &Tx) -> bool {
+        self.cross_block.is_tombstoned(tx.sender, tx.nonce, tx.hash)
     }
 
-    /// What `BLOCKHASH` gives in this block's child.
-    pub(crate) fn hash_at(&self, number: u64) -> B256 {
-        if number == self.header.number { self.hash() } else { self.block_hash(number) }
+    pub fn price_floor(&self, sender: Address) -> Option<PriceFloor> {
+        self.cross_block.price_floor(sender)
+    }
+
+    pub fn tombstone_count(&self) -> usize {
+        self.cross_block.tombstone_count()
+    }
+
+    /// Starts a child under `version`, and returns the state in which it starts too.
+    pub(crate) fn begin_child(&self, version: u32) -> (State, Execution<Fast>) {
+        let (state, parent) = (self.state_for_child(version), self.as_parent());
+        let txs = parent.expected_txs;
+        let execution = Execution::new(version, parent, |env| Fast::new(state.clone(), env, txs));
+        (state, execution)
+    }
+
+    pub(crate) fn state_for_child(&self, version: u32) -> State {
+        let is_upgrade = self.env.is_v1() && version > 1;
+        if is_upgrade { self.state.apply(&upgrade::changes(self)) } else { self.state.clone() }
+    }
+
+    pub(crate) fn as_parent(&self) -> Parent<'_> {
+        Parent {
+            hash: self.hash(),
+            env: &self.env,
+            manifest: &self.manifest,
+            cross_block: &self.cross_block,
+            // Blocks resemble their parents, and growing a large list stalls execution.
+            expected_txs: self.txs.len() + self.txs.len() / 8,
+        }
     }
 }
 
 /// A call on a block runs after its last transaction, with its number and time.
 impl StateView for Block {
     fn account(&self, address: Address) -> AccountView {
-        self.state.account(&address).map_or_else(AccountView::default, |account| AccountView {
-            nonce: account.nonce,
-            balance: account.balance,
-            code_hash: account.code_hash,
-        })
+        account_in(&self.state, address)
     }
 
     fn storage(&self, address: Address, slot: U256) -> U256 {
@@ -139,29 +158,21 @@ impl StateView for Block {
         self.state.code(&hash).expect("a state has the code of each of its accounts")
     }
 
-    fn number(&self) -> u64 {
-        self.header.number
-    }
-
-    fn timestamp(&self) -> u64 {
-        self.header.timestamp
-    }
-
-    fn block_hash(&self, number: u64) -> B256 {
-        let back = self.header.number.checked_sub(number).and_then(|back| back.checked_sub(1));
-        let hash = back.and_then(|back| self.ancestors.iter().nth_back(back as usize));
-        hash.copied().unwrap_or_default()
+    fn env(&self) -> &BlockEnv {
+        &self.env
     }
 }
 
-/// An Osaka header with no transactions, withdrawals, blobs or requests.
-pub(crate) fn blank_header(params: &Params, state_root: B256, manifest: &Manifest) -> Header {
+/// An Osaka header with no parent, transactions, withdrawals, blobs or requests.
+pub(crate) fn blank_header(env: &BlockEnv, state_root: B256, manifest: &Manifest) -> Header {
     Header {
-        beneficiary: params.operator,
-        gas_limit: params.limits.block_gas,
+        number: env.number(),
+        timestamp: env.timestamp,
+        beneficiary: env.params.operator,
+        gas_limit: env.gas_limit(),
         state_root,
         extra_data: manifest.hash().into(),
-        base_fee_per_gas: Some(0),
+        base_fee_per_gas: Some(env.base_fee()),
         withdrawals_root: Some(EMPTY_ROOT_HASH),
         blob_gas_used: Some(0),
         excess_blob_gas: Some(0),

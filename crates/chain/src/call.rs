@@ -1,20 +1,17 @@
 //! Trying a transaction on some state without keeping its effects: calls, estimates and access lists.
 
-use std::convert::Infallible;
-
 use alloy_eips::{
     eip2930::{AccessList, AccessListItem},
     eip7702::SignedAuthorization,
 };
 use alloy_primitives::{Address, B256, Bytes, U256};
 use kestrel_protocol::{Leg, Params};
+use kestrel_rules::evm::{self, ViewDb};
+use kestrel_rules::{StateView, legs};
+use revm::ExecuteEvm;
 use revm::context::TxEnv;
 use revm::context::result::{EVMError, ExecutionResult, HaltReason, InvalidTransaction};
 use revm::context_interface::{TransactionType, either::Either};
-use revm::state::{AccountInfo, Bytecode};
-use revm::{Database, ExecuteEvm};
-
-use crate::{StateView, evm, legs};
 
 /// An estimate is within this fraction of the least gas that works.
 const ESTIMATE_PRECISION: u64 = 64;
@@ -146,7 +143,9 @@ impl<'a> Trial<'a> {
         let limit = params.limits.tx_gas.min(affordable.saturating_to());
 
         let mut evm = evm::new(ViewDb(view));
-        evm::enter(&mut evm, params, view.number(), view.timestamp());
+        evm::enter(&mut evm, view.env());
+        // A call that names no price is free, and still sees the base fee.
+        evm.ctx.cfg.disable_base_fee = request.gas_price == 0;
         evm.ctx.cfg.disable_nonce_check = true;
         evm.ctx.cfg.disable_eip3607 = true;
         let delegates = !request.authorizations.is_empty();
@@ -190,27 +189,5 @@ impl<'a> Trial<'a> {
             Ok(ExecutionResult::Halt { reason, .. }) => Err(CallError::Halted(reason.to_string())),
             Err(error) => Err(CallError::Invalid(error.to_string())),
         }
-    }
-}
-
-struct ViewDb<'a>(&'a dyn StateView);
-
-impl Database for ViewDb<'_> {
-    type Error = Infallible;
-
-    fn basic(&mut self, address: Address) -> Result<Option<AccountInfo>, Infallible> {
-        Ok(evm::account_info(self.0.account(address)))
-    }
-
-    fn code_by_hash(&mut self, hash: B256) -> Result<Bytecode, Infallible> {
-        Ok(evm::analyse(self.0.code_by_hash(hash)))
-    }
-
-    fn storage(&mut self, address: Address, slot: U256) -> Result<U256, Infallible> {
-        Ok(self.0.storage(address, slot))
-    }
-
-    fn block_hash(&mut self, number: u64) -> Result<B256, Infallible> {
-        Ok(self.0.block_hash(number))
     }
 }

@@ -1,20 +1,39 @@
 //! What a node stores of a block, beside its state, to build on it after a restart.
 
-use alloy_primitives::{B256, keccak256};
-use kestrel_protocol::{BlockHash, Position, Proposal};
+use std::sync::Arc;
+
+use alloy_primitives::B256;
+use kestrel_protocol::{BlockHash, Manifest, Params, Position, Proposal, v1};
+use kestrel_rules::{Ancestors, BlockEnv, CrossBlockState};
 use kestrel_state::State;
 use serde::{Deserialize, Serialize};
 
 use crate::Block;
-use crate::cross_block::{CrossBlockState, Edit};
 
 /// Everything but the state that a block's child needs. Whoever stores it adds a format version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub proposal: Proposal,
     start: Position,
-    cross_block: Vec<Edit>,
+    cross_block: CrossBlockState,
     ancestors: Vec<BlockHash>,
+    /// `None` for a block of version 1, whose parameters are those of genesis.
+    params: Option<Arc<Params>>,
+}
+
+/// A checkpoint as release 0.1.0 stored it.
+#[derive(Clone, Debug, Deserialize)]
+pub struct CheckpointV1 {
+    proposal: v1::Proposal,
+    start: Position,
+    cross_block: CrossBlockState,
+    ancestors: Vec<BlockHash>,
+}
+
+impl From<CheckpointV1> for Checkpoint {
+    fn from(CheckpointV1 { proposal, start, cross_block, ancestors }: CheckpointV1) -> Self {
+        Self { proposal: proposal.into(), start, cross_block, ancestors, params: None }
+    }
 }
 
 /// The part of a checkpoint that its header does not vouch for.
@@ -24,52 +43,54 @@ pub enum CheckpointError {
     StateRoot { found: B256, expected: B256 },
     #[error("the checkpoint's manifest is not the one that its header names")]
     Manifest,
-    #[error("the checkpoint's parked transactions, blocked senders or block hashes are damaged")]
+    #[error(
+        "the checkpoint's queued transactions, tombstones, parameters or block hashes are damaged"
+    )]
     CrossBlockState,
 }
 
 impl Block {
+    /// Its cost does not grow with the number of tombstones, though that of serializing it does.
     pub fn checkpoint(&self) -> Checkpoint {
+        let is_v1 = self.env.is_v1();
         Checkpoint {
             proposal: self.proposal(),
             start: self.start,
-            cross_block: self.cross_block.edits().collect(),
-            ancestors: self.ancestors.clone(),
+            cross_block: if is_v1 { self.cross_block.as_in_v1() } else { self.cross_block.clone() },
+            ancestors: self.env.ancestors.hashes.to_vec(),
+            params: (!is_v1).then(|| self.params.clone()),
         }
     }
 
     /// Checks all that a child depends on against the header; the caller checks that Harrowgate
-    /// committed that header. The block has no transactions, receipts, legs or refusals.
-    pub fn from_checkpoint(checkpoint: Checkpoint, state: State) -> Result<Self, CheckpointError> {
-        let Checkpoint { proposal: Proposal { header, manifest }, start, cross_block, ancestors } =
-            checkpoint;
+    /// committed that header. The block has no transactions, receipts, legs, refusals or withdrawal.
+    pub fn from_checkpoint(
+        genesis_params: &Params,
+        checkpoint: Checkpoint,
+        state: State,
+    ) -> Result<Self, CheckpointError> {
+        let Checkpoint { proposal, start, cross_block, ancestors, params } = checkpoint;
+        let Proposal { header, manifest } = &proposal;
         if state.root() != header.state_root {
-            return Err(CheckpointError::StateRoot {
-                found: state.root(),
-                expected: header.state_root,
-            });
+            let (found, expected) = (state.root(), header.state_root);
+            return Err(CheckpointError::StateRoot { found, expected });
         }
-        if header.extra_data[..] != manifest.hash()[..] || start > manifest.end {
+        if header.extra_data[..] != manifest.hash()[..] || start > manifest.end() {
             return Err(CheckpointError::Manifest);
         }
-        let cross_block = rebuild(cross_block)
-            .filter(|cross_block| cross_block.digest(&ancestors) == manifest.carried)
-            .ok_or(CheckpointError::CrossBlockState)?;
-        Ok(Self::without_body(header, manifest, start, state, cross_block, ancestors))
-    }
-}
-
-fn rebuild(edits: Vec<Edit>) -> Option<CrossBlockState> {
-    let mut cross_block = CrossBlockState::default();
-    for edit in edits {
-        let sound = match &edit {
-            Edit::Enqueue { tx, .. } => {
-                keccak256(&tx.raw) == tx.hash && !cross_block.is_queued(tx.position)
-            }
-            Edit::Dequeue(_) => false,
-            Edit::SenderLimit(..) => true,
+        let (digest, params, cross_block) = match manifest {
+            Manifest::V1(manifest) => (manifest.carried, None, cross_block.as_in_v1()),
+            Manifest::V2(manifest) => (manifest.carried, params, cross_block),
         };
-        sound.then(|| cross_block.apply(edit))?;
+        let env = BlockEnv {
+            version: manifest.version(),
+            params: params.unwrap_or_else(|| Arc::new(genesis_params.clone())),
+            timestamp: header.timestamp,
+            ancestors: Ancestors { number: header.number, hashes: ancestors.into() },
+        };
+        if cross_block.digest(&env) != digest {
+            return Err(CheckpointError::CrossBlockState);
+        }
+        Ok(Self::without_body(proposal, env, start, state, cross_block))
     }
-    Some(cross_block)
 }

@@ -1,72 +1,126 @@
-//! The one function that says what block a range of the log and a manifest make.
+//! Deriving a committed block from the log and its manifest, with no hold list.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use kestrel_protocol::{Manifest, Params, Position, TxHash};
-use rayon::prelude::*;
+use alloy_primitives::map::HashMap;
+use kestrel_protocol::{
+    Answer, BlockHash, Manifest, ManifestV2, Position, Proposal, Question, TxHash, VERSION,
+};
+use kestrel_rules::{Step, Stop};
 
-use crate::{Block, PendingBlock, Step};
+use crate::{Block, PendingBlock, v1};
 
-/// Why a manifest names no valid child of a block.
+/// Why a proposal names no valid child of a block. The first three are the caller's to mend.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DeriveError {
-    /// The one error that is the caller's, not the manifest's.
     #[error("the steps stop at {reached}, before the manifest's end")]
     MissingSteps { reached: Position },
-    #[error("the block includes, refuses and parks nothing")]
+    #[error("its parent is of protocol version 1, and has not been prepared for version 2")]
+    NeedsUpgrade,
+    #[error(
+        "it runs under protocol version {0}, and this release knows only up to {VERSION}; \
+         upgrade this node"
+    )]
+    UnknownVersion(u32),
+    #[error("it is of protocol version 1, and its parent is not")]
+    RetiredVersion,
+    #[error("the block covers none of the log")]
     Empty,
-    #[error("the block is full at {full_at}, before the manifest's end")]
-    Overfull { full_at: Position },
-    #[error("the block is not full, and does not end after a cut")]
-    NotAtCut,
+    #[error("the block ends at {at}, before the manifest's end")]
+    EndsEarlier { at: Position },
+    #[error("the block goes on past the manifest's end")]
+    EndsLater,
     #[error("Harrowgate did not sign the denial of {tx}")]
     ForgedDenial { tx: TxHash },
-    #[error("the manifest's denials are not exactly those that execution uses, in order")]
-    WrongDenials,
-    #[error("the manifest's digest of the carried state is wrong")]
-    WrongCrossBlockState,
+    #[error("the manifest voids the record at {position}, which is not forged")]
+    NotForged { position: Position },
+    #[error("execution gives another manifest")]
+    WrongManifest,
+    #[error("execution gives another header, with the hash {derived}")]
+    WrongHeader { derived: BlockHash },
 }
 
-/// Executes the log from `parent`'s end to `manifest`'s. `steps` starts at the former, and may run
-/// past the latter.
+/// Executes the log from `parent`'s end to the proposal's, and checks that this gives the proposal.
+/// `steps` starts at the former, and may run past the latter.
 ///
-/// The caller compares the result's hash with the one proposed, and a verifier also checks each
-/// transaction with [`Tx::is_authentic`](crate::Tx::is_authentic).
+/// It trusts the hash and sender of each record that the manifest does not void; a caller that must
+/// not checks [`Tx::is_authentic`](crate::Tx::is_authentic).
 pub fn derive<'a>(
-    params: Arc<Params>,
     parent: Arc<Block>,
     steps: impl IntoIterator<Item = &'a Step>,
-    manifest: &Manifest,
+    proposal: &Proposal,
 ) -> Result<Block, DeriveError> {
-    let denials = manifest.denials.par_iter().with_min_len(16);
-    if let Some(forged) =
-        denials.find_first(|d| !d.is_signed_by(params.chain_id, &params.ledger_key))
-    {
-        return Err(DeriveError::ForgedDenial { tx: forged.tx });
-    }
-    let denials = manifest.denials.iter().cloned().collect();
-
-    let mut pending = PendingBlock::new(params, parent);
-    let count = manifest.end.0.saturating_sub(pending.end().0);
-    let steps: Vec<_> = steps.into_iter().take(count as usize).collect();
-    pending
-        .push_all(&steps, &denials)
-        .map_err(|_| DeriveError::Overfull { full_at: pending.end() })?;
-    if pending.end() < manifest.end {
-        return Err(DeriveError::MissingSteps { reached: pending.end() });
-    }
-    if !pending.has_work_before(manifest.end) {
+    let (start, mut rest) = (parent.end(), steps.into_iter());
+    let count = proposal.manifest.end().0.saturating_sub(start.0) as usize;
+    let steps = Vec::from_iter(rest.by_ref().take(count));
+    if count == 0 {
         return Err(DeriveError::Empty);
+    } else if steps.len() < count {
+        return Err(DeriveError::MissingSteps { reached: Position(start.0 + steps.len() as u64) });
     }
-    if !matches!(steps.last(), Some(Step::Cut { .. })) && !pending.is_full() {
-        return Err(DeriveError::NotAtCut);
-    }
-    if pending.denials() != manifest.denials {
-        return Err(DeriveError::WrongDenials);
-    }
-    let block = pending.seal();
-    if block.manifest.carried != manifest.carried {
-        return Err(DeriveError::WrongCrossBlockState);
+    let block = match &proposal.manifest {
+        Manifest::V1(_) if !parent.env.is_v1() => return Err(DeriveError::RetiredVersion),
+        Manifest::V1(manifest) => v1::derive(&parent, &steps, manifest)?,
+        Manifest::V2(manifest) => derive_v2(parent, &steps, rest.next(), manifest)?,
+    };
+    if block.manifest != proposal.manifest {
+        return Err(DeriveError::WrongManifest);
+    } else if block.hash() != proposal.header.hash() {
+        return Err(DeriveError::WrongHeader { derived: block.hash() });
     }
     Ok(block)
+}
+
+/// `steps` are the manifest's range, and `next` is the one after it, if that is known.
+fn derive_v2(
+    parent: Arc<Block>,
+    steps: &[&Step],
+    next: Option<&Step>,
+    manifest: &ManifestV2,
+) -> Result<Block, DeriveError> {
+    if manifest.version > VERSION {
+        return Err(DeriveError::UnknownVersion(manifest.version));
+    } else if parent.needs_upgrade() {
+        return Err(DeriveError::NeedsUpgrade);
+    }
+    let steps = with_voids(parent.end(), steps, &manifest.voids)?;
+    let steps = Vec::from_iter(steps.iter().map(Cow::as_ref));
+    let denials = HashMap::<_, _>::from_iter(manifest.denials.iter().copied());
+    let (end_ms, amendment) = (manifest.end_ms, &manifest.amendment);
+    let mut pending = PendingBlock::new(parent);
+    let stop = pending.run(&steps, steps.len(), &mut |index, question| match question {
+        Question::Open { .. } => Some(Answer::End { end_ms, amendment: amendment.clone() }),
+        Question::Legs { .. } => {
+            Some(denials.get(&index).map_or(Answer::Held, |it| Answer::Denied(*it)))
+        }
+    });
+    match stop {
+        Stop::UnknownVersion(version) => Err(DeriveError::UnknownVersion(version)),
+        _ if pending.end() < manifest.end => Err(DeriveError::EndsEarlier { at: pending.end() }),
+        Stop::OutOfSteps if next.is_some_and(|next| next.timestamp_ms() < end_ms) => {
+            Err(DeriveError::EndsLater)
+        }
+        _ => Ok(pending.seal()),
+    }
+}
+
+fn with_voids<'a>(
+    start: Position,
+    steps: &[&'a Step],
+    voids: &[Position],
+) -> Result<Vec<Cow<'a, Step>>, DeriveError> {
+    let mut steps = Vec::from_iter(steps.iter().map(|step| Cow::Borrowed(*step)));
+    for &position in voids {
+        let step = position.0.checked_sub(start.0).and_then(|index| steps.get_mut(index as usize));
+        let step = step.ok_or(DeriveError::WrongManifest)?;
+        match &**step {
+            Step::Void { .. } => {}
+            Step::Tx(tx) if !tx.is_authentic() => {
+                *step = Cow::Owned(Step::Void { timestamp_ms: tx.timestamp_ms });
+            }
+            _ => return Err(DeriveError::NotForged { position }),
+        }
+    }
+    Ok(steps)
 }

@@ -1,22 +1,26 @@
 //! Block 0.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use alloy_consensus::Header;
 use alloy_eips::eip7002::WITHDRAWAL_REQUEST_PREDEPLOY_ADDRESS;
 use alloy_eips::eip7251::CONSOLIDATION_REQUEST_PREDEPLOY_ADDRESS;
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use kestrel_protocol::genesis::{BulkWallets, GenesisAccount, Limits, TOTAL_SUPPLY};
-use kestrel_protocol::{Genesis, Manifest, Params, Position, gateway};
+use kestrel_protocol::{
+    Genesis, Manifest, ManifestV2, Params, Position, Proposal, VERSION, gateway, payout, v1,
+};
+use kestrel_rules::upgrade::gateway_code;
+use kestrel_rules::{Ancestors, BlockEnv, CrossBlockState, refusals_root};
 use kestrel_state::{AccountChange, Changes, State};
 use rayon::prelude::*;
 use revm::primitives::eip7825::TX_GAS_LIMIT_CAP;
 
 use crate::Block;
 use crate::block::blank_header;
-use crate::cross_block::CrossBlockState;
 
-const GATEWAY_CODE: &str = include_str!("../../../contracts/compiled/Gateway.hex");
+const PAYOUT_CODE: &str = include_str!("../../../contracts/compiled/DevPayout.hex");
 const TOKEN_CODE: &str = include_str!("../../../contracts/compiled/DevToken.hex");
 const TOKEN_SUPPLY_SLOT: U256 = U256::ONE;
 
@@ -28,6 +32,8 @@ const REQUEST_CONTRACTS: [Address; 2] =
 /// What is wrong with a genesis file.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
+    #[error("version is {0}, and this release knows 1 to {VERSION}")]
+    Version(u32),
     #[error("wallets.count is {expected}, and {} lists {found}", BulkWallets::FILE)]
     WalletCount { expected: u64, found: usize },
     #[error("{0} is listed twice, or is the address of a built-in contract")]
@@ -49,17 +55,30 @@ pub fn token_balance_slot(owner: Address) -> U256 {
 
 /// Builds block 0, whose `mixHash` commits to the chain's rules. It ignores `genesis.hash`.
 pub fn genesis_block(genesis: &Genesis, wallets: &[Address]) -> Result<Block, GenesisError> {
-    let params = &genesis.params;
+    let (version, params) = (genesis.version, &genesis.params);
+    if !(1..=VERSION).contains(&version) {
+        return Err(GenesisError::Version(version));
+    }
     check_params(params).map_err(GenesisError::Params)?;
     let state = opening_state(genesis, wallets)?;
-    let cross_block = CrossBlockState::default();
-    let manifest = Manifest { carried: cross_block.digest(&[]), ..Manifest::default() };
-    let header = Header {
+    let env = BlockEnv {
+        version,
+        params: Arc::new(params.clone()),
         timestamp: params.created_ms / 1000,
-        mix_hash: keccak256(postcard::to_stdvec(params).expect("params serialize")),
-        ..blank_header(params, state.root(), &manifest)
+        ancestors: Ancestors::default(),
     };
-    Ok(Block::without_body(header.into(), manifest, Position(0), state, cross_block, Vec::new()))
+    let cross_block = CrossBlockState::default();
+    let (carried, refusals) = (cross_block.digest(&env), refusals_root(&[]));
+    let manifest = match version {
+        1 => Manifest::V1(v1::Manifest { carried, ..Default::default() }),
+        _ => Manifest::V2(ManifestV2 { version, carried, refusals, ..Default::default() }),
+    };
+    let header = Header {
+        mix_hash: keccak256(postcard::to_stdvec(params).expect("params serialize")),
+        ..blank_header(&env, state.root(), &manifest)
+    };
+    let proposal = Proposal { header: header.into(), manifest };
+    Ok(Block::without_body(proposal, env, Position(0), state, cross_block))
 }
 
 fn check_params(params: &Params) -> Result<(), &'static str> {
@@ -67,6 +86,7 @@ fn check_params(params: &Params) -> Result<(), &'static str> {
         params.limits;
     let rules = [
         (params.operator != gateway::ADDRESS, "operator is the gateway"),
+        (params.block_interval_ms > 0, "blockIntervalMs is 0"),
         (tx_gas <= TX_GAS_LIMIT_CAP, "limits.txGas is above Ethereum's cap of 16777216"),
         (tx_gas <= block_gas, "limits.txGas is above limits.blockGas"),
         (u64::from(tx_bytes) <= block_bytes, "limits.txBytes is above limits.blockBytes"),
@@ -89,6 +109,9 @@ fn opening_state(genesis: &Genesis, wallets: &[Address]) -> Result<State, Genesi
     }
     if let Some(bulk) = &genesis.wallets {
         add_token(&mut changes, bulk, wallets)?;
+        if genesis.version > 1 {
+            add(&mut changes, payout::ADDRESS, U256::ZERO, compiled(PAYOUT_CODE), Vec::new());
+        }
     }
 
     let mut addresses: Vec<_> =
@@ -106,7 +129,7 @@ fn built_in(genesis: &Genesis) -> Result<Vec<(Address, GenesisAccount)>, Genesis
     let reserve = U256::from(TOTAL_SUPPLY).checked_sub(genesis.circulation());
     let gateway = GenesisAccount {
         balance: reserve.ok_or(GenesisError::OverSupply)?,
-        code: compiled(GATEWAY_CODE),
+        code: gateway_code(genesis.version),
         storage: BTreeMap::from([(
             B256::from(gateway::RUNNING_HASH_SLOT),
             gateway::GENESIS_RUNNING_HASH,

@@ -12,12 +12,16 @@ use alloy_primitives::{Address, B256, Bytes, Signature, TxKind, U256, keccak256}
 use alloy_sol_types::{SolCall, sol};
 use kestrel_protocol::genesis::{BulkWallets, COIN, FORMAT_VERSION};
 use kestrel_protocol::log::SignedTx;
-use kestrel_protocol::{Amount, Genesis, Params, Position, SecretKey, gateway};
+use kestrel_protocol::payout::{self, RefFrom};
+use kestrel_protocol::{
+    Amount, Answer, Genesis, Params, Position, Question, SecretKey, VERSION, gateway,
+};
+use kestrel_rules::{Execution, Serial};
 
 pub use traffic::Traffic;
 
-pub use crate::pending::seal::{receipts_root, transactions_root};
-use crate::{Block, Step, Tx, genesis_block};
+use crate::{Answers, Block, PendingBlock, Step, Stop, Tx, genesis_block, next_cut_ms, seal};
+pub use crate::{receipts_root, transactions_root};
 
 /// Each wallet's opening balance, in coin and in the development token.
 pub const BALANCE: Amount = 1000 * COIN;
@@ -47,9 +51,17 @@ pub fn params() -> Params {
 
 /// A chain that funds `wallets`, with no banks or confirmers, and its block 0.
 pub fn genesis(params: Params, wallets: &[Address]) -> (Genesis, Arc<Block>) {
+    genesis_of_version(FORMAT_VERSION, params, wallets)
+}
+
+pub fn genesis_of_version(
+    version: u32,
+    params: Params,
+    wallets: &[Address],
+) -> (Genesis, Arc<Block>) {
     let balance = U256::from(BALANCE);
     let mut genesis = Genesis {
-        version: FORMAT_VERSION,
+        version,
         hash: B256::ZERO,
         params,
         confirmers: BTreeMap::new(),
@@ -65,6 +77,38 @@ pub fn genesis(params: Params, wallets: &[Address]) -> (Genesis, Arc<Block>) {
 /// `block` with nothing queued and nobody blocked, so that its child executes only what it is given.
 pub fn without_cross_block_state(block: &Block) -> Arc<Block> {
     Arc::new(Block { cross_block: Default::default(), ..block.clone() })
+}
+
+/// Ends each block at the next cut, and holds every leg.
+pub fn hold_all(params: &Params, question: &Question) -> Answer {
+    match question {
+        Question::Open { timestamp_ms, .. } => {
+            Answer::End { end_ms: next_cut_ms(params, *timestamp_ms), amendment: None }
+        }
+        Question::Legs { .. } => Answer::Held,
+    }
+}
+
+/// One child of `parent` that takes all of `steps` that fit, however many cuts lie among them, and
+/// in which every leg is held.
+pub fn child_with(parent: Arc<Block>, steps: &[Step]) -> Block {
+    let last_ms = steps.last().expect("a block covers some of the log").timestamp_ms();
+    let end_ms = next_cut_ms(&parent.params, last_ms);
+    let mut pending = PendingBlock::new(parent);
+    pending.run(&Vec::from_iter(steps), usize::MAX, &mut |_, question| match question {
+        Question::Open { .. } => Some(Answer::End { end_ms, amendment: None }),
+        Question::Legs { .. } => Some(Answer::Held),
+    });
+    pending.seal()
+}
+
+/// The child of `parent` that the reference executor makes of `steps`.
+pub fn serial_child(parent: &Block, steps: &[Step], answers: &mut Answers) -> Block {
+    let state = parent.state_for_child(VERSION);
+    let start = Arc::new(Block { state: state.clone(), ..parent.clone() });
+    let mut execution = Execution::new(VERSION, parent.as_parent(), |env| Serial::new(start, env));
+    assert_ne!(execution.run(&Vec::from_iter(steps), usize::MAX, answers), Stop::Unanswered);
+    seal::seal(parent, &state, execution)
 }
 
 /// Signs for the chain of [`params`], at its minimum price.
@@ -95,7 +139,13 @@ impl Wallet {
         let raw = Bytes::from(TxEnvelope::from(tx.into_signed(signature)).encoded_2718());
         let envelope = kestrel_protocol::tx::decode(&raw).ok();
         let key = envelope.as_ref().and_then(kestrel_crypto::recover_key).unwrap_or_default();
-        SignedTx { hash: keccak256(&raw), sender: self.address, key, raw }
+        SignedTx {
+            hash: keccak256(&raw),
+            sender: self.address,
+            key,
+            raw,
+            origin: Default::default(),
+        }
     }
 
     pub fn pay(&self, nonce: u64, to: Address, amount: Amount) -> SignedTx {
@@ -117,6 +167,26 @@ impl Wallet {
     ) -> SignedTx {
         let input = withdraw_input(reference, allocation, recipient);
         self.sign(unsigned(nonce, gateway::ADDRESS.into(), amount, input))
+    }
+
+    /// Has the development payout contract withdraw `amount`, from the one of `allocations` that its
+    /// counter picks. For an amount that depends on the counter too, sign a [`payout::payCall`].
+    pub fn pay_out(
+        &self,
+        nonce: u64,
+        (from, reference): (RefFrom, B256),
+        allocations: &[B256],
+        recipient: &str,
+        amount: Amount,
+    ) -> SignedTx {
+        let call = payout::payCall {
+            from,
+            reference_: reference,
+            allocations: allocations.to_vec(),
+            recipient: recipient.into(),
+            spread: U256::ZERO,
+        };
+        self.sign(unsigned(nonce, payout::ADDRESS.into(), amount, call.abi_encode()))
     }
 
     pub fn claim(&self, nonce: u64, deposit: B256, amount: Amount) -> SignedTx {
@@ -164,7 +234,7 @@ impl Log {
     }
 
     pub fn append(&mut self, signed: SignedTx) -> Arc<Tx> {
-        let tx = Arc::new(Tx::read(self.end(), self.now_ms, signed).0);
+        let tx = Arc::new(Tx::new(self.end(), self.now_ms, signed));
         self.steps.push(Step::Tx(tx.clone()));
         tx
     }

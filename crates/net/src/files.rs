@@ -2,6 +2,7 @@
 
 use std::{fs, io::Write, os::unix::fs::OpenOptionsExt, path::Path};
 
+use kestrel_protocol::{Genesis, genesis};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::SetupError;
@@ -39,6 +40,14 @@ pub fn read_versioned<T: DeserializeOwned>(path: &Path, known: u32) -> Result<T,
     }
     check_version(path, read_json::<Versioned>(path)?.version, known)?;
     read_json(path)
+}
+
+/// Reads a `genesis.json`. A chain keeps the one that it began with, so every version stays good.
+pub fn read_genesis(path: &Path) -> Result<Genesis, SetupError> {
+    match read_versioned(path, genesis::FORMAT_VERSION) {
+        Err(SetupError::Version { found: 1, .. }) => read_json(path),
+        read => read,
+    }
 }
 
 pub fn check_version(path: &Path, found: u32, known: u32) -> Result<(), SetupError> {

@@ -8,7 +8,7 @@ use std::{
 use axum::{Router, middleware::map_response, response::Response};
 use kestrel_faults::Injector;
 use kestrel_net::{Net, SetupError, files, listen, threads, tls, topology};
-use kestrel_protocol::{Genesis, Role, genesis};
+use kestrel_protocol::{Genesis, Role};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle};
 use tokio_rustls::TlsAcceptor;
@@ -56,7 +56,7 @@ impl Node {
     /// locked until the process ends or [`Net::close`] is called.
     pub fn open(config: &Config, injector: Option<Injector>) -> Result<Self, SetupError> {
         let (name, role) = (config.name.clone(), config.role);
-        let genesis = read_genesis(&config.genesis)?;
+        let genesis = files::read_genesis(&config.genesis)?;
         let keys = Keys::read(&config.keys)?;
         if keys.genesis_digest != genesis_digest(&config.genesis)? {
             let keys = config.keys.display();
@@ -131,10 +131,6 @@ impl Node {
         self.net.spawn(kestrel_admission::serve(public.listener, public.tls, router, injector));
         Ok(())
     }
-}
-
-fn read_genesis(path: &Path) -> Result<Genesis, SetupError> {
-    files::read_versioned(path, genesis::FORMAT_VERSION)
 }
 
 fn check_keys(keys: &Keys, config: &Config, genesis: &Genesis) -> Result<(), String> {

@@ -15,12 +15,20 @@ pub const GENESIS_RUNNING_HASH: B256 = B256::with_last_byte(1);
 /// The longest recipient name. The gateway also insists on printable ASCII.
 pub const MAX_RECIPIENT_BYTES: usize = 64;
 
+/// The longest payment reference or beneficiary, which must be printable ASCII too.
+pub const MAX_DETAIL_BYTES: usize = 140;
+
 sol! {
     function withdraw(bytes32 reference_, bytes32 allocation, string recipient) payable returns (bytes32 id);
+    function withdrawFor(bytes32 reference_, bytes32 allocation, string recipient, string paymentReference, string beneficiary) payable returns (bytes32 id);
     function claim(bytes32 deposit, uint256 amount);
+    function claimFor(bytes32 deposit, uint256 amount, address wallet);
+    function used(bytes32 id) view returns (bool);
 
     event Withdrawal(bytes32 indexed id, address indexed sender, bytes32 indexed allocation, string recipient, uint256 amount);
+    event WithdrawalDetails(bytes32 indexed id, string paymentReference, string beneficiary);
     event Deposit(bytes32 indexed id, address indexed wallet, uint256 amount);
+    event DepositSponsor(bytes32 indexed id, address indexed sponsor);
 }
 
 /// The ID of the withdrawal that `sender` makes with `reference`. It is the same in every rebuild.

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Amount, BlockHash, PublicKey};
 
-/// The version of `genesis.json`.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of a new `genesis.json`, which is also the protocol version of its block 0.
+pub const FORMAT_VERSION: u32 = 2;
 
 /// One coin, in base units.
 pub const COIN: Amount = 1_000_000_000_000_000_000;
@@ -16,6 +16,10 @@ pub const COIN: Amount = 1_000_000_000_000_000_000;
 /// The gateway's balance plus every other balance on Kestrel, for ever. What is outside the gateway
 /// is in circulation, and equals Harrowgate's backing account.
 pub const TOTAL_SUPPLY: Amount = 1 << 126;
+
+/// The base fee in wei, from protocol version 2 on. It is where EIP-1559's formula stays while no
+/// block passes the gas target.
+pub const BASE_FEE: u64 = 7;
 
 /// The contents of `genesis.json`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,11 +94,11 @@ pub struct Params {
     pub block_interval_ms: u64,
     /// The stand-in's latency is drawn from this range, ends included, by the block's hash.
     pub proof_ms: (u64, u64),
-    /// The least that a transaction pays for a unit of gas. The base fee is 0.
+    /// The least that a transaction pays for a unit of gas.
     pub min_gas_price: u64,
     /// How long a hold lasts unless it is renewed: the longest that a bank's edit waits.
     pub hold_ms: u64,
-    /// How long an early nonce is queued, and a sender blocked after a drop.
+    /// How long an early nonce is queued.
     pub carry_ms: u64,
     pub leg_policy: LegPolicy,
     pub limits: Limits,

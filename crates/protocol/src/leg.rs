@@ -25,7 +25,7 @@ pub struct Leg {
     pub kind: LegKind,
     /// The withdrawal ID or the deposit ID.
     pub id: B256,
-    /// The address that called the gateway.
+    /// The address that called the gateway; after `claimFor`, the wallet that it named.
     pub sender: Address,
     pub allocation: B256,
     pub recipient: String,

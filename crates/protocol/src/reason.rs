@@ -45,6 +45,7 @@ pub enum Reason {
     InvalidTransaction,
     CashBurnt,
     GasBudgetSpent,
+    PriceFloor,
 }
 
 impl Reason {
@@ -81,6 +82,9 @@ impl Reason {
             Self::InvalidTransaction => "The transaction breaks an Ethereum validity rule.",
             Self::GasBudgetSpent => {
                 "This sender's large transactions used too much gas lately; wait, then sign again."
+            }
+            Self::PriceFloor => {
+                "Too many of this sender's transactions were refused; sign again at a higher price."
             }
             Self::CashBurnt => "A SELFDESTRUCT would burn cash, or force it on the gateway.",
         }

@@ -102,6 +102,8 @@ pub struct DeniedLegs {
     pub legs: Vec<Leg>,
     /// The first of them that cannot settle.
     pub index: u32,
+    /// The address that called the gateway for that one. After `claimFor` it is not the leg's sender.
+    pub caller: Address,
 }
 
 /// The manifest's root over a block's refusals, each with its transaction's hash and sender.

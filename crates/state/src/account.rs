@@ -1,6 +1,6 @@
-//! Accounts, their storage, and changes to both.
+//! Accounts and their storage.
 
-use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256, keccak256};
+use alloy_primitives::{B256, Bytes, KECCAK256_EMPTY, U256, keccak256};
 use alloy_rlp::{EMPTY_LIST_CODE, EMPTY_STRING_CODE};
 use alloy_trie::EMPTY_ROOT_HASH;
 use kestrel_crypto::keccak_each;
@@ -11,39 +11,6 @@ use crate::trie::Trie;
 
 /// Nonce, balance, storage root and code hash.
 pub type Account = alloy_trie::TrieAccount;
-
-/// One batch of changes to a state, in any order.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Changes {
-    /// `None` deletes the account and its storage. Of two entries for one address, only the later counts.
-    pub accounts: Vec<(Address, Option<AccountChange>)>,
-    /// New code, which the state files under its hash.
-    pub code: Vec<Bytes>,
-}
-
-/// An account's new fields, and the slots that changed.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct AccountChange {
-    pub nonce: u64,
-    pub balance: U256,
-    pub code_hash: B256,
-    /// Whether the old storage goes before `storage` is written.
-    pub wipe_storage: bool,
-    /// Slots and their values; zero deletes. Of two entries for one slot, the later counts.
-    pub storage: Vec<(U256, U256)>,
-}
-
-impl Default for AccountChange {
-    fn default() -> Self {
-        Self {
-            nonce: 0,
-            balance: U256::ZERO,
-            code_hash: KECCAK256_EMPTY,
-            wipe_storage: false,
-            storage: Vec::new(),
-        }
-    }
-}
 
 /// One account's storage. Holding it spares the account lookup on each read.
 #[derive(Clone, Default)]

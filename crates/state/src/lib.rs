@@ -23,8 +23,9 @@ mod trie;
 #[cfg(test)]
 mod vectors;
 
-pub use account::{Account, AccountChange, Changes, Storage};
+pub use account::{Account, Storage};
 pub use delta::ReadError;
+pub use kestrel_protocol::{AccountChange, Changes};
 pub use node::prefetch;
 pub use ordered::{ordered_root, sorted_root};
 pub use state::State;

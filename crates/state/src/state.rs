@@ -6,9 +6,10 @@ use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256, keccak256};
 use kestrel_crypto::keccak_each;
 use rayon::prelude::*;
 
-use crate::account::{Account, AccountChange, AccountLeaf, Changes, Storage, storage_of};
+use crate::account::{Account, AccountLeaf, Storage, storage_of};
 use crate::reaper;
 use crate::trie::{PARALLEL_CHANGES, Trie};
+use crate::{AccountChange, Changes};
 
 /// Fewer keys than this are sorted on one thread.
 const PARALLEL_SORT: usize = 4096;

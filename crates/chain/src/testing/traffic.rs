@@ -59,6 +59,7 @@ impl Traffic {
             sender: self.addresses[from],
             key: Default::default(),
             raw,
+            origin: Default::default(),
         }
     }
 }

@@ -6,7 +6,7 @@ use alloy_primitives::U256;
 use futures::{StreamExt, TryStreamExt, stream};
 use kestrel_follower::load_genesis;
 use kestrel_net::files;
-use kestrel_protocol::{BlockHash, Genesis, genesis::FORMAT_VERSION};
+use kestrel_protocol::{BlockHash, Genesis};
 
 use super::{
     blocks::Replay,
@@ -25,7 +25,7 @@ type Height = (BlockHash, U256);
 /// Fails if the records cannot be read. A broken promise is a finding in the report.
 pub async fn audit(client: Client, progress: impl FnMut(u64, u64)) -> anyhow::Result<Report> {
     let cluster = client.cluster.clone();
-    let genesis: Genesis = files::read_versioned(&cluster.genesis, FORMAT_VERSION)?;
+    let genesis: Genesis = files::read_genesis(&cluster.genesis)?;
     let first = load_genesis(&genesis, cluster.genesis.parent().unwrap_or(Path::new("")))?;
     let records = Records::new(client)?;
     let mut report = Report::default();

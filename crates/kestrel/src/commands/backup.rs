@@ -13,7 +13,7 @@ use kestrel_ledger::rules::{self, GenesisConfig, Ledger};
 use kestrel_log::Log;
 use kestrel_net::files;
 use kestrel_node::config::Config;
-use kestrel_protocol::{Genesis, Role, genesis};
+use kestrel_protocol::{Genesis, Role};
 use kestrel_raft::{
     BackupId, Machine,
     admin::{self, Contents, Origin},
@@ -64,7 +64,7 @@ fn file(folder: &Path, role: Role) -> PathBuf {
 }
 
 fn read_genesis(path: &Path) -> anyhow::Result<Genesis> {
-    Ok(files::read_versioned(path, genesis::FORMAT_VERSION)?)
+    Ok(files::read_genesis(path)?)
 }
 
 /// A backup whose two files are whole, and belong together.

@@ -216,7 +216,7 @@ impl Folder {
 
     fn read_chain(&self) -> anyhow::Result<(ChainSecrets, Genesis)> {
         let secrets = files::read_versioned(&self.path.join(SECRETS), ChainSecrets::VERSION)?;
-        Ok((secrets, files::read_versioned(&self.path.join(GENESIS), genesis::FORMAT_VERSION)?))
+        Ok((secrets, files::read_genesis(&self.path.join(GENESIS))?))
     }
 
     fn create_chain(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use alloy_consensus::{Transaction, TxEnvelope, transaction::SignerRecoverable};
 use alloy_primitives::{Address, Bytes, U256, keccak256};
 use kestrel_protocol::log::{Entry, Record, SignedTx};
-use kestrel_protocol::{Position, TxHash, gateway, tx::decode};
+use kestrel_protocol::{Position, TxHash, tx::decode};
 use serde::{Deserialize, Serialize};
 
 /// An accepted transaction. Millions are in flight, so it keeps its bytes and is decoded on demand.
@@ -23,11 +23,10 @@ pub struct Tx {
 }
 
 impl Tx {
-    /// Also says whether it calls the gateway, which only decoding shows.
-    pub(crate) fn read(position: Position, timestamp_ms: u64, signed: SignedTx) -> (Self, bool) {
+    pub fn new(position: Position, timestamp_ms: u64, signed: SignedTx) -> Self {
         let SignedTx { hash, sender, raw, .. } = signed;
-        let (nonce, to) = decode(&raw).map_or((0, None), |tx| (tx.nonce(), tx.to()));
-        (Self { hash, sender, nonce, position, timestamp_ms, raw }, to == Some(gateway::ADDRESS))
+        let nonce = decode(&raw).map_or(0, |tx| tx.nonce());
+        Self { hash, sender, nonce, position, timestamp_ms, raw }
     }
 
     /// The decoded transaction. Every included transaction has one.
@@ -48,32 +47,65 @@ impl Tx {
     }
 }
 
-/// One record of the log.
+/// One record of the log. Every kind moves execution's clock.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
     Tx(Arc<Tx>),
+    /// A transaction whose logged hash or sender is false. It has no outcome.
+    Void {
+        timestamp_ms: u64,
+    },
     Cut {
         timestamp_ms: u64,
     },
-    /// Takes up a position and does nothing.
-    Control,
+    Control {
+        timestamp_ms: u64,
+    },
 }
+
+/// A step's timestamp, kind, hash and sender.
+pub(crate) type Summary = [u8; 8 + 1 + 32 + 20];
 
 impl Step {
     /// Trusts the logged hash and sender; see [`Tx::is_authentic`].
     pub fn decode(position: Position, record: &Record) -> Self {
-        Self::read(position, record).0
-    }
-
-    /// The same, and whether it calls the gateway.
-    pub(crate) fn read(position: Position, record: &Record) -> (Self, bool) {
+        let timestamp_ms = record.timestamp_ms;
         match &record.entry {
             Entry::Transaction(signed) => {
-                let (tx, calls_gateway) = Tx::read(position, record.timestamp_ms, signed.clone());
-                (Self::Tx(Arc::new(tx)), calls_gateway)
+                Self::Tx(Arc::new(Tx::new(position, timestamp_ms, signed.clone())))
             }
-            Entry::Cut => (Self::Cut { timestamp_ms: record.timestamp_ms }, false),
-            Entry::Control(_) => (Self::Control, false),
+            Entry::Cut => Self::Cut { timestamp_ms },
+            Entry::Control(_) => Self::Control { timestamp_ms },
         }
+    }
+
+    pub fn timestamp_ms(&self) -> u64 {
+        match self {
+            Self::Tx(tx) => tx.timestamp_ms,
+            Self::Void { timestamp_ms }
+            | Self::Cut { timestamp_ms }
+            | Self::Control { timestamp_ms } => *timestamp_ms,
+        }
+    }
+
+    pub fn tx(&self) -> Option<&Arc<Tx>> {
+        if let Self::Tx(tx) = self { Some(tx) } else { None }
+    }
+
+    /// What the manifest's hash of the log covers. Only a transaction has a hash and a sender.
+    pub(crate) fn summary(&self) -> Summary {
+        let mut summary = [0; size_of::<Summary>()];
+        summary[..8].copy_from_slice(&self.timestamp_ms().to_be_bytes());
+        summary[8] = match self {
+            Self::Tx(_) => 0,
+            Self::Void { .. } => 1,
+            Self::Cut { .. } => 2,
+            Self::Control { .. } => 3,
+        };
+        if let Self::Tx(tx) = self {
+            summary[9..41].copy_from_slice(tx.hash.as_slice());
+            summary[41..].copy_from_slice(tx.sender.as_slice());
+        }
+        summary
     }
 }

@@ -1,58 +1,58 @@
-//! Sealing a pending block: the three roots and the header.
+//! Turning a finished execution into a block: the roots, the manifest and the header.
 
 use std::sync::Arc;
 
+use alloy_consensus::proofs::calculate_withdrawals_root;
 use alloy_consensus::{Eip658Value, Header, RlpEncodableReceipt};
 use alloy_primitives::{B256, Bloom};
 use kestrel_crypto::keccak_each;
-use kestrel_protocol::Manifest;
-use kestrel_state::ordered_root;
+use kestrel_protocol::{Manifest, Proposal};
+use kestrel_rules::{Body, Execution, Executor, Outcome, Receipt, Tx};
+use kestrel_state::{State, ordered_root};
 use rayon::prelude::*;
 
-use super::PendingBlock;
+use crate::Block;
 use crate::block::blank_header;
-use crate::{Block, Receipt, Tx};
 
 const RECEIPTS_AT_ONCE: usize = 256;
 
-impl PendingBlock {
-    /// The block that ends at [`PendingBlock::end`]. It is valid if that is after a cut or the
-    /// pending block is full, and it has work before that.
-    pub fn seal(self) -> Block {
-        let (number, timestamp) = (self.parent.header.number + 1, self.timestamp());
-        let Self { parent, cross_block, mut txs, mut receipts, legs, refusals, denials, .. } = self;
-        let (state, (transactions_root, (receipts_root, logs_bloom))) = rayon::join(
-            || self.state.into_state(),
-            || rayon::join(|| transactions_root(&txs), || receipts_root(&txs, &receipts)),
-        );
-        let ancestors = parent.child_ancestors();
-        let manifest =
-            Manifest { end: self.totals.end, denials, carried: cross_block.digest(&ancestors) };
-        let header = Header {
-            parent_hash: parent.hash(),
-            number,
-            timestamp,
-            transactions_root,
-            receipts_root,
-            logs_bloom,
-            gas_used: receipts.last().map_or(0, |receipt| receipt.cumulative_gas_used),
-            ..blank_header(&self.params, state.root(), &manifest)
-        };
-        txs.shrink_to_fit();
-        receipts.shrink_to_fit();
-        Block {
-            header: header.into(),
-            manifest,
-            start: parent.manifest.end,
-            txs,
-            receipts,
-            legs,
-            refusals,
-            state,
-            cross_block,
-            ancestors,
-        }
-    }
+/// `state` is the one in which `execution` started.
+pub(crate) fn seal(
+    parent: &Block,
+    state: &State,
+    execution: Execution<impl Executor + Send>,
+) -> Block {
+    seal_with(parent, state, execution, |outcome| Manifest::V2(outcome.manifest()))
+}
+
+pub(crate) fn seal_with(
+    parent: &Block,
+    state: &State,
+    execution: Execution<impl Executor + Send>,
+    manifest: impl FnOnce(&Outcome) -> Manifest + Send,
+) -> Block {
+    let (outcome, executor) = execution.finish();
+    let Body { txs, receipts, .. } = &outcome.body;
+    let ((state, manifest), (transactions_root, (receipts_root, logs_bloom))) = rayon::join(
+        || rayon::join(|| state.apply(&executor.finish()), || manifest(&outcome)),
+        || rayon::join(|| transactions_root(txs), || receipts_root(txs, receipts)),
+    );
+    let Outcome { env, start, body, withdrawal, cross_block, .. } = outcome;
+    let header = Header {
+        parent_hash: parent.hash(),
+        transactions_root,
+        receipts_root,
+        logs_bloom,
+        withdrawals_root: Some(calculate_withdrawals_root(withdrawal.as_slice())),
+        gas_used: body.gas_used(),
+        ..blank_header(&env, state.root(), &manifest)
+    };
+    let Body { mut txs, mut receipts, legs, refusals, .. } = body;
+    txs.shrink_to_fit();
+    receipts.shrink_to_fit();
+    let proposal = Proposal { header: header.into(), manifest };
+    let block = Block::without_body(proposal, env, start, state, cross_block);
+    Block { txs, receipts, legs, refusals, withdrawal, ..block }
 }
 
 pub fn transactions_root(txs: &[Arc<Tx>]) -> B256 {

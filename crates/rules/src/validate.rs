@@ -2,23 +2,11 @@
 
 use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_eips::eip2718::{EIP4844_TX_TYPE_ID, Eip2718Error};
-use alloy_primitives::{Address, Bytes, U256, keccak256};
-use kestrel_crypto::keccak_each;
-use kestrel_crypto::recover_keys;
-use kestrel_protocol::{Params, log::SignedTx};
+use alloy_primitives::U256;
+use kestrel_protocol::{Params, genesis::BASE_FEE};
 use revm::primitives::eip3860::MAX_INITCODE_SIZE;
 
 use crate::evm;
-
-/// A transaction that passed the stateless checks.
-#[derive(Clone, Debug)]
-pub struct Admitted {
-    /// What to append to the log.
-    pub tx: SignedTx,
-    pub envelope: TxEnvelope,
-    /// The balance that the sender needs: the value, and all the gas at the highest price.
-    pub max_cost: U256,
-}
 
 /// Why a transaction is turned away before it reaches the log.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
@@ -40,9 +28,11 @@ pub enum ValidationError {
     TipAboveMaxFee { tip: u128, max_fee: u128 },
     #[error(
         "transaction underpriced: it pays {price} for a unit of gas, and the minimum is {minimum}; \
-         the base fee is 0, so gasPrice or maxPriorityFeePerGas must reach it"
+         gasPrice or maxPriorityFeePerGas must reach it"
     )]
     Underpriced { price: u128, minimum: u64 },
+    #[error("max fee per gas less than block base fee: {max_fee} < {BASE_FEE}")]
+    BelowBaseFee { max_fee: u128 },
     #[error("intrinsic gas too low: gas is {gas}, and the transaction needs at least {needed}")]
     IntrinsicGas { gas: u64, needed: u64 },
     #[error("transaction gas limit too high: gas is {gas}, and the limit is {limit}")]
@@ -51,6 +41,8 @@ pub enum ValidationError {
     InitcodeSize { bytes: usize },
     #[error("an EIP-7702 transaction needs at least one authorization")]
     NoAuthorization,
+    #[error("invalid authorization: yParity of authorization {index} is {parity}; use 0 or 1")]
+    AuthorizationParity { index: usize, parity: u8 },
     #[error("nonce has max value")]
     MaxNonce,
     #[error("invalid sender: the signature is not valid")]
@@ -64,37 +56,14 @@ impl ValidationError {
     }
 }
 
-/// Checks everything that needs no state, the cheapest first, and recovers the sender.
-pub fn admit(params: &Params, raw: Bytes) -> Result<Admitted, ValidationError> {
-    admit_all(params, vec![raw]).remove(0)
-}
-
-/// [`admit`] for each transaction, which costs much less than one by one.
-pub fn admit_all(params: &Params, raws: Vec<Bytes>) -> Vec<Result<Admitted, ValidationError>> {
-    let envelopes: Vec<_> = raws.iter().map(|raw| check(params, raw)).collect();
-    let checked = envelopes.iter().flatten();
-    let signatures = checked.clone().map(|envelope| *envelope.signature());
-    let digests = checked.map(|envelope| envelope.signature_hash());
-    let keys = recover_keys(&Vec::from_iter(signatures.zip(digests)));
-    let senders = keccak_each(keys.iter().map(|key| key.unwrap_or_default()));
-    let mut signers = keys.into_iter().zip(senders.into_iter().map(Address::from_word));
-    let admit = |(raw, envelope): (Bytes, Result<TxEnvelope, ValidationError>)| {
-        let envelope = envelope?;
-        let Some((Some(key), sender)) = signers.next() else {
-            return Err(ValidationError::BadSignature);
-        };
-        let (hash, max_cost) = (keccak256(&raw), max_cost(&envelope));
-        Ok(Admitted { tx: SignedTx { hash, sender, key, raw }, envelope, max_cost })
-    };
-    raws.into_iter().zip(envelopes).map(admit).collect()
-}
-
-pub(crate) fn max_cost(tx: &TxEnvelope) -> U256 {
+/// The balance that the sender needs: the value, and all the gas at the highest price.
+pub fn max_cost(tx: &TxEnvelope) -> U256 {
     (U256::from(tx.gas_limit()) * U256::from(tx.max_fee_per_gas())).saturating_add(tx.value())
 }
 
-/// All of [`admit`] but the signature. Execution runs it again, so these are rules of the chain.
-pub(crate) fn check(params: &Params, raw: &[u8]) -> Result<TxEnvelope, ValidationError> {
+/// Every check but the signature's. Admission and execution both run it, so these are rules of the
+/// chain.
+pub fn check(version: u32, params: &Params, raw: &[u8]) -> Result<TxEnvelope, ValidationError> {
     // A blob transaction is oversized too, but its type is what the sender has to hear about.
     if raw.first() == Some(&EIP4844_TX_TYPE_ID) {
         return Err(ValidationError::Blob);
@@ -112,6 +81,10 @@ pub(crate) fn check(params: &Params, raw: &[u8]) -> Result<TxEnvelope, Validatio
     check_price(params, &tx)?;
     check_gas(params, &tx)?;
     check_shape(&tx)?;
+    if version > 1 {
+        check_base_fee(&tx)?;
+        check_parities(&tx)?;
+    }
     // Anyone could replay such a transaction here from another chain.
     if tx.chain_id().is_none() {
         return Err(ValidationError::Unprotected { expected: params.chain_id });
@@ -160,4 +133,21 @@ fn check_shape(tx: &TxEnvelope) -> Result<(), ValidationError> {
         return Err(ValidationError::MaxNonce);
     }
     Ok(())
+}
+
+/// The minimum price implies this, unless it is lower than the base fee.
+fn check_base_fee(tx: &TxEnvelope) -> Result<(), ValidationError> {
+    match tx.max_fee_per_gas() {
+        max_fee if max_fee < BASE_FEE.into() => Err(ValidationError::BelowBaseFee { max_fee }),
+        _ => Ok(()),
+    }
+}
+
+/// Ethereum would skip such an authorization, but stock clients cannot read a block that has one.
+fn check_parities(tx: &TxEnvelope) -> Result<(), ValidationError> {
+    let parities = tx.authorization_list().unwrap_or_default().iter().map(|auth| auth.y_parity());
+    match parities.enumerate().find(|(_, parity)| *parity > 1) {
+        Some((index, parity)) => Err(ValidationError::AuthorizationParity { index, parity }),
+        None => Ok(()),
+    }
 }

@@ -10,10 +10,10 @@ struct Budget {
     forgiven_gas_per_ms: u64,
 }
 
-/// For gas that is executed and then dropped, which pays no fee: 48 small drops, then ten a second.
+/// For gas that is executed and then dropped, which pays no fee: about 800 withdrawals, then 170 a second.
 const DROPPED: Budget = Budget { gas: 48_000_000, forgiven_gas_per_ms: 10_000 };
-/// The least that a drop counts for: its real cost is a round trip to Harrowgate and a rewind.
-const MIN_DROP_GAS: u64 = 1_000_000;
+/// The least that a drop counted for in version 1, where it cost a round trip and a rewind.
+const V1_MIN_DROP_GAS: u64 = 1_000_000;
 
 /// For the [`heavy_gas`] of included transactions. A block's gas limit is sized for payments, which
 /// run far faster for their gas than computation does.
@@ -27,7 +27,7 @@ const LIGHT_LEG_GAS: u64 = 12_000;
 
 /// The gas that a transaction used beyond what a simple one with the same effects would.
 /// `storage_gas` is the price of the slots that it changed.
-pub(crate) fn heavy_gas(gas_used: u64, storage_gas: u64, logs: &[Log]) -> u64 {
+pub fn heavy_gas(gas_used: u64, storage_gas: u64, logs: &[Log]) -> u64 {
     let log_gas = |log: &Log| {
         let for_leg = if log.address == gateway::ADDRESS { LIGHT_LEG_GAS } else { 0 };
         for_leg + 375 * (1 + log.topics().len() as u64) + 8 * log.data.data.len() as u64
@@ -41,7 +41,7 @@ pub(crate) fn heavy_gas(gas_used: u64, storage_gas: u64, logs: &[Log]) -> u64 {
 pub(crate) struct SenderLimit {
     /// The timestamp as of which the rest holds.
     pub at_ms: u64,
-    /// The nonce of the sender's latest refusal at its next nonce.
+    /// The nonce of the sender's latest refusal at its next nonce, under version 1.
     refused_nonce: Option<u64>,
     dropped_gas: u64,
     heavy_gas: u64,
@@ -62,8 +62,8 @@ impl SenderLimit {
         }
     }
 
-    /// Whether nonces above `next_nonce` are refused, because it was and nothing has taken its place.
-    pub fn blocks(&self, next_nonce: u64) -> bool {
+    /// Whether version 1 refuses nonces above `next_nonce`, because it refused that one.
+    pub fn blocks_in_v1(&self, next_nonce: u64) -> bool {
         self.refused_nonce == Some(next_nonce)
     }
 
@@ -78,9 +78,13 @@ impl SenderLimit {
         }
     }
 
-    pub fn after_refusal(self, nonce: u64, wasted_gas: u64) -> Self {
-        let cost = if wasted_gas == 0 { 0 } else { wasted_gas.max(MIN_DROP_GAS) };
-        Self { refused_nonce: Some(nonce), dropped_gas: self.dropped_gas + cost, ..self }
+    pub fn after_drop(self, wasted_gas: u64) -> Self {
+        Self { dropped_gas: self.dropped_gas + wasted_gas, ..self }
+    }
+
+    pub fn after_refusal_in_v1(self, nonce: u64, wasted_gas: u64) -> Self {
+        let cost = if wasted_gas == 0 { 0 } else { wasted_gas.max(V1_MIN_DROP_GAS) };
+        Self { refused_nonce: Some(nonce), ..self.after_drop(cost) }
     }
 
     pub fn after_heavy(self, gas: u64) -> Self {

@@ -1,0 +1,81 @@
+//! What is left of protocol version 1: checking its committed blocks, and leaving it.
+
+use std::sync::Arc;
+
+use alloy_primitives::map::HashMap;
+use kestrel_protocol::{Answer, Denial, Manifest, Position, Question, v1};
+use kestrel_rules::{CrossBlockState, Step};
+use rayon::prelude::*;
+
+use crate::{Block, DeriveError, seal};
+
+/// Executes `steps`, which end where `manifest` does. Its denials stand in for the hold list.
+pub(crate) fn derive(
+    parent: &Block,
+    steps: &[&Step],
+    manifest: &v1::Manifest,
+) -> Result<Block, DeriveError> {
+    let (chain_id, ledger_key) = (parent.params.chain_id, &parent.params.ledger_key);
+    let denials = manifest.denials.par_iter().with_min_len(16);
+    if let Some(forged) = denials.find_first(|denial| !denial.is_signed_by(chain_id, ledger_key)) {
+        return Err(DeriveError::ForgedDenial { tx: forged.tx });
+    }
+    let by_legs = manifest.denials.iter().map(|denial| ((denial.tx, denial.legs), denial));
+    let (by_legs, mut used) = (HashMap::<_, _>::from_iter(by_legs), Vec::new());
+    let (state, mut execution) = parent.begin_child(1);
+    execution.run_v1(steps, &mut |_, question| {
+        let Question::Legs { legs, .. } = question else { return None };
+        let Some(&denial) = by_legs.get(&(legs.tx, legs.digest())) else {
+            return Some(Answer::Held);
+        };
+        used.push(denial.clone());
+        Some(Answer::Denied(Denial { leg: 0, reason: denial.reason }))
+    });
+    if execution.end() < manifest.end {
+        return Err(DeriveError::EndsEarlier { at: execution.end() });
+    }
+    Ok(seal::seal_with(parent, &state, execution, |outcome| {
+        let carried = outcome.cross_block.digest(&outcome.env);
+        Manifest::V1(v1::Manifest { end: outcome.end, denials: used, carried })
+    }))
+}
+
+/// Prepares the last block of version 1 to be the parent of version 2, by finding in the old log
+/// every refused transaction that could still run.
+pub struct Upgrade {
+    last: Arc<Block>,
+    cross_block: CrossBlockState,
+    next: Position,
+}
+
+impl Upgrade {
+    pub fn new(last: Arc<Block>) -> Self {
+        Self { cross_block: last.cross_block.as_in_v1(), last, next: Position(0) }
+    }
+
+    /// The position of the next step that it needs, or `None` once it has the whole old log.
+    pub fn needs(&self) -> Option<Position> {
+        (self.next < self.last.end()).then_some(self.next)
+    }
+
+    /// Takes the log's next step, from position 0 on. One past the last block's end is ignored,
+    /// since it will run under version 2.
+    pub fn push(&mut self, step: &Step) {
+        let Some(position) = self.needs() else { return };
+        if let Step::Tx(tx) = step {
+            assert_eq!(tx.position, position, "steps come in log order");
+            self.cross_block.carry_over_refusal(&*self.last, tx);
+        }
+        self.next = position.next();
+    }
+
+    /// The same block, with its tombstones. A checkpoint of it has none, so it needs this again.
+    ///
+    /// # Panics
+    /// If it still [needs](Upgrade::needs) steps.
+    pub fn finish(self) -> Block {
+        assert_eq!(self.needs(), None, "the upgrade must read the whole old log");
+        let last = Arc::unwrap_or_clone(self.last);
+        Block { cross_block: self.cross_block, needs_upgrade: false, ..last }
+    }
+}

@@ -1,0 +1,123 @@
+//! Running one transaction on an overlay: on revm, or directly if it is a plain payment.
+
+use std::cell::RefCell;
+use std::convert::Infallible;
+
+use alloy_consensus::{Transaction, TxEnvelope};
+use alloy_primitives::{Address, U256};
+use kestrel_rules::evm::{self, Evm, TRANSFER_GAS};
+use kestrel_rules::{BlockEnv, Executed, NotExecuted};
+use revm::context::result::{EVMError, HaltReason};
+use revm::handler::{FrameResult, Handler};
+
+use crate::overlay::Overlay;
+
+thread_local! {
+    /// An EVM is costly to build and cannot move between threads, so an executor lends its state to
+    /// the one of the thread that it is on.
+    static EVM: RefCell<Evm<Overlay>> = RefCell::new(evm::new(Overlay::default()));
+}
+
+pub(crate) struct Ran {
+    pub executed: Executed,
+    /// What the operator is still to be paid. `executed` counts it as paid.
+    pub tip: U256,
+}
+
+/// Ethereum's rules, but the caller pays the operator. Otherwise every transaction would read an
+/// account that the one before it changed, and no [speculation](crate::speculation) would stand.
+struct TipUnpaid;
+
+impl Handler for TipUnpaid {
+    type Evm = Evm<Overlay>;
+    type Error = EVMError<Infallible>;
+    type HaltReason = HaltReason;
+
+    fn reward_beneficiary(
+        &self,
+        _: &mut Self::Evm,
+        _: &mut FrameResult,
+    ) -> Result<(), Self::Error> {
+        Ok(())
+    }
+}
+
+/// Runs a valid transaction that has its sender's next nonce, and leaves its writes uncommitted.
+pub(crate) fn run(
+    env: &BlockEnv,
+    state: &mut Overlay,
+    sender: Address,
+    tx: &TxEnvelope,
+) -> Result<Ran, NotExecuted> {
+    state.discard();
+    let (price, operator) = (tx.effective_gas_price(Some(env.base_fee())), env.params.operator);
+    let (mut executed, is_tip_burnt) = match transfer(state, sender, tx, price)? {
+        Some(executed) => (executed, false),
+        None => on_revm(env, state, sender, tx)?,
+    };
+    let tip_per_gas = if is_tip_burnt { 0 } else { price - u128::from(env.base_fee()) };
+    let tip = U256::from(tip_per_gas) * U256::from(executed.gas_used);
+    executed.record_balance(operator, U256::ZERO, tip);
+    Ok(Ran { executed, tip })
+}
+
+/// Also says whether the transaction destroyed the operator's account, and with it the tip.
+fn on_revm(
+    env: &BlockEnv,
+    state: &mut Overlay,
+    sender: Address,
+    tx: &TxEnvelope,
+) -> Result<(Executed, bool), NotExecuted> {
+    EVM.with_borrow_mut(|evm| {
+        evm::enter(evm, env);
+        std::mem::swap(&mut evm.ctx.journaled_state.database, state);
+        evm.ctx.tx = evm::tx_env(sender, tx);
+        let result = TipUnpaid.run(evm);
+        let journal = &mut evm.ctx.journaled_state;
+        std::mem::swap(&mut journal.database, state);
+        journal.inner.transaction_id = Default::default();
+
+        // Draining, where revm's `finalize` would take the map, keeps its memory for the next one.
+        let loaded = journal.inner.state.drain();
+        let mut executed = Executed::new(result.map_err(|_| NotExecuted::Rejected)?);
+        let mut is_tip_burnt = false;
+        for (address, account) in loaded.filter(|(_, account)| account.is_touched()) {
+            is_tip_burnt |= account.is_selfdestructed() && address == env.params.operator;
+            state.stage(sender, address, account, &mut executed);
+        }
+        Ok((executed, is_tip_burnt))
+    })
+}
+
+/// Checks the sender's funds, and then makes a plain payment between two accounts with no code,
+/// which needs no EVM. `None` for anything else.
+fn transfer(
+    state: &mut Overlay,
+    sender: Address,
+    tx: &TxEnvelope,
+    price: u128,
+) -> Result<Option<Executed>, NotExecuted> {
+    let (payer_index, mut payer) = state.read_account(sender);
+    payer.can_pay_for(tx)?;
+    let is_plain = tx.input().is_empty()
+        && tx.access_list().is_none_or(|list| list.is_empty())
+        && tx.authorization_list().is_none()
+        && !payer.has_code();
+    // Every precompile's address is below 2^16.
+    let Some(to) = tx.to().filter(|to| is_plain && *to != sender && to[..18] != [0; 18]) else {
+        return Ok(None);
+    };
+    let (payee_index, mut payee) = state.read_account(to);
+    if payee.has_code() {
+        return Ok(None);
+    }
+    let fee = U256::from(price) * U256::from(TRANSFER_GAS);
+    payer.nonce += 1;
+    payer.balance -= tx.value() + fee;
+    payee.balance += tx.value();
+    state.accounts.access(payer_index, Some(payer));
+    state.accounts.access(payee_index, Some(payee));
+    let mut executed = Executed::plain(TRANSFER_GAS);
+    executed.record_balance(sender, fee, U256::ZERO);
+    Ok(Some(executed))
+}

@@ -1,0 +1,238 @@
+//! What passes from block to block besides the state: queued transactions, tombstones, blocked
+//! senders and their budgets.
+
+mod queue;
+mod tombstones;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use alloy_consensus::Transaction;
+use alloy_primitives::{Address, B256, Keccak256, keccak256, map::AddressMap};
+use kestrel_protocol::{Params, Position, TxHash};
+use serde::{Deserialize, Serialize};
+
+use crate::sender_limits::SenderLimit;
+use crate::{BlockEnv, Tx};
+use queue::Queue;
+pub use tombstones::PriceFloor;
+use tombstones::{Tombstone, Tombstones};
+
+/// The most senders with a [`SenderLimit`]. Past it, the oldest is forgotten.
+const MAX_SENDER_LIMITS: usize = 65_536;
+
+/// One change to [`CrossBlockState`]. Applying it gives the edit that takes it back.
+///
+/// Checkpoints store these, and those of version 1 have the first three.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Edit {
+    Enqueue { tx: Arc<Tx>, ready: bool },
+    Dequeue(Position),
+    SenderLimit(Address, Option<SenderLimit>),
+    Blocked(Address, Option<u64>),
+    AddTombstone(Tombstone),
+    RemoveTombstone(Tombstone),
+    PriceFloor(Address, Option<PriceFloor>),
+}
+
+/// It is serialized as the edits that build it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(into = "Edits", try_from = "Edits")]
+pub struct CrossBlockState {
+    pub(crate) queue: Queue,
+    pub(crate) tombstones: Tombstones,
+    /// The senders that have been refused at their next nonce since the last cut, with that nonce.
+    pub(crate) blocked: BTreeMap<Address, u64>,
+    sender_limits: AddressMap<SenderLimit>,
+    sender_limits_by_age: BTreeSet<(u64, Address)>,
+}
+
+impl CrossBlockState {
+    /// The transactions that have no outcome yet, in log order.
+    pub fn queued(&self) -> impl Iterator<Item = &Arc<Tx>> {
+        self.queue.iter()
+    }
+
+    /// One sender's queued transactions, by nonce.
+    pub fn queued_by(&self, sender: Address) -> impl Iterator<Item = &Arc<Tx>> {
+        self.queue.of_sender(sender, 0)
+    }
+
+    /// Whether the transaction accepted at `position` is queued.
+    pub fn is_queued(&self, position: Position) -> bool {
+        self.queue.at(position).is_some()
+    }
+
+    /// Whether this transaction was refused, and its nonce is still unspent.
+    pub fn is_tombstoned(&self, sender: Address, nonce: u64, hash: TxHash) -> bool {
+        self.tombstones.has(sender, nonce, hash)
+    }
+
+    pub fn price_floor(&self, sender: Address) -> Option<PriceFloor> {
+        self.tombstones.floor(sender)
+    }
+
+    pub fn tombstone_count(&self) -> usize {
+        self.tombstones.len()
+    }
+
+    pub(crate) fn apply(&mut self, edit: Edit) -> Edit {
+        match edit {
+            Edit::Enqueue { tx, ready } => {
+                let position = tx.position;
+                self.queue.insert(tx, ready);
+                Edit::Dequeue(position)
+            }
+            Edit::Dequeue(position) => {
+                let (tx, ready) = self.queue.remove(position);
+                Edit::Enqueue { tx, ready }
+            }
+            Edit::SenderLimit(sender, new) => {
+                Edit::SenderLimit(sender, self.set_sender_limit(sender, new))
+            }
+            Edit::Blocked(sender, Some(nonce)) => {
+                Edit::Blocked(sender, self.blocked.insert(sender, nonce))
+            }
+            Edit::Blocked(sender, None) => Edit::Blocked(sender, self.blocked.remove(&sender)),
+            Edit::AddTombstone(tombstone) => {
+                self.tombstones.insert(tombstone);
+                Edit::RemoveTombstone(tombstone)
+            }
+            Edit::RemoveTombstone(tombstone) => {
+                self.tombstones.remove(tombstone);
+                Edit::AddTombstone(tombstone)
+            }
+            Edit::PriceFloor(sender, new) => {
+                Edit::PriceFloor(sender, self.tombstones.set_floor(sender, new))
+            }
+        }
+    }
+
+    /// Makes sure that no copy of the refused `tx` runs while its nonce is unspent, and adds the
+    /// edits that take this back to `undo`.
+    ///
+    /// Bytes that are not signed for this chain never run under any parameters. They get nothing,
+    /// or a stranger could raise a sender's floor with its transactions from other chains.
+    pub(crate) fn add_tombstone(&mut self, params: &Params, tx: &Tx, undo: &mut Vec<Edit>) {
+        let (sender, nonce, hash) = (tx.sender, tx.nonce, tx.hash);
+        let envelope = tx.envelope().filter(|tx| tx.chain_id() == Some(params.chain_id));
+        let Some(envelope) = envelope.filter(|_| !self.tombstones.has(sender, nonce, hash)) else {
+            return;
+        };
+        let price = envelope.priority_fee_or_price();
+        undo.push(self.apply(Edit::AddTombstone(Tombstone { sender, nonce, hash, price })));
+        // A sender may have this many open, so one refusal of them all never makes a floor.
+        while let Some(cheapest) = self.tombstones.first_excess(sender, params.limits.sender_open) {
+            let PriceFloor { nonce, price } = self.price_floor(sender).unwrap_or_default();
+            let floor =
+                PriceFloor { nonce: nonce.max(cheapest.nonce), price: price.max(cheapest.price) };
+            undo.push(self.apply(Edit::RemoveTombstone(cheapest)));
+            undo.push(self.apply(Edit::PriceFloor(sender, Some(floor))));
+        }
+    }
+
+    /// Drops what guarded `sender`'s nonces below `next_nonce`, which now guard themselves.
+    pub(crate) fn drop_spent(&mut self, sender: Address, next_nonce: u64, undo: &mut Vec<Edit>) {
+        while let Some(spent) = self.tombstones.first_spent(sender, next_nonce) {
+            undo.push(self.apply(Edit::RemoveTombstone(spent)));
+        }
+        if self.price_floor(sender).is_some_and(|floor| floor.nonce < next_nonce) {
+            undo.push(self.apply(Edit::PriceFloor(sender, None)));
+        }
+    }
+
+    fn set_sender_limit(
+        &mut self,
+        sender: Address,
+        new: Option<SenderLimit>,
+    ) -> Option<SenderLimit> {
+        let old = self.sender_limits.remove(&sender);
+        if let Some(old) = old {
+            self.sender_limits_by_age.remove(&(old.at_ms, sender));
+        }
+        if let Some(new) = new {
+            self.sender_limits.insert(sender, new);
+            self.sender_limits_by_age.insert((new.at_ms, sender));
+        }
+        old
+    }
+
+    /// The sender whose limit has to go, because it is `carry_ms` old or there are too many.
+    pub(crate) fn first_forgiven(&self, now_ms: u64, carry_ms: u64) -> Option<Address> {
+        let (at_ms, sender) = self.sender_limits_by_age.first()?;
+        let over = at_ms.saturating_add(carry_ms) <= now_ms
+            || self.sender_limits.len() > MAX_SENDER_LIMITS;
+        over.then_some(*sender)
+    }
+
+    /// `sender`'s limit as of `now_ms`.
+    pub(crate) fn sender_limit(&self, sender: Address, now_ms: u64) -> SenderLimit {
+        self.sender_limits.get(&sender).copied().unwrap_or_default().at(now_ms)
+    }
+
+    /// What the manifest commits to. It covers the hashes that `BLOCKHASH` can reach and the
+    /// parameters as well, so that one header vouches for a whole checkpoint.
+    pub fn digest(&self, env: &BlockEnv) -> B256 {
+        let (mut hasher, ancestors) = (Keccak256::new(), &env.ancestors.hashes);
+        for count in [ancestors.len(), self.queue.iter().len(), self.sender_limits.len()] {
+            hasher.update((count as u64).to_be_bytes());
+        }
+        ancestors.iter().for_each(|hash| hasher.update(hash));
+        for tx in self.queue.iter() {
+            hasher.update(tx.hash);
+            hasher.update(tx.sender);
+            let numbers = [tx.position.0, tx.timestamp_ms, tx.nonce];
+            hasher.update(numbers.map(u64::to_be_bytes).as_flattened());
+            hasher.update([self.queue.is_ready(tx.position).into()]);
+        }
+        for (_, sender) in &self.sender_limits_by_age {
+            hasher.update(sender);
+            hasher.update(self.sender_limits[sender].words().map(u64::to_be_bytes).as_flattened());
+        }
+        if !env.is_v1() {
+            let rest = (self.tombstones.digest(), &self.blocked, &env.params);
+            hasher.update(postcard::to_stdvec(&rest).expect("all of it can be encoded"));
+        }
+        hasher.finalize()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Edits(Vec<Edit>);
+
+impl From<CrossBlockState> for Edits {
+    fn from(state: CrossBlockState) -> Self {
+        let CrossBlockState { queue, tombstones, blocked, sender_limits, .. } = &state;
+        let queued = queue
+            .iter()
+            .map(|tx| Edit::Enqueue { tx: tx.clone(), ready: queue.is_ready(tx.position) });
+        let limits = state.sender_limits_by_age.iter();
+        let limits = limits.map(|(_, at)| Edit::SenderLimit(*at, Some(sender_limits[at])));
+        let blocked = blocked.iter().map(|(&sender, &nonce)| Edit::Blocked(sender, Some(nonce)));
+        let floors = tombstones.floors().into_iter();
+        let floors = floors.map(|(sender, floor)| Edit::PriceFloor(sender, Some(floor)));
+        let tombstones = tombstones.iter().map(Edit::AddTombstone);
+        Self(queued.chain(limits).chain(blocked).chain(floors).chain(tombstones).collect())
+    }
+}
+
+/// Checks what the digest cannot: that each queued transaction has its hash, and nothing comes twice.
+impl TryFrom<Edits> for CrossBlockState {
+    type Error = &'static str;
+
+    fn try_from(Edits(edits): Edits) -> Result<Self, Self::Error> {
+        let mut state = Self::default();
+        for edit in edits {
+            let is_sound = match &edit {
+                Edit::Enqueue { tx, .. } => {
+                    keccak256(&tx.raw) == tx.hash && !state.is_queued(tx.position)
+                }
+                Edit::AddTombstone(new) => !state.is_tombstoned(new.sender, new.nonce, new.hash),
+                Edit::Dequeue(_) | Edit::RemoveTombstone(_) => false,
+                Edit::SenderLimit(..) | Edit::Blocked(..) | Edit::PriceFloor(..) => true,
+            };
+            is_sound.then(|| state.apply(edit)).ok_or("the cross-block state is damaged")?;
+        }
+        Ok(state)
+    }
+}

@@ -1,0 +1,114 @@
+//! Transactions that wait for an earlier nonce, or for room in a block.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use alloy_primitives::Address;
+use alloy_primitives::map::{AddressMap, HashSet};
+use kestrel_protocol::{Position, TxHash};
+
+use crate::Tx;
+
+/// The most that all queued transactions weigh. Past it, the sender with the most weight queued
+/// loses its highest nonce, so a flood pushes out only itself.
+const QUEUED_BYTES: usize = 32 << 20;
+/// The least that a queued transaction weighs, which bounds their number at 131,072.
+const MIN_WEIGHT_BYTES: usize = 256;
+
+#[derive(Clone, Debug, Default)]
+struct SenderQueue {
+    by_nonce: BTreeSet<(u64, Position)>,
+    weight: usize,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Queue {
+    /// In log order, which is also the order of expiry.
+    txs: BTreeMap<Position, Arc<Tx>>,
+    /// Those whose turn has come. Only a full block leaves any.
+    ready: BTreeSet<Position>,
+    hashes: HashSet<(Address, TxHash)>,
+    senders: AddressMap<SenderQueue>,
+    senders_by_weight: BTreeSet<(usize, Address)>,
+    weight: usize,
+}
+
+impl Queue {
+    pub fn insert(&mut self, tx: Arc<Tx>, ready: bool) {
+        if ready {
+            self.ready.insert(tx.position);
+        }
+        self.hashes.insert((tx.sender, tx.hash));
+        self.edit_sender(tx.sender, |queue| {
+            queue.by_nonce.insert((tx.nonce, tx.position));
+            queue.weight += weight(&tx);
+        });
+        self.txs.insert(tx.position, tx);
+    }
+
+    /// Returns the transaction, and whether it was ready.
+    pub fn remove(&mut self, position: Position) -> (Arc<Tx>, bool) {
+        let tx = self.txs.remove(&position).expect("only what is queued is removed");
+        self.hashes.remove(&(tx.sender, tx.hash));
+        self.edit_sender(tx.sender, |queue| {
+            queue.by_nonce.remove(&(tx.nonce, position));
+            queue.weight -= weight(&tx);
+        });
+        (tx, self.ready.remove(&position))
+    }
+
+    fn edit_sender(&mut self, sender: Address, edit: impl FnOnce(&mut SenderQueue)) {
+        let mut queue = self.senders.remove(&sender).unwrap_or_default();
+        self.senders_by_weight.remove(&(queue.weight, sender));
+        self.weight -= queue.weight;
+        edit(&mut queue);
+        self.weight += queue.weight;
+        if !queue.by_nonce.is_empty() {
+            self.senders_by_weight.insert((queue.weight, sender));
+            self.senders.insert(sender, queue);
+        }
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Arc<Tx>> {
+        self.txs.values()
+    }
+
+    pub fn at(&self, position: Position) -> Option<&Arc<Tx>> {
+        self.txs.get(&position)
+    }
+
+    pub fn is_ready(&self, position: Position) -> bool {
+        self.ready.contains(&position)
+    }
+
+    pub fn has(&self, sender: Address, hash: TxHash) -> bool {
+        self.hashes.contains(&(sender, hash))
+    }
+
+    /// One sender's transactions with a nonce from `nonce` up.
+    pub fn of_sender(&self, sender: Address, nonce: u64) -> impl Iterator<Item = &Arc<Tx>> {
+        let queue = self.senders.get(&sender).into_iter();
+        let keys = queue.flat_map(move |queue| queue.by_nonce.range((nonce, Position(0))..));
+        keys.map(|(_, position)| &self.txs[position])
+    }
+
+    pub fn first_ready(&self) -> Option<&Arc<Tx>> {
+        self.ready.first().map(|position| &self.txs[position])
+    }
+
+    /// The oldest transaction, if it has waited `carry_ms`.
+    pub fn first_expired(&self, now_ms: u64, carry_ms: u64) -> Option<Position> {
+        let (position, tx) = self.txs.first_key_value()?;
+        (tx.timestamp_ms.saturating_add(carry_ms) <= now_ms).then_some(*position)
+    }
+
+    /// The transaction that has to go, if there are too many.
+    pub fn first_excess(&self) -> Option<Position> {
+        let (_, heaviest) = self.senders_by_weight.last().filter(|_| self.weight > QUEUED_BYTES)?;
+        self.senders[heaviest].by_nonce.last().map(|(_, position)| *position)
+    }
+}
+
+fn weight(tx: &Tx) -> usize {
+    tx.raw.len().max(MIN_WEIGHT_BYTES)
+}

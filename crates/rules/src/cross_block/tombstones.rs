@@ -1,0 +1,164 @@
+//! What keeps a refused transaction from running when a copy of it comes later.
+//!
+//! A refusal leaves a tombstone until its nonce is spent. None ever expires, since its sender may
+//! have paid by another transaction. So there can be many, and nothing here costs more for that
+//! than a logarithm: copies share their maps, and the digest is kept up to date with each edit.
+
+use alloy_primitives::{Address, B256};
+use imbl::{HashMap, OrdMap, OrdSet};
+use kestrel_protocol::TxHash;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tombstone {
+    pub sender: Address,
+    pub nonce: u64,
+    pub hash: TxHash,
+    /// Its `gasPrice` or `maxPriorityFeePerGas`.
+    pub price: u128,
+}
+
+/// Stands for the tombstones that one sender has past its cap. It refuses each of that sender's
+/// transactions whose nonce and price are both at most these.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PriceFloor {
+    pub nonce: u64,
+    /// A `gasPrice` or `maxPriorityFeePerGas`.
+    pub price: u128,
+}
+
+impl PriceFloor {
+    pub fn covers(&self, nonce: u64, price: u128) -> bool {
+        nonce <= self.nonce && price <= self.price
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Sender {
+    count: u32,
+    floor: Option<PriceFloor>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Tombstones {
+    by_nonce: OrdMap<(Address, u64, TxHash), u128>,
+    by_price: OrdSet<(Address, u128, u64, TxHash)>,
+    /// Only those that have a tombstone or a floor.
+    senders: HashMap<Address, Sender>,
+    sum: LatticeHash,
+}
+
+impl Tombstones {
+    pub fn insert(&mut self, tombstone: Tombstone) {
+        let Tombstone { sender, nonce, hash, price } = tombstone;
+        self.by_nonce.insert((sender, nonce, hash), price);
+        self.by_price.insert((sender, price, nonce, hash));
+        self.edit_sender(sender, |sender| sender.count += 1);
+        self.sum.fold(&("tombstone", tombstone), u16::wrapping_add);
+    }
+
+    pub fn remove(&mut self, tombstone: Tombstone) {
+        let Tombstone { sender, nonce, hash, price } = tombstone;
+        self.by_nonce.remove(&(sender, nonce, hash)).expect("only what is there is removed");
+        self.by_price.remove(&(sender, price, nonce, hash));
+        self.edit_sender(sender, |sender| sender.count -= 1);
+        self.sum.fold(&("tombstone", tombstone), u16::wrapping_sub);
+    }
+
+    /// Returns the floor that it replaces.
+    pub fn set_floor(&mut self, sender: Address, new: Option<PriceFloor>) -> Option<PriceFloor> {
+        let old = self.floor(sender);
+        self.edit_sender(sender, |sender| sender.floor = new);
+        if let Some(old) = old {
+            self.sum.fold(&("floor", sender, old), u16::wrapping_sub);
+        }
+        if let Some(new) = new {
+            self.sum.fold(&("floor", sender, new), u16::wrapping_add);
+        }
+        old
+    }
+
+    fn edit_sender(&mut self, address: Address, edit: impl FnOnce(&mut Sender)) {
+        let sender = self.senders.entry(address).or_default();
+        edit(sender);
+        if *sender == Sender::default() {
+            self.senders.remove(&address);
+        }
+    }
+
+    pub fn has_any(&self, sender: Address) -> bool {
+        !self.senders.is_empty() && self.senders.contains_key(&sender)
+    }
+
+    pub fn has(&self, sender: Address, nonce: u64, hash: TxHash) -> bool {
+        self.by_nonce.contains_key(&(sender, nonce, hash))
+    }
+
+    pub fn floor(&self, sender: Address) -> Option<PriceFloor> {
+        self.senders.get(&sender)?.floor
+    }
+
+    /// The one of `sender`'s with the lowest nonce, if that is below `next_nonce`.
+    pub fn first_spent(&self, sender: Address, next_nonce: u64) -> Option<Tombstone> {
+        let (&(found, nonce, hash), &price) = self.by_nonce.get_next(&(sender, 0, B256::ZERO))?;
+        (found == sender && nonce < next_nonce).then_some(Tombstone { sender, nonce, hash, price })
+    }
+
+    /// The one of `sender`'s with the lowest price, if it has more than `cap`.
+    pub fn first_excess(&self, sender: Address, cap: u32) -> Option<Tombstone> {
+        self.senders.get(&sender).filter(|sender| sender.count > cap)?;
+        let &(_, price, nonce, hash) = self.by_price.get_next(&(sender, 0, 0, B256::ZERO))?;
+        Some(Tombstone { sender, nonce, hash, price })
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_nonce.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Tombstone> {
+        let all = self.by_nonce.iter();
+        all.map(|(&(sender, nonce, hash), &price)| Tombstone { sender, nonce, hash, price })
+    }
+
+    /// In order of address.
+    pub fn floors(&self) -> Vec<(Address, PriceFloor)> {
+        let floors = self.senders.iter().filter_map(|(at, sender)| Some((*at, sender.floor?)));
+        let mut floors = Vec::from_iter(floors);
+        floors.sort_unstable_by_key(|(sender, _)| *sender);
+        floors
+    }
+
+    pub fn digest(&self) -> B256 {
+        blake3::hash(self.sum.0.map(u16::to_le_bytes).as_flattened()).as_bytes().into()
+    }
+}
+
+/// LtHash16: the hash of a set is the sum of its members' hashes, each taken as 1,024 numbers of
+/// 16 bits. With XOR in its place, Gaussian elimination would find two sets with one hash.
+#[derive(Clone)]
+struct LatticeHash([u16; LatticeHash::NUMBERS]);
+
+impl LatticeHash {
+    const NUMBERS: usize = 1024;
+
+    fn fold(&mut self, member: &impl Serialize, operation: impl Fn(u16, u16) -> u16) {
+        let (mut encoded, mut hash) = ([0; 128], [[0; 2]; Self::NUMBERS]);
+        let encoded = postcard::to_slice(member, &mut encoded).expect("a member is small");
+        blake3::Hasher::new().update(encoded).finalize_xof().fill(hash.as_flattened_mut());
+        for (sum, number) in self.0.iter_mut().zip(hash) {
+            *sum = operation(*sum, u16::from_le_bytes(number));
+        }
+    }
+}
+
+impl Default for LatticeHash {
+    fn default() -> Self {
+        Self([0; Self::NUMBERS])
+    }
+}
+
+impl std::fmt::Debug for LatticeHash {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("LatticeHash").finish_non_exhaustive()
+    }
+}

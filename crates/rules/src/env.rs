@@ -1,0 +1,76 @@
+//! What a transaction can see of its block, and the rules in force there.
+
+use std::sync::Arc;
+
+use kestrel_protocol::genesis::BASE_FEE;
+use kestrel_protocol::{BlockHash, Params};
+
+/// How far back `BLOCKHASH` reaches.
+const ANCESTORS: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockEnv {
+    /// The protocol version.
+    pub version: u32,
+    pub params: Arc<Params>,
+    /// In Unix seconds.
+    pub timestamp: u64,
+    pub ancestors: Ancestors,
+}
+
+impl BlockEnv {
+    pub fn number(&self) -> u64 {
+        self.ancestors.number
+    }
+
+    pub fn is_v1(&self) -> bool {
+        self.version == 1
+    }
+
+    pub fn base_fee(&self) -> u64 {
+        if self.is_v1() { 0 } else { BASE_FEE }
+    }
+
+    /// The header's gas limit. EIP-1559's target is half of it, so no block raises the base fee.
+    pub fn gas_limit(&self) -> u64 {
+        self.params.limits.block_gas.saturating_mul(if self.is_v1() { 1 } else { 2 })
+    }
+}
+
+/// A block's number, and the hashes of up to 256 blocks before it. The default is block 0's.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Ancestors {
+    pub number: u64,
+    /// Oldest first.
+    pub hashes: Arc<[BlockHash]>,
+}
+
+impl Ancestors {
+    /// What `BLOCKHASH` gives.
+    pub fn hash(&self, number: u64) -> BlockHash {
+        let back = self.number.checked_sub(number).and_then(|back| back.checked_sub(1));
+        back.and_then(|back| self.hashes.iter().nth_back(back as usize))
+            .copied()
+            .unwrap_or_default()
+    }
+
+    /// The ancestors of the child of this block, whose hash is `hash`.
+    pub fn of_child(&self, hash: BlockHash) -> Self {
+        let kept = &self.hashes[self.hashes.len().saturating_sub(ANCESTORS - 1)..];
+        Self { number: self.number + 1, hashes: [kept, &[hash]].concat().into() }
+    }
+}
+
+/// The first multiple of the block interval after `now_ms`.
+pub fn next_cut_ms(params: &Params, now_ms: u64) -> u64 {
+    (now_ms + 1).next_multiple_of(params.block_interval_ms)
+}
+
+/// The timestamp of a block that is to end at `end_ms`: one interval before that, so that no
+/// transaction sees a time more than an interval before it was accepted. Other Ethereum clients
+/// reject a block in its parent's second, which only an interval under a second makes necessary.
+pub fn block_timestamp(params: &Params, parent_timestamp: u64, end_ms: u64) -> u64 {
+    let interval_ms = params.block_interval_ms;
+    let earliest = parent_timestamp + u64::from(interval_ms >= 1000);
+    end_ms.saturating_sub(interval_ms).div_ceil(1000).max(earliest)
+}

@@ -1,0 +1,348 @@
+//! One block's execution: where it starts and ends, and the order of work inside a step.
+
+mod rewind;
+mod transactions;
+
+use alloy_eips::eip4895::{GWEI_TO_WEI, Withdrawal};
+use alloy_primitives::{Address, B256};
+use kestrel_protocol::{
+    Amendment, Answer, BlockHash, HoldPoint, Manifest, Position, Question, VERSION,
+};
+
+use crate::cross_block::Edit;
+use crate::{
+    BlockEnv, Body, CrossBlockState, Executor, Outcome, Step, Tx, block_timestamp, next_cut_ms,
+};
+use rewind::{Asked, Mark};
+use transactions::Ran;
+
+/// Answers the question at an index of the hold list, or does not know yet.
+pub type Answers<'a> = dyn FnMut(u64, &Question) -> Option<Answer> + 'a;
+
+/// Why [`Execution::run`] returned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    OutOfSteps,
+    /// The transaction that asked has left no write, and the next run asks again.
+    Unanswered,
+    /// The block is full, or the next record lies past its end.
+    Ended,
+    /// The block is to run under a protocol version that this release does not know.
+    UnknownVersion(u32),
+}
+
+/// What a block's child needs of it, besides its state.
+pub struct Parent<'a> {
+    pub hash: BlockHash,
+    pub env: &'a BlockEnv,
+    pub manifest: &'a Manifest,
+    pub cross_block: &'a CrossBlockState,
+    /// About how many transactions the child will have.
+    pub expected_txs: usize,
+}
+
+/// The child of one block, executed up to [`Execution::end`].
+pub struct Execution<E: Executor> {
+    start: Start,
+    env: BlockEnv,
+    executor: E,
+    cross_block: CrossBlockState,
+    cross_block_undo: Vec<Edit>,
+    body: Body,
+    progress: Progress,
+    /// The transaction that has run, and whose question has no answer yet.
+    unanswered: Option<Ran>,
+    /// One for each step begun.
+    step_marks: Vec<Mark<E::Savepoint>>,
+    /// One for each of the body's entries.
+    asked: Vec<Asked<E::Savepoint>>,
+}
+
+/// What the block takes over from its parent.
+struct Start {
+    /// The block's own, but with the parent's timestamp and parameters.
+    env: BlockEnv,
+    position: Position,
+    holds: HoldPoint,
+    log: B256,
+    unpaid_fees: u64,
+}
+
+/// The scalars of an execution, which a rewind restores by copying.
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    end: Position,
+    phase: Phase,
+    /// The end that the hold list names, once it has.
+    end_ms: Option<u64>,
+    /// The latest timestamp.
+    now_ms: u64,
+    /// These count towards the block's limits, whether the transaction was included or refused.
+    gas: u64,
+    bytes: u64,
+    legs: u32,
+}
+
+/// How far the step at [`Progress::end`] has come.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    NotBegun,
+    /// The clock has moved. Leftovers, expiries and the step's own transaction come next.
+    Arriving,
+    /// Only the queued transactions that it released are left.
+    Releasing,
+    /// The step lies past the block's named end.
+    PastEnd,
+}
+
+impl<E: Executor> Execution<E> {
+    /// `executor` makes one that holds the state in which the block starts.
+    pub fn new(version: u32, parent: Parent, executor: impl FnOnce(BlockEnv) -> E) -> Self {
+        let ancestors = parent.env.ancestors.of_child(parent.hash);
+        let env = BlockEnv { version, ancestors, ..parent.env.clone() };
+        let (manifest, expected) = (parent.manifest, parent.expected_txs);
+        let (log, unpaid_fees) =
+            manifest.v2().map(|it| (it.log, it.unpaid_fees)).unwrap_or_default();
+        let (position, holds) = (manifest.end(), manifest.holds());
+        // In version 1 only the manifest says where a block ends.
+        let end_ms = env.is_v1().then_some(u64::MAX);
+        Self {
+            start: Start { env: env.clone(), position, holds, log, unpaid_fees },
+            executor: executor(env.clone()),
+            cross_block: parent.cross_block.clone(),
+            cross_block_undo: Vec::new(),
+            body: Body {
+                txs: Vec::with_capacity(expected),
+                receipts: Vec::with_capacity(expected),
+                records: Vec::with_capacity(expected),
+                ..Body::default()
+            },
+            progress: Progress { end: position, end_ms, ..Progress::default() },
+            unanswered: None,
+            step_marks: Vec::with_capacity(expected),
+            asked: Vec::new(),
+            env,
+        }
+    }
+
+    /// Executes at most `most` of `steps`, which start at [`Execution::end`]. The rest are only
+    /// hints. How the log is split among calls changes nothing.
+    pub fn run(&mut self, steps: &[&Step], most: usize, answers: &mut Answers) -> Stop {
+        match self.run_steps(steps, most.min(steps.len()), answers) {
+            Err(stop) => stop,
+            Ok(()) if self.has_ended() => Stop::Ended,
+            Ok(()) => Stop::OutOfSteps,
+        }
+    }
+
+    fn run_steps(
+        &mut self,
+        steps: &[&Step],
+        most: usize,
+        answers: &mut Answers,
+    ) -> Result<(), Stop> {
+        let Some(first) = steps[..most].first() else { return Ok(()) };
+        let end_ms = match self.progress.end_ms {
+            Some(end_ms) => end_ms,
+            None => self.open(first.timestamp_ms(), answers)?,
+        };
+        // A block always takes its first record.
+        let least = usize::from(self.end() == self.start.position);
+        let own = steps.partition_point(|step| step.timestamp_ms() < end_ms).max(least);
+        for index in 0..most {
+            if index == own {
+                self.progress.phase = Phase::PastEnd;
+            }
+            if self.has_ended() {
+                break;
+            }
+            self.executor.hint(self.progress.end, &steps[index..own]);
+            self.step(steps[index], answers)?;
+        }
+        Ok(())
+    }
+
+    /// Asks where the block ends, which fixes its timestamp and its rules.
+    fn open(&mut self, timestamp_ms: u64, answers: &mut Answers) -> Result<u64, Stop> {
+        let question = Question::Open { position: self.end(), timestamp_ms };
+        let Some(Answer::End { end_ms, amendment }) = answers(self.next_entry(), &question) else {
+            return Err(Stop::Unanswered);
+        };
+        if let Some(Amendment { version, params }) = amendment.clone() {
+            if !(self.env.version..=VERSION).contains(&version) {
+                return Err(Stop::UnknownVersion(version));
+            }
+            (self.env.version, self.env.params) = (version, params);
+        }
+        self.add_entry(question, Answer::End { end_ms, amendment }, Vec::new());
+        self.progress.end_ms = Some(end_ms);
+        self.env.timestamp = block_timestamp(&self.env.params, self.start.env.timestamp, end_ms);
+        self.executor.enter(&self.env);
+        Ok(end_ms)
+    }
+
+    /// Executes the step at [`Execution::end`], from wherever it stopped before.
+    fn step(&mut self, step: &Step, answers: &mut Answers) -> Result<(), Stop> {
+        if self.progress.phase == Phase::NotBegun {
+            self.begin(step);
+        }
+        if self.progress.phase == Phase::Arriving {
+            // What a full parent left over comes first.
+            self.run_ready(answers)?;
+            self.expire();
+            if let Step::Tx(tx) = step {
+                self.arrive(tx, answers)?;
+            }
+            self.progress.phase = Phase::Releasing;
+        }
+        self.run_ready(answers)?;
+        self.complete(step);
+        Ok(())
+    }
+
+    fn begin(&mut self, step: &Step) {
+        self.step_marks.push(self.mark());
+        (self.progress.phase, self.progress.now_ms) = (Phase::Arriving, step.timestamp_ms());
+        match step {
+            Step::Tx(tx) => assert_eq!(tx.position, self.end(), "steps come in log order"),
+            Step::Cut { .. } => self.unblock_all(),
+            Step::Void { .. } | Step::Control { .. } => {}
+        }
+    }
+
+    fn complete(&mut self, step: &Step) {
+        if let Step::Void { .. } = step {
+            self.body.voids.push(self.end());
+        }
+        self.body.records.push(step.summary());
+        (self.progress.phase, self.progress.end) = (Phase::NotBegun, self.end().next());
+    }
+
+    /// [`Execution::run`] for a block of version 1, all of whose questions have answers. There, a
+    /// control record did nothing, and the timestamp was the time of the first included transaction,
+    /// or of the last step.
+    pub fn run_v1(&mut self, steps: &[&Step], answers: &mut Answers) {
+        for (index, step) in steps.iter().enumerate() {
+            if self.has_ended() {
+                return;
+            } else if let Step::Control { .. } = step {
+                self.complete(step);
+                continue;
+            }
+            let timestamp = (step.timestamp_ms() / 1000).max(self.start.env.timestamp);
+            if self.body.txs.is_empty() && timestamp != self.env.timestamp {
+                self.env.timestamp = timestamp;
+                self.executor.enter(&self.env);
+            }
+            self.executor.hint(self.progress.end, &steps[index..]);
+            self.step(step, answers).expect("a manifest answers every question");
+        }
+    }
+
+    /// Pays the operator what the base fee has burnt, in whole gwei, and ends the block.
+    ///
+    /// # Panics
+    /// If it is in the middle of a step.
+    pub fn finish(mut self) -> (Outcome, E) {
+        assert!(matches!(self.progress.phase, Phase::NotBegun | Phase::PastEnd));
+        let owed = self.start.unpaid_fees + self.env.base_fee() * self.body.gas_used();
+        let withdrawal = (owed >= GWEI_TO_WEI).then(|| Withdrawal {
+            index: self.env.number(),
+            validator_index: 0,
+            address: self.env.params.operator,
+            amount: owed / GWEI_TO_WEI,
+        });
+        if let Some(withdrawal) = withdrawal {
+            self.executor.credit(withdrawal.address, withdrawal.amount_wei());
+        }
+        let outcome = Outcome {
+            env: self.env,
+            start: self.start.position,
+            end: self.progress.end,
+            body: self.body,
+            withdrawal,
+            cross_block: self.cross_block,
+            unpaid_fees: owed % GWEI_TO_WEI,
+            parent_holds: self.start.holds,
+            parent_log: self.start.log,
+        };
+        (outcome, self.executor)
+    }
+
+    /// Whether the largest transaction allowed might not fit. It does not depend on what comes next
+    /// in the log, so a block can be checked from its own range.
+    pub fn is_full(&self) -> bool {
+        let (used, limits) = (&self.progress, &self.env.params.limits);
+        used.gas + limits.tx_gas > limits.block_gas
+            || used.bytes + u64::from(limits.tx_bytes) > limits.block_bytes
+            || used.legs + limits.tx_legs > limits.block_legs
+    }
+
+    pub fn has_ended(&self) -> bool {
+        match self.progress.phase {
+            Phase::NotBegun => self.is_full() && self.end() > self.start.position,
+            Phase::Arriving | Phase::Releasing => false,
+            Phase::PastEnd => true,
+        }
+    }
+
+    /// The position of the first step that has not been executed to its end.
+    pub fn end(&self) -> Position {
+        self.progress.end
+    }
+
+    /// The end that the hold list names for the block, once that has been answered.
+    pub fn end_ms(&self) -> Option<u64> {
+        self.progress.end_ms
+    }
+
+    /// Until the block's end is answered, this has its parent's timestamp and parameters.
+    pub fn env(&self) -> &BlockEnv {
+        &self.env
+    }
+
+    /// The timestamp that a transaction would see if the log took it at `now_ms`, supposing that
+    /// each block whose end is not yet named ends at the next cut.
+    pub fn timestamp_at(&self, now_ms: u64) -> u64 {
+        let BlockEnv { params, timestamp, .. } = &self.env;
+        match self.progress.end_ms {
+            Some(end_ms) if now_ms < end_ms && !self.has_ended() => *timestamp,
+            _ => block_timestamp(params, *timestamp, next_cut_ms(params, now_ms)),
+        }
+    }
+
+    pub fn body(&self) -> &Body {
+        &self.body
+    }
+
+    pub fn cross_block(&self) -> &CrossBlockState {
+        &self.cross_block
+    }
+
+    pub fn executor(&self) -> &E {
+        &self.executor
+    }
+
+    /// The nonce that `sender`'s next transaction needs.
+    pub fn nonce(&self, sender: Address) -> u64 {
+        self.executor.account(sender).nonce
+    }
+
+    /// The nonce that must be used before the queued `tx` can run, unless it waits only for its turn.
+    pub fn missing_nonce(&self, tx: &Tx) -> Option<u64> {
+        let mut missing = self.nonce(tx.sender);
+        for queued in self.cross_block.queue.of_sender(tx.sender, missing) {
+            if queued.nonce > missing || missing >= tx.nonce {
+                break;
+            }
+            missing = queued.nonce + 1;
+        }
+        (missing < tx.nonce).then_some(missing)
+    }
+
+    /// The index in the hold list of the next question.
+    fn next_entry(&self) -> u64 {
+        self.start.holds.len + self.body.entries.len() as u64
+    }
+}

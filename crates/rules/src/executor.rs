@@ -1,0 +1,137 @@
+//! What the rules need of whatever runs transactions.
+
+use alloy_consensus::TxEnvelope;
+use alloy_primitives::{Address, Log, U256};
+use kestrel_protocol::{Changes, Leg, LegKind, Position, gateway};
+use revm::context::result::ExecutionResult;
+use revm::state::Account;
+
+use crate::{AccountView, BlockEnv, Step, Tx, validate};
+
+/// One block's state, on which transactions run as Ethereum would run them. It decides no rule of
+/// this chain, and any two executors give the same results.
+pub trait Executor {
+    type Savepoint: Copy;
+
+    /// Sets the block that later transactions see. No write stands when this is called.
+    fn enter(&mut self, env: &BlockEnv);
+
+    /// Announces the step at `position`, which is the first of `upcoming`. It changes no result.
+    fn hint(&mut self, _position: Position, _upcoming: &[&Step]) {}
+
+    fn account(&self, address: Address) -> AccountView;
+
+    /// Runs a transaction that has its sender's next nonce. Nothing of it shows in the state until
+    /// [`Executor::commit`], so one that is refused, or waits for an answer, has nothing to undo.
+    fn execute(&mut self, tx: &Tx) -> Result<Executed, NotExecuted>;
+
+    /// Makes the writes of the transaction that was executed last, with no other write since.
+    fn commit(&mut self);
+
+    /// Raises a balance, as an EIP-4895 withdrawal does.
+    fn credit(&mut self, address: Address, amount: U256);
+
+    fn savepoint(&self) -> Self::Savepoint;
+
+    fn rollback(&mut self, to: Self::Savepoint);
+
+    /// Every write that stands. Computing the root is the caller's job, on any thread.
+    fn finish(self) -> Changes;
+}
+
+/// Why a transaction did not run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NotExecuted {
+    /// It fails [`validate::check`].
+    Malformed,
+    /// Its sender cannot pay [`validate::max_cost`].
+    Unfunded,
+    /// Ethereum would not take it in this state, as when its sender is a contract.
+    Rejected,
+}
+
+impl Tx {
+    /// The first check of [`Executor::execute`].
+    pub fn validated(&self, env: &BlockEnv) -> Result<TxEnvelope, NotExecuted> {
+        validate::check(env.version, &env.params, &self.raw).map_err(|_| NotExecuted::Malformed)
+    }
+}
+
+impl AccountView {
+    /// The second check of [`Executor::execute`].
+    pub fn can_pay_for(&self, tx: &TxEnvelope) -> Result<(), NotExecuted> {
+        if self.balance < validate::max_cost(tx) { Err(NotExecuted::Unfunded) } else { Ok(()) }
+    }
+}
+
+/// What a transaction did.
+#[derive(Clone, Debug, Default)]
+pub struct Executed {
+    pub success: bool,
+    pub gas_used: u64,
+    /// The price of writing, once each, the slots that it changed.
+    pub storage_gas: u64,
+    pub logs: Vec<Log>,
+    /// What all balances gained together, and what the gateway's did, modulo 2^256.
+    total_gain: U256,
+    gateway_gain: U256,
+    /// Accounts other than the sender whose nonce rose, each with its nonce before.
+    pub(crate) authorities: Vec<(Address, u64)>,
+}
+
+impl Executed {
+    /// A success with no logs. The caller records each account that it changed.
+    pub fn plain(gas_used: u64) -> Self {
+        Self { success: true, gas_used, ..Self::default() }
+    }
+
+    /// revm's result. The caller records each account that it touched.
+    pub fn new(result: ExecutionResult) -> Self {
+        let (success, gas_used) = (result.is_success(), result.tx_gas_used());
+        let logs = if success { result.into_logs() } else { Vec::new() };
+        Self { success, logs, ..Self::plain(gas_used) }
+    }
+
+    pub fn record_balance(&mut self, address: Address, before: U256, after: U256) {
+        let gain = after.wrapping_sub(before);
+        self.total_gain = self.total_gain.wrapping_add(gain);
+        if address == gateway::ADDRESS {
+            self.gateway_gain = self.gateway_gain.wrapping_add(gain);
+        }
+    }
+
+    /// Records what revm did to one account in `sender`'s transaction, and returns the account.
+    pub fn record(
+        &mut self,
+        sender: Address,
+        address: Address,
+        before: AccountView,
+        account: &Account,
+    ) -> AccountView {
+        let info = &account.info;
+        let after = if account.is_selfdestructed() {
+            AccountView::default()
+        } else {
+            AccountView { nonce: info.nonce, balance: info.balance, code_hash: info.code_hash }
+        };
+        for (_, slot) in account.changed_storage_slots() {
+            self.storage_gas += if slot.original_value.is_zero() { 22_100 } else { 5_000 };
+        }
+        self.record_balance(address, before.balance, after.balance);
+        if address != sender && after.nonce > before.nonce {
+            self.authorities.push((address, before.nonce));
+        }
+        after
+    }
+
+    /// Whether only the base fee was burnt, and only `legs` moved cash in or out of circulation.
+    /// `SELFDESTRUCT` can break both: it burns a new contract's balance, or forces it on the gateway.
+    pub fn conserves_cash(&self, base_fee: u64, legs: &[Leg]) -> bool {
+        let by_legs = legs.iter().fold(U256::ZERO, |sum, leg| match leg.kind {
+            LegKind::Withdrawal => sum.wrapping_add(U256::from(leg.amount)),
+            LegKind::Deposit => sum.wrapping_sub(U256::from(leg.amount)),
+        });
+        let burnt = U256::from(u128::from(base_fee) * u128::from(self.gas_used));
+        self.total_gain.wrapping_add(burnt).is_zero() && self.gateway_gain == by_legs
+    }
+}

@@ -1,0 +1,42 @@
+//! The state transition: what block a parent, the log and the hold list make.
+//!
+//! An [`Execution`] takes the log one [`Step`] at a time, and asks a
+//! [`Question`](kestrel_protocol::Question) for whatever only Harrowgate can decide. It runs each
+//! transaction on an [`Executor`], of which [`Serial`] is the reference. Nothing here has a clock,
+//! a socket, a disk, a thread or a trie.
+//!
+//! # Invariants
+//!
+//! - A block is a function of its parent, its range of the log and the answers to its questions.
+//! - Each transaction is included, refused or queued, unless it is a copy of one that is queued or
+//!   has a tombstone. A queued one ends by the first step timestamped `carry_ms` after it.
+//! - A hash that has been refused is never included.
+//! - A refused transaction leaves no trace in the state or the receipts, so the included ones alone
+//!   are a valid Ethereum block.
+//! - Balances and the unpaid fees always sum to `TOTAL_SUPPLY`, and the gateway's balance moves
+//!   only by legs.
+//! - A rewound execution is the execution that never went further.
+
+mod cross_block;
+mod env;
+pub mod evm;
+mod execution;
+mod executor;
+pub mod legs;
+mod outcome;
+mod sender_limits;
+mod serial;
+mod tx;
+pub mod upgrade;
+pub mod validate;
+mod view;
+
+pub use cross_block::{CrossBlockState, PriceFloor};
+pub use env::{Ancestors, BlockEnv, block_timestamp, next_cut_ms};
+pub use execution::{Answers, Execution, Parent, Stop};
+pub use executor::{Executed, Executor, NotExecuted};
+pub use outcome::{Body, Outcome, Receipt, Refusal, refusals_root};
+pub use sender_limits::heavy_gas;
+pub use serial::Serial;
+pub use tx::{Step, Tx};
+pub use view::{AccountView, StateView};

@@ -1,0 +1,126 @@
+//! What executing a block found, which is all of it but the roots.
+
+use std::sync::Arc;
+
+use alloy_eips::eip4895::Withdrawal;
+use alloy_primitives::{B256, Bloom, Log};
+use kestrel_protocol::holds::HoldEntry;
+use kestrel_protocol::result::{self, DeniedLegs, Grounds};
+use kestrel_protocol::{
+    Answer, HoldPoint, ManifestV2, Position, Question, Reason, TxLegs, VERSION,
+};
+
+use crate::tx::Summary;
+use crate::{BlockEnv, CrossBlockState, Tx};
+
+/// The outcome of an included transaction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    pub success: bool,
+    pub gas_used: u64,
+    pub cumulative_gas_used: u64,
+    pub logs: Vec<Log>,
+}
+
+impl Receipt {
+    pub fn bloom(&self) -> Bloom {
+        alloy_primitives::logs_bloom(&self.logs)
+    }
+}
+
+/// An accepted transaction that is in no block, and why.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    pub tx: Arc<Tx>,
+    pub reason: Reason,
+    /// The nonce that the sender's next transaction needed at that moment.
+    pub next_nonce: u64,
+    /// The step that refused it: later than `tx.position` if it was queued.
+    pub position: Position,
+    /// The legs that Harrowgate denied. Version 1 did not say which.
+    pub denied: Option<Arc<DeniedLegs>>,
+}
+
+impl Refusal {
+    pub fn grounds(&self) -> Grounds {
+        Grounds { reason: self.reason, next_nonce: self.next_nonce }
+    }
+}
+
+/// The manifest's root over a block's refusals.
+pub fn refusals_root(refusals: &[Refusal]) -> B256 {
+    let leaves =
+        refusals.iter().map(|it| (it.tx.hash, it.tx.sender, it.grounds(), it.denied.as_deref()));
+    result::refusals_root(leaves)
+}
+
+/// What a block has done so far. Each list is in order of execution.
+#[derive(Default)]
+pub struct Body {
+    /// The included transactions.
+    pub txs: Vec<Arc<Tx>>,
+    /// One for each of `txs`.
+    pub receipts: Vec<Receipt>,
+    /// The legs of `txs`. Positions never fall, and several may share one.
+    pub legs: Vec<TxLegs>,
+    pub refusals: Vec<Refusal>,
+    /// The block's part of the hold list.
+    pub entries: Vec<(Question, Answer)>,
+    pub voids: Vec<Position>,
+    /// One for each step that has been executed to its end.
+    pub(crate) records: Vec<Summary>,
+}
+
+impl Body {
+    pub fn gas_used(&self) -> u64 {
+        self.receipts.last().map_or(0, |receipt| receipt.cumulative_gas_used)
+    }
+}
+
+/// A finished [`Execution`](crate::Execution).
+pub struct Outcome {
+    pub env: BlockEnv,
+    pub start: Position,
+    pub end: Position,
+    pub body: Body,
+    /// Pays the operator what the base fee has burnt.
+    pub withdrawal: Option<Withdrawal>,
+    pub cross_block: CrossBlockState,
+    pub(crate) unpaid_fees: u64,
+    pub(crate) parent_holds: HoldPoint,
+    pub(crate) parent_log: B256,
+}
+
+impl Outcome {
+    /// The manifest of a block past version 1.
+    pub fn manifest(&self) -> ManifestV2 {
+        debug_assert!((2..=VERSION).contains(&self.env.version));
+        let mut manifest = ManifestV2 {
+            version: self.env.version,
+            end: self.end,
+            voids: self.body.voids.clone(),
+            holds: self.parent_holds,
+            log: self.log_hash(),
+            refusals: refusals_root(&self.body.refusals),
+            carried: self.cross_block.digest(&self.env),
+            unpaid_fees: self.unpaid_fees,
+            ..ManifestV2::default()
+        };
+        for (question, answer) in &self.body.entries {
+            match answer {
+                Answer::End { end_ms, amendment } => {
+                    (manifest.end_ms, manifest.amendment) = (*end_ms, amendment.clone());
+                }
+                Answer::Denied(denial) => manifest.denials.push((manifest.holds.len, *denial)),
+                Answer::Held => {}
+            }
+            manifest.holds = manifest.holds.then(&HoldEntry::new(question, answer.clone()));
+        }
+        manifest
+    }
+
+    fn log_hash(&self) -> B256 {
+        let mut hasher = blake3::Hasher::new_keyed(&self.parent_log.0);
+        hasher.update(self.body.records.as_flattened()).finalize().as_bytes().into()
+    }
+}

@@ -1,0 +1,47 @@
+//! Leaving protocol version 1.
+
+use alloy_primitives::{Bytes, keccak256};
+use kestrel_protocol::{AccountChange, Changes, gateway};
+
+use crate::{CrossBlockState, StateView, Tx};
+
+/// The gateway's code under a protocol version.
+pub fn gateway_code(version: u32) -> Bytes {
+    let hex = match version {
+        1 => include_str!("../../../contracts/compiled/GatewayV1.hex"),
+        _ => include_str!("../../../contracts/compiled/Gateway.hex"),
+    };
+    hex.parse().expect("solc's output is hex")
+}
+
+/// What the first block of version 2 does to `last`, the state that version 1 left, before its
+/// transactions: it installs the new gateway, and clears all its storage but the running hash.
+pub fn changes(last: &dyn StateView) -> Changes {
+    let (code, old) = (gateway_code(2), last.account(gateway::ADDRESS));
+    let running_hash = last.storage(gateway::ADDRESS, gateway::RUNNING_HASH_SLOT);
+    let new = AccountChange {
+        nonce: old.nonce,
+        balance: old.balance,
+        code_hash: keccak256(&code),
+        wipe_storage: true,
+        storage: vec![(gateway::RUNNING_HASH_SLOT, running_hash)],
+    };
+    Changes { accounts: vec![(gateway::ADDRESS, Some(new))], code: vec![code] }
+}
+
+impl CrossBlockState {
+    /// This state without what version 1 lacks, and its manifests do not vouch for.
+    pub fn as_in_v1(&self) -> Self {
+        let mut state = self.clone();
+        (state.tombstones, state.blocked) = Default::default();
+        state
+    }
+
+    /// Gives a tombstone to a transaction that version 1 took, if that refused it and its nonce is
+    /// unspent in `last`. Version 1 relied on the log to take no copy.
+    pub fn carry_over_refusal(&mut self, last: &dyn StateView, tx: &Tx) {
+        if tx.nonce >= last.account(tx.sender).nonce && !self.is_queued(tx.position) {
+            self.add_tombstone(&last.env().params, tx, &mut Vec::new());
+        }
+    }
+}
