@@ -1,39 +1,35 @@
-//! Derives each committed block again, and compares it with what Harrowgate was given.
+//! Compares each block, as it derives here, with what Harrowgate was given.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use alloy_primitives::{
-    U256,
+    U64, U256,
     map::{B256Map, B256Set},
 };
-use kestrel_chain::{Block, StateView, Step, derive};
-use kestrel_protocol::{Leg, Params, PublicKey, Submission, gateway, genesis::TOTAL_SUPPLY};
+use kestrel_chain::{Block, StateView, Step};
+use kestrel_protocol::{Genesis, Leg, Submission, gateway, genesis::TOTAL_SUPPLY};
 use rayon::prelude::*;
 
+use super::records::Confirmers;
 use super::report::{Check, Report};
 
 /// Each leg of a committed block by its ID, with that block's number.
 pub type CommittedLegs = B256Map<(u64, Leg)>;
 
-pub struct Replay {
-    params: Arc<Params>,
-    /// The participants whose confirmation every block must have.
-    confirmers: BTreeMap<String, PublicKey>,
+pub struct Blocks {
+    /// The participants that the last block faced.
+    confirmers: Confirmers,
     pub head: Arc<Block>,
     pub legs: CommittedLegs,
     accepted: B256Set,
     open: B256Set,
 }
 
-impl Replay {
-    pub fn new(params: Params, first: Block, confirmers: BTreeMap<String, PublicKey>) -> Self {
+impl Blocks {
+    pub fn new(genesis: &Genesis, first: Arc<Block>) -> Self {
         Self {
-            params: Arc::new(params),
-            confirmers,
-            head: Arc::new(first),
+            confirmers: Confirmers { epoch: U64::ZERO, confirmers: genesis.confirmers.clone() },
+            head: first,
             legs: CommittedLegs::default(),
             accepted: B256Set::default(),
             open: B256Set::default(),
@@ -45,75 +41,76 @@ impl Replay {
         U256::from(TOTAL_SUPPLY).saturating_sub(self.head.account(gateway::ADDRESS).balance)
     }
 
-    /// Checks the head's child, whose range of the log is `steps`. False if it does not derive, so
-    /// that the replay cannot go on.
-    pub fn advance(&mut self, commit: &Submission, steps: &[Step], report: &mut Report) -> bool {
-        let (number, hash) = (commit.header.number, commit.header.hash());
-        self.check_signatures(commit, report);
-        let block = match derive(self.params.clone(), self.head.clone(), steps, &commit.manifest) {
-            Ok(block) if block.hash() == hash => block,
-            Ok(block) => {
-                let message = format!("block {number} is {hash}, but derives to {}", block.hash());
-                report.find(Check::Execution, message);
-                return false;
-            }
-            Err(error) => {
-                report.find(Check::Execution, format!("block {number}: {error}"));
-                return false;
-            }
-        };
+    /// Checks the head's child, which `steps` of the log derived to, and which faced `confirmers`.
+    pub fn advance(
+        &mut self,
+        (block, steps): (Arc<Block>, &[Step]),
+        commit: &Submission,
+        confirmers: Confirmers,
+        report: &mut Report,
+    ) {
+        self.take_confirmers(block.header.number, confirmers, report);
+        self.check_signatures(&block, commit, report);
         self.check_outcomes(&block, steps, report);
         self.check_legs(&block, commit, report);
-        (report.blocks, report.head) = (number, hash);
-        self.head = Arc::new(block);
-        true
+        (report.blocks, report.head) = (block.header.number, block.hash());
+        self.head = block;
     }
 
-    fn check_signatures(&self, commit: &Submission, report: &mut Report) {
+    /// The participants differ from genesis only by changes that Harrowgate has counted.
+    fn take_confirmers(&mut self, number: u64, faced: Confirmers, report: &mut Report) {
+        if faced.epoch <= self.confirmers.epoch && faced != self.confirmers {
+            let message = format!("block {number} faced other participants, with no change");
+            report.find(Check::Signatures, message);
+        }
+        self.confirmers = faced;
+    }
+
+    fn check_signatures(&self, block: &Block, commit: &Submission, report: &mut Report) {
         let Submission { header, proof, confirmations, .. } = commit;
-        let (chain, number, hash) = (self.params.chain_id, header.number, header.hash());
-        if !proof.proves(chain, header.parent_hash, hash, &self.params.prover_key) {
+        let (chain, number, hash) = (block.params.chain_id, header.number, header.hash());
+        if !proof.proves(chain, header.parent_hash, hash, &block.params.prover_key) {
             report.find(Check::Signatures, format!("block {number} has no valid proof"));
         }
+        let confirmers = &self.confirmers.confirmers;
         let confirmed: BTreeSet<_> = confirmations
             .par_iter()
             .filter(|each| {
-                let key = self.confirmers.get(&each.participant);
+                let key = confirmers.get(&each.participant);
                 key.is_some_and(|key| each.confirms(chain, hash, proof, key))
             })
             .map(|each| &each.participant)
             .collect();
-        for name in self.confirmers.keys().filter(|name| !confirmed.contains(name)) {
+        for name in confirmers.keys().filter(|name| !confirmed.contains(name)) {
             report.find(Check::Signatures, format!("{name} did not confirm block {number}"));
         }
     }
 
     /// Counts for itself, so that a mistake in `derive` cannot hide a lost transaction.
     fn check_outcomes(&mut self, block: &Block, steps: &[Step], report: &mut Report) {
-        let txs: Vec<_> = steps
+        let voids = block.manifest.v2().map_or(&[][..], |manifest| &manifest.voids);
+        let (void, txs): (Vec<_>, Vec<_>) = steps
             .iter()
             .filter_map(|step| if let Step::Tx(tx) = step { Some(tx) } else { None })
-            .collect();
+            .partition(|tx| voids.binary_search(&tx.position).is_ok());
         for tx in txs.par_iter().filter(|tx| !tx.is_authentic()).collect::<Vec<_>>() {
             report.find(Check::Outcomes, format!("{} was not signed by {}", tx.hash, tx.sender));
         }
-        for tx in txs {
-            if !self.accepted.insert(tx.hash) {
-                report.find(Check::Outcomes, format!("the log accepted {} twice", tx.hash));
-            }
-            self.open.insert(tx.hash);
+        for tx in void.iter().filter(|tx| tx.is_authentic()) {
+            report.find(Check::Outcomes, format!("{} is genuine, but was made void", tx.hash));
         }
-        for tx in block.txs.iter().chain(block.refusals.iter().map(|refusal| &refusal.tx)) {
-            if !self.open.remove(&tx.hash) {
-                report.find(Check::Outcomes, format!("{} has a second outcome", tx.hash));
-            }
+        // The log may have any number of copies, and only the first opens the transaction.
+        self.open.extend(txs.iter().map(|tx| tx.hash).filter(|hash| self.accepted.insert(*hash)));
+        for tx in block.txs.iter().filter(|tx| !self.open.remove(&tx.hash)) {
+            report.find(Check::Outcomes, format!("{} has a second outcome", tx.hash));
         }
+        let refused = block.refusals.iter().filter(|refusal| self.open.remove(&refusal.tx.hash));
+        report.refused += refused.count() as u64;
         let parked: B256Set = block.queued().map(|tx| tx.hash).collect();
         for lost in self.open.difference(&parked) {
             report.find(Check::Outcomes, format!("block {} lost {lost}", block.header.number));
         }
         report.included += block.txs.len() as u64;
-        report.refused += block.refusals.len() as u64;
         report.parked = parked.len() as u64;
         self.open = parked;
     }

@@ -1,25 +1,19 @@
 //! Reads the records, as the operator.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use alloy_primitives::{B256, U64, U256};
 use anyhow::Context;
 use futures::{Stream, StreamExt, stream};
-use kestrel_chain::Step;
-use kestrel_net::{Feed, Net};
-use kestrel_protocol::{
-    Position, Role, Submission,
-    ledger::GetHead,
-    log::{FollowLog, Locate},
-};
-use rayon::prelude::*;
+use kestrel_net::Net;
+use kestrel_protocol::{Position, PublicKey, Role, Submission, log::GetLogEnd};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
 use crate::client::Client;
 
 /// How long a store may take to give its next record.
-const TIMEOUT: Duration = Duration::from_secs(30);
+pub const TIMEOUT: Duration = Duration::from_secs(30);
 const UPDATES_PAGE: u64 = 10_000;
 const PAGES_AHEAD: usize = 4;
 
@@ -41,6 +35,13 @@ pub struct Books {
     pub before: Backing,
     pub banks: Vec<Balance>,
     pub after: Backing,
+}
+
+/// The confirming participants, and how often they have changed since genesis.
+#[derive(PartialEq, Eq, Deserialize)]
+pub struct Confirmers {
+    pub epoch: U64,
+    pub confirmers: BTreeMap<String, PublicKey>,
 }
 
 /// One row of a bank's statement.
@@ -76,7 +77,7 @@ pub struct ReportedHead {
 #[derive(Clone)]
 pub struct Records {
     client: Client,
-    net: Net,
+    pub net: Net,
 }
 
 impl Records {
@@ -99,18 +100,17 @@ impl Records {
         Ok(Books { before, banks, after: self.ledger("harrowgate_getBacking", json!({})).await? })
     }
 
-    pub async fn confirmers_have_changed(&self) -> anyhow::Result<bool> {
-        Ok(self.net.group(Role::Ledger).call(&GetHead, TIMEOUT).await?.confirmers_epoch > 0)
-    }
-
-    pub async fn commit(&self, number: u64) -> anyhow::Result<Option<Submission>> {
+    /// What committed a block, and the participants that had to confirm it.
+    pub async fn commit(&self, number: u64) -> anyhow::Result<Option<(Submission, Confirmers)>> {
         #[derive(Deserialize)]
         struct Commit {
             submission: Submission,
         }
         let params = json!({ "number": U64::from(number) });
         let commit: Option<Commit> = self.ledger("harrowgate_getCommit", params).await?;
-        Ok(commit.map(|commit| commit.submission))
+        let params = json!({ "blockNumber": U64::from(number) });
+        let faced: Option<Confirmers> = self.ledger("harrowgate_getConfirmers", params).await?;
+        Ok(commit.map(|commit| commit.submission).zip(faced))
     }
 
     /// A bank's statement, at least as far as the `last` of its first page.
@@ -139,30 +139,7 @@ impl Records {
         self.client.json_rpc.call(&urls, None, "eth_getBlockByNumber", params).await.ok()
     }
 
-    pub async fn log(&self) -> anyhow::Result<LogReader> {
-        let located = self.net.group(Role::Log).call(&Locate(Vec::new()), TIMEOUT).await;
-        let end = located.context("cannot read the log")?.end;
-        Ok(LogReader { feed: self.net.feed(FollowLog { from: Position(0) }), ahead: vec![], end })
-    }
-}
-
-/// The log from its start, as far as it went when it was opened.
-pub struct LogReader {
-    feed: Feed<FollowLog>,
-    ahead: Vec<Step>,
-    pub end: Position,
-}
-
-impl LogReader {
-    /// The next `count` records, which must lie before `end`.
-    pub async fn take(&mut self, count: usize) -> anyhow::Result<Vec<Step>> {
-        while self.ahead.len() < count {
-            let batch = tokio::time::timeout(TIMEOUT, self.feed.next()).await;
-            let batch = batch.context("the log stopped answering")?;
-            let decode =
-                |(index, record)| Step::decode(Position(batch.first.0 + index as u64), record);
-            self.ahead.par_extend(batch.records.par_iter().enumerate().map(decode));
-        }
-        Ok(self.ahead.drain(..count).collect())
+    pub async fn log_end(&self) -> anyhow::Result<Position> {
+        self.net.group(Role::Log).call(&GetLogEnd, TIMEOUT).await.context("cannot read the log")
     }
 }

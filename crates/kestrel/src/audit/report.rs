@@ -25,7 +25,7 @@ pub enum Check {
 impl Check {
     const PROMISES: [(Self, &str); 9] = [
         (Self::Chain, "The head rose by one at a time, with no fork or gap"),
-        (Self::Signatures, "Each block was proved, and confirmed by every participant"),
+        (Self::Signatures, "Each block was proved, and confirmed by every participant of its time"),
         (Self::Execution, "Each block is what its range of the log derives to"),
         (Self::Outcomes, "Each transaction is genuine, and ended once or is still open"),
         (Self::Legs, "Each commit carried exactly the legs that its block made"),

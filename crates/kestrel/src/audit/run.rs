@@ -1,16 +1,17 @@
 //! The order of an audit. The chain may keep running: everything is checked up to one head.
 
-use std::{collections::BTreeMap, path::Path, pin::pin};
+use std::{path::Path, pin::pin, sync::Arc};
 
 use alloy_primitives::U256;
+use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
-use kestrel_follower::load_genesis;
+use kestrel_follower::{Replay, Replayed, load_genesis};
 use kestrel_net::files;
-use kestrel_protocol::{BlockHash, Genesis};
+use kestrel_protocol::{BlockHash, Genesis, Position, Submission};
 
 use super::{
-    blocks::Replay,
-    records::{Books, Records},
+    blocks::Blocks,
+    records::{Books, Records, TIMEOUT},
     report::{Check, Report},
     statements::{Settlements, Statement},
 };
@@ -35,16 +36,10 @@ pub async fn audit(client: Client, progress: impl FnMut(u64, u64)) -> anyhow::Re
     let asks = cluster.rpc.iter().map(|url| records.reported_head(url));
     let reported = futures::future::join_all(asks).await;
     let books = records.books().await?;
-    let confirmers = if records.confirmers_have_changed().await? {
-        report.unchecked.push("confirmations, since the participants have changed".into());
-        BTreeMap::new()
-    } else {
-        genesis.confirmers.clone()
-    };
 
-    let mut replay = Replay::new(genesis.params.clone(), first, confirmers);
+    let mut blocks = Blocks::new(&genesis, Arc::new(first));
     let head = books.after.block_number.to();
-    let heights = replay_to(head, &mut replay, &records, &mut report, progress).await?;
+    let heights = replay_to(head, &mut blocks, &records, &mut report, progress).await?;
     report.complete = report.blocks == head;
     if !report.complete {
         report.unchecked.push(format!("blocks after {}, and the statements", report.blocks));
@@ -62,44 +57,65 @@ pub async fn audit(client: Client, progress: impl FnMut(u64, u64)) -> anyhow::Re
         }
     }
     check_cash(&genesis, &books, &heights, &mut report);
-    check_statements(&genesis, &replay, &records, &mut report).await?;
+    check_statements(&genesis, &blocks, &records, &mut report).await?;
     Ok(report)
 }
 
 /// Replays as far as it can, and returns each height from genesis.
 async fn replay_to(
     head: u64,
-    replay: &mut Replay,
+    blocks: &mut Blocks,
     records: &Records,
     report: &mut Report,
     mut progress: impl FnMut(u64, u64),
 ) -> anyhow::Result<Vec<Height>> {
-    let mut heights = vec![(replay.head.hash(), replay.circulation())];
-    let mut log = records.log().await?;
+    let mut heights = vec![(blocks.head.hash(), blocks.circulation())];
+    let log_end = records.log_end().await?;
+    let mut replay = Replay::new(&records.net, blocks.head.clone());
     let commits = stream::iter(1..=head).map(|number| records.commit(number));
     let mut commits = pin!(commits.buffered(FETCH_AHEAD));
     while let Some(commit) = commits.try_next().await? {
-        let (number, parent, start) =
-            (heights.len() as u64, replay.head.hash(), replay.head.manifest.end);
-        let child = commit.filter(|c| (c.header.number, c.header.parent_hash) == (number, parent));
-        let Some(commit) = child else {
+        let (number, parent) = (heights.len() as u64, blocks.head.hash());
+        let child =
+            commit.filter(|(c, _)| (c.header.number, c.header.parent_hash) == (number, parent));
+        let Some((commit, confirmers)) = child else {
             report.find(Check::Chain, format!("commit {number} is not a child of {parent}"));
             break;
         };
-        let end = commit.manifest.end;
-        if end > log.end {
-            let message = format!("block {number} ends at {end}, but the log at {}", log.end);
-            report.find(Check::Execution, message);
-            break;
-        }
-        let steps = log.take(end.0.saturating_sub(start.0) as usize).await?;
-        if !tokio::task::block_in_place(|| replay.advance(&commit, &steps, report)) {
-            break;
-        }
-        heights.push((replay.head.hash(), replay.circulation()));
+        let Replayed { block, steps, .. } = match derive(&mut replay, &commit, log_end).await? {
+            Ok(replayed) => replayed,
+            Err(why) => {
+                report.find(Check::Execution, format!("block {number} {why}"));
+                break;
+            }
+        };
+        tokio::task::block_in_place(|| blocks.advance((block, &steps), &commit, confirmers, report));
+        heights.push((blocks.head.hash(), blocks.circulation()));
         progress(number, head);
     }
     Ok(heights)
+}
+
+/// The next block, or why it is not the one that `commit` names.
+async fn derive(
+    replay: &mut Replay,
+    commit: &Submission,
+    log_end: Position,
+) -> anyhow::Result<Result<Replayed, String>> {
+    let end = commit.manifest.end();
+    if end > log_end {
+        return Ok(Err(format!("ends at {end}, but the log at {log_end}")));
+    }
+    let next = tokio::time::timeout(TIMEOUT, replay.next()).await;
+    Ok(match next.context("the log or Harrowgate stopped answering")? {
+        Ok(Replayed { block, .. })
+            if (&block.header, &block.manifest) != (&commit.header, &commit.manifest) =>
+        {
+            Err(format!("derives to {}, which its submission does not describe", block.hash()))
+        }
+        Ok(replayed) => Ok(replayed),
+        Err(diverged) => Err(format!("does not derive: {}", diverged.cause)),
+    })
 }
 
 fn check_cash(genesis: &Genesis, books: &Books, heights: &[Height], report: &mut Report) {
@@ -121,11 +137,11 @@ fn check_cash(genesis: &Genesis, books: &Books, heights: &[Height], report: &mut
 
 async fn check_statements(
     genesis: &Genesis,
-    replay: &Replay,
+    blocks: &Blocks,
     records: &Records,
     report: &mut Report,
 ) -> anyhow::Result<()> {
-    let mut settlements = Settlements::new(&replay.legs, report.blocks);
+    let mut settlements = Settlements::new(&blocks.legs, report.blocks);
     for (bank, opening_cash) in &genesis.banks {
         let mut statement = Statement::new(bank, *opening_cash);
         let (mut pages, mut last) = (pin!(records.statement(bank).await?), None);
