@@ -1,64 +1,62 @@
 //! The builder: a pipeline from the log to Harrowgate, in which every builder may take any step.
 
+mod book;
 mod commit;
+mod ends;
 mod holds;
 mod io;
-mod mode;
-mod outbox;
+mod predictor;
 mod provers;
-mod screen;
-mod seal;
+mod retry;
 mod turn;
 
 use kestrel_chain::{Chain, Decoded, Diverged, Event};
-use kestrel_protocol::ledger::{CommitBatch, Rejection, Verdict};
-use kestrel_protocol::log::ControlRecord;
+use kestrel_protocol::judge::SourceBatch;
 use kestrel_protocol::proving::Cancel;
-use kestrel_protocol::{BlockHash, Denial, Position};
+use kestrel_protocol::{Position, Question};
 
+pub use book::Fingerprints;
 pub use io::{Peers, Place, Reply, Request, Settings, WaitingFor};
-pub use mode::BuilderMode;
 
+use book::Book;
 use commit::Committer;
+use ends::Ends;
 use holds::Holds;
-use outbox::Outbox;
+use predictor::Predictions;
 use provers::Provers;
-use screen::Screener;
 use turn::{Task, Turn};
+
+/// With more of the log than this unread, a builder knows too little of the time and the provers.
+const UNREAD_RECORDS: u64 = 10_000;
 
 pub struct Builder {
     settings: Settings,
-    mode: BuilderMode,
     chain: Chain,
     /// Where the log was last heard to end.
     log_target: Position,
     turn: Turn,
-    screener: Screener,
+    book: Book,
     holds: Holds,
-    /// The parent of a pending block that cannot be sealed until Harrowgate's next answer.
-    awaits_holds_on: Option<BlockHash>,
     provers: Provers,
     committer: Committer,
-    outbox: Outbox,
-    waiting_for: WaitingFor,
     requests: Vec<Request>,
 }
 
 impl Builder {
     /// `chain` must be one that [speculates](kestrel_chain::Mode::Speculate).
-    pub fn new(chain: Chain, settings: Settings, peers: &Peers) -> Self {
-        let params = chain.params();
+    pub fn new(
+        chain: Chain,
+        settled: Box<dyn Fingerprints>,
+        settings: Settings,
+        peers: &Peers,
+    ) -> Self {
         let mut builder = Self {
-            mode: BuilderMode::Cooperate,
             log_target: chain.log_end(),
             turn: Turn::new(&settings.name),
-            screener: Screener::default(),
-            holds: Holds::new(params),
-            awaits_holds_on: None,
-            provers: Provers::new(params),
-            committer: Committer::new(params.chain_id),
-            outbox: Outbox::default(),
-            waiting_for: WaitingFor::Transactions,
+            book: Book::new(chain.head().header.number, settled),
+            holds: Holds::default(),
+            provers: Provers::new(chain.params().clone()),
+            committer: Committer::new(chain.params().chain_id),
             requests: Vec::new(),
             chain,
             settings,
@@ -70,22 +68,24 @@ impl Builder {
     /// Moves every block in flight as far as it can go. Call it after each input, again at once
     /// while the chain has work, and at least every few tens of milliseconds.
     ///
-    /// `now_ms` is any clock that does not go back; only the order of steps depends on it.
+    /// `now_ms` is any clock that does not go back; no promise depends on it.
     pub fn step(&mut self, now_ms: u64) -> Result<(Vec<Request>, Vec<Event>), Diverged> {
-        // Execute the log. A denial or a rival's commit shows up here as blocks superseded.
-        let events = self.chain.advance()?;
+        self.turn.update(now_ms, &self.chain, &self.holds);
+        let extends_list = self.is_turn_to_extend_list();
+
+        // Execute the log as far as the hold list answers, and in its turn on predictions. The
+        // chain seals each block that the list has whole. A list cut back shows as blocks superseded.
+        let events = self.execute(now_ms, extends_list)?;
         events.iter().for_each(|event| self.observe(now_ms, event));
-        if !self.chain.is_behind_ledger() {
-            self.turn.update(now_ms, &self.chain, self.mode.is_in_the_ring());
-            self.hold_legs(now_ms);
-            self.seal_block(now_ms);
-            self.screen_legs(now_ms);
+        self.holds.send(now_ms, &self.chain, extends_list, &mut self.requests);
+
+        if self.has_read_log() && !self.chain.is_behind_ledger() && !self.holds.is_barred() {
+            self.release_provers(now_ms);
             self.order_proofs(now_ms);
             self.order_late_copies(now_ms);
             self.commit_blocks(now_ms);
+            self.book.fetch_settled(now_ms, &mut self.requests);
         }
-        self.holds.send(now_ms, &mut self.requests);
-        self.outbox.send(now_ms, &mut self.requests);
         Ok((std::mem::take(&mut self.requests), events))
     }
 
@@ -95,24 +95,15 @@ impl Builder {
         self.chain.on_log(first, records);
     }
 
-    pub fn on_commits(&mut self, batch: CommitBatch) {
-        self.chain.on_commits(batch);
-        self.holds.on_heartbeat(self.chain.ledger());
+    pub fn on_sources(&mut self, batch: SourceBatch) {
+        self.book.on_sources(batch);
     }
 
     /// Every request must get exactly one reply.
     pub fn on_reply(&mut self, now_ms: u64, reply: Reply) {
         match reply {
-            Reply::Screened(denials) => {
-                self.deny(denials);
-                self.screener.on_reply(now_ms);
-            }
-            Reply::Held(answers) => {
-                self.awaits_holds_on = None;
-                let denials = self.holds.on_answers(now_ms, answers);
-                self.deny(denials);
-            }
-            Reply::Published(done) => self.outbox.on_reply(now_ms, done),
+            Reply::Extended(answer) => self.holds.on_reply(now_ms, &mut self.chain, answer),
+            Reply::SettledIds(answer) => self.book.on_settled(now_ms, answer),
             Reply::Proving { prover, block, answer } => {
                 if let Some(proof) = self.provers.on_answer(now_ms, &prover, block, answer) {
                     let is_good = self.chain.prove(block, proof);
@@ -132,9 +123,6 @@ impl Builder {
                 self.committer.on_confirmation(now_ms, &verifier, block, answer);
             }
             Reply::Submitted { block, verdict } => {
-                if let Some(Verdict::Rejected(Rejection::LegFailed { .. })) = verdict {
-                    self.holds.doubt_all(&self.chain);
-                }
                 self.committer.on_verdict(now_ms, block, verdict.as_ref());
             }
         }
@@ -146,162 +134,147 @@ impl Builder {
         self.committer.set_verifiers(&peers.verifiers);
     }
 
-    pub fn set_mode(&mut self, mode: BuilderMode) {
-        self.mode = mode;
-        self.chain.prefer_own_blocks(!mode.is_in_the_ring());
-    }
-
     pub fn chain(&self) -> &Chain {
         &self.chain
     }
 
-    /// How many builders get to take a step before this one does.
-    pub fn rank(&self) -> u64 {
+    /// For feeding it everything but the log. Only [`Builder::step`] may advance it.
+    pub fn chain_mut(&mut self) -> &mut Chain {
+        &mut self.chain
+    }
+
+    /// How many builders get to take a step before this one does. A barred builder has no rank.
+    pub fn rank(&self) -> Option<u64> {
         self.turn.rank()
+    }
+
+    /// Whether it could take over: it has a copy of Harrowgate's sources, and is not barred.
+    pub fn can_lead(&self) -> bool {
+        self.book.version().is_some() && !self.holds.is_barred()
     }
 
     /// What the oldest unfinished work waits for.
     pub fn waiting_for(&self) -> WaitingFor {
-        let Some(first) = self.chain.uncommitted_on_branch().next() else {
-            return self.waiting_for.clone();
-        };
-        let hash = first.hash();
-        match first.proof {
-            Some(_) => self.committer.waiting_for(hash),
-            None if self.provers.is_proving(hash) => WaitingFor::Proof,
-            None if self.holds.is_asking() && !first.block.legs.is_empty() => WaitingFor::Holds,
-            None => WaitingFor::FreeProver,
+        if self.holds.is_barred() {
+            return WaitingFor::LiftedBar;
         }
+        if let Some(first) = self.chain.branch().first() {
+            return match first.proof {
+                Some(_) => self.committer.waiting_for(first.hash()),
+                None if self.provers.is_proving(first.hash()) => WaitingFor::Proof,
+                None => WaitingFor::FreeProver,
+            };
+        }
+        match self.chain.question() {
+            Some(_) if self.chain.objection().is_some() => WaitingFor::Objection,
+            Some((_, Question::Open { timestamp_ms, .. }))
+                if ends::is_past_ledger_clock(&self.chain, *timestamp_ms) =>
+            {
+                WaitingFor::LedgerClock
+            }
+            Some(_) => WaitingFor::Holds,
+            None if !self.chain.predictions().is_empty() => WaitingFor::Holds,
+            None if self.chain.has_work() => WaitingFor::Execution,
+            None => WaitingFor::Transactions,
+        }
+    }
+
+    /// The lead always may. A standby does once the list has not grown for a stagger, while
+    /// execution had something to ask.
+    fn is_turn_to_extend_list(&mut self) -> bool {
+        let (epoch, end) = self.chain.holds();
+        let asks = self.chain.question().is_some_and(|(index, _)| index >= end.len);
+        let is_needed = asks || !self.chain.predictions().is_empty() || self.turn.is_lead();
+        is_needed
+            && !self.chain.is_behind_ledger()
+            && self.turn.is_due(Task::Extend(epoch, end.len))
+    }
+
+    fn has_read_log(&self) -> bool {
+        self.log_target.0 <= self.chain.log_end().0 + UNREAD_RECORDS || !self.chain.has_capacity()
+    }
+
+    /// Whether the log already holds a further block, whose first prover comes before any copy.
+    fn has_backlog(&self) -> bool {
+        let tip_end_ms = ends::end_ms(self.chain.tip());
+        self.chain.log_time_ms() >= tip_end_ms + self.chain.params().block_interval_ms
+    }
+
+    fn execute(&mut self, now_ms: u64, predicts: bool) -> Result<Vec<Event>, Diverged> {
+        let opens_block =
+            predicts && self.chain.pending().entries().is_empty() && self.has_read_log();
+        self.provers.date_jobs(now_ms, self.chain.log_time_ms());
+        let ends = opens_block.then(|| Ends::new(now_ms, &self.chain, &self.provers)).flatten();
+        let judges_legs = predicts
+            && self.book.can_judge()
+            && !self.holds.awaits_fresher_copy(now_ms, self.book.version());
+        self.chain.advance_with(&mut Predictions { book: &mut self.book, judges_legs, ends })
     }
 
     fn observe(&mut self, now_ms: u64, event: &Event) {
         match event {
-            Event::Ordered { block, prover } => self.provers.on_order(now_ms, prover, *block),
-            Event::Proposed(block) => self.provers.want(block.header.hash()),
+            Event::Ordered { block, prover, timestamp_ms } => {
+                self.provers.on_order(now_ms, prover, *block, *timestamp_ms);
+            }
+            Event::Proposed(block) => self.provers.want(block.hash(), &block.params),
             Event::Proved(block) => self.provers.finish(*block),
-            Event::Superseded(block) => {
-                // A rival may still be working on a block that is valid but not preferred here.
-                // That goes for one sealed here too, unless every builder prefers the same branch.
-                let (hash, agrees) = (block.header.hash(), self.mode.is_in_the_ring());
-                if self
-                    .chain
-                    .uncommitted_block(hash)
-                    .is_none_or(|uncommitted| uncommitted.is_own && agrees)
-                {
-                    self.provers.abandon(hash);
-                }
-            }
+            Event::Superseded(block) => self.provers.abandon(block.hash()),
             Event::Finalized(block) => {
-                self.provers.finish(block.header.hash());
-                self.holds.forget_settled(&self.chain);
+                self.provers.finish(block.hash());
+                self.book.on_finalized(block);
             }
-            Event::Accepted(_) | Event::Refusing(_) | Event::Reopened(_) => {}
-        }
-    }
-
-    /// Acts on denials, and tells every follower of those that are new.
-    fn deny(&mut self, denials: Vec<Denial>) {
-        for denial in denials {
-            if self.chain.deny(denial.clone()) {
-                self.outbox.push(ControlRecord::Denial(denial));
+            Event::Accepted(_) | Event::Refusing(_) | Event::Reopened(_) | Event::Voided { .. } => {
             }
         }
     }
 
-    /// The leading builder gets denials ahead of its pending block. The others trail it.
-    fn screen_legs(&mut self, now_ms: u64) {
-        if self.turn.rank() == 0 {
-            let is_sealing = self.waiting_for == WaitingFor::Holds;
-            self.screener.lead(now_ms, &mut self.chain, is_sealing, &mut self.requests);
-        } else {
-            self.chain.stop_pending_at(None);
-        }
-    }
-
-    /// Asks for holds on new legs, and keeps the holds of blocks in flight alive.
-    fn hold_legs(&mut self, now_ms: u64) {
-        // Asking for time to prove a block can get it denied. That is only for a builder that would
-        // start the proof now: one that was away may have missed it.
-        let can_start = self.provers.has_trusted_free(now_ms) && !self.is_replaying();
-        for uncommitted in self.chain.uncommitted_on_branch() {
-            let is_started = !can_start || self.provers.has_started(uncommitted);
-            if !self.holds.is_covered(now_ms, uncommitted, is_started)
-                && self.turn.is_due(Task::Cover(uncommitted.hash()))
-            {
-                self.holds.cover(now_ms, &uncommitted.block, is_started);
-            }
-        }
-        let fresh = self.chain.fresh_legs();
-        if self.turn.rank() == 0 {
-            self.holds.secure(now_ms, fresh, false);
-        }
+    /// Cancels work that nobody needs, and asks after the provers that nobody watches.
+    fn release_provers(&mut self, now_ms: u64) {
+        // A lost block is often built again unchanged, which a standby may be the last to see.
+        let may_cancel = |block| self.turn.is_due(Task::Cancel(block));
+        self.provers.tidy(now_ms, may_cancel, &mut self.requests);
+        self.provers.probe(now_ms, &self.chain, &mut self.requests);
     }
 
     /// Finds a prover for each block that has none, oldest first, and watches those at work.
     fn order_proofs(&mut self, now_ms: u64) {
-        let copies = self.mode.copies(self.settings.provers_per_block);
-        for uncommitted in
-            self.chain.uncommitted_on_branch().filter(|uncommitted| uncommitted.proof.is_none())
-        {
-            let (hash, block) = (uncommitted.hash(), &uncommitted.block);
-            if self.provers.is_proving(hash) {
-                self.provers.watch(now_ms, &block.header, self.turn.rank(), &mut self.requests);
-            } else if !self.holds.is_covered(now_ms, uncommitted, false) {
-                break;
-            } else if uncommitted.is_own || self.turn.is_due(Task::Prove(hash)) {
-                self.provers.order(now_ms, &block.header, copies, &mut self.requests);
+        let copies = if self.has_backlog() { 1 } else { self.settings.provers_per_block };
+        for sealed in self.chain.branch().iter().filter(|sealed| sealed.proof.is_none()) {
+            let header = &sealed.block.header;
+            if self.provers.is_proving(header.hash()) {
+                self.provers.watch(now_ms, header, self.turn.is_lead(), &mut self.requests);
+            } else if self.turn.is_due(Task::Prove(header.hash())) {
+                let copies = if header.hash() == self.chain.tip().hash() { copies } else { 1 };
+                self.provers.order(now_ms, header, copies, &mut self.requests);
             }
         }
-        self.provers.tidy(now_ms, &mut self.requests);
-        self.provers.probe(now_ms, &self.chain, &mut self.requests);
     }
 
     /// Gives a spare prover to a block that is short of one: the newest, which has most to lose.
     fn order_late_copies(&mut self, now_ms: u64) {
-        let copies = self.mode.copies(self.settings.provers_per_block);
-        if !self.provers.can_spare_one(now_ms) {
-            return;
-        }
-        let mut newest = None;
-        for uncommitted in self.chain.uncommitted_on_branch() {
-            if !self.provers.has_started(uncommitted) {
-                return; // A first prover comes before any copy.
-            }
-            if uncommitted.proof.is_none()
-                && self.provers.lacks_a_copy(now_ms, uncommitted.hash(), copies)
-            {
-                newest = Some(uncommitted)
-                    .filter(|uncommitted| self.holds.is_covered(now_ms, uncommitted, false));
-            }
-        }
-        if let Some(uncommitted) =
-            newest.filter(|uncommitted| self.turn.is_due(Task::Copy(uncommitted.hash())))
-        {
-            self.provers.order(now_ms, &uncommitted.block.header, copies, &mut self.requests);
+        let (copies, branch) = (self.settings.provers_per_block, self.chain.branch());
+        let has_spare = self.provers.can_spare_one(now_ms)
+            && !self.has_backlog()
+            && branch.iter().all(|sealed| self.provers.has_started(sealed));
+        let is_short = |hash| has_spare && self.provers.lacks_a_copy(now_ms, hash, copies);
+        let newest =
+            branch.iter().rfind(|sealed| sealed.proof.is_none() && is_short(sealed.hash()));
+        if let Some(sealed) = newest.filter(|sealed| self.turn.is_due(Task::Copy(sealed.hash()))) {
+            self.provers.order(now_ms, &sealed.block.header, copies, &mut self.requests);
         }
     }
 
     /// Gathers confirmations for proved blocks, and submits the first when it has them all.
     fn commit_blocks(&mut self, now_ms: u64) {
         self.committer.refresh(now_ms, &self.chain, &mut self.requests);
-        for (depth, uncommitted) in self.chain.uncommitted_on_branch().enumerate() {
-            let Some(proof) = uncommitted.proof else { continue };
-            let (hash, is_next) = (uncommitted.hash(), depth == 0);
-            if (is_next || self.turn.rank() == 0) && self.turn.is_due(Task::Commit(hash)) {
+        for (depth, sealed) in self.chain.branch().iter().enumerate() {
+            let Some(proof) = sealed.proof else { continue };
+            let (hash, is_next) = (sealed.hash(), depth == 0);
+            if (is_next || self.turn.is_lead()) && self.turn.is_due(Task::Commit(hash)) {
                 self.committer.gather(now_ms, hash, proof, &mut self.requests);
                 if is_next {
-                    self.committer.submit(now_ms, &uncommitted.block, &mut self.requests);
+                    self.committer.submit(now_ms, &sealed.block, &mut self.requests);
                 }
-            }
-        }
-        if self.committer.should_propose_again(now_ms) && self.outbox.is_empty() {
-            for uncommitted in self.chain.uncommitted_on_branch() {
-                let (builder, cover) = (self.settings.name.clone(), uncommitted.cover);
-                self.outbox.push(ControlRecord::Proposal {
-                    proposal: uncommitted.block.proposal(),
-                    builder,
-                    cover,
-                });
             }
         }
     }

@@ -7,19 +7,21 @@
 //!
 //! - No safety promise rests on a builder. Any number may run, stale or wrong; every step that one
 //!   takes is harmless when it is taken twice.
-//! - A proof is ordered only for a block whose legs, and whose ancestors' legs, are all held for
-//!   longer than a proof takes.
+//! - A builder only predicts Harrowgate's answers. It seals a block, and orders its proof, only when
+//!   the hold list has all of that block's entries.
 //! - A reply to a submission is advice. A block is final only when the commit feed says so.
 //!
 //! # Crash recovery
 //!
 //! Neither keeps anything that cannot be recomputed. A restarted builder reads
-//! the blocks in flight, their provers and their proofs back from the log.
+//! the blocks in flight
+//! back from the log and the hold list, and their provers and proofs from the log. It fetches any
+//! settled IDs that its disk lacks from Harrowgate.
 
 mod builder;
 mod node;
 mod prover;
 
-pub use builder::{Builder, BuilderMode, Peers, Place, Reply, Request, Settings, WaitingFor};
-pub use node::{run_builder, run_builder_with, run_prover};
+pub use builder::{Builder, Fingerprints, Peers, Place, Reply, Request, Settings, WaitingFor};
+pub use node::{rival, run_builder, run_prover};
 pub use prover::{ProofSystem, Prover, StandIn};

@@ -2,7 +2,9 @@
 
 mod builder;
 mod calls;
+mod fingerprints;
 mod prover;
+pub mod rival;
 
-pub use builder::{run_builder, run_builder_with};
+pub use builder::run_builder;
 pub use prover::run_prover;

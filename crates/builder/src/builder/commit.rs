@@ -7,32 +7,12 @@ use kestrel_protocol::ledger::{Rejection, Verdict};
 use kestrel_protocol::proving::{Confirm, Unconfirmed};
 use kestrel_protocol::{BlockHash, Confirmation, Proof, PublicKey, Submission};
 
+use super::retry::Retry;
 use super::{Request, WaitingFor};
 
 const RETRY_MS: u64 = 100;
-/// How long to wait for the feed to show a commit, or for holds to be checked, before submitting again.
+/// How long to wait for the feed to show a commit, or why there was none, before submitting again.
 const RESUBMIT_MS: u64 = 500;
-/// How long a verifier may not know a block before the branch is proposed again.
-const PROPOSE_AGAIN_MS: u64 = 2_000;
-
-/// A request that is repeated, one at a time, until it is no longer needed.
-#[derive(Clone, Copy, Default)]
-struct Retry {
-    is_in_flight: bool,
-    at_ms: u64,
-}
-
-impl Retry {
-    fn start(&mut self, now_ms: u64) -> bool {
-        let is_due = !self.is_in_flight && now_ms >= self.at_ms;
-        self.is_in_flight |= is_due;
-        is_due
-    }
-
-    fn after(now_ms: u64, delay_ms: u64) -> Self {
-        Self { is_in_flight: false, at_ms: now_ms + delay_ms }
-    }
-}
 
 struct Gathering {
     proof: Proof,
@@ -41,7 +21,6 @@ struct Gathering {
     /// By verifier.
     asks: BTreeMap<String, Retry>,
     submit: Retry,
-    unknown_since_ms: Option<u64>,
 }
 
 pub struct Committer {
@@ -88,7 +67,6 @@ impl Committer {
             confirmations: BTreeMap::new(),
             asks: BTreeMap::new(),
             submit: Retry::default(),
-            unknown_since_ms: None,
         });
         for (verifier, participant) in &self.verifiers {
             let is_needed = self.confirmers.contains_key(participant)
@@ -117,15 +95,6 @@ impl Committer {
         }
     }
 
-    /// Whether a verifier that is needed has not known a block for a while. It may have dropped the
-    /// proposal, as doomed or past its bounds, before the head moved.
-    pub fn should_propose_again(&mut self, now_ms: u64) -> bool {
-        let needed = self.confirmers.len();
-        let unconfirmed = self.blocks.values_mut().filter(|g| g.confirmations.len() < needed);
-        let is_overdue = |since_ms: &mut u64| now_ms >= *since_ms + PROPOSE_AGAIN_MS;
-        unconfirmed.filter_map(|g| g.unknown_since_ms.take_if(is_overdue)).count() > 0
-    }
-
     pub fn waiting_for(&self, block: BlockHash) -> WaitingFor {
         let Some(gathering) = self.blocks.get(&block) else { return WaitingFor::Commit };
         let missing = self.confirmers.keys().filter(|p| !gathering.confirmations.contains_key(*p));
@@ -139,8 +108,10 @@ impl Committer {
         epoch: u64,
         confirmers: Option<BTreeMap<String, PublicKey>>,
     ) {
-        self.read_confirmers = Retry::after(now_ms, RETRY_MS);
-        let Some(confirmers) = confirmers else { return };
+        let Some(confirmers) = confirmers else {
+            return self.read_confirmers.fail(now_ms, RETRY_MS);
+        };
+        self.read_confirmers.succeed();
         for gathering in self.blocks.values_mut() {
             let has_same_key = |name: &String| confirmers.get(name) == self.confirmers.get(name);
             gathering.confirmations.retain(|name, _| has_same_key(name));
@@ -157,22 +128,14 @@ impl Committer {
         answer: Option<Result<Confirmation, Unconfirmed>>,
     ) {
         let Some(gathering) = self.blocks.get_mut(&block) else { return };
-        gathering.asks.insert(verifier.to_owned(), Retry::after(now_ms, RETRY_MS));
-        match answer {
-            Some(Ok(confirmation)) => {
-                let participant = &confirmation.participant;
-                let is_good =
-                    |key| confirmation.confirms(self.chain_id, block, &gathering.proof, key);
-                if !gathering.confirmations.contains_key(participant)
-                    && self.confirmers.get(participant).is_some_and(is_good)
-                {
-                    gathering.confirmations.insert(participant.clone(), confirmation);
-                }
-            }
-            Some(Err(Unconfirmed::Unknown)) => {
-                gathering.unknown_since_ms.get_or_insert(now_ms);
-            }
-            Some(Err(Unconfirmed::BadProof | Unconfirmed::Invalid(_))) | None => {}
+        gathering.asks.entry(verifier.to_owned()).or_default().fail(now_ms, RETRY_MS);
+        let Some(Ok(confirmation)) = answer else { return };
+        let participant = &confirmation.participant;
+        let is_good = |key| confirmation.confirms(self.chain_id, block, &gathering.proof, key);
+        if !gathering.confirmations.contains_key(participant)
+            && self.confirmers.get(participant).is_some_and(is_good)
+        {
+            gathering.confirmations.insert(participant.clone(), confirmation);
         }
     }
 
@@ -185,7 +148,7 @@ impl Committer {
         }
         if let Some(gathering) = self.blocks.get_mut(&block) {
             let delay_ms = if verdict.is_some() { RESUBMIT_MS } else { RETRY_MS };
-            gathering.submit = Retry::after(now_ms, delay_ms);
+            gathering.submit.fail(now_ms, delay_ms);
         }
     }
 }

@@ -1,224 +1,138 @@
-//! Getting legs held on Harrowgate, and keeping them held until their block commits.
+//! Extending Harrowgate's hold list with the chain's predictions, one call at a time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use alloy_primitives::map::B256Map;
-use kestrel_chain::{Block, Chain, UncommittedBlock};
-use kestrel_protocol::ledger::{Fallout, Heartbeat, Hold, HoldAnswer, MAX_HOLD_BATCH};
-use kestrel_protocol::log::Cover;
-use kestrel_protocol::{BlockHash, Denial, Params, TxLegs};
+use kestrel_chain::Chain;
+use kestrel_protocol::holds::{ExtendHolds, Extended, MAX_EXTENSION, Stopped};
+use kestrel_protocol::{Answer, HoldPoint, Position, Question};
 
 use super::Request;
+use super::retry::Retry;
 
-/// How long an answer stands when the hold could not be renewed because an edit waits on it.
-const ANSWER_STANDS_MS: u64 = 1_000;
 const RETRY_MS: u64 = 50;
+/// How often a barred builder asks whether it still is.
+const BARRED_RETRY_MS: u64 = 1_000;
+/// The longest wait for the copy after a wrong prediction. It is shorter than a stagger. A builder
+/// whose feed is stuck then goes on with the old copy, and pays a round trip for each mistake.
+const FRESH_COPY_MS: u64 = 250;
 
-/// What this builder knows about one transaction's holds.
-struct Grant {
-    legs: TxLegs,
-    /// `None` while the question is queued or in flight.
-    answer: Option<Held>,
-}
+/// The list's epoch and end.
+type ListEnd = (u64, HoldPoint);
 
+/// What follows a wrong prediction of legs, while banks' edits wait for this builder.
 #[derive(Clone, Copy)]
-struct Held {
-    until_ms: u64,
-    answered_ms: u64,
-    /// Whether Harrowgate was told to deny the legs unless the hold outlasts a proof.
-    for_a_proof: bool,
+struct CatchUp {
+    sources_version: u64,
+    waits_until_ms: u64,
+    /// Where the log ended at the time.
+    to: Position,
 }
 
-struct Question {
-    legs: TxLegs,
-    for_a_proof: bool,
-}
-
+#[derive(Default)]
 pub struct Holds {
-    /// How long a hold must last for a proof to start: the longest proof, and time to commit it.
-    needed_ms: u64,
-    ledger: Heartbeat,
-    /// At most one for each transaction past the head, and likewise the questions.
-    grants: B256Map<Grant>,
-    queue: VecDeque<Question>,
-    /// The request in flight. Its grants are void if `is_in_doubt` is set before it is answered.
-    asked: Vec<Question>,
-    is_in_doubt: bool,
-    retry_at_ms: u64,
-    /// What this builder found for blocks in flight, and when. It overrides their proposers' word.
-    covers: BTreeMap<BlockHash, Option<Held>>,
+    in_flight: Option<Arc<ExtendHolds>>,
+    retry: Retry,
+    /// The end that Harrowgate said was stale. A call that follows another need not back off.
+    stale: Option<ListEnd>,
+    /// The end that this builder's last entries made.
+    written: Option<ListEnd>,
+    catch_up: Option<CatchUp>,
+    is_barred: bool,
+    /// The last epoch in which Harrowgate answered. A bar always comes with a new one.
+    answered_epoch: Option<u64>,
 }
 
 impl Holds {
-    pub fn new(params: &Params) -> Self {
-        let proof_ms = params.proof_ms.1;
-        Self {
-            needed_ms: proof_ms + params.hold_ms.saturating_sub(proof_ms) / 8,
-            ledger: Heartbeat::default(),
-            grants: B256Map::default(),
-            queue: VecDeque::new(),
-            asked: Vec::new(),
-            is_in_doubt: false,
-            retry_at_ms: 0,
-            covers: BTreeMap::new(),
+    pub fn is_barred(&self) -> bool {
+        self.is_barred
+    }
+
+    /// Whether this builder wrote the list's last entry, which the heartbeat may not yet say.
+    pub fn wrote_the_end(&self, chain: &Chain) -> bool {
+        self.written == Some(chain.holds())
+    }
+
+    /// Whether a copy at this version would only repeat the last mistake.
+    pub fn awaits_fresher_copy(&self, now_ms: u64, version: Option<u64>) -> bool {
+        self.catch_up.is_some_and(|catch_up| {
+            version < Some(catch_up.sources_version) && now_ms < catch_up.waits_until_ms
+        })
+    }
+
+    /// Sends the predictions, if `is_due`. A call with none lets banks' edits go on, or finds out
+    /// about a bar.
+    pub fn send(&mut self, now_ms: u64, chain: &Chain, is_due: bool, out: &mut Vec<Request>) {
+        let (epoch, after) = chain.holds();
+        if self.stale.take_if(|stale| *stale != (epoch, after)).is_some() {
+            self.retry.succeed();
         }
-    }
-
-    pub fn on_heartbeat(&mut self, heartbeat: &Heartbeat) {
-        if heartbeat.holds_epoch != self.ledger.holds_epoch {
-            self.forget_answers();
-        }
-        self.ledger = *heartbeat;
-    }
-
-    /// A leg failed at its commit, so no hold can be trusted until it is asked about again.
-    pub fn doubt_all(&mut self, chain: &Chain) {
-        self.forget_answers();
-        self.covers.extend(
-            chain.uncommitted_blocks().map(|uncommitted| (uncommitted.block.header.hash(), None)),
-        );
-    }
-
-    fn forget_answers(&mut self) {
-        self.grants.clear();
-        self.queue.clear();
-        self.covers.values_mut().for_each(|cover| *cover = None);
-        self.is_in_doubt = true;
-    }
-
-    pub fn forget_settled(&mut self, chain: &Chain) {
-        let end = chain.head().manifest.end;
-        self.grants.retain(|_, grant| grant.legs.position >= end);
-        self.queue.retain(|question| question.legs.position >= end);
-        self.covers.retain(|hash, _| chain.uncommitted_block(*hash).is_some());
-    }
-
-    /// Whether a block's legs need no question now.
-    pub fn is_covered(
-        &self,
-        now_ms: u64,
-        uncommitted: &UncommittedBlock,
-        is_started: bool,
-    ) -> bool {
-        let Cover { until_ms, epoch } = uncommitted.cover;
-        match self.covers.get(&uncommitted.block.header.hash()) {
-            _ if uncommitted.block.legs.is_empty() => true,
-            Some(found) => found.is_some_and(|held| self.stands(now_ms, held, !is_started)),
-            None => epoch >= self.ledger.holds_epoch && self.outlasts_a_proof(until_ms),
-        }
-    }
-
-    /// Whether any question awaits Harrowgate's answer.
-    pub fn is_asking(&self) -> bool {
-        !self.asked.is_empty() || !self.queue.is_empty()
-    }
-
-    /// Asks again about the legs of a block in flight. Once its proof has started, a hold that
-    /// cannot be renewed is left to run: the block may yet commit in time.
-    pub fn cover(&mut self, now_ms: u64, block: &Block, is_started: bool) {
-        if self.secure(now_ms, &block.legs, is_started).is_none() {
-            let until_ms = self.deadline(&block.legs).until_ms;
-            let held = Held { until_ms, answered_ms: now_ms, for_a_proof: !is_started };
-            self.covers.insert(block.header.hash(), Some(held));
-        }
-    }
-
-    /// Asks about each transaction that is not known to be held, and returns the first of them.
-    pub fn secure<'a>(
-        &mut self,
-        now_ms: u64,
-        txs: &'a [TxLegs],
-        is_started: bool,
-    ) -> Option<&'a TxLegs> {
-        let mut first_unheld = None;
-        for legs in txs {
-            let known = self.grants.get(&legs.tx).filter(|grant| grant.legs == *legs);
-            match known.map(|grant| grant.answer) {
-                Some(Some(held)) if self.stands(now_ms, held, !is_started) => continue,
-                Some(None) => {}
-                Some(Some(_)) | None => {
-                    self.grants.insert(legs.tx, Grant { legs: legs.clone(), answer: None });
-                    self.queue.push_back(Question { legs: legs.clone(), for_a_proof: !is_started });
-                }
-            }
-            first_unheld = first_unheld.or(Some(legs));
-        }
-        first_unheld
-    }
-
-    /// The earliest deadline among transactions that [`Holds::secure`] found held.
-    pub fn deadline(&self, txs: &[TxLegs]) -> Cover {
-        let answers = txs.iter().filter_map(|legs| self.grants.get(&legs.tx)?.answer);
-        let until_ms = answers.map(|held| held.until_ms).min().unwrap_or(u64::MAX);
-        Cover { until_ms, epoch: self.ledger.holds_epoch }
-    }
-
-    fn outlasts_a_proof(&self, until_ms: u64) -> bool {
-        until_ms >= self.ledger.time_ms + self.needed_ms
-    }
-
-    fn stands(&self, now_ms: u64, held: Held, for_a_proof: bool) -> bool {
-        let is_recent = now_ms < held.answered_ms + ANSWER_STANDS_MS;
-        self.outlasts_a_proof(held.until_ms) || (is_recent && (held.for_a_proof || !for_a_proof))
-    }
-
-    /// One request is in flight at a time, so Harrowgate hears of legs in the order of execution.
-    pub fn send(&mut self, now_ms: u64, requests: &mut Vec<Request>) {
-        let Some(first) = self.queue.front() else { return };
-        if !self.asked.is_empty() || now_ms < self.retry_at_ms {
+        if !self.retry.is_due(now_ms) {
             return;
         }
-        let for_a_proof = first.for_a_proof;
-        let alike = self.queue.iter().take_while(|question| question.for_a_proof == for_a_proof);
-        let count = alike.take(MAX_HOLD_BATCH).count();
-        self.asked = self.queue.drain(..count).collect();
-        self.is_in_doubt = false;
-        let txs = self.asked.iter().map(|question| question.legs.clone()).collect();
-        let needed_ms = if for_a_proof { self.needed_ms } else { 0 };
-        requests.push(Request::Hold(Hold { txs, needed_ms }));
+        let predictions = if is_due { fitting(chain.predictions()) } else { &[] };
+        let is_caught_up = is_due
+            && predictions.len() == chain.predictions().len()
+            && self.catch_up.is_none_or(|catch_up| chain.executed_to() >= catch_up.to);
+        let releases_edits = is_caught_up && self.catch_up.is_some();
+        let may_be_barred = self.is_barred || self.answered_epoch != Some(epoch);
+        if !predictions.is_empty() || releases_edits || may_be_barred {
+            let predictions = predictions.to_vec();
+            let call = Arc::new(ExtendHolds { epoch, after, predictions, is_caught_up });
+            self.retry.start(now_ms);
+            (self.in_flight, self.stale) = (Some(call.clone()), None);
+            out.push(Request::Extend(call));
+        }
     }
 
-    /// Returns the denials among the answers.
-    pub fn on_answers(&mut self, now_ms: u64, answers: Option<Vec<HoldAnswer>>) -> Vec<Denial> {
-        let asked = std::mem::take(&mut self.asked);
-        let Some(answers) = answers.filter(|answers| answers.len() == asked.len()) else {
-            self.retry_at_ms = now_ms + RETRY_MS;
-            if !self.is_in_doubt {
-                asked.into_iter().rev().for_each(|question| self.queue.push_front(question));
+    /// Gives the chain Harrowgate's answers. If none came, the feed will show whether the call applied.
+    pub fn on_reply(&mut self, now_ms: u64, chain: &mut Chain, reply: Option<Extended>) {
+        let call = self.in_flight.take().expect("each request gets one reply");
+        let Some(reply) = reply else { return self.retry.fail(now_ms, RETRY_MS) };
+        self.answered_epoch = Some(call.epoch);
+        self.is_barred = reply.stopped == Some(Stopped::Barred);
+        if !reply.answers.is_empty() {
+            chain.on_holds(call.update(&reply));
+            let (epoch, end) = chain.holds();
+            let is_last =
+                epoch == call.epoch && end.len == call.after.len + reply.answers.len() as u64;
+            self.written = is_last.then_some((epoch, end));
+        }
+        match reply.stopped {
+            None => {
+                self.catch_up.take_if(|_| call.is_caught_up);
+                self.retry.succeed();
             }
-            return Vec::new();
+            Some(Stopped::WrongPrediction) => {
+                if !matches!(reply.answers.last(), Some(Answer::End { .. })) {
+                    self.catch_up = Some(CatchUp {
+                        sources_version: reply.sources_version,
+                        waits_until_ms: now_ms + FRESH_COPY_MS,
+                        to: chain.log_end(),
+                    });
+                }
+                self.retry.succeed();
+            }
+            Some(Stopped::Stale) => {
+                self.stale = Some((call.epoch, call.after));
+                self.retry.fail(now_ms, RETRY_MS);
+            }
+            Some(Stopped::Barred) => self.retry.fail(now_ms, BARRED_RETRY_MS),
+            Some(Stopped::BadEnd | Stopped::BadQuestion | Stopped::ListFull) => {
+                self.retry.fail(now_ms, RETRY_MS);
+            }
+        }
+    }
+}
+
+/// As many of the predictions as one call may carry.
+fn fitting(predictions: &[(Question, Answer)]) -> &[(Question, Answer)] {
+    let mut size = 0;
+    let fits = |(question, _): &&(Question, Answer)| {
+        size += match question {
+            Question::Open { .. } => 1,
+            Question::Legs { legs, .. } => legs.legs.len(),
         };
-        let (mut denials, mut fallout) = (Vec::new(), Fallout::default());
-        for (Question { legs, for_a_proof }, answer) in asked.into_iter().zip(answers) {
-            let grant = self.grants.get_mut(&legs.tx).filter(|grant| grant.legs == legs);
-            match (answer, grant) {
-                (HoldAnswer::Held { until_ms }, Some(grant)) if !self.is_in_doubt => {
-                    grant.answer = Some(Held { until_ms, answered_ms: now_ms, for_a_proof });
-                }
-                (HoldAnswer::Denied(denial), _) => {
-                    self.grants.remove(&legs.tx);
-                    fallout.add(&legs);
-                    denials.push(denial);
-                }
-                (HoldAnswer::Deferred, Some(_)) => drop(self.grants.remove(&legs.tx)),
-                // A stale leg stays unanswered until the commit that passed it arrives.
-                (HoldAnswer::Held { .. } | HoldAnswer::Stale | HoldAnswer::Deferred, _) => {}
-            }
-        }
-        if !denials.is_empty() {
-            self.withdraw_questions(&fallout);
-        }
-        denials
-    }
-
-    /// Those whose transactions survive the rewind come back when they are executed again.
-    fn withdraw_questions(&mut self, fallout: &Fallout) {
-        self.queue.retain(|Question { legs, .. }| {
-            let is_withdrawn = fallout.reaches(legs);
-            if is_withdrawn && self.grants.get(&legs.tx).is_some_and(|grant| grant.legs == *legs) {
-                self.grants.remove(&legs.tx);
-            }
-            !is_withdrawn
-        });
-    }
+        size <= MAX_EXTENSION
+    };
+    &predictions[..predictions.iter().take_while(fits).count()]
 }

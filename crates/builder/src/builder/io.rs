@@ -1,11 +1,13 @@
 //! What a builder is told, and what it asks of other nodes.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use kestrel_protocol::ledger::{Hold, HoldAnswer, Screen, Verdict};
-use kestrel_protocol::log::Publish;
+use kestrel_protocol::holds::{ExtendHolds, Extended};
+use kestrel_protocol::judge::{GetSettledIds, SettledIds};
+use kestrel_protocol::ledger::Verdict;
 use kestrel_protocol::proving::{Cancel, Confirm, Prove, Proving, Unconfirmed};
-use kestrel_protocol::{BlockHash, Confirmation, Denial, PublicKey, Submission};
+use kestrel_protocol::{BlockHash, Confirmation, PublicKey, Submission};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -32,9 +34,8 @@ pub struct Place {
 
 #[derive(Clone, Debug)]
 pub enum Request {
-    Screen(Screen),
-    Hold(Hold),
-    Publish(Publish),
+    Extend(Arc<ExtendHolds>),
+    SettledIds(GetSettledIds),
     Prove {
         prover: String,
         call: Prove,
@@ -58,13 +59,12 @@ pub enum Request {
     Submit(Box<Submission>),
 }
 
-/// The reply to the [`Request`] in the same place. `None` or `false` means that no answer came; the
+/// The reply to the [`Request`] in the same place. `None` means that no answer came; the
 /// request may still have taken effect.
 #[derive(Clone, Debug)]
 pub enum Reply {
-    Screened(Vec<Denial>),
-    Held(Option<Vec<HoldAnswer>>),
-    Published(bool),
+    Extended(Option<Extended>),
+    SettledIds(Option<SettledIds>),
     Proving {
         prover: String,
         block: BlockHash,
@@ -94,9 +94,8 @@ impl Request {
     /// The reply to give when no answer came.
     pub fn unanswered(&self) -> Reply {
         match self {
-            Self::Screen(_) => Reply::Screened(Vec::new()),
-            Self::Hold(_) => Reply::Held(None),
-            Self::Publish(_) => Reply::Published(false),
+            Self::Extend(_) => Reply::Extended(None),
+            Self::SettledIds(_) => Reply::SettledIds(None),
             Self::Prove { prover, call } => {
                 Reply::Proving { prover: prover.clone(), block: call.header.hash(), answer: None }
             }
@@ -117,13 +116,17 @@ impl Request {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum WaitingFor {
     Transactions,
-    /// This builder is executing a backlog, or another builder is about to seal.
     Execution,
     Holds,
+    /// The hold list has a false entry.
+    Objection,
+    /// The log's clock is so far ahead that Harrowgate allows no end for the next block.
+    LedgerClock,
     FreeProver,
     Proof,
     Confirmations(Vec<String>),
     Commit,
+    LiftedBar,
 }
 
 impl std::fmt::Display for WaitingFor {
@@ -131,11 +134,18 @@ impl std::fmt::Display for WaitingFor {
         match self {
             Self::Transactions => f.write_str("transactions, or the next cut"),
             Self::Execution => f.write_str("a block to be executed"),
-            Self::Holds => f.write_str("Harrowgate to hold legs"),
+            Self::Holds => f.write_str("Harrowgate to extend the hold list"),
+            Self::Objection => {
+                f.write_str("a verifier to object to a false entry of the hold list")
+            }
+            Self::LedgerClock => f.write_str("Harrowgate's clock to catch up with the log's"),
             Self::FreeProver => f.write_str("a free prover"),
             Self::Proof => f.write_str("a proof"),
             Self::Confirmations(from) => write!(f, "confirmation by {}", from.join(", ")),
             Self::Commit => f.write_str("Harrowgate to commit"),
+            Self::LiftedBar => f.write_str(
+                "the operator to lift its bar, which it got for a false entry of the hold list",
+            ),
         }
     }
 }

@@ -6,7 +6,9 @@
 
 mod slot;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::sync::Arc;
 
 use kestrel_chain::{Chain, UncommittedBlock};
 use kestrel_protocol::proving::{Cancel, Proving};
@@ -15,7 +17,7 @@ use kestrel_protocol::{BlockHash, BlockHeader, Params, Proof};
 use super::{Place, Request};
 use slot::{Job, Slot};
 
-/// How often the first-ranked builder asks a working prover whether it is alive, or done.
+/// How often the lead builder asks a working prover whether it is alive, or done.
 const WATCH_MS: u64 = 250;
 const STANDBY_WATCH_MS: u64 = 1_000;
 /// A proof this near its end is neither copied nor cancelled.
@@ -31,19 +33,17 @@ enum Closed {
 
 pub struct Provers {
     slots: BTreeMap<String, Slot>,
-    block_interval_ms: u64,
-    longest_proof_ms: u64,
+    params: Arc<Params>,
     closed: VecDeque<(BlockHash, Closed)>,
 }
 
 impl Provers {
-    pub fn new(params: &Params) -> Self {
-        Self {
-            slots: BTreeMap::new(),
-            block_interval_ms: params.block_interval_ms,
-            longest_proof_ms: params.proof_ms.1,
-            closed: VecDeque::new(),
-        }
+    pub fn new(params: Arc<Params>) -> Self {
+        Self { slots: BTreeMap::new(), params, closed: VecDeque::new() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.slots.len()
     }
 
     pub fn set_provers(&mut self, places: &BTreeMap<String, Place>) {
@@ -62,24 +62,34 @@ impl Provers {
         uncommitted.proof.is_some() || self.is_proving(uncommitted.hash())
     }
 
-    pub fn has_free(&self, now_ms: u64) -> bool {
-        self.slots.values().any(|slot| slot.is_free(now_ms))
-    }
-
-    pub fn has_trusted_free(&self, now_ms: u64) -> bool {
-        self.slots.values().any(|slot| slot.is_free(now_ms) && slot.suspicion(now_ms) == 0)
+    /// How long until a prover should be free, once `queued` blocks have each had one. `None` if
+    /// no prover can be counted on.
+    pub fn next_free_in_ms(&self, now_ms: u64, queued: usize) -> Option<u64> {
+        let (shortest_ms, longest_ms) = self.params.proof_ms;
+        // Any length that is still possible is as likely as another.
+        let left_ms = |spent_ms: u64| {
+            (spent_ms.max(shortest_ms).midpoint(longest_ms)).saturating_sub(spent_ms)
+        };
+        let trusted = self.slots.values().filter(|slot| slot.suspicion(now_ms) == 0);
+        let mut free_in_ms: BinaryHeap<_> = trusted
+            .map(|slot| Reverse(slot.job.map_or(0, |job| left_ms(now_ms - job.started_ms))))
+            .collect();
+        for _ in 0..queued {
+            free_in_ms.peek_mut()?.0 += left_ms(0);
+        }
+        free_in_ms.peek().map(|first| first.0)
     }
 
     /// Whether one more prover can be taken now, and every cut until it is back still find one free.
     pub fn can_spare_one(&self, now_ms: u64) -> bool {
         let trusted = self.slots.values().filter(|slot| slot.suspicion(now_ms) == 0);
         let mut free_at_ms: Vec<_> = trusted
-            .map(|slot| slot.job.as_ref().map_or(0, |job| job.started_ms + self.longest_proof_ms))
+            .map(|slot| slot.job.as_ref().map_or(0, |job| job.started_ms + self.params.proof_ms.1))
             .collect();
         free_at_ms.sort_unstable();
         // The first is the one taken, and the next cut may come at any moment.
-        (0..self.longest_proof_ms.div_ceil(self.block_interval_ms)).all(|cut| {
-            let cut_ms = now_ms + cut * self.block_interval_ms;
+        (0..self.params.proof_ms.1.div_ceil(self.params.block_interval_ms)).all(|cut| {
+            let cut_ms = now_ms + cut * self.params.block_interval_ms;
             free_at_ms.get(cut as usize + 1).is_some_and(|free_ms| *free_ms <= cut_ms)
         })
     }
@@ -88,7 +98,7 @@ impl Provers {
     pub fn lacks_a_copy(&self, now_ms: u64, block: BlockHash, copies: usize) -> bool {
         let jobs = || self.slots.values().filter_map(|slot| slot.job_on(block));
         jobs().count() < copies
-            && jobs().all(|job| has_long_to_go(now_ms, job, self.longest_proof_ms))
+            && jobs().all(|job| has_long_to_go(now_ms, job, self.params.proof_ms.1))
     }
 
     /// Brings a block up to `copies` provers, as far apart as can be. A copy beyond the first is
@@ -128,8 +138,14 @@ impl Provers {
     }
 
     /// Asks a block's provers how it is going. Asking also restarts a job that a prover has lost.
-    pub fn watch(&mut self, now_ms: u64, header: &BlockHeader, rank: u64, out: &mut Vec<Request>) {
-        let period_ms = if rank == 0 { WATCH_MS } else { STANDBY_WATCH_MS };
+    pub fn watch(
+        &mut self,
+        now_ms: u64,
+        header: &BlockHeader,
+        is_lead: bool,
+        out: &mut Vec<Request>,
+    ) {
+        let period_ms = if is_lead { WATCH_MS } else { STANDBY_WATCH_MS };
         for (name, slot) in &mut self.slots {
             let Some(job) = slot.job_on(header.hash()) else { continue };
             if !slot.is_asked && now_ms >= job.heard_ms + period_ms {
@@ -139,15 +155,20 @@ impl Provers {
     }
 
     /// Cancels work that nobody needs, and frees provers whose work is over.
-    pub fn tidy(&mut self, now_ms: u64, out: &mut Vec<Request>) {
+    pub fn tidy(
+        &mut self,
+        now_ms: u64,
+        mut may_cancel: impl FnMut(BlockHash) -> bool,
+        out: &mut Vec<Request>,
+    ) {
         for (name, slot) in &mut self.slots {
             let Some(job @ Job { block, .. }) = slot.job else { continue };
             let Some((_, why)) = self.closed.iter().find(|(hash, _)| *hash == block) else {
                 continue;
             };
             // A copy that started late is still at work when the block is proved.
-            if *why == Closed::Abandoned || has_long_to_go(now_ms, job, self.longest_proof_ms) {
-                if slot.is_asked {
+            if *why == Closed::Abandoned || has_long_to_go(now_ms, job, self.params.proof_ms.1) {
+                if !may_cancel(block) || slot.is_asked {
                     continue; // The cancellation must not overtake the order.
                 }
                 out.push(Request::Cancel { prover: name.clone(), call: Cancel { block } });
@@ -156,8 +177,8 @@ impl Provers {
         }
     }
 
-    /// Asks after the provers that nobody watches: silent ones, and those that work for a rival.
-    /// The log does not say when a rival cancels, as it will at once if its block has left the tree.
+    /// Asks after the provers that nobody watches: silent ones, and those whose block is not sealed
+    /// here. The log does not say when another builder cancels a job.
     pub fn probe(&mut self, now_ms: u64, chain: &Chain, out: &mut Vec<Request>) {
         for (name, slot) in &mut self.slots {
             let is_alive = slot.job.is_some_and(|job| chain.uncommitted_block(job.block).is_some());
@@ -166,9 +187,18 @@ impl Provers {
         }
     }
 
-    pub fn on_order(&mut self, now_ms: u64, prover: &str, block: BlockHash) {
+    /// The log says, at `logged_ms` on its clock, that the prover started.
+    pub fn on_order(&mut self, now_ms: u64, prover: &str, block: BlockHash, logged_ms: u64) {
         if let Some(slot) = self.slots.get_mut(prover) {
-            slot.record_job(now_ms, block);
+            slot.record_job(now_ms, block).logged_ms = Some(logged_ms);
+        }
+    }
+
+    /// A builder that reads an order late, as after a restart, learns from the log how old it is.
+    pub fn date_jobs(&mut self, now_ms: u64, log_time_ms: u64) {
+        for job in self.slots.values_mut().filter_map(|slot| slot.job.as_mut()) {
+            let age_ms = job.logged_ms.map_or(0, |logged_ms| log_time_ms.saturating_sub(logged_ms));
+            job.started_ms = job.started_ms.min(now_ms.saturating_sub(age_ms));
         }
     }
 
@@ -209,9 +239,10 @@ impl Provers {
         self.close(block, Closed::Abandoned);
     }
 
-    /// The block is on the preferred branch, perhaps again.
-    pub fn want(&mut self, block: BlockHash) {
+    /// The block was sealed, perhaps again, under these rules.
+    pub fn want(&mut self, block: BlockHash, params: &Arc<Params>) {
         self.closed.retain(|(hash, _)| *hash != block);
+        self.params = params.clone();
     }
 
     fn close(&mut self, block: BlockHash, why: Closed) {
@@ -237,7 +268,7 @@ mod tests {
         let places = (0..24).map(|i| (format!("prover-{i:02}"), place(i))).collect();
         for number in 0..50 {
             let (mut provers, mut orders) =
-                (Provers::new(&kestrel_chain::testing::params()), vec![]);
+                (Provers::new(kestrel_chain::testing::params().into()), vec![]);
             provers.set_provers(&places);
             provers.order(0, &Header { number, ..Header::default() }.into(), 2, &mut orders);
             let working = provers.slots.values().filter(|slot| slot.job.is_some());

@@ -1,13 +1,15 @@
-//! Whose turn it is. Builders have no leader: each waits one stagger for every builder ranked
+//! Whose turn it is. Builders hold no election: each waits one stagger for every builder ranked
 //! ahead of it, and then takes any step that is still not done.
 //!
-//! Rank counts round the ring of builders from the one that proposed the tip. So a builder's death
-//! costs one stagger once, not once a block.
+//! Rank counts round the ring of builders from the lead, which is the one that wrote the end of the
+//! hold list. So a builder's death costs one stagger once, not once a block.
 
 use std::collections::BTreeMap;
 
 use kestrel_chain::Chain;
-use kestrel_protocol::BlockHash;
+use kestrel_protocol::{BlockHash, NodeTag};
+
+use super::holds::Holds;
 
 /// Longer than a healthy builder needs for any step on a small block.
 const STAGGER_MS: u64 = 300;
@@ -17,19 +19,21 @@ const TXS_PER_STAGGER_MS: usize = 300;
 /// A step that some builder must take.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Task {
-    SealChildOf(BlockHash),
-    Cover(BlockHash),
+    /// Extending the hold list, in this epoch and from this length.
+    Extend(u64, u64),
     Prove(BlockHash),
     Copy(BlockHash),
+    Cancel(BlockHash),
     Commit(BlockHash),
 }
 
 pub struct Turn {
     name: String,
-    /// Sorted, and including this one.
-    builders: Vec<String>,
-    last_proposer: Option<String>,
-    rank: u64,
+    /// In order of name, and including this builder, which is at `place`.
+    ring: Vec<NodeTag>,
+    place: usize,
+    /// `None` while this builder is barred.
+    rank: Option<u64>,
     stagger_ms: u64,
     now_ms: u64,
     /// When each task was first found undone: those asked about in this step, and in the last.
@@ -41,9 +45,9 @@ impl Turn {
     pub fn new(name: &str) -> Self {
         Self {
             name: name.to_owned(),
-            builders: vec![name.to_owned()],
-            last_proposer: None,
-            rank: 0,
+            ring: vec![NodeTag::of(name)],
+            place: 0,
+            rank: None,
             stagger_ms: STAGGER_MS,
             now_ms: 0,
             undone: BTreeMap::new(),
@@ -52,55 +56,40 @@ impl Turn {
     }
 
     pub fn set_builders(&mut self, builders: &[String]) {
-        self.builders = builders.iter().chain([&self.name]).cloned().collect();
-        self.builders.sort();
-        self.builders.dedup();
+        let mut names: Vec<_> = builders.iter().chain([&self.name]).collect();
+        names.sort();
+        names.dedup();
+        self.place = names.partition_point(|name| **name < self.name);
+        self.ring = names.into_iter().map(|name| NodeTag::of(name)).collect();
     }
 
     /// Starts a step. A task that the last step did not ask about is done.
-    pub fn update(&mut self, now_ms: u64, chain: &Chain, is_in_the_ring: bool) {
-        // Once it is this builder's to seal, its own denials may rewind it to before the cut.
-        let seal = Task::SealChildOf(chain.tip().hash());
-        let is_sealing = self.undone.get(&seal).is_some_and(|since_ms| self.has_waited(*since_ms));
+    pub fn update(&mut self, now_ms: u64, chain: &Chain, holds: &Holds) {
         self.undone_before = std::mem::take(&mut self.undone);
-        if is_sealing {
-            self.undone_before.insert(seal, 0);
-            self.undone.insert(seal, 0);
-        }
         self.now_ms = now_ms;
         let txs = chain.tip().txs.len().max(chain.pending().txs().len());
         self.stagger_ms = STAGGER_MS + (txs / TXS_PER_STAGGER_MS) as u64;
-        if let Some(tip) = chain.uncommitted_on_branch().last() {
-            self.last_proposer = Some(tip.builder.clone());
-        }
-        let first = self.last_proposer.as_ref().map_or(0, |name| self.place_of(name));
-        let count = self.builders.len();
-        let ahead = (self.place() + count - first % count) % count;
-        self.rank = if is_in_the_ring { ahead as u64 } else { 0 };
+        let lead = if holds.wrote_the_end(chain) {
+            self.place
+        } else {
+            self.ring.iter().position(|tag| Some(*tag) == chain.ledger().lead).unwrap_or(0)
+        };
+        let ahead = (self.place + self.ring.len() - lead) % self.ring.len();
+        self.rank = (!holds.is_barred()).then_some(ahead as u64);
     }
 
     /// Notes that `task` is undone, and says whether this builder should do it.
     pub fn is_due(&mut self, task: Task) -> bool {
-        let first_seen_ms = self.undone_before.get(&task).copied().unwrap_or(self.now_ms);
-        self.undone.insert(task, first_seen_ms);
-        self.has_waited(first_seen_ms)
+        let since_ms = self.undone_before.get(&task).copied().unwrap_or(self.now_ms);
+        self.undone.insert(task, since_ms);
+        self.rank.is_some_and(|rank| self.now_ms >= since_ms + rank * self.stagger_ms)
     }
 
-    fn has_waited(&self, since_ms: u64) -> bool {
-        self.now_ms >= since_ms + self.rank * self.stagger_ms
-    }
-
-    pub fn rank(&self) -> u64 {
+    pub fn rank(&self) -> Option<u64> {
         self.rank
     }
 
-    /// This builder's fixed place in the ring.
-    pub fn place(&self) -> usize {
-        self.place_of(&self.name)
-    }
-
-    /// A builder that has left counts as the next one in the ring.
-    fn place_of(&self, name: &String) -> usize {
-        self.builders.partition_point(|builder| builder < name)
+    pub fn is_lead(&self) -> bool {
+        self.rank == Some(0)
     }
 }

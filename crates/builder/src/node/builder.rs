@@ -1,18 +1,19 @@
 //! The builder's process: one thread steps the machine, and tasks carry its requests.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kestrel_chain::{Chain, Event, Mode, Step};
 use kestrel_follower::{Checkpoints, Follower, Input, Inputs, Options, on_own_thread};
-use kestrel_net::{NodeInfo, Topology};
+use kestrel_net::{Feed, NodeInfo, Topology};
 use kestrel_node::Node;
 use kestrel_protocol::Role;
-use tokio::sync::{mpsc, watch};
+use kestrel_protocol::judge::FollowSources;
+use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 
 use super::calls;
-use crate::{Builder, BuilderMode, Peers, Place, Reply, Settings};
+use super::fingerprints::DiskFingerprints;
+use crate::{Builder, Peers, Place, Reply, Settings, WaitingFor};
 
 /// How often the machine is stepped with no input, for its staggers and retries.
 const TICK: Duration = Duration::from_millis(20);
@@ -21,39 +22,49 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 const INPUTS_PER_STEP: usize = 64;
 
 pub async fn run_builder(node: Node) -> anyhow::Result<()> {
-    run_builder_with(node, watch::channel(BuilderMode::Cooperate).1).await
+    let mut topology = node.net.watch_topology();
+    topology.mark_changed();
+    run(node, move || topology.has_changed().ok()?.then(|| peers(&topology.borrow_and_update())))
+        .await
 }
 
-/// Runs a builder whose mode a test can change.
-pub async fn run_builder_with(
+/// `new_peers` gives the builder's peers when it is first called, and whenever they have changed.
+pub(super) async fn run(
     node: Node,
-    mode: watch::Receiver<BuilderMode>,
+    new_peers: impl FnMut() -> Option<Peers> + Send + 'static,
 ) -> anyhow::Result<()> {
+    let path = node.data_dir.join("settled-ids");
+    let settled = kestrel_net::blocking(move || DiskFingerprints::open(&path)).await?;
     let options = Options { mode: Mode::Speculate, latest_start: None };
     let Follower { head, inputs, checkpoints } = kestrel_follower::start(&node, options).await?;
     let settings =
         Settings { name: node.name.clone(), provers_per_block: node.provers_per_block.into() };
-    let mut topology = node.net.watch_topology();
-    let peers = peers(&topology.borrow_and_update());
-    let chain = Chain::new(Arc::new(node.genesis.params.clone()), head, Mode::Speculate);
-    let builder = Builder::new(chain, settings, &peers);
-    let driver =
-        Driver { node, builder, inputs, checkpoints, mode, topology, started: Instant::now() };
-    on_own_thread(driver.run()).await
+    let chain = Chain::new(head, Mode::Speculate);
+    let driver = Driver {
+        builder: Builder::new(chain, Box::new(settled), settings, &Peers::default()),
+        sources: node.net.sources_feed(),
+        started: (Instant::now(), kestrel_net::unix_ms()),
+        was_barred: false,
+        node,
+        inputs,
+        checkpoints,
+    };
+    on_own_thread(driver.run(new_peers)).await
 }
 
 struct Driver {
     node: Node,
     builder: Builder,
     inputs: Inputs,
+    sources: Feed<FollowSources>,
     checkpoints: Checkpoints,
-    mode: watch::Receiver<BuilderMode>,
-    topology: watch::Receiver<Arc<Topology>>,
-    started: Instant,
+    /// The machine's clock starts at the time of day, so that earlier events fit on it.
+    started: (Instant, u64),
+    was_barred: bool,
 }
 
 impl Driver {
-    async fn run(mut self) -> anyhow::Result<()> {
+    async fn run(mut self, mut new_peers: impl FnMut() -> Option<Peers>) -> anyhow::Result<()> {
         // It holds at most one reply for each request in flight, which the machine bounds.
         let (reply_to, mut replies) = mpsc::unbounded_channel::<Reply>();
         let mut tick = tokio::time::interval(TICK);
@@ -64,6 +75,7 @@ impl Driver {
                 tokio::select! {
                     Some(reply) = replies.recv() => self.builder.on_reply(self.now_ms(), reply),
                     input = self.inputs.next(self.builder.chain()) => self.take(input),
+                    batch = self.sources.next() => self.builder.on_sources(batch),
                     _ = tick.tick() => {}
                 }
             }
@@ -74,7 +86,12 @@ impl Driver {
                 let Some(input) = self.inputs.try_next(self.builder.chain()) else { break };
                 self.take(input);
             }
-            self.reconfigure();
+            for batch in std::iter::from_fn(|| self.sources.try_next()).take(INPUTS_PER_STEP) {
+                self.builder.on_sources(batch);
+            }
+            if let Some(peers) = new_peers() {
+                self.builder.set_peers(&peers);
+            }
 
             let (requests, events) = self.builder.step(self.now_ms())?;
             for request in requests {
@@ -90,20 +107,13 @@ impl Driver {
     }
 
     fn now_ms(&self) -> u64 {
-        self.started.elapsed().as_millis() as u64
+        self.started.1 + self.started.0.elapsed().as_millis() as u64
     }
 
     fn take(&mut self, input: Input) {
         match input {
             Input::Log(log) => self.builder.on_log(log.first, log.records, log.end),
-            Input::Commits(batch) => self.builder.on_commits(batch),
-        }
-    }
-
-    fn reconfigure(&mut self) {
-        self.builder.set_mode(*self.mode.borrow());
-        if self.topology.has_changed().unwrap_or(false) {
-            self.builder.set_peers(&peers(&self.topology.borrow_and_update()));
+            input => input.feed(self.builder.chain_mut()),
         }
     }
 
@@ -130,21 +140,31 @@ impl Driver {
     fn report(&mut self) {
         let (health, chain) = (&self.node.health, self.builder.chain());
         let oldest_open_ms =
-            chain.steps_from(chain.head().manifest.end).find_map(|step| match step {
+            chain.steps_from(chain.head().manifest.end()).find_map(|step| match step {
                 Step::Tx(tx) => Some(tx.timestamp_ms),
                 _ => None,
             });
         health.set("head", chain.head().header.number);
         health.set("inFlight", chain.branch().len());
         health.set("oldestOpenMs", oldest_open_ms);
-        health.set("waitingFor", self.builder.waiting_for().to_string());
+        let waiting_for = self.builder.waiting_for();
+        let is_barred = waiting_for == WaitingFor::LiftedBar;
+        if is_barred && !self.was_barred {
+            tracing::error!(
+                "Harrowgate has barred this builder for a false entry of the hold list"
+            );
+        }
+        self.was_barred = is_barred;
+        health.set("waitingFor", waiting_for.to_string());
+        health.set("barred", is_barred.then_some(true));
         health.set("rank", self.builder.rank());
-        health.set_ready(self.inputs.has_caught_up(chain));
+        health.set_ready(self.inputs.has_caught_up(chain) && self.builder.can_lead());
+        metrics::gauge!("kestrel_builder_barred").set(u8::from(is_barred));
         metrics::gauge!("kestrel_blocks_in_flight").set(chain.branch().len() as f64);
     }
 }
 
-fn peers(topology: &Topology) -> Peers {
+pub(super) fn peers(topology: &Topology) -> Peers {
     let verifiers = topology.of_role(Role::Verifier);
     let place = |node: &NodeInfo| Place { site: node.site.clone(), machine: node.host.clone() };
     Peers {

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use kestrel_net::{CallError, Net};
 use kestrel_protocol::Role;
+use kestrel_protocol::holds::Stopped;
 use kestrel_protocol::ledger::{GetConfirmers, Verdict};
-use kestrel_protocol::proving::{GetJob, Unconfirmed};
+use kestrel_protocol::proving::GetJob;
 
 use crate::{Reply, Request};
 
-/// Long enough for the log or the ledger to elect a leader. The builder asks again after it.
+/// Long enough for the ledger to elect a leader. The builder asks again after it.
 const GROUP_LIMIT: Duration = Duration::from_secs(3);
 /// Provers and verifiers answer from memory, so silence means that they are gone.
 const PEER_LIMIT: Duration = Duration::from_millis(750);
@@ -23,13 +24,24 @@ pub async fn perform(net: &Net, request: Request) -> Reply {
 }
 
 async fn call(net: &Net, request: Request) -> Result<Reply, CallError> {
-    let (log, ledger) = (net.group(Role::Log), net.group(Role::Ledger));
+    let ledger = net.group(Role::Ledger);
     Ok(match request {
-        Request::Screen(call) => Reply::Screened(ledger.call(&call, GROUP_LIMIT).await?),
-        Request::Hold(call) => Reply::Held(Some(ledger.call(&call, GROUP_LIMIT).await?)),
-        Request::Publish(call) => {
-            log.call(&call, GROUP_LIMIT).await?;
-            Reply::Published(true)
+        Request::Extend(call) => {
+            let reply = ledger.call(&*call, GROUP_LIMIT).await?;
+            metrics::counter!("kestrel_hold_calls_total").increment(1);
+            match reply.stopped {
+                Some(Stopped::WrongPrediction) => {
+                    metrics::counter!("kestrel_wrong_predictions_total").increment(1);
+                }
+                Some(why @ (Stopped::BadEnd | Stopped::BadQuestion | Stopped::ListFull)) => {
+                    tracing::warn!(?why, "Harrowgate will not extend the hold list");
+                }
+                Some(Stopped::Stale | Stopped::Barred) | None => {}
+            }
+            Reply::Extended(Some(reply))
+        }
+        Request::SettledIds(call) => {
+            Reply::SettledIds(Some(ledger.call(&call, GROUP_LIMIT).await?))
         }
         Request::Prove { prover, call } => {
             let answer = Some(net.peer(&prover).call(&call, PEER_LIMIT).await?);
@@ -49,9 +61,6 @@ async fn call(net: &Net, request: Request) -> Result<Reply, CallError> {
         }
         Request::Confirm { verifier, call } => {
             let answer = net.peer(&verifier).call(&call, PEER_LIMIT).await?;
-            if let Err(Unconfirmed::Invalid(cause)) = &answer {
-                tracing::error!(verifier, block = %call.block, cause, "a verifier refuses a block");
-            }
             Reply::Confirmed { verifier, block: call.block, answer: Some(answer) }
         }
         Request::Submit(submission) => {

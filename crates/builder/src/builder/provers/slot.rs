@@ -3,14 +3,15 @@
 use kestrel_protocol::proving::{Prove, Proving};
 use kestrel_protocol::{BlockHash, BlockHeader};
 
+use crate::builder::retry::pause_ms;
 use crate::{Place, Request};
 
-/// How long a prover is left alone after saying that it is busy, or returning garbage.
+/// How long a prover is left alone after first saying that it is busy, or after returning garbage.
 const BUSY_REST_MS: u64 = 100;
 const GARBAGE_REST_MS: u64 = 60_000;
 /// How long after that garbage still has it picked last, and not counted on.
 const SUSPECT_MS: u64 = 20_000;
-/// How soon a silent prover is asked again whether it is there.
+/// How soon a silent prover is first asked again whether it is there.
 const PROBE_MS: u64 = 250;
 /// How long a silent prover gets no order. After that it gets one if no other is free.
 const SILENT_REST_MS: u64 = 20_000;
@@ -25,6 +26,7 @@ pub struct Slot {
     /// Whether a call awaits its answer. There is one at a time.
     pub is_asked: bool,
     silence: Option<Silence>,
+    busy_since_ms: Option<u64>,
     rests_until_ms: u64,
     suspect_until_ms: u64,
 }
@@ -34,6 +36,8 @@ pub struct Job {
     pub block: BlockHash,
     pub started_ms: u64,
     pub heard_ms: u64,
+    /// When it started on the log's clock, once the log has said so.
+    pub logged_ms: Option<u64>,
 }
 
 /// A prover did not answer. Either it or this builder may be the one that is away.
@@ -59,9 +63,10 @@ impl Slot {
         if self.silence.is_some() { u64::MAX } else { self.suspect_until_ms.saturating_sub(now_ms) }
     }
 
-    pub fn record_job(&mut self, now_ms: u64, block: BlockHash) {
-        let started_ms = self.job_on(block).map_or(now_ms, |job| job.started_ms);
-        self.job = Some(Job { block, started_ms, heard_ms: now_ms });
+    pub fn record_job(&mut self, now_ms: u64, block: BlockHash) -> &mut Job {
+        let new = Job { block, started_ms: now_ms, heard_ms: now_ms, logged_ms: None };
+        let job = self.job_on(block).unwrap_or(new);
+        self.job.insert(Job { heard_ms: now_ms, ..job })
     }
 
     pub fn ask(&mut self, name: &str, now_ms: u64, header: &BlockHeader) -> Request {
@@ -78,9 +83,13 @@ impl Slot {
             probe_at_ms: now_ms + PROBE_MS,
             job: ended,
         });
+        let busy_since_ms = self.busy_since_ms.take().unwrap_or(now_ms);
         match answer {
             Some(Proving::Started) => self.suspect_until_ms = 0,
-            Some(Proving::Busy) => self.rest(now_ms + BUSY_REST_MS),
+            Some(Proving::Busy) => {
+                self.busy_since_ms = Some(busy_since_ms);
+                self.rest(now_ms + pause_ms(now_ms, busy_since_ms, BUSY_REST_MS));
+            }
             Some(Proving::Done(_)) | None => {}
         }
     }
@@ -108,7 +117,8 @@ impl Slot {
             Some(None) => {}
             None => {
                 let since_ms = silence.map_or(now_ms, |silence| silence.since_ms);
-                self.silence = Some(Silence { since_ms, probe_at_ms: now_ms + PROBE_MS, job });
+                let probe_at_ms = now_ms + pause_ms(now_ms, since_ms, PROBE_MS);
+                self.silence = Some(Silence { since_ms, probe_at_ms, job });
             }
         }
     }

@@ -1,0 +1,95 @@
+//! Harrowgate's open allocations and deposits, as its feed gives them.
+
+use alloy_primitives::B256;
+use alloy_primitives::map::B256Map;
+use kestrel_protocol::judge::{Bank, Source, SourceBatch};
+
+#[derive(Default)]
+struct Table {
+    banks: Vec<Bank>,
+    sources: B256Map<Source>,
+}
+
+/// It has one entry for each open source, which Harrowgate bounds for each bank.
+#[derive(Default)]
+pub struct Sources {
+    table: Table,
+    /// A new copy that is still arriving. The old one is used until it is whole.
+    arriving: Option<Table>,
+    version: Option<u64>,
+    head: u64,
+}
+
+impl Sources {
+    pub fn apply(&mut self, batch: SourceBatch) {
+        if batch.is_reset {
+            self.arriving = Some(Table::default());
+        }
+        let table = self.arriving.as_mut().unwrap_or(&mut self.table);
+        if let Some(banks) = batch.banks {
+            table.banks = banks;
+        }
+        for (id, source) in batch.sources {
+            match source {
+                Some(source) => table.sources.insert(id, source),
+                None => table.sources.remove(&id),
+            };
+        }
+        if batch.version.is_some() {
+            if let Some(whole) = self.arriving.take() {
+                self.table = whole;
+            }
+            (self.version, self.head) = (batch.version, batch.head);
+        }
+    }
+
+    pub fn version(&self) -> Option<u64> {
+        self.version
+    }
+
+    /// The last block whose legs have been taken out of the amounts.
+    pub fn head(&self) -> u64 {
+        self.head
+    }
+
+    pub fn get(&self, id: B256) -> Option<Source> {
+        self.table.sources.get(&id).copied()
+    }
+
+    pub fn bank(&self, index: u16) -> &Bank {
+        &self.table.banks[usize::from(index)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_old_copy_is_used_until_the_new_one_is_whole() {
+        let source = Source {
+            owner: 0,
+            recipient: None,
+            drawer: None,
+            expires_at_ms: None,
+            is_accepted: true,
+            closed_for: None,
+            amount: 1,
+        };
+        let ids = [1, 2, 3].map(B256::with_last_byte);
+        let batch = |is_reset, id, version| SourceBatch {
+            is_reset,
+            sources: vec![(id, Some(source))],
+            version,
+            ..SourceBatch::default()
+        };
+        let mut copy = Sources::default();
+        let mut apply = |batch| {
+            copy.apply(batch);
+            (ids.map(|id| copy.get(id).is_some()), copy.version())
+        };
+        assert_eq!(apply(batch(true, ids[0], Some(4))), ([true, false, false], Some(4)));
+        assert_eq!(apply(batch(true, ids[1], None)), ([true, false, false], Some(4)));
+        assert_eq!(apply(batch(false, ids[2], Some(9))), ([false, true, true], Some(9)));
+    }
+}

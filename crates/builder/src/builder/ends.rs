@@ -1,0 +1,91 @@
+//! Naming the cut at which the pending block will end.
+//!
+//! The end is named when the block opens, because it sets the block's timestamp. Every time here is
+//! on the log's clock, which is the one that ends blocks.
+
+use kestrel_chain::{Block, Chain};
+use kestrel_protocol::holds::latest_end_ms;
+
+use super::provers::Provers;
+
+/// A prover that is expected this share of an interval after a cut still counts for that cut.
+const LATENESS_PER_INTERVAL: u64 = 8;
+
+/// What bounds the end of the tip's child.
+#[derive(Clone, Copy, Debug)]
+pub struct Ends {
+    interval_ms: u64,
+    /// The log's last cut, or the later one at which a prover should be free.
+    wanted_ms: u64,
+    /// The last cut that Harrowgate allows.
+    latest_ms: u64,
+    parent_end_ms: u64,
+    parent_timestamp: u64,
+}
+
+impl Ends {
+    /// `None` while no block should be opened.
+    pub fn new(now_ms: u64, chain: &Chain, provers: &Provers) -> Option<Self> {
+        let (params, parent, log_ms) = (chain.params(), chain.tip(), chain.log_time_ms());
+        let (interval_ms, farthest_ms) = (params.block_interval_ms, log_ms + params.floor_ms());
+        // Each block takes a second of its own, so full ones could outrun the clock for ever.
+        if interval_ms >= 1000 && (parent.header.timestamp + 1) * 1000 > farthest_ms {
+            return None;
+        }
+        let wait_ms = wait_for_prover_ms(now_ms, chain, provers)?;
+        let wanted_ms = match wait_ms.saturating_sub(interval_ms / LATENESS_PER_INTERVAL) {
+            0 => log_ms,
+            wait_ms => (log_ms + wait_ms).next_multiple_of(interval_ms).min(farthest_ms),
+        };
+        let last_cut = |time_ms| time_ms - time_ms % interval_ms;
+        Some(Self {
+            interval_ms,
+            wanted_ms: last_cut(wanted_ms),
+            latest_ms: last_cut(latest_end_ms(params, chain.ledger().time_ms)),
+            parent_end_ms: end_ms(parent),
+            parent_timestamp: parent.header.timestamp,
+        })
+    }
+
+    /// The end for a block whose first record has this timestamp. There is none while the log's
+    /// clock is too far ahead of Harrowgate's.
+    pub fn name(&self, first_ms: u64) -> Option<u64> {
+        let next_cut_ms = (first_ms + 1).next_multiple_of(self.interval_ms);
+        let mut end_ms = self.wanted_ms.max(next_cut_ms);
+        // Full blocks leave the timestamp ahead, and blocks of about a second would keep it there.
+        let is_ahead = self.parent_timestamp * 1000 >= end_ms - self.interval_ms;
+        let was_parent_full = first_ms < self.parent_end_ms;
+        if (1000..2000).contains(&self.interval_ms) && is_ahead && !was_parent_full {
+            end_ms += self.interval_ms;
+        }
+        (next_cut_ms <= self.latest_ms).then(|| end_ms.min(self.latest_ms))
+    }
+}
+
+/// The end that was named for a block. Block 0 and those of protocol version 1 have none.
+pub fn end_ms(block: &Block) -> u64 {
+    block.manifest.v2().map_or(0, |manifest| manifest.end_ms)
+}
+
+/// Whether Harrowgate would refuse even the first cut after this timestamp.
+pub fn is_past_ledger_clock(chain: &Chain, first_ms: u64) -> bool {
+    let params = chain.params();
+    let next_cut_ms = (first_ms + 1).next_multiple_of(params.block_interval_ms);
+    next_cut_ms > latest_end_ms(params, chain.ledger().time_ms)
+}
+
+/// How long until a prover should be free for the pending block, after the sealed blocks that have
+/// none. `None` if more of those wait than there are provers, since a further one would only queue.
+fn wait_for_prover_ms(now_ms: u64, chain: &Chain, provers: &Provers) -> Option<u64> {
+    let mut queued = chain.branch().iter().filter(|sealed| !provers.has_started(sealed));
+    let count = queued.clone().count();
+    if count > provers.count() {
+        return None;
+    }
+    // With no prover to count on, expect the outage to last as long again. Blocks then double in
+    // length, so a short outage costs little and a long one leaves few of them.
+    provers.next_free_in_ms(now_ms, count).or_else(|| {
+        let age_ms = |block| chain.log_time_ms().saturating_sub(end_ms(block));
+        Some(queued.next().map_or(0, |oldest| age_ms(&oldest.block)))
+    })
+}

@@ -1,0 +1,124 @@
+//! The fingerprints of settled IDs, on disk. Execution reads them, and never waits for a write.
+
+use std::collections::{HashSet, VecDeque};
+use std::path::Path;
+use std::sync::{Arc, Weak, mpsc};
+
+use kestrel_disk::{Error, Slice, Store, Table};
+
+use crate::Fingerprints;
+
+const TABLES: [Table; 2] = [Table::plain("fingerprints"), Table::plain("progress")];
+const FINGERPRINTS: usize = 0;
+const PROGRESS: usize = 1;
+const NEXT_BLOCK: &[u8] = b"next_block";
+const CACHE_BYTES: u64 = 64 << 20;
+/// The most inserts that wait for the disk. Further ones are declined, and fetched again later.
+const MAX_WAITING: usize = 16;
+
+struct Insert {
+    fingerprints: HashSet<u64>,
+    next_block: u64,
+}
+
+pub struct DiskFingerprints {
+    store: Arc<Store>,
+    next_block: u64,
+    writer: mpsc::SyncSender<Arc<Insert>>,
+    /// The writer drops each one when the store has it.
+    unwritten: VecDeque<Weak<Insert>>,
+}
+
+impl DiskFingerprints {
+    /// Opens the store. A damaged one is replaced, since Harrowgate has all that it held.
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        let (store, next_block) = read(path).or_else(|error| {
+            tracing::warn!(%error, "cannot read the settled IDs; fetching them again");
+            std::fs::remove_dir_all(path)?;
+            anyhow::Ok(read(path)?)
+        })?;
+        let (store, (writer, inserts)) = (Arc::new(store), mpsc::sync_channel(MAX_WAITING));
+        let written = store.clone();
+        std::thread::Builder::new().name("settled-ids".into()).spawn(move || {
+            let write = |insert: Arc<Insert>| write(&written, &insert);
+            if let Err(error) = inserts.into_iter().try_for_each(write) {
+                tracing::error!(%error, "cannot save settled IDs; each repeat now costs a round trip");
+            }
+        })?;
+        Ok(Self { store, next_block, writer, unwritten: VecDeque::new() })
+    }
+}
+
+fn read(path: &Path) -> Result<(Store, u64), Error> {
+    let store = Store::open(path, &TABLES, CACHE_BYTES)?;
+    let saved = store.get(&store.snapshot(), PROGRESS, NEXT_BLOCK)?;
+    let next_block = saved.and_then(|bytes| Some(u64::from_be_bytes(*bytes.first_chunk()?)));
+    Ok((store, next_block.unwrap_or(0)))
+}
+
+fn write(store: &Store, insert: &Insert) -> Result<(), Error> {
+    let mut batch = store.batch();
+    for fingerprint in &insert.fingerprints {
+        batch.insert(FINGERPRINTS, fingerprint.to_be_bytes().into(), Slice::default());
+    }
+    batch.insert(PROGRESS, NEXT_BLOCK.into(), insert.next_block.to_be_bytes().into());
+    batch.commit()
+}
+
+impl Fingerprints for DiskFingerprints {
+    fn contains(&self, fingerprint: u64) -> bool {
+        let mut unwritten = self.unwritten.iter().filter_map(Weak::upgrade);
+        unwritten.any(|insert| insert.fingerprints.contains(&fingerprint)) || {
+            let key = fingerprint.to_be_bytes();
+            matches!(self.store.get(&self.store.snapshot(), FINGERPRINTS, &key), Ok(Some(_)))
+        }
+    }
+
+    fn next_block(&self) -> u64 {
+        self.next_block
+    }
+
+    fn insert(&mut self, fingerprints: Vec<u64>, next_block: u64) {
+        self.unwritten.retain(|insert| insert.strong_count() > 0);
+        let insert =
+            Arc::new(Insert { fingerprints: HashSet::from_iter(fingerprints), next_block });
+        let unwritten = Arc::downgrade(&insert);
+        if self.writer.try_send(insert).is_ok() {
+            self.unwritten.push_back(unwritten);
+            self.next_block = next_block;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns once the writer has ended, and so has closed the store.
+    fn close(fingerprints: DiskFingerprints) {
+        let store = fingerprints.store.clone();
+        drop(fingerprints);
+        while Arc::strong_count(&store) > 1 {
+            std::thread::yield_now();
+        }
+    }
+
+    #[test]
+    fn fingerprints_count_at_once_outlive_a_restart_and_are_given_up_when_damaged() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("settled");
+        let mut saved = DiskFingerprints::open(&path).unwrap();
+        saved.insert(vec![7, 9], 3);
+        assert_eq!([7, 8, 9].map(|n| saved.contains(n)), [true, false, true]);
+        close(saved);
+
+        let saved = DiskFingerprints::open(&path).unwrap();
+        assert_eq!([7, 8, 9].map(|n| saved.contains(n)), [true, false, true]);
+        assert_eq!(saved.next_block(), 3);
+        close(saved);
+
+        std::fs::write(path.join("version"), "damaged").unwrap();
+        let replaced = DiskFingerprints::open(&path).unwrap();
+        assert_eq!((replaced.contains(7), replaced.next_block()), (false, 0));
+    }
+}
