@@ -1,172 +1,190 @@
-//! A verifier confirms a block only if the log, as it reads it, derives to that block.
+//! A verifier confirms a block only if the log and the hold list, as it reads them, derive to it.
 
 use std::sync::Arc;
 
 use alloy_primitives::{B256, keccak256};
-use kestrel_chain::testing::{self, Wallet};
-use kestrel_chain::{Block, Chain, Decoded, Denials, Mode, PendingBlock, Step};
-use kestrel_protocol::log::{ControlRecord, Cover, Entry, Record};
+use kestrel_chain::testing::{self, CREATED_MS, Wallet};
+use kestrel_chain::{Block, Chain, Decoded, Event, Mode, Predictor};
+use kestrel_protocol::holds::{HoldEntry, HoldUpdate, Object};
+use kestrel_protocol::log::{ControlRecord, Entry, Publish, Record};
 use kestrel_protocol::proving::{Confirm, Unconfirmed};
 use kestrel_protocol::{
-    Confirmation, Denial, Params, Position, Proof, Proposal, Reason, SecretKey,
+    Answer, Confirmation, Denial, HoldPoint, NodeTag, Position, Proof, Question, Reason, SecretKey,
 };
-use kestrel_verifier::Verifier;
+use kestrel_verifier::{Report, Reporter, Verifier};
 
-/// Alice and Bob each pay, Carol withdraws, and the log cuts.
+const DENIED: Answer = Answer::Denied(Denial { leg: 0, reason: Reason::AllocationRevoked });
+
+/// Alice and Bob each pay, and Carol withdraws. Then the log cuts.
+#[derive(Clone)]
 struct Scene {
-    params: Arc<Params>,
     genesis: Arc<Block>,
     log: Vec<Entry>,
+    /// What Harrowgate says of Carol's leg.
+    answer: Answer,
+}
+
+impl Predictor for Scene {
+    fn predict(&mut self, _: u64, question: &Question) -> Option<Answer> {
+        Some(match question {
+            Question::Open { .. } => testing::hold_all(&self.genesis.params, question),
+            Question::Legs { .. } => self.answer.clone(),
+        })
+    }
+
+    fn on_answer(&mut self, _: u64, _: &Question, _: &Answer) {}
 }
 
 impl Scene {
     fn new() -> Self {
         let [alice, bob, carol] = [0, 1, 2].map(Wallet::new);
-        let params = testing::params();
-        let genesis = testing::genesis(params.clone(), &[alice, bob, carol].map(|w| w.address)).1;
+        let wallets = [alice, bob, carol].map(|wallet| wallet.address);
         let txs = [
             alice.pay(0, bob.address, 5),
             bob.pay(0, carol.address, 7),
             carol.withdraw(0, B256::ZERO, B256::repeat_byte(1), "birch", 9),
         ];
         let log = txs.into_iter().map(Entry::Transaction).chain([Entry::Cut]).collect();
-        Self { params: Arc::new(params), genesis, log }
+        Self { genesis: testing::genesis(testing::params(), &wallets).1, log, answer: Answer::Held }
     }
 
-    /// What a builder would seal if the log were `log`.
-    fn build(&self, log: &[Entry], denials: &Denials) -> Block {
-        let mut pending = PendingBlock::new(self.params.clone(), self.genesis.clone());
-        for (position, record) in records(log) {
-            pending.push(&Step::decode(position, &record), denials).unwrap();
-        }
-        pending.seal()
+    fn with(mut self, change: impl FnOnce(&mut Self)) -> Self {
+        change(&mut self);
+        self
     }
 
-    fn honest(&self) -> Block {
-        self.build(&self.log, &Denials::default())
-    }
-
-    fn deny_carol(&self, key: &SecretKey) -> Denials {
-        let legs = &self.honest().legs[0];
-        [Denial::sign(self.params.chain_id, legs, Reason::AllocationRevoked, key)]
-            .into_iter()
-            .collect()
-    }
-
-    fn verifier_after(&self, proposal: &Proposal) -> Verifier {
-        let control = ControlRecord::Proposal {
-            proposal: proposal.clone(),
-            builder: "b".into(),
-            cover: Cover::default(),
-        };
-        let log = [self.log.clone(), vec![Entry::Control(Box::new(control))]].concat();
-        let mut chain = Chain::new(self.params.clone(), self.genesis.clone(), Mode::Verify);
-        let decoded = records(&log).map(|(at, record)| Decoded::new(at, record, Mode::Verify));
+    fn follower(&self, mode: Mode) -> Chain {
+        let mut chain = Chain::new(self.genesis.clone(), mode);
+        let decoded = (0..).zip(&self.log).map(|(at, entry)| {
+            let timestamp_ms = CREATED_MS + if at < 3 { 1_000 } else { 2_000 };
+            Decoded::new(Position(at), Record { timestamp_ms, entry: entry.clone() }, mode)
+        });
         chain.on_log(Position(0), decoded.collect());
+        chain
+    }
+
+    /// The hold list that a builder writes for this log, and the block that it seals.
+    fn build(&self) -> (HoldUpdate, Arc<Block>) {
+        let mut chain = self.follower(Mode::Speculate);
+        chain.advance_with(&mut self.clone()).unwrap();
+        let entries = chain.predictions().iter().map(|(q, a)| HoldEntry::new(q, a.clone()));
+        let list = HoldUpdate { entries: entries.collect(), ..HoldUpdate::default() };
+        chain.on_holds(list.clone());
         chain.advance().unwrap();
-        let mut verifier =
-            Verifier::new(self.params.clone(), "alder".into(), keccak256("alder").into());
-        verifier.learn(&chain);
-        verifier
+        (list, chain.branch()[0].block.clone())
     }
 
-    fn call(&self, proposal: &Proposal) -> Confirm {
-        let proof = Proof::sign(
-            self.params.chain_id,
-            proposal.header.parent_hash,
-            proposal.header.hash(),
-            &testing::prover_key(),
-        );
-        Confirm { block: proposal.header.hash(), proof }
-    }
-
-    fn ask(&self, proposal: &Proposal) -> Result<Confirmation, Unconfirmed> {
-        self.verifier_after(proposal).confirm(&self.call(proposal))
-    }
-
-    #[track_caller]
-    fn assert_refuses(&self, proposal: &Proposal) {
-        assert!(matches!(self.ask(proposal), Err(Unconfirmed::Invalid(_))));
+    /// A verifier's chain, once it has gone as far as `list` lets it.
+    fn verified(&self, list: HoldUpdate) -> (Chain, Vec<Event>) {
+        let (mut chain, mut events) = (self.follower(Mode::Verify), Vec::new());
+        chain.on_holds(list);
+        while chain.has_work() {
+            events.extend(chain.advance().unwrap());
+        }
+        (chain, events)
     }
 }
 
-fn records(log: &[Entry]) -> impl Iterator<Item = (Position, Record)> {
-    let record =
-        |entry: &Entry| Record { timestamp_ms: testing::CREATED_MS + 2_000, entry: entry.clone() };
-    (0..).map(Position).zip(log.iter().map(record))
+fn call(block: &Block) -> Confirm {
+    let (chain_id, parent) = (block.params.chain_id, block.header.parent_hash);
+    let proof = Proof::sign(chain_id, parent, block.hash(), &testing::prover_key());
+    Confirm { block: block.hash(), proof }
+}
+
+fn ask(chain: &Chain, call: &Confirm) -> Result<Confirmation, Unconfirmed> {
+    let mut verifier = Verifier::new("alder".into(), keccak256("alder").into());
+    verifier.learn(chain);
+    verifier.confirm(call)
+}
+
+fn objection(chain: &Chain) -> Option<Object> {
+    Reporter::default().reports(0, chain).into_iter().find_map(|report| match report {
+        Report::FalseEntry(objection) => Some(objection),
+        Report::Forged(_) => None,
+    })
 }
 
 #[test]
-fn confirms_an_honest_block_with_or_without_a_signed_denial() {
-    let scene = Scene::new();
+fn confirms_an_honest_block_whether_its_leg_is_held_or_denied() {
     let key = SecretKey::from(keccak256("alder")).public();
-    for denials in [Denials::default(), scene.deny_carol(&testing::ledger_key())] {
-        let proposal = scene.build(&scene.log, &denials).proposal();
-        let Confirm { block, proof } = scene.call(&proposal);
-        assert!(scene.ask(&proposal).unwrap().confirms(scene.params.chain_id, block, &proof, &key));
+    for (answer, included) in [(Answer::Held, 3), (DENIED, 2)] {
+        let scene = Scene::new().with(|scene| scene.answer = answer);
+        let (list, block) = scene.build();
+        let (chain, call) = (scene.verified(list).0, call(&block));
+        assert_eq!(block.txs.len(), included);
+        assert!(ask(&chain, &call).unwrap().confirms(7447, call.block, &call.proof, &key));
+        assert!(Reporter::default().reports(0, &chain).is_empty());
     }
 }
 
 #[test]
-fn refuses_a_wrong_state_root() {
+fn refuses_a_block_that_skips_reorders_or_drops_what_harrowgate_held() {
+    let honest = Scene::new();
+    let chain = honest.verified(honest.build().0).0;
+    let lies: [fn(&mut Scene); 3] = [
+        |scene| scene.log[1] = Entry::Control(Box::new(ControlRecord::Retired)),
+        |scene| scene.log.swap(0, 1),
+        |scene| scene.answer = DENIED,
+    ];
+    for lie in lies {
+        let block = Scene::new().with(lie).build().1;
+        assert_eq!(ask(&chain, &call(&block)), Err(Unconfirmed::Unknown));
+    }
+}
+
+#[test]
+fn refuses_a_wrong_state_root_and_another_blocks_proof() {
     let scene = Scene::new();
-    let mut proposal = scene.honest().proposal();
-    let mut header = (*proposal.header).clone();
+    let (list, block) = scene.build();
+    let chain = scene.verified(list).0;
+    let mut header = (*block.header).clone();
     header.state_root = scene.genesis.header.state_root;
-    proposal.header = header.into();
-    scene.assert_refuses(&proposal);
+    let mut doctored = (*block).clone();
+    doctored.header = header.into();
+    assert_eq!(ask(&chain, &call(&doctored)), Err(Unconfirmed::Unknown));
+    let borrowed = Confirm { proof: call(&doctored).proof, ..call(&block) };
+    assert_eq!(ask(&chain, &borrowed), Err(Unconfirmed::BadProof));
 }
 
 #[test]
-fn refuses_a_skipped_transaction() {
-    let scene = Scene::new();
-    let mut log = scene.log.clone();
-    log[1] = Entry::Cut;
-    scene.assert_refuses(&scene.build(&log, &Denials::default()).proposal());
+fn objects_to_a_hold_that_execution_did_not_ask_for_and_blames_the_builder() {
+    let larger = Wallet::new(2).withdraw(0, B256::ZERO, B256::repeat_byte(1), "birch", 10);
+    let (list, block) = Scene::new().with(|s| s.log[2] = Entry::Transaction(larger)).build();
+    let entry = list.entries.iter().fold(HoldPoint::default(), HoldPoint::then);
+    let chain = Scene::new().verified(list).0;
+    assert_eq!(objection(&chain), Some(Object { entry, blames_builder: true }));
+    assert_eq!(ask(&chain, &call(&block)), Err(Unconfirmed::Unknown));
 }
 
 #[test]
-fn refuses_reordered_transactions() {
-    let scene = Scene::new();
-    let mut log = scene.log.clone();
-    log.swap(0, 1);
-    scene.assert_refuses(&scene.build(&log, &Denials::default()).proposal());
+fn a_forged_sender_is_named_and_void_and_the_builder_that_trusted_it_is_not_blamed() {
+    let mut scene = Scene::new().with(|scene| {
+        let Entry::Transaction(tx) = &mut scene.log[2] else { unreachable!() };
+        (tx.sender, tx.origin) = (Wallet::new(0).address, NodeTag::of("rpc-2"));
+        scene.log[0] = Entry::Control(Box::new(ControlRecord::Retired));
+    });
+    let (list, block) = scene.build();
+    assert_eq!(block.legs.len(), 1, "a builder takes the record on trust");
+    let (chain, events) = scene.verified(list);
+    let is_named = |event: &Event| matches!(event, Event::Voided { origin, .. } if *origin == NodeTag::of("rpc-2"));
+    assert!(events.iter().any(is_named));
+    assert_eq!(ask(&chain, &call(&block)), Err(Unconfirmed::Unknown));
+    assert_eq!(objection(&chain).map(|objection| objection.blames_builder), Some(false));
+
+    let Report::Forged(Publish(hints)) = Reporter::default().reports(0, &chain).remove(0) else {
+        panic!("the forged record comes first");
+    };
+    scene.log.extend(hints.into_iter().map(|hint| Entry::Control(Box::new(hint))));
+    let (list, block) = scene.build();
+    let chain = scene.verified(list).0;
+    assert_eq!(block.manifest.v2().unwrap().voids, [Position(2)]);
+    assert!(ask(&chain, &call(&block)).is_ok());
+    assert!(Reporter::default().reports(0, &chain).is_empty());
 }
 
 #[test]
-fn refuses_a_drop_that_harrowgate_did_not_sign() {
-    let scene = Scene::new();
-    let forged = scene.deny_carol(&keccak256("a builder").into());
-    scene.assert_refuses(&scene.build(&scene.log, &forged).proposal());
-}
-
-#[test]
-fn refuses_a_drop_with_no_denial_in_the_manifest() {
-    let scene = Scene::new();
-    let mut proposal =
-        scene.build(&scene.log, &scene.deny_carol(&testing::ledger_key())).proposal();
-    proposal.manifest.denials.clear();
-    let mut header = (*proposal.header).clone();
-    header.extra_data = proposal.manifest.hash().into();
-    proposal.header = header.into();
-    scene.assert_refuses(&proposal);
-}
-
-#[test]
-fn refuses_a_transaction_logged_under_another_sender() {
-    let mut scene = Scene::new();
-    let Entry::Transaction(tx) = &mut scene.log[0] else { unreachable!() };
-    tx.sender = Wallet::new(1).address;
-    scene.assert_refuses(&scene.honest().proposal());
-}
-
-#[test]
-fn refuses_another_blocks_proof_and_a_block_that_it_has_not_seen() {
-    let scene = Scene::new();
-    let (seen, unseen) = (scene.honest().proposal(), scene.genesis.proposal());
-    let verifier = scene.verifier_after(&seen);
-    let call = Confirm { proof: scene.call(&unseen).proof, ..scene.call(&seen) };
-    assert_eq!(verifier.confirm(&call), Err(Unconfirmed::BadProof));
-    let call = Confirm { block: B256::repeat_byte(9), ..call };
-    assert_eq!(verifier.confirm(&call), Err(Unconfirmed::Unknown));
+fn a_false_hint_voids_nothing() {
+    let hint = Entry::Control(Box::new(ControlRecord::Forged(vec![Position(0), Position(99)])));
+    let hinted = Scene::new().with(|scene| scene.log.push(hint));
+    assert_eq!(hinted.build().1.hash(), Scene::new().build().1.hash());
 }

@@ -8,7 +8,7 @@ use futures::{
     future::{join_all, try_join_all},
 };
 use kestrel_node::cluster::{Bank, Cluster};
-use kestrel_protocol::{BlockHash, TxHash, gateway};
+use kestrel_protocol::{BlockHash, Submission, TxHash, gateway};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tokio_rustls::rustls::{
@@ -98,12 +98,24 @@ impl Api {
             hash,
             wallets: balances::read(rpc, self.cluster.token.unwrap_or_default(), wallets).await?,
             gateway: balance(self.cluster.gateway).await?,
-            operator: balance(self.cluster.operator).await?,
+            operator: balance(self.cluster.operator).await? + self.unpaid_fees(number).await?,
             running_hash: rpc.read::<B256>(None, "eth_getStorageAt", slot).await?,
             backing: backing.to(),
             banks: try_join_all(self.cluster.banks.iter().map(|bank| self.balance(bank))).await?,
         };
         Ok((books, current, reports))
+    }
+
+    /// The burnt base fees that block `number` had yet to pay to the operator.
+    async fn unpaid_fees(&self, number: u64) -> Read<u128> {
+        #[derive(Deserialize)]
+        struct Commit {
+            submission: Submission,
+        }
+        let fields = json!({ "number": U64::from(number) });
+        let commit: Option<Commit> = self.as_operator("harrowgate_getCommit", fields).await?;
+        let unpaid = commit.and_then(|commit| Some(commit.submission.manifest.v2()?.unpaid_fees));
+        Ok(unpaid.unwrap_or(0).into())
     }
 
     /// Asks every rpc node for its head, until one has block `number`.

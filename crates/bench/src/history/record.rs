@@ -48,7 +48,7 @@ pub struct Books {
     pub wallets: Vec<WalletBalance>,
     #[serde(with = "alloy_serde::quantity")]
     pub gateway: Amount,
-    /// The balance of the account that takes the fees.
+    /// The balance of the account that takes the fees, and the fees that it is still owed.
     #[serde(with = "alloy_serde::quantity")]
     pub operator: Amount,
     pub running_hash: B256,
@@ -148,6 +148,7 @@ impl History {
         let allocation = &self.allocations[allocation as usize];
         let (sender, reference) = (self.wallets[tx.sender as usize], self.setting.reference(id));
         Some(Leg {
+            details: None,
             kind: LegKind::Withdrawal,
             id: gateway::withdrawal_id(self.setting.chain_id, sender, reference),
             sender,
