@@ -102,3 +102,6 @@ impl<'a> Applying<'a> {
         self.cuts.next_ms.get_or_insert(crate::machine::grid_around(self.now_ms, self.params).1);
     }
 }
+
+#[cfg(test)]
+mod tests;
