@@ -31,7 +31,7 @@ pub use derive::{DeriveError, derive};
 pub use genesis::{GenesisError, genesis_block, token_balance_slot};
 pub use kestrel_executor::{PendingState, STEPS_AHEAD};
 pub use kestrel_rules::legs::{asked_for as leg_asked_for, from_logs as legs_from_logs};
-pub use kestrel_rules::validate::ValidationError;
+pub use kestrel_rules::validate::{ValidationError, max_cost};
 pub use kestrel_rules::{
     AccountView, Answers, BlockEnv, PriceFloor, Receipt, Refusal, StateView, Step, Stop, Tx,
     block_timestamp, next_cut_ms,

@@ -99,7 +99,7 @@ impl PendingBlock {
         &self.execution.body().refusals
     }
 
-    pub fn queued(&self) -> impl Iterator<Item = &Arc<Tx>> {
+    pub fn queued(&self) -> impl DoubleEndedIterator<Item = &Arc<Tx>> {
         self.execution.cross_block().queued()
     }
 

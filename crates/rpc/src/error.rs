@@ -7,7 +7,7 @@ use kestrel_chain::CallError;
 use kestrel_protocol::{Reason, TxHash};
 use serde_json::json;
 
-use crate::history::HistoryError;
+use crate::{history::HistoryError, status::Cause};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -20,13 +20,28 @@ pub enum Error {
     #[error("{message}")]
     Rejected { reason: &'static str, message: String },
     #[error(
-        "this transaction was refused ({reason}) and can never run; sign a different one. {}",
-        reason.message()
+        "this transaction was refused ({}) and can never run, even if the cause is fixed; sign a \
+         different one, for example with a gas price that is 1 wei higher. {}",
+        .0.reason,
+        .0.reason.message()
     )]
-    AlreadyRefused { reason: Reason, next_nonce: u64 },
+    AlreadyRefused(Cause),
+    /// The same bytes were accepted a moment ago. A client that has reused a nonce by mistake must
+    /// not take that for a second payment.
     #[error(
-        "in doubt: the log did not answer, and may have accepted {0}; send the same bytes again"
+        "already known: {0} was accepted a moment ago, and runs only once; wait for its receipt, \
+         and sign any further payment with the next nonce"
     )]
+    Repeat(TxHash),
+    /// A lost block could still let it run, so this does not promise that it never will.
+    #[error(
+        "already known: {hash} is being refused ({}), and the same bytes are not a new attempt; \
+         sign it again with the same nonce and a gas price that is 1 wei higher. {}",
+        .cause.reason,
+        .cause.reason.message()
+    )]
+    AlreadyRefusing { hash: TxHash, cause: Cause },
+    #[error("in doubt: this node cannot tell whether {0} is accepted; send the same bytes again")]
     InDoubt(TxHash),
     #[error("busy: {0}; try again shortly")]
     Busy(&'static str),
@@ -56,9 +71,9 @@ impl Error {
             Self::Call(_) | Self::LegDenied(_) => -32000,
             Self::NotFound(_) => -32001,
             Self::Unavailable(_) | Self::History(HistoryError::Missing(_)) => -32002,
-            Self::Rejected { .. } | Self::AlreadyRefused { .. } => -32003,
+            Self::Rejected { .. } | Self::AlreadyRefused(_) => -32003,
             Self::Busy(_) | Self::Limit(_) => -32005,
-            Self::InDoubt(_) => -32010,
+            Self::InDoubt(_) | Self::Repeat(_) | Self::AlreadyRefusing { .. } => -32010,
             Self::Param { .. } => -32602,
             Self::History(_) => -32603,
         }
@@ -68,12 +83,16 @@ impl Error {
         Some(match self {
             Self::Param { field, .. } => json!({ "field": field }),
             Self::Rejected { reason, .. } => json!({ "reason": reason }),
-            Self::AlreadyRefused { reason, next_nonce } => json!({
-                "reason": "refused",
-                "refusalReason": reason,
-                "nextNonce": format!("{next_nonce:#x}"),
-            }),
-            Self::InDoubt(hash) => json!(hash),
+            Self::AlreadyRefused(Cause { reason, next_nonce, leg }) => {
+                let mut data = json!({ "reason": "refused", "refusalReason": reason, "nextNonce": next_nonce });
+                if let Some(leg) = leg {
+                    data["leg"] = json!(leg);
+                }
+                data
+            }
+            Self::InDoubt(hash) | Self::Repeat(hash) | Self::AlreadyRefusing { hash, .. } => {
+                json!(hash)
+            }
             Self::Busy(_) => json!({ "reason": "busy" }),
             Self::Call(CallError::Reverted(output)) => json!(output),
             // ethers shows no reason for a failed estimate unless it finds revert data.

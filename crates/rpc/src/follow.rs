@@ -1,5 +1,6 @@
-//! Follows the log and the commits, and publishes what each turn of the chain found.
+//! Follows the log and Harrowgate, and publishes what each turn of the chain found.
 
+pub mod arrivals;
 pub mod driver;
 pub mod progress;
 pub mod publisher;

@@ -45,20 +45,22 @@ impl PipelineHealth {
 pub struct Reading {
     /// How far this node has read the log, executed or not.
     pub read_end: Position,
-    /// How much lag the pending block may have on purpose.
-    pub paced_by: Duration,
     pub pending_txs: u64,
-    /// Records past the tip, if they leave a block anything to do.
+    /// Records past the tip.
     pub unsealed_records: u64,
     /// Cuts that have passed since the oldest of those records.
     pub unsealed_cuts: usize,
+    /// Whether execution waits for an entry of the hold list.
+    pub awaits_holds: bool,
+    /// Whether empty blocks are committing on time, and no transaction is open.
+    pub is_idle: bool,
     /// How far the oldest block in flight has got.
     pub oldest: Option<BlockStage>,
     /// How long ago that block was proved.
     pub proved_for: Duration,
     /// Transactions in proved blocks.
     pub proved_txs: u64,
-    /// How long there has been work and no commit.
+    /// How long there has been no commit.
     pub stalled_for: Duration,
     pub harrowgate_reachable: bool,
     pub log_reachable: bool,
@@ -81,11 +83,11 @@ impl Reading {
         match self.oldest {
             _ if !self.harrowgate_reachable => WaitingFor::Harrowgate,
             _ if !self.log_reachable => WaitingFor::Log,
+            _ if self.is_idle => WaitingFor::Transactions,
             Some(BlockStage::Proved) => WaitingFor::Confirmations,
             Some(_) => WaitingFor::Provers,
-            None if self.unsealed_records == 0 => WaitingFor::Transactions,
-            None if self.unsealed_cuts == 0 => WaitingFor::Cut,
-            None => WaitingFor::Builders,
+            None if self.awaits_holds => WaitingFor::Builders,
+            None => WaitingFor::Cut,
         }
     }
 

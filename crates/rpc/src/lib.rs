@@ -1,21 +1,17 @@
 //! Ethereum JSON-RPC for wallets.
 //!
-//! ```text
-//! wallet -> api -> send ------------------> LOG ----+
-//!            |  \-> locator (asks the leader)       |      HARROWGATE's commits
-//!            |                                      v        v
-//!            +-- reads <- view, open <- publisher <----- driver (one thread, owns the Chain)
-//!            +-- asks -> pending -> driver, between its turns
-//!            +-- reads <- history (disk) <- writer, backfill
-//!            +-- pushes <- watchers, view
-//! ```
+//! `node.rs` shows how the parts fit together.
 //!
 //! # Invariants
 //!
 //! - Only a commit from Harrowgate's feed makes anything `finalized` or `refused`.
 //! - A block, its receipts and its state appear together, in one published view.
 //! - A transaction is among the open ones or in the history, and is written there before it is
-//!   forgotten here. A status is `null` only on the word of the log's leader.
+//!   forgotten here. A status is `null` only once the node has read the log to its end, and has
+//!   every block.
+//! - A hash's first outcome is its only outcome, whatever becomes of later copies.
+//! - The node follows the hold list and predicts nothing, so only a lost block undoes `refusing`.
+//! - Nothing from a peer is stored before it is checked against a committed header.
 //! - Every error from a send, but "in doubt", means that the log did not have the transaction.
 //! - No request executes anything on the driver's thread, and the driver waits for no client.
 //!
@@ -41,4 +37,5 @@ mod status;
 mod watchers;
 mod workers;
 
+pub use history::backfill::{FetchBlock, Page};
 pub use node::run;

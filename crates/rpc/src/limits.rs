@@ -26,7 +26,14 @@ pub const CHECK_QUEUE_TIME: Duration = Duration::from_secs(1);
 pub const STANDING_QUEUE_TIME: Duration = Duration::from_millis(200);
 /// How long the node keeps trying a send before it answers "in doubt".
 pub const SEND_TIME: Duration = Duration::from_secs(5);
-/// Questions that wait for the log's leader.
+/// For this long after a transaction is accepted, the same bytes get "already known". It outlasts
+/// the 250 ms for which ethers reuses a nonce.
+pub const REPEAT_TIME: Duration = Duration::from_millis(500);
+/// How long an accepted send waits for the log before it, to see whether it is such a repeat.
+pub const REPEAT_CHECK_TIME: Duration = Duration::from_secs(1);
+/// How long a `pending` read waits for the hold list, before it answers from the last judged position.
+pub const HOLD_LIST_TIME: Duration = Duration::from_secs(1);
+/// Reads that wait for the log's end, or for the pending block.
 pub const QUEUED_LOOKUPS: usize = 65_536;
 /// How long a read waits for the log's leader.
 pub const LOOKUP_TIME: Duration = Duration::from_secs(3);

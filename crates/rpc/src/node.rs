@@ -1,16 +1,29 @@
-//! Starts the parts of an rpc node, and stops when one of them fails.
+//! The whole pipeline of an rpc node. It stops when any part fails.
+//!
+//! ```text
+//!  wallet --> api --> admission --> LOG --> arrivals --> driver <-- HARROWGATE: commits, hold list
+//!              |                               |          |  owns the Chain, and only executes
+//!              |                               v          v
+//!              +-- reads, pushes <-- open transactions <- publisher --> view of recent blocks
+//!              |                                          |
+//!              |                                          v
+//!              +-- reads <------------------- history <-- writer, and backfill <-- other rpc nodes
+//! ```
 
 use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
+use futures::executor::block_on;
 use kestrel_chain::{Chain, Mode};
 use kestrel_follower::{Follower, Options};
+use kestrel_net::blocking;
 use kestrel_node::Node;
 use tokio::sync::oneshot;
 
 use crate::{
     api,
     follow::{
+        arrivals::Arrivals,
         driver::Driver,
         publisher::{Publisher, QUEUED_TURNS},
     },
@@ -21,30 +34,26 @@ use crate::{
 
 /// Runs an rpc node until it fails.
 pub async fn run(node: Node) -> anyhow::Result<()> {
-    let folder = node.data_dir.join("history");
-    let in_folder = format!("cannot use {}", folder.display());
-    let history = tokio::task::spawn_blocking(move || History::open(&folder)).await?;
+    let (params, folder) = (Arc::new(node.genesis.params.clone()), node.data_dir.join("history"));
+    let (in_folder, chain_id) = (format!("cannot use {}", folder.display()), params.chain_id);
+    let history = blocking(move || History::open(&folder, chain_id)).await;
     let history = history.context(in_folder.clone())?;
 
     let options = Options { mode: Mode::Speculate, latest_start: history.last()? };
-    let Follower { head, inputs, checkpoints } = kestrel_follower::start(&node, options).await?;
-    let (params, (pending, questions)) = (Arc::new(node.genesis.params.clone()), pending::pair());
-    let chain = Chain::new(params.clone(), head.clone(), Mode::Speculate);
+    let Follower { head, mut inputs, checkpoints } =
+        kestrel_follower::start(&node, options).await?;
+    let (chain, (pending, questions)) = (Chain::new(head.clone(), options.mode), pending::pair());
     let shared = Arc::new(Shared::new(params, head, history, pending)?);
     backfill::serve(&node.net, shared.clone());
 
-    let (writer, writing) = writer::pair(shared.clone(), checkpoints);
-    let (caught_up, ready) = oneshot::channel();
+    // Each stage is a thread, with a bounded queue to the next.
+    let arrivals = Arrivals::before(&mut inputs.log, shared.clone(), node.net.name());
     let (turns, taken) = mpsc::sync_channel(QUEUED_TURNS);
     let driver = Driver { shared: shared.clone(), chain, inputs, questions, turns };
+    let (writer, writing) = writer::pair(shared.clone(), checkpoints);
+    let (caught_up, ready) = oneshot::channel();
     let (health, caught_up) = (node.health.clone(), Some(caught_up));
     let publisher = Publisher { shared: shared.clone(), writer, health, caught_up };
-    let publishing = spawn_thread("publisher", move |_| {
-        publisher.run(taken);
-        Ok(())
-    })?;
-    let driving = spawn_thread("driver", move |is_wanted| driver.run(is_wanted))?;
-    let writing = spawn_thread("history", move |_| writing.run().context(in_folder))?;
 
     let serving = async {
         // If the driver stops first, its own error is the one to report.
@@ -54,7 +63,17 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         }
         Ok(())
     };
-    tokio::try_join!(writing, driving, publishing, serving, backfill::fill(&node, &shared))?;
+    tokio::try_join!(
+        spawn_thread("arrivals", move |_| Ok(block_on(arrivals.run())?))?,
+        spawn_thread("driver", move |is_wanted| driver.run(is_wanted))?,
+        spawn_thread("publisher", move |_| {
+            publisher.run(taken);
+            Ok(())
+        })?,
+        spawn_thread("history", move |_| writing.run().context(in_folder))?,
+        backfill::fill(&node, &shared),
+        serving,
+    )?;
     Ok(())
 }
 

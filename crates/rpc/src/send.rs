@@ -1,14 +1,15 @@
 //! `eth_sendRawTransaction`: from a wallet's bytes to a synced entry in the log.
 //!
-//! Any error but [`Error::InDoubt`] promises that the transaction is not accepted. The bytes may be
-//! a resend of what another node took, so before this node turns them away for any reason that
-//! depends on state or load, it asks the log whether it has the hash.
+//! Any error but those with the code for "in doubt" promises that the transaction is not accepted.
+//! The bytes may be a resend of what another node took, so before this node turns them away for any
+//! reason that depends on state or load, it reads the log to its end and looks for them.
 //!
 //! Sends that arrive together are checked and appended in groups. Only one that cannot simply be
 //! accepted goes on alone.
 
 mod append;
 mod check;
+mod known;
 mod queue_timeout;
 
 use std::{sync::Arc, time::Instant};
@@ -25,14 +26,14 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use self::{
     append::{Appender, InDoubt},
     check::{Check, Checked, Verdict},
+    known::Known,
     queue_timeout::QueueTimeout,
 };
 use crate::{
     error::{Error, Result},
-    limits::{QUEUED_SENDS, SEND_TIME, SEND_UNIT_BYTES},
+    limits::{QUEUED_SENDS, REPEAT_CHECK_TIME, SEND_TIME, SEND_UNIT_BYTES},
     read::locator::Locator,
     shared::Shared,
-    status::Status,
     workers::quarter_of_cores,
 };
 
@@ -57,6 +58,14 @@ enum Reached {
     Closed(&'static str),
     Suspect(Box<Checked>),
     Log(append::Answer),
+}
+
+/// One send on its way.
+#[derive(Clone, Copy)]
+struct Sending<'a> {
+    raw: &'a Bytes,
+    hash: TxHash,
+    arrived_at: Instant,
 }
 
 impl Admission {
@@ -88,34 +97,24 @@ impl Admission {
     }
 
     async fn send_group(&self, raws: &[Bytes]) -> Vec<Result<TxHash>> {
-        let (now, head) = (Instant::now(), self.shared.head_number());
-        let hashes: Vec<TxHash> = raws.iter().map(keccak256).collect();
+        let now = Instant::now();
         // Shedding comes before the signature check, which is most of what a send costs.
-        let permit = self.acquire_permit(raws, now);
-        let closed = *permit.as_ref().err().unwrap_or(&CROWDED);
-        let on_arrival = |hash: &TxHash| match self.shared.open.read(*hash, |tx| tx.status(head)) {
-            Some(status) => Reached::Answer(answer_resend(*hash, status)),
-            None => Reached::Closed(closed),
+        let reached = match self.acquire_permit(raws, now) {
+            // One send that goes on alone can take seconds, so the permit ends before that.
+            Ok(_permit) => self.check_and_append(raws, now).await,
+            Err(why) => raws.iter().map(|_| Reached::Closed(why)).collect(),
         };
-        let mut reached: Vec<_> = hashes.iter().map(on_arrival).collect();
-        if permit.is_ok() && reached.iter().any(|at| matches!(at, Reached::Closed(_))) {
-            let new =
-                reached.iter_mut().zip(raws).filter(|(at, _)| matches!(at, Reached::Closed(_)));
-            let (places, raws) = new.map(|(at, raw)| (at, (raw.clone(), now))).unzip();
-            self.check_and_append(places, raws, now + SEND_TIME).await;
-        }
-        // One send that goes on alone can take seconds, and must not keep its whole group's room.
-        drop(permit);
+        let last = reached.iter().filter_map(Reached::position).max();
+        self.shared.progress.read_to(last.unwrap_or_default(), REPEAT_CHECK_TIME).await;
 
-        let mut answers: Vec<_> = hashes.iter().copied().map(Ok).collect();
+        let sends = raws.iter().map(|raw| Sending { raw, hash: keccak256(raw), arrived_at: now });
+        let mut answers: Vec<_> = raws.iter().map(|_| Ok(TxHash::ZERO)).collect();
         let mut alone = Vec::new();
-        for ((answer, hash), reached) in answers.iter_mut().zip(hashes).zip(reached) {
+        for ((answer, send), reached) in answers.iter_mut().zip(sends).zip(reached) {
             match reached {
                 Reached::Answer(known) => *answer = known,
-                Reached::Log(Ok(Appended::New(_))) => {}
-                reached => alone.push(async move {
-                    *answer = self.conclude(hash, reached, now + SEND_TIME).await;
-                }),
+                Reached::Log(Ok(Appended::At(position))) => *answer = self.accepted(send, position),
+                reached => alone.push(async move { *answer = self.conclude(send, reached).await }),
             }
         }
         join_all(alone).await;
@@ -133,102 +132,116 @@ impl Admission {
         self.permits.try_acquire_many(units as u32).map_err(|_| CROWDED)
     }
 
-    /// Writes how far each send got in its place. One that finds a queue full is left as it is.
-    async fn check_and_append(
-        &self,
-        places: Vec<&mut Reached>,
-        raws: Vec<(Bytes, Instant)>,
-        by: Instant,
-    ) {
-        let Ok(mut checks) = self.checks.submit(raws).await else { return };
+    /// Says how far each send got. One that finds a queue full is left closed.
+    async fn check_and_append(&self, raws: &[Bytes], now: Instant) -> Vec<Reached> {
+        let mut reached: Vec<_> = raws.iter().map(|_| Reached::Closed(CROWDED)).collect();
+        let timed = raws.iter().map(|raw| (raw.clone(), now)).collect();
+        let Ok(mut checks) = self.checks.submit(timed).await else { return reached };
         check::settle_doubts(&self.shared, &mut checks).await;
         let (mut appending, mut requests) = (Vec::new(), Vec::new());
-        for (place, check) in places.into_iter().zip(checks) {
+        for (place, check) in reached.iter_mut().zip(checks) {
             match check {
                 None => {}
                 Some(Err(rejection)) => *place = Reached::Answer(Err(rejection)),
-                Some(Ok(checked)) if checked.verdict == Verdict::Suspect => {
-                    *place = Reached::Suspect(checked.into());
-                }
-                Some(Ok(Checked { tx, .. })) => {
-                    appending.push(place);
-                    requests.push(append::Request { tx, by });
-                }
+                Some(Ok(checked)) => match checked.verdict {
+                    Verdict::Known(known) => *place = Reached::Answer(known.answer(now)),
+                    Verdict::Suspect => *place = Reached::Suspect(checked.into()),
+                    Verdict::Clear | Verdict::Doubtful => {
+                        appending.push(place);
+                        requests.push(append::Request { tx: checked.tx, by: now + SEND_TIME });
+                    }
+                },
             }
         }
         if !requests.is_empty() {
             let answers = self.appends.submit(requests).await.unwrap_or_default();
             appending.into_iter().zip(answers).for_each(|(at, answer)| *at = Reached::Log(answer));
         }
+        reached
     }
 
-    async fn conclude(&self, hash: TxHash, reached: Reached, by: Instant) -> Result<TxHash> {
+    async fn conclude(&self, send: Sending<'_>, reached: Reached) -> Result<TxHash> {
         let appended = match reached {
             Reached::Answer(answer) => return answer,
-            Reached::Closed(why) => return self.turn_away(hash, why).await,
+            Reached::Closed(why) => return Box::pin(self.turn_away(send, why)).await,
             Reached::Log(appended) => appended,
             Reached::Suspect(checked) => {
-                if let Some(position) = Box::pin(self.check_afresh(&checked)).await? {
-                    return self.answer_known(hash, position).await;
+                if let Some(known) = Box::pin(self.check_afresh(&checked)).await? {
+                    return known.answer(send.arrived_at);
                 }
-                match self.appends.submit(vec![append::Request { tx: checked.tx, by }]).await {
+                let request = append::Request { tx: checked.tx, by: send.arrived_at + SEND_TIME };
+                match self.appends.submit(vec![request]).await {
                     Ok(mut answers) => answers.remove(0),
-                    Err(Full) => return self.turn_away(hash, CROWDED).await,
+                    Err(Full) => return Box::pin(self.turn_away(send, CROWDED)).await,
                 }
             }
         };
         match appended {
-            Ok(Appended::New(_)) => Ok(hash),
-            Ok(Appended::Known(position)) => self.answer_known(hash, position).await,
-            Ok(Appended::Busy) => Err(Error::Busy("the log's backlog is at its limit")),
+            Ok(Appended::At(position)) => {
+                self.shared.progress.read_to(position, REPEAT_CHECK_TIME).await;
+                self.accepted(send, position)
+            }
+            Ok(Appended::Busy) => {
+                Box::pin(self.turn_away(send, "the log's backlog is at its limit")).await
+            }
             Err(InDoubt(until)) => {
                 // After this the log takes no copy, so any node's answer to a resend will be true.
                 Box::pin(tokio::time::sleep_until(until.into())).await;
-                Err(Error::InDoubt(hash))
+                Err(Error::InDoubt(send.hash))
             }
         }
     }
 
-    /// Checks a transaction against everything accepted so far. Returns its position if it is
-    /// itself among that, and `None` if it may be appended.
-    async fn check_afresh(&self, checked: &Checked) -> Result<Option<Position>> {
-        let (hash, sender) = (checked.tx.hash, checked.tx.sender);
-        let place = self.locator.locate(Some(hash)).await.map_err(|_| Error::InDoubt(hash))?;
-        if place.position.is_some() {
-            return Ok(place.position);
+    /// Answers a send that the log took at `position`, which is a repeat if a copy lies before that.
+    fn accepted(&self, send: Sending, position: Position) -> Result<TxHash> {
+        let earlier = Known::before(&self.shared, send.hash, position, send.arrived_at);
+        earlier.map_or(Ok(send.hash), |known| known.answer(send.arrived_at))
+    }
+
+    /// Checks a transaction against everything accepted so far. `None` if it may be appended.
+    async fn check_afresh(&self, checked: &Checked) -> Result<Option<Known>> {
+        let in_doubt = |_| Error::InDoubt(checked.tx.hash);
+        let end = self.locator.read_log().await.map_err(in_doubt)?;
+        if let Some(known) = checked.known(&self.shared).map_err(in_doubt)? {
+            return Ok(Some(known));
         }
-        let account = self.locator.pending_account(sender, place.end).await?;
+        let account = self.locator.pending_account(checked.tx.sender, end).await?;
         let Err(rejection) = checked.against(&self.shared, &account) else { return Ok(None) };
         // A copy may have come in by another rpc node meanwhile, and be what took the nonce.
-        let place = self.locator.locate(Some(hash)).await.map_err(|_| Error::InDoubt(hash))?;
-        place.position.map(Some).ok_or(rejection)
+        checked.known(&self.shared).map_err(in_doubt)?.map(Some).ok_or(rejection)
     }
 
-    async fn turn_away(&self, hash: TxHash, why: &'static str) -> Result<TxHash> {
-        match Box::pin(self.locator.locate(Some(hash))).await.map(|place| place.position) {
-            Ok(Some(position)) => self.answer_known(hash, position).await,
-            Ok(None) => Err(Error::Busy(why)),
-            Err(_) => Err(Error::InDoubt(hash)),
+    /// Says `busy`, once it is sure that the log does not have the transaction.
+    async fn turn_away(&self, send: Sending<'_>, why: &'static str) -> Result<TxHash> {
+        let in_doubt = || Error::InDoubt(send.hash);
+        if self.shared.open.read(send.hash, |_| ()).is_none() {
+            let has_read = self.locator.read_log().await.is_ok();
+            let is_whole = self.shared.history_gap().is_ok();
+            match self.shared.first(send.hash) {
+                Ok(None) if !has_read => return Err(in_doubt()),
+                Ok(None) if is_whole => return Err(Error::Busy(why)),
+                _ => {}
+            }
         }
-    }
-
-    /// Answers for a hash that the log has. Only a block that is already committed can refuse it.
-    async fn answer_known(&self, hash: TxHash, position: Position) -> Result<TxHash> {
-        if position >= self.shared.progress.heartbeat().end {
-            return Ok(hash);
+        // The record may be forged, or lie in a missing block, and it takes the sender to tell.
+        let checks = self.checks.submit(vec![(send.raw.clone(), Instant::now())]).await;
+        let checked =
+            checks.ok().and_then(|mut checks| checks.remove(0)).ok_or_else(in_doubt)??;
+        if let Verdict::Known(known) = checked.verdict {
+            return known.answer(send.arrived_at);
         }
-        let status = Box::pin(self.locator.status_at(hash, position)).await;
-        status.map_or(Ok(hash), |status| answer_resend(hash, status))
+        self.locator.read_log().await.map_err(|_| in_doubt())?;
+        let known = checked.known(&self.shared).map_err(|_| in_doubt())?;
+        known.ok_or(Error::Busy(why))?.answer(send.arrived_at)
     }
 }
 
-/// A provisional refusal can still be undone, so only a final one is an error.
-fn answer_resend(hash: TxHash, status: Status) -> Result<TxHash> {
-    match status {
-        Status::Refused(_, grounds) => {
-            Err(Error::AlreadyRefused { reason: grounds.reason, next_nonce: grounds.next_nonce })
+impl Reached {
+    fn position(&self) -> Option<Position> {
+        match self {
+            Self::Log(Ok(Appended::At(position))) => Some(*position),
+            _ => None,
         }
-        _ => Ok(hash),
     }
 }
 
@@ -236,7 +249,8 @@ fn count_failures(answers: &[Result<TxHash>]) {
     let reasons =
         answers.iter().filter_map(|answer| answer.as_ref().err()).map(|error| match error {
             Error::Rejected { reason, .. } => *reason,
-            Error::AlreadyRefused { .. } => "refused",
+            Error::AlreadyRefused(_) => "refused",
+            Error::Repeat(_) | Error::AlreadyRefusing { .. } => "already_known",
             Error::InDoubt(_) => "in_doubt",
             _ => "busy",
         });

@@ -13,7 +13,7 @@ use crate::{
     history::{History, HistoryError, Times, writer},
     read::{
         live_block::{BlockStage, LiveBlock},
-        open::OpenTxs,
+        open::{Novelty, OpenTxs},
         pending::Pending,
         view::View,
     },
@@ -46,11 +46,11 @@ impl Shared {
             writer::store(&history, &live)?;
         }
         let open = OpenTxs::new();
-        head.queued().for_each(|tx| open.accept(tx));
+        head.queued().for_each(|tx| open.accept(tx, Novelty::Certain, false, Instant::now()));
         Ok(Self {
             started_from: head.header.number,
             views: watch::Sender::new(Arc::new(View::new(live))),
-            progress: Progress::new(head.manifest.end),
+            progress: Progress::new(head.manifest.end()),
             watchers: Arc::default(),
             health: Mutex::default(),
             params,
@@ -78,7 +78,7 @@ impl Shared {
         let reading = self.health.lock().reading;
         reading.overload(
             &self.params,
-            self.progress.lag(now).saturating_sub(reading.paced_by),
+            self.progress.lag(now),
             self.progress.is_lag_light(reading.read_end),
             shed_draw,
         )

@@ -1,7 +1,11 @@
 //! A transaction's status, as `kestrel_getTransactionStatus` and its subscription give it.
 
-use alloy_primitives::U64;
-use kestrel_protocol::{BlockHash, Reason, TxHash};
+use alloy_primitives::{Address, U64};
+use kestrel_chain::Refusal;
+use kestrel_protocol::{
+    BlockHash, Reason, TxHash,
+    result::{DeniedLegs, Ending, Grounds},
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::VariantArray)]
@@ -21,11 +25,41 @@ impl Stage {
     }
 }
 
-/// Why a transaction is refused, and the nonce that its sender should sign next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Grounds {
+/// What clients are told of a refusal. It names no bank and no balance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Cause {
     pub reason: Reason,
-    pub next_nonce: u64,
+    /// The nonce that the sender should sign next.
+    pub next_nonce: U64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub leg: Option<DeniedLeg>,
+}
+
+/// Which of a transaction's legs cannot settle, and who called the gateway for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct DeniedLeg {
+    #[serde(with = "alloy_serde::quantity")]
+    pub index: u32,
+    pub caller: Address,
+}
+
+impl Cause {
+    fn new(Grounds { reason, next_nonce }: Grounds, denied: Option<&DeniedLegs>) -> Self {
+        let leg = denied.map(|denied| DeniedLeg { index: denied.index, caller: denied.caller });
+        Self { reason, next_nonce: U64::from(next_nonce), leg }
+    }
+
+    /// `None` for an included transaction.
+    pub fn of(ending: &Ending) -> Option<Self> {
+        ending.refusal().map(|(grounds, denied)| Self::new(grounds, denied))
+    }
+}
+
+impl From<&Refusal> for Cause {
+    fn from(refusal: &Refusal) -> Self {
+        Self::new(refusal.grounds(), refusal.denied.as_deref())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,17 +71,26 @@ pub struct BlockRef {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {
     Accepted,
+    /// Accepted, and unable to run until its sender uses `next_nonce`.
+    Queued {
+        next_nonce: u64,
+    },
     Proposed(BlockRef),
-    Refusing(Grounds),
+    Refusing(Cause),
     Unknown,
     Finalized(BlockRef),
-    Refused(BlockRef, Grounds),
+    Refused(BlockRef, Cause),
 }
 
 impl Status {
+    /// The status that `ending` gives once `block` is final.
+    pub fn ended(block: BlockRef, ending: &Ending) -> Self {
+        Cause::of(ending).map_or(Self::Finalized(block), |cause| Self::Refused(block, cause))
+    }
+
     pub fn stage(&self) -> Stage {
         match self {
-            Self::Accepted => Stage::Accepted,
+            Self::Accepted | Self::Queued { .. } => Stage::Accepted,
             Self::Proposed(_) => Stage::Proposed,
             Self::Refusing(_) => Stage::Refusing,
             Self::Unknown => Stage::Unknown,
@@ -64,20 +107,26 @@ impl Status {
 
     /// The JSON form. Subscriptions name the hash; a reply to a query does not.
     pub fn reply(&self, hash: Option<TxHash>) -> StatusReply {
-        let (block, grounds) = match *self {
-            Self::Accepted | Self::Unknown => (None, None),
+        let (block, cause) = match *self {
+            Self::Accepted | Self::Queued { .. } | Self::Unknown => (None, None),
             Self::Proposed(block) | Self::Finalized(block) => (Some(block), None),
-            Self::Refusing(grounds) => (None, Some(grounds)),
-            Self::Refused(block, grounds) => (Some(block), Some(grounds)),
+            Self::Refusing(cause) => (None, Some(cause)),
+            Self::Refused(block, cause) => (Some(block), Some(cause)),
+        };
+        let missing = match *self {
+            Self::Queued { next_nonce } => Some(U64::from(next_nonce)),
+            _ => None,
         };
         StatusReply {
             hash,
             status: self.stage(),
             block_number: block.map(|block| U64::from(block.number)),
             block_hash: block.map(|block| block.hash),
-            reason: grounds.map(|grounds| grounds.reason),
-            message: grounds.map(|grounds| grounds.reason.message()),
-            next_nonce: grounds.map(|grounds| U64::from(grounds.next_nonce)),
+            reason: cause.map(|cause| cause.reason),
+            message: cause.map(|cause| cause.reason.message()),
+            leg: cause.and_then(|cause| cause.leg),
+            waiting_for: missing.map(|_| "nonce"),
+            next_nonce: cause.map(|cause| cause.next_nonce).or(missing),
         }
     }
 }
@@ -96,6 +145,10 @@ pub struct StatusReply {
     reason: Option<Reason>,
     #[serde(skip_serializing_if = "Option::is_none")]
     message: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    leg: Option<DeniedLeg>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    waiting_for: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     next_nonce: Option<U64>,
 }

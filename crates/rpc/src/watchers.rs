@@ -10,6 +10,7 @@ use std::{
 };
 
 use alloy_primitives::{Address, map::HashMap};
+use kestrel_chain::Tx;
 use kestrel_protocol::TxHash;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
@@ -25,6 +26,17 @@ pub struct Change {
     pub hash: TxHash,
     pub sender: Address,
     pub status: Status,
+}
+
+impl Change {
+    pub fn new(tx: &Tx, status: Status) -> Self {
+        Self { hash: tx.hash, sender: tx.sender, status }
+    }
+
+    /// Whether it belongs in a list of new transactions, which has no use for what one waits for.
+    pub fn is_arrival(&self) -> bool {
+        self.status == Status::Accepted
+    }
 }
 
 /// What a subscriber wants: changes to one of `stages`, for any of the hashes or senders.

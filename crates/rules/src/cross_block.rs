@@ -49,7 +49,7 @@ pub struct CrossBlockState {
 
 impl CrossBlockState {
     /// The transactions that have no outcome yet, in log order.
-    pub fn queued(&self) -> impl Iterator<Item = &Arc<Tx>> {
+    pub fn queued(&self) -> impl DoubleEndedIterator<Item = &Arc<Tx>> {
         self.queue.iter()
     }
 

@@ -54,6 +54,11 @@ impl Decoded {
         };
         Self { step, origin, control, is_forged }
     }
+
+    /// The record's transaction, and the node that appended it.
+    pub fn tx(&self) -> Option<(&Arc<Tx>, NodeTag)> {
+        self.step.tx().map(|tx| (tx, self.origin))
+    }
 }
 
 #[derive(Default)]

@@ -4,17 +4,17 @@ use std::sync::Arc;
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::U64;
-use alloy_rpc_types_eth::{Block, BlockTransactions, Index, Transaction};
-use kestrel_protocol::{BlockHash, TxHash};
+use alloy_rpc_types_eth::{BlockTransactions, Index, Transaction};
+use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
 
 use super::{
     Api, Args, Json, Methods, Params,
     capacity::ReplyCapacity,
+    json,
     render::{self, ReceiptReply},
 };
 use crate::{
     error::Result,
-    history::Outcome,
     read::lookup::{BlockReader, FoundTx},
     shared::Shared,
 };
@@ -51,7 +51,11 @@ fn by_hash(args: &mut Args) -> Result<BlockId> {
 }
 
 fn placed(block: &BlockReader, index: u32, outcome: &Outcome) -> Result<Transaction> {
-    render::transaction(&outcome.raw, outcome.sender, Some((block.header(), index)))
+    render::transaction(
+        &outcome.raw,
+        outcome.sender,
+        block.is_final.then_some((block.header(), index)),
+    )
 }
 
 async fn block(api: Arc<Api>, params: Params, naming: Naming) -> Result<Json> {
@@ -68,7 +72,7 @@ async fn block(api: Arc<Api>, params: Params, naming: Naming) -> Result<Json> {
     api.work(move |shared| read_block(shared, id, is_full)).await
 }
 
-fn read_block(shared: &Shared, id: BlockId, is_full: bool) -> Result<Option<Block<Json>>> {
+fn read_block(shared: &Shared, id: BlockId, is_full: bool) -> Result<Option<Json>> {
     let Some(block) = shared.block(&shared.view(), id)? else { return Ok(None) };
     let capacity = ReplyCapacity::new(TRANSACTIONS_ADVICE);
     let transactions =
@@ -78,7 +82,8 @@ fn read_block(shared: &Shared, id: BlockId, is_full: bool) -> Result<Option<Bloc
             })?),
             false => BlockTransactions::Hashes(block.tx_hashes()?),
         };
-    Ok(Some(render::block(&block.summary, transactions)))
+    let rendered = render::block(&block.summary, transactions);
+    if block.is_final { json(&rendered) } else { render::unmined(&rendered) }.map(Some)
 }
 
 async fn count(api: Arc<Api>, params: Params, naming: Naming) -> Result<Option<U64>> {
@@ -114,7 +119,7 @@ async fn transaction(api: Arc<Api>, params: Params) -> Result<Option<Transaction
     let hash: TxHash = Args::new(&params).required("transactionHash")?;
     let found = api.locator.find_tx(hash, true).await?;
     let rendered = found.map(|found| match found {
-        FoundTx::Open(tx) => render::transaction(&tx.raw, tx.sender, None),
+        FoundTx::Open(open) => render::transaction(&open.tx.raw, open.tx.sender, None),
         FoundTx::Final(block, index) => placed(&block, index, &block.outcome(index)?),
     });
     rendered.transpose()

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{U64, U128};
 use alloy_rpc_types_eth::FeeHistory;
+use kestrel_protocol::genesis::BASE_FEE;
 
 use super::{Api, Args, Json, Methods, Params};
 use crate::{
@@ -21,7 +22,7 @@ const PRICE_STEPS: u64 = 64;
 pub fn register(methods: &mut Methods) {
     methods.add_plain("eth_gasPrice", suggested_price);
     methods.add_plain("eth_maxPriorityFeePerGas", suggested_price);
-    methods.add_plain("eth_baseFee", |_| U64::ZERO);
+    methods.add_plain("eth_baseFee", |_| U64::from(BASE_FEE));
     methods.add_plain("eth_blobBaseFee", |_| U64::ONE);
     methods.add("eth_feeHistory", fee_history);
 }

@@ -131,7 +131,13 @@ impl Cursor {
             }
             Self::Transactions(watch) => {
                 let changes = watch.drain().ok_or_else(not_found)?;
-                json(&changes.iter().map(|change| change.hash).collect::<Vec<_>>())
+                json(
+                    &changes
+                        .iter()
+                        .filter(|it| it.is_arrival())
+                        .map(|change| change.hash)
+                        .collect::<Vec<_>>(),
+                )
             }
         }
     }

@@ -89,7 +89,7 @@ fn in_flight(live: &LiveBlock) -> Value {
         "stage": *live.proving.lock(),
         "transactions": U64::from(block.txs.len()),
         "legs": U64::from(block.legs.iter().map(|tx| tx.legs.len()).sum::<usize>()),
-        "refusals": U64::from(block.refusals.len()),
+        "refusals": U64::from(live.first_refusals().count()),
         "proposedAt": times.proposed_ms.map(U64::from),
         "provedAt": times.proved_ms.map(U64::from),
     })

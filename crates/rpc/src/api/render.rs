@@ -1,18 +1,22 @@
 //! Turns blocks and outcomes into the JSON that the execution API specifies.
 
+use std::collections::BTreeMap;
+
 use alloy_consensus::{
     Receipt, ReceiptEnvelope, ReceiptWithBloom, Transaction as _, TxEnvelope,
     transaction::Recovered,
 };
-use alloy_eips::Decodable2718;
+use alloy_eips::{Decodable2718, eip4895::Withdrawals};
 use alloy_primitives::{Address, U256, logs_bloom};
 use alloy_rpc_types_eth::{Block, BlockTransactions, Header, Log, Transaction, TransactionReceipt};
-use kestrel_protocol::{BlockHeader, Reason};
+use kestrel_protocol::{BlockHeader, Reason, result::Outcome};
 use serde::Serialize;
 
+use super::{Json, json};
 use crate::{
     error::{Error, Result},
-    history::{Ending, Outcome, Summary},
+    history::Summary,
+    status::{Cause, DeniedLeg},
 };
 
 /// Where an outcome lies: its block, and its index among that block's outcomes.
@@ -28,8 +32,19 @@ pub fn header(summary: &Summary) -> Header {
 }
 
 pub fn block<T>(summary: &Summary, transactions: BlockTransactions<T>) -> Block<T> {
-    let withdrawals = summary.header.withdrawals_root.map(|_| Default::default());
+    let withdrawals = Withdrawals::new(summary.payout.into_iter().map(Into::into).collect());
+    let withdrawals = Some(withdrawals);
     Block { header: header(summary), uncles: Vec::new(), transactions, withdrawals }
+}
+
+/// An uncommitted block has no hash, nonce or miner, which is how clients know that it is not mined.
+pub fn unmined(block: &impl Serialize) -> Result<Json> {
+    let mut fields: BTreeMap<String, Json> = serde_json::from_str(json(block)?.get())
+        .map_err(|error| Error::Unavailable(error.to_string()))?;
+    for field in ["hash", "nonce", "miner"] {
+        fields.insert(field.to_owned(), json(&())?);
+    }
+    json(&fields)
 }
 
 fn decode(raw: &[u8]) -> Result<TxEnvelope> {
@@ -40,8 +55,10 @@ fn decode(raw: &[u8]) -> Result<TxEnvelope> {
 /// A transaction, with no block if it is still open.
 pub fn transaction(raw: &[u8], sender: Address, place: Option<Place>) -> Result<Transaction> {
     let envelope = decode(raw)?;
+    // Without a block there is no base fee, and the price shown is the most that it may pay.
+    let base_fee = place.and_then(|(header, _)| header.base_fee_per_gas);
     Ok(Transaction {
-        effective_gas_price: Some(envelope.effective_gas_price(Some(0))),
+        effective_gas_price: Some(envelope.effective_gas_price(base_fee)),
         inner: Recovered::new_unchecked(envelope, sender),
         block_hash: place.map(|(header, _)| header.hash()),
         block_number: place.map(|(header, _)| header.number),
@@ -77,13 +94,15 @@ pub struct ReceiptReply {
     receipt: TransactionReceipt,
     #[serde(skip_serializing_if = "Option::is_none")]
     refusal_reason: Option<Reason>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refusal_leg: Option<DeniedLeg>,
 }
 
 /// A refused transaction gets a failed receipt that used no gas, so that wallets stop waiting.
 pub fn receipt(outcome: &Outcome, place: Place) -> Result<ReceiptReply> {
     let (header, index) = place;
     let envelope = decode(&outcome.raw)?;
-    let executed = outcome.ending.executed();
+    let (executed, cause) = (outcome.ending.executed(), Cause::of(&outcome.ending));
     let receipt = ReceiptWithBloom {
         logs_bloom: logs_bloom(executed.into_iter().flat_map(|executed| &executed.logs)),
         receipt: Receipt {
@@ -101,16 +120,14 @@ pub fn receipt(outcome: &Outcome, place: Place) -> Result<ReceiptReply> {
             block_hash: Some(header.hash()),
             block_number: Some(header.number),
             gas_used: executed.map_or(0, |executed| executed.gas_used),
-            effective_gas_price: envelope.effective_gas_price(Some(0)),
+            effective_gas_price: envelope.effective_gas_price(header.base_fee_per_gas),
             blob_gas_used: None,
             blob_gas_price: None,
             from: outcome.sender,
             to: envelope.to(),
             contract_address: creates.then(|| outcome.sender.create(envelope.nonce())),
         },
-        refusal_reason: match outcome.ending {
-            Ending::Refused(grounds) => Some(grounds.reason),
-            Ending::Included(_) => None,
-        },
+        refusal_reason: cause.map(|cause| cause.reason),
+        refusal_leg: cause.and_then(|cause| cause.leg),
     })
 }

@@ -76,8 +76,8 @@ impl Api {
         let address: Address = args.required("address")?;
         let id: BlockId = args.optional("block")?.unwrap_or_default();
         if id.is_pending() {
-            let end = self.locator.locate(None).await?.end;
-            return self.locator.pending_account(address, end).await;
+            let end = self.locator.log_end().await?;
+            return Ok(self.locator.pending_account(address, end).await?.account);
         }
         Ok(block_with_state(&self.shared, id)?.account(address))
     }
@@ -154,9 +154,9 @@ async fn estimate_gas(api: Arc<Api>, params: Params) -> Result<U64> {
     // While Harrowgate is away the log still accepts legs, so the estimate stands unchecked.
     if !estimate.legs.is_empty()
         && api.shared.harrowgate_reachable()
-        && let Ok(Some(reason)) = api.ledger.call(&CheckLegs(estimate.legs), CHECK_LEGS_TIME).await
+        && let Ok(Some(denial)) = api.ledger.call(&CheckLegs(estimate.legs), CHECK_LEGS_TIME).await
     {
-        return Err(Error::LegDenied(reason));
+        return Err(Error::LegDenied(denial.reason));
     }
     Ok(U64::from(estimate.gas))
 }

@@ -146,7 +146,9 @@ async fn push(api: &Api, subscription: Subscription, sink: &Sink) -> Result<()> 
             each_block(shared, from, sink, message).await
         }
         Subscription::Arrivals(mut watch) => loop {
-            for change in watch.next().await.ok_or_else(too_slow)?.iter() {
+            for change in
+                watch.next().await.ok_or_else(too_slow)?.iter().filter(|it| it.is_arrival())
+            {
                 sink.send(json(&change.hash)?).await?;
             }
         },

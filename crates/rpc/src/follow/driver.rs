@@ -9,7 +9,11 @@ use std::{
 use kestrel_chain::Chain;
 use kestrel_follower::{Input, Inputs};
 
-use crate::{follow::turn::Turn, read::pending::Questions, shared::Shared};
+use crate::{
+    follow::turn::{Turn, Turns},
+    read::pending::Questions,
+    shared::Shared,
+};
 
 /// With no input, the driver still takes a turn this often, which shows that a store has gone silent.
 pub const TICK: Duration = Duration::from_millis(100);
@@ -27,11 +31,11 @@ pub struct Driver {
 impl Driver {
     pub fn run(mut self, is_wanted: &dyn Fn() -> bool) -> anyhow::Result<()> {
         let timer = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
-        let mut waiting = None;
+        let (mut waiting, mut turns) = (None, Turns::default());
         while is_wanted() {
             self.feed(waiting.take());
             let events = self.chain.advance()?;
-            let turn = Turn::new(events, &self.chain, self.inputs.has_caught_up(&self.chain));
+            let turn = turns.next(events, &self.chain, self.inputs.has_caught_up(&self.chain));
             if self.turns.send(turn).is_err() {
                 // The thread that stopped first reports why.
                 return Ok(());
@@ -51,7 +55,8 @@ impl Driver {
             let (progress, now) = (&self.shared.progress, Instant::now());
             match &input {
                 Input::Log(log) => progress.heard_log(log.end, now),
-                Input::Commits(batch) => progress.heard_harrowgate(batch.heartbeat, now),
+                Input::Ledger(update) => progress.heard_harrowgate(update.heartbeat, now),
+                Input::Upgraded(_) => {}
             }
             input.feed(&mut self.chain);
         }

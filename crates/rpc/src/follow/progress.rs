@@ -5,6 +5,7 @@
 
 use std::{
     collections::VecDeque,
+    sync::atomic::{AtomicU64, Ordering},
     time::{Duration, Instant},
 };
 
@@ -31,11 +32,12 @@ const MARK_SPACING: Duration = Duration::from_millis(50);
 const MAX_MARKS: usize = 1_024;
 
 pub struct Progress {
-    /// Every record before this position shows in the published view.
+    /// Every record before this position shows in the published view, or waits for the hold list.
     applied: watch::Sender<Position>,
-    /// Every transaction before this has a status. A paced pending block may execute it a second
-    /// later.
+    /// Every transaction before this has a status, whether or not it has been executed.
     read: watch::Sender<Position>,
+    /// How far the published view has been executed. It goes back when a block is lost.
+    executed: AtomicU64,
     heard: Mutex<Heard>,
 }
 
@@ -56,8 +58,9 @@ impl Heard {
 
 impl Progress {
     pub fn new(applied: Position) -> Self {
+        let executed = applied.0.into();
         let [applied, read] = [applied; 2].map(watch::Sender::new);
-        Self { applied, read, heard: Mutex::default() }
+        Self { applied, read, executed, heard: Mutex::default() }
     }
 
     pub fn applied(&self) -> Position {
@@ -65,7 +68,8 @@ impl Progress {
     }
 
     pub fn set_applied(&self, end: Position) {
-        self.applied.send_if_modified(|applied| std::mem::replace(applied, end) != end);
+        self.applied
+            .send_if_modified(|applied| std::mem::replace(applied, end.max(*applied)) < end);
         let mut heard = self.heard.lock();
         while heard.marks.pop_front_if(|(mark, _)| *mark <= end).is_some() {}
     }
@@ -73,6 +77,14 @@ impl Progress {
     /// Waits until every record before `end` is applied. False if that takes longer than `time`.
     pub async fn reach(&self, end: Position, time: Duration) -> bool {
         reach(&self.applied, end, time).await
+    }
+
+    pub fn executed(&self) -> Position {
+        Position(self.executed.load(Ordering::Acquire))
+    }
+
+    pub fn set_executed(&self, end: Position) {
+        self.executed.store(end.0, Ordering::Release);
     }
 
     pub fn set_read(&self, end: Position) {

@@ -42,8 +42,9 @@ impl Publisher {
                     return;
                 }
             }
-            self.shared.progress.set_read(turn.reading.read_end);
-            self.shared.progress.set_applied(turn.executed_to);
+            self.shared.progress.set_applied(turn.applied);
+            self.shared.progress.set_executed(turn.executed_to);
+            self.shared.pending.count_published_turn();
 
             let now = Instant::now();
             let reading = tracker.observe(turn.reading, now);

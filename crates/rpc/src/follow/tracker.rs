@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_chain::{Block, Event, Tx};
+use kestrel_chain::{Block, Event, Refusal, Tx};
 use kestrel_net::unix_ms;
 use kestrel_protocol::BlockHash;
 
@@ -17,6 +17,7 @@ use crate::{
     history::Times,
     read::{
         live_block::{BlockStage, LiveBlock},
+        open::{Novelty, OpenTx},
         view::View,
     },
     shared::Shared,
@@ -33,7 +34,7 @@ pub struct Tracker {
     early_orders: VecDeque<BlockHash>,
     /// What subscribers were last told.
     harrowgate_reachable: bool,
-    /// The last commit, or the last moment with nothing to do.
+    /// The last commit. Every interval has a block, so one is always due.
     moved_at: Instant,
     /// Whether events are happening now, rather than being replayed after a start.
     pub is_live: bool,
@@ -54,22 +55,13 @@ impl Tracker {
     /// Applies events in order, and returns the blocks that they finalized.
     pub fn apply(&mut self, turn: &Turn) -> Vec<Arc<LiveBlock>> {
         let mut finalized = Vec::new();
-        let alike =
-            |a: &Event, b: &Event| matches!((a, b), (Event::Accepted(_), Event::Accepted(_)));
-        for run in turn.events.chunk_by(alike) {
-            match &run[0] {
-                Event::Accepted(_) => self.accept(run.iter().filter_map(|event| match event {
-                    Event::Accepted(tx) => Some(tx),
-                    _ => None,
-                })),
-                Event::Refusing(refusal) => {
-                    self.shared.open.set_refusing(refusal.tx.hash, Some(refusal.into()));
-                    self.announce(Status::Refusing(refusal.into()), [&refusal.tx].into_iter());
-                }
-                Event::Reopened(tx) => {
-                    self.shared.open.set_refusing(tx.hash, None);
-                    self.announce(Status::Accepted, [tx].into_iter());
-                }
+        for event in &turn.events {
+            match event {
+                // It was noted on arrival, before the driver had it.
+                Event::Accepted(_) => {}
+                Event::Voided { tx, .. } => self.shared.open.remove(tx),
+                Event::Refusing(refusal) => self.set_refusing(&refusal.tx, Some(refusal)),
+                Event::Reopened(tx) => self.set_refusing(tx, None),
                 Event::Proposed(block) => self.propose(block, turn.proposals[&block.hash()]),
                 Event::Superseded(block) => self.supersede(block),
                 Event::Ordered { block, .. } => self.order(*block),
@@ -77,12 +69,23 @@ impl Tracker {
                 Event::Finalized(block) => finalized.push(self.finalize(block)),
             }
         }
+        turn.queued.iter().rev().for_each(|(tx, next_nonce)| self.queue(tx, *next_nonce));
         finalized
     }
 
-    fn accept<'a>(&self, txs: impl Iterator<Item = &'a Arc<Tx>> + Clone) {
-        txs.clone().for_each(|tx| self.shared.open.accept(tx));
-        self.push(Status::Accepted.reported(self.harrowgate_reachable), txs);
+    fn set_refusing(&self, tx: &Arc<Tx>, refusal: Option<&Refusal>) {
+        if self.shared.open.edit(tx, |open| open.refusing = refusal.cloned().map(Arc::new)) {
+            let status = refusal.map_or(Status::Accepted, |it| Status::Refusing(it.into()));
+            self.announce(status, [tx].into_iter());
+        }
+    }
+
+    fn queue(&self, tx: &Arc<Tx>, next_nonce: u64) {
+        let mut was_queued = false;
+        let mark = |open: &mut OpenTx| was_queued = std::mem::replace(&mut open.was_queued, true);
+        if self.shared.open.edit(tx, mark) && !was_queued {
+            self.announce(Status::Queued { next_nonce }, [tx].into_iter());
+        }
     }
 
     fn propose(&mut self, block: &Arc<Block>, Proposed { is_proved, cut_ms }: Proposed) {
@@ -102,7 +105,7 @@ impl Tracker {
         self.shared.open.place_in(&live);
         self.view.in_flight.push_back(live.clone());
         self.publish_view();
-        self.announce(Status::Proposed(live.id()), block.txs.iter());
+        self.announce(Status::Proposed(live.id()), live.first_included());
     }
 
     fn supersede(&mut self, block: &Block) {
@@ -111,7 +114,7 @@ impl Tracker {
         self.shared.open.take_out_of(&live);
         self.shared.health.lock().supersede(live.id());
         self.publish_view();
-        self.announce(Status::Accepted, block.txs.iter());
+        self.announce(Status::Accepted, live.first_included());
         metrics::counter!("kestrel_rpc_blocks_discarded_total").increment(1);
     }
 
@@ -139,9 +142,9 @@ impl Tracker {
         live.times.lock().finalized_ms = self.now_ms();
         self.publish_view();
         self.push(Status::Finalized(id), block.txs.iter());
-        let refused = block.refusals.iter();
+        let refused = live.first_refusals();
         let refused =
-            refused.map(|refusal| change(&refusal.tx, Status::Refused(id, refusal.into())));
+            refused.map(|refusal| Change::new(&refusal.tx, Status::Refused(id, refusal.into())));
         self.shared.watchers.publish(Stage::Refused, refused);
         self.moved_at = Instant::now();
         live
@@ -157,9 +160,6 @@ impl Tracker {
     /// Completes the driver's reading, and tells subscribers if Harrowgate has gone or come back.
     pub fn observe(&mut self, of_pending_block: Reading, now: Instant) -> Reading {
         let progress = &self.shared.progress;
-        if of_pending_block.unsealed_records == 0 && self.view.in_flight.is_empty() {
-            self.moved_at = now;
-        }
         let oldest = self.view.in_flight.front();
         let proved_ms = oldest.and_then(|live| live.times.lock().proved_ms);
         let proved = self.view.in_flight.iter().filter(|l| *l.proving.lock() == BlockStage::Proved);
@@ -174,6 +174,8 @@ impl Tracker {
             log_reachable: progress.log_reachable(now),
             ..of_pending_block
         };
+        let is_idle = self.shared.open.is_empty() && !reading.is_stalled(&self.shared.params);
+        let reading = Reading { is_idle, ..reading };
         self.shared.health.lock().reading = reading;
         if std::mem::replace(&mut self.harrowgate_reachable, reading.harrowgate_reachable)
             != reading.harrowgate_reachable
@@ -190,10 +192,11 @@ impl Tracker {
             false => &[Stage::Unknown],
         };
         for stage in stages {
-            let all = self
-                .shared
-                .open
-                .read_all(|open| change(&open.tx, open.status(head).reported(reachable)));
+            let change = |open: &OpenTx| {
+                let status = open.status(head).reported(reachable);
+                (open.novelty != Novelty::Doubted).then(|| Change::new(&open.tx, status))
+            };
+            let all = self.shared.open.read_all(change).flatten();
             self.shared
                 .watchers
                 .publish(*stage, all.filter(|change| change.status.stage() == *stage));
@@ -208,7 +211,7 @@ impl Tracker {
     }
 
     fn push<'a>(&self, status: Status, txs: impl Iterator<Item = &'a Arc<Tx>>) {
-        self.shared.watchers.publish(status.stage(), txs.map(|tx| change(tx, status)));
+        self.shared.watchers.publish(status.stage(), txs.map(|tx| Change::new(tx, status)));
     }
 
     fn now_ms(&self) -> Option<u64> {
@@ -218,8 +221,4 @@ impl Tracker {
     fn publish_view(&self) {
         self.shared.views.send_replace(Arc::new(self.view.clone()));
     }
-}
-
-fn change(tx: &Tx, status: Status) -> Change {
-    Change { hash: tx.hash, sender: tx.sender, status }
 }

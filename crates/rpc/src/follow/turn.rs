@@ -1,9 +1,9 @@
 //! What one turn of the driver found: all that the tracker needs to know of the chain.
 
-use std::time::Duration;
+use std::sync::Arc;
 
 use alloy_primitives::map::B256Map;
-use kestrel_chain::{Block, CUT_WAIT_MS, Chain, Event, Step};
+use kestrel_chain::{Block, Chain, Event, Step, Tx};
 use kestrel_protocol::Position;
 
 use crate::health::Reading;
@@ -12,7 +12,10 @@ pub struct Turn {
     pub events: Vec<Event>,
     /// For each block that the events propose.
     pub proposals: B256Map<Proposed>,
-    /// Every record before this has had its events.
+    /// Transactions that have just been queued, each with the nonce that it waits for.
+    pub queued: Vec<(Arc<Tx>, u64)>,
+    /// Every record before this has had its events, or waits for the hold list.
+    pub applied: Position,
     pub executed_to: Position,
     /// The part that concerns the log and the pending block.
     pub reading: Reading,
@@ -26,39 +29,66 @@ pub struct Proposed {
     pub cut_ms: Option<u64>,
 }
 
-impl Turn {
-    pub fn new(events: Vec<Event>, chain: &Chain, has_caught_up: bool) -> Self {
-        let proposals = events.iter().filter_map(|event| {
-            let Event::Proposed(block) = event else { return None };
-            let is_proved = chain
-                .uncommitted_block(block.hash())
-                .is_some_and(|uncommitted| uncommitted.proof.is_some());
-            Some((block.hash(), Proposed { is_proved, cut_ms: cut_timestamp(block, chain) }))
-        });
-        let (proposals, reading) = (proposals.collect(), read_pending_block(chain));
-        Self { events, proposals, executed_to: chain.executed_to(), reading, has_caught_up }
+/// Makes each turn from the chain as the driver has left it.
+#[derive(Default)]
+pub struct Turns {
+    /// Every queued transaction before this has been reported.
+    queued_to: Position,
+}
+
+impl Turns {
+    pub fn next(&mut self, events: Vec<Event>, chain: &Chain, has_caught_up: bool) -> Turn {
+        let mut proposals = B256Map::default();
+        for event in &events {
+            match event {
+                Event::Proposed(block) => {
+                    drop(proposals.insert(block.hash(), proposed(block, chain)))
+                }
+                // What was executed again may be queued this time.
+                Event::Superseded(_) | Event::Reopened(_) | Event::Voided { .. } => {
+                    self.queued_to = Position(0);
+                }
+                Event::Refusing(refusal) => self.queued_to = self.queued_to.min(refusal.position),
+                _ => {}
+            }
+        }
+        let pending = chain.pending();
+        let from = std::mem::replace(&mut self.queued_to, pending.end());
+        let queued = pending.queued().rev().take_while(|tx| tx.position >= from);
+        let queued = queued.map(|tx| (tx.clone(), pending.nonce(tx.sender)));
+        Turn {
+            events,
+            proposals,
+            queued: queued.filter(|(tx, next_nonce)| tx.nonce > *next_nonce).collect(),
+            applied: if chain.has_work() { chain.executed_to() } else { chain.log_end() },
+            executed_to: chain.executed_to(),
+            reading: read_pending_block(chain),
+            has_caught_up,
+        }
     }
 }
 
 fn read_pending_block(chain: &Chain) -> Reading {
-    let pending = chain.pending();
-    let past_tip = chain.log_end().0 - chain.tip().manifest.end.0;
-    let last_cuts = chain.cut_ends().rev().take(2);
+    let start = chain.tip().manifest.end();
+    // A block usually starts with a cut, which ends nothing.
+    let cuts = chain.cut_ends().filter(|end| *end > start.next());
     Reading {
         read_end: chain.log_end(),
-        paced_by: Duration::from_millis(if chain.is_load_heavy() { CUT_WAIT_MS } else { 0 }),
-        pending_txs: pending.txs().len() as u64,
-        unsealed_records: if pending.has_work_before(pending.end()) { past_tip.max(1) } else { 0 },
-        unsealed_cuts: last_cuts.filter(|end| pending.has_work_before(*end)).count(),
+        pending_txs: chain.pending().txs().len() as u64,
+        unsealed_records: chain.log_end().0 - start.0,
+        unsealed_cuts: cuts.take(2).count(),
+        awaits_holds: chain.question().is_some(),
         ..Reading::default()
     }
 }
 
-/// The timestamp of the cut at which a block ends, while the chain still has that part of the log.
-fn cut_timestamp(block: &Block, chain: &Chain) -> Option<u64> {
-    let last = Position(block.manifest.end.0.checked_sub(1)?);
-    match (last >= chain.head().manifest.end).then(|| chain.steps_from(last).next())?? {
-        Step::Cut { timestamp_ms } => Some(*timestamp_ms),
+fn proposed(block: &Block, chain: &Chain) -> Proposed {
+    let sealed = chain.uncommitted_block(block.hash());
+    // A block ends just before its cut, and the chain may have let go of that part of the log.
+    let end = Some(block.manifest.end()).filter(|end| *end >= chain.head().manifest.end());
+    let cut_ms = match end.and_then(|end| chain.steps_from(end).next()) {
+        Some(Step::Cut { timestamp_ms }) => Some(*timestamp_ms),
         _ => None,
-    }
+    };
+    Proposed { is_proved: sealed.is_some_and(|sealed| sealed.proof.is_some()), cut_ms }
 }

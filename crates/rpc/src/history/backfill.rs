@@ -2,17 +2,36 @@
 //!
 //! A node that starts from a snapshot has no blocks before it. It fetches them oldest first, and
 //! until it is done it answers with an error, never `null`, for whatever may lie in the gap.
+//!
+//! No peer is trusted. Each block is [checked](verify) against the header and manifest in
+//! Harrowgate's signed feed. Blocks that no peer has, and those of protocol version 1, whose
+//! refusals have no root, are derived here from the log.
 
 use std::{sync::Arc, time::Duration};
 
-use kestrel_net::{CallError, Caller, Net, Peer};
+use kestrel_follower::{Replay, load_genesis};
+use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_node::Node;
-use kestrel_protocol::{Role, call};
+use kestrel_protocol::{
+    Proposal, Role, call,
+    genesis::Limits,
+    ledger::FollowLedger,
+    result::{BlockResult, Outcome},
+};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use super::{HistoryError, Outcome, Summary, Times, replay::replay, store::CHUNK};
-use crate::{error::Result, shared::Shared};
+use super::{
+    HistoryError, Times,
+    store::CHUNK,
+    verify::{Forgery, verify},
+    writer::store,
+};
+use crate::{
+    error::Result,
+    read::live_block::{BlockStage, LiveBlock},
+    shared::Shared,
+};
 
 /// A page ends with the chunk that takes it past this size.
 const PAGE_BYTES: usize = 1 << 20;
@@ -22,18 +41,19 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// After this many such rounds the node derives the blocks itself.
 const ROUNDS: u32 = 5;
 
-/// Asks for a finalized block's outcomes, from index `first` on.
+/// Asks for a finalized block's result, with its outcomes from index `first` on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct FetchBlock {
-    number: u64,
-    first: u32,
+pub struct FetchBlock {
+    pub number: u64,
+    pub first: u32,
 }
-call!(FetchBlock => Page, "/rpc/FetchBlockV1", &[Role::Rpc]);
+call!(FetchBlock => Page, "/rpc/FetchBlock", &[Role::Rpc]);
 
 #[derive(Debug, Serialize, Deserialize)]
-struct Page {
-    summary: Summary,
-    outcomes: Vec<Outcome>,
+pub struct Page {
+    /// With only some of its outcomes, which are about a mebibyte unless they are the last.
+    pub result: BlockResult,
+    pub is_last: bool,
 }
 
 pub fn serve(net: &Net, shared: Arc<Shared>) {
@@ -53,63 +73,150 @@ fn read_page(shared: &Shared, request: &FetchBlock) -> Result<Page> {
     while next < summary.outcomes() && bytes < PAGE_BYTES {
         let end = summary.outcomes().min(next + CHUNK);
         let chunk = shared.history.outcomes(request.number, next..end)?;
-        bytes += postcard::experimental::serialized_size(&chunk).map_err(HistoryError::from)?;
+        bytes += size_of_outcomes(&chunk).map_err(HistoryError::from)?;
         outcomes.extend(chunk);
         next = end;
     }
-    Ok(Page { summary, outcomes })
+    let is_last = next >= summary.outcomes();
+    let (header, payout) = (summary.header, summary.payout);
+    Ok(Page { result: BlockResult { header, payout, outcomes, state_diff: None }, is_last })
+}
+
+fn size_of_outcomes(outcomes: &[Outcome]) -> postcard::Result<usize> {
+    outcomes.iter().map(postcard::experimental::serialized_size).sum()
 }
 
 /// Returns once the history has every block up to the one that this node started from.
 pub async fn fill(node: &Node, shared: &Arc<Shared>) -> anyhow::Result<()> {
-    let missing = metrics::gauge!("kestrel_rpc_history_missing_blocks");
-    let (mut turn, mut failed_rounds) = (rand::random::<u16>().into(), 0);
     while shared.history_gap().is_err() {
         let number = shared.history.complete_below();
-        missing.set((shared.started_from + 1 - number) as f64);
-        match fetch_from_any(&node.net, number, &mut turn).await {
-            Some(Page { summary, outcomes }) => {
-                let (shared, summary) =
-                    (shared.clone(), Summary { times: Times::default(), ..summary });
-                spawn_blocking(move || shared.history.put(&summary, outcomes.into_iter()))
-                    .await??;
-                failed_rounds = 0;
-            }
-            None if failed_rounds == ROUNDS => replay(node, shared).await?,
-            None => {
-                failed_rounds += 1;
-                tokio::time::sleep(RETRY_AFTER).await;
-            }
+        let derive_to = match number {
+            0 => Some(0),
+            _ => fetch_from(node, shared, number).await?,
+        };
+        if let Some(last) = derive_to {
+            derive(node, shared, last).await?;
         }
     }
-    missing.set(0);
+    report_missing(shared);
     Ok(())
 }
 
-/// Asks each other rpc node once, starting with the one that last helped.
-async fn fetch_from_any(net: &Net, number: u64, turn: &mut usize) -> Option<Page> {
-    let topology = net.topology();
-    let peers: Vec<_> =
-        topology.of_role(Role::Rpc).filter(|node| node.name != net.name()).collect();
-    for _ in 0..peers.len() {
-        if let Some(block) = fetch(net.peer(&peers[*turn % peers.len()].name), number).await {
-            return Some(block);
-        }
-        *turn += 1;
-    }
-    None
+fn report_missing(shared: &Shared) {
+    let missing = (shared.started_from + 1).saturating_sub(shared.history.complete_below());
+    metrics::gauge!("kestrel_rpc_history_missing_blocks").set(missing as f64);
 }
 
-async fn fetch(peer: Peer, number: u64) -> Option<Page> {
-    let mut whole = peer.call(&FetchBlock { number, first: 0 }, FETCH_TIME).await.ok()?;
-    while whole.outcomes.len() < whole.summary.outcomes() as usize {
-        let request = FetchBlock { number, first: whole.outcomes.len() as u32 };
-        let page = peer.call(&request, FETCH_TIME).await.ok()?;
-        if page.outcomes.is_empty() {
-            return None;
+/// Fetches the missing blocks from `first` on. If it must stop, it says how far to derive instead.
+async fn fetch_from(node: &Node, shared: &Arc<Shared>, first: u64) -> anyhow::Result<Option<u64>> {
+    let start = FollowLedger { commit: first, holds_epoch: 0, holds_len: 0 };
+    let mut feed = node.net.ledger_feed(start, &shared.params);
+    let mut turn = rand::random::<u16>().into();
+    loop {
+        let update = feed.next().await.update;
+        for commit in update.commits {
+            if shared.history_gap().is_ok() {
+                return Ok(None);
+            } else if commit.header.number < shared.history.complete_below() {
+                continue;
+            } else if commit.manifest.v2().is_none() {
+                return Ok(Some(update.heartbeat.first_v2_block.map_or(u64::MAX, |it| it - 1)));
+            } else if !fetch_from_any(&node.net, shared, &commit, &mut turn).await? {
+                tracing::warn!(number = commit.header.number, "no peer has this block");
+                return Ok(Some(u64::MAX));
+            }
+            report_missing(shared);
         }
-        whole.outcomes.extend(page.outcomes);
+        if shared.history_gap().is_ok() {
+            return Ok(None);
+        }
     }
-    let is_whole = whole.outcomes.len() == whole.summary.outcomes() as usize;
-    (is_whole && whole.summary.header.number == number).then_some(whole)
+}
+
+/// Stores a block from any other rpc node, starting with the one that last helped. False if none did.
+async fn fetch_from_any(
+    net: &Net,
+    shared: &Arc<Shared>,
+    commit: &Proposal,
+    turn: &mut usize,
+) -> Result<bool, HistoryError> {
+    let topology = net.topology();
+    let peers: Vec<_> = topology.of_role(Role::Rpc).filter(|it| it.name != net.name()).collect();
+    for _ in 0..ROUNDS {
+        for _ in 0..peers.len() {
+            let peer = &peers[*turn % peers.len()].name;
+            if !net.shuns(peer) && take_from(net, peer, shared, commit).await? {
+                return Ok(true);
+            }
+            *turn += 1;
+        }
+        tokio::time::sleep(RETRY_AFTER).await;
+    }
+    Ok(false)
+}
+
+async fn take_from(
+    net: &Net,
+    peer: &str,
+    shared: &Arc<Shared>,
+    commit: &Proposal,
+) -> Result<bool, HistoryError> {
+    let Some(fetched) = fetch(net, peer, commit, &shared.params.limits).await else {
+        return Ok(false);
+    };
+    let (shared, commit, number) = (shared.clone(), commit.clone(), commit.header.number);
+    let stored = blocking(move || {
+        let result = fetched?;
+        let summary = verify(&result, &commit)?;
+        Ok::<_, Forgery>(shared.history.put(&summary, result.outcomes.into_iter()))
+    });
+    match stored.await {
+        Ok(stored) => stored.map(|()| true),
+        Err(forgery) => {
+            net.accuse(peer, format!("sent a false result for block {number}: {forgery}"));
+            Ok(false)
+        }
+    }
+}
+
+/// `None` if the peer does not have the block, or does not answer.
+async fn fetch(
+    net: &Net,
+    peer: &str,
+    commit: &Proposal,
+    limits: &Limits,
+) -> Option<Result<BlockResult, Forgery>> {
+    // A block can refuse all that the log may hold. A byte of logs, or of legs, costs over 4 gas.
+    let most_bytes = limits.backlog_bytes + limits.block_bytes + commit.header.gas_used / 4;
+    let (number, mut outcomes, mut bytes) = (commit.header.number, Vec::new(), 0);
+    loop {
+        let request = FetchBlock { number, first: outcomes.len() as u32 };
+        let Page { mut result, is_last } = net.peer(peer).call(&request, FETCH_TIME).await.ok()?;
+        let page_bytes = size_of_outcomes(&result.outcomes).ok()?;
+        bytes += page_bytes as u64;
+        outcomes.append(&mut result.outcomes);
+        if bytes > most_bytes || (page_bytes < PAGE_BYTES && !is_last) {
+            return Some(Err(Forgery::Size));
+        } else if is_last {
+            return Some(Ok(BlockResult { outcomes, ..result }));
+        }
+    }
+}
+
+/// Derives and stores blocks from genesis up to `last`, or until the history has no gap. It holds a
+/// second copy of the state while it runs.
+async fn derive(node: &Node, shared: &Arc<Shared>, last: u64) -> anyhow::Result<()> {
+    let (genesis, folder) = (node.genesis.clone(), node.genesis_dir.clone());
+    let mut block = Arc::new(blocking(move || load_genesis(&genesis, &folder)).await?);
+    let mut replay = Replay::new(&node.net, block.clone());
+    loop {
+        let (number, node) = (block.header.number, shared.clone());
+        let live = LiveBlock::new(block, BlockStage::Proved, Times::default());
+        blocking(move || store(&node.history, &live)).await?;
+        report_missing(shared);
+        if number >= last || shared.history_gap().is_ok() {
+            return Ok(());
+        }
+        block = replay.next().await?.block;
+    }
 }

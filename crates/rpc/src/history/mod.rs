@@ -1,10 +1,10 @@
-//! Finalized blocks on disk: their transactions, receipts and refusals, and an index by hash.
+//! The results of finalized blocks on disk, with indexes by transaction hash and by leg ID.
 
 pub mod backfill;
-mod record;
-mod replay;
 mod store;
+mod summary;
+mod verify;
 pub mod writer;
 
-pub use record::{Ending, Executed, Outcome, Summary, Times};
-pub use store::{History, HistoryError};
+pub use store::{History, HistoryError, Place};
+pub use summary::{Summary, Times, rlp_length};

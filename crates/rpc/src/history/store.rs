@@ -2,20 +2,27 @@
 //! finds all of it or none. A large block's outcomes are synced just before, and are unreachable
 //! until then. After a crash in between, the block is missing, and is stored again over them.
 
+mod migrate;
+#[cfg(test)]
+mod tests;
+
 use std::{
+    collections::BTreeMap,
     ops::{Bound::Unbounded, Range},
     path::Path,
     sync::atomic::{AtomicU64, Ordering},
 };
 
-use kestrel_disk::{Slice, Store, Table};
-use kestrel_protocol::{BlockHash, TxHash};
+use alloy_primitives::B256;
+use kestrel_disk::{Batch, Slice, Store, Table};
+use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
 use parking_lot::Mutex;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{Outcome, Summary};
+use super::Summary;
+use crate::read::legs::legs_of;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const CACHE_BYTES: u64 = 64 << 20;
 /// Under load it holds mostly rows of the index, which are slow to read back at a start.
 const JOURNAL_BYTES: u64 = 64 << 20;
@@ -24,23 +31,29 @@ const OWN_FILE_BYTES: usize = if cfg!(test) { 50_000 } else { 8 << 20 };
 const VERSION_KEY: &[u8] = b"version";
 const COMPLETE_KEY: &[u8] = b"complete_below";
 
-const TABLES: [Table; 5] = [
+const TABLES: [Table; 7] = [
     Table::plain("meta"),
     Table::plain("blocks"),
     Table::plain("numbers"),
     Table::append_only("outcomes"),
     Table::plain("index"),
+    Table::plain("summaries"),
+    Table::plain("legs"),
 ];
 /// Format version and completeness.
 const META: usize = 0;
-/// Block number to [`Summary`].
-const BLOCKS: usize = 1;
+/// The summaries of format 1. It is empty once they have been migrated.
+const OLD_SUMMARIES: usize = 1;
 /// Block hash to number.
 const NUMBERS: usize = 2;
 /// Block number and chunk number to [`CHUNK`] outcomes.
 const OUTCOMES: usize = 3;
-/// Transaction hash to block number and index among the block's outcomes.
+/// Transaction hash to the [`Place`] of its earliest stored outcome.
 const INDEX: usize = 4;
+/// Block number to [`Summary`].
+const SUMMARIES: usize = 5;
+/// Leg ID to [`LegPlace`].
+const LEGS: usize = 6;
 
 /// Outcomes under one key: few enough to decode for one receipt, enough to make keys cheap.
 pub const CHUNK: u32 = 64;
@@ -59,17 +72,33 @@ pub enum HistoryError {
 
 type Result<T> = std::result::Result<T, HistoryError>;
 
+/// Where an outcome lies: its block, and its index among that block's outcomes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    pub number: u64,
+    pub index: u32,
+}
+
+/// The outcome that settled a leg, or else the latest that asked for it. The greater one wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LegPlace {
+    pub is_settled: bool,
+    pub place: Place,
+}
+
 pub struct History {
     store: Store,
+    /// A withdrawal's ID depends on it.
+    chain_id: u64,
     /// Every block below this is stored. Later ones may be too, after a gap.
     complete_below: AtomicU64,
-    /// The writer and the backfill both move `complete_below`.
-    closing_gap: Mutex<()>,
+    /// The writer and the backfill both store blocks, and each reads index rows before it writes.
+    storing: Mutex<()>,
 }
 
 impl History {
     /// A damaged history is thrown away, since all of it can be fetched or derived again.
-    pub fn open(folder: &Path) -> Result<Self> {
+    pub fn open(folder: &Path, chain_id: u64) -> Result<Self> {
         let open = || Store::open_with_journal(folder, &TABLES, CACHE_BYTES, JOURNAL_BYTES);
         let store = match open() {
             Err(kestrel_disk::Error::Damaged(cause)) => {
@@ -79,12 +108,14 @@ impl History {
             }
             opened => opened?,
         };
-        let mut history = Self { store, complete_below: 0.into(), closing_gap: Mutex::new(()) };
+        let mut history =
+            Self { store, chain_id, complete_below: 0.into(), storing: Mutex::new(()) };
         match history.read::<u32>(META, VERSION_KEY)? {
-            None => history.write_meta(VERSION_KEY, &FORMAT_VERSION)?,
+            None | Some(1) => history.write_meta(VERSION_KEY, &FORMAT_VERSION)?,
             Some(FORMAT_VERSION) => {}
             Some(other) => return Err(HistoryError::Version(other)),
         }
+        history.migrate()?;
         history.complete_below = history.read(META, COMPLETE_KEY)?.unwrap_or(0).into();
         history.close_gap()?;
         Ok(history)
@@ -97,26 +128,29 @@ impl History {
 
     /// The highest block that is stored.
     pub fn last(&self) -> Result<Option<u64>> {
-        let mut blocks = self.store.range(&self.store.snapshot(), BLOCKS, (Unbounded, Unbounded));
+        let mut blocks =
+            self.store.range(&self.store.snapshot(), SUMMARIES, (Unbounded, Unbounded));
         let last = blocks.next_back().transpose()?;
         let summary = last.map(|(_, bytes)| postcard::from_bytes::<Summary>(&bytes)).transpose()?;
         Ok(summary.map(|summary| summary.header.number))
     }
 
     pub fn contains(&self, number: u64) -> Result<bool> {
-        Ok(self.store.get(&self.store.snapshot(), BLOCKS, &number.to_be_bytes())?.is_some())
+        Ok(self.store.get(&self.store.snapshot(), SUMMARIES, &number.to_be_bytes())?.is_some())
     }
 
-    /// Stores and syncs a block with all its outcomes.
+    /// Stores and syncs a block with all its outcomes. Blocks may come in any order.
     pub fn put(&self, summary: &Summary, outcomes: impl Iterator<Item = Outcome>) -> Result<()> {
+        let _only_one = self.storing.lock();
         let number = summary.header.number;
         let mut batch = self.store.batch();
         let mut places = Vec::with_capacity(summary.outcomes() as usize);
-        let (mut outcomes, mut rows) = (outcomes.peekable(), Vec::new());
+        let (mut outcomes, mut rows, mut legs) = (outcomes.peekable(), Vec::new(), BTreeMap::new());
         while outcomes.peek().is_some() {
             let first = places.len() as u32;
             let chunk: Vec<Outcome> = outcomes.by_ref().take(CHUNK as usize).collect();
             places.extend(chunk.iter().map(|outcome| outcome.hash).zip(first..));
+            self.find_legs(Place { number, index: first }, &chunk, &mut legs);
             rows.push((owned(chunk_key(number, first / CHUNK)), encode(&chunk)));
         }
         assert_eq!(places.len(), summary.outcomes() as usize, "a block is stored whole");
@@ -125,19 +159,54 @@ impl History {
         } else {
             rows.into_iter().for_each(|(key, chunk)| batch.insert(OUTCOMES, key, chunk));
         }
-        // In key order, each insert finds its path through the memtable already in the cache.
-        places.sort_unstable();
-        for (hash, index) in places {
-            batch.insert(INDEX, owned(hash), encode(&(number, index)));
-        }
+        self.index_hashes(summary, places, &mut batch)?;
+        self.index_legs(legs, &mut batch)?;
         batch.insert(NUMBERS, owned(summary.header.hash()), encode(&number));
-        batch.insert(BLOCKS, owned(number.to_be_bytes()), encode(summary));
+        batch.insert(SUMMARIES, owned(number.to_be_bytes()), encode(summary));
         batch.commit()?;
         self.close_gap()
     }
 
+    /// Keeps each hash at its earliest outcome. An included transaction has no earlier one.
+    fn index_hashes(
+        &self,
+        summary: &Summary,
+        mut places: Vec<(TxHash, u32)>,
+        batch: &mut Batch,
+    ) -> Result<()> {
+        // In key order, each insert finds its path through the memtable already in the cache.
+        places.sort_unstable();
+        places.dedup_by_key(|(hash, _)| *hash);
+        for (hash, index) in places {
+            let place = Place { number: summary.header.number, index };
+            if index < summary.included || self.place_of(hash)?.is_none_or(|old| place < old) {
+                batch.insert(INDEX, owned(hash), encode(&place));
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the legs that consecutive outcomes made or asked for.
+    fn find_legs(&self, first: Place, outcomes: &[Outcome], found: &mut BTreeMap<B256, LegPlace>) {
+        for (index, outcome) in (first.index..).zip(outcomes) {
+            let is_settled = outcome.ending.executed().is_some_and(|ran| ran.success);
+            let new = LegPlace { is_settled, place: Place { index, ..first } };
+            for leg in legs_of(self.chain_id, outcome) {
+                found.entry(leg.id).and_modify(|old| *old = new.max(*old)).or_insert(new);
+            }
+        }
+    }
+
+    fn index_legs(&self, legs: BTreeMap<B256, LegPlace>, batch: &mut Batch) -> Result<()> {
+        for (id, new) in legs {
+            if new.is_settled || self.place_of_leg(id)?.is_none_or(|old| old < new) {
+                batch.insert(LEGS, owned(id), encode(&new));
+            }
+        }
+        Ok(())
+    }
+
     fn close_gap(&self) -> Result<()> {
-        let _only_one = self.closing_gap.lock();
         let before = self.complete_below();
         let mut next = before;
         while self.contains(next)? {
@@ -155,16 +224,24 @@ impl History {
 
     /// The summary of a block that is known to be final.
     pub fn summary(&self, number: u64) -> Result<Summary> {
-        self.read(BLOCKS, number.to_be_bytes())?.ok_or(HistoryError::Missing(number))
+        self.read(SUMMARIES, number.to_be_bytes())?.ok_or(HistoryError::Missing(number))
     }
 
     pub fn number_of(&self, block: BlockHash) -> Result<Option<u64>> {
         self.read(NUMBERS, block)
     }
 
-    /// The block that ended a transaction, and its index among that block's outcomes.
-    pub fn place_of(&self, tx: TxHash) -> Result<Option<(u64, u32)>> {
+    /// A transaction's earliest outcome among the stored blocks.
+    pub fn place_of(&self, tx: TxHash) -> Result<Option<Place>> {
         self.read(INDEX, tx)
+    }
+
+    pub fn place_of_leg(&self, id: B256) -> Result<Option<LegPlace>> {
+        self.read(LEGS, id)
+    }
+
+    pub fn outcome(&self, Place { number, index }: Place) -> Result<Outcome> {
+        self.outcomes(number, index..index + 1)?.pop().ok_or(HistoryError::Missing(number))
     }
 
     /// The outcomes at these indices of a block.
@@ -206,112 +283,4 @@ fn chunk_key(number: u64, chunk: u32) -> [u8; 12] {
 fn encode(value: &impl Serialize) -> Slice {
     let bytes = postcard::to_stdvec(value);
     bytes.expect("history records have no maps or sequences of unknown length").into()
-}
-
-#[cfg(test)]
-mod tests {
-    use alloy_consensus::Header;
-    use alloy_primitives::{Address, keccak256};
-    use kestrel_protocol::{Position, Reason};
-
-    use super::*;
-    use crate::{
-        history::{Ending, Times},
-        status::Grounds,
-    };
-
-    fn block(number: u64, refused: u32) -> (Summary, Vec<Outcome>) {
-        let summary = Summary {
-            header: Header { number, ..Header::default() }.into(),
-            end: Position(number),
-            included: 0,
-            refused,
-            size_bytes: 0,
-            times: Times::default(),
-        };
-        let outcome = |index: u32| Outcome {
-            hash: keccak256(format!("{number} {index}")),
-            sender: Address::with_last_byte(1),
-            raw: index.to_be_bytes().into(),
-            ending: Ending::Refused(Grounds { reason: Reason::NonceGap, next_nonce: index.into() }),
-        };
-        (summary, (0..refused).map(outcome).collect())
-    }
-
-    fn put(history: &History, number: u64, refused: u32) {
-        let (summary, outcomes) = block(number, refused);
-        history.put(&summary, outcomes.into_iter()).unwrap();
-    }
-
-    #[test]
-    fn a_block_reads_back_by_number_hash_and_range_after_a_restart() {
-        let folder = tempfile::tempdir().unwrap();
-        let history = History::open(folder.path()).unwrap();
-        put(&history, 0, 3 * CHUNK + 1);
-        drop(history);
-
-        let history = History::open(folder.path()).unwrap();
-        let (summary, outcomes) = block(0, 3 * CHUNK + 1);
-        assert_eq!(history.summary(0).unwrap(), summary);
-        assert_eq!(history.number_of(summary.header.hash()).unwrap(), Some(0));
-        assert_eq!(history.place_of(outcomes[130].hash).unwrap(), Some((0, 130)));
-        assert_eq!(history.place_of(TxHash::ZERO).unwrap(), None);
-        for range in [0..0, 0..1, 63..65, 64..128, 5..193] {
-            let expected = &outcomes[range.start as usize..range.end as usize];
-            assert_eq!(history.outcomes(0, range).unwrap(), expected);
-        }
-    }
-
-    #[test]
-    fn a_large_block_cut_off_by_a_crash_is_missing_until_it_is_stored_again() {
-        let folder = tempfile::tempdir().unwrap();
-        let history = History::open(folder.path()).unwrap();
-        put(&history, 0, 1);
-        put(&history, 1, 2_000);
-        drop(history);
-        let journal = folder.path().join("0.jnl");
-        let written = std::fs::read(&journal).unwrap();
-        let hash = block(1, 1).1[0].hash;
-        let mut mentions = (0..written.len()).filter(|at| written[*at..].starts_with(&hash[..]));
-        let (in_the_index, again) = (mentions.next().unwrap(), mentions.next());
-        assert_eq!(again, None, "the outcomes went through the journal");
-        std::fs::write(journal, &written[..in_the_index]).unwrap();
-
-        let history = History::open(folder.path()).unwrap();
-        let (summary, outcomes) = block(1, 2_000);
-        assert_eq!(history.complete_below(), 1);
-        assert_eq!(history.place_of(outcomes[0].hash).unwrap(), None);
-        assert_eq!(history.number_of(summary.header.hash()).unwrap(), None);
-        put(&history, 1, 2_000);
-        put(&history, 2, 100);
-        drop(history);
-
-        let history = History::open(folder.path()).unwrap();
-        assert_eq!(history.complete_below(), 3);
-        assert_eq!(history.place_of(outcomes[1_999].hash).unwrap(), Some((1, 1_999)));
-        assert_eq!(history.outcomes(1, 0..2_000).unwrap(), outcomes);
-        assert_eq!(history.outcomes(2, 0..100).unwrap(), block(2, 100).1);
-    }
-
-    #[test]
-    fn a_gap_is_reported_until_it_is_filled() {
-        let folder = tempfile::tempdir().unwrap();
-        let history = History::open(folder.path()).unwrap();
-        for number in [0, 2, 3] {
-            put(&history, number, 1);
-        }
-        assert_eq!(history.complete_below(), 1);
-        assert!(matches!(history.summary(1), Err(HistoryError::Missing(1))));
-        put(&history, 1, 1);
-        assert_eq!(history.complete_below(), 4);
-    }
-
-    #[test]
-    fn an_unknown_format_version_is_refused() {
-        let folder = tempfile::tempdir().unwrap();
-        let history = History::open(folder.path()).unwrap();
-        history.write_meta(VERSION_KEY, &2u32).unwrap();
-        drop(history);
-        assert!(matches!(History::open(folder.path()), Err(HistoryError::Version(2))));
-    }
 }

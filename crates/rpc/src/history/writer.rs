@@ -65,7 +65,7 @@ impl Writing {
                 if store(&self.shared.history, &job.block)? {
                     count(&job.block);
                 }
-                self.shared.open.close(&job.block);
+                self.shared.open.close(&job.block.block);
                 self.written_below.store(job.block.id().number + 1, Ordering::Release);
                 newest = job.block.block.clone();
             }
@@ -88,7 +88,7 @@ pub fn store(history: &History, live: &LiveBlock) -> Result<bool, HistoryError> 
 fn count(live: &LiveBlock) {
     let block = &live.block;
     metrics::counter!("kestrel_rpc_finalized_total").increment(block.txs.len() as u64);
-    for refusal in &block.refusals {
+    for refusal in live.first_refusals() {
         metrics::counter!("kestrel_rpc_refused_total", "reason" => refusal.reason.code())
             .increment(1);
     }

@@ -67,7 +67,7 @@ impl Row {
             stage: *live.proving.lock(),
             transactions: block.txs.len(),
             legs: block.legs.iter().map(|tx| tx.legs.len()).sum(),
-            refusals: block.refusals.len(),
+            refusals: live.first_refusals().count(),
             opened_at: live.txs().find(|tx| tx.position >= block.start).map(|tx| tx.timestamp_ms),
             stamps: times.into(),
             discarded_at: None,
@@ -119,7 +119,7 @@ impl Timeline {
     fn follow(&mut self, view: &View) {
         for live in (self.head + 1..=view.head_number()).filter_map(|n| view.finalized(n)) {
             keep(&mut self.finalized, Row::new(live), FINALIZED_KEPT);
-            for refusal in &live.block.refusals {
+            for refusal in live.first_refusals() {
                 let (reason, latest) = (refusal.reason, refusal.tx.hash);
                 let first = RefusalCount { count: 0, message: reason.message(), latest };
                 let counted = self.refusals.entry(reason.code()).or_insert(first);

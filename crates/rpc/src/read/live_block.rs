@@ -2,13 +2,13 @@
 
 use std::sync::{Arc, OnceLock};
 
-use alloy_rlp::Encodable;
 use kestrel_chain::{Block, Refusal, Tx};
+use kestrel_protocol::result::{Ending, Executed, Outcome, Payout};
 use parking_lot::Mutex;
 
 use crate::{
-    history::{Ending, Executed, Outcome, Summary, Times},
-    status::{BlockRef, Grounds},
+    history::{Summary, Times, rlp_length},
+    status::BlockRef,
 };
 
 pub struct LiveBlock {
@@ -17,6 +17,8 @@ pub struct LiveBlock {
     pub times: Mutex<Times>,
     /// Worked out on first use, which keeps it off the thread that drives the chain.
     layout: OnceLock<Layout>,
+    /// The indices, in order, of the outcomes that are not known to be their hash's first.
+    repeats: OnceLock<Vec<u32>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
@@ -37,7 +39,7 @@ struct Layout {
 impl LiveBlock {
     pub fn new(block: Arc<Block>, proving: BlockStage, times: Times) -> Arc<Self> {
         let (proving, times) = (Mutex::new(proving), Mutex::new(times));
-        Arc::new(Self { block, proving, times, layout: OnceLock::new() })
+        Arc::new(Self { block, proving, times, layout: OnceLock::new(), repeats: OnceLock::new() })
     }
 
     pub fn id(&self) -> BlockRef {
@@ -47,6 +49,25 @@ impl LiveBlock {
     /// The transactions that this block ends, by their index among its outcomes.
     pub fn txs(&self) -> impl Iterator<Item = &Arc<Tx>> {
         self.block.txs.iter().chain(self.block.refusals.iter().map(|refusal| &refusal.tx))
+    }
+
+    pub fn set_repeats(&self, indices: Vec<u32>) {
+        self.repeats.set(indices).expect("a block's transactions are placed once");
+    }
+
+    fn is_first(&self, index: usize) -> bool {
+        self.repeats.get().is_none_or(|repeats| repeats.binary_search(&(index as u32)).is_err())
+    }
+
+    /// The included transactions. Until the block is final, one may be a forged copy, and is left out.
+    pub fn first_included(&self) -> impl Iterator<Item = &Arc<Tx>> {
+        self.block.txs.iter().enumerate().filter(|(at, _)| self.is_first(*at)).map(|(_, tx)| tx)
+    }
+
+    /// The refusals, without those of later copies.
+    pub fn first_refusals(&self) -> impl Iterator<Item = &Refusal> {
+        let indexed = (self.block.txs.len()..).zip(&self.block.refusals);
+        indexed.filter(|(at, _)| self.is_first(*at)).map(|(_, refusal)| refusal)
     }
 
     pub fn outcome_count(&self) -> usize {
@@ -60,7 +81,7 @@ impl LiveBlock {
 
     pub fn outcome(&self, index: u32) -> Outcome {
         let (tx, ending) = match self.refusal(index) {
-            Some(refusal) => (&refusal.tx, Ending::Refused(Grounds::from(refusal))),
+            Some(refusal) => (&refusal.tx, ending_of(refusal)),
             None => {
                 let receipt = &self.block.receipts[index as usize];
                 let executed = Executed {
@@ -79,12 +100,17 @@ impl LiveBlock {
     pub fn summary(&self) -> Summary {
         Summary {
             header: self.block.header.clone(),
-            end: self.block.manifest.end,
+            end: self.block.manifest.end(),
             included: self.block.txs.len() as u32,
             refused: self.block.refusals.len() as u32,
             size_bytes: self.layout().size_bytes,
             times: *self.times.lock(),
+            payout: self.payout(),
         }
+    }
+
+    fn payout(&self) -> Option<Payout> {
+        self.block.withdrawal.map(Payout::from)
     }
 
     fn layout(&self) -> &Layout {
@@ -92,22 +118,16 @@ impl LiveBlock {
             let first_logs = self.block.receipts.iter().scan(0, |next, receipt| {
                 Some(std::mem::replace(next, *next + receipt.logs.len() as u32))
             });
-            Layout { size_bytes: rlp_length(&self.block) as u64, first_logs: first_logs.collect() }
+            let raws = self.block.txs.iter().map(|tx| &tx.raw[..]);
+            let size_bytes = rlp_length(&self.block.header, raws, self.payout());
+            Layout { size_bytes, first_logs: first_logs.collect() }
         })
     }
 }
 
-/// The length of `[header, transactions, ommers, withdrawals]`, whose last two lists are empty.
-fn rlp_length(block: &Block) -> usize {
-    let list =
-        |payload_length| alloy_rlp::Header { list: true, payload_length }.length_with_payload();
-    // In a block, a typed transaction is wrapped in a string; a legacy one is already a list.
-    let wrapped = |tx: &Arc<Tx>| if tx.raw[0] < 0x80 { tx.raw.length() } else { tx.raw.len() };
-    list(block.header.length() + list(block.txs.iter().map(wrapped).sum()) + 2 * list(0))
-}
-
-impl From<&Refusal> for Grounds {
-    fn from(refusal: &Refusal) -> Self {
-        Self { reason: refusal.reason, next_nonce: refusal.next_nonce }
+pub fn ending_of(refusal: &Refusal) -> Ending {
+    match refusal.denied.as_deref() {
+        Some(denied) => Ending::Denied(refusal.grounds(), denied.clone()),
+        None => Ending::Refused(refusal.grounds()),
     }
 }

@@ -1,65 +1,75 @@
-//! Answers that depend on what other nodes have accepted. Each asks the log's leader, waits for this
-//! node to apply the log that far, and only then looks.
+//! Answers that depend on what other nodes have accepted. Each asks the log's leader where the log
+//! ends, waits for this node to get that far, and only then looks.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use alloy_primitives::Address;
 use futures::future::join_all;
-use kestrel_chain::AccountView;
+use kestrel_chain::StateView;
 use kestrel_net::{
     Group,
     batcher::{Batcher, Full, Shape},
 };
-use kestrel_protocol::{Position, TxHash, log::Locate};
+use kestrel_protocol::{Position, TxHash, log::GetLogEnd};
 
 use crate::{
     error::{Error, Result},
     limits::{CATCH_UP_TIME, LOOKUP_TIME, QUEUED_LOOKUPS},
-    read::lookup::FoundTx,
+    read::{
+        first::First,
+        lookup::FoundTx,
+        open::{Novelty, OpenTx},
+        pending::PendingAccount,
+    },
     shared::Shared,
     status::Status,
 };
 
-/// Two slots bound what a flood of queries at one node can cost the log's leader.
-const LOOKUPS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 4_096, slots: 2 };
+/// One call answers all who waited for it, so a flood of reads costs the log's leader nothing more.
+const LOG_ENDS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: QUEUED_LOOKUPS, slots: 2 };
 /// Small batches, because the driver reads them.
 const PENDING_READS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 256, slots: 1 };
 
 const CROWDED: Error = Error::Busy("too many queries are waiting at this node");
 pub const BEHIND: Error = Error::Busy("this node is behind the log");
 
-/// What the log's leader said about a hash.
-#[derive(Clone, Copy)]
-pub struct Place {
-    pub position: Option<Position>,
-    /// Everything accepted before the question lies before this.
-    pub end: Position,
-}
-
 pub struct Locator {
     shared: Arc<Shared>,
-    lookups: Batcher<Option<TxHash>, Option<Place>>,
-    pending_reads: Batcher<(Address, Position), Option<AccountView>>,
+    log_ends: Batcher<(), Option<Position>>,
+    pending_reads: Batcher<(Address, Position), Option<PendingAccount>>,
 }
 
 impl Locator {
     pub fn spawn(shared: Arc<Shared>, log: Group) -> Self {
         let node = shared.clone();
-        let lookups =
-            Batcher::spawn(LOOKUPS, move |hashes| locate_all(node.clone(), log.clone(), hashes));
+        let log_ends = Batcher::spawn(LOG_ENDS, move |askers: Vec<()>| {
+            let asking = ask_log_end(node.clone(), log.clone());
+            async move { vec![asking.await; askers.len()] }
+        });
         let node = shared.clone();
         let pending_reads =
             Batcher::spawn(PENDING_READS, move |reads| read_all(node.clone(), reads));
-        Self { shared, lookups, pending_reads }
+        Self { shared, log_ends, pending_reads }
     }
 
-    /// With no hash, this only finds the log's end.
-    pub async fn locate(&self, hash: Option<TxHash>) -> Result<Place> {
+    /// Everything that any node has accepted so far lies before this.
+    pub async fn log_end(&self) -> Result<Position> {
         // The batch has its own limit; this one also covers the wait in the queue.
-        match tokio::time::timeout(LOOKUP_TIME, self.lookups.submit(hash)).await {
-            Ok(Ok(Some(place))) => Ok(place),
+        match tokio::time::timeout(LOOKUP_TIME, self.log_ends.submit(())).await {
+            Ok(Ok(Some(end))) => Ok(end),
             Ok(Err(Full)) => Err(CROWDED),
             _ => Err(Error::Unavailable("cannot tell: the log cannot be reached".into())),
+        }
+    }
+
+    /// Waits until this node has read everything accepted so far, and says where that ends.
+    pub async fn read_log(&self) -> Result<Position> {
+        let end = self.log_end().await?;
+        match self.shared.progress.read_to(end, CATCH_UP_TIME).await {
+            true => Ok(end),
+            false => {
+                Err(Error::Unavailable("cannot tell: this node is behind; ask another".into()))
+            }
         }
     }
 
@@ -70,39 +80,51 @@ impl Locator {
         }
     }
 
-    /// Waits until the pending block holds everything that any node has accepted so far, and says
+    /// Waits until everything accepted so far has been executed, or waits for the hold list. Says
     /// where that ends.
     pub async fn catch_up(&self) -> Result<Position> {
-        let end = self.locate(None).await?.end;
+        let end = self.log_end().await?;
         self.reach(end).await.map(|()| end)
     }
 
     /// An account after every record before `end`, and perhaps after later ones.
-    pub async fn pending_account(&self, address: Address, end: Position) -> Result<AccountView> {
+    pub async fn pending_account(&self, address: Address, end: Position) -> Result<PendingAccount> {
         self.reach(end).await?;
         self.pending_reads.submit((address, end)).await.map_err(|Full| CROWDED)?.ok_or(BEHIND)
     }
 
     /// `None` only if the log has never accepted the hash.
     pub async fn status(&self, hash: TxHash) -> Result<Option<Status>> {
-        let status = match self.shared.local_status(hash)? {
-            Some(status) => status,
-            // Boxed, so that the usual poll, which memory answers, allocates a small future.
-            None => match Box::pin(self.locate(Some(hash))).await?.position {
-                Some(position) => Box::pin(self.status_at(hash, position)).await?,
-                None => return Ok(None),
-            },
+        let look = || Ok::<_, Error>((self.shared.head_number(), self.shared.first(hash)?));
+        let (head_number, first) = match look()? {
+            (head_number, Some(first)) => (head_number, first),
+            (_, None) => {
+                // Boxed, so that the usual poll, which memory answers, allocates a small future.
+                Box::pin(self.read_log()).await?;
+                let gap = self.shared.history_gap();
+                let (head_number, Some(first)) = look()? else { return gap.map(|()| None) };
+                (head_number, first)
+            }
         };
-        Ok(Some(status.reported(self.shared.harrowgate_reachable())))
+        let status = self.shared.status_of(&first, head_number)?;
+        let status = match (status.reported(self.shared.harrowgate_reachable()), &first) {
+            (Status::Accepted, First::Open(open)) if self.may_be_queued(open) => {
+                Box::pin(self.accepted_status(open)).await
+            }
+            (status, _) => status,
+        };
+        Ok(Some(status))
     }
 
-    /// [`Self::status`] for each hash. Those in memory share one look at the head.
+    /// [`Self::status`] for each hash. Those that memory answers share one look at the head.
     pub async fn statuses(&self, hashes: &[TxHash]) -> Vec<Result<Option<Status>>> {
         let (head, reachable) = (self.shared.head_number(), self.shared.harrowgate_reachable());
-        let in_memory = |hash: &TxHash| {
-            let status = self.shared.open.read(*hash, |open| open.status(head));
-            Ok(status.map(|status| status.reported(reachable)))
+        let at_once = |open: &OpenTx| {
+            let status = open.status(head).reported(reachable);
+            let is_whole = status != Status::Accepted || !self.may_be_queued(open);
+            (open.novelty == Novelty::Certain && is_whole).then_some(status)
         };
+        let in_memory = |hash: &TxHash| Ok(self.shared.open.read(*hash, at_once).flatten());
         let mut statuses: Vec<_> = hashes.iter().map(in_memory).collect();
         let rest = statuses.iter_mut().zip(hashes).filter(|(found, _)| matches!(found, Ok(None)));
         let rest = rest.map(|(found, hash)| async move { *found = self.status(*hash).await });
@@ -110,48 +132,43 @@ impl Locator {
         statuses
     }
 
-    /// The status of a transaction that the log has at `position`.
-    pub async fn status_at(&self, hash: TxHash, position: Position) -> Result<Status> {
-        // An open transaction has a status before it runs, and one late answer holds up its batch.
-        let (progress, end) = (&self.shared.progress, position.next());
-        let has_reached = match position >= progress.heartbeat().end {
-            true => progress.read_to(end, CATCH_UP_TIME).await,
-            false => progress.reach(end, CATCH_UP_TIME).await,
-        };
-        if let Some(status) = self.shared.local_status(hash)? {
-            return Ok(status);
+    /// False for nearly every transaction, so that few polls cost the driver anything.
+    fn may_be_queued(&self, OpenTx { tx, was_queued, .. }: &OpenTx) -> bool {
+        (*was_queued || tx.position >= self.shared.progress.executed())
+            && tx.nonce > self.shared.view().tip().block.account(tx.sender).nonce
+    }
+
+    /// Names the nonce that an accepted transaction waits for, if this node can tell in time.
+    async fn accepted_status(&self, OpenTx { tx, .. }: &OpenTx) -> Status {
+        let pending = self.pending_account(tx.sender, tx.position.next()).await;
+        // Executing it may have changed its status meanwhile.
+        let head_number = self.shared.head_number();
+        match (self.shared.open.read(tx.hash, |open| open.status(head_number)), pending) {
+            (Some(Status::Accepted), Ok(pending)) if pending.account.nonce < tx.nonce => {
+                Status::Queued { next_nonce: pending.account.nonce }
+            }
+            (status, _) => status.unwrap_or(Status::Accepted),
         }
-        if position >= self.shared.progress.heartbeat().end {
-            return Ok(Status::Accepted);
-        }
-        let why = if has_reached { "is still fetching old blocks" } else { "is behind" };
-        Err(Error::Unavailable(format!("cannot tell: this node {why}; ask another")))
     }
 
     /// Finds a transaction for the `eth_` methods, which answer `null` rather than fail while this
     /// node is behind. They fail only if it may be in an old block that this node lacks.
     pub async fn find_tx(&self, hash: TxHash, even_if_open: bool) -> Result<Option<FoundTx<'_>>> {
-        let view = self.shared.view();
         let gap = self.shared.history_gap();
         let found = self.shared.find_tx(hash)?;
         if found.is_some() || (gap.is_ok() && !even_if_open) {
             return Ok(found);
         }
-        match self.locate(Some(hash)).await.map(|place| place.position) {
-            Ok(None) => Ok(None),
-            Ok(Some(position)) if position >= view.head().block.manifest.end => {
-                let _behind = self.reach(position.next()).await;
-                self.shared.find_tx(hash)
-            }
-            _ => gap.map(|()| None),
-        }
+        let _behind = self.read_log().await;
+        let gap = self.shared.history_gap();
+        self.shared.find_tx(hash)?.map_or(gap.map(|()| None), |found| Ok(Some(found)))
     }
 }
 
 async fn read_all(
     shared: Arc<Shared>,
     reads: Vec<(Address, Position)>,
-) -> Vec<Option<AccountView>> {
+) -> Vec<Option<PendingAccount>> {
     let (addresses, ends): (Vec<_>, Vec<_>) = reads.into_iter().unzip();
     let end = ends.iter().copied().max().unwrap_or_default();
     match shared.pending.accounts(addresses, end).await {
@@ -160,21 +177,8 @@ async fn read_all(
     }
 }
 
-async fn locate_all(
-    shared: Arc<Shared>,
-    log: Group,
-    hashes: Vec<Option<TxHash>>,
-) -> Vec<Option<Place>> {
-    let request = Locate(hashes.iter().flatten().copied().collect());
-    let located = log.call(&request, LOOKUP_TIME).await;
-    let Some(located) = located.ok().filter(|reply| reply.positions.len() == request.0.len())
-    else {
-        return vec![None; hashes.len()];
-    };
-    shared.progress.heard_log(located.end, std::time::Instant::now());
-    let mut positions = located.positions.into_iter();
-    let place = |hash: &Option<TxHash>| {
-        Some(Place { position: hash.and_then(|_| positions.next().flatten()), end: located.end })
-    };
-    hashes.iter().map(place).collect()
+async fn ask_log_end(shared: Arc<Shared>, log: Group) -> Option<Position> {
+    let end = log.call(&GetLogEnd, LOOKUP_TIME).await.ok()?;
+    shared.progress.heard_log(end, Instant::now());
+    Some(end)
 }

@@ -7,16 +7,15 @@ use std::{ops::Range, sync::Arc};
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::Log;
-use kestrel_chain::Tx;
-use kestrel_protocol::{BlockHash, BlockHeader, TxHash};
+use kestrel_protocol::{BlockHash, BlockHeader, TxHash, result::Outcome};
 use rayon::prelude::*;
 
 use crate::{
     error::Result,
-    history::{History, HistoryError, Outcome, Summary},
-    read::{live_block::LiveBlock, view::View},
+    history::{History, HistoryError, Summary},
+    read::{first::First, live_block::LiveBlock, open::OpenTx, view::View},
     shared::Shared,
-    status::{BlockRef, Status},
+    status::BlockRef,
     workers::spread,
 };
 
@@ -27,6 +26,8 @@ const PAGE: u32 = 1_024;
 pub struct BlockReader<'a> {
     pub summary: Summary,
     pub live: Option<Arc<LiveBlock>>,
+    /// False only for the tip that stands for `pending`.
+    pub is_final: bool,
     history: &'a History,
 }
 
@@ -107,7 +108,7 @@ impl BlockReader<'_> {
 }
 
 pub enum FoundTx<'a> {
-    Open(Arc<Tx>),
+    Open(OpenTx),
     /// Its block, and its index among that block's outcomes.
     Final(BlockReader<'a>, u32),
 }
@@ -123,7 +124,8 @@ pub fn number_of(view: &View, tag: BlockNumberOrTag) -> u64 {
 
 impl Shared {
     fn reader(&self, live: &Arc<LiveBlock>) -> BlockReader<'_> {
-        BlockReader { summary: live.summary(), live: Some(live.clone()), history: &self.history }
+        let (summary, history) = (live.summary(), &self.history);
+        BlockReader { summary, live: Some(live.clone()), is_final: true, history }
     }
 
     /// A block that is known to be final.
@@ -131,14 +133,19 @@ impl Shared {
         let history = &self.history;
         Ok(match view.finalized(number).filter(|_| number > self.started_from) {
             Some(live) => self.reader(live),
-            None => BlockReader { summary: history.summary(number)?, live: None, history },
+            None => BlockReader {
+                summary: history.summary(number)?,
+                live: None,
+                is_final: true,
+                history,
+            },
         })
     }
 
     /// A finalized block, or the tip for `pending`.
     pub fn block(&self, view: &View, id: BlockId) -> Result<Option<BlockReader<'_>>> {
         if let Some(tip) = view.in_flight.back().filter(|_| id.is_pending()) {
-            return Ok(Some(self.reader(tip)));
+            return Ok(Some(BlockReader { is_final: false, ..self.reader(tip) }));
         }
         self.finalized_number(view, id)?.map(|number| self.finalized(view, number)).transpose()
     }
@@ -173,34 +180,18 @@ impl Shared {
         Ok(())
     }
 
+    /// A transaction's [first copy](Self::first), with its block if that is final.
     pub fn find_tx(&self, hash: TxHash) -> Result<Option<FoundTx<'_>>> {
         let view = self.view();
-        if let Some(open) = self.open.read(hash, Clone::clone) {
-            return Ok(Some(match open.final_place(view.head_number()) {
+        Ok(match self.first(hash)? {
+            None => None,
+            Some(First::Open(open)) => Some(match open.final_place(view.head_number()) {
                 Some((live, index)) => FoundTx::Final(self.reader(live), *index),
-                None => FoundTx::Open(open.tx),
-            }));
-        }
-        let Some((number, index)) = self.history.place_of(hash)? else { return Ok(None) };
-        Ok(Some(FoundTx::Final(self.finalized(&view, number)?, index)))
-    }
-
-    /// The status of an open or lately finalized transaction, without touching the disk.
-    pub fn open_status(&self, hash: TxHash) -> Option<Status> {
-        let head_number = self.head_number();
-        self.open.read(hash, |open| open.status(head_number))
-    }
-
-    /// The status as far as this node has followed the stores.
-    pub fn local_status(&self, hash: TxHash) -> Result<Option<Status>> {
-        if let Some(status) = self.open_status(hash) {
-            return Ok(Some(status));
-        }
-        let Some((number, index)) = self.history.place_of(hash)? else { return Ok(None) };
-        let block = self.finalized(&self.view(), number)?;
-        Ok(Some(match index < block.summary.included {
-            true => Status::Finalized(block.id()),
-            false => block.outcome(index)?.ending.status(block.id()),
-        }))
+                None => FoundTx::Open(open),
+            }),
+            Some(First::Stored(place)) => {
+                Some(FoundTx::Final(self.finalized(&view, place.number)?, place.index))
+            }
+        })
     }
 }

@@ -1,35 +1,59 @@
 //! Accepted transactions, from their arrival in the log until their outcome is in the history.
 //!
-//! An entry names the block of the preferred branch that ends it. The entry is final once the head
-//! reaches that block, so finalizing 100,000 transactions changes nothing here.
+//! The log may hold several copies of a transaction. An entry follows the first, and what execution
+//! does with any other changes nothing here.
+//!
+//! An entry names the sealed block that ends it. The entry is final once the head reaches that
+//! block, so finalizing 100,000 transactions changes nothing here.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc, time::Instant};
 
-use alloy_primitives::{Address, U256, map::DefaultHashBuilder};
-use dashmap::DashMap;
-use kestrel_chain::Tx;
-use kestrel_protocol::{Position, TxHash};
-
-use crate::{
-    limits::QUOTA_UNIT_BYTES,
-    read::live_block::LiveBlock,
-    status::{Grounds, Status},
+use alloy_consensus::Transaction;
+use alloy_primitives::{
+    Address, U256,
+    map::{DefaultHashBuilder, HashSet},
 };
+use dashmap::DashMap;
+use kestrel_chain::{Block, Refusal, Tx, max_cost};
+use kestrel_protocol::{Position, TxHash, gateway};
+use parking_lot::Mutex;
 
-/// Enough that growing one shard never holds up the publisher for long.
+use crate::{limits::QUOTA_UNIT_BYTES, read::live_block::LiveBlock, status::Status};
+
+/// Enough that growing one shard never holds up the other threads for long.
 const SHARDS: usize = 256;
 
 pub struct OpenTxs {
     txs: DashMap<TxHash, OpenTx, DefaultHashBuilder>,
     senders: DashMap<Address, Sender, DefaultHashBuilder>,
+    /// Every entry's transaction in log order, and some that have been removed.
+    in_order: Mutex<VecDeque<Arc<Tx>>>,
 }
 
 #[derive(Clone)]
 pub struct OpenTx {
     pub tx: Arc<Tx>,
-    refusing: Option<Grounds>,
+    /// When this node read it from the log.
+    pub read_at: Instant,
+    /// Whether this node appended it, and so has checked its hash and its sender.
+    pub is_own: bool,
+    pub novelty: Novelty,
+    pub calls_gateway: bool,
+    /// Whether execution has ever queued it.
+    pub was_queued: bool,
+    pub refusing: Option<Arc<Refusal>>,
     /// The block that ends it, and its index among that block's outcomes.
-    place: Option<(Arc<LiveBlock>, u32)>,
+    pub place: Option<(Arc<LiveBlock>, u32)>,
+}
+
+/// How sure this node is that an entry's hash has no outcome from an earlier copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Novelty {
+    Certain,
+    /// It has none unless the record is forged, which the history would show.
+    Presumed,
+    /// It may have one, in a block that this node has yet to fetch.
+    Doubted,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -59,7 +83,10 @@ impl OpenTx {
 
     pub fn status(&self, head_number: u64) -> Status {
         let Some((live, index)) = &self.place else {
-            return self.refusing.map_or(Status::Accepted, Status::Refusing);
+            return self
+                .refusing
+                .as_deref()
+                .map_or(Status::Accepted, |it| Status::Refusing(it.into()));
         };
         match (self.final_place(head_number), live.refusal(*index)) {
             (None, None) => Status::Proposed(live.id()),
@@ -68,6 +95,11 @@ impl OpenTx {
             (Some(_), Some(refusal)) => Status::Refused(live.id(), refusal.into()),
         }
     }
+
+    /// Whether it holds these very bytes, from this sender. A forged record shares only the hash.
+    pub fn is_copy_of(&self, sender: Address, raw: &[u8]) -> bool {
+        self.tx.sender == sender && self.tx.raw == *raw
+    }
 }
 
 impl OpenTxs {
@@ -75,11 +107,16 @@ impl OpenTxs {
         Self {
             txs: DashMap::with_hasher_and_shard_amount(Default::default(), SHARDS),
             senders: DashMap::with_hasher_and_shard_amount(Default::default(), SHARDS),
+            in_order: Mutex::default(),
         }
     }
 
     pub fn count(&self) -> usize {
         self.txs.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.in_order.lock().is_empty()
     }
 
     /// Reads an entry. `read` holds a lock, so it must be brief.
@@ -95,9 +132,11 @@ impl OpenTxs {
         self.senders.get(&sender).map(|entry| *entry)
     }
 
-    pub fn accept(&self, tx: &Arc<Tx>) {
-        self.txs.insert(tx.hash, OpenTx { tx: tx.clone(), refusing: None, place: None });
-        let cost_bits = tx.max_cost().bit_len() as u16;
+    /// Follows `tx`, in place of any other record with its hash. Records come in log order.
+    pub fn accept(&self, tx: &Arc<Tx>, novelty: Novelty, is_own: bool, read_at: Instant) {
+        let envelope = tx.envelope();
+        let cost_bits = envelope.as_ref().map_or(0, |it| max_cost(it).bit_len() as u16);
+        let calls_gateway = envelope.is_some_and(|it| it.to() == Some(gateway::ADDRESS));
         let mut sender = self.senders.entry(tx.sender).or_default();
         *sender = Sender {
             open: sender.open + weight(tx),
@@ -105,36 +144,83 @@ impl OpenTxs {
             top_nonce: sender.top_nonce.max(tx.nonce),
             cost_bits: sender.cost_bits.max(cost_bits),
         };
-    }
-
-    pub fn set_refusing(&self, hash: TxHash, grounds: Option<Grounds>) {
-        self.edit(hash, |entry| entry.refusing = grounds);
-    }
-
-    pub fn place_in(&self, live: &Arc<LiveBlock>) {
-        for (index, tx) in (0..).zip(live.txs()) {
-            self.edit(tx.hash, |entry| entry.place = Some((live.clone(), index)));
+        drop(sender);
+        let (was_queued, refusing, place) = Default::default();
+        let entry = OpenTx {
+            tx: tx.clone(),
+            read_at,
+            is_own,
+            novelty,
+            calls_gateway,
+            was_queued,
+            refusing,
+            place,
+        };
+        if let Some(replaced) = self.txs.insert(tx.hash, entry) {
+            self.discount(&replaced.tx);
         }
+        self.in_order.lock().push_back(tx.clone());
+    }
+
+    /// Edits the entry that follows this very record. Returns whether there is one that clients may
+    /// be told about.
+    pub fn edit(&self, tx: &Tx, edit: impl FnOnce(&mut OpenTx)) -> bool {
+        let entry = self.txs.get_mut(&tx.hash).filter(|entry| entry.tx.position == tx.position);
+        entry.is_some_and(|mut entry| {
+            edit(&mut entry);
+            entry.novelty != Novelty::Doubted
+        })
+    }
+
+    /// Also tells `live` which of its outcomes are those of later copies.
+    pub fn place_in(&self, live: &Arc<LiveBlock>) {
+        let is_repeat = |(index, tx): &(u32, &Arc<Tx>)| {
+            !self.edit(tx, |entry| {
+                entry.place = Some((live.clone(), *index));
+                // No earlier outcome lets a transaction run.
+                if entry.novelty == Novelty::Doubted && live.refusal(*index).is_none() {
+                    entry.novelty = Novelty::Presumed;
+                }
+            })
+        };
+        live.set_repeats((0..).zip(live.txs()).filter(is_repeat).map(|(index, _)| index).collect());
     }
 
     pub fn take_out_of(&self, live: &LiveBlock) {
-        live.txs().for_each(|tx| self.edit(tx.hash, |entry| entry.place = None));
+        for tx in live.txs() {
+            self.edit(tx, |entry| entry.place = None);
+        }
     }
 
-    /// Forgets a finalized block's transactions, which the history must already have.
-    pub fn close(&self, live: &LiveBlock) {
-        for tx in live.txs() {
-            if self.txs.remove(&tx.hash).is_some() {
-                self.senders.remove_if_mut(&tx.sender, |_, sender| {
-                    sender.open -= weight(tx);
-                    sender.open == 0
-                });
+    /// Forgets this very record.
+    pub fn remove(&self, tx: &Tx) {
+        if self.txs.remove_if(&tx.hash, |_, entry| entry.tx.position == tx.position).is_some() {
+            self.discount(tx);
+        }
+    }
+
+    /// Forgets all that a finalized block covers and does not leave queued. The history must
+    /// already have the block.
+    pub fn close(&self, block: &Block) {
+        let queued: HashSet<Position> = block.queued().map(|tx| tx.position).collect();
+        let covered: Vec<_> = {
+            let mut in_order = self.in_order.lock();
+            let count = in_order.partition_point(|tx| tx.position < block.manifest.end());
+            in_order.drain(..count).collect()
+        };
+        for tx in covered.into_iter().rev() {
+            match queued.contains(&tx.position) {
+                true => self.in_order.lock().push_front(tx),
+                false => self.remove(&tx),
             }
         }
     }
 
-    fn edit(&self, hash: TxHash, edit: impl FnOnce(&mut OpenTx)) {
-        edit(&mut self.txs.get_mut(&hash).expect("a transaction is open until its block is final"));
+    fn discount(&self, tx: &Tx) {
+        self.senders.remove_if_mut(&tx.sender, |_, sender| {
+            sender.open -= weight(tx);
+            sender.open == 0
+        });
     }
 }
 

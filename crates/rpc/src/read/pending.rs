@@ -1,28 +1,29 @@
-//! Reads the pending block, which is the state after every transaction accepted so far.
+//! Reads the pending block, which is the state after every transaction judged so far.
 //!
 //! The driver owns the pending block, and answers questions between its turns. A question is a few
 //! lookups or one copy, and never executes anything, so neither a slow call nor a reader that has
 //! lost its core can stall the chain.
 //!
-//! The pending block can be rewound after a reader has seen it reach a position. So a question
-//! names the position that it needs, and the driver keeps it until the pending block is there
-//! again.
+//! A question names the position that it needs, and the driver keeps it until execution is there.
+//! If only the hold list keeps execution short of that for too long, the last judged position has to do.
 
 use std::{
-    collections::BTreeSet,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use alloy_primitives::{Address, map::HashMap};
+use alloy_primitives::{
+    Address, B256,
+    map::{HashMap, HashSet},
+};
 use kestrel_chain::{AccountView, Chain, Step};
-use kestrel_protocol::Position;
+use kestrel_protocol::{Leg, Position, TxHash};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
     error::{Error, Result},
-    limits::CATCH_UP_TIME,
+    limits::{CATCH_UP_TIME, HOLD_LIST_TIME},
     read::locator::BEHIND,
 };
 
@@ -34,15 +35,33 @@ const QUESTIONS: usize = 64;
 
 struct Question {
     needs: Position,
-    /// From now on it is answered from the pending block as it is.
-    due_at: Instant,
-    answer: Box<dyn FnOnce(&Chain) + Send>,
+    asked_at: Instant,
+    answer: Box<dyn FnOnce(&Chain, Reach) + Send>,
+}
+
+/// How much of the log an answer stands for.
+#[derive(Clone, Copy)]
+struct Reach {
+    /// Past the pending block's end, if the records in between wait for the hold list.
+    end: Position,
+    /// The turns that the driver had taken.
+    turns: u64,
+}
+
+/// An account in the pending block.
+#[derive(Clone, Copy, Default)]
+pub struct PendingAccount {
+    /// Its nonce also counts the accepted transactions that wait for the hold list.
+    pub account: AccountView,
+    /// Whether any accepted transaction waits so, in which case the balance may yet change.
+    pub is_partial: bool,
 }
 
 /// The readers' end.
 pub struct Pending {
     questions: mpsc::Sender<Question>,
     latest: Mutex<Option<Snapshot>>,
+    published_turns: watch::Sender<u64>,
 }
 
 /// The driver's end.
@@ -50,28 +69,41 @@ pub struct Questions {
     waiting: mpsc::Receiver<Question>,
     /// Those that the pending block is too short for: at most one copy, and one batch of accounts.
     kept: Vec<Question>,
+    /// How far execution has got, and since when.
+    executed: (Position, Instant),
+    turns: u64,
 }
 
 struct Snapshot {
     state: Arc<kestrel_chain::PendingState>,
-    executed_to: Position,
+    reach: Reach,
     taken_at: Instant,
     next_at: Instant,
 }
 
 impl Snapshot {
     fn reaching(&self, end: Position) -> Result<Arc<kestrel_chain::PendingState>> {
-        (self.executed_to >= end).then(|| self.state.clone()).ok_or(BEHIND)
+        (self.reach.end >= end).then(|| self.state.clone()).ok_or(BEHIND)
     }
 }
 
 pub fn pair() -> (Pending, Questions) {
     let (questions, waiting) = mpsc::channel(QUESTIONS);
-    (Pending { questions, latest: Mutex::default() }, Questions { waiting, kept: Vec::new() })
+    let (kept, executed) = (Vec::new(), (Position(0), Instant::now()));
+    let (latest, published_turns) = Default::default();
+    (
+        Pending { questions, latest, published_turns },
+        Questions { waiting, kept, executed, turns: 0 },
+    )
 }
 
 impl Questions {
+    /// Called once after each turn.
     pub fn answer_waiting(&mut self, chain: &Chain) {
+        self.turns += 1;
+        if self.executed.0 != chain.executed_to() {
+            self.executed = (chain.executed_to(), Instant::now());
+        }
         let mut questions = std::mem::take(&mut self.kept);
         questions.extend(std::iter::from_fn(|| self.waiting.try_recv().ok()).take(QUESTIONS));
         questions.into_iter().for_each(|question| self.answer_or_keep(question, chain));
@@ -84,8 +116,14 @@ impl Questions {
     }
 
     fn answer_or_keep(&mut self, question: Question, chain: &Chain) {
-        if chain.executed_to() >= question.needs || Instant::now() >= question.due_at {
-            (question.answer)(chain);
+        // With no work, execution has either reached the end of the log or waits for Harrowgate.
+        let has_waited = |since: Instant| !chain.has_work() && since.elapsed() >= HOLD_LIST_TIME;
+        let end = match has_waited(self.executed.1.min(question.asked_at)) {
+            true => chain.log_end(),
+            false => chain.executed_to(),
+        };
+        if end >= question.needs || question.asked_at.elapsed() >= CATCH_UP_TIME {
+            (question.answer)(chain, Reach { end, turns: self.turns });
         } else {
             self.kept.push(question);
         }
@@ -96,43 +134,67 @@ impl Pending {
     async fn ask<T: Send + 'static>(
         &self,
         needs: Position,
-        read: impl FnOnce(&Chain) -> T + Send + 'static,
+        read: impl FnOnce(&Chain, Reach) -> T + Send + 'static,
     ) -> Result<T> {
         let (asker, answer) = oneshot::channel();
-        let reply = move |chain: &Chain| {
+        let reply = move |chain: &Chain, reach| {
             if !asker.is_closed() {
-                let _ = asker.send(read(chain));
+                let _ = asker.send(read(chain, reach));
             }
         };
-        let due_at = Instant::now() + CATCH_UP_TIME;
+        let asked_at = Instant::now();
         // If the driver has stopped, the question is dropped, and that shows in the answer.
-        let _ = self.questions.send(Question { needs, due_at, answer: Box::new(reply) }).await;
+        let _ = self.questions.send(Question { needs, asked_at, answer: Box::new(reply) }).await;
         answer.await.map_err(|_| Error::Unavailable("this node is stopping".into()))
     }
 
-    /// The accounts, unless the driver's turn lasts longer than `timeout`.
+    /// The accounts as they are now, unless the driver's turn lasts longer than `timeout`.
     pub async fn try_accounts(
         &self,
         addresses: Vec<Address>,
         timeout: Duration,
-    ) -> Option<Vec<AccountView>> {
-        let read = move |chain: &Chain| {
-            addresses.iter().map(|address| chain.pending().account(*address)).collect()
-        };
+    ) -> Option<Vec<PendingAccount>> {
+        let read = move |chain: &Chain, reach| read_accounts(chain, &addresses, reach);
         tokio::time::timeout(timeout, self.ask(Position(0), read)).await.ok()?.ok()
     }
 
-    /// The accounts, with nonces that also count what a full pending block has had to leave in the
-    /// log. `None` if the pending block stays short of `end`.
+    /// The accounts after every record before `end`. `None` if this node stays behind that.
     pub async fn accounts(
         &self,
         addresses: Vec<Address>,
         end: Position,
-    ) -> Option<Vec<AccountView>> {
-        let read = move |chain: &Chain| {
-            (chain.executed_to() >= end).then(|| read_accounts(chain, &addresses))
+    ) -> Option<Vec<PendingAccount>> {
+        self.read_at(end, move |chain, reach| read_accounts(chain, &addresses, reach)).await.ok()
+    }
+
+    /// The transaction in the pending block that has made leg `id`, after every record before `end`.
+    pub async fn maker_of(&self, id: B256, end: Position) -> Result<Option<(TxHash, Vec<Leg>)>> {
+        let read = move |chain: &Chain, _| {
+            let mut all = chain.pending().legs().iter();
+            let found = all.find(|made| made.legs.iter().any(|leg| leg.id == id));
+            found.map(|made| (made.tx, made.legs.clone()))
         };
-        self.ask(end, read).await.ok()?
+        self.read_at(end, read).await
+    }
+
+    /// Reads after every record before `end`, and returns once statuses show all that the read saw.
+    async fn read_at<T: Send + 'static>(
+        &self,
+        end: Position,
+        read: impl FnOnce(&Chain, Reach) -> T + Send + 'static,
+    ) -> Result<T> {
+        let read = move |chain: &Chain, reach: Reach| {
+            (reach.end >= end).then(|| (read(chain, reach), reach.turns))
+        };
+        let (answer, turns) = self.ask(end, read).await?.ok_or(BEHIND)?;
+        let mut published = self.published_turns.subscribe();
+        let is_shown = published.wait_for(|published| *published >= turns);
+        tokio::time::timeout(CATCH_UP_TIME, is_shown).await.map(|_| answer).map_err(|_| BEHIND)
+    }
+
+    /// Called once for each turn, when clients can see its events.
+    pub fn count_published_turn(&self) {
+        self.published_turns.send_modify(|turns| *turns += 1);
     }
 
     /// A copy of the pending block's state, taken after `asked_at` and past `end`. This blocks.
@@ -144,15 +206,15 @@ impl Pending {
         let mut latest = self.latest.lock();
         if let Some(latest) = &*latest {
             let is_overdue = latest.taken_at >= asked_at + CATCH_UP_TIME;
-            if latest.taken_at >= asked_at && (latest.executed_to >= end || is_overdue) {
+            if latest.taken_at >= asked_at && (latest.reach.end >= end || is_overdue) {
                 return latest.reaching(end);
             }
             std::thread::sleep(latest.next_at.saturating_duration_since(Instant::now()));
         }
-        let copy = |chain: &Chain| {
+        let copy = |chain: &Chain, reach| {
             let (taken_at, state) = (Instant::now(), Arc::new(chain.pending().snapshot()));
             let next_at = taken_at + (taken_at.elapsed() * COPY_SPACING).min(LONGEST_SPACING);
-            Snapshot { state, executed_to: chain.executed_to(), taken_at, next_at }
+            Snapshot { state, reach, taken_at, next_at }
         };
         latest.insert(futures::executor::block_on(self.ask(end, copy))?).reaching(end)
     }
@@ -165,26 +227,32 @@ impl Pending {
     }
 }
 
-fn read_accounts(chain: &Chain, addresses: &[Address]) -> Vec<AccountView> {
+fn read_accounts(chain: &Chain, addresses: &[Address], reach: Reach) -> Vec<PendingAccount> {
     let pending = chain.pending();
-    let mut left_out: HashMap<Address, BTreeSet<u64>> = HashMap::default();
-    if pending.is_full() {
-        let queued = |sender| pending.queued_by(sender).map(|tx| tx.nonce).collect();
-        left_out.extend(addresses.iter().map(|sender| (*sender, queued(*sender))));
-        for step in chain.steps_from(pending.end()) {
-            if let Step::Tx(tx) = step
-                && let Some(nonces) = left_out.get_mut(&tx.sender)
-            {
-                nonces.insert(tx.nonce);
-            }
+    let unjudged = chain.steps_from(pending.end()).take((reach.end.0 - pending.end().0) as usize);
+    let mut unjudged = unjudged.filter_map(Step::tx).peekable();
+    let is_partial = unjudged.peek().is_some();
+    let mut nonces: HashMap<Address, HashSet<u64>> = HashMap::default();
+    nonces.extend(addresses.iter().filter(|_| is_partial).map(|it| (*it, HashSet::default())));
+    for tx in unjudged {
+        if let Some(nonces) = nonces.get_mut(&tx.sender)
+            && !pending.is_tombstoned(tx)
+        {
+            nonces.insert(tx.nonce);
         }
     }
     let account = |address: &Address| {
         let mut account = pending.account(*address);
-        while left_out.get(address).is_some_and(|nonces| nonces.contains(&account.nonce)) {
+        // Queued transactions count too, once those before them fill the gap.
+        let mut queued = pending.queued_by(*address).map(|tx| tx.nonce).peekable();
+        loop {
+            while queued.next_if(|nonce| *nonce < account.nonce).is_some() {}
+            let is_unjudged = nonces.get(address).is_some_and(|it| it.contains(&account.nonce));
+            if !is_unjudged && queued.peek() != Some(&account.nonce) {
+                return PendingAccount { account, is_partial };
+            }
             account.nonce += 1;
         }
-        account
     };
     addresses.iter().map(account).collect()
 }

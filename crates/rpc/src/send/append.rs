@@ -74,7 +74,7 @@ impl Appender {
             return vec![Err(InDoubt(by)); count];
         };
         let newest = answers.iter().rev().find_map(|answer| match answer {
-            Appended::New(position) => Some(position),
+            Appended::At(position) => Some(position),
             _ => None,
         });
         if let Some(position) = newest {

@@ -1,16 +1,21 @@
-//! The checks at admission: the signature and the other stateless rules, then nonce, funds and
-//! quota.
+//! The checks at admission: the signature and the other stateless rules, whether the transaction is
+//! known, and then nonce, funds and quota.
 
 use std::time::{Duration, Instant};
 
 use alloy_consensus::Transaction;
 use alloy_primitives::{Bytes, U256};
-use kestrel_chain::{AccountView, Admitted, Block, StateView, ValidationError, admit_all};
-use kestrel_protocol::log::SignedTx;
+use kestrel_chain::{Admitted, Block, StateView, Tx, ValidationError, admit_all};
+use kestrel_protocol::{Position, log::SignedTx};
 
+use super::known::Known;
 use crate::{
     error::{Error, Result},
-    read::open::Sender,
+    read::{
+        first::{floor_over, may_have_ended},
+        open::Sender,
+        pending::PendingAccount,
+    },
     shared::Shared,
 };
 
@@ -24,7 +29,8 @@ pub type Check = Option<Result<Checked>>;
 /// A transaction that passed the stateless checks.
 pub struct Checked {
     pub tx: SignedTx,
-    nonce: u64,
+    /// As execution will see it, but for its place in the log.
+    record: Tx,
     max_cost: U256,
     pub verdict: Verdict,
 }
@@ -32,6 +38,8 @@ pub struct Checked {
 /// How a transaction stands against this node's state, which may be out of date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
+    /// The log already has it.
+    Known(Known),
     Clear,
     /// It passes at the tip, but its sender's later transactions may have taken its nonce or funds.
     Doubtful,
@@ -39,20 +47,44 @@ pub enum Verdict {
 }
 
 impl Checked {
-    pub fn against(&self, shared: &Shared, account: &AccountView) -> Result<()> {
-        self.against_sender(shared, account, shared.open.sender(self.tx.sender))
+    pub fn against(&self, shared: &Shared, pending: &PendingAccount) -> Result<()> {
+        self.against_sender(shared, pending, shared.open.sender(self.tx.sender))?;
+        floor_over(&shared.view().tip().block, &self.record).map_or(Ok(()), |floor| {
+            let message = format!(
+                "transaction underpriced: so many of this sender's transactions were refused that \
+                 up to nonce {} it must pay more than {}",
+                floor.nonce, floor.price
+            );
+            Err(Error::Rejected { reason: "price_floor", message })
+        })
+    }
+
+    /// What this node knows of an earlier copy. It fails if a block that it lacks may have ended one.
+    pub fn known(&self, shared: &Shared) -> Result<Option<Known>> {
+        let tx = &self.record;
+        let is_open = shared.open.read(tx.hash, |_| ()).is_some();
+        // An entry is closed only after the head has passed it, so the head is read second.
+        let (gap, head) = (shared.history_gap(), shared.view().head().block.clone());
+        if !is_open && !may_have_ended(&head, tx) {
+            return Ok(None);
+        }
+        match Known::find(shared, tx)? {
+            None if may_have_ended(&head, tx) => gap.map(|()| None),
+            known => Ok(known),
+        }
     }
 
     /// Judges without the pending block, so that few sends cost the driver anything.
     fn at_tip(&self, shared: &Shared, tip: &Block) -> Verdict {
         let (account, sender) = (tip.account(self.tx.sender), shared.open.sender(self.tx.sender));
         let is_clear_of = |sender: Sender| {
-            sender.latest < tip.manifest.end
-                || (self.nonce > sender.top_nonce
+            sender.latest < tip.manifest.end()
+                || (self.record.nonce > sender.top_nonce
                     && sender.most_spent().saturating_add(self.max_cost) <= account.balance)
         };
-        match self.against_sender(shared, &account, sender) {
+        match self.against_sender(shared, &PendingAccount { account, is_partial: false }, sender) {
             Err(_) => Verdict::Suspect,
+            Ok(()) if floor_over(tip, &self.record).is_some() => Verdict::Suspect,
             Ok(()) if sender.is_none_or(is_clear_of) => Verdict::Clear,
             Ok(()) => Verdict::Doubtful,
         }
@@ -61,15 +93,18 @@ impl Checked {
     fn against_sender(
         &self,
         shared: &Shared,
-        account: &AccountView,
+        PendingAccount { account, is_partial }: &PendingAccount,
         sender: Option<Sender>,
     ) -> Result<()> {
-        let Self { nonce, max_cost, .. } = self;
+        let (nonce, max_cost) = (&self.record.nonce, &self.max_cost);
         let quota = shared.params.limits.sender_open;
         let (reason, message) = if *nonce < account.nonce {
-            let next = account.nonce;
-            ("nonce_too_low", format!("nonce too low: next nonce {next}, tx nonce {nonce}"))
-        } else if *max_cost > account.balance {
+            taken_nonce(
+                *nonce,
+                shared.view().head().block.account(self.tx.sender).nonce,
+                account.nonce,
+            )
+        } else if *max_cost > account.balance && !is_partial {
             let figures = format!("have {} want {max_cost}", account.balance);
             ("insufficient_funds", format!("insufficient funds for gas * price + value: {figures}"))
         } else if sender.is_some_and(|sender| sender.open >= quota) {
@@ -80,6 +115,19 @@ impl Checked {
         };
         Err(Error::Rejected { reason, message })
     }
+}
+
+/// A sender that hears "nonce too low" signs again for a later nonce. That is wrong while the
+/// transaction that has the nonce is not final, so that case gets Ethereum's other wording.
+fn taken_nonce(nonce: u64, finalized: u64, pending: u64) -> (&'static str, String) {
+    if nonce < finalized {
+        return ("nonce_too_low", format!("nonce too low: next nonce {pending}, tx nonce {nonce}"));
+    }
+    let message = format!(
+        "replacement transaction underpriced: an accepted transaction has nonce {nonce}, and no \
+         price replaces it on this chain; wait for its receipt"
+    );
+    ("nonce_pending", message)
 }
 
 /// Checks transactions, each with the time at which it arrived. One that has waited too long gets
@@ -97,10 +145,17 @@ pub fn check_all(
             reason: error.code(),
             message: error.to_string(),
         })?;
-        let checked = Checked { tx, nonce: envelope.nonce(), max_cost, verdict: Verdict::Clear };
-        Ok(Checked { verdict: checked.at_tip(shared, &tip), ..checked })
+        let (hash, sender, nonce, raw) = (tx.hash, tx.sender, envelope.nonce(), tx.raw.clone());
+        let record = Tx { hash, sender, nonce, position: Position(0), timestamp_ms: 0, raw };
+        let checked = Checked { tx, record, max_cost, verdict: Verdict::Clear };
+        let verdict = match checked.known(shared) {
+            Ok(Some(known)) => Verdict::Known(known),
+            Ok(None) => checked.at_tip(shared, &tip),
+            Err(_) => return Err(Error::InDoubt(checked.tx.hash)),
+        };
+        Ok(Checked { verdict, ..checked })
     };
-    let mut checks = admit_all(&shared.params, timely.collect()).into_iter().map(judge);
+    let mut checks = admit_all(&tip.params, timely.collect()).into_iter().map(judge);
     raws.iter().map(|send| is_timely(&send).then(|| checks.next()).flatten()).collect()
 }
 
@@ -108,7 +163,8 @@ pub fn check_all(
 /// tip's verdict stands, and a doubtful transaction gets the benefit.
 pub async fn settle_doubts(shared: &Shared, checks: &mut [Check]) {
     let all = checks.iter_mut().flatten().flatten();
-    let unclear: Vec<_> = all.filter(|checked| checked.verdict != Verdict::Clear).collect();
+    let is_unclear = |it: &&mut Checked| matches!(it.verdict, Verdict::Doubtful | Verdict::Suspect);
+    let unclear: Vec<_> = all.filter(is_unclear).collect();
     if unclear.is_empty() {
         return;
     }

@@ -1,4 +1,4 @@
-//! A log and a ledger in memory, and a builder that acts only when it is told to.
+//! A log and a ledger in memory, and a builder whose blocks end and commit only when it is told.
 
 use std::{
     collections::HashMap,
@@ -7,14 +7,16 @@ use std::{
 };
 
 use futures::{Stream, stream};
-use kestrel_chain::{Block, Chain, Decoded, Mode, testing};
+use kestrel_chain::{Block, Chain, Decoded, Mode, Predictor, next_cut_ms, testing};
 use kestrel_net::{CallError, Caller, Net};
 use kestrel_protocol::{
-    Denial, Position, Proof, Proposal, Reason, TxHash,
-    ledger::{CheckLegs, CommitBatch, FollowCommits, GetHead, Heartbeat},
+    Answer, Denial, HoldPoint, NodeTag, Params, Position, Proof, Proposal, Question, Reason,
+    TxHash,
+    holds::{HoldEntry, HoldUpdate},
+    ledger::{CheckLegs, FollowLedger, GetHead, Heartbeat, LedgerUpdate, SignedUpdate},
     log::{
-        AppendBy, AppendReply, Appended, ControlRecord, Cover, Entry, FollowLog, Locate, Located,
-        LogBatch, Record, SignedTx,
+        AppendBy, AppendReply, Appended, ControlRecord, Entry, FollowLog, GetLogEnd, LogBatch,
+        Record, SignedTx,
     },
 };
 use parking_lot::Mutex;
@@ -23,9 +25,14 @@ const POLL: Duration = Duration::from_millis(5);
 
 pub struct Stores {
     records: Vec<Record>,
-    positions: HashMap<TxHash, Position>,
+    /// The timestamp of the next record. It moves only at a cut.
+    now_ms: u64,
     commits: Vec<Proposal>,
     builder: Chain,
+    judge: Judge,
+    epoch: u64,
+    /// The hold list from its start.
+    holds: Vec<(Question, HoldEntry)>,
     /// The log's clock counts from here, so it is decades from the rpc nodes'.
     started: Instant,
     /// The log's feed carries nothing from here on, though its leader still answers.
@@ -36,7 +43,7 @@ pub struct Stores {
     /// Appends take effect, but their replies are lost.
     pub loses_replies: bool,
     /// Appends that are still on their way, while there is a list to put them in.
-    pub delayed: Option<Vec<AppendBy>>,
+    pub delayed: Option<Vec<(NodeTag, AppendBy)>>,
     pub log_is_down: bool,
     pub ledger_is_down: bool,
     /// Harrowgate's answer to any check of legs.
@@ -44,13 +51,39 @@ pub struct Stores {
     pub append_calls: usize,
 }
 
+/// Holds every leg that it has not been told to deny.
+struct Judge {
+    params: Arc<Params>,
+    denials: HashMap<TxHash, Denial>,
+    is_paused: bool,
+}
+
+impl Predictor for Judge {
+    fn predict(&mut self, _: u64, question: &Question) -> Option<Answer> {
+        (!self.is_paused).then(|| match question {
+            Question::Open { timestamp_ms, .. } => {
+                Answer::End { end_ms: next_cut_ms(&self.params, *timestamp_ms), amendment: None }
+            }
+            Question::Legs { legs, .. } => {
+                self.denials.get(&legs.tx).copied().map_or(Answer::Held, Answer::Denied)
+            }
+        })
+    }
+
+    fn on_answer(&mut self, _: u64, _: &Question, _: &Answer) {}
+}
+
 impl Stores {
-    pub fn new(genesis: Arc<Block>, params: kestrel_protocol::Params) -> Self {
-        Self {
+    pub fn new(genesis: Arc<Block>) -> Self {
+        let params = genesis.params.clone();
+        let mut stores = Self {
             records: Vec::new(),
-            positions: HashMap::new(),
+            now_ms: testing::CREATED_MS,
             commits: Vec::new(),
-            builder: Chain::new(params.into(), genesis, Mode::Speculate),
+            builder: Chain::new(genesis, Mode::Speculate),
+            judge: Judge { params, denials: HashMap::new(), is_paused: false },
+            epoch: 0,
+            holds: Vec::new(),
             started: Instant::now(),
             feed_stops_at: None,
             hides_start: false,
@@ -61,96 +94,162 @@ impl Stores {
             ledger_is_down: false,
             leg_check: None,
             append_calls: 0,
-        }
+        };
+        stores.cut();
+        stores
     }
 
     pub fn end(&self) -> Position {
         Position(self.records.len() as u64)
     }
 
-    pub fn has(&self, hash: TxHash) -> bool {
-        self.positions.contains_key(&hash)
+    /// How many records have this hash.
+    pub fn copies(&self, hash: TxHash) -> usize {
+        let is_copy = |it: &&Record| matches!(&it.entry, Entry::Transaction(tx) if tx.hash == hash);
+        self.records.iter().filter(is_copy).count()
     }
 
-    pub fn push(&mut self, entry: Entry) {
-        let (position, record) =
-            (self.end(), Record { timestamp_ms: testing::CREATED_MS + 1_000, entry });
+    pub fn has(&self, hash: TxHash) -> bool {
+        self.copies(hash) > 0
+    }
+
+    pub fn push(&mut self, entry: Entry) -> Position {
+        let (position, record) = (self.end(), Record { timestamp_ms: self.now_ms, entry });
         self.records.push(record.clone());
         self.builder.on_log(position, vec![Decoded::new(position, record, Mode::Speculate)]);
         self.settle();
+        position
     }
 
+    /// Executes the log, and puts each answer on the hold list.
     fn settle(&mut self) {
-        // Every record has one timestamp, so a paced pending block would never reach the cut.
-        self.builder.set_rush_records(u64::MAX);
-        while self.builder.has_work() {
-            self.builder.advance().unwrap();
-        }
-    }
-
-    /// Appends as another rpc node would.
-    pub fn append(&mut self, tx: SignedTx) -> Appended {
-        let (hash, end) = (tx.hash, self.end());
-        match self.positions.get(&hash) {
-            Some(position) => Appended::Known(*position),
-            None if self.backlog_is_full => Appended::Busy,
-            None => {
-                self.positions.insert(hash, end);
-                self.push(Entry::Transaction(tx));
-                Appended::New(end)
+        loop {
+            self.builder.advance_with(&mut self.judge).unwrap();
+            let answered = self.builder.predictions().iter().cloned();
+            let new: Vec<_> =
+                answered.map(|(it, answer)| (it.clone(), HoldEntry::new(&it, answer))).collect();
+            if !new.is_empty() {
+                let entries = new.iter().map(|(_, entry)| entry.clone()).collect();
+                let (epoch, after) = self.builder.holds();
+                self.builder.on_holds(HoldUpdate { epoch, after, entries });
+                self.holds.extend(new);
+            } else if !self.builder.has_work() {
+                return;
             }
         }
     }
 
-    pub fn take(&mut self, call: AppendBy) -> AppendReply {
+    /// Appends as another rpc node would, with no checks.
+    pub fn append(&mut self, tx: SignedTx) -> Position {
+        self.push(Entry::Transaction(SignedTx { origin: NodeTag::of("rpc-9"), ..tx }))
+    }
+
+    pub fn take(&mut self, (caller, call): (NodeTag, AppendBy)) -> AppendReply {
         self.append_calls += 1;
-        let now_ms = 1 + self.started.elapsed().as_millis() as u64;
-        let answers = call.append.txs.into_iter().map(|tx| self.append(tx));
+        let now_ms = self.clock_ms();
+        let answers = call.append.txs.into_iter().map(|tx| match self.backlog_is_full {
+            true => Appended::Busy,
+            false => Appended::At(self.push(Entry::Transaction(SignedTx { origin: caller, ..tx }))),
+        });
         AppendReply { now_ms, answers: (now_ms <= call.by_ms).then(|| answers.collect()) }
     }
 
     pub fn deny(&mut self, hash: TxHash, reason: Reason) {
-        let blocks = self.builder.branch().iter().flat_map(|block| &block.legs);
-        let legs =
-            blocks.chain(self.builder.pending().legs()).find(|legs| legs.tx == hash).unwrap();
-        let denial =
-            Denial::sign(self.builder.params().chain_id, legs, reason, &testing::ledger_key());
-        self.push(Entry::Control(Box::new(ControlRecord::Denial(denial))));
+        self.deny_leg(hash, Denial { leg: 0, reason });
     }
 
-    /// Cuts, seals and proposes a block.
-    pub fn propose(&mut self) -> Arc<Block> {
+    /// If the transaction's legs are already held, the list is cut back to them, as by a freeze.
+    pub fn deny_leg(&mut self, hash: TxHash, denial: Denial) {
+        self.judge.denials.insert(hash, denial);
+        let is_it = |(it, _): &(_, _)| matches!(it, Question::Legs { legs, .. } if legs.tx == hash);
+        if let Some(index) = self.holds.iter().position(is_it) {
+            self.cut_back(index);
+        }
+    }
+
+    /// Names a record as forged, and cuts the list back to before it, as a verifier would.
+    pub fn expose(&mut self, position: Position) {
+        self.pause_builder();
+        self.push(Entry::Control(Box::new(ControlRecord::Forged(vec![position]))));
+        self.cut_back(self.holds.partition_point(|(question, _)| question.position() < position));
+        self.resume_builder();
+    }
+
+    fn cut_back(&mut self, len: usize) {
+        self.holds.truncate(len);
+        self.epoch += 1;
+        self.builder.on_holds(self.hold_update());
+        self.settle();
+    }
+
+    /// Nothing is added to the hold list until the builder is resumed.
+    pub fn pause_builder(&mut self) {
+        self.judge.is_paused = true;
+    }
+
+    pub fn resume_builder(&mut self) {
+        self.judge.is_paused = false;
+        self.push(Entry::Control(Box::new(ControlRecord::Retired)));
+    }
+
+    fn cut(&mut self) {
+        self.now_ms = next_cut_ms(&self.judge.params, self.now_ms);
         self.push(Entry::Cut);
-        let (builder, cover) = ("builder-1".to_owned(), Cover { until_ms: u64::MAX, epoch: 0 });
-        let block = self.builder.seal(self.end(), &builder, cover);
-        let control = ControlRecord::Proposal { proposal: block.proposal(), builder, cover };
-        self.push(Entry::Control(Box::new(control)));
-        block
+    }
+
+    /// Cuts, which seals a block.
+    pub fn propose(&mut self) -> Arc<Block> {
+        self.cut();
+        self.tip()
+    }
+
+    pub fn tip(&self) -> Arc<Block> {
+        self.builder.tip().clone()
     }
 
     pub fn prove(&mut self, block: &Block) {
-        let (chain_id, parent) = (self.builder.params().chain_id, block.header.parent_hash);
+        let (chain_id, parent) = (block.params.chain_id, block.header.parent_hash);
         let proof = Proof::sign(chain_id, parent, block.hash(), &testing::prover_key());
         self.push(Entry::Control(Box::new(ControlRecord::Proof { block: block.hash(), proof })));
     }
 
+    /// Commits `block`, and any sealed ones before it.
     pub fn commit(&mut self, block: &Block) {
-        self.commits.push(block.proposal());
-        let batch = CommitBatch { commits: vec![block.proposal()], heartbeat: self.heartbeat() };
-        self.builder.on_commits(batch);
+        let sealed = self.builder.branch().iter().map(|sealed| sealed.block.proposal());
+        let due: Vec<_> = sealed.take_while(|it| it.header.number <= block.header.number).collect();
+        assert_eq!(due.last(), Some(&block.proposal()));
+        self.commits.extend(due);
+        self.builder.on_ledger(self.update(self.builder.next_commit()));
         self.settle();
     }
 
-    /// Commits a block that ends at a cut, and whose proposal no follower has read.
-    pub fn commit_unannounced(&mut self, end: Position) {
-        let block = self.builder.seal(end, "builder-1", Cover { until_ms: u64::MAX, epoch: 0 });
-        self.commit(&block);
+    fn update(&self, next_commit: u64) -> LedgerUpdate {
+        let commits = self.commits[next_commit as usize - 1..].to_vec();
+        LedgerUpdate { commits, holds: self.hold_update(), heartbeat: self.heartbeat() }
+    }
+
+    fn hold_update(&self) -> HoldUpdate {
+        let after: HoldPoint = self.heartbeat().holds;
+        let entries = self.holds[after.len as usize..].iter().map(|(_, entry)| entry.clone());
+        HoldUpdate { epoch: self.epoch, after, entries: entries.collect() }
     }
 
     fn heartbeat(&self) -> Heartbeat {
         let head = self.commits.last().cloned().unwrap_or_else(|| self.builder.head().proposal());
-        let (number, hash) = (head.header.number, head.header.hash());
-        Heartbeat { number, hash, end: head.manifest.end, ..Heartbeat::default() }
+        Heartbeat {
+            time_ms: self.clock_ms(),
+            number: head.header.number,
+            hash: head.header.hash(),
+            end: head.manifest.end(),
+            holds: head.manifest.holds(),
+            protocol_version: kestrel_protocol::VERSION,
+            first_v2_block: Some(0),
+            ..Heartbeat::default()
+        }
+    }
+
+    fn clock_ms(&self) -> u64 {
+        1 + self.started.elapsed().as_millis() as u64
     }
 }
 
@@ -162,10 +261,12 @@ fn unless(is_down: bool) -> Result<(), CallError> {
 fn answer<C: kestrel_protocol::Call>(
     net: &Net,
     stores: &Arc<Mutex<Stores>>,
-    answer: fn(&mut Stores, C) -> Result<C::Reply, CallError>,
+    answer: fn(&mut Stores, (NodeTag, C)) -> Result<C::Reply, CallError>,
 ) {
     let stores = stores.clone();
-    net.handle(move |_: Caller, call: C| std::future::ready(answer(&mut stores.lock(), call)));
+    net.handle(move |caller: Caller, call: C| {
+        std::future::ready(answer(&mut stores.lock(), (NodeTag::of(&caller.name), call)))
+    });
 }
 
 /// A feed that sends whatever `next` gives, often.
@@ -182,7 +283,7 @@ fn feed<T>(
 }
 
 pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
-    answer(net, stores, |stores, call: AppendBy| {
+    answer(net, stores, |stores, call: (_, AppendBy)| {
         unless(stores.log_is_down)?;
         if let Some(delayed) = &mut stores.delayed {
             delayed.push(call);
@@ -191,11 +292,7 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
         let answers = stores.take(call);
         if stores.loses_replies { Err(CallError::InDoubt("lost".into())) } else { Ok(answers) }
     });
-    answer(net, stores, |stores, Locate(hashes)| {
-        unless(stores.log_is_down)?;
-        let positions = hashes.iter().map(|hash| stores.positions.get(hash).copied()).collect();
-        Ok(Located { positions, end: stores.end() })
-    });
+    answer(net, stores, |stores, (_, GetLogEnd)| unless(stores.log_is_down).map(|()| stores.end()));
     let stores = stores.clone();
     net.handle_stream(move |_: Caller, call: FollowLog| {
         std::future::ready(Ok(feed(stores.clone(), call.from.0, |stores, from| {
@@ -203,23 +300,25 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
             let end = stores.feed_stops_at.unwrap_or(stores.end());
             let first = Position(std::mem::replace(from, end.0));
             let records = stores.records[first.0 as usize..end.0 as usize].to_vec();
-            Ok(LogBatch { first, records, end })
+            Ok(LogBatch { first, records, end, generation: 0 })
         })))
     });
 }
 
 pub fn serve_ledger(net: &Net, stores: &Arc<Mutex<Stores>>) {
-    answer(net, stores, |stores, GetHead| {
+    answer(net, stores, |stores, (_, GetHead)| {
         unless(stores.ledger_is_down).map(|()| stores.heartbeat())
     });
-    answer(net, stores, |stores, _: CheckLegs| Ok(stores.leg_check));
+    answer(net, stores, |stores, _: (_, CheckLegs)| {
+        Ok(stores.leg_check.map(|reason| Denial { leg: 0, reason }))
+    });
     let stores = stores.clone();
-    net.handle_stream(move |_: Caller, call: FollowCommits| {
-        std::future::ready(Ok(feed(stores.clone(), call.from, |stores, from| {
+    net.handle_stream(move |_: Caller, call: FollowLedger| {
+        std::future::ready(Ok(feed(stores.clone(), call.commit, |stores, from| {
             unless(stores.ledger_is_down)?;
-            let commits = stores.commits[*from as usize - 1..].to_vec();
-            *from += commits.len() as u64;
-            Ok(CommitBatch { commits, heartbeat: stores.heartbeat() })
+            let update = stores.update(*from);
+            *from += update.commits.len() as u64;
+            Ok(SignedUpdate::sign(stores.judge.params.chain_id, &update, &testing::ledger_key()))
         })))
     });
 }

@@ -51,7 +51,7 @@ impl World {
     pub async fn with(params: Params) -> (Self, Rpc) {
         let folder = tempfile::tempdir().unwrap();
         let wallets = [alice().address, bob().address];
-        let (genesis, block) = testing::genesis(params.clone(), &wallets);
+        let (genesis, block) = testing::genesis(params, &wallets);
         std::fs::write(folder.path().join(BulkWallets::FILE), wallets.map(|a| a.0.0).concat())
             .unwrap();
         let nodes = [
@@ -59,9 +59,10 @@ impl World {
             ("ledger-1", Role::Ledger),
             ("rpc-1", Role::Rpc),
             ("rpc-2", Role::Rpc),
+            ("rpc-3", Role::Rpc),
         ];
         let cluster = TestCluster::new(folder.path(), &genesis, &nodes);
-        let stores = Arc::new(Mutex::new(Stores::new(block, params)));
+        let stores = Arc::new(Mutex::new(Stores::new(block)));
 
         let log = cluster.open("log-1", Secrets::default(), None).await;
         stores::serve_log(&log.net, &stores);
@@ -84,8 +85,13 @@ impl World {
         self.folder.path().join(name)
     }
 
+    /// A node that runs no role until the test gives it one.
+    pub async fn open(&self, name: &str) -> Node {
+        self.cluster.open(name, Secrets::default(), None).await
+    }
+
     pub async fn launch(&self, name: &str) -> Rpc {
-        let node = self.cluster.open(name, Secrets::default(), None).await;
+        let node = self.open(name).await;
         let url = self.cluster.topology.node(name).unwrap().url.clone().unwrap();
         let running = tokio::spawn(kestrel_rpc::run(node.clone()));
         Rpc { node, url, running, http: reqwest::Client::new() }
@@ -154,6 +160,12 @@ impl Rpc {
 
     pub async fn send(&self, tx: &SignedTx) {
         assert_eq!(self.try_send(tx).await, Ok(json!(tx.hash)));
+    }
+
+    /// Sends known bytes again until they no longer count as a repeat, as the manual says to.
+    pub async fn resend(&self, tx: &SignedTx) -> Result<Value, Value> {
+        until(async || !self.try_send(tx).await.is_err_and(|error| error["code"] == -32010)).await;
+        self.try_send(tx).await
     }
 
     pub async fn status(&self, tx: &SignedTx) -> Value {

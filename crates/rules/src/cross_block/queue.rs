@@ -69,7 +69,7 @@ impl Queue {
         }
     }
 
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Arc<Tx>> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Arc<Tx>> + DoubleEndedIterator {
         self.txs.values()
     }
 

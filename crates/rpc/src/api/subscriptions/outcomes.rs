@@ -1,14 +1,16 @@
 //! The `outcomes` subscription: one compact message for each finalized block.
 
 use alloy_primitives::{Bytes, U64};
-use kestrel_protocol::{BlockHash, Reason, TxHash};
+use kestrel_protocol::{BlockHash, TxHash};
 use serde::Serialize;
 
 use super::{Api, Json, json};
 use crate::{
     error::Result,
-    history::{Ending, Outcome, Times},
+    history::{Place, Times},
     read::lookup::BlockReader,
+    shared::Shared,
+    status::Cause,
 };
 
 /// The bit of a `gasUsed` word that marks a reverted transaction.
@@ -32,8 +34,8 @@ struct Message {
 #[serde(rename_all = "camelCase")]
 struct Refused {
     hash: TxHash,
-    reason: Reason,
-    next_nonce: U64,
+    #[serde(flatten)]
+    cause: Cause,
 }
 
 #[derive(Serialize)]
@@ -47,14 +49,14 @@ struct Timestamps {
 pub async fn message(api: &Api, number: u64) -> Result<Json> {
     let shared = api.shared.clone();
     let is_head = number == shared.head_number();
-    let make = move || render(&shared.finalized(&shared.view(), number)?);
+    let make = move || render(&shared, &shared.finalized(&shared.view(), number)?);
     match is_head {
         true => api.head_outcomes.get(number, make).await,
         false => api.workers.run_patiently(move || json(&make()?)).await,
     }
 }
 
-fn render(block: &BlockReader) -> Result<Message> {
+fn render(shared: &Shared, block: &BlockReader) -> Result<Message> {
     let summary = &block.summary;
     let word =
         |gas: u64, success: bool| (gas as u32 | if success { 0 } else { REVERTED }).to_be_bytes();
@@ -64,15 +66,6 @@ fn render(block: &BlockReader) -> Result<Message> {
             Ok(outcome.ending.executed().map_or([0; 4], |ran| word(ran.gas_used, ran.success)))
         })?,
     };
-    let refused = |outcome: Outcome| match outcome.ending {
-        Ending::Refused(grounds) => Some(Refused {
-            hash: outcome.hash,
-            reason: grounds.reason,
-            next_nonce: U64::from(grounds.next_nonce),
-        }),
-        Ending::Included(_) => None,
-    };
-    let refusals = block.outcomes(summary.included..summary.outcomes())?;
     let Times { cut_ms, proposed_ms, proved_ms, finalized_ms } = summary.times;
     let [cut, proposed, proved, finalized] =
         [cut_ms, proposed_ms, proved_ms, finalized_ms].map(|time| time.map(U64::from));
@@ -83,7 +76,20 @@ fn render(block: &BlockReader) -> Result<Message> {
         parent_hash: summary.header.parent_hash,
         included: included.into_flattened().into(),
         gas_used: gas_used.into_flattened().into(),
-        refused: refusals.into_iter().filter_map(refused).collect(),
+        refused: first_refusals(shared, block)?,
         times: Timestamps { cut, proposed, proved, finalized },
     })
+}
+
+/// Leaves out the refusals of later copies, whose hashes already have an outcome.
+fn first_refusals(shared: &Shared, block: &BlockReader) -> Result<Vec<Refused>> {
+    let (indices, number) = (block.summary.included..block.summary.outcomes(), block.id().number);
+    let mut refused = Vec::new();
+    for (index, outcome) in indices.clone().zip(block.outcomes(indices)?) {
+        if shared.is_first(&outcome, Place { number, index })? {
+            let hash = outcome.hash;
+            refused.extend(Cause::of(&outcome.ending).map(|cause| Refused { hash, cause }));
+        }
+    }
+    Ok(refused)
 }

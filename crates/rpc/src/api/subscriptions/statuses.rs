@@ -79,7 +79,9 @@ pub async fn push(api: &Api, mut watch: Watch, sink: &Sink) -> Result<()> {
     }
     loop {
         for change in watch.next().await.ok_or_else(too_slow)?.iter() {
-            if is_news(change.hash, change.status) {
+            let is_forged =
+                !change.status.stage().is_final() && api.shared.is_impostor(change.hash)?;
+            if !is_forged && is_news(change.hash, change.status) {
                 sink.send(json(&change.status.reply(Some(change.hash)))?).await?;
             }
         }

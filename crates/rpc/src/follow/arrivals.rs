@@ -1,0 +1,107 @@
+//! The thread that notes each transaction as it comes from the log, and then passes it to the driver.
+//!
+//! The log has no index, so only a node that has read it can say whether it has a hash. Reading
+//! comes before execution here, so that no such answer waits while the driver seals a block.
+
+use std::{sync::Arc, time::Instant};
+
+use kestrel_chain::{Block, Decoded, Tx};
+use kestrel_follower::LogInput;
+use kestrel_protocol::{NodeTag, Position};
+use tokio::sync::mpsc;
+
+use crate::{
+    history::HistoryError,
+    read::{first::may_have_ended, open::Novelty},
+    shared::Shared,
+    status::Status,
+    watchers::Change,
+};
+
+/// Inputs that wait for the driver.
+const QUEUED_INPUTS: usize = 4;
+/// While those wait, one more grows to about this many records. Past that the log waits.
+const HELD_RECORDS: usize = 32_768;
+
+pub struct Arrivals {
+    shared: Arc<Shared>,
+    /// This node's tag in the log.
+    origin: NodeTag,
+    from_log: mpsc::Receiver<LogInput>,
+    to_driver: mpsc::Sender<LogInput>,
+}
+
+impl Arrivals {
+    /// Puts itself in front of whoever reads `log`.
+    pub fn before(log: &mut mpsc::Receiver<LogInput>, shared: Arc<Shared>, name: &str) -> Self {
+        let (to_driver, noted) = mpsc::channel(QUEUED_INPUTS);
+        let from_log = std::mem::replace(log, noted);
+        Self { shared, origin: NodeTag::of(name), from_log, to_driver }
+    }
+
+    /// Runs until the driver stops.
+    pub async fn run(mut self) -> Result<(), HistoryError> {
+        let mut held: Option<LogInput> = None;
+        loop {
+            let has_room = held.as_ref().is_none_or(|held| held.records.len() < HELD_RECORDS);
+            let input = tokio::select! {
+                biased;
+                () = self.to_driver.closed() => return Ok(()),
+                Ok(permit) = self.to_driver.reserve(), if held.is_some() => {
+                    permit.send(held.take().expect("an input is held"));
+                    continue;
+                }
+                Some(input) = self.from_log.recv(), if has_room => input,
+            };
+            self.note(&input)?;
+            match &mut held {
+                None => held = Some(input),
+                Some(held) => {
+                    held.records.extend(input.records);
+                    held.end = input.end;
+                }
+            }
+        }
+    }
+
+    fn note(&self, input: &LogInput) -> Result<(), HistoryError> {
+        let (shared, now, mut new) = (&self.shared, Instant::now(), Vec::new());
+        for (tx, origin) in input.records.iter().filter_map(Decoded::tx) {
+            if self.is_followed(tx) {
+                continue;
+            }
+            // An entry is closed only after the head has passed it, so the head is read second.
+            let (head, is_own) =
+                (shared.views.borrow().head().block.clone(), origin == self.origin);
+            let Some(novelty) = self.novelty(tx, &head, is_own)? else { continue };
+            shared.open.accept(tx, novelty, is_own, now);
+            new.extend((novelty != Novelty::Doubted).then_some(tx));
+        }
+        shared.progress.set_read(Position(input.first.0 + input.records.len() as u64));
+        let status = Status::Accepted.reported(shared.harrowgate_reachable());
+
+        shared.watchers.publish(status.stage(), new.into_iter().map(|tx| Change::new(tx, status)));
+        Ok(())
+    }
+
+    /// Whether an open entry already stands for this hash. Two records that share a hash and differ
+    /// cannot both be true, and a forged one gives way.
+    fn is_followed(&self, tx: &Tx) -> bool {
+        let open = self.shared.open.read(tx.hash, Clone::clone);
+        open.is_some_and(|open| open.is_copy_of(tx.sender, &tx.raw) || open.tx.is_authentic())
+    }
+
+    /// `None` if its hash has an outcome.
+    fn novelty(
+        &self,
+        tx: &Tx,
+        head: &Block,
+        is_own: bool,
+    ) -> Result<Option<Novelty>, HistoryError> {
+        if !may_have_ended(head, tx) {
+            return Ok(Some(if is_own { Novelty::Certain } else { Novelty::Presumed }));
+        }
+        let novelty = self.shared.history_gap().map_or(Novelty::Doubted, |()| Novelty::Certain);
+        Ok(self.shared.history.place_of(tx.hash)?.is_none().then_some(novelty))
+    }
+}

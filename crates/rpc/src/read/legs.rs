@@ -1,0 +1,102 @@
+//! Finds what became of a leg, by its ID.
+//!
+//! Many transactions may ask for one ID, and at most one settles it. That one is the leg's
+//! transaction. Until there is one, it is any that may still settle it, and otherwise the latest.
+
+use alloy_primitives::{Address, B256};
+use kestrel_chain::{leg_asked_for, legs_from_logs};
+use kestrel_protocol::{
+    Leg, TxHash, gateway,
+    result::{Ending, Outcome},
+    tx::decode,
+};
+
+use crate::{
+    error::Result,
+    read::{first::First, live_block::ending_of, open::OpenTx},
+    shared::Shared,
+};
+
+/// The legs that a transaction made, was denied, or asked the gateway for directly.
+pub fn legs_of(chain_id: u64, outcome: &Outcome) -> Vec<Leg> {
+    legs(chain_id, outcome.sender, &outcome.raw, Some(&outcome.ending))
+}
+
+fn legs(chain_id: u64, sender: Address, raw: &[u8], ending: Option<&Ending>) -> Vec<Leg> {
+    match ending {
+        Some(Ending::Included(ran)) if ran.success => legs_from_logs(&ran.logs),
+        Some(Ending::Denied(_, denied)) => denied.legs.clone(),
+        _ => Vec::from_iter(asked_directly(chain_id, sender, raw)),
+    }
+}
+
+/// Nothing has checked these terms, so the text is cut to what the gateway would take.
+fn asked_directly(chain_id: u64, sender: Address, raw: &[u8]) -> Option<Leg> {
+    let leg = leg_asked_for(chain_id, sender, &decode(raw).ok()?)?;
+    let recipient = leg.recipient.chars().take(gateway::MAX_RECIPIENT_BYTES).collect();
+    Some(Leg { recipient, ..leg })
+}
+
+impl OpenTx {
+    /// How a sealed block ends it, or how the pending block refuses it.
+    pub fn ending(&self) -> Option<Ending> {
+        match &self.place {
+            Some((live, index)) => Some(live.outcome(*index).ending),
+            None => self.refusing.as_deref().map(ending_of),
+        }
+    }
+
+    /// As [`legs_of`]. What a contract makes in the pending block does not show yet.
+    pub fn legs(&self, chain_id: u64) -> Vec<Leg> {
+        legs(chain_id, self.tx.sender, &self.tx.raw, self.ending().as_ref())
+    }
+
+    /// Whether it can have legs that its block's own list of them lacks.
+    fn may_have_unlisted_legs(&self) -> bool {
+        let placed = self.place.as_ref().and_then(|(live, index)| live.refusal(*index));
+        self.calls_gateway
+            || placed.or(self.refusing.as_deref()).is_some_and(|it| it.denied.is_some())
+    }
+}
+
+impl Shared {
+    /// The transaction of leg `id`, given the one that has made it in the pending block. A leg moves
+    /// from there to a sealed block and on to the history, so they are read in that order.
+    pub fn transaction_of_leg(&self, id: B256, pending: Option<TxHash>) -> Result<Option<TxHash>> {
+        let (view, gap) = (self.view(), self.history_gap());
+        let recent = (view.oldest_number()..=view.head_number()).filter_map(|n| view.finalized(n));
+        let mut made = recent.chain(&view.in_flight).flat_map(|live| &live.block.legs);
+        if let Some(made) = made.find(|made| made.legs.iter().any(|leg| leg.id == id)) {
+            return Ok(Some(made.tx));
+        }
+        let open = self.open_asker(id)?;
+        let stored = self.history.place_of_leg(id)?;
+        let stored_hash = stored.map(|it| self.history.outcome(it.place)).transpose()?;
+        let stored_hash = stored_hash.map(|outcome| outcome.hash);
+        if stored.is_some_and(|stored| stored.is_settled) {
+            return Ok(stored_hash);
+        }
+        // A block that this node lacks may have settled it. If not, Harrowgate would not hold it now.
+        if pending.is_none() {
+            gap?;
+        }
+        Ok(pending.or(open).or(stored_hash))
+    }
+
+    /// The open transaction that asks for `id`: the first that has no ending, or else the latest.
+    fn open_asker(&self, id: B256) -> Result<Option<TxHash>> {
+        let candidate = |open: &OpenTx| open.may_have_unlisted_legs().then(|| open.clone());
+        let candidates: Vec<_> = self.open.read_all(candidate).flatten().collect();
+        let mut askers = Vec::new();
+        for open in candidates {
+            if open.legs(self.params.chain_id).iter().any(|leg| leg.id == id)
+                && matches!(self.first(open.tx.hash)?, Some(First::Open(_)))
+            {
+                askers.push((open.tx.position, open.ending().is_none(), open.tx.hash));
+            }
+        }
+        askers.sort_unstable();
+        let waiting = askers.iter().find(|(_, is_waiting, _)| *is_waiting);
+        Ok(waiting.or(askers.last()).map(|(.., hash)| *hash))
+    }
+}

@@ -1,0 +1,86 @@
+//! The answer to a send of a transaction that the log already has.
+
+use std::time::{Duration, Instant};
+
+use kestrel_chain::Tx;
+use kestrel_net::unix_ms;
+use kestrel_protocol::{Position, TxHash};
+
+use crate::{
+    error::{Error, Result},
+    limits::REPEAT_TIME,
+    read::{
+        first::First,
+        open::{Novelty, OpenTx},
+    },
+    shared::Shared,
+    status::Status,
+};
+
+/// A call to the log that has taken this long may have been sent twice.
+const SENT_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Known {
+    hash: TxHash,
+    status: Status,
+    /// A moment by which the log had it, if that may be recent.
+    accepted_by: Option<Instant>,
+}
+
+impl Known {
+    /// An earlier copy of `tx`, whose sender has been recovered. A forged record is no copy.
+    pub fn find(shared: &Shared, tx: &Tx) -> Result<Option<Self>> {
+        let head_number = shared.head_number();
+        let Some(first) = shared.first(tx.hash)? else { return Ok(None) };
+        let accepted_by = match &first {
+            First::Open(open) if !open.is_copy_of(tx.sender, &tx.raw) => return Ok(None),
+            First::Open(open) => Some(open.read_at),
+            // A development chain can finalize a transaction before its repeat arrives.
+            First::Stored(place) => {
+                let times = shared.finalized(&shared.view(), place.number)?.summary.times;
+                let age_ms = times.proposed_ms.map(|at_ms| unix_ms().saturating_sub(at_ms));
+                age_ms.and_then(|age_ms| Instant::now().checked_sub(Duration::from_millis(age_ms)))
+            }
+        };
+        Ok(Some(Self {
+            hash: tx.hash,
+            status: shared.status_of(&first, head_number)?,
+            accepted_by,
+        }))
+    }
+
+    /// A copy that lies before the one which a send has just appended at `position`, unless that
+    /// send may have appended both.
+    pub fn before(
+        shared: &Shared,
+        hash: TxHash,
+        position: Position,
+        sent_at: Instant,
+    ) -> Option<Self> {
+        let if_earlier = |open: &OpenTx| (open.tx.position < position).then(|| open.clone());
+        let head_number = shared.head_number();
+        let earlier = shared.open.read(hash, if_earlier)??;
+        let may_be_own =
+            earlier.is_own && earlier.read_at > sent_at && sent_at.elapsed() >= SENT_AGAIN_AFTER;
+        let is_copy = !may_be_own && (earlier.is_own || earlier.tx.is_authentic());
+        let status = match earlier.novelty {
+            Novelty::Doubted => Status::Accepted,
+            Novelty::Certain | Novelty::Presumed => earlier.status(head_number),
+        };
+        is_copy.then_some(Self { hash, status, accepted_by: Some(earlier.read_at) })
+    }
+
+    /// A resend gets the hash, unless its sender is likely to take that for more than it means.
+    pub fn answer(self, sent_at: Instant) -> Result<TxHash> {
+        let Self { hash, status, accepted_by } = self;
+        match status {
+            Status::Refused(_, cause) => Err(Error::AlreadyRefused(cause)),
+            Status::Refusing(cause) => Err(Error::AlreadyRefusing { hash, cause }),
+            _ if accepted_by.is_some_and(|at| sent_at < at + REPEAT_TIME) => {
+                Err(Error::Repeat(hash))
+            }
+            _ => Ok(hash),
+        }
+    }
+}
