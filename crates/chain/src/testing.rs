@@ -102,6 +102,13 @@ pub fn child_with(parent: Arc<Block>, steps: &[Step]) -> Block {
     pending.seal()
 }
 
+/// The child of `parent` that protocol version 1 makes of `steps`, with every leg held.
+pub fn v1_child_with(parent: &Block, steps: &[Step]) -> Block {
+    let end = Position(parent.end().0 + steps.len() as u64);
+    let manifest = kestrel_protocol::v1::Manifest { end, ..Default::default() };
+    crate::v1::derive(parent, &Vec::from_iter(steps), &manifest).expect("the steps fit")
+}
+
 /// The child of `parent` that the reference executor makes of `steps`.
 pub fn serial_child(parent: &Block, steps: &[Step], answers: &mut Answers) -> Block {
     let state = parent.state_for_child(VERSION);

@@ -32,7 +32,9 @@ impl Disk {
     }
 
     fn try_open(&self, latest: u64) -> Result<(Store, Block), StartError> {
-        Store::open(self.dir.path().into(), latest, || Ok((*self.history.blocks[0]).clone()))
+        Store::open(self.dir.path().into(), &self.history.genesis.params, latest, || {
+            Ok((*self.history.blocks[0]).clone())
+        })
     }
 
     /// The number of the block that a restart gives, which must be a block of the history.
@@ -128,9 +130,9 @@ fn a_failed_write_loses_nothing() {
 #[test]
 fn a_later_format_is_refused_and_kept() {
     let disk = Disk::new(None, &[2]);
-    let front = b"KCKP\x02\0\0\0\0\0\0\0";
+    let front = b"KCKP\x03\0\0\0\0\0\0\0";
     fs::write(disk.path(3, "delta"), [&front[..], &keccak256(front)[..]].concat()).unwrap();
     let refusal = disk.try_open(u64::MAX).err();
-    assert!(matches!(refusal, Some(StartError::File(SetupError::Version { found: 2, .. }))));
+    assert!(matches!(refusal, Some(StartError::File(SetupError::Version { found: 3, .. }))));
     assert_eq!(disk.files(), 2);
 }

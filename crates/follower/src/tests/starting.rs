@@ -1,0 +1,93 @@
+//! Where a follower starts: at genesis, at its own checkpoint, or at a peer's snapshot.
+
+use std::sync::Arc;
+
+use kestrel_chain::{Block, Mode};
+use kestrel_protocol::{Position, genesis::BulkWallets};
+use tokio::sync::watch;
+
+use super::History;
+use super::cluster::{Cluster, OPTIONS, saved};
+use crate::{Options, StartError, snapshot};
+
+/// Enough records that a new builder prefers a snapshot.
+const LONG: u64 = 300_000;
+
+/// Where a new node starts when its only peer offers `block`, and whether it names that peer.
+async fn start_beside(
+    cluster: &Cluster,
+    generation: u64,
+    block: Block,
+    options: Options,
+) -> (u64, bool) {
+    snapshot::serve(&cluster.open("old").await.net, generation, watch::channel(Arc::new(block)).1);
+    let node = cluster.open("new").await;
+    (cluster.catch_up(&node, options).await.0, node.net.accused().contains_key("old"))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_node_replays_another_takes_its_snapshot_and_both_restart_from_disk() {
+    let cluster = Cluster::new(History::new(LONG)).await;
+    let (old, new) = (cluster.open("old").await, cluster.open("new").await);
+    let (replayed_from, first) = cluster.catch_up(&old, OPTIONS).await;
+    let (joined_at, second) = cluster.catch_up(&new, OPTIONS).await;
+    assert_eq!((replayed_from, joined_at), (0, 6));
+
+    saved(&old, "delta").await;
+    saved(&new, "image").await;
+    drop((first, second));
+    [old, new].iter().for_each(|node| node.net.close());
+    let old = cluster.open("old").await;
+    assert!(cluster.catch_up(&old, OPTIONS).await.0 >= 2);
+    old.net.close();
+    assert_eq!(cluster.catch_up(&cluster.open("new").await, OPTIONS).await.0, 6);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_that_harrowgate_did_not_commit_is_not_used() {
+    let rival = History::new(LONG + 1).blocks[4].clone();
+    let cluster = Cluster::new(History::new(LONG)).await;
+    assert_eq!(start_beside(&cluster, 0, (*rival).clone(), OPTIONS).await, (0, true));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_with_another_state_is_not_used() {
+    let cluster = Cluster::new(History::new(LONG)).await;
+    let blocks = cluster.history().blocks.clone();
+    let mut wrong = (*blocks[4]).clone();
+    wrong.state = blocks[3].state.clone();
+    assert_eq!(start_beside(&cluster, 0, wrong, OPTIONS).await, (0, true));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_with_another_start_is_not_used() {
+    let cluster = Cluster::new(History::new(LONG)).await;
+    let mut wrong = (*cluster.history().blocks[4]).clone();
+    wrong.start = Position(0);
+    assert_eq!(start_beside(&cluster, 0, wrong, OPTIONS).await, (0, true));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_peer_of_another_generation_gives_no_snapshot_and_is_not_blamed() {
+    let rival = History::new(LONG + 1).blocks[4].clone();
+    let cluster = Cluster::new(History::new(LONG)).await;
+    assert_eq!(start_beside(&cluster, 1, (*rival).clone(), OPTIONS).await, (0, false));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_is_used_only_up_to_the_latest_start() {
+    for (latest, start) in [(3, 0), (4, 4)] {
+        let cluster = Cluster::new(History::new(LONG)).await;
+        let block = (*cluster.history().blocks[4]).clone();
+        let options = Options { mode: Mode::Speculate, latest_start: Some(latest) };
+        assert_eq!(start_beside(&cluster, 0, block, options).await, (start, false));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edited_genesis_is_refused() {
+    let cluster = Cluster::new(History::new(0)).await;
+    std::fs::write(cluster.dir.path().join(BulkWallets::FILE), Vec::from_iter(100..160)).unwrap();
+    let refusal = crate::start(&cluster.open("new").await, OPTIONS).await.err();
+    assert!(matches!(refusal, Some(StartError::GenesisHash { .. })));
+}
