@@ -165,7 +165,7 @@ impl Chain {
         if self.commit_is_ready() && !self.is_executing_next_commit() {
             self.finalize_next_commit()?;
         } else {
-            self.execute(predictor);
+            self.execute(predictor)?;
         }
         Ok(std::mem::take(&mut self.events))
     }

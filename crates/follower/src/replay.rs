@@ -59,9 +59,9 @@ impl Replay {
         }
         let steps = self.steps.take_until(commit.manifest.end()).await;
         let replayed = blocking(move || {
-            let (number, hash) = (commit.header.number, commit.header.hash());
+            let number = commit.header.number;
             let block = derive(parent.clone(), &steps, &commit);
-            let block = block.map_err(|cause| Diverged { number, hash, cause })?;
+            let block = block.map_err(|cause| Diverged { number, cause })?;
             Ok(Replayed { block: Arc::new(block), parent, steps })
         });
         replayed.await.inspect(|replayed| self.head = replayed.block.clone())

@@ -59,13 +59,10 @@ impl Chain {
 
     /// Derives a committed block that was not sealed here, in place of those that were.
     fn derive(&mut self, commit: &Proposal) -> Result<Arc<Block>, Diverged> {
-        let (number, hash) = (commit.header.number, commit.header.hash());
+        let number = commit.header.number;
         let steps = self.window.steps_from(self.head.manifest.end());
-        let block = derive(self.head.clone(), steps, commit).map_err(|cause| Diverged {
-            number,
-            hash,
-            cause,
-        })?;
+        let block =
+            derive(self.head.clone(), steps, commit).map_err(|cause| Diverged { number, cause })?;
         let block = Arc::new(block);
         self.drop_blocks_from(0);
         for position in commit.manifest.v2().iter().flat_map(|manifest| &manifest.voids) {

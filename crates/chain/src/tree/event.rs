@@ -29,11 +29,10 @@ pub enum Event {
     Finalized(Arc<Block>),
 }
 
-/// Harrowgate committed a block that this node cannot derive. The node must stop.
+/// Harrowgate committed or opened a block that this node cannot derive. The node must stop.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("committed block {number} ({hash}) cannot be derived here: {cause}")]
+#[error("block {number} cannot be derived here: {cause}")]
 pub struct Diverged {
     pub number: u64,
-    pub hash: BlockHash,
     pub cause: DeriveError,
 }

@@ -6,8 +6,8 @@ use kestrel_protocol::holds::Object;
 use kestrel_protocol::{Answer, Position, Question};
 
 use super::hold_list::HoldList;
-use super::{Chain, Event, MAX_DEPTH, UncommittedBlock};
-use crate::{PendingBlock, STEPS_AHEAD, Stop};
+use super::{Chain, Diverged, Event, MAX_DEPTH, UncommittedBlock};
+use crate::{DeriveError, PendingBlock, STEPS_AHEAD, Stop};
 
 /// The most steps that one [`Chain::advance`] executes, so that a commit or an answer never waits
 /// long behind a backlog.
@@ -85,31 +85,24 @@ impl Chain {
         self.tip().holds().len + self.pending.entries().len() as u64
     }
 
-    pub(super) fn execute(&mut self, predictor: &mut dyn Predictor) {
+    pub(super) fn execute(&mut self, predictor: &mut dyn Predictor) -> Result<(), Diverged> {
         self.is_waiting = true;
         if self.tip().needs_upgrade() || self.branch.len() >= MAX_DEPTH {
-            return;
+            return Ok(());
         }
         if !self.pending.has_ended() {
-            self.run(predictor);
+            self.run(predictor)?;
         }
         if self.pending.has_ended() && self.answered == self.next_index() {
             self.seal();
         }
+        Ok(())
     }
 
-    fn run(&mut self, predictor: &mut dyn Predictor) {
-        // Asking again would execute the transaction again, so first see whether that would help.
-        let mut first_answer = None;
-        if let Some((index, question)) = self.question() {
-            first_answer = answer(&self.list, predictor, index, question);
-            if first_answer.is_none() {
-                return;
-            }
-        }
+    fn run(&mut self, predictor: &mut dyn Predictor) -> Result<(), Diverged> {
         let (list, mut unanswered) = (&self.list, None);
         let mut answers = |index, question: &Question| {
-            let given = first_answer.take().or_else(|| answer(list, predictor, index, question));
+            let given = answer(list, predictor, index, question);
             match &given {
                 Some(given) => predictor.on_answer(index, question, given),
                 None => unanswered = Some(question.clone()),
@@ -119,11 +112,16 @@ impl Chain {
         let steps = self.window.steps_from(self.pending.end());
         let steps: Vec<_> = steps.take(STEPS_PER_ADVANCE + STEPS_AHEAD).collect();
         let stop = self.pending.run(&steps, steps.len().min(STEPS_PER_ADVANCE), &mut answers);
+        if let Stop::UnknownVersion(version) = stop {
+            let number = self.tip().header.number + 1;
+            return Err(Diverged { number, cause: DeriveError::UnknownVersion(version) });
+        }
         self.question = unanswered;
         self.answered = self.answered.max(self.next_index().min(self.list.end().len));
         self.is_waiting = !matches!(stop, Stop::OutOfSteps) || self.pending.end() == self.log_end();
         self.refusals.raise_pending(self.pending.refusals(), &mut self.events);
         self.refusals.settle_before(self.pending.end(), &mut self.events);
+        Ok(())
     }
 
     fn seal(&mut self) {
