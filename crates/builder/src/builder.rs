@@ -20,7 +20,7 @@ pub use io::{Peers, Place, Reply, Request, Settings, WaitingFor};
 
 use book::Book;
 use commit::Committer;
-use ends::Ends;
+use ends::{Ends, LostEnds};
 use holds::Holds;
 use predictor::Predictions;
 use provers::Provers;
@@ -37,6 +37,7 @@ pub struct Builder {
     turn: Turn,
     book: Book,
     holds: Holds,
+    lost_ends: LostEnds,
     provers: Provers,
     committer: Committer,
     requests: Vec<Request>,
@@ -55,6 +56,7 @@ impl Builder {
             turn: Turn::new(&settings.name),
             book: Book::new(chain.head().header.number, settled),
             holds: Holds::default(),
+            lost_ends: LostEnds::new(),
             provers: Provers::new(chain.params().clone()),
             committer: Committer::new(chain.params().chain_id),
             requests: Vec::new(),
@@ -70,7 +72,7 @@ impl Builder {
     ///
     /// `now_ms` is any clock that does not go back; no promise depends on it.
     pub fn step(&mut self, now_ms: u64) -> Result<(Vec<Request>, Vec<Event>), Diverged> {
-        self.turn.update(now_ms, &self.chain, &self.holds);
+        self.turn.update(now_ms, &self.chain, &self.holds, &self.provers);
         let extends_list = self.is_turn_to_extend_list();
 
         // Execute the log as far as the hold list answers, and in its turn on predictions. The
@@ -204,7 +206,9 @@ impl Builder {
         let opens_block =
             predicts && self.chain.pending().entries().is_empty() && self.has_read_log();
         self.provers.date_jobs(now_ms, self.chain.log_time_ms());
-        let ends = opens_block.then(|| Ends::new(now_ms, &self.chain, &self.provers)).flatten();
+        let ends = opens_block
+            .then(|| Ends::new(now_ms, &self.chain, &self.provers, &self.lost_ends))
+            .flatten();
         let judges_legs = predicts
             && self.book.can_judge()
             && !self.holds.awaits_fresher_copy(now_ms, self.book.version());
@@ -218,10 +222,14 @@ impl Builder {
             }
             Event::Proposed(block) => self.provers.want(block.hash(), &block.params),
             Event::Proved(block) => self.provers.finish(*block),
-            Event::Superseded(block) => self.provers.abandon(block.hash()),
+            Event::Superseded(block) => {
+                self.provers.abandon(block.hash());
+                self.lost_ends.insert(block.start, ends::end_ms(block));
+            }
             Event::Finalized(block) => {
                 self.provers.finish(block.hash());
                 self.book.on_finalized(block);
+                self.lost_ends = self.lost_ends.split_off(&block.end());
             }
             Event::Accepted(_) | Event::Refusing(_) | Event::Reopened(_) | Event::Voided { .. } => {
             }

@@ -105,6 +105,15 @@ pub struct FollowSources {
 }
 call!(FollowSources => SourceBatch, "/ledger/FollowSources", &[Role::Builder]);
 
+impl FollowSources {
+    /// Moves past `batch`. A copy that is left half made has to start again.
+    pub fn advance(&mut self, batch: &SourceBatch) {
+        if batch.is_reset || batch.version.is_some() {
+            self.version = batch.version;
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceBatch {
     /// The copy starts again from nothing with this batch.

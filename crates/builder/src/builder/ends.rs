@@ -3,7 +3,10 @@
 //! The end is named when the block opens, because it sets the block's timestamp. Every time here is
 //! on the log's clock, which is the one that ends blocks.
 
-use kestrel_chain::{Block, Chain};
+use std::collections::BTreeMap;
+
+use kestrel_chain::{Block, Chain, next_cut_ms};
+use kestrel_protocol::Position;
 use kestrel_protocol::holds::latest_end_ms;
 
 use super::provers::Provers;
@@ -11,12 +14,17 @@ use super::provers::Provers;
 /// A prover that is expected this share of an interval after a cut still counts for that cut.
 const LATENESS_PER_INTERVAL: u64 = 8;
 
+/// The ends of the lost blocks past the head, by where each started. Harrowgate gives the rebuilt
+/// blocks the same, so naming others would cost a round trip for each.
+pub type LostEnds = BTreeMap<Position, u64>;
+
 /// What bounds the end of the tip's child.
 #[derive(Clone, Copy, Debug)]
 pub struct Ends {
     interval_ms: u64,
     /// The log's last cut, or the later one at which a prover should be free.
     wanted_ms: u64,
+    lost_ms: Option<u64>,
     /// The last cut that Harrowgate allows.
     latest_ms: u64,
     parent_end_ms: u64,
@@ -25,7 +33,7 @@ pub struct Ends {
 
 impl Ends {
     /// `None` while no block should be opened.
-    pub fn new(now_ms: u64, chain: &Chain, provers: &Provers) -> Option<Self> {
+    pub fn new(now_ms: u64, chain: &Chain, provers: &Provers, lost: &LostEnds) -> Option<Self> {
         let (params, parent, log_ms) = (chain.params(), chain.tip(), chain.log_time_ms());
         let (interval_ms, farthest_ms) = (params.block_interval_ms, log_ms + params.floor_ms());
         // Each block takes a second of its own, so full ones could outrun the clock for ever.
@@ -41,6 +49,7 @@ impl Ends {
         Some(Self {
             interval_ms,
             wanted_ms: last_cut(wanted_ms),
+            lost_ms: lost.get(&parent.end()).copied(),
             latest_ms: last_cut(latest_end_ms(params, chain.ledger().time_ms)),
             parent_end_ms: end_ms(parent),
             parent_timestamp: parent.header.timestamp,
@@ -50,6 +59,9 @@ impl Ends {
     /// The end for a block whose first record has this timestamp. There is none while the log's
     /// clock is too far ahead of Harrowgate's.
     pub fn name(&self, first_ms: u64) -> Option<u64> {
+        if self.lost_ms.is_some() {
+            return self.lost_ms;
+        }
         let next_cut_ms = (first_ms + 1).next_multiple_of(self.interval_ms);
         let mut end_ms = self.wanted_ms.max(next_cut_ms);
         // Full blocks leave the timestamp ahead, and blocks of about a second would keep it there.
@@ -69,23 +81,12 @@ pub fn end_ms(block: &Block) -> u64 {
 
 /// Whether Harrowgate would refuse even the first cut after this timestamp.
 pub fn is_past_ledger_clock(chain: &Chain, first_ms: u64) -> bool {
-    let params = chain.params();
-    let next_cut_ms = (first_ms + 1).next_multiple_of(params.block_interval_ms);
-    next_cut_ms > latest_end_ms(params, chain.ledger().time_ms)
+    next_cut_ms(chain.params(), first_ms) > latest_end_ms(chain.params(), chain.ledger().time_ms)
 }
 
 /// How long until a prover should be free for the pending block, after the sealed blocks that have
 /// none. `None` if more of those wait than there are provers, since a further one would only queue.
 fn wait_for_prover_ms(now_ms: u64, chain: &Chain, provers: &Provers) -> Option<u64> {
-    let mut queued = chain.branch().iter().filter(|sealed| !provers.has_started(sealed));
-    let count = queued.clone().count();
-    if count > provers.count() {
-        return None;
-    }
-    // With no prover to count on, expect the outage to last as long again. Blocks then double in
-    // length, so a short outage costs little and a long one leaves few of them.
-    provers.next_free_in_ms(now_ms, count).or_else(|| {
-        let age_ms = |block| chain.log_time_ms().saturating_sub(end_ms(block));
-        Some(queued.next().map_or(0, |oldest| age_ms(&oldest.block)))
-    })
+    let queued = chain.branch().iter().filter(|sealed| !provers.has_started(sealed)).count();
+    (queued <= provers.count()).then(|| provers.next_free_in_ms(now_ms, queued))?
 }

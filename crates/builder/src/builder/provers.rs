@@ -20,8 +20,10 @@ use slot::{Job, Slot};
 /// How often the lead builder asks a working prover whether it is alive, or done.
 const WATCH_MS: u64 = 250;
 const STANDBY_WATCH_MS: u64 = 1_000;
-/// A proof this near its end is neither copied nor cancelled.
+/// A proof this near its end is not copied.
 const NEARLY_DONE_MS: u64 = 500;
+/// A copy this near its end is not cancelled: it will be done before its prover's next order.
+const FINISHING_MS: u64 = 50;
 /// How many blocks that need no proof are remembered, against orders that are announced late.
 const MAX_CLOSED: usize = 512;
 
@@ -63,21 +65,28 @@ impl Provers {
     }
 
     /// How long until a prover should be free, once `queued` blocks have each had one. `None` if
-    /// no prover can be counted on.
+    /// there are no provers.
     pub fn next_free_in_ms(&self, now_ms: u64, queued: usize) -> Option<u64> {
         let (shortest_ms, longest_ms) = self.params.proof_ms;
         // Any length that is still possible is as likely as another.
         let left_ms = |spent_ms: u64| {
             (spent_ms.max(shortest_ms).midpoint(longest_ms)).saturating_sub(spent_ms)
         };
-        let trusted = self.slots.values().filter(|slot| slot.suspicion(now_ms) == 0);
-        let mut free_in_ms: BinaryHeap<_> = trusted
-            .map(|slot| Reverse(slot.job.map_or(0, |job| left_ms(now_ms - job.started_ms))))
-            .collect();
+        let free_in_ms = |slot: &Slot| {
+            let busy_ms = slot.last_job().map_or(0, |job| left_ms(now_ms - job.started_ms));
+            Reverse(busy_ms.max(slot.away_for_ms(now_ms)))
+        };
+        let mut free_in_ms: BinaryHeap<_> = self.slots.values().map(free_in_ms).collect();
         for _ in 0..queued {
             free_in_ms.peek_mut()?.0 += left_ms(0);
         }
         free_in_ms.peek().map(|first| first.0)
+    }
+
+    /// Whether more provers are at work for other builders, and silent to this one, than answer it.
+    pub fn are_out_of_reach(&self) -> bool {
+        let answering = self.slots.values().filter(|slot| !slot.is_silent()).count();
+        self.slots.values().filter(|slot| slot.answers_only_others()).count() > answering
     }
 
     /// Whether one more prover can be taken now, and every cut until it is back still find one free.
@@ -98,7 +107,7 @@ impl Provers {
     pub fn lacks_a_copy(&self, now_ms: u64, block: BlockHash, copies: usize) -> bool {
         let jobs = || self.slots.values().filter_map(|slot| slot.job_on(block));
         jobs().count() < copies
-            && jobs().all(|job| has_long_to_go(now_ms, job, self.params.proof_ms.1))
+            && jobs().all(|job| now_ms + NEARLY_DONE_MS < job.started_ms + self.params.proof_ms.1)
     }
 
     /// Brings a block up to `copies` provers, as far apart as can be. A copy beyond the first is
@@ -167,7 +176,8 @@ impl Provers {
                 continue;
             };
             // A copy that started late is still at work when the block is proved.
-            if *why == Closed::Abandoned || has_long_to_go(now_ms, job, self.params.proof_ms.1) {
+            let is_at_work = now_ms + FINISHING_MS < job.started_ms + self.params.proof_ms.1;
+            if *why == Closed::Abandoned || is_at_work {
                 if !may_cancel(block) || slot.is_asked {
                     continue; // The cancellation must not overtake the order.
                 }
@@ -191,6 +201,7 @@ impl Provers {
     pub fn on_order(&mut self, now_ms: u64, prover: &str, block: BlockHash, logged_ms: u64) {
         if let Some(slot) = self.slots.get_mut(prover) {
             slot.record_job(now_ms, block).logged_ms = Some(logged_ms);
+            slot.last_order_ms = now_ms;
         }
     }
 
@@ -249,10 +260,6 @@ impl Provers {
         self.closed.truncate(MAX_CLOSED - 1);
         self.closed.push_front((block, why));
     }
-}
-
-fn has_long_to_go(now_ms: u64, job: Job, longest_proof_ms: u64) -> bool {
-    now_ms + NEARLY_DONE_MS < job.started_ms + longest_proof_ms
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@ use kestrel_chain::Chain;
 use kestrel_protocol::{BlockHash, NodeTag};
 
 use super::holds::Holds;
+use super::provers::Provers;
 
 /// Longer than a healthy builder needs for any step on a small block.
 const STAGGER_MS: u64 = 300;
@@ -64,7 +65,7 @@ impl Turn {
     }
 
     /// Starts a step. A task that the last step did not ask about is done.
-    pub fn update(&mut self, now_ms: u64, chain: &Chain, holds: &Holds) {
+    pub fn update(&mut self, now_ms: u64, chain: &Chain, holds: &Holds, provers: &Provers) {
         self.undone_before = std::mem::take(&mut self.undone);
         self.now_ms = now_ms;
         let txs = chain.tip().txs.len().max(chain.pending().txs().len());
@@ -74,7 +75,10 @@ impl Turn {
         } else {
             self.ring.iter().position(|tag| Some(*tag) == chain.ledger().lead).unwrap_or(0)
         };
-        let ahead = (self.place + self.ring.len() - lead) % self.ring.len();
+        // One that cannot reach the provers would name ends as if they were down, so it goes last.
+        let count = self.ring.len();
+        let ahead =
+            (self.place + count - lead) % count + count * usize::from(provers.are_out_of_reach());
         self.rank = (!holds.is_barred()).then_some(ahead as u64);
     }
 

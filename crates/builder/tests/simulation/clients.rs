@@ -3,14 +3,15 @@
 use alloy_primitives::{Address, B256, U256};
 use kestrel_chain::Event;
 use kestrel_chain::testing::Wallet;
-use kestrel_ledger::rules::{Action, BankId, Done, Edit, Party};
+use kestrel_ledger::rules::{Action, BankId, Done, Edit, Expiry, Party};
 use kestrel_protocol::log::SignedTx;
 use rand::Rng;
 
-use crate::world::{BANKS, Message, TICK_MS, World};
+use crate::payouts::{Payout, Reference, Terms, colliding_references};
+use crate::world::{BANKS, TICK_MS, World};
 
-const WALLETS: u64 = 8;
-const TX_PER_S: u32 = 4;
+pub const WALLETS: u64 = 8;
+const TX_PER_S: u32 = 5;
 const EDITS_PER_S: u32 = 5;
 /// Legs and edits pick among this many of the newest allocations, so that they often meet.
 const RECENT_ALLOCATIONS: usize = 8;
@@ -29,8 +30,13 @@ impl Clients {
         Self { wallets, allocations: Vec::new(), serial: 0 }
     }
 
-    pub fn addresses(&self) -> Vec<Address> {
-        self.wallets.iter().map(|(wallet, _)| wallet.address).collect()
+    pub fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    pub fn next_nonce(&self, wallet: usize) -> u64 {
+        self.wallets[wallet].1
     }
 
     /// A wallet that hears of a refusal signs again from the nonce that it is told.
@@ -38,7 +44,9 @@ impl Clients {
         for event in events {
             let Event::Refusing(refusal) = event else { continue };
             let sender = self.wallets.iter_mut().find(|(w, _)| w.address == refusal.tx.sender);
-            sender.expect("only these wallets send").1 = refusal.next_nonce;
+            if let Some((_, nonce)) = sender {
+                *nonce = refusal.next_nonce;
+            }
         }
     }
 }
@@ -53,45 +61,74 @@ impl World {
             let batch = if self.rng.random_bool(0.1) { self.rng.random_range(2..12) } else { 1 };
             for _ in 0..batch {
                 let tx = self.sign(wallet);
-                self.post(tx, if batch > 1 { 200 } else { 0 });
+                self.post_with_luck(tx, if batch > 1 { 200 } else { 0 });
             }
         }
     }
 
-    fn post(&mut self, tx: SignedTx, spread_ms: u64) {
+    fn post_with_luck(&mut self, tx: SignedTx, spread_ms: u64) {
         if self.is_chaotic && self.rng.random_bool(0.02) {
             return; // Lost before admission, which leaves a gap in the nonces.
         }
-        if self.is_chaotic && self.rng.random_bool(0.1) {
-            let delay_ms = self.rng.random_range(0..10_000);
-            self.send_after(delay_ms, Message::Transaction(tx.clone()));
+        while self.is_chaotic && self.rng.random_bool(0.15) {
+            let delay_ms = self.rng.random_range(0..10_000) >> self.rng.random_range(0..8);
+            self.post(delay_ms, tx.clone());
         }
         let delay_ms = self.rng.random_range(0..=spread_ms);
-        self.send_after(delay_ms, Message::Transaction(tx));
+        self.post(delay_ms, tx);
     }
 
-    fn sign(&mut self, index: usize) -> SignedTx {
+    pub fn sign(&mut self, index: usize) -> SignedTx {
         let (wallet, nonce) = self.clients.wallets[index];
         self.clients.wallets[index].1 += 1;
-        self.clients.serial += 1;
         let (serial, to) =
-            (self.clients.serial, Address::with_last_byte(self.rng.random_range(20..30)));
-        match (self.rng.random_range(0..10), self.recent_allocation()) {
-            (0..4, Some((allocation, _, recipient))) => {
-                // Now and then a reference is used again.
-                let number = if self.rng.random_bool(0.1) { 0 } else { serial };
+            (self.clients.next_serial(), Address::with_last_byte(self.rng.random_range(20..30)));
+        match (self.rng.random_range(0..12), self.recent_allocation()) {
+            (kind @ 0..6, Some((allocation, _, bank))) => {
+                let recipient = BANKS.into_iter().find(|name| self.bank(name) == bank).unwrap();
                 let amount = self.rng.random_range(1..=3);
-                let recipient = self.ledger.genesis_config().name(Party::Bank(recipient));
-                wallet.withdraw(nonce, U256::from(number).into(), allocation, recipient, amount)
+                if kind < 2 {
+                    // Now and then a reference is used again.
+                    let number = if self.rng.random_bool(0.1) { 0 } else { serial };
+                    return wallet.withdraw(
+                        nonce,
+                        U256::from(number).into(),
+                        allocation,
+                        recipient,
+                        amount,
+                    );
+                }
+                let (reference, terms) = (self.draw_reference(serial), self.draw_terms());
+                Payout { reference, terms, allocation, recipient, amount }
+                    .sign(wallet, nonce, serial)
             }
-            (4, _) => {
+            (6, _) => {
+                // A false claim pays for the wallet's later withdrawals, until it is denied.
                 let deposit = Action::CreateDeposit { wallet: wallet.address, amount: 5 };
                 let bank = Party::Bank(self.any_bank());
-                let id = self.create(bank, deposit).unwrap_or(U256::from(serial).into());
-                wallet.claim(nonce, id, 5)
+                let id = self.rng.random_bool(0.7).then(|| self.create(bank, deposit)).flatten();
+                wallet.claim(nonce, id.unwrap_or(U256::from(serial).into()), 5)
             }
-            (5..7, _) => wallet.pay_token(nonce, to, serial.into()),
+            (7..9, _) => wallet.pay_token(nonce, to, serial.into()),
             _ => wallet.pay(nonce, to, serial.into()),
+        }
+    }
+
+    fn draw_reference(&mut self, serial: u64) -> Reference {
+        let repeated = colliding_references()[self.rng.random_range(0..2)];
+        match self.rng.random_range(0..5) {
+            0 => Reference::Given(repeated),
+            1 => Reference::GivenIfEven(repeated),
+            2 => Reference::BlockNumber(serial),
+            _ => Reference::Counter,
+        }
+    }
+
+    fn draw_terms(&mut self) -> Terms {
+        match (self.rng.random_range(0..4), self.recent_allocation()) {
+            (0, Some((other, ..))) => Terms::AllocationByCounter(other),
+            (1, _) => Terms::AmountByCounter,
+            _ => Terms::Given,
         }
     }
 
@@ -100,9 +137,10 @@ impl World {
         let Some((id, owner, recipient)) = self.recent_allocation().filter(|_| draw >= 4) else {
             let (owner, recipient) = (self.any_bank(), self.any_bank());
             let lifetime_ms = self.rng.random_range(1_000..40_000);
-            let expires_at_ms = Some(self.now_ms + self.ledger.skew_ms + lifetime_ms);
-            let action =
-                Action::CreateAllocation { recipient, amount: 8, drawer: None, expires_at_ms };
+            let expiry = Expiry::AtMs(self.now_ms + lifetime_ms);
+            let drawer =
+                self.rng.random_bool(0.1).then_some(self.clients.wallets[0].0.address).into();
+            let action = Action::CreateAllocation { recipient, amount: 8, drawer, expiry };
             if let Some(id) = self.create(Party::Bank(owner), action) {
                 self.write(Party::Bank(recipient), Action::Edit(id, Edit::Accept));
                 self.clients.allocations.push((id, owner, recipient));
@@ -119,7 +157,7 @@ impl World {
         self.write(Party::Bank(bank), Action::Edit(id, edit));
     }
 
-    fn recent_allocation(&mut self) -> Option<(B256, BankId, BankId)> {
+    pub fn recent_allocation(&mut self) -> Option<(B256, BankId, BankId)> {
         let back = self.rng.random_range(0..RECENT_ALLOCATIONS);
         self.clients.allocations.iter().rev().nth(back).copied()
     }
@@ -131,13 +169,12 @@ impl World {
         }
     }
 
-    pub fn any_bank(&mut self) -> BankId {
-        self.ledger.genesis_config().bank(BANKS[self.rng.random_range(0..BANKS.len())]).unwrap()
+    pub fn bank(&self, name: &str) -> BankId {
+        self.ledger.genesis_config().bank(name).unwrap()
     }
 
-    /// Banks and the operator reach Harrowgate even while Kestrel cannot.
-    pub fn write(&mut self, party: Party, action: Action) -> Option<Done> {
-        self.clients.serial += 1;
-        self.ledger.write(self.now_ms, party, self.clients.serial, action)
+    pub fn any_bank(&mut self) -> BankId {
+        let index = self.rng.random_range(0..BANKS.len());
+        self.bank(BANKS[index])
     }
 }

@@ -4,6 +4,7 @@ use kestrel_ledger::rules::{Action, BankId, Party};
 use rand::Rng;
 use rand::rngs::StdRng;
 
+use crate::nodes::{Node, Until};
 use crate::world::{TICK_MS, World};
 
 const MEAN_GAP_MS: u64 = 1_200;
@@ -41,6 +42,12 @@ impl World {
         if self.rng.random_ratio(TICK_MS as u32, 700) {
             self.play_rogue();
         }
+        if self.shape.has_liar && self.rng.random_ratio(TICK_MS as u32, 1_500) {
+            self.play_liar();
+        }
+        if self.shape.has_forger && self.rng.random_ratio(TICK_MS as u32, 5_000) {
+            self.play_forger();
+        }
         if !self.rng.random_ratio(TICK_MS as u32, MEAN_GAP_MS as u32) {
             return;
         }
@@ -50,15 +57,15 @@ impl World {
         let until_ms = self.now_ms + for_ms;
         let role =
             ["builder", "builder", "prover", "verifier", "observer"][self.rng.random_range(0..5)];
-        match self.rng.random_range(0..15) {
+        match self.rng.random_range(0..18) {
             0 | 1 => {
-                self.strike(role, |node| (node.process, node.restarts_at_ms) = (None, until_ms))
+                self.strike(role, |node| (node.process, node.until.dead_ms) = (None, until_ms))
             }
-            2 => self.strike(role, |node| node.paused_until_ms = until_ms),
-            3 => self.strike(role, |node| node.cut_off_until_ms = until_ms),
-            4 => self.strike("builder", |node| node.no_provers_until_ms = until_ms),
-            5 => self.strike("builder", |node| node.competes_until_ms = until_ms + 5_000),
-            6 => self.strike("prover", |node| node.garbage_until_ms = until_ms),
+            2 => self.strike(role, |node| node.until.paused_ms = until_ms),
+            3 => self.strike(role, |node| node.until.cut_off_ms = until_ms),
+            4 => self.strike("builder", |node| node.until.no_provers_ms = until_ms),
+            5 => self.strike("builder", |node| node.until.competing_ms = until_ms + 5_000),
+            6 => self.strike("prover", |node| node.until.garbage_ms = until_ms),
             7 | 8 => self.weather.stormy_until_ms = until_ms,
             9 => {
                 self.weather.log_away_until_ms = until_ms;
@@ -68,8 +75,11 @@ impl World {
                 self.weather.ledger_away_until_ms = until_ms;
                 self.ledger.reload();
             }
-            11 => self.log.skew_ms += for_ms,
-            12 => self.ledger.skew_ms += for_ms,
+            11 => self.log.clock.now_ms += for_ms,
+            12 => self.ledger.clock.now_ms += for_ms,
+            13 => self.log.clock.skew_ms = self.rng.random_range(-1..=1) * for_ms as i64,
+            14 => self.ledger.clock.skew_ms = self.rng.random_range(-1..=1) * for_ms as i64,
+            15 => self.strike("builder", |node| node.until.no_sources_ms = until_ms),
             _ => {
                 let bank = self.any_bank();
                 let frozen = !self.ledger.machine.account(bank).frozen;
@@ -86,14 +96,13 @@ impl World {
     pub fn heal(&mut self) {
         self.is_chaotic = false;
         self.weather = Weather::default();
-        for node in &mut self.nodes {
-            (node.restarts_at_ms, node.paused_until_ms, node.cut_off_until_ms) = (0, 0, 0);
-            (node.no_provers_until_ms, node.competes_until_ms, node.garbage_until_ms) = (0, 0, 0);
-        }
+        (self.log.clock.skew_ms, self.ledger.clock.skew_ms) = (0, 0);
+        self.nodes.iter_mut().for_each(|node| node.until = Until::default());
+        self.lift_bars();
     }
 
     /// Hits one node of a role, or now and then all of them.
-    fn strike(&mut self, role: &str, fault: impl Fn(&mut crate::nodes::Node)) {
+    fn strike(&mut self, role: &str, fault: impl Fn(&mut Node)) {
         let mut nodes: Vec<_> =
             self.nodes.iter_mut().filter(|n| n.name.starts_with(role)).collect();
         if self.rng.random_bool(0.85) {

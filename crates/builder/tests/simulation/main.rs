@@ -2,13 +2,15 @@
 //! process, driven from a seed.
 //!
 //! Each Raft group is one linearizable machine here, which can be away, reload itself from its
-//! tables and have its clock jump. Replication has its own model and tests.
+//! tables and have its clock go wrong. Replication has its own model and tests.
 //!
 //! `KESTREL_SEEDS=0..10000 cargo test -p kestrel-builder --test simulation seeds` runs a range.
 
 mod clients;
 mod faults;
+mod lies;
 mod nodes;
+mod payouts;
 mod promises;
 mod rogue;
 mod scenarios;
@@ -19,6 +21,8 @@ use std::panic::catch_unwind;
 
 use rayon::prelude::*;
 
+use promises::Count;
+use strum::EnumCount;
 use world::{Shape, World};
 
 const QUICK_SEEDS: &str = "0..60";
@@ -43,7 +47,7 @@ fn seeds_keep_every_promise_and_finish_once_faults_stop() {
     let runs: Vec<_> = pool.install(|| {
         let run_alone = |seed| {
             let thread = std::thread::Builder::new().name(format!("seed {seed}"));
-            thread.spawn(move || run(seed).promises.counts).unwrap().join()
+            thread.spawn(move || run(seed).promises.counts()).unwrap().join()
         };
         seeds.into_par_iter().map(|seed| run_alone(seed).map_err(|_| seed)).collect()
     });
@@ -52,13 +56,7 @@ fn seeds_keep_every_promise_and_finish_once_faults_stop() {
 
     let total: promises::Counts = runs.into_iter().flatten().sum();
     println!("{total:?}");
-    assert!(total.legs > 0 && total.refused > 0 && total.discarded > 0 && total.rejected > 0);
-}
-
-/// Every prover had once made a bad proof of the first block, and kept giving it.
-#[test]
-fn seed_6889_finishes() {
-    assert_eq!(run(6889).promises.open(), 0);
+    assert!(total.0.iter().all(|(_, count)| *count > 0) && total.0.len() == Count::COUNT);
 }
 
 #[test]

@@ -4,18 +4,46 @@ use std::sync::Arc;
 
 use kestrel_builder::{Builder, Prover};
 use kestrel_chain::{Block, Chain, Decoded, Mode};
-use kestrel_protocol::ledger::CommitBatch;
+use kestrel_ledger::rules::SourceFeed;
+use kestrel_protocol::judge::FollowSources;
+use kestrel_protocol::ledger::{FollowLedger, LedgerUpdate};
 use kestrel_protocol::log::LogBatch;
 use kestrel_protocol::{BlockHeader, Position};
-use kestrel_verifier::Verifier;
+use kestrel_verifier::{Reporter, Verifier};
 
 pub enum Process {
     Builder(Box<Builder>),
-    Verifier(Box<Chain>, Box<Verifier>),
+    Verifier(Box<Chain>, Box<Verifier>, Reporter),
     /// Follows the chain as an rpc node does.
     Observer(Box<Chain>),
     /// With the block that it works on, and when that is done.
     Prover(Prover, Option<(BlockHeader, u64)>),
+}
+
+/// A builder's stream of sources. It delivers in order, until it breaks.
+#[derive(Default)]
+pub struct SourceStream {
+    pub feed: Option<SourceFeed>,
+    /// Rises with each connection. What an earlier one still carried is lost.
+    pub connection: u32,
+    pub last_arrival_ms: u64,
+    pub resume: FollowSources,
+}
+
+/// When each of a node's faults ends.
+#[derive(Default)]
+pub struct Until {
+    pub dead_ms: u64,
+    pub paused_ms: u64,
+    /// It is executing, so it takes no step, but it still answers.
+    pub slow_ms: u64,
+    pub cut_off_ms: u64,
+    /// A builder's link to the provers alone.
+    pub no_provers_ms: u64,
+    /// A builder's feed of sources alone.
+    pub no_sources_ms: u64,
+    pub competing_ms: u64,
+    pub garbage_ms: u64,
 }
 
 pub struct Node {
@@ -26,15 +54,12 @@ pub struct Node {
     pub life: u32,
     /// Every head that it has had; an old disk holds any of them.
     pub heads: Vec<Arc<Block>>,
-    pub restarts_at_ms: u64,
-    pub paused_until_ms: u64,
-    /// It is executing, so it takes no step, but it still answers.
-    pub slow_until_ms: u64,
-    pub cut_off_until_ms: u64,
-    /// A builder's link to the provers alone.
-    pub no_provers_until_ms: u64,
-    pub competes_until_ms: u64,
-    pub garbage_until_ms: u64,
+    pub ledger_cursor: FollowLedger,
+    pub sources: SourceStream,
+    pub competes: bool,
+    /// How many requests it has made.
+    pub requests: usize,
+    pub until: Until,
 }
 
 impl Node {
@@ -43,27 +68,30 @@ impl Node {
             name,
             process: None,
             life: 0,
+            ledger_cursor: FollowLedger::after(&genesis.proposal()),
             heads: vec![genesis],
-            restarts_at_ms: 0,
-            paused_until_ms: 0,
-            slow_until_ms: 0,
-            cut_off_until_ms: 0,
-            no_provers_until_ms: 0,
-            competes_until_ms: 0,
-            garbage_until_ms: 0,
+            sources: SourceStream::default(),
+            competes: false,
+            requests: 0,
+            until: Until::default(),
         }
     }
 
     pub fn chain(&self) -> Option<&Chain> {
         match self.process.as_ref()? {
             Process::Builder(builder) => Some(builder.chain()),
-            Process::Verifier(chain, _) | Process::Observer(chain) => Some(chain),
+            Process::Verifier(chain, ..) | Process::Observer(chain) => Some(chain),
             Process::Prover(..) => None,
         }
     }
 
+    pub fn builder(&self) -> Option<&Builder> {
+        let Some(Process::Builder(builder)) = &self.process else { return None };
+        Some(builder)
+    }
+
     pub fn is_reachable(&self, now_ms: u64) -> bool {
-        self.process.is_some() && now_ms >= self.paused_until_ms.max(self.cut_off_until_ms)
+        self.process.is_some() && now_ms >= self.until.paused_ms.max(self.until.cut_off_ms)
     }
 
     /// A batch that would leave a gap is dropped, as a feed that resumes by position would.
@@ -81,17 +109,23 @@ impl Node {
         let records = (batch.first.0..).zip(batch.records).map(decode).collect();
         match &mut self.process {
             Some(Process::Builder(builder)) => builder.on_log(batch.first, records, batch.end),
-            Some(Process::Verifier(chain, _) | Process::Observer(chain)) => {
+            Some(Process::Verifier(chain, ..) | Process::Observer(chain)) => {
                 chain.on_log(batch.first, records);
             }
             Some(Process::Prover(..)) | None => {}
         }
     }
 
-    pub fn feed_commits(&mut self, batch: CommitBatch) {
+    /// Takes an update if the real feed would: an old or a repeated one, but none that leaves a gap.
+    pub fn feed_ledger(&mut self, update: LedgerUpdate) {
+        if !self.ledger_cursor.advance(&update) {
+            return;
+        }
         match &mut self.process {
-            Some(Process::Builder(builder)) => builder.on_commits(batch),
-            Some(Process::Verifier(chain, _) | Process::Observer(chain)) => chain.on_commits(batch),
+            Some(Process::Builder(builder)) => builder.chain_mut().on_ledger(update),
+            Some(Process::Verifier(chain, ..) | Process::Observer(chain)) => {
+                chain.on_ledger(update)
+            }
             Some(Process::Prover(..)) | None => {}
         }
     }

@@ -1,36 +1,26 @@
-//! A builder that is wrong. It proposes doctored blocks, and submits anything that verifiers will
-//! confirm, in any order, with its legs tampered with or not.
+//! A builder that submits anything: blocks that are doctored, lost or early, with whatever
+//! confirmations verifiers will give, and with their legs tampered with or not.
 
-use kestrel_protocol::log::{ControlRecord, Cover};
 use kestrel_protocol::proving::Confirm;
 use kestrel_protocol::{Proposal, Submission};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::nodes::{Node, Process};
-use crate::world::{Message, World};
+use crate::world::World;
 
 impl World {
     pub fn play_rogue(&mut self) {
         let chains = self.nodes.iter().filter_map(Node::chain);
-        let blocks: Vec<_> = chains
-            .flat_map(|c| c.uncommitted_blocks().map(|uncommitted| uncommitted.block.clone()))
-            .collect();
+        let blocks: Vec<_> = chains.flat_map(|c| c.branch()).map(|s| s.block.clone()).collect();
         let Some(block) = blocks.choose(&mut self.rng).cloned() else { return };
         let mut proposal = block.proposal();
         let mut legs: Vec<_> = block.legs.iter().flat_map(|tx| tx.legs.clone()).collect();
         match self.rng.random_range(0..8) {
             0 | 1 => {
-                // The same doctoring each time, so that a later turn finds it in the log.
                 let mut header = (*proposal.header).clone();
                 header.receipts_root = Default::default();
                 proposal.header = header.into();
-                let (builder, cover) = ("rogue".to_owned(), Cover::default());
-                self.send(Message::Control(ControlRecord::Proposal {
-                    proposal: proposal.clone(),
-                    builder,
-                    cover,
-                }));
             }
             2 => drop(legs.pop()),
             3 => legs.reverse(),
@@ -41,7 +31,7 @@ impl World {
         let call = Confirm { block: header.hash(), proof: self.stand_in.sign(&header) };
         let mut confirmations: Vec<_> = (self.nodes.iter())
             .filter_map(|node| match &node.process {
-                Some(Process::Verifier(_, verifier)) => verifier.confirm(&call).ok(),
+                Some(Process::Verifier(_, verifier, _)) => verifier.confirm(&call).ok(),
                 _ => None,
             })
             .collect();

@@ -1,5 +1,8 @@
 //! Particular failures, and what each may cost in simulated time.
 
+mod ends;
+mod legs;
+mod lies;
 mod provers;
 mod stragglers;
 
@@ -7,14 +10,14 @@ use std::sync::Arc;
 
 use alloy_primitives::B256;
 use kestrel_builder::WaitingFor;
-use kestrel_chain::Tx;
-use kestrel_chain::testing::{BALANCE, Wallet};
-use kestrel_ledger::rules::{Action, Done, Edit, Party};
+use kestrel_chain::testing::Wallet;
+use kestrel_ledger::rules::{Action, Done, Edit, Expiry, Party};
 use kestrel_protocol::log::SignedTx;
-use kestrel_protocol::{Amount, Leg, LegKind, TxHash};
+use kestrel_protocol::{Amount, Reason};
 
 use crate::nodes::Process;
-use crate::world::{BANKS, Message, Shape, World};
+use crate::promises::Count::*;
+use crate::world::{BANKS, Shape, TICK_MS, World};
 
 const PROOF_MS: u64 = 5_500;
 const FLOOR_MS: u64 = PROOF_MS + 1_000;
@@ -25,9 +28,21 @@ fn idle(provers: usize) -> World {
     with_builders(3, provers)
 }
 
+fn shape(builders: usize, provers: usize) -> Shape {
+    Shape {
+        builders,
+        provers,
+        proof_ms: (PROOF_MS, PROOF_MS),
+        interval_ms: 1_000,
+        has_small_blocks: false,
+        has_liar: false,
+        has_forger: false,
+        wallets: crate::clients::WALLETS,
+    }
+}
+
 fn with_builders(builders: usize, provers: usize) -> World {
-    let proof_ms = (PROOF_MS, PROOF_MS);
-    World::new(1, Shape { builders, provers, proof_ms, has_small_blocks: false, is_paced: false })
+    World::new(1, shape(builders, provers))
 }
 
 fn running(provers: usize) -> World {
@@ -38,16 +53,16 @@ fn running(provers: usize) -> World {
 
 fn kill(world: &mut World, name: &str) {
     let node = world.node(name);
-    (node.process, node.restarts_at_ms) = (None, u64::MAX);
+    (node.process, node.until.dead_ms) = (None, u64::MAX);
 }
 
 fn restart(world: &mut World, name: &str) {
-    world.node(name).restarts_at_ms = 0;
+    world.node(name).until.dead_ms = 0;
 }
 
 #[track_caller]
 fn assert_waits_at_most(world: &World, most_ms: u64) {
-    let longest_ms = world.promises.longest_wait_ms;
+    let longest_ms = world.promises.observer.longest_wait_ms;
     assert!(longest_ms <= most_ms, "a wait of {longest_ms} ms, where {most_ms} is allowed");
 }
 
@@ -58,17 +73,53 @@ fn finish(mut world: World) -> World {
 }
 
 fn waiting_for(world: &mut World) -> WaitingFor {
-    let Some(Process::Builder(builder)) = &world.node("builder-0").process else { panic!("dead") };
-    builder.waiting_for()
+    world.node("builder-0").builder().expect("it is alive").waiting_for()
+}
+
+/// An accepted allocation from a bank to itself.
+fn allocation(world: &mut World, bank: &str, amount: Amount, expiry: Expiry) -> B256 {
+    let bank = world.bank(bank);
+    let offer = Action::CreateAllocation { recipient: bank, amount, drawer: None.into(), expiry };
+    let Some(Done::Allocation(id, _)) = world.write(Party::Bank(bank), offer) else { panic!() };
+    world.write(Party::Bank(bank), Action::Edit(id, Edit::Accept)).unwrap();
+    id
+}
+
+fn lasting_allocation(world: &mut World, amount: Amount) -> B256 {
+    allocation(world, BANKS[0], amount, Expiry::Never)
+}
+
+fn edit(world: &mut World, id: B256, edit: Edit) {
+    world.write(Party::Bank(world.bank(BANKS[0])), Action::Edit(id, edit));
+}
+
+/// A transaction's first committed outcome.
+fn outcome(world: &World, tx: &SignedTx) -> Result<(), Reason> {
+    let outcome_in = |block: &Arc<kestrel_chain::Block>| {
+        let refusal = block.refusals.iter().find(|refusal| refusal.tx.hash == tx.hash);
+        let included = block.txs.iter().position(|included| included.hash == tx.hash);
+        included.inspect(|index| assert!(block.receipts[*index].success, "it reverted"));
+        included.map(|_| Ok(())).or(refusal.map(|refusal| Err(refusal.reason)))
+    };
+    world.promises.committed.iter().find_map(outcome_in).expect("it has an outcome")
 }
 
 #[test]
 fn edits_on_legs_in_flight_cost_no_time_and_no_block() {
     let promises = finish(running(14)).promises;
-    assert!(promises.counts.legs > 20 && promises.counts.refused > 0, "{:?}", promises.counts);
-    assert_eq!((promises.counts.discarded, promises.counts.rejected), (0, 0));
-    assert_eq!(promises.counts.proofs, 2 * promises.counts.blocks);
-    assert!(promises.longest_wait_ms <= FLOOR_MS + SLACK_MS, "{}", promises.longest_wait_ms);
+    assert!(promises.count(Legs) > 20 && promises.count(Refused) > 0, "{:?}", promises.counts());
+    assert_eq!((promises.count(Discarded), promises.count(Rejected)), (0, 0));
+    assert_eq!(promises.count(Proofs), 2 * promises.count(Blocks));
+    assert!(
+        promises.observer.longest_wait_ms <= FLOOR_MS + SLACK_MS,
+        "{}",
+        promises.observer.longest_wait_ms
+    );
+    assert!(
+        promises.observer.longest_refusal_ms <= 250,
+        "{}",
+        promises.observer.longest_refusal_ms
+    );
 }
 
 #[test]
@@ -76,9 +127,9 @@ fn copies_never_take_a_prover_that_a_later_block_needs() {
     for provers in 6..12 {
         let promises = finish(running(provers)).promises;
         assert!(
-            promises.longest_wait_ms <= FLOOR_MS + SLACK_MS,
+            promises.observer.longest_wait_ms <= FLOOR_MS + SLACK_MS,
             "{provers} provers: {}",
-            promises.longest_wait_ms
+            promises.observer.longest_wait_ms
         );
     }
 }
@@ -86,8 +137,8 @@ fn copies_never_take_a_prover_that_a_later_block_needs() {
 #[test]
 fn with_too_few_provers_blocks_grow_and_the_queue_does_not() {
     let promises = finish(running(1)).promises;
-    assert_eq!(promises.counts.proofs, promises.counts.blocks);
-    assert!(promises.longest_wait_ms <= FLOOR_MS + PROOF_MS + SLACK_MS);
+    assert_eq!(promises.count(Proofs), promises.count(Blocks));
+    assert!(promises.observer.longest_wait_ms <= FLOOR_MS + PROOF_MS + SLACK_MS);
 }
 
 #[test]
@@ -97,53 +148,47 @@ fn losing_a_machine_costs_one_stagger_and_no_block() {
         kill(&mut world, name);
     }
     let promises = finish(world).promises;
-    assert_eq!(promises.counts.discarded, 0);
-    assert!(promises.longest_wait_ms <= FLOOR_MS + SLACK_MS + 300, "{}", promises.longest_wait_ms);
+    assert_eq!(promises.count(Discarded), 0);
+    assert!(
+        promises.observer.longest_wait_ms <= FLOOR_MS + SLACK_MS + 300,
+        "{}",
+        promises.observer.longest_wait_ms
+    );
 }
 
 #[test]
 fn a_prover_that_returns_garbage_is_masked_by_its_twin() {
     let mut world = running(15);
-    world.node("prover-2").garbage_until_ms = u64::MAX;
-    assert!(finish(world).promises.longest_wait_ms <= FLOOR_MS + SLACK_MS);
+    world.node("prover-2").until.garbage_ms = u64::MAX;
+    assert!(finish(world).promises.observer.longest_wait_ms <= FLOOR_MS + SLACK_MS);
 }
 
 #[test]
 fn a_freeze_under_five_blocks_keeps_untouched_transactions_in_their_first_order() {
-    let mut world = running(14);
-    let chain = world.node("observer").chain().unwrap();
-    assert!(chain.branch().len() >= 5);
-    let in_flight: Vec<_> = chain.branch().iter().flat_map(|block| block.txs.clone()).collect();
-    let legs: Vec<_> = chain.branch().iter().flat_map(|block| block.legs.clone()).collect();
-    let source = |leg: &Leg| {
-        let id = if leg.kind == LegKind::Deposit { leg.id } else { leg.allocation };
-        world.ledger.machine.allocation(id, &world.ledger.tables).unwrap()
+    let mut world = idle(14);
+    let [doomed, safe] = [1, 0].map(|bank| allocation(&mut world, BANKS[bank], 100, Expiry::Never));
+    // Wallet 0's second transaction needs the bank that will be frozen, and its later ones fall too.
+    let sign = |index: u64| {
+        let (wallet, nonce, reference) =
+            (Wallet::new(index % 4), index / 4, B256::with_last_byte(index as u8));
+        match index {
+            4 => wallet.withdraw(nonce, reference, doomed, BANKS[1], 1),
+            _ if index.is_multiple_of(3) => wallet.withdraw(nonce, reference, safe, BANKS[0], 1),
+            _ => wallet.pay(nonce, wallet.address, 0),
+        }
     };
-    let bank = source(&legs[0].legs[0]).owner;
-    let needs_bank = |tx: &&Arc<Tx>| {
-        legs.iter().any(|legs| legs.tx == tx.hash && source(&legs.legs[0]).involves(bank))
-    };
-    let touched: Vec<_> = in_flight.iter().filter(needs_bank).collect();
-    let is_touched = |tx: &&Arc<Tx>| {
-        touched.iter().any(|first| first.sender == tx.sender && first.nonce <= tx.nonce)
-    };
-    let doomed: Vec<TxHash> = touched.iter().map(|tx| tx.hash).collect();
-    world.set_frozen(bank, true);
-    // Until the next heartbeat reaches them, builders cannot know.
-    world.run_idle(200);
-    let rejected_unawares = world.promises.counts.rejected;
-    assert!(rejected_unawares <= 1);
+    let sent: Vec<_> = (0..50).map(sign).collect();
+    (0..).zip(&sent).for_each(|(index, tx)| world.post(100 * index, tx.clone()));
+    world.run_idle(5_200);
+    world.set_frozen(world.bank(BANKS[1]), true);
     world.drain();
 
-    let promises = world.promises;
-    let expected: Vec<TxHash> =
-        in_flight.iter().filter(|tx| !is_touched(tx)).map(|tx| tx.hash).collect();
-    let included = promises.committed.iter().flat_map(|block| &block.txs).map(|tx| tx.hash);
-    assert_eq!(included.filter(|hash| expected.contains(hash)).collect::<Vec<_>>(), expected);
-    let refusals = promises.committed.iter().flat_map(|block| &block.refusals);
-    assert_eq!(refusals.filter(|refusal| doomed.contains(&refusal.tx.hash)).count(), doomed.len());
-    assert!(!touched.is_empty() && !expected.is_empty() && promises.counts.discarded > 0);
-    assert_eq!(promises.counts.rejected, rejected_unawares, "a doomed block was submitted");
+    let (fallen, kept): (Vec<_>, Vec<_>) = (0..50).partition(|index| *index >= 4 && index % 4 == 0);
+    let included = world.promises.committed.iter().flat_map(|block| &block.txs);
+    assert!(included.map(|tx| tx.hash).eq(kept.into_iter().map(|index| sent[index].hash)));
+    assert_eq!(outcome(&world, &sent[4]), Err(Reason::BankFrozen));
+    assert!(fallen.into_iter().all(|index| outcome(&world, &sent[index]).is_err()));
+    assert_eq!((world.promises.count(Discarded), world.promises.count(Rejected)), (5, 0));
 }
 
 #[test]
@@ -152,15 +197,15 @@ fn a_participant_that_is_wholly_down_stops_the_chain_until_it_is_removed() {
     kill(&mut world, "verifier-birch-1");
     kill(&mut world, "verifier-birch-2");
     world.run_with_load(1_000);
-    let stuck_at = world.promises.counts.blocks;
+    let stuck_at = world.promises.count(Blocks);
     world.run_with_load(20_000);
-    assert_eq!(world.promises.counts.blocks, stuck_at);
+    assert_eq!(world.promises.count(Blocks), stuck_at);
     while waiting_for(&mut world) == WaitingFor::Proof {
         world.run_idle(100); // A hold lapsed, and the first block is being proved again.
     }
     assert_eq!(waiting_for(&mut world), WaitingFor::Confirmations(vec!["birch".into()]));
     world.write(Party::Operator, Action::SetConfirmer("birch".into(), None)).unwrap();
-    assert!(finish(world).promises.counts.blocks > stuck_at);
+    assert!(finish(world).promises.count(Blocks) > stuck_at);
 }
 
 #[test]
@@ -168,9 +213,9 @@ fn after_an_outage_longer_than_a_hold_the_head_moves_within_one_proof() {
     let mut world = running(14);
     world.weather.ledger_away_until_ms = world.now_ms + 25_000;
     world.run_with_load(25_000);
-    let stuck_at = world.promises.counts.blocks;
+    let stuck_at = world.promises.count(Blocks);
     world.run_with_load(PROOF_MS + 1_500);
-    assert!(world.promises.counts.blocks > stuck_at);
+    assert!(world.promises.count(Blocks) > stuck_at);
     finish(world);
 }
 
@@ -178,14 +223,15 @@ fn after_an_outage_longer_than_a_hold_the_head_moves_within_one_proof() {
 fn the_head_keeps_moving_when_every_builder_competes() {
     let mut world = running(14);
     for name in ["builder-0", "builder-1", "builder-2"] {
-        world.node(name).competes_until_ms = u64::MAX;
+        world.node(name).until.competing_ms = u64::MAX;
     }
     for _ in 0..4 {
-        let before = world.promises.counts.blocks;
+        let before = world.promises.count(Blocks);
         world.run_with_load(2 * FLOOR_MS);
-        assert!(world.promises.counts.blocks > before);
+        assert!(world.promises.count(Blocks) > before);
     }
-    assert!(world.promises.counts.proofs > 2 * world.promises.counts.blocks);
+    assert_eq!(world.promises.count(Discarded), 0);
+    assert_waits_at_most(&world, FLOOR_MS + SLACK_MS);
     world.heal();
     finish(world);
 }
@@ -196,55 +242,25 @@ fn catching_up_leaves_a_prover_for_each_coming_cut() {
     world.weather.ledger_away_until_ms = world.now_ms + 25_000;
     world.run_with_load(25_000 + PROOF_MS + 2_500);
     // What is still open was sent after the outage.
-    world.promises.longest_wait_ms = 0;
-    let longest_wait_ms = finish(world).promises.longest_wait_ms;
+    world.promises.observer.longest_wait_ms = 0;
+    let longest_wait_ms = finish(world).promises.observer.longest_wait_ms;
     assert!(longest_wait_ms <= FLOOR_MS + SLACK_MS, "{longest_wait_ms}");
 }
 
-/// An accepted allocation from the first bank to itself, which never expires.
-fn lasting_allocation(world: &mut World, amount: Amount) -> B256 {
-    let bank = world.ledger.genesis_config().bank(BANKS[0]).unwrap();
-    let offer =
-        Action::CreateAllocation { recipient: bank, amount, drawer: None, expires_at_ms: None };
-    let Some(Done::Allocation(id, _)) = world.write(Party::Bank(bank), offer) else { panic!() };
-    world.write(Party::Bank(bank), Action::Edit(id, Edit::Accept)).unwrap();
-    id
-}
-
-/// Sends what `spoil` signs, in one go, and then a good withdrawal of the whole allocation.
-fn assert_a_good_leg_settles_after(spoil: impl Fn(B256, Amount) -> Vec<SignedTx>) {
-    let (mut world, amount) = (idle(14), 100);
-    let id = lasting_allocation(&mut world, amount);
-    world.run_idle(1_000);
-
-    spoil(id, amount).into_iter().for_each(|tx| world.send_after(0, Message::Transaction(tx)));
-    let good = Wallet::new(1).withdraw(0, B256::ZERO, id, BANKS[0], amount);
-    world.send_after(500, Message::Transaction(good.clone()));
-    world.run_idle(1_000);
-    world.drain();
-    let included = world.promises.committed.iter().flat_map(|block| &block.txs);
-    assert_eq!(included.map(|tx| tx.hash).collect::<Vec<_>>(), [good.hash]);
-}
-
 #[test]
-fn a_leg_that_falls_with_its_senders_earlier_one_holds_nothing() {
-    let wallet = Wallet::new(0);
-    assert_a_good_leg_settles_after(|id, amount| {
-        let missing = wallet.withdraw(0, B256::ZERO, B256::ZERO, BANKS[0], 1);
-        vec![missing, wallet.withdraw(1, B256::repeat_byte(1), id, BANKS[0], amount)]
-    });
-}
-
-#[test]
-fn cash_from_a_false_claim_holds_nothing() {
-    let (claimer, friend) = (Wallet::new(0), Wallet::new(2));
-    assert_a_good_leg_settles_after(|id, amount| {
-        vec![
-            claimer.claim(0, B256::ZERO, 10 * BALANCE),
-            claimer.pay(1, Wallet::new(3).address, 10 * BALANCE),
-            Wallet::new(3).pay(0, friend.address, 5 * BALANCE),
-            friend.pay(0, claimer.address, 3 * BALANCE),
-            friend.withdraw(1, B256::ZERO, id, BANKS[0], amount),
-        ]
-    });
+fn requests_that_keep_failing_slow_down() {
+    let mut world = with_builders(1, 14);
+    // The verifiers answer at once that they do not know the block.
+    let verifiers = world.nodes.iter_mut().filter(|node| node.name.starts_with("verifier"));
+    verifiers.for_each(|node| node.until.slow_ms = u64::MAX);
+    world.run_idle(PROOF_MS + 1_500);
+    (0..14).for_each(|n| kill(&mut world, &format!("prover-{n}")));
+    world.run_idle(20_000);
+    let before = world.node("builder-0").requests;
+    world.run_idle(10_000);
+    let proved = world.promises.truth().branch().iter().filter(|sealed| sealed.proof.is_some());
+    let callees = 4 * proved.count() + 14;
+    assert!((1..=10 * callees).contains(&(world.node("builder-0").requests - before)));
+    world.heal();
+    finish(world);
 }

@@ -1,32 +1,42 @@
-//! The two irreplaceable stores, each as one machine over tables in memory.
+//! The two irreplaceable stores, each as one machine over tables in memory, with its own clock.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alloy_primitives::B256;
-use kestrel_ledger::rules::{self, Action, Done, GenesisConfig, Ledger, Party, Write, token_hash};
+use kestrel_ledger::rules::{Allocation, GenesisConfig, Ledger, token_hash};
 use kestrel_log::{Command, Config, Log};
-use kestrel_protocol::ledger::CommitBatch;
 use kestrel_protocol::log::{Appended, LogBatch};
 use kestrel_protocol::{Genesis, Position};
 use kestrel_raft::{Machine, MemoryTables};
 
+use crate::world::{START_MS, TICK_MS};
+
+/// A group's clock. It can leap ahead, and otherwise only runs fast or slow, so it never goes back.
+pub struct Clock {
+    pub now_ms: u64,
+    /// How far from the true time it is heading.
+    pub skew_ms: i64,
+}
+
+impl Clock {
+    pub fn tick(&mut self, true_ms: u64) {
+        let wanted_ms = true_ms.saturating_add_signed(self.skew_ms);
+        self.now_ms = wanted_ms.clamp(self.now_ms + TICK_MS / 2, self.now_ms + TICK_MS * 3 / 2);
+    }
+}
+
 pub struct Store<M: Machine> {
     pub machine: M,
     pub tables: MemoryTables,
+    pub clock: Clock,
     config: M::Config,
-    /// How far its clock has jumped ahead of the simulation's.
-    pub skew_ms: u64,
 }
 
 impl<M: Machine> Store<M> {
     fn new(config: M::Config) -> Self {
-        let tables = MemoryTables::default();
-        Self { machine: M::load(&config, &tables), tables, config, skew_ms: 0 }
-    }
-
-    pub fn apply(&mut self, now_ms: u64, command: M::Command) -> M::Reply {
-        self.machine.apply(now_ms + self.skew_ms, command, &mut self.tables)
+        let (tables, clock) = (MemoryTables::default(), Clock { now_ms: START_MS, skew_ms: 0 });
+        Self { machine: M::load(&config, &tables), tables, clock, config }
     }
 
     /// Forgets everything that is not in the tables.
@@ -41,16 +51,17 @@ impl Store<Log> {
         Self::new(Config::new(genesis.params.clone()))
     }
 
-    pub fn tick(&mut self, now_ms: u64) -> Vec<Appended> {
-        self.apply(now_ms, Command::Tick)
+    pub fn apply(&mut self, command: Command) -> Option<Vec<Appended>> {
+        self.machine.apply(self.clock.now_ms, command, &mut self.tables)
     }
 
     /// Every record from `from` on.
     pub fn read(&self, from: Position) -> LogBatch {
-        let mut batch = LogBatch { first: from, records: Vec::new(), end: self.machine.end() };
+        let end = self.machine.end();
+        let mut batch = LogBatch { first: from, records: Vec::new(), end, generation: 0 };
         loop {
             let next = Position(from.0 + batch.records.len() as u64);
-            if next >= batch.end {
+            if next >= end {
                 return batch;
             }
             let more = self.machine.read(next, &self.tables);
@@ -78,17 +89,7 @@ impl Store<Ledger> {
         &self.config
     }
 
-    pub fn write(&mut self, now_ms: u64, party: Party, id: u64, action: Action) -> Option<Done> {
-        let token_hash = token_hash(self.config.name(party));
-        let write = Write { party, token_hash, command_id: id.to_string(), action };
-        match self.apply(now_ms, rules::Command::Writes(vec![write])) {
-            rules::Reply::Writes(mut results) => results.remove(0).ok(),
-            reply => panic!("a write was answered with {reply:?}"),
-        }
-    }
-
-    pub fn read(&self, from: u64) -> CommitBatch {
-        let commits = (from..).map_while(|number| rules::read_proposal(number, &self.tables));
-        CommitBatch { commits: commits.collect(), heartbeat: self.machine.heartbeat() }
+    pub fn allocation(&self, id: B256) -> Option<Allocation> {
+        self.machine.allocation(id, &self.tables)
     }
 }

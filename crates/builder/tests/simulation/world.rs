@@ -1,45 +1,51 @@
 //! The cluster and its clock.
 
+mod feeds;
+mod harrowgate;
 mod network;
+mod processes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use alloy_primitives::{Keccak256, U256, keccak256};
-use kestrel_builder::{Builder, BuilderMode, Peers, Place, Prover, Settings, StandIn};
-use kestrel_chain::{Chain, Event, Mode, testing};
-use kestrel_ledger::rules::{self, Ledger};
-use kestrel_log::Log;
+use alloy_primitives::{Address, Keccak256, U256, keccak256};
+use kestrel_builder::{Peers, Place, StandIn};
+use kestrel_chain::testing::{self, Wallet};
+use kestrel_ledger::rules::Ledger;
+use kestrel_log::{Command, Log};
 use kestrel_protocol::genesis::COIN;
-use kestrel_protocol::ledger::Verdict;
-use kestrel_protocol::log::ControlRecord;
-use kestrel_protocol::{Params, Proof, SecretKey, Submission};
-use kestrel_verifier::Verifier;
+use kestrel_protocol::{Params, SecretKey, Submission};
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::clients::Clients;
 use crate::faults::Weather;
-use crate::nodes::{Node, Process};
+use crate::nodes::Node;
 use crate::promises::Promises;
 use crate::stores::Store;
 
 pub use network::Message;
 
+pub const START_MS: u64 = testing::CREATED_MS + 2_000;
 pub const TICK_MS: u64 = 20;
 pub const BANKS: [&str; 3] = ["alder", "birch", "cedar"];
 const PARTICIPANTS: [&str; 2] = ["alder", "birch"];
+/// Longer than a prover that returned garbage is left alone, and then a few proofs.
 const DRAIN_MS: u64 = 120_000;
 
 pub struct Shape {
     pub builders: usize,
     pub provers: usize,
     pub proof_ms: (u64, u64),
+    pub interval_ms: u64,
     /// Small enough that blocks fill up.
     pub has_small_blocks: bool,
-    /// Whether any traffic counts as heavy, so that pending blocks trail the log and legs are
-    /// screened.
-    pub is_paced: bool,
+    /// Whether faults include a builder that lies, and an rpc node that forges.
+    pub has_liar: bool,
+    pub has_forger: bool,
+    /// How many development wallets are funded.
+    pub wallets: u64,
 }
 
 impl Shape {
@@ -47,27 +53,44 @@ impl Shape {
         let mut rng = StdRng::seed_from_u64(!seed);
         Self {
             builders: rng.random_range(1..=4),
-            provers: rng.random_range(2..=12),
+            provers: rng.random_range(1..=12),
             proof_ms: (rng.random_range(500..=3_000), rng.random_range(3_000..=5_000)),
+            interval_ms: *[500, 1_000, 1_000, 2_000].choose(&mut rng).unwrap(),
             has_small_blocks: rng.random_bool(0.3),
-            is_paced: seed % 4 == 2,
+            has_liar: rng.random_bool(0.3),
+            has_forger: rng.random_bool(0.3),
+            wallets: crate::clients::WALLETS,
         }
     }
 
     fn params(&self) -> Params {
         let mut params = testing::params();
-        (params.block_interval_ms, params.proof_ms) = (1_000, self.proof_ms);
+        (params.block_interval_ms, params.proof_ms) = (self.interval_ms, self.proof_ms);
         (params.hold_ms, params.carry_ms) = (15_000, 4_000);
         if self.has_small_blocks {
             (params.limits.tx_gas, params.limits.block_gas) = (500_000, 800_000);
         }
         params
     }
+
+    fn peers(&self) -> Peers {
+        let place = |n: usize| Place { machine: (n % 3).to_string(), ..Place::default() };
+        let verifiers = PARTICIPANTS.iter().flat_map(|p| [1, 2].map(|copy| (p, copy)));
+        Peers {
+            builders: (0..self.builders).map(|n| format!("builder-{n}")).collect(),
+            provers: (0..self.provers).map(|n| (format!("prover-{n}"), place(n))).collect(),
+            verifiers: verifiers
+                .map(|(p, n)| (format!("verifier-{p}-{n}"), p.to_string()))
+                .collect(),
+        }
+    }
 }
 
 pub struct World {
+    /// The true time, which wallets, banks and every node but the two stores keep.
     pub now_ms: u64,
     pub rng: StdRng,
+    pub shape: Shape,
     pub params: Arc<Params>,
     pub log: Store<Log>,
     pub ledger: Store<Ledger>,
@@ -84,7 +107,6 @@ pub struct World {
     /// While this is `Some`, the first builder's submissions end up here, and get no answer.
     pub stuck: Option<Vec<Submission>>,
     peers: Peers,
-    is_paced: bool,
     /// By time of arrival, then by order of sending.
     in_flight: BTreeMap<(u64, u64), Message>,
     sent: u64,
@@ -96,34 +118,21 @@ fn participant_key(name: &str) -> SecretKey {
 
 impl World {
     pub fn new(seed: u64, shape: Shape) -> Self {
-        let clients = Clients::new();
-        let (mut genesis, block) = testing::genesis(shape.params(), &clients.addresses());
+        let wallets: Vec<Address> = (0..shape.wallets).map(|n| Wallet::new(n).address).collect();
+        let (mut genesis, block) = testing::genesis(shape.params(), &wallets);
         genesis.banks = BANKS.map(|name| (name.to_owned(), U256::from(1000 * COIN))).into();
         genesis.confirmers =
             PARTICIPANTS.map(|p| (p.to_owned(), participant_key(p).public())).into();
-        let verifiers = PARTICIPANTS.iter().flat_map(|p| [1, 2].map(|copy| (p, copy)));
-        let peers = Peers {
-            builders: (0..shape.builders).map(|n| format!("builder-{n}")).collect(),
-            provers: (0..shape.provers)
-                .map(|n| {
-                    (
-                        format!("prover-{n}"),
-                        Place { machine: (n % 3).to_string(), ..Place::default() },
-                    )
-                })
-                .collect(),
-            verifiers: verifiers
-                .map(|(p, n)| (format!("verifier-{p}-{n}"), p.to_string()))
-                .collect(),
-        };
+        let peers = shape.peers();
         let names = peers.builders.iter().chain(peers.provers.keys()).chain(peers.verifiers.keys());
         let names = names.cloned().chain(["observer".to_owned()]);
         let ledger = Store::ledger(&genesis);
         Self {
-            now_ms: testing::CREATED_MS,
+            now_ms: START_MS,
             rng: StdRng::seed_from_u64(seed),
             log: Store::log(&genesis),
             nodes: names.map(|name| Node::new(name, block.clone())).collect(),
+            clients: Clients::new(),
             promises: Promises::new(block, &ledger),
             weather: Weather::default(),
             is_chaotic: false,
@@ -132,11 +141,10 @@ impl World {
             params: Arc::new(genesis.params),
             in_flight: BTreeMap::new(),
             sent: 0,
-            is_paced: shape.is_paced,
             hoard: Vec::new(),
             stuck: None,
+            shape,
             ledger,
-            clients,
             peers,
         }
     }
@@ -152,24 +160,34 @@ impl World {
         (0..for_ms / TICK_MS).for_each(|_| self.tick());
     }
 
-    /// Runs until every accepted transaction has its outcome and every follower has the head.
+    /// Runs until every accepted transaction has its outcome, and every follower has that block.
+    /// By then the hold list must have no false entry.
     pub fn drain(&mut self) {
+        let is_sending = |message: &Message| matches!(message, Message::Transaction { .. });
+        self.run_until("P4: every accepted transaction has an outcome", |world| {
+            world.promises.open() == 0 && !world.in_flight.values().any(is_sending)
+        });
+        let head = self.ledger.machine.record().number;
+        self.run_until("P4: every follower has the head", |world| {
+            let mut chains = world.nodes.iter().filter_map(Node::chain);
+            chains.all(|chain| chain.head().header.number >= head)
+        });
+        self.run_until("P8: every hold has a transaction behind it", |world| {
+            world.promises.truth().objection().is_none()
+        });
+    }
+
+    pub fn run_until(&mut self, what: &str, is_done: impl Fn(&Self) -> bool) {
         let deadline_ms = self.now_ms + DRAIN_MS;
-        loop {
-            self.run_idle(500);
-            let head = self.ledger.machine.record().number;
-            let mut chains = self.nodes.iter().filter_map(Node::chain);
-            let is_sending = self.in_flight.values().any(|m| matches!(m, Message::Transaction(_)));
-            let open = self.promises.open();
-            if open == 0 && !is_sending && chains.all(|chain| chain.head().header.number == head) {
-                return;
-            }
-            let builders = self.nodes.iter().filter_map(|node| match &node.process {
-                Some(Process::Builder(builder)) => Some(builder.waiting_for()),
-                _ => None,
-            });
-            let waiting: Vec<_> = builders.collect();
-            assert!(self.now_ms < deadline_ms, "P4: {open} transactions stay open; {waiting:?}");
+        while !is_done(self) {
+            let builders = self.nodes.iter().filter_map(Node::builder);
+            assert!(
+                self.now_ms < deadline_ms,
+                "{what}; that never came, with {} open and builders waiting for {:?}",
+                self.promises.open(),
+                builders.map(|builder| builder.waiting_for()).collect::<Vec<_>>()
+            );
+            self.tick();
         }
     }
 
@@ -187,133 +205,32 @@ impl World {
         self.in_flight.insert((self.now_ms + delay_ms, self.sent), message);
     }
 
-    /// Hands a submission to Harrowgate, and checks what that did.
-    pub fn submit(&mut self, submission: Submission) -> Verdict {
-        self.ledger.apply(self.now_ms, rules::Command::Tick);
-        let before = self.ledger.saved();
-        let Store { machine, tables, skew_ms, .. } = &mut self.ledger;
-        let verdict = machine.answer_submission(self.now_ms + *skew_ms, submission.clone(), tables);
-        self.promises.on_submission(&submission, &verdict, &before, &self.ledger, &self.log);
-        verdict
-    }
-
     fn tick(&mut self) {
         self.now_ms += TICK_MS;
+        self.log.clock.tick(self.now_ms);
+        self.ledger.clock.tick(self.now_ms);
         if self.is_chaotic {
             self.draw_faults();
         }
         if self.weather.log_is_up(self.now_ms) {
-            self.log.tick(self.now_ms);
+            self.log.apply(Command::TICK);
         }
-        if self.weather.ledger_is_up(self.now_ms) {
-            self.ledger.apply(self.now_ms, rules::Command::Tick);
-        }
+        self.tick_ledger();
         while let Some(entry) = self.in_flight.first_entry().filter(|e| e.key().0 <= self.now_ms) {
             let message = entry.remove();
             self.deliver(message);
         }
         for index in 0..self.nodes.len() {
-            if self.nodes[index].process.is_none()
-                && self.now_ms >= self.nodes[index].restarts_at_ms
+            if self.nodes[index].process.is_none() && self.now_ms >= self.nodes[index].until.dead_ms
             {
                 self.start(index);
             }
-            let node = &self.nodes[index];
-            if self.now_ms >= node.paused_until_ms.max(node.slow_until_ms) {
+            let until = &self.nodes[index].until;
+            if self.now_ms >= until.paused_ms.max(until.slow_ms) {
                 self.step(index);
                 self.feed(index);
             }
         }
-        self.promises.check_ledger(&self.ledger);
+        self.promises.check(&self.log, &self.ledger);
     }
-
-    /// Starts a node on a disk of any age.
-    fn start(&mut self, index: usize) {
-        let node = &mut self.nodes[index];
-        node.heads.truncate(self.rng.random_range(1..=node.heads.len()));
-        let (params, head) = (&self.params, node.heads[node.heads.len() - 1].clone());
-        let chain = |mode| {
-            let mut chain = Chain::new(params.clone(), head, mode);
-            if self.is_paced && mode == Mode::Speculate {
-                chain.set_rush_records(1);
-            }
-            chain
-        };
-        node.life += 1;
-        node.process = Some(if self.peers.builders.contains(&node.name) {
-            let settings = Settings { name: node.name.clone(), provers_per_block: 2 };
-            Process::Builder(Box::new(Builder::new(chain(Mode::Speculate), settings, &self.peers)))
-        } else if let Some(participant) = self.peers.verifiers.get(&node.name) {
-            let verifier =
-                Verifier::new(params.clone(), participant.clone(), participant_key(participant));
-            Process::Verifier(Box::new(chain(Mode::Verify)), Box::new(verifier))
-        } else if self.peers.provers.contains_key(&node.name) {
-            Process::Prover(Prover::default(), None)
-        } else {
-            self.promises.on_observer_start();
-            Process::Observer(Box::new(chain(Mode::Speculate)))
-        });
-    }
-
-    fn step(&mut self, index: usize) {
-        let (node, now_ms) = (&mut self.nodes[index], self.now_ms);
-        let (mut requests, mut events, mut control_records) = (Vec::new(), Vec::new(), Vec::new());
-        match &mut node.process {
-            Some(Process::Builder(builder)) => loop {
-                let competes = now_ms < node.competes_until_ms;
-                builder.set_mode(if competes {
-                    BuilderMode::Compete
-                } else {
-                    BuilderMode::Cooperate
-                });
-                let (asked, happened) = builder.step(now_ms).expect("P3: a commit is derivable");
-                self.promises.on_requests(builder.chain(), &asked);
-                requests.extend(asked);
-                events.extend(happened);
-                if !builder.chain().has_work() {
-                    break;
-                }
-            },
-            Some(Process::Verifier(chain, verifier)) if chain.has_work() => {
-                events = advance_fully(chain);
-                verifier.learn(chain);
-            }
-            Some(Process::Observer(chain)) => {
-                events = advance_fully(chain);
-                self.promises.on_observed(now_ms, &events);
-                self.clients.hear(&events);
-            }
-            Some(Process::Prover(prover, job)) => {
-                if let Some((header, _)) = job.take_if(|(_, done_ms)| *done_ms <= now_ms) {
-                    let is_garbage = now_ms < node.garbage_until_ms;
-                    let proof = if is_garbage {
-                        Proof(Default::default())
-                    } else {
-                        self.stand_in.sign(&header)
-                    };
-                    prover.finish(header.hash(), proof);
-                    control_records.push(ControlRecord::Proof { block: header.hash(), proof });
-                }
-            }
-            Some(Process::Verifier(..)) | None => {}
-        }
-        for event in events {
-            if let Event::Finalized(block) = event {
-                self.promises.on_finalized(&node.name, &block);
-                node.heads.push(block);
-            }
-        }
-        if now_ms >= node.cut_off_until_ms {
-            control_records.into_iter().for_each(|control| self.send(Message::Control(control)));
-        }
-        requests.into_iter().for_each(|request| self.request(index, request));
-    }
-}
-
-fn advance_fully(chain: &mut Chain) -> Vec<Event> {
-    let mut events = Vec::new();
-    while chain.has_work() {
-        events.extend(chain.advance().expect("P3: a commit is derivable"));
-    }
-    events
 }

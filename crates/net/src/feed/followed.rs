@@ -126,9 +126,7 @@ impl Followed for FollowSources {
     type Relayed = Self;
 
     fn accept(&mut self, batch: SourceBatch, _: &Net, (): &()) -> Checked<SourceBatch> {
-        if batch.is_reset || batch.version.is_some() {
-            self.version = batch.version;
-        }
+        self.advance(&batch);
         Ok(batch)
     }
 }

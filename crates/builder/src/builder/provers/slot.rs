@@ -11,7 +11,7 @@ const BUSY_REST_MS: u64 = 100;
 const GARBAGE_REST_MS: u64 = 60_000;
 /// How long after that garbage still has it picked last, and not counted on.
 const SUSPECT_MS: u64 = 20_000;
-/// How soon a silent prover is first asked again whether it is there.
+/// How soon a silent prover is asked again whether it is there. This is a heartbeat, so it never slows.
 const PROBE_MS: u64 = 250;
 /// How long a silent prover gets no order. After that it gets one if no other is free.
 const SILENT_REST_MS: u64 = 20_000;
@@ -26,6 +26,8 @@ pub struct Slot {
     /// Whether a call awaits its answer. There is one at a time.
     pub is_asked: bool,
     silence: Option<Silence>,
+    /// When the log last said that it had started a job.
+    pub last_order_ms: u64,
     busy_since_ms: Option<u64>,
     rests_until_ms: u64,
     suspect_until_ms: u64,
@@ -43,6 +45,8 @@ pub struct Job {
 /// A prover did not answer. Either it or this builder may be the one that is away.
 struct Silence {
     since_ms: u64,
+    /// When it last left an order unanswered.
+    failed_ms: u64,
     probe_at_ms: u64,
     /// What it was working on, and still is if it was only out of reach.
     job: Option<Job>,
@@ -54,13 +58,34 @@ impl Slot {
     }
 
     pub fn is_free(&self, now_ms: u64) -> bool {
-        let silent_until_ms = self.silence.as_ref().map_or(0, |s| s.since_ms + SILENT_REST_MS);
+        let silent_until_ms = self.silence.as_ref().map_or(0, |s| s.failed_ms + SILENT_REST_MS);
         self.job.is_none() && !self.is_asked && now_ms >= self.rests_until_ms.max(silent_until_ms)
     }
 
     /// The higher, the later it is picked. A prover is counted on only at zero.
     pub fn suspicion(&self, now_ms: u64) -> u64 {
         if self.silence.is_some() { u64::MAX } else { self.suspect_until_ms.saturating_sub(now_ms) }
+    }
+
+    /// Whether it has started a job for another builder since it stopped answering this one.
+    pub fn answers_only_others(&self) -> bool {
+        self.silence.as_ref().is_some_and(|silence| silence.since_ms < self.last_order_ms)
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.silence.is_some()
+    }
+
+    /// How long it should be out of use. A silence is expected to last as long again, so a short
+    /// one counts for little, and a prover that is long dead for nothing.
+    pub fn away_for_ms(&self, now_ms: u64) -> u64 {
+        let silent_ms = self.silence.as_ref().map_or(0, |silence| now_ms - silence.since_ms);
+        silent_ms.max(self.rests_until_ms.saturating_sub(now_ms))
+    }
+
+    /// Its job, which a silent prover may still be working on.
+    pub fn last_job(&self) -> Option<Job> {
+        self.job.or(self.silence.as_ref().and_then(|silence| silence.job))
     }
 
     pub fn record_job(&mut self, now_ms: u64, block: BlockHash) -> &mut Job {
@@ -79,7 +104,8 @@ impl Slot {
         self.is_asked = false;
         let ended = self.job.take_if(|job| job.block == block && answer != Some(Proving::Started));
         self.silence = answer.is_none().then_some(Silence {
-            since_ms: now_ms,
+            since_ms: self.silence.as_ref().map_or(now_ms, |silence| silence.since_ms),
+            failed_ms: now_ms,
             probe_at_ms: now_ms + PROBE_MS,
             job: ended,
         });
@@ -106,8 +132,8 @@ impl Slot {
 
     pub fn on_probe(&mut self, now_ms: u64, answer: Option<Option<BlockHash>>) {
         self.is_asked = false;
-        let silence = self.silence.take();
-        let job = self.job.take().or(silence.as_ref().and_then(|silence| silence.job));
+        let (job, silence) = (self.last_job(), self.silence.take());
+        self.job = None;
         match answer {
             Some(Some(block)) => {
                 self.job = job;
@@ -116,9 +142,10 @@ impl Slot {
             Some(None) if silence.is_some() => self.rest(now_ms + RETURN_REST_MS),
             Some(None) => {}
             None => {
-                let since_ms = silence.map_or(now_ms, |silence| silence.since_ms);
-                let probe_at_ms = now_ms + pause_ms(now_ms, since_ms, PROBE_MS);
-                self.silence = Some(Silence { since_ms, probe_at_ms, job });
+                let (since_ms, failed_ms) =
+                    silence.map_or((now_ms, now_ms), |s| (s.since_ms, s.failed_ms));
+                self.silence =
+                    Some(Silence { since_ms, failed_ms, probe_at_ms: now_ms + PROBE_MS, job });
             }
         }
     }

@@ -42,7 +42,7 @@ fn a_block_that_started_on_one_prover_gets_a_second_once_one_is_spare() {
     world.run_with_load(2_000);
     assert_eq!(provers_of(&world, block).len(), 2);
     world.run_with_load(PROOF_MS - 2_600);
-    world.promises.longest_wait_ms = 0;
+    world.promises.observer.longest_wait_ms = 0;
     kill(&mut world, first);
     // The copy started at most 2.2 s after the first. A new proof would have lost 5.1 s.
     assert_waits_at_most(&finish(world), FLOOR_MS + SLACK_MS + 2_200);
@@ -67,59 +67,68 @@ fn a_builder_that_was_cut_off_finds_its_provers_again_and_repeats_no_proof() {
     world.run_with_load(10_500);
     let block = next_block(&mut world);
     let before = provers_of(&world, block);
-    world.node("builder-0").cut_off_until_ms = world.now_ms + 3_000;
+    world.node("builder-0").until.cut_off_ms = world.now_ms + 3_000;
     world.run_with_load(5_000);
     assert_eq!(provers_of(&world, block), before);
     let block = next_block(&mut world);
     assert_eq!(provers_of(&world, block).len(), 2);
     let world = finish(world);
-    assert_eq!(world.promises.counts.proofs, 2 * world.promises.counts.blocks);
+    assert_eq!(world.promises.count(Proofs), 2 * world.promises.count(Blocks));
 }
 
 #[test]
 fn a_builder_that_cannot_reach_provers_costs_one_stagger_and_no_block() {
     let mut world = running(16);
-    world.node("builder-0").no_provers_until_ms = u64::MAX;
+    world.node("builder-0").until.no_provers_ms = u64::MAX;
     let world = finish(world);
-    assert_eq!(world.promises.counts.discarded, 0);
+    assert_eq!(world.promises.count(Discarded), 0);
     assert_waits_at_most(&world, FLOOR_MS + SLACK_MS + 300);
 }
 
 #[test]
-fn with_every_prover_down_the_head_stands_and_moves_one_proof_after_they_return() {
+fn with_every_prover_down_the_head_stands_and_moves_one_proof_after_they_return_or_a_hold_lapses() {
     let mut world = running(14);
     names(0..14).for_each(|name| kill(&mut world, &name));
     world.run_with_load(1_000);
-    let stuck_at = world.promises.counts.blocks;
+    let stuck_at = world.promises.count(Blocks);
     world.run_with_load(25_000);
-    assert_eq!(world.promises.counts.blocks, stuck_at);
+    assert_eq!(world.promises.count(Blocks), stuck_at);
     names(0..14).for_each(|name| restart(&mut world, &name));
-    world.run_with_load(PROOF_MS + 2_000 + SLACK_MS);
-    assert!(world.promises.counts.blocks > stuck_at);
+    // An edit that began to wait during the outage may yet cost the blocks in flight, once.
+    let (lapses, mut deadline_ms) = (world.promises.count(Lapses), world.now_ms + PROOF_MS + 2_000);
+    let mut has_lapsed = false;
+    while world.promises.count(Blocks) == stuck_at {
+        world.run_with_load(TICK_MS);
+        if world.promises.count(Lapses) > lapses && !std::mem::replace(&mut has_lapsed, true) {
+            deadline_ms = world.now_ms + PROOF_MS;
+        }
+        assert!(world.now_ms <= deadline_ms + SLACK_MS);
+    }
     finish(world);
 }
 
 #[test]
-fn provers_that_three_rivals_give_up_are_used_again_so_the_rivals_cost_no_time() {
+fn three_rivals_cost_no_time_and_no_block() {
     let mut world = with_builders(4, 16);
     world.run_with_load(10_500);
-    (1..4).for_each(|n| world.node(&format!("builder-{n}")).competes_until_ms = u64::MAX);
+    let calls_alone = world.promises.count(HoldCalls);
+    (1..4).for_each(|n| world.node(&format!("builder-{n}")).until.competing_ms = u64::MAX);
+    world.run_with_load(10_500);
+    assert!(world.promises.count(HoldCalls) > 3 * calls_alone, "they did not compete");
     let world = finish(world);
-    assert!(
-        world.promises.counts.proofs > 3 * world.promises.counts.blocks,
-        "they did not compete"
-    );
+    assert_eq!(world.promises.count(Discarded), 0);
     assert_waits_at_most(&world, FLOOR_MS + SLACK_MS);
 }
 
 #[test]
 fn a_block_that_every_prover_once_spoiled_is_proved_when_they_are_mended() {
-    let mut world = with_builders(1, 2);
-    names(0..2).for_each(|name| world.node(&name).garbage_until_ms = u64::MAX);
+    let mut world = with_builders(1, 1);
+    world.node("prover-0").until.garbage_ms = u64::MAX;
     // With no leg, no lapsed hold can put another block in its place.
-    world.send(Message::Transaction(Wallet::new(0).pay(0, Wallet::new(1).address, 1)));
+    world.post(0, Wallet::new(0).pay(0, Wallet::new(1).address, 1));
     world.run_idle(4 * PROOF_MS);
-    assert_eq!((world.promises.counts.proofs, world.promises.counts.blocks), (2, 0));
+    let first = world.promises.truth().branch()[0].hash();
+    assert_eq!((world.promises.proofs[&first], world.promises.count(Blocks)), (1, 0));
     world.heal();
     world.drain();
 }

@@ -18,13 +18,14 @@ fn stuck_submission(world: &mut World) -> Submission {
 }
 
 fn knows(world: &mut World, node: &str, submission: &Submission) -> bool {
-    world.node(node).chain().unwrap().block(submission.header.hash()).is_some()
+    world.node(node).chain().unwrap().uncommitted_block(submission.header.hash()).is_some()
 }
 
 #[track_caller]
 fn assert_costs_only_a_stagger(world: &World) {
-    let counts = world.promises.counts;
-    assert_eq!((counts.discarded, counts.rejected, counts.proofs), (0, 0, 2 * counts.blocks));
+    let [discarded, rejected, proofs, blocks] =
+        [Discarded, Rejected, Proofs, Blocks].map(|count| world.promises.count(count));
+    assert_eq!((discarded, rejected, proofs), (0, 0, 2 * blocks));
     assert_waits_at_most(world, FLOOR_MS + SLACK_MS + 300);
 }
 
@@ -43,44 +44,35 @@ fn a_submission_that_arrives_after_its_builder_died_is_final_everywhere() {
 }
 
 #[test]
-fn a_submission_that_was_rejected_once_and_given_up_can_still_commit() {
-    let mut world = with_builders(1, 14);
-    let id = lasting_allocation(&mut world, 1);
-    world.send(Message::Transaction(Wallet::new(0).withdraw(0, B256::ZERO, id, BANKS[0], 1)));
-    world.run_idle(2_000);
-    let submission = stuck_submission(&mut world);
-    let bank = world.ledger.genesis_config().bank(BANKS[0]).unwrap();
-    world.set_frozen(bank, true);
-    let verdict = world.submit(submission.clone());
-    assert!(matches!(verdict, Verdict::Rejected(Rejection::LegFailed { .. })), "{verdict:?}");
-    world.run_idle(1_000);
-    assert!(!knows(&mut world, "builder-0", &submission));
-    assert!(!knows(&mut world, "observer", &submission));
-
-    world.set_frozen(bank, false);
-    assert_eq!(world.submit(submission), Verdict::Committed);
-    world.stuck = None;
-    finish(world);
-}
-
-#[test]
-fn when_a_rivals_block_wins_the_height_the_loser_is_rejected_and_nothing_is_lost() {
-    let mut world = with_builders(2, 20);
-    world.node("builder-1").competes_until_ms = u64::MAX;
-    let loser = stuck_submission(&mut world);
-    assert_eq!(world.node("observer").chain().unwrap().branch()[0].hash(), loser.header.hash());
-    world.run_with_load(FLOOR_MS);
-    assert_ne!(world.promises.committed[1].hash(), loser.header.hash());
-    assert!(matches!(world.submit(loser), Verdict::Rejected(_)));
-    world.stuck = None;
-    world.heal();
-    assert!(finish(world).promises.counts.discarded > 0);
+fn a_submission_for_a_lost_block_commits_only_if_the_list_comes_to_start_with_it_again() {
+    for is_rebuilt_the_same in [true, false] {
+        let mut world = with_builders(1, 14);
+        let (id, bank) = (lasting_allocation(&mut world, 1), world.bank(BANKS[0]));
+        world.post(0, Wallet::new(0).withdraw(0, B256::ZERO, id, BANKS[0], 1));
+        world.run_idle(2_000);
+        let submission = stuck_submission(&mut world);
+        assert_eq!(submission.legs.len(), 1);
+        world.node("builder-0").until.paused_ms = world.now_ms + 1_000;
+        world.set_frozen(bank, true);
+        world.run_idle(500);
+        assert!(!knows(&mut world, "observer", &submission));
+        if is_rebuilt_the_same {
+            world.set_frozen(bank, false);
+            assert_eq!(world.submit(submission.clone()), Verdict::Rejected(Rejection::NotHeld));
+        }
+        world.run_idle(1_500);
+        world.set_frozen(bank, false);
+        let verdict = world.submit(submission);
+        assert_eq!(verdict == Verdict::Committed, is_rebuilt_the_same, "{verdict:?}");
+        world.stuck = None;
+        finish(world);
+    }
 }
 
 #[test]
 fn a_builder_that_wakes_from_a_pause_longer_than_a_hold_disturbs_nothing() {
     let mut world = running(16);
-    world.node("builder-0").paused_until_ms = world.now_ms + 20_000;
+    world.node("builder-0").until.paused_ms = world.now_ms + 20_000;
     world.run_with_load(20_000);
     assert_costs_only_a_stagger(&finish(world));
 }
@@ -97,9 +89,9 @@ fn a_builder_and_a_verifier_that_start_far_behind_disturb_nothing_and_then_carry
     assert_costs_only_a_stagger(&finish(world));
 }
 
-/// The next builder learns of bad legs only when it takes over, with a whole block executed.
+/// The next builder has the whole block to execute when it takes over.
 #[test]
-fn a_builders_death_costs_one_stagger_however_far_denials_rewind_the_next() {
+fn a_builders_death_costs_one_stagger_however_much_waits_behind_a_bad_leg() {
     let mut world = with_builders(2, 16);
     world.run_idle(1_000);
     kill(&mut world, "builder-0");
@@ -107,10 +99,10 @@ fn a_builders_death_costs_one_stagger_however_far_denials_rewind_the_next() {
     let bad_leg = Wallet::new(0).withdraw(0, B256::ZERO, B256::ZERO, BANKS[0], 1);
     let payments = (0..2_500).map(|nonce| payer.pay(nonce, payer.address, 0));
     for (index, tx) in (0..).zip(std::iter::once(bad_leg).chain(payments)) {
-        world.send_after(20 + index / 3, Message::Transaction(tx));
+        world.post(20 + index / 3, tx);
     }
     world.drain();
-    assert_eq!(world.promises.counts.refused, 1);
+    assert_eq!(world.promises.count(Refused), 1);
     assert_costs_only_a_stagger(&world);
 }
 
@@ -121,39 +113,37 @@ fn a_block_that_is_slow_to_execute_on_every_node_is_waited_for_and_proved_once()
     fn slow_down(world: &mut World, is_verifier: bool) {
         let executing = world.nodes.iter_mut().filter(|node| node.chain().is_some());
         for node in executing.filter(|node| node.name.starts_with("verifier") == is_verifier) {
-            node.slow_until_ms = world.now_ms + SLOW_MS;
+            node.until.slow_ms = world.now_ms + SLOW_MS;
         }
     }
-    // Builders and rpc nodes execute it on arrival, and verifiers once it is proposed.
+    // Builders and rpc nodes execute it on arrival, and verifiers once the hold list has it.
     let mut world = running(16);
     slow_down(&mut world, false);
     world.run_with_load(SLOW_MS);
     slow_down(&mut world, true);
     let world = finish(world);
-    let counts = world.promises.counts;
-    assert_eq!((counts.discarded, counts.rejected), (0, 0));
-    assert!(counts.proofs <= 2 * counts.blocks, "{counts:?}");
-    assert!(world.promises.longest_wait_ms > 2 * SLOW_MS);
+    assert_eq!((world.promises.count(Discarded), world.promises.count(Rejected)), (0, 0));
+    assert!(world.promises.count(Proofs) <= 2 * world.promises.count(Blocks));
+    assert!(world.promises.observer.longest_wait_ms > 2 * SLOW_MS);
     assert_waits_at_most(&world, 2 * SLOW_MS + FLOOR_MS - PROOF_MS + SLACK_MS);
 }
 
 #[test]
-fn a_builder_that_missed_a_proof_does_not_have_the_proved_block_denied() {
+fn a_builder_that_missed_a_proof_does_not_cost_the_proved_block() {
     let mut world = with_builders(2, 14);
-    let (id, bank) =
-        (lasting_allocation(&mut world, 1), world.ledger.genesis_config().bank(BANKS[0]));
-    world.send(Message::Transaction(Wallet::new(0).withdraw(0, B256::ZERO, id, BANKS[0], 1)));
+    let id = lasting_allocation(&mut world, 1);
+    world.post(0, Wallet::new(0).withdraw(0, B256::ZERO, id, BANKS[0], 1));
     world.run_idle(2_000);
-    // The hold can no longer be renewed, and by the end of the stall it is too short for a new proof.
-    world.write(Party::Bank(bank.unwrap()), Action::Edit(id, Edit::Revoke)).unwrap();
+    // By the end of the stall, the revocation will not wait long enough for a new proof.
+    edit(&mut world, id, Edit::Revoke);
     let now_ms = world.now_ms;
-    world.node("builder-0").cut_off_until_ms = now_ms + 8_000;
+    world.node("builder-0").until.cut_off_ms = now_ms + 8_000;
     for name in ["verifier-birch-1", "verifier-birch-2"] {
-        world.node(name).cut_off_until_ms = now_ms + 10_000;
+        world.node(name).until.cut_off_ms = now_ms + 10_000;
     }
     world.run_idle(7_900);
     // It hears from Harrowgate before it hears from the log.
     world.weather.log_away_until_ms = world.now_ms + 600;
     world.drain();
-    assert_eq!((world.promises.counts.legs, world.promises.counts.discarded), (1, 0));
+    assert_eq!((world.promises.count(Legs), world.promises.count(Discarded)), (1, 0));
 }

@@ -1,15 +1,18 @@
 //! The messages between nodes, and what each does when it arrives.
 
 use kestrel_builder::{Reply, Request};
-use kestrel_chain::testing;
+use kestrel_ledger::rules::read_settled_ids;
 use kestrel_log::Command;
-use kestrel_protocol::ledger::CommitBatch;
-use kestrel_protocol::log::{Append, ControlRecord, LogBatch, SignedTx};
+use kestrel_protocol::Role;
+use kestrel_protocol::holds::Object;
+use kestrel_protocol::judge::SourceBatch;
+use kestrel_protocol::ledger::LedgerUpdate;
+use kestrel_protocol::log::{Append, AppendBy, Appended, ControlRecord, LogBatch, SignedTx};
 use rand::Rng;
 
 use super::World;
+use crate::lies::FORGER;
 use crate::nodes::Process;
-use crate::stores::Store;
 
 const TIMEOUT_MS: u64 = 750;
 
@@ -31,40 +34,56 @@ pub enum Message {
         life: u32,
         batch: LogBatch,
     },
-    Commits {
+    Ledger {
         to: usize,
         life: u32,
-        batch: CommitBatch,
+        update: Box<LedgerUpdate>,
     },
-    Transaction(SignedTx),
-    Control(ControlRecord),
+    Sources {
+        to: usize,
+        life: u32,
+        connection: u32,
+        batch: SourceBatch,
+    },
+    /// From the rpc node of this name.
+    Transaction {
+        from: &'static str,
+        tx: SignedTx,
+    },
+    Publish {
+        from: usize,
+        role: Role,
+        records: Vec<ControlRecord>,
+    },
+    Object {
+        from: usize,
+        call: Object,
+    },
 }
 
 impl World {
-    /// Sends a follower what it lacks. Batches overlap, and overtake each other.
-    pub(super) fn feed(&mut self, to: usize) {
-        let node = &self.nodes[to];
-        let Some(chain) = node.chain().filter(|_| node.is_reachable(self.now_ms)) else { return };
-        let (life, from, number) = (node.life, chain.log_end(), chain.next_commit());
-        // Only a pending block that trails has any use for the log's heartbeat.
-        let beats = chain.is_load_heavy() && self.now_ms.is_multiple_of(100);
-        if self.weather.log_is_up(self.now_ms) && (from < self.log.machine.end() || beats) {
-            self.send(Message::Log { to, life, batch: self.log.read(from) });
+    /// Has an honest rpc node append a transaction.
+    pub fn post(&mut self, delay_ms: u64, tx: SignedTx) {
+        self.send_after(delay_ms, Message::Transaction { from: "rpc", tx });
+    }
+
+    /// Sends a message that needs no reply. In a storm a copy may land much later.
+    pub(super) fn send_with_copy(&mut self, message: Message) {
+        if self.weather.strikes(self.now_ms, &mut self.rng) {
+            let delay_ms = self.rng.random_range(0..20_000);
+            self.send_after(delay_ms, message.clone());
         }
-        let is_due =
-            number <= self.ledger.machine.record().number || self.now_ms.is_multiple_of(100);
-        if self.weather.ledger_is_up(self.now_ms) && is_due {
-            self.send(Message::Commits { to, life, batch: self.ledger.read(number) });
-        }
+        self.send(message);
     }
 
     pub(super) fn request(&mut self, from: usize, request: Request) {
-        let node = &self.nodes[from];
+        let node = &mut self.nodes[from];
+        node.requests += 1;
         let life = node.life;
         let is_for_prover =
             matches!(request, Request::Prove { .. } | Request::Cancel { .. } | Request::Job { .. });
-        let mut is_cut = self.now_ms < node.cut_off_until_ms
-            || (is_for_prover && self.now_ms < node.no_provers_until_ms);
+        let mut is_cut = self.now_ms < node.until.cut_off_ms
+            || (is_for_prover && self.now_ms < node.until.no_provers_ms);
         if let (0, Request::Submit(submission), Some(stuck)) = (from, &request, &mut self.stuck) {
             stuck.push((**submission).clone());
             is_cut = true;
@@ -91,19 +110,20 @@ impl World {
         let now_ms = self.now_ms;
         if let Message::Reply { to, life, .. }
         | Message::Log { to, life, .. }
-        | Message::Commits { to, life, .. } = message
+        | Message::Ledger { to, life, .. }
+        | Message::Sources { to, life, .. } = message
         {
             let node = &self.nodes[to];
             if node.life != life {
                 return;
-            } else if now_ms < node.paused_until_ms {
-                return self.send_after(node.paused_until_ms - now_ms, message);
+            } else if now_ms < node.until.paused_ms {
+                return self.send_after(node.until.paused_ms - now_ms, message);
             }
         }
         match message {
             Message::Request { from, life, request } => {
                 let unanswered = request.unanswered();
-                let reply = self.serve(request);
+                let reply = self.serve(from, request);
                 let Some(life) = life else { return };
                 match reply.filter(|_| !self.weather.strikes(now_ms, &mut self.rng)) {
                     Some(reply) => self.send(Message::Reply { to: from, life, reply }),
@@ -119,47 +139,55 @@ impl World {
                 }
             }
             Message::Log { to, batch, .. } => self.nodes[to].feed_log(batch),
-            Message::Commits { to, batch, .. } => self.nodes[to].feed_commits(batch),
-            Message::Transaction(_) | Message::Control(_) if !self.weather.log_is_up(now_ms) => {
+            Message::Ledger { to, update, .. } => self.nodes[to].feed_ledger(*update),
+            Message::Sources { to, connection, batch, .. } => {
+                self.take_sources(to, connection, batch)
+            }
+            Message::Transaction { .. } | Message::Publish { .. }
+                if !self.weather.log_is_up(now_ms) =>
+            {
                 self.send_after(200, message);
             }
-            Message::Transaction(tx) => {
-                self.trace.update([tx.hash.as_slice(), &now_ms.to_be_bytes()].concat());
-                let (hash, settled) = (tx.hash, self.ledger.machine.record().end);
-                let answers =
-                    self.log.apply(now_ms, Command::Append(Append { txs: vec![tx], settled }));
-                self.promises.on_appended(hash, answers[0]);
+            Message::Transaction { from, tx } => self.append(from, tx),
+            Message::Publish { from, role, records } => {
+                let command = Command::publish(&self.nodes[from].name, role, records);
+                self.log.apply(command.expect("a node publishes only what its role may"));
             }
-            Message::Control(control) => {
-                drop(self.log.apply(now_ms, Command::Publish(vec![control])))
+            Message::Object { from, call } if self.weather.ledger_is_up(now_ms) => {
+                let participant = self.peers.verifiers[&self.nodes[from].name].clone();
+                self.object(&participant, call);
             }
+            Message::Object { .. } => {}
+        }
+    }
+
+    fn append(&mut self, from: &str, tx: SignedTx) {
+        self.trace.update([tx.hash.as_slice(), &self.now_ms.to_be_bytes()].concat());
+        let is_late = self.weather.strikes(self.now_ms, &mut self.rng);
+        let by_ms = self.log.clock.now_ms - u64::from(is_late);
+        let (hash, settled) = (tx.hash, self.ledger.machine.record().end);
+        let call = AppendBy { append: Append { txs: vec![tx], settled }, by_ms };
+        match self.log.apply(Command::append(from, call)).as_deref() {
+            Some([Appended::At(position)]) if from == FORGER => self.promises.on_forged(*position),
+            Some([Appended::At(_)]) => self.promises.on_accepted(hash),
+            _ => {}
         }
     }
 
     /// `None` if the node that serves the request is away.
-    fn serve(&mut self, request: Request) -> Option<Reply> {
+    fn serve(&mut self, from: usize, request: Request) -> Option<Reply> {
         let now_ms = self.now_ms;
         self.trace.update(format!("{now_ms} {:?}", request.unanswered()));
         let ledger_is_up = self.weather.ledger_is_up(now_ms).then_some(());
         Some(match request {
-            Request::Publish(call) => {
-                self.weather.log_is_up(now_ms).then_some(())?;
-                self.log.apply(now_ms, Command::Publish(call.0));
-                Reply::Published(true)
-            }
-            Request::Screen(call) => {
+            Request::Extend(call) => {
                 ledger_is_up?;
-                let Store { machine, tables, skew_ms, .. } = &mut self.ledger;
-                let key = testing::ledger_key();
-                Reply::Screened(machine.answer_screen(now_ms + *skew_ms, call, &key, tables))
+                let builder = self.nodes[from].name.clone();
+                Reply::Extended(Some(self.extend(&builder, (*call).clone())))
             }
-            Request::Hold(call) => {
+            Request::SettledIds(call) => {
                 ledger_is_up?;
-                let Store { machine, tables, skew_ms, .. } = &mut self.ledger;
-                let answers =
-                    machine.answer_hold(now_ms + *skew_ms, &call, &testing::ledger_key(), tables);
-                self.promises.on_held(&call, &answers, &self.ledger);
-                Reply::Held(Some(answers))
+                Reply::SettledIds(Some(read_settled_ids(call, &self.ledger.tables)))
             }
             Request::Confirmers { epoch } => {
                 ledger_is_up?;
@@ -174,7 +202,7 @@ impl World {
                 Reply::Submitted { block, verdict: Some(self.submit(*submission)) }
             }
             Request::Confirm { verifier, call } => {
-                let Process::Verifier(_, signer) = self.reach(&verifier)? else { return None };
+                let Process::Verifier(_, signer, _) = self.reach(&verifier)? else { return None };
                 Reply::Confirmed {
                     answer: Some(signer.confirm(&call)),
                     verifier,
@@ -188,11 +216,10 @@ impl World {
                 let (answer, is_new) = machine.order(block);
                 if is_new {
                     *job = Some((call.header, done_ms));
-                    self.promises.counts.proofs += 1;
-                    self.send(Message::Control(ControlRecord::Order {
-                        block,
-                        prover: prover.clone(),
-                    }));
+                    self.promises.on_proof_started(block);
+                    let from = self.nodes.iter().position(|node| node.name == prover)?;
+                    let records = vec![ControlRecord::Order { block, prover: prover.clone() }];
+                    self.send(Message::Publish { from, role: Role::Prover, records });
                 }
                 Reply::Proving { prover, block, answer: Some(answer) }
             }

@@ -1,0 +1,240 @@
+//! A record of the hold list, with its questions, kept from the calls that changed it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use alloy_primitives::B256;
+use kestrel_ledger::rules::{BankId, Ledger, State};
+use kestrel_protocol::holds::{ExtendHolds, Extended, HoldEntry, Object, latest_end_ms};
+use kestrel_protocol::{Answer, HoldPoint, Leg, Position, Question};
+
+use super::oracle::{Earlier, could_settle, source_of};
+use super::{Count, Counts};
+use crate::stores::Store;
+
+/// What Harrowgate has just done.
+#[derive(Clone, Copy)]
+pub enum Cause {
+    Time,
+    Freeze(BankId),
+    Objection(Object),
+    Other,
+}
+
+pub struct Entry {
+    pub question: Question,
+    pub answer: Answer,
+    pub is_liars: bool,
+    builder: String,
+    after: HoldPoint,
+}
+
+impl Entry {
+    pub fn held(&self) -> &[Leg] {
+        match (&self.question, &self.answer) {
+            (Question::Legs { legs, .. }, Answer::Held) => &legs.legs,
+            _ => &[],
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct HoldList {
+    pub counts: Counts,
+    /// From the chain's first entry on.
+    pub entries: Vec<Entry>,
+    pub settled: BTreeSet<B256>,
+    /// Set while the liar calls.
+    pub is_lying: bool,
+    /// Whether the log has had a forged record.
+    pub has_forgery: bool,
+    /// The epochs that may have cost a block. Removing a mere lie does not.
+    pub losses: BTreeSet<u64>,
+    /// How many entries are committed.
+    head: usize,
+    epoch: u64,
+    /// Every point that the list has had.
+    points: BTreeSet<B256>,
+    /// The ends of the blocks that were lost since the last objection, by their first record.
+    lost_ends_ms: BTreeMap<Position, u64>,
+    /// Since when an edit has waited on each allocation, on Harrowgate's clock.
+    closing_since_ms: BTreeMap<B256, u64>,
+    bars: BTreeSet<String>,
+}
+
+impl HoldList {
+    pub fn has_had(&self, point: HoldPoint) -> bool {
+        self.points.contains(&point.hash)
+    }
+
+    fn end(&self) -> HoldPoint {
+        self.entries.last().map_or_else(HoldPoint::default, |entry| entry.after)
+    }
+
+    fn holds(&self) -> Earlier {
+        let mut holds = Earlier::default();
+        holds.add(self.entries[self.head..].iter().flat_map(Entry::held));
+        holds
+    }
+
+    /// Whether each of the call's legs could settle in its turn, if the call applies.
+    pub fn expect(&self, call: &ExtendHolds, ledger: &Store<Ledger>) -> Vec<bool> {
+        let mut earlier = self.holds();
+        let judge = |(question, _): &(Question, Answer)| {
+            let Question::Legs { legs, timestamp_ms } = question else { return false };
+            let could = could_settle(&legs.legs, *timestamp_ms, &earlier, &self.settled, ledger);
+            earlier.add(legs.legs.iter().filter(|_| could));
+            could
+        };
+        call.predictions.iter().map(judge).collect()
+    }
+
+    pub fn on_extended(
+        &mut self,
+        builder: &str,
+        call: ExtendHolds,
+        reply: &Extended,
+        expected: &[bool],
+        ledger: &Store<Ledger>,
+    ) {
+        if !reply.answers.is_empty() {
+            assert_eq!(call.after, self.end(), "P8: a call that follows other entries was taken");
+            assert!(!self.bars.contains(builder), "P8: a barred builder extended the list");
+        }
+        let mut is_on_track = true;
+        let answered = call.predictions.into_iter().zip(&reply.answers).zip(expected);
+        for (((question, predicted), answer), could_settle) in answered {
+            assert!(is_on_track, "P8: an entry rests on a wrong prediction");
+            is_on_track = answer.agrees_with(&predicted);
+            match answer {
+                Answer::Held => assert!(could_settle, "P8: a leg that cannot settle was held"),
+                Answer::Denied(_) => assert!(!could_settle, "P8: a good leg was denied"),
+                Answer::End { end_ms, amendment } => {
+                    assert!(amendment.is_none(), "P2: a builder changed the rules");
+                    self.check_end(&question, *end_ms, ledger);
+                }
+            }
+            self.counts.add(Count::WrongPredictions, usize::from(!is_on_track));
+            let after = self.end().then(&HoldEntry::new(&question, answer.clone()));
+            self.points.insert(after.hash);
+            let (answer, builder, is_liars) = (answer.clone(), builder.into(), self.is_lying);
+            self.entries.push(Entry { question, answer, is_liars, builder, after });
+        }
+        self.follow(Cause::Other, ledger);
+    }
+
+    fn check_end(&mut self, question: &Question, end_ms: u64, ledger: &Store<Ledger>) {
+        let latest_ms = latest_end_ms(ledger.genesis_config().params(), ledger.clock.now_ms);
+        assert!(end_ms <= latest_ms, "P4: a block was given an end that is too far away");
+        // A false entry may have taken this block's end, and is about to be cut.
+        let is_true = !self.is_lying && !self.entries[self.head..].iter().any(|e| e.is_liars);
+        // Where blocks fill up, a new denial moves the starts of those after it.
+        let lost = self.lost_ends_ms.pop_first();
+        if let Some((_, lost_ms)) =
+            lost.filter(|(start, _)| is_true && *start == question.position())
+        {
+            assert_eq!(end_ms, lost_ms, "P7: a rebuilt block has another end");
+            self.counts.add(Count::KeptEnds, 1);
+        } else {
+            self.lost_ends_ms.clear();
+        }
+    }
+
+    pub fn on_commit(&mut self, holds: HoldPoint) -> &[Entry] {
+        let (start, end) = (self.head, holds.len as usize);
+        let last = self.entries.get(end - 1).map(|entry| entry.after);
+        assert_eq!(
+            last,
+            Some(holds),
+            "P8: a block that the list does not start with was committed"
+        );
+        self.head = end;
+        &self.entries[start..end]
+    }
+
+    /// Finds out whether the list was cut back, and checks that `cause` allowed just that.
+    pub fn follow(&mut self, cause: Cause, ledger: &Store<Ledger>) {
+        let (epoch, tip) = ledger.machine.holds_tip();
+        let now_ms = ledger.clock.now_ms;
+        let hold_ms = ledger.genesis_config().params().hold_ms;
+        let has_lapsed =
+            self.closing_since_ms.values().any(|since_ms| since_ms + hold_ms <= now_ms);
+        let cut_to = match cause {
+            Cause::Time => has_lapsed.then_some(self.head),
+            Cause::Freeze(bank) => (self.head..self.entries.len()).find(|index| {
+                let source = |leg| ledger.allocation(source_of(leg)).expect("a hold has a source");
+                self.entries[*index].held().iter().any(|leg| source(leg).involves(bank))
+            }),
+            Cause::Objection(call) => (self.head..self.entries.len())
+                .find(|index| self.entries[*index].after == call.entry),
+            Cause::Other => None,
+        };
+        self.check_bars(cut_to, ledger);
+        if let Some(len) = cut_to {
+            assert!(epoch > self.epoch, "P8: holds outlived a freeze, a lapse or an objection");
+            self.epoch = epoch;
+            self.cut_back(len, cause);
+        }
+        assert_eq!((epoch, tip), (self.epoch, self.end()), "P6: the list was cut without cause");
+        self.check_holds(ledger);
+    }
+
+    fn cut_back(&mut self, len: usize, cause: Cause) {
+        let removed = self.entries.split_off(len);
+        let (count, is_loss) = match cause {
+            Cause::Objection(_) => (Count::Objections, self.has_forgery),
+            Cause::Freeze(_) => (Count::FreezesThatCut, true),
+            Cause::Time | Cause::Other => (Count::Lapses, true),
+        };
+        self.counts.add(count, 1);
+        self.losses.extend(is_loss.then_some(self.epoch));
+        for Entry { question, answer, .. } in &removed {
+            if let Answer::End { end_ms, .. } = answer {
+                self.lost_ends_ms.insert(question.position(), *end_ms);
+            }
+        }
+        if count == Count::Objections || removed.iter().any(|entry| entry.is_liars) {
+            self.lost_ends_ms.clear();
+        }
+        if let Cause::Objection(call) = cause {
+            let first = &removed[0];
+            assert!(first.is_liars || self.has_forgery, "P6: a true entry was objected to");
+            let is_barred = self.bars.contains(&first.builder);
+            assert!(is_barred || self.has_forgery, "P4: a liar was not barred");
+            assert!(is_barred || !call.blames_builder, "P4: a liar was not barred");
+        }
+    }
+
+    fn check_bars(&mut self, cut_to: Option<usize>, ledger: &Store<Ledger>) {
+        let bars: BTreeSet<_> = ledger.machine.bars().keys().cloned().collect();
+        for builder in bars.difference(&self.bars) {
+            let first = cut_to.and_then(|len| self.entries.get(len));
+            let has_lied = first.is_some_and(|entry| entry.is_liars && entry.builder == *builder);
+            assert!(has_lied, "P4: an honest builder was barred");
+            self.counts.add(Count::Bars, 1);
+        }
+        self.bars = bars;
+    }
+
+    /// Every hold can still settle, and nothing else is held.
+    fn check_holds(&mut self, ledger: &Store<Ledger>) {
+        let holds = self.holds();
+        let mut closing = BTreeMap::new();
+        for (id, amount) in holds.amounts() {
+            let source = ledger.allocation(*id).expect("a hold has a source");
+            let mut banks = source.recipient().into_iter().chain([source.owner]);
+            let can_settle = matches!(source.state(), State::Live | State::Closing)
+                && source.accepted
+                && source.amount >= *amount
+                && banks.all(|bank| !ledger.machine.account(bank).frozen);
+            assert!(can_settle, "P6: a held leg can no longer settle");
+            if source.state() == State::Closing {
+                closing.insert(*id, *self.closing_since_ms.get(id).unwrap_or(&ledger.clock.now_ms));
+            }
+        }
+        self.closing_since_ms = closing;
+        for (id, source) in ledger.machine.open_allocations() {
+            let listed = holds.amounts().get(id).copied().unwrap_or(0);
+            assert_eq!(source.held, listed, "P8: cash is held that the list does not name");
+        }
+    }
+}

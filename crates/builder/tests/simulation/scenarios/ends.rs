@@ -1,0 +1,145 @@
+//! Where blocks end, and what time they show.
+
+use kestrel_chain::Block;
+
+use super::*;
+
+fn end_ms(block: &Block) -> u64 {
+    block.manifest.v2().unwrap().end_ms
+}
+
+/// The sealed blocks on which no prover has started.
+fn queued(world: &World) -> usize {
+    let branch = world.promises.truth().branch();
+    branch.iter().filter(|sealed| !world.promises.proofs.contains_key(&sealed.hash())).count()
+}
+
+/// How far the newest sealed block's timestamp is ahead of the clock.
+fn lead_ms(world: &World) -> u64 {
+    (world.promises.truth().tip().header.timestamp * 1000).saturating_sub(world.now_ms)
+}
+
+#[test]
+fn an_idle_chain_has_a_block_for_every_interval() {
+    let mut world = idle(14);
+    world.run_idle(20_000);
+    let times: Vec<_> =
+        world.promises.committed[1..].iter().map(|block| block.header.timestamp).collect();
+    assert!(times.len() > 13 && times.windows(2).all(|pair| pair[1] == pair[0] + 1), "{times:?}");
+}
+
+#[test]
+fn short_provers_get_each_block_when_they_are_free() {
+    for provers in [1, 2, 3] {
+        let mut world = idle(provers);
+        let mut queued_ms = 0;
+        for _ in 0..60_000 / TICK_MS {
+            world.run_with_load(TICK_MS);
+            assert!(queued(&world) <= 1);
+            queued_ms += queued(&world) as u64 * TICK_MS;
+        }
+        assert!(queued_ms < 6_000, "blocks waited {queued_ms} ms for {provers} provers");
+        assert!(world.promises.count(Blocks) >= 8 * provers);
+    }
+}
+
+#[test]
+fn while_provers_are_paused_blocks_grow_and_no_more_wait_than_they_can_take_at_once() {
+    let mut world = running(8);
+    let until_ms = world.now_ms + 120_000;
+    (0..8).for_each(|n| world.node(&format!("prover-{n}")).until.paused_ms = until_ms);
+    // With no leg in flight no hold lapses, so the same blocks wait throughout.
+    world.run_idle(20_000);
+    let bad_leg = Wallet::new(0).claim(world.clients.next_nonce(0), B256::repeat_byte(7), 1);
+    world.post(0, bad_leg.clone());
+    world.run_idle(100_000);
+    assert!(world.promises.truth().branch().len() <= 6 + 8 + 1);
+    world.run_idle(3 * FLOOR_MS + 2_000);
+    assert_eq!(outcome(&world, &bad_leg), Err(Reason::DepositMissing));
+    world.drain();
+}
+
+#[test]
+fn a_brief_loss_of_every_prover_costs_about_its_own_length() {
+    let mut world = running(14);
+    let until_ms = world.now_ms + 2_000;
+    (0..14).for_each(|n| world.node(&format!("prover-{n}")).until.cut_off_ms = until_ms);
+    assert_waits_at_most(&finish(world), FLOOR_MS + SLACK_MS + 2 * 2_000);
+}
+
+#[test]
+fn after_an_outage_one_block_takes_the_whole_backlog() {
+    let mut world = running(14);
+    let (from_ms, until_ms) = (world.now_ms, world.now_ms + 10_000);
+    world.weather.ledger_away_until_ms = until_ms;
+    let world = finish(world);
+    let ends = world.promises.committed.iter().map(|block| end_ms(block));
+    // One block was open when it began, and the builder named the next one's end alone.
+    assert!(ends.filter(|end_ms| (from_ms..until_ms).contains(end_ms)).count() <= 3);
+}
+
+#[test]
+fn a_lead_that_restarts_knows_how_long_its_provers_have_worked() {
+    let mut world = with_builders(1, 6);
+    world.run_with_load(10_700);
+    world.node("builder-0").process = None;
+    let world = finish(world);
+    assert_eq!(world.promises.count(LongBlocks), 0);
+    assert_waits_at_most(&world, FLOOR_MS + SLACK_MS);
+}
+
+#[test]
+fn full_blocks_take_the_timestamp_only_so_far_ahead_and_it_comes_back() {
+    let mut world = World::new(1, Shape { has_small_blocks: true, ..shape(1, 40) });
+    let payer = Wallet::new(0);
+    (0..600).for_each(|nonce| world.post(1_100, payer.pay(nonce, payer.address, 0)));
+    let mut farthest_ms = 0;
+    for _ in 0..60_000 / TICK_MS {
+        world.run_idle(TICK_MS);
+        farthest_ms = farthest_ms.max(lead_ms(&world));
+    }
+    assert!(world.promises.count(FullBlocks) > 20 && world.promises.open() == 0);
+    assert!((1..=FLOOR_MS).contains(&farthest_ms), "{farthest_ms}");
+    assert_eq!(lead_ms(&world), 0);
+    world.promises.observer.longest_wait_ms = 0;
+    (600..604)
+        .for_each(|nonce| world.post(1_000 * (nonce - 600), payer.pay(nonce, payer.address, 0)));
+    world.drain();
+    assert_waits_at_most(&world, FLOOR_MS + SLACK_MS);
+}
+
+#[test]
+fn blocks_that_a_freeze_loses_are_built_again_with_the_same_ends() {
+    let mut world = running(14);
+    let branch = world.promises.truth().branch();
+    let before: Vec<_> = branch.iter().map(|sealed| sealed.block.clone()).collect();
+    BANKS.iter().for_each(|name| world.set_frozen(world.bank(name), true));
+    world.drain();
+    let after = &world.promises.committed[before[0].header.number as usize..];
+    let times = |block: &Arc<Block>| (block.manifest.end(), block.header.timestamp);
+    assert!(before.iter().map(times).eq(after.iter().map(times).take(before.len())));
+    assert!(world.promises.count(KeptEnds) >= 3);
+}
+
+#[test]
+fn clocks_that_differ_by_a_few_seconds_cost_no_time() {
+    for (log_ms, ledger_ms) in [(4_000, 0), (0, 4_000), (0, 60_000)] {
+        let mut world = idle(14);
+        (world.log.clock.skew_ms, world.ledger.clock.skew_ms) = (log_ms, ledger_ms);
+        world.log.clock.now_ms += log_ms as u64;
+        world.ledger.clock.now_ms += ledger_ms as u64;
+        let world = finish(world);
+        assert_eq!(world.promises.count(LongBlocks), 0);
+        assert_waits_at_most(&world, FLOOR_MS + SLACK_MS - log_ms as u64);
+    }
+}
+
+#[test]
+fn a_log_whose_clock_is_far_ahead_delays_blocks_and_the_builder_says_so() {
+    let mut world = running(14);
+    world.log.clock.skew_ms = 30_000;
+    world.log.clock.now_ms += 30_000;
+    world.run_with_load(10_000);
+    assert_eq!(waiting_for(&mut world), WaitingFor::LedgerClock);
+    finish(world);
+}

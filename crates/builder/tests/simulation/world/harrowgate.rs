@@ -1,0 +1,68 @@
+//! Every command that reaches Harrowgate, with the promises checked around each.
+
+use kestrel_ledger::rules::{Action, Command, Done, Party, Write, Written, token_hash};
+use kestrel_protocol::Submission;
+use kestrel_protocol::holds::{ExtendHolds, Extended, Object};
+use kestrel_protocol::ledger::Verdict;
+
+use super::World;
+use crate::promises::Cause;
+use crate::stores::Store;
+
+impl World {
+    /// Its time passes even while Kestrel cannot reach it. After this, a command in the same tick
+    /// does only its own work.
+    pub(super) fn tick_ledger(&mut self) {
+        let Store { machine, tables, clock, .. } = &mut self.ledger;
+        machine.execute(clock.now_ms, Command::Tick, tables);
+        self.promises.list.follow(Cause::Time, &self.ledger);
+    }
+
+    pub fn extend(&mut self, builder: &str, call: ExtendHolds) -> Extended {
+        self.tick_ledger();
+        let expected = self.promises.list.expect(&call, &self.ledger);
+        let Store { machine, tables, clock, .. } = &mut self.ledger;
+        let reply = machine.answer_extension(clock.now_ms, builder, call.clone(), tables);
+        self.promises.on_extended(builder, call, &reply, &expected, &self.ledger);
+        reply
+    }
+
+    pub(super) fn object(&mut self, participant: &str, call: Object) {
+        self.tick_ledger();
+        let Store { machine, tables, clock, .. } = &mut self.ledger;
+        machine.answer_objection(clock.now_ms, participant, call, tables);
+        self.promises.list.follow(Cause::Objection(call), &self.ledger);
+    }
+
+    pub fn submit(&mut self, submission: Submission) -> Verdict {
+        self.tick_ledger();
+        let before = self.ledger.saved();
+        let Store { machine, tables, clock, .. } = &mut self.ledger;
+        let verdict = machine.answer_submission(clock.now_ms, submission.clone(), tables);
+        self.promises.on_submission(&submission, &verdict, &before, &self.ledger, &self.log);
+        verdict
+    }
+
+    /// A command from a bank or the operator. It has no result if it failed, or has to wait.
+    pub fn write(&mut self, party: Party, action: Action) -> Option<Done> {
+        self.tick_ledger();
+        let cause = match action {
+            Action::SetFrozen(bank, true) => Cause::Freeze(bank),
+            _ => Cause::Other,
+        };
+        let token_hash = token_hash(self.ledger.genesis_config().name(party));
+        let command_id = self.clients.next_serial().to_string();
+        let write = Write { party, token_hash, command_id, action };
+        let Store { machine, tables, clock, .. } = &mut self.ledger;
+        let mut written =
+            machine.execute(clock.now_ms, Command::Writes(vec![write]), tables).written();
+        self.promises.list.follow(cause, &self.ledger);
+        match written.remove(0) {
+            Written::Applied(outcome) => outcome.ok(),
+            Written::Queued { wait } => {
+                self.promises.on_queued_write(wait, &self.ledger);
+                None
+            }
+        }
+    }
+}
