@@ -231,7 +231,7 @@ impl Builder {
                 self.book.on_finalized(block);
                 self.lost_ends = self.lost_ends.split_off(&block.end());
             }
-            Event::Accepted(_) | Event::Refusing(_) | Event::Reopened(_) | Event::Voided { .. } => {
+            Event::Refusing(_) | Event::Reopened(_) | Event::Voided { .. } => {
             }
         }
     }

@@ -52,7 +52,6 @@ impl UncommittedBlock {
 }
 
 pub struct Chain {
-    mode: Mode,
     head: Arc<Block>,
     /// From the head's child to the tip.
     branch: Vec<UncommittedBlock>,
@@ -80,9 +79,8 @@ pub struct Chain {
 }
 
 impl Chain {
-    pub fn new(head: Arc<Block>, mode: Mode) -> Self {
+    pub fn new(head: Arc<Block>) -> Self {
         let mut chain = Self {
-            mode,
             branch: Vec::new(),
             pending: PendingBlock::new(head.clone()),
             answered: head.holds().len,
@@ -114,9 +112,6 @@ impl Chain {
             let Decoded { step, origin, control, is_forged } = record;
             let position = self.log_end();
             self.control_records.extend(control.map(|control| (position, *control)));
-            if let (Mode::Speculate, Step::Tx(tx)) = (self.mode, &step) {
-                self.events.push(Event::Accepted(tx.clone()));
-            }
             self.window.push(step, origin);
             if is_forged {
                 self.void(position);

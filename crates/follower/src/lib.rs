@@ -6,7 +6,7 @@
 //! # async fn run(node: kestrel_node::Node) -> Result<(), Box<dyn std::error::Error>> {
 //! let options = Options { mode: Mode::Verify, latest_start: None };
 //! let Follower { head, mut inputs, checkpoints } = kestrel_follower::start(&node, options).await?;
-//! let mut chain = Chain::new(head, Mode::Verify);
+//! let mut chain = Chain::new(head);
 //! loop {
 //!     inputs.next(&chain).await.feed(&mut chain);
 //!     while chain.has_work() {

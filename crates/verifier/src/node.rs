@@ -22,7 +22,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let options = Options { mode: Mode::Verify, latest_start: None };
     let Follower { head, mut inputs, checkpoints } =
         kestrel_follower::start(&node, options).await?;
-    let mut chain = Chain::new(head, Mode::Verify);
+    let mut chain = Chain::new(head);
     let verifier = Arc::new(RwLock::new(Verifier::new(participant.name, participant.key)));
 
     let derived = verifier.clone();

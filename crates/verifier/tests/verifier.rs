@@ -54,7 +54,7 @@ impl Scene {
     }
 
     fn follower(&self, mode: Mode) -> Chain {
-        let mut chain = Chain::new(self.genesis.clone(), mode);
+        let mut chain = Chain::new(self.genesis.clone());
         let decoded = (0..).zip(&self.log).map(|(at, entry)| {
             let timestamp_ms = CREATED_MS + if at < 3 { 1_000 } else { 2_000 };
             Decoded::new(Position(at), Record { timestamp_ms, entry: entry.clone() }, mode)

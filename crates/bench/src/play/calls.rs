@@ -47,7 +47,7 @@ pub fn read_answer(
         // What other Ethereum nodes say to a resend.
         None if error.message.contains("already") => return Answer::Accepted,
         Some("busy") => AdmissionRefusal::Busy,
-        Some("nonce_too_low") => AdmissionRefusal::NonceTooLow,
+        Some("nonce_too_low" | "nonce_pending") => AdmissionRefusal::NonceTooLow,
         Some("insufficient_funds") => AdmissionRefusal::InsufficientFunds,
         Some("underpriced") => AdmissionRefusal::Underpriced,
         reason => {

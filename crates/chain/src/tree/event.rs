@@ -9,8 +9,6 @@ use crate::{Block, DeriveError, Refusal, Tx};
 /// One change, in the order in which it happened. Only `Finalized` and `Voided` are for good.
 #[derive(Clone)]
 pub enum Event {
-    /// A transaction arrived in the log. Not reported in [`Mode::Verify`](super::Mode::Verify).
-    Accepted(Arc<Tx>),
     /// The record's hash or sender is false, so it has no outcome. `origin` appended it.
     Voided { tx: Arc<Tx>, origin: NodeTag },
     /// The pending block or an uncommitted block refuses a transaction, or now gives another reason.

@@ -76,7 +76,7 @@ impl Cluster {
     /// Starts a follower and runs it until it has caught up. Also gives the block it started from.
     pub async fn catch_up(&self, node: &Node, options: Options) -> (u64, Follower) {
         let mut follower = crate::start(node, options).await.unwrap();
-        let mut chain = Chain::new(follower.head.clone(), options.mode);
+        let mut chain = Chain::new(follower.head.clone());
         let follow = async {
             while !follower.inputs.has_caught_up(&chain) {
                 follower.inputs.next(&chain).await.feed(&mut chain);

@@ -42,7 +42,7 @@ async fn a_follower_that_starts_past_the_ledger_never_catches_up() {
     store(&node, &History::new(0), 6);
     let mut follower = crate::start(&node, OPTIONS).await.unwrap();
     assert_alarm(&cluster, node, "ledger_contradicted").await;
-    assert!(!follower.inputs.has_caught_up(&Chain::new(follower.head.clone(), OPTIONS.mode)));
+    assert!(!follower.inputs.has_caught_up(&Chain::new(follower.head.clone())));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -115,10 +115,10 @@ async fn run_role(node: Node) -> anyhow::Result<()> {
     match node.role {
         Role::Ledger => kestrel_ledger::run(node).await,
         Role::Log => kestrel_log::run(node).await,
-        Role::Builder => {
-            let mode = faults::builder_mode(node.net.injector());
-            kestrel_builder::run_builder_with(node, mode).await
-        }
+        Role::Builder => match node.net.injector().cloned().map(faults::competing) {
+            Some(competes) => kestrel_builder::rival::run_builder(node, competes).await,
+            None => kestrel_builder::run_builder(node).await,
+        },
         Role::Prover => kestrel_builder::run_prover(node).await,
         Role::Verifier => kestrel_verifier::run(node).await,
         Role::Rpc => kestrel_rpc::run(node).await,

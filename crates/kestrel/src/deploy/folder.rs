@@ -30,7 +30,7 @@ use kestrel_node::{
 };
 use kestrel_protocol::{
     Genesis, PublicKey, Role, gateway,
-    genesis::{self, BulkWallets},
+    genesis::BulkWallets,
 };
 use rayon::prelude::*;
 

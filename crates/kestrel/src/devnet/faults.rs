@@ -3,7 +3,6 @@
 use std::{fs, path::Path};
 
 use anyhow::Context;
-use kestrel_builder::BuilderMode;
 use kestrel_faults::{Control, Injector};
 use kestrel_node::{cluster::ClusterNode, config::Config};
 use tokio::sync::watch;
@@ -37,18 +36,14 @@ pub fn injector(path: &Path, config: &Config) -> anyhow::Result<Option<Injector>
     control.obey(&config.data_dir).map(Some).with_context(|| folder.to_string())
 }
 
-/// A builder cooperates, unless a fault has it compete.
-pub fn builder_mode(injector: Option<&Injector>) -> watch::Receiver<BuilderMode> {
-    let (mode, watched) = watch::channel(BuilderMode::Cooperate);
-    if let Some(injector) = injector.cloned() {
-        tokio::spawn(async move {
-            loop {
-                injector.until_competing(true).await;
-                mode.send_replace(BuilderMode::Compete);
-                injector.until_competing(false).await;
-                mode.send_replace(BuilderMode::Cooperate);
-            }
-        });
-    }
+/// Whether a fault has this builder compete with the others.
+pub fn competing(injector: Injector) -> watch::Receiver<bool> {
+    let (competes, watched) = watch::channel(false);
+    tokio::spawn(async move {
+        for wanted in [true, false].into_iter().cycle() {
+            injector.until_competing(wanted).await;
+            competes.send_replace(wanted);
+        }
+    });
     watched
 }

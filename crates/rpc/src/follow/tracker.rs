@@ -57,8 +57,6 @@ impl Tracker {
         let mut finalized = Vec::new();
         for event in &turn.events {
             match event {
-                // It was noted on arrival, before the driver had it.
-                Event::Accepted(_) => {}
                 Event::Voided { tx, .. } => self.shared.open.remove(tx),
                 Event::Refusing(refusal) => self.set_refusing(&refusal.tx, Some(refusal)),
                 Event::Reopened(tx) => self.set_refusing(tx, None),

@@ -80,7 +80,7 @@ impl Stores {
             records: Vec::new(),
             now_ms: testing::CREATED_MS,
             commits: Vec::new(),
-            builder: Chain::new(genesis, Mode::Speculate),
+            builder: Chain::new(genesis),
             judge: Judge { params, denials: HashMap::new(), is_paused: false },
             epoch: 0,
             holds: Vec::new(),
