@@ -16,6 +16,19 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has stopped on evidence of lost history. `kestrel status` names it."
 
+      - alert: FalseData
+        expr: kestrel_false_data_total > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} has caught {{ $labels.source }} sending false data. `kestrel status` says what."
+
+      - alert: MixedVersions
+        expr: increase(kestrel_version_refusals_total[1m]) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} refuses a node of another protocol version. `kestrel status` names it."
+
       - alert: NoLeader
         expr: max by (role) (kestrel_raft_leading * kestrel_raft_in_touch) == 0
         for: 10s

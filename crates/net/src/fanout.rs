@@ -2,8 +2,8 @@
 //!
 //! In a small cluster every follower reads from a replica. In a large one a few rpc nodes do, and
 //! relay to the other rpc nodes and to the verifiers. Builders always read from a replica, since
-//! every block waits on them. Only rpc nodes relay, because a verifier must not take the order of
-//! the log from a builder or from another participant.
+//! every block waits on them. A relay cannot forge but it can delay, so only rpc nodes relay: no
+//! verifier waits on a builder or on another participant.
 
 use std::collections::HashMap;
 
