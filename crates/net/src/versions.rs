@@ -82,29 +82,4 @@ impl Refusals {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn check(header: Option<&'static str>) -> Result<(), CallError> {
-        let header =
-            header.map(|text| (HEADER.try_into().unwrap(), HeaderValue::from_static(text)));
-        Refusals::default().check("log-1", "rpc-2", &header.into_iter().collect())
-    }
-
-    #[test]
-    fn one_shared_version_is_enough_and_a_refusal_names_both_ends() {
-        for shared in ["2-2", "1-2", "2-9", "1-3"] {
-            assert_eq!(check(Some(shared)), Ok(()));
-        }
-        for foreign in ["1-1", "3-1", "2", "", "two-three"] {
-            assert!(check(Some(foreign)).is_err(), "{foreign}");
-        }
-        for (header, theirs) in [(None, "version 1"), (Some("3-4"), "versions 3 to 4")] {
-            let why = format!(
-                "log-1 and rpc-2 cannot work together: log-1 supports protocol version 2, and \
-                 rpc-2 supports protocol {theirs}"
-            );
-            assert_eq!(check(header), Err(CallError::Unavailable(why)));
-        }
-    }
-}
+mod tests;
