@@ -41,9 +41,11 @@ pub struct Cluster {
 #[derive(Clone)]
 struct Sources {
     began: Instant,
-    /// Who is reading from a replica, by a token that each stream holds.
-    readers: Arc<Mutex<Vec<(Role, Weak<()>)>>>,
+    readers: Arc<Mutex<Readers>>,
 }
+
+/// Who is reading from a replica, by a token that each stream holds.
+type Readers = Vec<(Role, Weak<()>)>;
 
 impl Cluster {
     pub async fn start() -> Self {
