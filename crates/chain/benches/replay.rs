@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use kestrel_chain::testing::{self, Log, Traffic};
-use kestrel_chain::{Block, Checkpoint, Denials, PendingBlock, derive};
+use kestrel_chain::{Block, Checkpoint, derive};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -20,24 +20,20 @@ fn main() {
     let (wallets, per_block) = (numbers.next().unwrap_or(400_000), numbers.next().unwrap_or(3000));
     let (mut traffic, mut log) = (Traffic::among(wallets), Log::default());
     let (genesis, head) = testing::genesis(testing::params(), &traffic.addresses);
-    let params = Arc::new(genesis.params);
 
     let (mut hints, mut tip) = (Vec::new(), head.clone());
     for _ in 0..BLOCKS {
-        (0..per_block).for_each(|_| drop(log.append(traffic.next_tx())));
         log.cut(2000);
-        let (mut pending, mut delta) = (PendingBlock::new(params.clone(), tip.clone()), Vec::new());
-        pending.push_all(&Vec::from_iter(log.from(pending.end())), &Denials::default()).unwrap();
-        let block = pending.seal();
+        (0..per_block).for_each(|_| drop(log.append(traffic.next_tx())));
+        let (block, mut delta) =
+            (testing::child_with(tip.clone(), log.from(tip.end())), Vec::new());
         block.state.write_delta(&tip.state, &mut delta).unwrap();
         hints.push((block.checkpoint(), delta));
         tip = Arc::new(block);
     }
     let child = |parent: Arc<Block>, Checkpoint { proposal, .. }: &Checkpoint| {
-        let steps = log.from(parent.manifest.end);
-        let block = derive(params.clone(), parent, steps, &proposal.manifest).unwrap();
-        assert_eq!(block.hash(), proposal.header.hash());
-        Arc::new(block)
+        let steps = log.from(parent.end());
+        Arc::new(derive(parent, steps, proposal).unwrap())
     };
 
     println!("in_turn_s  at_once_s");
@@ -50,7 +46,9 @@ fn main() {
                 let state = parent.state.clone();
                 scope.spawn(|| child(parent, checkpoint));
                 let state = state.read_delta(delta.as_slice()).unwrap();
-                Arc::new(Block::from_checkpoint(checkpoint.clone(), state).unwrap())
+                Arc::new(
+                    Block::from_checkpoint(&genesis.params, checkpoint.clone(), state).unwrap(),
+                )
             });
         });
         println!("{:9.1}  {:9.1}", in_turn.as_secs_f64(), started.elapsed().as_secs_f64());

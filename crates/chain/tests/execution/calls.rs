@@ -50,7 +50,7 @@ fn the_gateway_reverts_with_a_reason() {
     chain.send(alice.withdraw(0, used, LIVE, "bank-02", 1));
     let pending = chain.build().snapshot();
     let to = |recipient: &str| withdraw_input(B256::ZERO, LIVE, recipient);
-    let claim = |amount| gateway::claimCall { deposit: B256::ZERO, amount }.abi_encode();
+    let claim = |amount| gateway::claimCall { deposit: B256::repeat_byte(3), amount }.abi_encode();
     let cases = [
         (1, withdraw_input(used, LIVE, "bank-03"), "this ID has been used"),
         (0, to("bank-02"), "amount must be"),
@@ -60,6 +60,9 @@ fn the_gateway_reverts_with_a_reason() {
         (1, to("bänk"), "recipient must be"),
         (1, to("bank\n"), "recipient must be"),
         (1, to(&"b".repeat(gateway::MAX_RECIPIENT_BYTES + 1)), "recipient must be"),
+        (1, withdraw_for_input("", "", ""), "recipient must be"),
+        (1, withdraw_for_input("b", &"r".repeat(gateway::MAX_DETAIL_BYTES + 1), ""), "at most 140"),
+        (1, withdraw_for_input("b", "", "Müller"), "at most 140"),
         (1, Vec::new(), "no plain transfers"),
     ];
     for (value, data, reason) in cases {
@@ -73,6 +76,26 @@ fn the_gateway_reverts_with_a_reason() {
     let longest =
         request(gateway::ADDRESS.into(), 1, to(&"b".repeat(gateway::MAX_RECIPIENT_BYTES)));
     assert_eq!(call(&chain.params, &pending, &longest).unwrap().legs.len(), 1);
+}
+
+#[test]
+fn the_gateway_takes_exactly_printable_ascii_at_every_place() {
+    let chain = Harness::new();
+    for (length, place) in [(1, 0), (31, 30), (32, 0), (32, 31), (33, 32), (64, 40), (64, 63)] {
+        for byte in 0..=u8::MAX {
+            // What follows the text is no part of it.
+            let mut input = withdraw_input(B256::ZERO, LIVE, &"~".repeat(length));
+            input[4 + 4 * 32 + length..].fill(0xff);
+            input[4 + 4 * 32 + place] = byte;
+            let outcome =
+                call(&chain.params, &*chain.head, &request(gateway::ADDRESS.into(), 1, input));
+            assert_eq!(
+                outcome.is_ok(),
+                (0x20..0x7f).contains(&byte),
+                "{byte} at {place} of {length}"
+            );
+        }
+    }
 }
 
 #[test]

@@ -1,10 +1,10 @@
 //! Nonces, timers and full blocks.
 
 use alloy_primitives::{Address, B256, Bytes, TxKind, keccak256};
-use kestrel_chain::testing::{self, BALANCE, CREATED_MS, unsigned};
-use kestrel_chain::{Full, Step};
-use kestrel_protocol::Reason;
+use kestrel_chain::Stop;
+use kestrel_chain::testing::{self, BALANCE, unsigned};
 use kestrel_protocol::log::SignedTx;
+use kestrel_protocol::{Reason, gateway};
 
 use crate::harness::*;
 use crate::probe;
@@ -27,8 +27,9 @@ fn a_gap_that_stays_open_is_refused_by_the_first_timestamp_after_the_carry_time(
     let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
     let early = chain.send(alice.pay(1, bob.address, 1));
     chain.block();
-    chain.log.cut(27_999);
-    assert!(!chain.build().has_work_before(chain.log.end()));
+    chain.log.cut(early.timestamp_ms + 29_999 - chain.log.now_ms);
+    assert_eq!(chain.build().refusals(), []);
+    chain.log.cut(1);
     assert_eq!(refused(&chain.block()), [(early.hash, Reason::NonceGap)]);
 }
 
@@ -43,16 +44,28 @@ fn the_first_of_two_transactions_with_one_nonce_wins() {
 }
 
 #[test]
-fn a_refused_sender_is_blocked_for_the_carry_time() {
+fn a_refusal_blocks_higher_nonces_only_until_the_next_cut() {
     let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
     let too_much = chain.send(alice.pay(0, bob.address, BALANCE));
-    assert_eq!(refused(&chain.block()), [(too_much.hash, Reason::InsufficientFunds)]);
     let behind = chain.send(alice.pay(1, bob.address, 1));
-    assert_eq!(refused(&chain.block()), [(behind.hash, Reason::EarlierTransactionRefused)]);
+    let expected = [
+        (too_much.hash, Reason::InsufficientFunds),
+        (behind.hash, Reason::EarlierTransactionRefused),
+    ];
+    assert_eq!(refused(&chain.block()), expected);
 
-    chain.log.now_ms += 26_000;
-    let early = chain.send(alice.pay(1, bob.address, 2));
-    assert_eq!(chain.block().queued().collect::<Vec<_>>(), [&early]);
+    let [one, zero, two] = [1, 0, 2].map(|nonce| chain.send(alice.pay(nonce, bob.address, 2)).hash);
+    assert_eq!(included(&chain.block()), [zero, one, two]);
+}
+
+#[test]
+fn a_queued_transaction_names_the_nonce_that_it_waits_for() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    let [one, three] = [1, 3].map(|nonce| chain.send(alice.pay(nonce, bob.address, 1)));
+    let pending = chain.build();
+    assert_eq!([&one, &three].map(|tx| pending.missing_nonce(tx)), [Some(0), Some(0)]);
+    chain.send(alice.pay(0, bob.address, 1));
+    assert_eq!(chain.build().missing_nonce(&three), Some(2));
 }
 
 #[test]
@@ -89,7 +102,7 @@ fn a_full_pending_block_takes_no_step_of_any_kind() {
     let txs = [0, 1, 2].map(|nonce| chain.send(alice.pay(nonce, bob.address, 1)));
     let mut pending = chain.build();
     assert_eq!(pending.end(), txs[2].position);
-    assert_eq!(pending.push(&Step::Control, &chain.denials), Err(Full));
+    assert_eq!((chain.fill(&mut pending), pending.end()), (Stop::Ended, txs[2].position));
     chain.commit(pending.seal());
     assert_eq!(included(&chain.block()), [txs[2].hash]);
 }
@@ -156,8 +169,10 @@ fn no_payment_transfer_withdrawal_or_claim_counts_towards_a_budget() {
     chain.send(alice.pay_token(2, stranger, 1));
     chain.send(alice.withdraw(3, id, LIVE, &"x".repeat(64), 100));
     chain.send(alice.claim(4, id, 100));
+    let input = withdraw_for_input("bank-02", &"r".repeat(35), &"b".repeat(35));
+    chain.send(alice.sign(unsigned(5, gateway::ADDRESS.into(), 1, input)));
     let block = chain.block();
-    assert_eq!(block.receipts.iter().filter(|receipt| receipt.success).count(), 5);
+    assert_eq!(block.receipts.iter().filter(|receipt| receipt.success).count(), 6);
     let without_cross_block = testing::without_cross_block_state(&block).checkpoint();
     assert_eq!(format!("{:?}", block.checkpoint()), format!("{without_cross_block:?}"));
 }
@@ -173,24 +188,6 @@ fn thousands_of_ordinary_transactions_at_one_instant_spend_no_budget() {
 }
 
 #[test]
-fn the_timestamp_is_the_timestamp_at_the_first_included_transaction() {
-    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
-    chain.send(withdraw(alice, 0, REVOKED));
-    chain.log.now_ms = CREATED_MS + 5999;
-    chain.send(bob.pay(0, alice.address, 1));
-    chain.log.now_ms = CREATED_MS + 7000;
-    chain.send(bob.pay(1, alice.address, 1));
-    assert_eq!(chain.block().header.timestamp, CREATED_MS / 1000 + 5);
-
-    chain.send(bob.pay(0, alice.address, 2));
-    assert_eq!(
-        chain.block().header.timestamp,
-        CREATED_MS / 1000 + 11,
-        "with none, it is the cut's"
-    );
-}
-
-#[test]
 fn what_validation_should_have_stopped_is_refused_as_invalid() {
     let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
     let raw = Bytes::from_static(b"not a transaction");
@@ -198,6 +195,7 @@ fn what_validation_should_have_stopped_is_refused_as_invalid() {
         hash: keccak256(&raw),
         sender: alice.address,
         key: Default::default(),
+        origin: Default::default(),
         raw,
     });
     let mut free = unsigned(0, bob.address.into(), 1, Vec::new());

@@ -22,6 +22,7 @@ fn a_chain_restored_at_every_block_is_the_same_chain() {
         let expected = chain.build().seal();
         let stored = postcard::to_stdvec(&chain.head.checkpoint()).unwrap();
         let restored = Block::from_checkpoint(
+            &chain.params,
             postcard::from_bytes(&stored).unwrap(),
             chain.head.state.clone(),
         );
@@ -32,24 +33,27 @@ fn a_chain_restored_at_every_block_is_the_same_chain() {
 
 #[test]
 fn no_flipped_bit_in_a_checkpoint_changes_the_child() {
-    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
-    let genesis = chain.head.clone();
+    let mut chain = Harness::with(|params| params.limits.sender_open = 1);
+    let (genesis, (alice, bob)) = (chain.head.clone(), alice_and_bob());
     chain.send(alice.pay(1, bob.address, 1));
+    // These leave Bob blocked, with a budget in use, a tombstone and a price floor.
     chain.send(withdraw(bob, 0, REVOKED));
+    chain.send(withdraw(bob, 1, LIVE));
     chain.send(withdraw(WALLETS[2], 0, LIVE));
     let head = chain.block();
     chain.send(alice.pay(0, bob.address, 1));
-    chain.log.cut(2000);
+    chain.cut();
     let child = chain.build().seal();
 
-    let stale = Block::from_checkpoint(head.checkpoint(), genesis.state.clone());
+    let stale = Block::from_checkpoint(&chain.params, head.checkpoint(), genesis.state.clone());
     assert!(matches!(stale, Err(CheckpointError::StateRoot { .. })));
     let stored = postcard::to_stdvec(&head.checkpoint()).unwrap();
     for bit in 0..stored.len() * 8 {
         let mut damaged = stored.clone();
         damaged[bit / 8] ^= 1 << (bit % 8);
         let read = postcard::from_bytes(&damaged).ok();
-        let restored = read.and_then(|read| Block::from_checkpoint(read, head.state.clone()).ok());
+        let restored = read
+            .and_then(|read| Block::from_checkpoint(&chain.params, read, head.state.clone()).ok());
         // A node takes a checkpoint only for a hash that Harrowgate committed.
         if let Some(restored) = restored.filter(|block| block.hash() == head.hash()) {
             chain.head = Arc::new(restored);
@@ -108,6 +112,7 @@ fn a_genesis_that_would_break_an_invariant_is_refused() {
         error(&|genesis| genesis.wallets = None),
         GenesisError::WalletCount { expected: 0, found: 1 }
     );
+    assert_eq!(error(&|genesis| genesis.version = 3), GenesisError::Version(3));
     assert!(matches!(
         error(&|genesis| genesis.params.limits.block_gas = 1),
         GenesisError::Params(_)

@@ -79,7 +79,8 @@ proptest! {
     fn whatever_the_log_holds_ends_or_is_queued(raw in damaged(&CORPUS.txs)) {
         let mut chain = Harness::new();
         let sender = crate::harness::alice_and_bob().0.address;
-        chain.send(SignedTx { hash: keccak256(&raw), sender, key: Default::default(), raw: raw.into() });
+        let (key, origin) = Default::default();
+        chain.send(SignedTx { hash: keccak256(&raw), sender, key, raw: raw.into(), origin });
         let block = chain.block();
         prop_assert_eq!(block.txs.len() + block.refusals.len() + block.queued().count(), 1);
     }

@@ -1,10 +1,12 @@
 //! Legs, drops and cash.
 
 use alloy_primitives::{B256, U256, keccak256};
+use alloy_sol_types::SolCall;
 use alloy_trie::{Nibbles, proof::verify_proof};
-use kestrel_chain::StateView;
-use kestrel_chain::testing::{BALANCE, OPERATOR, ledger_key};
-use kestrel_protocol::{Denial, Leg, LegKind, Reason, gateway};
+use kestrel_chain::testing::{BALANCE, OPERATOR, Wallet, unsigned};
+use kestrel_chain::{CallRequest, StateView, call, leg_asked_for};
+use kestrel_protocol::payout::{self, RefFrom};
+use kestrel_protocol::{Answer, Denial, Leg, LegKind, PaymentDetails, Reason, gateway};
 
 use crate::harness::*;
 use crate::probe;
@@ -24,6 +26,7 @@ fn a_withdrawal_and_a_claim_make_legs_and_fees_go_to_the_operator() {
         allocation: LIVE,
         recipient: "bank-02".into(),
         amount: 700,
+        details: None,
     };
     let claim = Leg {
         kind: LegKind::Deposit,
@@ -32,18 +35,18 @@ fn a_withdrawal_and_a_claim_make_legs_and_fees_go_to_the_operator() {
         allocation: B256::ZERO,
         recipient: String::new(),
         amount: 30,
+        details: None,
     };
     assert_eq!(
         block.legs.iter().map(|tx| &tx.legs[..]).collect::<Vec<_>>(),
         [[withdrawal], [claim]]
     );
-    let foreseen = block.txs.iter().filter_map(|tx| tx.foreseen_legs(7447));
-    assert_eq!(foreseen.collect::<Vec<_>>(), block.legs, "the calldata shows the same legs");
     let fee =
         |index: usize| u128::from(block.receipts[index].gas_used * chain.params.min_gas_price);
     assert_eq!(balance(&block, alice), U256::from(BALANCE - 700 - fee(0)));
     assert_eq!(balance(&block, bob), U256::from(BALANCE + 30 - fee(1)));
-    assert_eq!(block.account(OPERATOR).balance, U256::from(fee(0) + fee(1)));
+    let unpaid = u128::from(block.manifest.v2().unwrap().unpaid_fees);
+    assert_eq!(block.account(OPERATOR).balance, U256::from(fee(0) + fee(1) - unpaid));
 }
 
 #[test]
@@ -88,16 +91,6 @@ fn a_denied_leg_drops_its_transaction_and_the_senders_later_ones_and_no_others()
 }
 
 #[test]
-fn a_denial_of_other_terms_drops_nothing() {
-    let (mut chain, (alice, _)) = (Harness::new(), alice_and_bob());
-    let tx = chain.send(withdraw(alice, 0, LIVE));
-    let mut other = chain.build().legs()[0].clone();
-    other.legs[0].amount += 1;
-    chain.denials.insert(Denial::sign(7447, &other, Reason::AllocationInsufficient, &ledger_key()));
-    assert_eq!(included(&chain.block()), [tx.hash]);
-}
-
-#[test]
 fn a_contracts_legs_stand_or_fall_together_and_a_reverted_call_leaves_none() {
     let (mut chain, (alice, _)) =
         (Harness::with(|params| params.limits.tx_legs = 2), alice_and_bob());
@@ -122,6 +115,9 @@ fn a_contracts_legs_stand_or_fall_together_and_a_reverted_call_leaves_none() {
     let [made] = &block.legs[..] else { panic!("{:?}", block.legs) };
     assert_eq!((made.tx, made.legs.len(), made.legs[0].sender), (caught, 2, contract));
     assert_eq!(refused(&block), [(mixed, Reason::AllocationRevoked), (many, Reason::TooManyLegs)]);
+    let denied = block.refusals[0].denied.as_ref().unwrap();
+    assert_eq!((denied.legs.len(), denied.index, denied.caller), (2, 1, contract));
+    assert_eq!(block.refusals[1].denied, None);
 }
 
 #[test]
@@ -139,29 +135,127 @@ fn a_self_destruct_may_move_cash_but_not_burn_it_or_force_it_on_the_gateway() {
 #[test]
 fn a_flood_of_bad_legs_spends_its_senders_budget_for_a_while() {
     let (mut chain, (mallory, bob)) = (Harness::new(), alice_and_bob());
-    for attempt in 0..200 {
-        chain.send(mallory.withdraw(0, B256::with_last_byte(attempt), REVOKED, "bank-02", 1));
+    for attempt in 0..1000 {
+        chain.send(mallory.withdraw(0, U256::from(attempt).into(), REVOKED, "bank-02", 1));
     }
     let honest = chain.send(withdraw(bob, 0, LIVE));
     let block = chain.block();
     assert_eq!(included(&block), [honest.hash]);
-    assert_eq!(block.manifest.denials.len(), 48);
-    assert!(block.refusals[48..].iter().all(|refusal| refusal.reason == Reason::DropBudgetSpent));
+    assert!((800..950).contains(&denials(&block)), "{} denials", denials(&block));
+    assert!(
+        block.refusals[denials(&block)..].iter().all(|it| it.reason == Reason::DropBudgetSpent)
+    );
 
     let reformed = chain.send(withdraw(mallory, 0, LIVE));
     assert_eq!(included(&chain.block()), [reformed.hash]);
 }
 
 #[test]
-fn eight_drops_a_second_never_spend_the_budget() {
+fn a_hundred_denials_a_second_never_spend_the_budget() {
     let (mut chain, (alice, _)) = (Harness::new(), alice_and_bob());
-    for nonce in 0..240 {
+    chain.cut();
+    for nonce in 0..2000 {
         chain.send(withdraw(alice, nonce, REVOKED));
         chain.send(withdraw(alice, nonce, LIVE));
-        chain.log.now_ms += 125;
-        if nonce % 80 == 79 {
-            let block = chain.block();
-            assert_eq!((block.txs.len(), block.manifest.denials.len()), (80, 80));
+        if nonce % 200 < 199 {
+            chain.log.now_ms += 10;
+            continue;
         }
+        let block = chain.block();
+        assert_eq!((block.txs.len(), denials(&block)), (200, 200));
     }
+}
+
+#[test]
+fn legs_that_depend_on_a_contracts_counter_are_each_asked_about_once() {
+    let wallets = Vec::from_iter((0..300).map(Wallet::new));
+    let mut chain = Harness::among(wallets.clone(), |_| {});
+    for (index, wallet) in wallets.iter().enumerate() {
+        let allocation = if index % 3 == 0 { LIVE } else { REVOKED };
+        chain.send(wallet.pay_out(0, (RefFrom::Counter, B256::ZERO), &[allocation], "bank-02", 9));
+    }
+    let block = chain.block();
+    assert_eq!((block.holds().len, block.txs.len(), denials(&block)), (301, 100, 200));
+    let id = |count: u64| gateway::withdrawal_id(7447, payout::ADDRESS, U256::from(count).into());
+    assert!(block.legs.iter().map(|tx| tx.legs[0].id).eq((0..100).map(id)));
+    assert!(block.refusals.iter().all(|it| it.denied.as_ref().unwrap().caller == payout::ADDRESS));
+}
+
+#[test]
+fn the_payout_contract_takes_its_terms_from_shared_state() {
+    let (mut chain, (alice, _)) = (Harness::new(), alice_and_bob());
+    let (reference, other) = (B256::repeat_byte(9), B256::repeat_byte(0xbb));
+    let sources = [RefFrom::CallerIfEven, RefFrom::CallerIfEven, RefFrom::BlockNumber];
+    for (nonce, from) in (0..).zip(sources) {
+        let (allocations, recipient, spread) = (vec![LIVE, other], "bank-02".into(), U256::from(2));
+        let call = payout::payCall { from, reference_: reference, allocations, recipient, spread };
+        chain.send(alice.sign(unsigned(nonce, payout::ADDRESS.into(), 10, call.abi_encode())));
+    }
+    let block = chain.block();
+    let dated = keccak256([B256::with_last_byte(1), alice.address.into_word(), reference].concat());
+    let expected = [(reference, LIVE, 10), (B256::with_last_byte(1), other, 9), (dated, LIVE, 8)]
+        .map(|(at, from, amount)| {
+            (gateway::withdrawal_id(7447, payout::ADDRESS, at), from, amount)
+        });
+    let made = block.legs.iter().flat_map(|tx| &tx.legs);
+    assert_eq!(Vec::from_iter(made.map(|leg| (leg.id, leg.allocation, leg.amount))), expected);
+    assert_eq!(block.account(payout::ADDRESS).balance, U256::ZERO);
+}
+
+#[test]
+fn a_withdrawal_can_carry_a_reference_and_a_beneficiary() {
+    let (mut chain, (alice, _)) = (Harness::new(), alice_and_bob());
+    let input = withdraw_for_input("bank-02", "invoice 7", "A. Customer");
+    let tx = chain.send(alice.sign(unsigned(0, gateway::ADDRESS.into(), 5, input)));
+    let leg = &chain.block().legs[0].legs[0].clone();
+    let details =
+        PaymentDetails { reference: "invoice 7".into(), beneficiary: "A. Customer".into() };
+    assert_eq!(leg.details.as_deref(), Some(&details));
+    assert_eq!(leg_asked_for(7447, alice.address, &tx.envelope().unwrap()).as_ref(), Some(leg));
+}
+
+#[test]
+fn anybody_can_pay_the_gas_of_a_new_wallets_deposit() {
+    let (mut chain, (sponsor, _)) = (Harness::new(), alice_and_bob());
+    let newcomer = Wallet::new(50);
+    for (nonce, wallet) in (0..).zip([newcomer.address, payout::ADDRESS]) {
+        let (deposit, amount) = (B256::with_last_byte(1 + nonce as u8), U256::from(30));
+        let input = gateway::claimForCall { deposit, amount, wallet }.abi_encode();
+        chain.send(sponsor.sign(unsigned(nonce, gateway::ADDRESS.into(), 0, input)));
+    }
+    let mut denying = chain.pending();
+    chain.run(&mut denying, 1, |index, question| {
+        let denial = Denial { leg: 0, reason: Reason::DepositMissing };
+        Some(if index == 0 { chain.answer(question) } else { Answer::Denied(denial) })
+    });
+    assert_eq!(denying.refusals()[0].denied.as_ref().unwrap().caller, sponsor.address);
+
+    let block = chain.block();
+    assert_eq!(Vec::from_iter(block.receipts.iter().map(|it| it.success)), [true, false]);
+    assert_eq!(block.legs[0].legs[0].sender, newcomer.address);
+    assert_eq!(balance(&block, newcomer), U256::from(30));
+}
+
+#[test]
+fn the_gateway_never_says_that_an_id_is_unused() {
+    let (mut chain, (alice, _)) = (Harness::new(), alice_and_bob());
+    let first = B256::repeat_byte(1);
+    let same_slot = B256::left_padding_from(&[2, 1, 1]);
+    let is_used = |chain: &Harness, id| {
+        let (to, data) = (Some(gateway::ADDRESS), gateway::usedCall { id }.abi_encode().into());
+        let request = CallRequest { to, data, ..CallRequest::default() };
+        let output = call(&chain.params, &*chain.head, &request).ok()?.output;
+        gateway::usedCall::abi_decode_returns(&output).ok()
+    };
+    assert_eq!([first, B256::ZERO].map(|id| is_used(&chain, id)), [None, None]);
+    chain.send(alice.claim(0, first, 1));
+    chain.block();
+    assert_eq!([first, same_slot].map(|id| is_used(&chain, id)), [Some(true), None]);
+    chain.send(alice.claim(1, same_slot, 1));
+    chain.block();
+    assert_eq!([first, same_slot].map(|id| is_used(&chain, id)), [None, Some(true)]);
+
+    // The repeat that it has forgotten becomes a question for Harrowgate.
+    chain.send(alice.claim(2, first, 1));
+    assert_eq!(chain.build().legs()[0].legs[0].id, first);
 }

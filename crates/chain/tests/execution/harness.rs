@@ -3,10 +3,11 @@
 use std::sync::{Arc, LazyLock};
 
 use alloy_primitives::{B256, U256, keccak256};
+use alloy_sol_types::SolCall;
 use kestrel_chain::testing::{self, Log, Wallet};
-use kestrel_chain::{Block, Denials, PendingBlock, StateView, Tx, derive};
+use kestrel_chain::{Block, PendingBlock, StateView, Step, Stop, Tx, derive, next_cut_ms};
 use kestrel_protocol::log::SignedTx;
-use kestrel_protocol::{Denial, Leg, Params, Reason, TxHash, gateway};
+use kestrel_protocol::{Answer, Denial, Leg, Params, Question, Reason, TxHash, gateway};
 
 pub static WALLETS: LazyLock<[Wallet; 8]> =
     LazyLock::new(|| std::array::from_fn(|i| Wallet::new(i as u64)));
@@ -25,11 +26,22 @@ pub fn withdraw(wallet: Wallet, nonce: u64, allocation: B256) -> SignedTx {
     wallet.withdraw(nonce, reference, allocation, "bank-02", 100)
 }
 
+pub fn withdraw_for_input(recipient: &str, reference: &str, beneficiary: &str) -> Vec<u8> {
+    let call = gateway::withdrawForCall {
+        reference_: B256::ZERO,
+        allocation: LIVE,
+        recipient: recipient.into(),
+        paymentReference: reference.into(),
+        beneficiary: beneficiary.into(),
+    };
+    call.abi_encode()
+}
+
 pub struct Harness {
     pub params: Arc<Params>,
+    pub wallets: Vec<Wallet>,
     pub head: Arc<Block>,
     pub log: Log,
-    pub denials: Denials,
 }
 
 impl Harness {
@@ -38,76 +50,89 @@ impl Harness {
     }
 
     pub fn with(change: impl FnOnce(&mut Params)) -> Self {
+        Self::among(WALLETS.to_vec(), change)
+    }
+
+    pub fn among(wallets: Vec<Wallet>, change: impl FnOnce(&mut Params)) -> Self {
         let mut params = testing::params();
         change(&mut params);
-        let (genesis, head) = testing::genesis(params, &WALLETS.map(|wallet| wallet.address));
-        Self {
-            params: Arc::new(genesis.params),
-            head,
-            log: Log::default(),
-            denials: Denials::default(),
-        }
+        let (_, head) =
+            testing::genesis(params, &Vec::from_iter(wallets.iter().map(|w| w.address)));
+        Self { params: head.params.clone(), wallets, head, log: Log::default() }
     }
 
     pub fn send(&mut self, tx: SignedTx) -> Arc<Tx> {
         self.log.append(tx)
     }
 
-    pub fn pending(&self) -> PendingBlock {
-        PendingBlock::new(self.params.clone(), self.head.clone())
+    /// Waits for the next cut.
+    pub fn cut(&mut self) {
+        self.log.cut(next_cut_ms(&self.params, self.log.now_ms) - self.log.now_ms);
     }
 
-    /// Pushes the log until it ends or the pending block is full.
-    pub fn fill(&self, pending: &mut PendingBlock) {
-        let _ = self
-            .log
-            .from(pending.end())
-            .iter()
-            .try_for_each(|step| pending.push(step, &self.denials));
-    }
-
-    /// Executes as a builder does: assume, ask, and rewind to each denial.
-    pub fn build(&mut self) -> PendingBlock {
-        let mut pending = self.pending();
-        loop {
-            self.fill(&mut pending);
-            let mut txs = pending.legs().iter();
-            let Some(bad) = txs.find(|tx| tx.legs.iter().any(|leg| leg.allocation == REVOKED))
-            else {
-                return pending;
-            };
-            let key = testing::ledger_key();
-            self.denials.insert(Denial::sign(
-                self.params.chain_id,
-                bad,
-                Reason::AllocationRevoked,
-                &key,
-            ));
-            pending.rewind(bad.position);
+    /// Harrowgate's answer. A block takes the whole log, or all before the cut that ends it.
+    pub fn answer(&self, question: &Question) -> Answer {
+        match question {
+            Question::Open { timestamp_ms, .. } => {
+                let end_ms = match self.log.steps.last() {
+                    Some(Step::Cut { timestamp_ms: cut_ms }) if cut_ms > timestamp_ms => *cut_ms,
+                    _ => next_cut_ms(&self.params, self.log.now_ms),
+                };
+                Answer::End { end_ms, amendment: None }
+            }
+            Question::Legs { legs, .. } => {
+                let bad = legs.legs.iter().position(|leg| leg.allocation == REVOKED);
+                let deny = |leg| Denial { leg: leg as u32, reason: Reason::AllocationRevoked };
+                bad.map(deny).map_or(Answer::Held, Answer::Denied)
+            }
         }
     }
 
-    /// Cuts two seconds on, and commits the next block.
+    pub fn pending(&self) -> PendingBlock {
+        PendingBlock::new(self.head.clone())
+    }
+
+    /// Runs at most `most` steps of the log.
+    pub fn run(
+        &self,
+        pending: &mut PendingBlock,
+        most: usize,
+        mut answer: impl FnMut(u64, &Question) -> Option<Answer>,
+    ) -> Stop {
+        pending.run(&Vec::from_iter(self.log.from(pending.end())), most, &mut answer)
+    }
+
+    /// Runs until the log or the block ends.
+    pub fn fill(&self, pending: &mut PendingBlock) -> Stop {
+        self.run(pending, usize::MAX, |_, question| Some(self.answer(question)))
+    }
+
+    pub fn build(&self) -> PendingBlock {
+        let mut pending = self.pending();
+        self.fill(&mut pending);
+        pending
+    }
+
+    /// Waits for the next cut, and commits one block.
     pub fn block(&mut self) -> Arc<Block> {
-        self.log.cut(2000);
-        let block = self.build().seal();
-        self.commit(block)
+        self.cut();
+        self.commit(self.build().seal())
     }
 
     pub fn commit(&mut self, block: Block) -> Arc<Block> {
-        let steps = self.log.from(block.start);
-        let derived =
-            derive(self.params.clone(), self.head.clone(), steps, &block.manifest).unwrap();
-        assert_same(&derived, &block);
+        let derived = derive(self.head.clone(), self.log.from(block.start), &block.proposal());
+        assert_same(&derived.unwrap(), &block);
 
         let legs = block.legs.iter().flat_map(|tx| &tx.legs);
         assert_eq!(Leg::fold_all(running_hash(&self.head), legs), running_hash(&block));
-        assert!(
-            block.legs.iter().all(|tx| (block.start..block.manifest.end).contains(&tx.position))
-        );
+        assert!(block.legs.iter().all(|tx| (block.start..block.end()).contains(&tx.position)));
         self.head = Arc::new(block);
         self.head.clone()
     }
+}
+
+pub fn denials(block: &Block) -> usize {
+    block.manifest.v2().unwrap().denials.len()
 }
 
 pub fn running_hash(block: &Block) -> B256 {

@@ -3,6 +3,7 @@
 mod calls;
 mod carrying;
 mod checkpoints;
+mod fees;
 mod fuzzing;
 mod gateway;
 mod harness;
@@ -10,7 +11,10 @@ mod probe;
 mod properties;
 mod sample;
 mod speculating;
+mod time;
+mod tombstones;
 mod traffic;
+mod upgrading;
 mod validating;
 mod vectors;
 mod verifying;

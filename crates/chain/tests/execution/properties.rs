@@ -1,24 +1,24 @@
 //! What holds for any log. A failure names its seed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use alloy_consensus::proofs::{calculate_receipt_root, calculate_transaction_root};
 use alloy_consensus::{ReceiptEnvelope, ReceiptWithBloom};
 use alloy_primitives::U256;
-use kestrel_chain::testing::without_cross_block_state;
-use kestrel_chain::{Block, Denials, PendingBlock, StateView, Step, Tx};
+use kestrel_chain::testing::{serial_child, without_cross_block_state};
+use kestrel_chain::{Block, PendingBlock, StateView, Step, Stop, Tx};
 use kestrel_protocol::genesis::TOTAL_SUPPLY;
-use kestrel_protocol::{LegKind, Position, Reason, gateway};
+use kestrel_protocol::{Answer, Denial, LegKind, Position, Question, Reason, gateway};
 use rand::Rng;
 
-use crate::harness::{Harness, assert_same};
+use crate::harness::{Harness, WALLETS, assert_same, denials};
 use crate::traffic::Traffic;
 
 const SEEDS: u64 = 40;
 
 /// Plays each seed to its end, and shows `check` each block before it commits. Odd seeds have
-/// blocks that fill up. Returns each seed's log and blocks.
+/// blocks that fill up, and every third has price floors. Returns each seed's log and blocks.
 fn for_each_block(
     mut check: impl FnMut(&Harness, &mut Traffic, &Block),
 ) -> Vec<(Harness, Vec<Arc<Block>>)> {
@@ -26,6 +26,9 @@ fn for_each_block(
         println!("seed {seed}");
         let mut chain = Harness::with(|params| {
             params.limits.tx_legs = 2;
+            if seed % 3 == 0 {
+                params.limits.sender_open = 2;
+            }
             if seed % 2 == 1 {
                 (params.limits.tx_gas, params.limits.block_gas) = (1_000_000, 1_150_000);
             }
@@ -39,7 +42,7 @@ fn for_each_block(
                 chain.log.cut(chain.params.carry_ms);
             }
             while let pending = chain.build()
-                && pending.has_work_before(pending.end())
+                && pending.has_ended()
             {
                 let block = pending.seal();
                 check(&chain, &mut traffic, &block);
@@ -55,15 +58,18 @@ fn for_each_block(
 fn a_block_with_drops_equals_a_fresh_execution_of_what_it_includes() {
     let mut drops = 0;
     for_each_block(|chain, _, block| {
-        drops += block.manifest.denials.len();
-        let mut fresh =
-            PendingBlock::new(chain.params.clone(), without_cross_block_state(&chain.head));
-        for tx in &block.txs {
-            let timestamp_ms = block.header.timestamp * 1000;
-            let tx = Tx { position: fresh.end(), timestamp_ms, ..(**tx).clone() };
-            fresh.push(&Step::Tx(Arc::new(tx)), &Denials::default()).unwrap();
-        }
-        let fresh = fresh.seal();
+        drops += denials(block);
+        let manifest = block.manifest.v2().unwrap();
+        let (end_ms, timestamp_ms) = (manifest.end_ms, manifest.end_ms - 1);
+        let txs = (block.start.0..).map(Position).zip(&block.txs);
+        let txs = txs.map(|(position, tx)| Tx { position, timestamp_ms, ..(**tx).clone() });
+        let steps = txs.map(|tx| Step::Tx(tx.into())).chain([Step::Cut { timestamp_ms }]);
+        let parent = without_cross_block_state(&chain.head);
+        let fresh =
+            serial_child(&parent, &Vec::from_iter(steps), &mut |_, question| match question {
+                Question::Open { .. } => Some(Answer::End { end_ms, amendment: None }),
+                Question::Legs { .. } => Some(Answer::Held),
+            });
         assert_eq!(fresh.refusals, []);
         assert_eq!(fresh.header.state_root, block.header.state_root);
         assert_eq!(fresh.header.transactions_root, block.header.transactions_root);
@@ -72,47 +78,107 @@ fn a_block_with_drops_equals_a_fresh_execution_of_what_it_includes() {
     assert!(drops > 200, "only {drops} drops were tried");
 }
 
+/// Runs with answers that are often wrong, and returns the index of the first that was.
+fn run_on_guesses(chain: &Harness, pending: &mut PendingBlock, rng: &mut impl Rng) -> Option<u64> {
+    let mut first_wrong = None;
+    chain.run(pending, usize::MAX, |index, question| {
+        let right = chain.answer(question);
+        if rng.random_bool(0.7) {
+            return Some(right);
+        }
+        first_wrong.get_or_insert(index);
+        Some(match right {
+            Answer::End { end_ms, amendment } => Answer::End { end_ms: end_ms + 4000, amendment },
+            Answer::Held => Answer::Denied(Denial { leg: 0, reason: Reason::BankFrozen }),
+            Answer::Denied(_) => Answer::Held,
+        })
+    });
+    first_wrong
+}
+
 #[test]
 fn a_rewound_pending_block_equals_one_that_never_went_further() {
-    for_each_block(|chain, traffic, block| {
+    for_each_block(|chain, Traffic { rng, .. }, block| {
         let mut pending = chain.pending();
-        let mut anywhere = |pending: &PendingBlock| {
-            Position(traffic.rng.random_range(block.start.0..=pending.end().0))
-        };
         for _ in 0..3 {
-            // Down a path where every leg is held, then back to before the first difference.
-            let from = pending.end();
-            let _ = chain
-                .log
-                .from(from)
-                .iter()
-                .try_for_each(|step| pending.push(step, &Denials::default()));
-            pending.rewind(from);
-            chain.fill(&mut pending);
-            pending.rewind(anywhere(&pending));
+            if let Some(index) = run_on_guesses(chain, &mut pending, rng) {
+                pending.rewind_to_entry(index);
+                let mut straight = chain.pending();
+                chain.run(&mut straight, usize::MAX, |at, it| {
+                    (at < index).then(|| chain.answer(it))
+                });
+                assert_same_so_far(&pending, &straight);
+            }
+            let to = rng.random_range(block.start.0..=pending.end().0);
+            pending.rewind(Position(to));
+            let mut straight = chain.pending();
+            chain.run(&mut straight, (to - block.start.0) as usize, |_, it| Some(chain.answer(it)));
+            assert_same_so_far(&pending, &straight);
         }
-        let mut straight = chain.pending();
-        for step in &chain.log.from(block.start)[..(pending.end().0 - block.start.0) as usize] {
-            straight.push(step, &chain.denials).unwrap();
+        chain.fill(&mut pending);
+        assert_same(&pending.seal(), block);
+    });
+}
+
+#[track_caller]
+fn assert_same_so_far(a: &PendingBlock, b: &PendingBlock) {
+    assert_eq!((a.end(), a.entries(), a.refusals()), (b.end(), b.entries(), b.refusals()));
+    assert_eq!((a.txs(), a.legs(), a.is_full()), (b.txs(), b.legs(), b.is_full()));
+    assert!(a.queued().eq(b.queued()));
+    assert!(WALLETS.iter().all(|wallet| a.account(wallet.address) == b.account(wallet.address)));
+}
+
+#[test]
+fn any_split_of_the_log_and_any_wait_for_an_answer_give_the_same_block() {
+    for_each_block(|chain, Traffic { rng, .. }, block| {
+        let (mut pending, mut stop) = (chain.pending(), Stop::OutOfSteps);
+        while stop != Stop::Ended {
+            let steps =
+                Vec::from_iter(chain.log.from(pending.end()).iter().take(rng.random_range(0..6)));
+            let most = rng.random_range(0..6);
+            stop = pending
+                .run(&steps, most, &mut |_, it| rng.random_bool(0.4).then(|| chain.answer(it)));
         }
-        assert_eq!(pending.is_full(), straight.is_full());
-        assert_eq!(pending.has_work_before(pending.end()), straight.has_work_before(pending.end()));
-        assert_same(&pending.seal(), &straight.seal());
+        assert_same(&pending.seal(), block);
     });
 }
 
 #[test]
-fn every_transaction_has_exactly_one_outcome() {
+fn a_corrected_denial_equals_one_that_was_predicted_rightly() {
+    for_each_block(|chain, _, block| {
+        let mut pending = chain.pending();
+        chain.run(&mut pending, usize::MAX, |_, question| match chain.answer(question) {
+            Answer::Denied(_) => {
+                Some(Answer::Denied(Denial { leg: 0, reason: Reason::BankFrozen }))
+            }
+            right => Some(right),
+        });
+        for &(index, denial) in &block.manifest.v2().unwrap().denials {
+            pending.correct_denial(index, denial);
+        }
+        assert_same(&pending.seal(), block);
+    });
+}
+
+#[test]
+fn every_hash_has_an_outcome_and_none_runs_after_a_refusal() {
     let mut reasons = BTreeSet::new();
     for (chain, blocks) in for_each_block(|_, _, _| {}) {
-        let refusals = blocks.iter().flat_map(|block| &block.refusals);
-        reasons.extend(refusals.clone().map(|refusal| refusal.reason));
-        let outcomes =
-            blocks.iter().flat_map(|block| &block.txs).chain(refusals.map(|refusal| &refusal.tx));
-        let mut outcomes: Vec<_> = outcomes.map(|tx| Step::Tx(tx.clone())).collect();
-        outcomes.sort_by_key(|step| if let Step::Tx(tx) = step { Some(tx.position) } else { None });
-        let accepted = chain.log.steps.into_iter().filter(|step| matches!(step, Step::Tx(_)));
-        assert_eq!(outcomes, accepted.collect::<Vec<_>>());
+        let included = Vec::from_iter(blocks.iter().flat_map(|block| &block.txs));
+        let mut outcomes = BTreeMap::from_iter(included.iter().map(|tx| (tx.hash, tx.position)));
+        assert_eq!(outcomes.len(), included.len());
+        for refusal in blocks.iter().flat_map(|block| &block.refusals) {
+            reasons.insert(refusal.reason);
+            // Only a copy that could not run in any case is refused after the first outcome.
+            let first = *outcomes.entry(refusal.tx.hash).or_insert(refusal.tx.position);
+            let is_hopeless = [Reason::NonceUsed, Reason::PriceFloor].contains(&refusal.reason);
+            assert!(first == refusal.tx.position || (first < refusal.tx.position && is_hopeless));
+        }
+        let mut firsts = BTreeMap::new();
+        for tx in chain.log.steps.iter().filter_map(Step::tx) {
+            firsts.entry(tx.hash).or_insert(tx.position);
+        }
+        assert_eq!(outcomes, firsts, "each hash's first copy has its first outcome");
     }
     use Reason::*;
     let expected = [
@@ -123,6 +189,7 @@ fn every_transaction_has_exactly_one_outcome() {
         InsufficientFunds,
         TooManyLegs,
         CashBurnt,
+        PriceFloor,
     ];
     assert_eq!(reasons, expected.into());
 }
@@ -132,7 +199,8 @@ fn cash_is_conserved_and_the_gateway_moves_only_by_legs() {
     for_each_block(|chain, traffic, block| {
         let total: U256 =
             traffic.payees().into_iter().map(|address| block.account(address).balance).sum();
-        assert_eq!(total, U256::from(TOTAL_SUPPLY));
+        let unpaid = U256::from(block.manifest.v2().unwrap().unpaid_fees);
+        assert_eq!(total + unpaid, U256::from(TOTAL_SUPPLY));
 
         let mut reserve = chain.head.account(gateway::ADDRESS).balance;
         for leg in block.legs.iter().flat_map(|tx| &tx.legs) {

@@ -4,32 +4,40 @@ use std::collections::BTreeMap;
 
 use alloy_eips::eip7002::WITHDRAWAL_REQUEST_PREDEPLOY_ADDRESS;
 use alloy_eips::eip7251::CONSOLIDATION_REQUEST_PREDEPLOY_ADDRESS;
-use alloy_primitives::{Address, B256, U256};
+use alloy_primitives::{Address, B256, Bytes, TxKind, U256};
+use kestrel_chain::testing::unsigned;
 use kestrel_chain::{Block, StateView, token_balance_slot};
-use kestrel_protocol::gateway;
 use kestrel_protocol::genesis::BulkWallets;
+use kestrel_protocol::{gateway, payout};
 use serde_json::{Value, json};
 
-use crate::harness::{Harness, WALLETS};
+use crate::harness::{Harness, WALLETS, denials};
 use crate::traffic::Traffic;
 
 #[test]
 #[ignore = "writes the file that KESTREL_SAMPLE names; tests/outside-evm/run calls it"]
 fn write() {
-    let mut chain = Harness::new();
+    // Small enough that one block comes near the gas target.
+    let mut chain = Harness::with(|params| {
+        (params.limits.tx_gas, params.limits.block_gas) = (1_000_000, 200_000_000)
+    });
     let genesis = chain.head.clone();
     let mut traffic = Traffic::new(7, &mut chain);
     let mut blocks = Vec::new();
-    // The large block takes the transaction trie past its one-byte keys.
-    for count in [40; 30].into_iter().chain([600]) {
+    // The block of 600 takes the transaction trie past its one-byte keys.
+    for count in [40; 30].into_iter().chain([0, 0, 600, 1, 40]) {
         traffic.play(&mut chain, count);
+        if count == 1 {
+            burn_gas(&mut chain);
+        }
         let block = chain.block();
         blocks.push(json!({
             "header": block.header,
             "hash": block.hash(),
             "transactions": block.txs.iter().map(|tx| &tx.raw).collect::<Vec<_>>(),
             "legs": block.legs.iter().map(|tx| tx.legs.len()).sum::<usize>(),
-            "drops": block.manifest.denials.len(),
+            "drops": denials(&block),
+            "withdrawals": Bytes::from(alloy_rlp::encode(Vec::from_iter(block.withdrawal))),
         }));
     }
     let sample = json!({
@@ -41,6 +49,18 @@ fn write() {
     std::fs::write(std::env::var("KESTREL_SAMPLE").unwrap(), sample.to_string()).unwrap();
 }
 
+/// Uses nine tenths of a block's gas, whose base fee comes to more than a gwei.
+fn burn_gas(chain: &mut Harness) {
+    let pending = chain.build();
+    for wallet in &WALLETS[..5] {
+        for nonce in (pending.nonce(wallet.address)..).take(36) {
+            let mut tx = unsigned(nonce, TxKind::Create, 0, vec![0xfe]);
+            tx.gas_limit = 1_000_000;
+            chain.send(wallet.sign(tx));
+        }
+    }
+}
+
 /// The state keeps no preimages, so this names them. The reader checks the list against the root.
 fn accounts(genesis: &Block) -> BTreeMap<Address, Value> {
     let wallets = WALLETS.map(|wallet| wallet.address);
@@ -48,6 +68,7 @@ fn accounts(genesis: &Block) -> BTreeMap<Address, Value> {
     let contracts = [
         gateway::ADDRESS,
         BulkWallets::TOKEN,
+        payout::ADDRESS,
         WITHDRAWAL_REQUEST_PREDEPLOY_ADDRESS,
         CONSOLIDATION_REQUEST_PREDEPLOY_ADDRESS,
     ];

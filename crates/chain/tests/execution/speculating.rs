@@ -1,47 +1,56 @@
-//! A long run of steps is executed speculatively on other threads, and so is what a rewind undoes.
-//! Neither may ever show in a block.
+//! The fast executor reads ahead and speculates on other threads. None of it may show in a block.
 
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::SolCall;
-use kestrel_chain::testing::{OPERATOR, Wallet, unsigned};
-use kestrel_protocol::{Position, Reason};
+use kestrel_chain::testing::{OPERATOR, Wallet, serial_child, unsigned};
+use kestrel_chain::{PendingBlock, Step};
+use kestrel_protocol::{Answer, Position, Question, Reason};
+use rand::Rng;
 
 use crate::harness::{Harness, REVOKED, WALLETS, assert_same, refused};
 use crate::probe;
 use crate::traffic::Traffic;
 
-/// Commits the rest of the log, after executing it both in one run and a step at a time.
-fn commit_both_ways(chain: &mut Harness, rewind_by: u64) {
-    let singly = chain.build().seal();
+/// Takes one step, and then waits until other threads have begun all that it handed out.
+fn speculate(chain: &Harness, answer: impl Fn(&Question) -> Answer) -> PendingBlock {
     let mut pending = chain.pending();
-    for rewind_by in [rewind_by, 0] {
-        pending.push_all(&Vec::from_iter(chain.log.from(pending.end())), &chain.denials).unwrap();
-        pending.rewind(Position(pending.end().0.saturating_sub(rewind_by)));
-    }
-    assert_same(&pending.seal(), &singly);
-    chain.commit(singly);
+    chain.run(&mut pending, 1, |_, question| Some(answer(question)));
+    let (reached, wait) = std::sync::mpsc::channel();
+    rayon::spawn(move || reached.send(()).unwrap());
+    wait.recv().unwrap();
+    pending
 }
 
-/// Sends what makes a run long enough to be executed speculatively, and is refused without being
-/// executed.
+/// Finishes and commits `pending`, which must equal the reference executor's block.
+fn commit_against_serial(chain: &mut Harness, mut pending: PendingBlock) {
+    chain.fill(&mut pending);
+    let steps = chain.log.from(chain.head.end());
+    let serial = serial_child(&chain.head, steps, &mut |_, question| Some(chain.answer(question)));
+    assert_same(&pending.seal(), &serial);
+    chain.commit(serial);
+}
+
+/// Records that do nothing. Between two such runs, transactions are speculated on.
 fn pad(chain: &mut Harness) {
-    for amount in 0..100 {
-        chain.send(WALLETS[0].pay(0, Address::ZERO, chain.log.end().0 as u128 + amount));
-    }
+    let timestamp_ms = chain.log.now_ms;
+    chain.log.steps.extend(vec![Step::Control { timestamp_ms }; 128]);
 }
 
 #[test]
-fn a_block_executed_speculatively_equals_one_executed_a_step_at_a_time() {
-    for seed in 0..20 {
+fn the_fast_executor_agrees_with_the_serial_one_on_traffic_full_of_conflicts() {
+    let wallets = Vec::from_iter((0..400).map(Wallet::new));
+    for seed in 0..6 {
         println!("seed {seed}");
-        let mut chain = Harness::new();
+        let mut chain = Harness::among(wallets.clone(), |params| params.limits.tx_legs = 2);
         let mut traffic = Traffic::new(seed, &mut chain);
-        chain.block();
-        for round in 0..20 {
-            traffic.play(&mut chain, 16);
-            pad(&mut chain);
-            chain.log.cut(2000);
-            commit_both_ways(&mut chain, [0, 105, 200][round % 3]);
+        for round in 0..6 {
+            traffic.play(&mut chain, 500);
+            let mut pending = speculate(&chain, |question| chain.answer(question));
+            if round % 2 == 1 {
+                chain.run(&mut pending, 300, |_, question| Some(chain.answer(question)));
+                pending.rewind(Position(pending.end().0 - traffic.rng.random_range(0..300)));
+            }
+            commit_against_serial(&mut chain, pending);
         }
     }
 }
@@ -49,15 +58,14 @@ fn a_block_executed_speculatively_equals_one_executed_a_step_at_a_time() {
 #[test]
 fn a_speculation_does_not_stand_once_a_balance_that_it_read_has_changed() {
     let mut chain = Harness::new();
-    chain.send(WALLETS[0].pay(0, Address::ZERO, 1));
-    chain.block();
+    pad(&mut chain);
     // Each of these touches what the one before it changed: a token balance, then the operator's.
     chain.send(WALLETS[1].pay_token(0, WALLETS[2].address, 5));
     chain.send(WALLETS[2].pay_token(0, WALLETS[3].address, 7));
     chain.send(WALLETS[4].pay(0, OPERATOR, 9));
     pad(&mut chain);
-    chain.log.cut(2000);
-    commit_both_ways(&mut chain, 0);
+    let pending = speculate(&chain, |question| chain.answer(question));
+    commit_against_serial(&mut chain, pending);
     assert_eq!(chain.head.txs.len(), 3);
 }
 
@@ -66,20 +74,21 @@ fn a_speculation_does_not_stand_in_a_block_of_another_time() {
     let mut chain = Harness::new();
     chain.send(WALLETS[0].sign(probe::deploy(0)));
     chain.block();
-    // The first transaction is refused, so the block takes the time of a later one.
     pad(&mut chain);
-    chain.log.now_ms += 5000;
     let probe = WALLETS[0].address.create(0);
     chain.send(WALLETS[1].sign(unsigned(0, probe.into(), 0, probe::observeCall {}.abi_encode())));
-    chain.log.cut(2000);
-    commit_both_ways(&mut chain, 0);
+    pad(&mut chain);
+    let later = Answer::End { end_ms: chain.log.now_ms + 10_000, amendment: None };
+    let mut pending = speculate(&chain, |_| later.clone());
+    pending.rewind_to_entry(chain.head.holds().len);
+    commit_against_serial(&mut chain, pending);
     assert_eq!(chain.head.txs.len(), 1);
 }
 
 #[test]
-fn after_a_denial_what_read_the_denied_writes_is_executed_again() {
+fn nothing_sees_what_a_denied_transaction_wrote() {
     let mut chain = Harness::new();
-    let [owner, first, second, toucher, payer, holder, bystander, _] = *WALLETS;
+    let [owner, first, second, toucher, payer, ..] = *WALLETS;
     let (probe, payee, fresh) = (owner.address.create(0), Wallet::new(50), Wallet::new(51));
     let observe = || probe::observeCall {}.abi_encode();
     let call = |to, value: u128, data: Vec<u8>| probe::Call {
@@ -91,6 +100,7 @@ fn after_a_denial_what_read_the_denied_writes_is_executed_again() {
     chain.send(owner.sign(probe::deploy(0)));
     chain.block();
 
+    pad(&mut chain);
     // One of the denied sets a slot, and the other pays an account into being.
     let writes = [call(probe, 0, observe()), call(payee.address, 10u128.pow(18), Vec::new())];
     let denied = [first, second].into_iter().zip(writes).map(|(wallet, write)| {
@@ -98,20 +108,25 @@ fn after_a_denial_what_read_the_denied_writes_is_executed_again() {
         chain.send(wallet.sign(probe::run(0, probe, calls))).hash
     });
     let mut expected: Vec<_> = denied.map(|hash| (hash, Reason::AllocationRevoked)).collect();
-    // This one differs by the slot alone, which it finds set or has to set.
     chain.send(toucher.sign(unsigned(0, probe.into(), 0, observe())));
-    chain.send(holder.pay_token(0, bystander.address, 5));
-    // These differ by an account alone: one that was paid, and one that it paid in turn.
     expected.push((chain.send(payee.pay(0, fresh.address, 7)).hash, Reason::InsufficientFunds));
     chain.send(payer.pay(0, fresh.address, 9));
-    // These read only what the token transfer and each other wrote, so they stand both times.
-    chain.send(bystander.pay_token(0, holder.address, 3));
-    chain.send(bystander.pay(1, holder.address, 2));
-    chain.log.cut(2000);
+    pad(&mut chain);
 
-    let rewound_twice = chain.build().seal();
-    let mut never_rewound = chain.pending();
-    chain.fill(&mut never_rewound);
-    assert_same(&rewound_twice, &never_rewound.seal());
-    assert_eq!((refused(&rewound_twice), rewound_twice.txs.len()), (expected, 5));
+    let mut pending = speculate(&chain, |question| chain.answer(question));
+    chain.run(&mut pending, usize::MAX, |_, _| Some(Answer::Held));
+    pending.rewind_to_entry(chain.head.holds().len + 1);
+    commit_against_serial(&mut chain, pending);
+    assert_eq!((refused(&chain.head), chain.head.txs.len()), (expected, 2));
+}
+
+#[test]
+fn a_transaction_that_destroys_the_operators_account_burns_its_tip() {
+    let (alice, operator) = (WALLETS[0], WALLETS[0].address.create(0));
+    let mut chain = Harness::with(|params| params.operator = operator);
+    let tx = probe::self_destruct(0, 0, Some(Address::repeat_byte(1)));
+    let tx = chain.send(alice.sign(tx));
+    let pending = chain.pending();
+    commit_against_serial(&mut chain, pending);
+    assert_eq!(refused(&chain.head), [(tx.hash, Reason::CashBurnt)]);
 }

@@ -2,12 +2,13 @@
 
 use alloy_consensus::{TxEip1559, TxEip2930, TxLegacy};
 use alloy_eips::eip2930::AccessListItem;
-use alloy_primitives::{Address, B256};
+use alloy_primitives::{Address, B256, U256};
 use alloy_sol_types::SolCall;
 use kestrel_chain::testing::{BALANCE, OPERATOR, Wallet, unsigned};
-use kestrel_chain::{PendingBlock, Step};
+use kestrel_chain::{PendingBlock, Step, next_cut_ms};
 use kestrel_protocol::log::SignedTx;
-use kestrel_protocol::{TxHash, gateway};
+use kestrel_protocol::payout::{self, RefFrom};
+use kestrel_protocol::{Amount, Answer, Question, gateway};
 use rand::prelude::*;
 
 use crate::harness::{Harness, LIVE, REVOKED, WALLETS};
@@ -20,7 +21,8 @@ const SHA256_PRECOMPILE: Address = Address::with_last_byte(2);
 pub struct Traffic {
     pub rng: StdRng,
     probe: Address,
-    sent: Vec<TxHash>,
+    wallets: Vec<Wallet>,
+    sent: Vec<SignedTx>,
 }
 
 impl Traffic {
@@ -30,43 +32,56 @@ impl Traffic {
         Self {
             rng: StdRng::seed_from_u64(seed),
             probe: WALLETS[0].address.create(0),
+            wallets: chain.wallets.clone(),
             sent: Vec::new(),
         }
     }
 
-    /// Every address that the traffic can pay, given the contracts that it has made.
+    /// The few addresses that the traffic pays, so that its transactions often conflict.
     pub fn payees(&self) -> Vec<Address> {
-        let others = [OPERATOR, STRANGER, SHA256_PRECOMPILE, gateway::ADDRESS, self.probe];
+        let others =
+            [OPERATOR, STRANGER, SHA256_PRECOMPILE, gateway::ADDRESS, payout::ADDRESS, self.probe];
         WALLETS.iter().map(|wallet| wallet.address).chain(others).collect()
     }
 
-    /// Appends about `count` transactions, with control records and cuts among them, and then a cut.
+    /// Appends `count` transactions, some of them copies, with other records among them, and then
+    /// a cut.
     pub fn play(&mut self, chain: &mut Harness, count: usize) {
+        let mut pending = chain.pending();
+        let no_end = Answer::End { end_ms: u64::MAX, amendment: None };
         for _ in 0..count {
-            let tx = self.next_tx(&chain.build());
-            // The log takes each hash once.
-            if !self.sent.contains(&tx.hash) {
-                self.sent.push(tx.hash);
-                chain.send(tx);
-            }
+            chain.run(&mut pending, usize::MAX, |_, question| match question {
+                Question::Open { .. } => Some(no_end.clone()),
+                Question::Legs { .. } => Some(chain.answer(question)),
+            });
+            let copy = self.sent.iter().nth_back(self.rng.random_range(0..20)).cloned();
+            let tx = copy.filter(|_| self.rng.random_bool(0.15));
+            let tx = tx.unwrap_or_else(|| self.next_tx(&pending));
+            self.sent.push(tx.clone());
+            chain.send(tx);
+            let timestamp_ms = chain.log.now_ms;
             match self.rng.random_range(0..40) {
-                0..4 => chain.log.steps.push(Step::Control),
-                4 => chain.log.cut(self.rng.random_range(0..20_000)),
-                _ => chain.log.now_ms += self.rng.random_range(0..100),
+                0..3 => chain.log.steps.push(Step::Control { timestamp_ms }),
+                3 => chain.log.steps.push(Step::Void { timestamp_ms }),
+                4 => (0..self.rng.random_range(1..10)).for_each(|_| chain.cut()),
+                _ => {
+                    let last_ms = next_cut_ms(&chain.params, timestamp_ms) - 1;
+                    chain.log.now_ms = last_ms.min(timestamp_ms + self.rng.random_range(0..100));
+                }
             }
         }
-        chain.log.cut(2000);
+        chain.cut();
     }
 
     fn next_tx(&mut self, pending: &PendingBlock) -> SignedTx {
-        let wallet = *WALLETS.choose(&mut self.rng).unwrap();
+        let wallet = *self.wallets.choose(&mut self.rng).unwrap();
         let skew = *[0, 0, 0, 0, 0, 0, 0, 1, 1, 2, -1].choose(&mut self.rng).unwrap();
         let nonce = pending.nonce(wallet.address).saturating_add_signed(skew);
         let to = *self.payees().choose(&mut self.rng).unwrap();
         let amount = *[0, 1, 999, 54_321, 7_000_000, BALANCE * 2].choose(&mut self.rng).unwrap();
         let id = B256::with_last_byte(self.rng.random_range(0..32));
         let allocation = self.allocation();
-        match self.rng.random_range(0..16) {
+        match self.rng.random_range(0..20) {
             0..3 => wallet.pay(nonce, to, amount),
             3 | 4 => wallet.pay_token(nonce, to, amount),
             5..8 => wallet.withdraw(nonce, id, allocation, "bank-02", amount),
@@ -98,6 +113,22 @@ impl Traffic {
                 );
                 wallet.sign(TxEip1559 { max_fee_per_gas: tx.max_fee_per_gas * 3, ..tx })
             }
+            14 | 15 => self.pay_out(wallet, nonce, id, amount),
+            16 => {
+                let call = gateway::withdrawForCall {
+                    reference_: id,
+                    allocation,
+                    recipient: "bank-02".into(),
+                    paymentReference: "invoice 7".into(),
+                    beneficiary: "A. Customer".into(),
+                };
+                wallet.sign(unsigned(nonce, gateway::ADDRESS.into(), amount, call.abi_encode()))
+            }
+            17 => {
+                let call =
+                    gateway::claimForCall { deposit: id, amount: U256::from(amount), wallet: to };
+                wallet.sign(unsigned(nonce, gateway::ADDRESS.into(), 0, call.abi_encode()))
+            }
             _ => {
                 let calls = (0..self.rng.random_range(1..4)).map(|_| {
                     probe::withdrawal(self.rng.random(), self.allocation(), self.rng.random())
@@ -106,6 +137,19 @@ impl Traffic {
                 wallet.sign(probe::run(nonce, self.probe, calls))
             }
         }
+    }
+
+    /// A leg whose ID, allocation and amount may all depend on the calls before it.
+    fn pay_out(&mut self, wallet: Wallet, nonce: u64, reference: B256, amount: Amount) -> SignedTx {
+        use RefFrom::{BlockNumber, Caller, CallerIfEven, Counter};
+        let call = payout::payCall {
+            from: *[Caller, Counter, BlockNumber, CallerIfEven].choose(&mut self.rng).unwrap(),
+            reference_: reference,
+            allocations: vec![self.allocation(), self.allocation()],
+            recipient: "bank-02".into(),
+            spread: U256::from(self.rng.random_range(0..3)),
+        };
+        wallet.sign(unsigned(nonce, payout::ADDRESS.into(), amount, call.abi_encode()))
     }
 
     fn allocation(&mut self) -> B256 {

@@ -2,9 +2,11 @@
 
 use alloy_consensus::{TxEip1559, TxEip4844, TxLegacy};
 use alloy_eips::Encodable2718;
+use alloy_eips::eip7702::SignedAuthorization;
 use alloy_primitives::{Address, Bytes, TxKind, U256};
 use kestrel_chain::testing::{params, unsigned};
 use kestrel_chain::{ValidationError, admit};
+use kestrel_protocol::{Params, Reason};
 use rand::prelude::*;
 
 use crate::harness::*;
@@ -57,6 +59,30 @@ fn each_broken_rule_is_named() {
     );
     assert_eq!(of(Bytes::from_static(&[0x7e, 0xc0])), UnknownType(0x7e));
     assert!(matches!(of(Bytes::new()), Undecodable(_)));
+}
+
+#[test]
+fn an_authorization_that_stock_clients_cannot_read_is_rejected() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    let mut tx = probe::delegate(0, bob, 0, Address::ZERO);
+    let good = tx.authorization_list[0].clone();
+    let bad = SignedAuthorization::new_unchecked(good.inner().clone(), 64, good.r(), good.s());
+    tx.authorization_list.push(bad);
+    let tx = chain.send(alice.sign(tx));
+    let expected = ValidationError::AuthorizationParity { index: 1, parity: 64 };
+    assert_eq!(admit(&params(), tx.raw.clone()).unwrap_err(), expected);
+    assert_eq!(refused(&chain.block()), [(tx.hash, Reason::InvalidTransaction)]);
+}
+
+#[test]
+fn a_chain_with_no_minimum_price_still_needs_the_base_fee() {
+    let free = Params { min_gas_price: 0, ..params() };
+    let admit_at = |max_fee_per_gas| {
+        let tx = unsigned(0, Address::ZERO.into(), 0, Vec::new());
+        let tx = TxEip1559 { max_fee_per_gas, max_priority_fee_per_gas: 0, ..tx };
+        admit(&free, WALLETS[0].sign(tx).raw).err()
+    };
+    assert_eq!([6, 7].map(admit_at), [Some(ValidationError::BelowBaseFee { max_fee: 6 }), None]);
 }
 
 /// Were there two encodings, one payment would have two hashes, and a header that nobody else accepts.

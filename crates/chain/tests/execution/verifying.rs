@@ -1,11 +1,11 @@
 //! A wrong block cannot be derived from the log.
 
 use alloy_consensus::Header;
-use alloy_primitives::{B256, keccak256};
-use kestrel_chain::testing::{Log, ledger_key};
+use alloy_primitives::B256;
+use kestrel_chain::testing::Log;
 use kestrel_chain::{Block, DeriveError, Step, Tx, derive};
 use kestrel_protocol::log::SignedTx;
-use kestrel_protocol::{BlockHeader, Denial, Manifest, Position, Reason, SecretKey};
+use kestrel_protocol::{Denial, Manifest, ManifestV2, Position, Proposal, Reason};
 
 use crate::harness::*;
 
@@ -16,112 +16,122 @@ fn txs() -> Vec<SignedTx> {
     [a.pay(0, b.address, 1), b.pay(0, a.address, 2)].into_iter().chain(legs).collect()
 }
 
-fn honest() -> (Harness, Block) {
-    let mut chain = Harness::new();
-    txs().into_iter().for_each(|tx| drop(chain.send(tx)));
-    chain.log.cut(2000);
-    let block = chain.build().seal();
-    (chain, block)
-}
-
-fn verify(chain: &Harness, manifest: &Manifest) -> Result<B256, DeriveError> {
-    derive(chain.params.clone(), chain.head.clone(), &chain.log.steps, manifest)
-        .map(|block| block.hash())
-}
-
-/// What a builder seals if it reads `txs` where the log has others.
-fn misread(txs: Vec<Option<SignedTx>>) -> Block {
+/// What a builder seals if it reads `txs`, with a control record for each `None`.
+fn sealed(txs: impl IntoIterator<Item = Option<SignedTx>>) -> (Harness, Block) {
     let mut chain = Harness::new();
     for tx in txs {
         match tx {
             Some(tx) => drop(chain.send(tx)),
-            None => chain.log.steps.push(Step::Control),
+            None => chain.log.steps.push(Step::Control { timestamp_ms: chain.log.now_ms }),
         }
     }
-    chain.log.cut(2000);
-    chain.build().seal()
+    chain.cut();
+    let block = chain.build().seal();
+    (chain, block)
+}
+
+fn honest() -> (Harness, Block) {
+    sealed(txs().into_iter().map(Some))
+}
+
+fn verify(chain: &Harness, proposal: &Proposal) -> Result<B256, DeriveError> {
+    derive(chain.head.clone(), &chain.log.steps, proposal).map(|block| block.hash())
+}
+
+/// The error for `block` with another manifest, which its header names.
+fn error_with(chain: &Harness, block: &Block, change: impl Fn(&mut ManifestV2)) -> DeriveError {
+    let mut manifest = block.manifest.v2().unwrap().clone();
+    change(&mut manifest);
+    let manifest = Manifest::V2(manifest);
+    let header = Header { extra_data: manifest.hash().into(), ..(*block.header).clone() };
+    verify(chain, &Proposal { header: header.into(), manifest }).unwrap_err()
 }
 
 #[test]
-fn a_wrong_state_root_gives_another_hash() {
+fn a_wrong_state_root_is_caught() {
     let (chain, block) = honest();
-    let forged = BlockHeader::from(Header {
-        state_root: chain.head.header.state_root,
-        ..(*block.header).clone()
-    });
-    assert_eq!(verify(&chain, &block.manifest), Ok(block.hash()));
-    assert_ne!(block.hash(), forged.hash());
+    assert_eq!(verify(&chain, &block.proposal()), Ok(block.hash()));
+    let header = Header { state_root: chain.head.header.state_root, ..(*block.header).clone() };
+    let forged = Proposal { header: header.into(), ..block.proposal() };
+    assert_eq!(verify(&chain, &forged), Err(DeriveError::WrongHeader { derived: block.hash() }));
 }
 
 #[test]
-fn a_skipped_or_reordered_transaction_gives_another_hash() {
-    let (chain, block) = honest();
+fn a_skipped_or_reordered_transaction_is_caught() {
+    let (chain, _) = honest();
     let faithful: Vec<_> = txs().into_iter().map(Some).collect();
-    let (mut skipped, mut reordered) = (faithful.clone(), faithful.clone());
+    let (mut skipped, mut reordered) = (faithful.clone(), faithful);
     skipped[1] = None;
-    reordered.swap(0, 1);
-
-    assert_eq!(misread(faithful).hash(), block.hash());
-    for wrong in [misread(skipped), misread(reordered)] {
-        assert_eq!(verify(&chain, &wrong.manifest), Ok(block.hash()));
-        assert_ne!(wrong.hash(), block.hash());
+    // Both are refused, so the state is the same either way.
+    reordered.swap(2, 3);
+    for (_, wrong) in [sealed(skipped), sealed(reordered)] {
+        assert_eq!(verify(&chain, &wrong.proposal()), Err(DeriveError::WrongManifest));
     }
 }
 
 #[test]
-fn a_refusal_needs_harrowgates_signature_on_its_reason() {
-    let (mut chain, block) = honest();
-    let held = &block.legs[0];
-    let impostor = SecretKey::from(keccak256("impostor"));
-    chain.denials.insert(Denial::sign(7447, held, Reason::BankFrozen, &impostor));
-    let mut manifest = chain.build().seal().manifest;
-    assert_eq!(verify(&chain, &manifest), Err(DeriveError::ForgedDenial { tx: held.tx }));
-
-    // Dropping it without a word leaves a blocked sender that execution does not find.
-    manifest.denials.pop();
-    assert_eq!(verify(&chain, &manifest), Err(DeriveError::WrongCrossBlockState));
-
-    let mut manifest = block.manifest.clone();
-    manifest.denials[0].reason = Reason::BankFrozen;
-    assert!(matches!(verify(&chain, &manifest), Err(DeriveError::ForgedDenial { .. })));
-}
-
-#[test]
-fn denials_are_exactly_those_used_in_order() {
+fn every_part_of_a_manifest_is_checked() {
     let (chain, block) = honest();
-    let [first, second] = block.manifest.denials.clone().try_into().unwrap();
-    let mut elsewhere = block.legs[0].clone();
-    elsewhere.tx = B256::ZERO;
-    let unused = Denial::sign(7447, &elsewhere, Reason::BankFrozen, &ledger_key());
-    for denials in [
-        vec![second.clone(), first.clone()],
-        vec![first.clone(), second.clone(), second.clone()],
-        vec![first, second, unused],
-    ] {
-        let manifest = Manifest { denials, ..block.manifest.clone() };
-        assert_eq!(verify(&chain, &manifest), Err(DeriveError::WrongDenials));
+    const FROZEN: Denial = Denial { leg: 0, reason: Reason::BankFrozen };
+    let changes: [fn(&mut ManifestV2); 12] = [
+        |manifest| manifest.version = 1,
+        |manifest| manifest.denials[0].1 = FROZEN,
+        |manifest| manifest.denials.swap(0, 1),
+        |manifest| manifest.denials.truncate(1),
+        |manifest| manifest.denials.push((3, FROZEN)),
+        |manifest| manifest.denials.push((4, FROZEN)),
+        |manifest| manifest.voids.push(Position(9)),
+        |manifest| manifest.holds.hash[0] ^= 1,
+        |manifest| manifest.log[0] ^= 1,
+        |manifest| manifest.refusals[0] ^= 1,
+        |manifest| manifest.carried[0] ^= 1,
+        |manifest| manifest.unpaid_fees += 1,
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        assert_eq!(error_with(&chain, &block, change), DeriveError::WrongManifest, "{index}");
     }
+    assert_eq!(error_with(&chain, &block, |it| it.version = 3), DeriveError::UnknownVersion(3));
 }
 
 #[test]
-fn a_block_ends_after_a_cut_or_where_it_is_full_and_is_never_empty() {
-    let ending = |end| Manifest { end: Position(end), ..Manifest::default() };
-    let (mut chain, _) = honest();
-    chain.log.steps.push(Step::Control);
-    assert_eq!(verify(&chain, &ending(0)), Err(DeriveError::Empty));
-    assert_eq!(verify(&chain, &ending(2)), Err(DeriveError::NotAtCut));
-    assert_eq!(verify(&chain, &ending(7)), Err(DeriveError::NotAtCut));
-    assert_eq!(verify(&chain, &ending(8)), Err(DeriveError::MissingSteps { reached: Position(7) }));
+fn a_block_ends_before_the_first_record_past_its_end_or_where_it_is_full() {
+    let (chain, block) = honest();
+    let ending = |chain: &Harness, end| error_with(chain, &block, |it| it.end = Position(end));
+    assert_eq!(ending(&chain, 0), DeriveError::Empty);
+    assert_eq!(ending(&chain, 2), DeriveError::EndsLater);
+    assert_eq!(ending(&chain, 6), DeriveError::EndsEarlier { at: Position(5) });
+    assert_eq!(ending(&chain, 7), DeriveError::MissingSteps { reached: Position(6) });
 
     let mut small = Harness::with(|params| {
         (params.limits.tx_gas, params.limits.block_gas) = (500_000, 530_000)
     });
     small.log = chain.log.clone();
-    assert_eq!(verify(&small, &ending(6)), Err(DeriveError::Overfull { full_at: Position(2) }));
+    assert_eq!(ending(&small, 5), DeriveError::EndsEarlier { at: Position(2) });
+}
 
-    chain.log = Log::default();
-    chain.log.cut(2000);
-    assert_eq!(verify(&chain, &ending(1)), Err(DeriveError::Empty));
+#[test]
+fn a_forged_record_is_void_and_the_true_transaction_still_runs() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    let payment = alice.pay(0, bob.address, 1);
+    // Taken on trust, these bytes are refused, and leave a tombstone for the true hash.
+    let forged = chain.send(SignedTx { raw: withdraw(alice, 0, REVOKED).raw, ..payment.clone() });
+    let payment = chain.send(payment);
+    chain.cut();
+    let mut pending = chain.build();
+    assert_eq!((pending.txs().len(), pending.refusals().len()), (0, 1));
+
+    let void = Step::Void { timestamp_ms: forged.timestamp_ms };
+    let logged = std::mem::replace(&mut chain.log.steps[0], void);
+    pending.rewind(forged.position);
+    chain.fill(&mut pending);
+    let block = pending.seal();
+    assert_eq!((included(&block), refused(&block)), (vec![payment.hash], vec![]));
+
+    // A node that never heard of the forgery learns of it from the manifest.
+    chain.log.steps[0] = logged;
+    assert_eq!(verify(&chain, &block.proposal()), Ok(block.hash()));
+    let censored = error_with(&chain, &block, |manifest| manifest.voids.push(payment.position));
+    assert_eq!(censored, DeriveError::NotForged { position: payment.position });
 }
 
 #[test]
