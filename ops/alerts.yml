@@ -61,6 +61,12 @@ groups:
         annotations:
           summary: An rpc node is answering `busy`.
 
+      - alert: BuilderBarred
+        expr: max by (builder) (kestrel_ledger_builder_barred) == 1
+        labels: { severity: page }
+        annotations:
+          summary: A verifier found that {{ $labels.builder }} wrote a false entry. See `kestrel operator bars`.
+
       - alert: NodeDown
         expr: up{job="kestrel"} == 0 or kestrel_ready == 0
         for: 2m

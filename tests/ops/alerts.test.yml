@@ -32,3 +32,18 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, role: log }
             exp_annotations: { summary: The log group stops if it loses or restarts one more replica. }
+
+  - name: a barred builder is named until its bar is lifted
+    interval: 10s
+    input_series:
+      - { series: 'kestrel_ledger_builder_barred{node="ledger-1",builder="builder-2"}', values: 1x9 0x20 }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: BuilderBarred
+        exp_alerts:
+          - exp_labels: { severity: page, builder: builder-2 }
+            exp_annotations:
+              summary: A verifier found that builder-2 wrote a false entry. See `kestrel operator bars`.
+      - eval_time: 3m
+        alertname: BuilderBarred
+        exp_alerts: []
