@@ -7,7 +7,7 @@ use kestrel_protocol::{
     Denial, Submission,
     holds::{ExtendHolds, Extended, MAX_EXTENSION, Object},
     judge::GetSettledIds,
-    ledger::{CheckLegs, GetConfirmers, GetHead, Verdict},
+    ledger::{CheckLegs, GetConfirmers, GetHead, Heartbeat, Verdict},
 };
 use kestrel_raft::{Error, ReadTables, Replica};
 use metrics::counter;
@@ -28,8 +28,10 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, genesis_config: &Arc<GenesisC
         let Server { replica, genesis_config } = this.clone();
         async move { Ok(commit(&replica, genesis_config, submission).await?) }
     });
-    let this = server.clone();
-    net.handle(move |_: Caller, _: GetHead| this.clone().read(|ledger, _| ledger.heartbeat()));
+    let (this, generation) = (server.clone(), replica.identity().generation);
+    net.handle(move |_: Caller, _: GetHead| {
+        this.clone().read(move |ledger, _| Heartbeat { generation, ..ledger.heartbeat() })
+    });
     let this = server.clone();
     net.handle(move |_: Caller, _: GetConfirmers| {
         this.clone().read(|ledger, _| ledger.confirmers().clone())

@@ -135,7 +135,8 @@ impl Follower {
 
 impl Publisher {
     fn update_for(&self, position: FollowLedger) -> Shared {
-        let update = self.replica.read(|ledger, _| ledger.holds_update(&position));
+        let mut update = self.replica.read(|ledger, _| ledger.holds_update(&position));
+        update.heartbeat.generation = self.replica.identity().generation;
         let update = add_commits(update, &position, &self.replica.view());
         let mut next = position;
         let follows = next.advance(&update);

@@ -62,8 +62,6 @@ pub(super) struct Root {
 pub(super) struct RootV2 {
     /// The first block past version 1.
     pub first_block: u64,
-    /// Rises only when the ledger is deliberately restored.
-    pub generation: u64,
     /// By the builder's name.
     pub bars: BTreeMap<String, Bar>,
     pub edit_wait: EditWait,
