@@ -112,10 +112,12 @@ impl Api {
         struct Commit {
             submission: Submission,
         }
+        if number == 0 {
+            return Ok(0);
+        }
         let fields = json!({ "number": U64::from(number) });
-        let commit: Option<Commit> = self.as_operator("harrowgate_getCommit", fields).await?;
-        let unpaid = commit.and_then(|commit| Some(commit.submission.manifest.v2()?.unpaid_fees));
-        Ok(unpaid.unwrap_or(0).into())
+        let commit: Commit = self.as_operator("harrowgate_getCommit", fields).await?;
+        Ok(commit.submission.manifest.v2().map_or(0, |manifest| manifest.unpaid_fees.into()))
     }
 
     /// Asks every rpc node for its head, until one has block `number`.
