@@ -115,12 +115,8 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
     let of = |role| nodes.iter().filter(move |node| node.role == role);
     let mut missing = Vec::new();
     for (role, group) in [(Role::Ledger, "Harrowgate"), (Role::Log, "the log")] {
-        let (all, ready) = (of(role).count(), of(role).filter(|node| node.is_ready()).count());
-        if ready <= all / 2 {
-            let running = of(role).filter(|node| node.state != State::Down).count();
-            let quorum = format!("a quorum of {group} ({running} of {all} running, {ready} ready)");
-            missing.push(not_started(nodes, role, group).unwrap_or(quorum));
-        }
+        let quorum = missing_quorum(group, &of(role).collect::<Vec<_>>());
+        missing.extend(quorum.map(|quorum| not_started(nodes, role, group).unwrap_or(quorum)));
     }
     if !missing.is_empty() {
         // The other roles wait for these two, so naming them as well would mislead.
@@ -137,4 +133,27 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
         }
     }
     missing
+}
+
+/// Says so if too few of a group's replicas are ready, with the cause if their disks are the cause.
+fn missing_quorum(group: &str, replicas: &[&NodeReport]) -> Option<String> {
+    let count = |is: &dyn Fn(&NodeReport) -> bool| replicas.iter().filter(|node| is(node)).count();
+    let says = |key: &str, value: bool| count(&|node| node.details.get(key) == Some(&value.into()));
+    let (all, ready) = (replicas.len(), count(&NodeReport::is_ready));
+    let (running, minority) = (count(&|node| node.state != State::Down), all / 2);
+    let (vouching, unproven) = (says("vouches", true), says("vouches", false));
+    let cause = if says("lostData", true) > minority {
+        format!(": {} have an empty or old disk, which is too many", says("lostData", true))
+    } else if vouching <= minority && (minority + 1..all).contains(&(vouching + unproven)) {
+        format!(
+            ": {unproven} cannot vouch for their disks after a reboot or a change of disk, so \
+             every replica is needed"
+        )
+    } else {
+        String::new()
+    };
+    let remedy = if cause.is_empty() { "" } else { "; see `kestrel replica recover`" };
+    (ready <= minority).then(|| {
+        format!("a quorum of {group} ({running} of {all} running, {ready} ready){cause}{remedy}")
+    })
 }

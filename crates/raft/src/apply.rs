@@ -138,6 +138,7 @@ impl<M: Machine> Applier<M> {
         let mut state = self.state.write();
         let State { machine, tables, at } = &mut *state;
         at.applied = Some(entry.log_id);
+        at.authors.applied(entry.log_id);
         let mut boot_ids = Vec::new();
         match entry.payload {
             EntryPayload::Blank => {}
@@ -207,6 +208,8 @@ impl<M: Machine> Applier<M> {
     pub fn jump(&self, to: LogId, membership: StoredMembership) {
         let mut state = self.state.write();
         (state.at.applied, state.at.membership) = (Some(to), membership);
+        // The operator has chosen these tables, so no member's history is evidence against them.
+        state.at.authors = Default::default();
         let applied = Applied::from(&state.at);
         drop(state);
         self.quorum.applied(Some(to), &[]);

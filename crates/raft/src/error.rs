@@ -6,6 +6,7 @@ use std::{
 };
 
 use kestrel_net::CallError;
+use kestrel_node::Alarm;
 use serde::{Deserialize, Serialize};
 
 /// Every variant but [`Error::InDoubt`] means that the command was not applied and never will be.
@@ -55,6 +56,8 @@ pub enum Fatal {
     Damaged { path: PathBuf, cause: String },
     #[error("{path} has {what} format {found}, but this version reads only format {known}")]
     Format { path: PathBuf, what: &'static str, found: u32, known: u32 },
+    #[error("stopped with the alarm {0}")]
+    Alarm(Alarm),
     #[error("replication stopped: {0}")]
     Raft(String),
 }

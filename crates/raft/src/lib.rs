@@ -7,16 +7,18 @@
 //! | --- | --- |
 //! | `propose`, `queue` | route it to the leader, and batch it into one entry with others |
 //! | `store::log`, `wire` | sync the entry on the leader and stream it to the followers |
-//! | `quorum`, `rejoin` | count the acknowledgements under the old-disk rule |
+//! | `quorum`, `rejoin` | count the acknowledgements under the bad-disk rule |
 //! | `apply`, `store::view` | run the machine on tables in memory |
 //! | `store::disk`, `compact` | checkpoint the tables, then drop the old end of the log |
 //!
 //! # Invariants
 //!
 //! - A command is answered only once a quorum has synced it.
-//! - A quorum survives one disk that is old or empty: see `rejoin`. No safety depends on a clock.
+//! - A quorum survives a minority of disks that are old, empty or half refilled: see `rejoin`.
+//! - No safety depends on a clock.
 //! - Only an operator starts a group, and replicas of different histories never talk: see `identity`.
 //! - The tables on disk are exactly the result of the log up to the index stored with them.
+//! - A replica that sees a committed entry contradicted stops with an alarm: see `evidence`.
 //! - Bytes that fail a checksum are never applied, served or sent. The process stops instead.
 //!
 //! # Crash recovery
@@ -32,6 +34,7 @@ mod clock;
 mod compact;
 mod copy;
 mod error;
+mod evidence;
 mod identity;
 mod lateness;
 mod machine;

@@ -1,187 +1,227 @@
-//! Holds back votes and acknowledgements until they are a quorum under the old-disk rule.
+//! Holds back votes and acknowledgements until they are a quorum under the rule in `rejoin`.
 //!
-//! openraft counts plain majorities. It is only shown an answer from or to a recovering replica
-//! once [`is_quorum`] holds, so every majority that it counts is also a quorum of ours.
+//! openraft counts plain majorities. It is shown an answer at once if both its sender and this
+//! replica vouch, and otherwise only when `roll_call` has found a quorum that covers the answer. So
+//! a majority that openraft counts either vouches throughout, or has been checked here.
 
-use std::collections::{BTreeMap, BTreeSet};
+pub mod mark;
+mod own;
+pub mod roll_call;
+pub mod round;
+
+use std::collections::BTreeMap;
 
 use tokio::sync::watch;
 
 use crate::{
-    bootstrap::is_bootstrapping,
-    rejoin::{BootId, Grant, RecoveryState, is_elected, is_quorum},
-    types::{LeaderId, LogId, MemberId, Membership},
+    rejoin::{BootId, Sender},
+    types::{LeaderId, LogId, MemberId, Position},
 };
+use mark::{Mark, MarkFile};
+use own::OwnDisk;
+use round::{Phase, Roll, Round, RoundId};
 
-/// One election or pre-vote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Round {
-    pub ballot: LeaderId,
-    pub pre_vote: bool,
-}
-
-#[derive(Default)]
-struct Votes {
-    ballot: Option<LeaderId>,
-    grants: BTreeMap<MemberId, Grant>,
-}
-
-struct Counts {
+struct State {
     me: MemberId,
-    recovery: RecoveryState,
-    /// The voters: two sets while the membership changes, and each needs its quorum.
-    configs: Vec<BTreeSet<MemberId>>,
-    /// It has applied nothing that a leader wrote.
-    bootstrapping: bool,
-    /// The last election and the last pre-vote, whose requests may still be going out beside it.
-    votes: [Votes; 2],
-    /// Each member's last synced entry, this replica's included.
-    synced: BTreeMap<MemberId, (LogId, RecoveryState)>,
-    /// The last entry that a quorum is known to have synced.
-    safe: Option<LogId>,
+    own: OwnDisk,
+    applied: Option<LogId>,
+    /// The last round of each [`Phase`]. A pre-vote's requests may go out beside an election's.
+    rounds: [Option<Round>; 3],
+    /// Each follower as it last answered.
+    followers: BTreeMap<MemberId, Sender>,
     /// Boots heard of since the last batch.
     rejoining: BTreeMap<MemberId, BootId>,
+    waiver: Roll,
 }
 
-impl Counts {
-    fn in_every_config(&self, holds: impl Fn(&BTreeSet<MemberId>) -> bool) -> bool {
-        !self.configs.is_empty() && self.configs.iter().all(holds)
+impl State {
+    /// The round `id`, which begins now unless it or a later one has begun.
+    fn round(&mut self, id: RoundId) -> Option<&mut Round> {
+        let last = &mut self.rounds[id.phase as usize];
+        last.take_if(|last| last.id.ballot < id.ballot);
+        Some(last.get_or_insert_with(|| Round::new(id))).filter(|round| round.id == id)
     }
 
-    fn elects(&self, votes: &Votes) -> bool {
-        self.in_every_config(|ids| {
-            let grants = ids.iter().filter_map(|id| votes.grants.get(id).copied());
-            is_elected(ids.len(), self.bootstrapping, grants)
+    /// Counts an answer, and says whether others are waiting for their quorum.
+    fn count(&mut self, id: RoundId, member: MemberId, answer: (Sender, u64)) -> bool {
+        self.round(id).is_some_and(|round| {
+            round.answers.insert(member, answer);
+            round.is_holding()
         })
     }
 
-    fn record_synced(&mut self, member: MemberId, last: LogId, recovery: RecoveryState) {
-        self.synced.insert(member, (last, recovery));
-        let quorum_holds = |entry: &LogId| {
-            let holder = |id: &MemberId| {
-                let (last, recovery) = self.synced.get(id)?;
-                (last.leader_id == entry.leader_id && last >= entry).then_some(*recovery)
-            };
-            self.in_every_config(|ids| is_quorum(ids.len(), ids.iter().filter_map(holder)))
-        };
-        let safe = self.synced.values().map(|(last, _)| *last).filter(quorum_holds).max();
-        self.safe = self.safe.max(safe);
+    /// The rounds in which an answer waits.
+    fn holding(&self) -> Vec<Round> {
+        let rounds = self.rounds.iter().flatten().filter(|round| round.is_holding());
+        let mut rounds: Vec<_> = rounds.cloned().collect();
+        // This process still holds what it answered, so it can answer again as it is now.
+        let own = rounds.iter_mut().filter_map(|round| round.answers.get_mut(&self.me));
+        own.for_each(|(sender, _)| *sender = self.own.sender());
+        rounds
     }
 }
 
 /// This replica's recovery state, and the answers that it has had as candidate or leader.
 #[derive(Clone)]
-pub struct QuorumTracker(watch::Sender<Counts>);
+pub struct QuorumTracker(watch::Sender<State>);
 
+/// This replica's own disk.
 impl QuorumTracker {
     pub fn new(me: MemberId, boot: BootId) -> Self {
-        Self(watch::Sender::new(Counts {
+        Self(watch::Sender::new(State {
             me,
-            recovery: RecoveryState::Recovering(boot),
-            configs: Vec::new(),
-            bootstrapping: false,
-            votes: Default::default(),
-            synced: BTreeMap::new(),
-            safe: None,
+            own: OwnDisk::new(boot),
+            applied: None,
+            rounds: Default::default(),
+            followers: BTreeMap::new(),
             rejoining: BTreeMap::new(),
+            waiver: Roll::new(),
         }))
     }
 
-    pub fn recovery(&self) -> RecoveryState {
-        self.0.borrow().recovery
+    /// Changes the state, and wakes nobody.
+    fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut result = None;
+        self.0.send_if_modified(|state| {
+            result = Some(change(state));
+            false
+        });
+        result.expect("the change has run")
     }
 
-    pub fn set_membership(&self, membership: &Membership) {
-        if self.0.borrow().configs != *membership.get_joint_config() {
-            self.0.send_modify(|counts| counts.configs.clone_from(membership.get_joint_config()));
-        }
+    /// See [`OwnDisk::start`].
+    pub fn start(&self, disk: Position, file: Option<MarkFile>, mark: Option<Mark>) {
+        self.update(|state| state.own.start(disk, file, mark));
     }
 
-    /// Whether `member` had rejoined when it last acknowledged an entry.
-    pub fn has_rejoined(&self, member: MemberId) -> bool {
-        self.0
-            .borrow()
-            .synced
-            .get(&member)
-            .is_some_and(|(_, recovery)| *recovery == RecoveryState::Rejoined)
+    /// Keeps the mark from expiring while nothing is synced.
+    pub fn refresh_mark(&self) {
+        self.update(|state| state.own.write_mark());
+    }
+
+    pub fn sender(&self) -> Sender {
+        self.0.borrow().own.sender()
+    }
+
+    /// The ballot of the last vote that has been synced.
+    pub fn ballot(&self) -> Option<LeaderId> {
+        self.0.borrow().own.position().ballot
+    }
+
+    pub fn last_applied(&self) -> Option<LogId> {
+        self.0.borrow().applied
+    }
+
+    /// See [`OwnDisk::missing`].
+    pub fn missing(&self) -> Option<LogId> {
+        self.0.borrow().own.missing()
+    }
+
+    /// Notes a synced vote. It must be called before Raft hears of the sync.
+    pub fn voted(&self, ballot: LeaderId) {
+        self.update(|state| state.own.synced(Position { ballot: Some(ballot), last: None }));
+    }
+
+    /// Notes and counts synced entries. It must be called before Raft hears of the sync.
+    pub fn synced_locally(&self, last: LogId) {
+        self.0.send_if_modified(|state| {
+            state.own.synced(Position { ballot: None, last: Some(last) });
+            let round = RoundId { phase: Phase::Leading, ballot: last.leader_id };
+            last.leader_id.node_id == state.me
+                && state.count(round, state.me, (state.own.sender(), last.index))
+        });
     }
 
     /// Notes how far this replica has applied, and that entry's boot IDs, which may let it rejoin.
-    pub fn applied(&self, last: Option<LogId>, boot_ids: &[BootId]) {
-        self.0.send_if_modified(|counts| {
-            counts.bootstrapping = is_bootstrapping(last);
-            counts.recovery = counts.recovery.after_applying(boot_ids);
-            !boot_ids.is_empty()
+    pub fn applied(&self, last: Option<LogId>, boots: &[BootId]) {
+        self.0.send_if_modified(|state| {
+            state.applied = last;
+            state.own.applied(last, boots);
+            !boots.is_empty()
         });
+    }
+}
+
+/// Other replicas' answers.
+impl QuorumTracker {
+    /// Whether `member` had rejoined when it last acknowledged an entry.
+    pub fn has_rejoined(&self, member: MemberId) -> bool {
+        let state = self.0.borrow();
+        let own = (member == state.me).then(|| state.own.sender());
+        own.or(state.followers.get(&member).copied()).is_some_and(|sender| sender.has_rejoined())
     }
 
     /// The boot IDs for a leader's next batch.
     pub fn take_rejoining(&self) -> Vec<BootId> {
-        let mut boot_ids = Vec::new();
-        self.0.send_if_modified(|counts| {
-            boot_ids.extend(std::mem::take(&mut counts.rejoining).into_values());
-            if let RecoveryState::Recovering(own) = counts.recovery {
-                boot_ids.push(own);
-            }
-            false
-        });
-        boot_ids
+        self.update(|state| {
+            let own = Some(state.own.sender()).filter(|own| !own.has_rejoined());
+            std::mem::take(&mut state.rejoining).into_values().chain(own.map(|o| o.boot)).collect()
+        })
     }
 
-    /// Starts counting a round, unless it or a later one has started.
-    pub fn open_round(&self, round: Round, empty: bool) {
-        self.0.send_modify(|counts| {
-            let own = Grant { recovery: counts.recovery, empty };
-            let votes = &mut counts.votes[usize::from(round.pre_vote)];
-            if votes.ballot < Some(round.ballot) {
-                *votes = Votes { ballot: Some(round.ballot), grants: BTreeMap::new() };
-            }
-            // A pre-vote may be repeated long after, when this replica has rejoined.
-            if votes.ballot == Some(round.ballot) {
-                votes.grants.insert(counts.me, own);
-            }
-        });
+    /// Lets these processes stand for every voter. That ends when one of them does.
+    pub fn waive(&self, present: Roll) {
+        self.0.send_modify(|state| state.waiver = present);
     }
 
-    /// Counts a granted vote and waits for the round's quorum. False if a later round began.
-    pub async fn granted(&self, round: Round, voter: MemberId, grant: Grant) -> bool {
-        let kind = usize::from(round.pre_vote);
-        let is_open = |counts: &Counts| counts.votes[kind].ballot == Some(round.ballot);
-        self.0.send_modify(|counts| {
-            if is_open(counts) {
-                counts.votes[kind].grants.insert(voter, grant);
-            }
-        });
-        let mut counts = self.0.subscribe();
-        let over = counts.wait_for(|counts| !is_open(counts) || counts.elects(&counts.votes[kind]));
-        over.await.is_ok_and(|counts| is_open(&counts))
+    /// Counts a candidate's vote for itself. True if that begins the round.
+    pub fn stand(&self, id: RoundId) -> bool {
+        self.update(|state| {
+            let (me, own) = (state.me, state.own.sender());
+            state.round(id).is_some_and(|round| round.answers.insert(me, (own, 0)).is_none())
+        })
     }
 
-    /// Counts this replica's own sync.
-    pub fn synced_locally(&self, last: LogId) {
-        self.0.send_modify(|counts| counts.record_synced(counts.me, last, counts.recovery));
+    /// Counts a granted vote, and waits until Raft may count it. False if a later round began.
+    pub async fn granted(&self, round: RoundId, voter: MemberId, sender: Sender) -> bool {
+        self.hold(round, voter, sender, 0).await
     }
 
-    /// Counts a follower's acknowledgement of everything up to `last`.
-    pub fn acknowledged(&self, follower: MemberId, last: LogId, recovery: RecoveryState) {
-        self.0.send_modify(|counts| {
-            counts.record_synced(follower, last, recovery);
-            if let RecoveryState::Recovering(boot_id) = recovery {
-                counts.rejoining.insert(follower, boot_id);
+    /// The same for a follower's acknowledgement, to `leader`, of everything up to `last`.
+    pub async fn acknowledged(
+        &self,
+        leader: LeaderId,
+        follower: MemberId,
+        sender: Sender,
+        last: LogId,
+    ) -> bool {
+        self.update(|state| {
+            state.followers.insert(follower, sender);
+            if !sender.has_rejoined() {
+                state.rejoining.insert(follower, sender.boot);
             }
         });
-    }
-
-    /// Waits until `leader`'s Raft may count that acknowledgement.
-    pub async fn may_count(&self, leader: LeaderId, last: LogId, recovery: RecoveryState) {
+        let round = RoundId { phase: Phase::Leading, ballot: leader };
         // Raft never commits an earlier leader's entry by counting acknowledgements.
-        let inherited = last.leader_id != leader;
-        let mut counts = self.0.subscribe();
-        let countable = counts.wait_for(|counts| {
-            let both_rejoined = [recovery, counts.recovery] == [RecoveryState::Rejoined; 2];
-            inherited || both_rejoined || counts.safe >= Some(last)
+        last.leader_id != leader || self.hold(round, follower, sender, last.index).await
+    }
+
+    async fn hold(&self, id: RoundId, member: MemberId, sender: Sender, reach: u64) -> bool {
+        let mut both_vouch = false;
+        self.0.send_if_modified(|state| {
+            both_vouch = sender.vouches() && state.own.sender().vouches();
+            if let Some(round) = state.round(id).filter(|_| !both_vouch) {
+                round.held = round.held.max(Some(reach));
+            }
+            state.count(id, member, (sender, reach))
         });
-        // The sender is `self`, so the wait cannot fail.
-        countable.await.ok();
+        if both_vouch {
+            return true;
+        }
+        let is_released = |state: &State| {
+            let round = state.rounds[id.phase as usize].as_ref().filter(|round| round.id == id);
+            round.map(|round| round.released >= Some(reach))
+        };
+        let mut changes = self.0.subscribe();
+        let over = changes.wait_for(|state| is_released(state) != Some(false)).await;
+        over.is_ok_and(|state| is_released(&state) == Some(true))
+    }
+
+    fn release(&self, id: RoundId, reach: u64) {
+        self.0.send_modify(|state| {
+            if let Some(round) = state.round(id) {
+                round.released = round.released.max(Some(reach));
+            }
+        });
     }
 }

@@ -1,114 +1,177 @@
-//! The old-disk rule.
+//! The bad-disk rule: no committed entry is lost while at most f of 2f + 1 voters have a bad disk.
 //!
-//! Raft assumes that a disk never forgets, and a replica cannot tell that its disk is old. So after
-//! every start a replica is *recovering*, and says so with each vote and acknowledgement.
+//! Raft assumes that a disk never forgets, and a replica cannot always tell that its disk is old,
+//! empty or half refilled. So a process that starts does not *vouch* for its disk.
 //!
-//! 1. A set of votes or acknowledgements is a quorum if its rejoined members alone are a majority,
-//!    or if it is so large that it shares two members with every majority (3 of 3, 4 of 5). One of
-//!    those two has not forgotten.
-//! 2. A replica rejoins when it applies an entry that carries its boot ID. That entry was
-//!    appended after the boot and committed under rule 1.
-//! 3. A vote is granted once. A candidate that forgot its term cannot win that term again and
-//!    write different entries under the same log IDs.
-//! 4. An election counts at most one voter with an empty disk, since two are more forgetting than
-//!    rule 1 allows for. Only bootstrapping a group is exempt, and that takes every member's vote.
+//! 1. **Quorum.** Every vote and acknowledgement says whether its sender vouched before it handled
+//!    the request. An election or a commit needs a majority that vouched, or else every voter.
+//! 2. **Roll call.** "Every voter" counts only after one more round, in which each confirms that it
+//!    is the process that answered and that its vote is still the asker's. That proves one moment
+//!    at which all the answers stood, and at most f of them were untrue then.
+//! 3. **Rejoining.** A replica vouches once it applies a committed entry that carries the
+//!    [`BootId`] of this start. That entry follows all that the replica ever acknowledged.
+//! 4. **Ballots.** A replica grants only a ballot above its vote, and a restarted leader has to be
+//!    elected again. A candidate that forgot its term cannot write under the same log IDs twice.
+//! 5. **The mark.** A replica that vouches notes how far its disk has got in memory that outlives
+//!    the process but not the boot. A start vouches at once if its disk has got that far.
+//! 6. **Membership.** Changes are joint, and rules 1 and 2 hold in each half. A removed replica
+//!    counts toward f until it can no longer be heard.
 //!
-//! The running replica and the model check both decide with the functions here.
+//! Beyond the promise, an election is refused if more than f voters *know* that they lost data.
+//!
+//! The running replica and the model in `rejoin/model` both decide with the functions here.
 
 use serde::{Deserialize, Serialize};
 
-/// Names one start of one replica.
+/// Names one start of one replica's process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BootId(pub u128);
 
-/// Whether a replica's disk is known to hold all that it ever promised.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// How far a process has come since it started. It only moves down this list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecoveryState {
-    Recovering(BootId),
+    /// Its disk may have forgotten something.
+    Unproven,
+    /// The mark shows that its disk has forgotten nothing. It counts, but is not yet up to date.
+    Marked,
+    /// It has applied an entry that was committed after it started.
     Rejoined,
 }
 
-impl RecoveryState {
-    /// Rule 2: the recovery state after applying a committed entry that carries `boot_ids`.
-    pub fn after_applying(self, boot_ids: &[BootId]) -> Self {
-        match self {
-            Self::Recovering(boot_id) if boot_ids.contains(&boot_id) => Self::Rejoined,
-            unchanged => unchanged,
+/// The process behind a vote or an acknowledgement, as it was before it handled the request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sender {
+    pub boot: BootId,
+    pub recovery: RecoveryState,
+    /// It does not vouch, and its disk is empty or behind its mark.
+    pub lost_data: bool,
+}
+
+impl Sender {
+    pub fn vouches(&self) -> bool {
+        self.recovery != RecoveryState::Unproven
+    }
+
+    pub fn has_rejoined(&self) -> bool {
+        self.recovery == RecoveryState::Rejoined
+    }
+}
+
+/// Rule 3: whether the process `boot` rejoins by applying a committed entry that carries `boots`.
+pub fn rejoins(boot: BootId, boots: &[BootId]) -> bool {
+    boots.contains(&boot)
+}
+
+/// The answers from one set of voters. A joint membership has two such sets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Count {
+    pub voters: usize,
+    pub answers: usize,
+    pub vouching: usize,
+    pub lost_data: usize,
+}
+
+/// The two kinds of quorum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Quorum {
+    Vouched,
+    /// It counts only after a roll call.
+    EveryVoter,
+}
+
+impl Count {
+    /// Counts the answer, if any, of each voter.
+    pub fn of(answers: impl IntoIterator<Item = Option<Sender>>) -> Self {
+        answers.into_iter().fold(Self::default(), |count, answer| Self {
+            voters: count.voters + 1,
+            answers: count.answers + usize::from(answer.is_some()),
+            vouching: count.vouching + usize::from(answer.is_some_and(|from| from.vouches())),
+            lost_data: count.lost_data + usize::from(answer.is_some_and(|from| from.lost_data)),
+        })
+    }
+
+    /// Rule 1.
+    pub fn quorum(self) -> Option<Quorum> {
+        if self.vouching > self.voters / 2 {
+            Some(Quorum::Vouched)
+        } else {
+            (self.answers == self.voters).then_some(Quorum::EveryVoter)
         }
     }
-}
 
-/// Rule 1: whether distinct members with these recovery states are a quorum of `voters`.
-pub fn is_quorum(voters: usize, answers: impl IntoIterator<Item = RecoveryState>) -> bool {
-    let (mut all, mut rejoined) = (0, 0);
-    for recovery in answers {
-        all += 1;
-        rejoined += usize::from(recovery == RecoveryState::Rejoined);
+    /// Whether a majority is known to have lost data. It may have committed entries by itself.
+    pub fn has_lost_too_much(self) -> bool {
+        self.lost_data > self.voters / 2
     }
-    let majority = voters / 2 + 1;
-    let large = (voters + 2 - majority).min(voters).max(1);
-    rejoined >= majority || all >= large
 }
 
-/// Rule 3: whether a replica that last voted for `current` may consider `asked`.
+/// A replica's reply to a roll call. The vote includes openraft's `committed` flag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Presence<V> {
+    pub boot: BootId,
+    pub vote: V,
+}
+
+impl<V: PartialEq> Presence<V> {
+    /// Rule 2: whether this confirms an answer that process `boot` gave to the holder of `vote`.
+    pub fn confirms(&self, boot: BootId, vote: &V) -> bool {
+        self.boot == boot && self.vote == *vote
+    }
+}
+
+/// Rule 4: whether a replica that last voted for `current` may consider `asked`.
 pub fn is_new_ballot<B: Ord>(current: &B, asked: &B) -> bool {
     asked > current
 }
 
-/// A granted vote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Grant {
-    pub recovery: RecoveryState,
-    /// The voter holds nothing that any leader wrote.
-    pub empty: bool,
+/// How far a disk has got: the ballot of its vote, and its last entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress<B, L> {
+    pub ballot: B,
+    pub last: L,
 }
 
-/// Rules 1 and 4: whether `grants` elect a candidate. It is `bootstrapping` if it has applied
-/// nothing that any leader wrote.
-pub fn is_elected(voters: usize, bootstrapping: bool, grants: impl Iterator<Item = Grant>) -> bool {
-    let (empty, holding): (Vec<_>, Vec<_>) =
-        grants.partition(|grant| grant.empty && grant.recovery != RecoveryState::Rejoined);
-    let unanimous = empty.len() + holding.len() == voters;
-    let counted = holding.iter().chain(empty.first()).map(|grant| grant.recovery);
-    (bootstrapping && unanimous) || is_quorum(voters, counted)
-}
+impl<B: Ord + Copy, L: Ord + Copy> Progress<B, L> {
+    /// Rule 5: whether a start on this disk may vouch at once.
+    pub fn covers(&self, mark: &Self) -> bool {
+        self.ballot >= mark.ballot && self.last >= mark.last
+    }
 
-#[cfg(test)]
-mod model;
+    /// Rule 5: the mark after a sync. It never falls, not even when the log is truncated.
+    pub fn raised_to(self, synced: Self) -> Self {
+        Self { ballot: self.ballot.max(synced.ballot), last: self.last.max(synced.last) }
+    }
+}
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// `J` has rejoined, `r` is recovering with its disk, and `e` is recovering with an empty one.
-    fn elects(voters: usize, bootstrapping: bool, grants: &str) -> bool {
-        let grant = |kind| Grant {
-            recovery: if kind == 'J' {
-                RecoveryState::Rejoined
-            } else {
-                RecoveryState::Recovering(BootId(0))
-            },
-            empty: kind == 'e',
-        };
-        is_elected(voters, bootstrapping, grants.chars().map(grant))
+    /// `V` vouches, `u` does not, `l` knows that it has lost data, and `-` has not answered.
+    fn count(answers: &str) -> Count {
+        Count::of(answers.chars().map(|kind| {
+            let recovery =
+                if kind == 'V' { RecoveryState::Marked } else { RecoveryState::Unproven };
+            (kind != '-').then_some(Sender { boot: BootId(0), recovery, lost_data: kind == 'l' })
+        }))
     }
 
     #[test]
-    fn counting_a_recovering_voter_takes_one_more_vote() {
-        for (voters, enough) in [(1, "r"), (3, "JJ"), (3, "Jre"), (5, "JJJ"), (5, "rrre")] {
-            assert!(elects(voters, false, enough), "{enough} of {voters}");
+    fn a_quorum_is_a_majority_that_vouches_or_every_voter() {
+        for answers in ["V", "VV-", "VVV--", "VVVll"] {
+            assert_eq!(count(answers).quorum(), Some(Quorum::Vouched), "{answers}");
         }
-        for (voters, too_few) in [(3, "Jr"), (3, "rr"), (5, "JJ"), (5, "JJr")] {
-            assert!(!elects(voters, false, too_few), "{too_few} of {voters}");
+        for answers in ["u", "Vul", "uuuuu", "VVull"] {
+            assert_eq!(count(answers).quorum(), Some(Quorum::EveryVoter), "{answers}");
+        }
+        for answers in ["Vu-", "uu-", "VVuu-", "VVV---"] {
+            assert_eq!(count(answers).quorum(), None, "{answers}");
         }
     }
 
     #[test]
-    fn several_empty_disks_only_ever_bootstrap_a_group_and_only_unanimously() {
-        assert!(!elects(3, false, "Jee"));
-        assert!(!elects(5, false, "JJee"));
-        assert!(!elects(5, true, "eeee"));
-        assert!(elects(5, true, "eeeee"));
-        assert!(elects(5, false, "rrree"));
+    fn a_minority_may_have_lost_data_and_a_majority_may_not() {
+        assert!(["Vul", "uuull"].iter().all(|answers| !count(answers).has_lost_too_much()));
+        assert!(["l", "Vll", "VVlll"].iter().all(|answers| count(answers).has_lost_too_much()));
     }
 }

@@ -1,29 +1,35 @@
 //! Puts a replica together from its folder and its node.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use kestrel_node::Node;
-use openraft::SnapshotPolicy;
+use openraft::{RaftLogReader, SnapshotPolicy, storage::RaftLogStorage};
 use tokio::{sync::watch, task::spawn_blocking};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Fatal, FolderState, Machine, Replica, Status,
+    Fatal, FolderState, Identity, Machine, Replica, Status,
     apply::{Applier, StateMachine},
     bootstrap, compact,
     copy::Copies,
-    identity,
+    evidence, identity,
     propose::Proposer,
-    quorum::QuorumTracker,
+    quorum::{
+        QuorumTracker,
+        mark::{MarkFile, erase_mark},
+        roll_call,
+    },
     rejoin::BootId,
     replica::{Parts, Raft},
     status,
     store::{folder::Folder, log::Log},
-    types::member_id,
+    types::{Position, Vote, member_id},
     wire::{client::Network, server},
 };
 
 /// The least of the Raft log that is kept, however small the tables.
 const MIN_KEPT_LOG_BYTES: u64 = 64 << 20;
+const MARK_REFRESH: Duration = Duration::from_secs(60);
 
 /// A follower that hears nothing stays loyal for `election_timeout_max` and campaigns after a
 /// further election timeout: 400 to 500 ms in all, or eight heartbeats.
@@ -35,7 +41,7 @@ fn raft_config() -> openraft::Config {
         enable_pre_vote: Some(true),
         // A former leader that restarts waits its turn, like any other.
         enable_leader_restore: Some(false),
-        // The old-disk rule is what makes this safe.
+        // The bad-disk rule is what makes this safe.
         allow_log_reversion: Some(true),
         // `compact` decides when.
         snapshot_policy: SnapshotPolicy::Never,
@@ -62,6 +68,7 @@ impl<M: Machine> Replica<M> {
         config: M::Config,
         min_kept_log_bytes: u64,
     ) -> Result<Self, Fatal> {
+        node.health.alarm().map_or(Ok(()), |alarm| Err(Fatal::Alarm(alarm)))?;
         let folder = Folder::of::<M>(&node.data_dir);
         let identity = identity::establish(node, &folder).await?;
         let id = member_id(&node.name);
@@ -74,6 +81,7 @@ impl<M: Machine> Replica<M> {
             bootstrap::from_nothing(node, &log).await?;
             applier.folder.set_state(FolderState::Member(identity))?;
         }
+        consult_mark(node, identity, log.clone(), &applier, &quorum).await?;
 
         let network = Network { net: node.net.clone(), quorum: quorum.clone() };
         let machine = StateMachine(applier.clone());
@@ -82,6 +90,9 @@ impl<M: Machine> Replica<M> {
         let raft =
             thread.spawn(Raft::new(id, Arc::new(raft_config()), network, log.clone(), machine));
         let raft = raft.await.map_err(Fatal::raft)?.map_err(Fatal::raft)?;
+
+        let roll_calls =
+            thread.spawn(roll_call::run(quorum.clone(), raft.clone(), node.net.clone()));
 
         let (set_status, status) = watch::channel(Status::default());
         let (set_failure, failure) = watch::channel(None);
@@ -93,20 +104,69 @@ impl<M: Machine> Replica<M> {
         let replica =
             Self(Arc::new(Parts { identity, raft, applier, proposer, quorum, status, failure }));
         let copies = Copies::new(node, &replica);
-        server::serve(replica.clone(), &node.net, node.role, copies.clone());
+        server::serve(replica.clone(), node, copies.clone());
 
         let (this, health) = (replica.clone(), node.health.clone());
         tokio::spawn(async move {
             let stopped = tokio::select! {
                 stopped = status::run(&this, &set_status, &health) => stopped,
                 stopped = compact::run(&this, &log, &copies.catch_ups, min_kept_log_bytes) => stopped,
+                stopped = AbortOnDropHandle::new(roll_calls) => stopped.map_err(Fatal::raft).flatten(),
+                alarm = health.alarmed() => Err(Fatal::Alarm(alarm)),
+                never = refresh_mark(&this.0.quorum) => never,
                 never = copies.tidy(&set_status) => never,
                 never = this.0.proposer.tick(&this.0.raft, &this.0.applier) => never,
             };
             set_status.send_replace(Status::default());
+            if health.alarm().is_some() {
+                this.0.raft.shutdown().await.ok();
+            }
             set_failure.send_replace(stopped.err());
         });
         Ok(replica)
+    }
+}
+
+/// Finds out whether the disk is as an earlier process of this boot left it.
+async fn consult_mark<M: Machine>(
+    node: &Node,
+    identity: Identity,
+    mut log: Log,
+    applier: &Applier<M>,
+    quorum: &QuorumTracker,
+) -> Result<(), Fatal> {
+    let ballot = log.read_vote().await.map_err(Fatal::raft)?.map(|vote| vote.leader_id);
+    let disk = Position { ballot, last: log.last().max(applier.durable().applied) };
+    let (file, mark) = match MarkFile::open(&node.data_dir, &(identity, &node.name)) {
+        Ok((file, mark)) => (Some(file), mark),
+        Err(error) => {
+            // A mark that is not kept up must not be found by a later start.
+            erase_mark(&node.data_dir).map_err(|error| Fatal::io(&node.data_dir, &error))?;
+            tracing::warn!(%error, "no mark can be kept, so each restart counts as a reboot");
+            (None, None)
+        }
+    };
+    quorum.start(disk, file, mark);
+    if let Some(missing) = quorum.missing() {
+        tracing::warn!(%missing, "this disk lacks an entry that this replica once synced");
+        // With other voters, it is theirs to say whether the entry was committed, and to refill it.
+        if applier.durable().membership.voter_ids().eq([member_id(&node.name)]) {
+            return Err(evidence::only_copy_is_old(&node.health, missing));
+        }
+    }
+    // The replica takes back a vote that its disk forgot, and so refuses a deposed leader.
+    if let Some(leader_id) = mark.and_then(|mark| mark.position.ballot)
+        && Some(leader_id) > ballot
+    {
+        log.save_vote(&Vote { leader_id, committed: false }).await.map_err(Fatal::raft)?;
+    }
+    Ok(())
+}
+
+async fn refresh_mark(quorum: &QuorumTracker) -> ! {
+    loop {
+        tokio::time::sleep(MARK_REFRESH).await;
+        quorum.refresh_mark();
     }
 }
 

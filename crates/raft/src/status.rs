@@ -1,7 +1,7 @@
 //! What a replica may do right now, judged by whether entries keep committing.
 //!
 //! A leader commits an entry at least every [`TICK`], so progress proves a quorum under the
-//! old-disk rule, which openraft's own leases know nothing of. No safety depends on these timers.
+//! bad-disk rule, which openraft's own leases know nothing of. No safety depends on these timers.
 
 use std::time::{Duration, Instant};
 
@@ -9,7 +9,7 @@ use kestrel_node::Health;
 use openraft::{RaftMetrics, async_runtime::WatchReceiver};
 use tokio::sync::watch;
 
-use crate::{Fatal, Machine, Replica, lateness::Lateness, rejoin::RecoveryState, types::Types};
+use crate::{Fatal, Machine, Replica, lateness::Lateness, rejoin::Sender, types::Types};
 
 pub const TICK: Duration = Duration::from_millis(100);
 /// Longer than an election, so that a change of leader does not put every replica out of touch.
@@ -28,6 +28,10 @@ pub struct Status {
     pub leading: bool,
     /// It has started and not yet rejoined, so it must not answer clients.
     pub recovering: bool,
+    /// Its disk is known to hold all that it ever promised, so its answers count in full.
+    pub vouches: bool,
+    /// Its disk is known to be empty or old, and has not been refilled.
+    pub lost_data: bool,
     /// It has rejoined, is nearly up to date, and has just applied an entry.
     pub in_touch: bool,
     /// Entries reach it much later than they did.
@@ -43,6 +47,8 @@ impl Default for Status {
         Self {
             leading: false,
             recovering: true,
+            vouches: false,
+            lost_data: false,
             in_touch: false,
             late: false,
             leader: None,
@@ -64,8 +70,8 @@ impl Status {
         }
     }
 
-    fn judge(raft: &RaftMetrics<Types>, recovery: RecoveryState, moving: bool, late: bool) -> Self {
-        let recovering = recovery != RecoveryState::Rejoined;
+    fn judge(raft: &RaftMetrics<Types>, own: Sender, moving: bool, late: bool) -> Self {
+        let recovering = !own.has_rejoined();
         let [applied, committed] =
             [raft.last_applied, raft.cluster_committed].map(|id| id.map_or(0, |id| id.index));
         let in_touch = !recovering && moving && applied + MAX_LAG_ENTRIES >= committed;
@@ -74,6 +80,8 @@ impl Status {
         Self {
             leading: in_touch && own_term && raft.state.is_leader(),
             recovering,
+            vouches: own.vouches(),
+            lost_data: own.lost_data,
             in_touch,
             late,
             leader: leader.map(|member| member.name.clone()),
@@ -82,11 +90,24 @@ impl Status {
     }
 
     fn report(&self, health: &Health) {
-        let Self { leading, recovering, in_touch, late, leader, term } = self;
-        tracing::info!(leading, recovering, in_touch, late, leader, term, "replica status changed");
+        let Self { leading, recovering, vouches, lost_data, in_touch, late, leader, term } = self;
+        tracing::info!(
+            leading,
+            recovering,
+            vouches,
+            lost_data,
+            in_touch,
+            late,
+            leader,
+            term,
+            "replica status changed"
+        );
         health.set_ready(*in_touch);
         health.set("leader", leading);
         health.set("recovering", recovering);
+        health.set("vouches", vouches);
+        health.set("lostData", lost_data);
+        metrics::gauge!("kestrel_raft_vouches").set(u8::from(*vouches));
         metrics::gauge!("kestrel_raft_leading").set(u8::from(*leading));
         metrics::gauge!("kestrel_raft_recovering").set(u8::from(*recovering));
         metrics::gauge!("kestrel_raft_in_touch").set(u8::from(*in_touch));
@@ -121,13 +142,13 @@ pub async fn run<M: Machine>(
                 replica.0.raft.runtime_config().elect(stands);
             }
             let moving = moved.elapsed() < IN_TOUCH_FOR;
-            let now = Status::judge(&raft, replica.0.quorum.recovery(), moving, lateness.is_late());
+            let now = Status::judge(&raft, replica.0.quorum.sender(), moving, lateness.is_late());
             if *status.borrow() != now {
                 now.report(health);
                 status.send_replace(now);
             }
         }
-        replica.0.quorum.set_membership(roles.borrow_and_update().membership_config.membership());
+        roles.borrow_and_update();
         if let Ok(changed) = tokio::time::timeout(POLL, roles.changed()).await {
             changed.map_err(|_| Fatal::raft("Raft has shut down"))?;
         }

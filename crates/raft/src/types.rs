@@ -6,7 +6,10 @@ use bytes::Bytes;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
-use crate::{queue::Priority, rejoin::BootId};
+use crate::{
+    queue::Priority,
+    rejoin::{BootId, Progress},
+};
 
 openraft::declare_raft_types!(
     pub Types: D = Batch, R = Replies, NodeId = MemberId, Node = Member,
@@ -18,6 +21,8 @@ pub type Vote = alias::VoteOf<Types>;
 pub type Entry = alias::EntryOf<Types>;
 pub type Membership = alias::MembershipOf<Types>;
 pub type StoredMembership = alias::StoredMembershipOf<Types>;
+/// How far a replica's disk has got.
+pub type Position = Progress<Option<LeaderId>, Option<LogId>>;
 
 /// A member's name, hashed to the size that every log ID can afford to carry.
 pub type MemberId = u64;

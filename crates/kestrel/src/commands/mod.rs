@@ -9,5 +9,6 @@ pub mod devnet;
 pub mod harrowgate;
 pub mod init;
 pub mod node;
+mod recover;
 pub mod replica;
 pub mod status;

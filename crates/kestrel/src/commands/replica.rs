@@ -4,14 +4,12 @@ use std::{path::PathBuf, time::Duration};
 
 use anstream::println;
 use anyhow::bail;
-use kestrel_ledger::rules::Ledger;
-use kestrel_log::Log;
 use kestrel_net::{CallError, Net};
 use kestrel_node::{cluster::Cluster, config::Config};
 use kestrel_protocol::Role;
-use kestrel_raft::admin::{self, Holding, ListMembers, MemberState, Replace, Replacing};
+use kestrel_raft::admin::{ListMembers, MemberState, Replace, Replacing};
 
-use super::cluster_arg::ClusterArg;
+use super::{cluster_arg::ClusterArg, recover};
 
 const CALL_LIMIT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_secs(1);
@@ -25,6 +23,7 @@ const POLL: Duration = Duration::from_secs(1);
 Examples:
   kestrel replica list
   kestrel replica replace log-3 log-6
+  kestrel replica recover
   kestrel replica recover --config nodes/log-1/config.toml")]
 pub struct Args {
     #[command(subcommand)]
@@ -50,17 +49,20 @@ enum Action {
         #[command(flatten)]
         cluster: ClusterArg,
     },
-    /// Restart a group that has lost too many members from one stopped survivor. CAN LOSE DATA
+    /// Let a halted group go on. CAN LOSE DATA
     ///
-    /// Without --force, it only shows how far this replica got. Run that on every survivor, and
-    /// force the one that got furthest.
+    /// Without --force, it changes nothing: it shows what every reachable node knows, and what going
+    /// on would risk. A majority of the group must be running, on empty data folders if need be.
     Recover {
-        /// The survivor's config
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-        /// Give up for good whatever only other replicas held
+        /// Accept the risk, and give up for good whatever the running replicas do not hold
         #[arg(long)]
         force: bool,
+        /// Instead start the group anew from this one stopped replica, with the members that the
+        /// topology lists now
+        #[arg(long, value_name = "FILE")]
+        config: Option<PathBuf>,
+        #[command(flatten)]
+        cluster: ClusterArg,
     },
 }
 
@@ -68,7 +70,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     match args.action {
         Action::List { cluster } => list(&cluster.read()?.operator_net()?).await,
         Action::Replace { old, new, cluster } => replace(&cluster.read()?, old, new).await,
-        Action::Recover { config, force } => recover(&Config::read(&config)?, force),
+        Action::Recover { config: Some(config), force, .. } => {
+            recover::stopped_replica(&Config::read(&config)?, force)
+        }
+        Action::Recover { config: None, force, cluster } => {
+            recover::running_replicas(cluster.read()?, force).await
+        }
     }
 }
 
@@ -114,31 +121,9 @@ async fn replace(cluster: &Cluster, old: String, new: String) -> anyhow::Result<
         }
         tokio::time::sleep(POLL).await;
     }
-    println!("{new} has replaced {old}. Stop {old}, and remove it with `kestrel init`.");
-    Ok(())
-}
-
-fn recover(config: &Config, force: bool) -> anyhow::Result<()> {
-    let Config { name, role, data_dir, .. } = config;
-    let Holding { term, index } = match (role, force) {
-        (Role::Log, false) => admin::holding::<Log>(data_dir),
-        (Role::Log, true) => admin::force_recovery::<Log>(data_dir),
-        (Role::Ledger, false) => admin::holding::<Ledger>(data_dir),
-        (Role::Ledger, true) => admin::force_recovery::<Ledger>(data_dir),
-        _ => bail!("{name} is a {role} node; only the log and the ledger have replicas"),
-    }?;
-    println!("{name} got to term {term}, entry {index}.");
-    if force {
-        println!(
-            "At its next start it founds the {role} group anew. Start every {role} node in the \
-             topology; the others will drop their data and copy {name}'s."
-        );
-    } else {
-        println!(
-            "Nothing was changed. Pick the survivor with the highest term, then the highest entry.\n\
-             WARNING: --force gives up for good whatever only other replicas held, even if a wallet \
-             or a bank was told that it was final. If a majority's disks can be brought back, do that."
-        );
-    }
+    println!(
+        "{new} has replaced {old}. Stop {old}, remove it with `kestrel init`, and copy topology.json \
+         to every host. Until then, a bad disk on {old} still counts as one of the group's."
+    );
     Ok(())
 }

@@ -8,6 +8,7 @@ mod failing;
 mod following;
 mod harness;
 mod hosts;
+mod losing_disks;
 mod mistakes;
 mod operating;
 mod piping;

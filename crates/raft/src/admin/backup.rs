@@ -31,7 +31,7 @@ const SILENCE: Duration = Duration::from_secs(15);
 /// A replica's side of a backup.
 pub(crate) fn rows(disk: Arc<Disk>) -> impl Stream<Item = Chunk> {
     let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
-    spawn_blocking(move || disk.export(|chunk| sender.blocking_send(chunk)));
+    spawn_blocking(move || disk.export(|chunk| sender.blocking_send(chunk).map_err(drop)));
     ReceiverStream::new(chunks)
 }
 

@@ -5,6 +5,7 @@ pub(crate) mod backup;
 mod backup_file;
 mod bootstrap;
 mod error;
+pub(crate) mod halt;
 pub(crate) mod members;
 mod recover;
 
@@ -12,7 +13,11 @@ pub use backup::{Contents, backup, restore};
 pub use backup_file::Origin;
 pub use bootstrap::{bootstrap, bootstrap_for_test};
 pub use error::AdminError;
+pub use halt::{GroupSurvey, Inspection};
 pub use members::{ListMembers, MemberState, Replace, Replacing};
 pub use recover::{Holding, force_recovery, holding};
 
-pub use crate::identity::{Bootstrap, Identify};
+pub use crate::{
+    identity::{Bootstrap, Identify},
+    quorum::mark::erase_mark,
+};

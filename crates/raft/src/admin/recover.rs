@@ -1,6 +1,8 @@
 //! Forced recovery, on a stopped replica's folder.
 
-use std::path::Path;
+use std::{fmt, path::Path};
+
+use serde::{Deserialize, Serialize};
 
 use super::AdminError;
 use crate::{
@@ -8,13 +10,26 @@ use crate::{
     quorum::QuorumTracker,
     rejoin::BootId,
     store::{folder::Folder, log::Log},
+    types::LogId,
 };
 
 /// How far a replica got. Of several survivors, the greatest has lost the least.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Holding {
     pub term: u64,
     pub index: u64,
+}
+
+impl From<LogId> for Holding {
+    fn from(entry: LogId) -> Self {
+        Self { term: entry.leader_id.term, index: entry.index }
+    }
+}
+
+impl fmt::Display for Holding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "term {}, entry {}", self.term, self.index)
+    }
 }
 
 /// Reads how far the stopped replica in `data_dir` got.
@@ -26,9 +41,7 @@ pub fn holding<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError> {
     let disk = folder.open()?;
     let log = Log::open(folder.wal(), QuorumTracker::new(0, BootId(0)))?;
     match log.last().max(disk.checkpoint(&disk.snapshot()).applied) {
-        Some(last) if last.index > 0 => {
-            Ok(Holding { term: last.leader_id.term, index: last.index })
-        }
+        Some(last) if last.index > 0 => Ok(last.into()),
         _ => Err(AdminError::Empty(data_dir.to_owned())),
     }
 }

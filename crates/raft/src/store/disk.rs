@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{folder::Schema, view::Layer};
 use crate::{
     Fatal, decode, encode,
+    evidence::Authors,
     types::{LogId, StoredMembership},
 };
 
@@ -24,6 +25,8 @@ const CHUNK_BYTES: usize = 1 << 20;
 
 /// No table can have this name, since it is not lower-case letters.
 const CHECKPOINT: &str = "#checkpoint";
+/// The key of a second row in that table.
+const AUTHORS: &str = "#authors";
 /// The newest rows of unordered tables, as `staged` lays them out.
 const PAGES: &str = "#pages";
 
@@ -33,6 +36,9 @@ pub struct Checkpoint {
     pub applied: Option<LogId>,
     pub now_ms: u64,
     pub membership: StoredMembership,
+    /// It has a row of its own, which older tables and backups lack.
+    #[serde(skip)]
+    pub authors: Authors,
 }
 
 /// A piece of a backup. Rows come in order, table by table.
@@ -152,8 +158,9 @@ impl Disk {
     }
 
     pub fn checkpoint(&self, at: &Snapshot) -> Checkpoint {
-        let record = self.get(at, self.tables, CHECKPOINT.as_bytes());
-        record.map(|record| decode(&record)).unwrap_or_default()
+        let row = |key: &str| self.get(at, self.tables, key.as_bytes());
+        let authors = row(AUTHORS).map(|row| decode(&row)).unwrap_or_default();
+        Checkpoint { authors, ..row(CHECKPOINT).map(|row| decode(&row)).unwrap_or_default() }
     }
 
     pub fn get(&self, at: &Snapshot, table: usize, key: &[u8]) -> Option<Slice> {
@@ -179,6 +186,7 @@ impl Disk {
             }
         }
         batch.insert(self.tables, CHECKPOINT.into(), Slice::new(&encode(checkpoint)));
+        batch.insert(self.tables, AUTHORS.into(), Slice::new(&encode(&checkpoint.authors)));
         batch.commit().map_err(|error| fatal(self.path(), error))?;
         for (table, full) in &layer.full {
             let filed = self.store.ingest(*table, full.read().sorted());

@@ -232,7 +232,9 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.write_and_wait(|files| files.save_vote(Field(*vote))).await
+        self.write_and_wait(|files| files.save_vote(Field(*vote))).await?;
+        self.quorum.voted(vote.leader_id);
+        Ok(())
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Error,
     queue::{Done, Priority},
-    rejoin::RecoveryState,
+    rejoin::{Presence, Sender},
     store::disk::Chunk,
     types::{LogId, Types, Vote},
 };
@@ -19,10 +19,10 @@ use crate::{
 /// The server also checks that the caller is of its own group.
 const REPLICAS: &[Role] = &[Role::Log, Role::Ledger];
 
-/// A reply, with the recovery state that its sender had before it acted on the request.
+/// A reply, with its sender as it was before it acted on the request.
 #[derive(Serialize, Deserialize)]
 pub struct Answer<T> {
-    pub recovery: RecoveryState,
+    pub sender: Sender,
     pub reply: T,
 }
 
@@ -73,6 +73,11 @@ pub struct AskVote {
     pub pre_vote: bool,
 }
 call!(AskVote => Answer<VoteResponse<Types>>, "/raft/Vote", REPLICAS);
+
+/// Asks which process a voter is now, and what its vote is.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RollCall;
+call!(RollCall => Presence<Vote>, "/raft/RollCall", REPLICAS);
 
 /// Tells a follower that is behind the leader's log to copy some member's tables. The reply, which
 /// is the follower's vote, comes once they are installed.

@@ -22,13 +22,15 @@ use super::{
 };
 use crate::{
     apply::Arrived,
-    quorum::{QuorumTracker, Round},
-    rejoin::Grant,
-    types::{LeaderId, LogId, Member, MemberId, Types, Vote},
+    quorum::{
+        QuorumTracker,
+        round::{Phase, RoundId},
+    },
+    types::{LeaderId, Member, MemberId, Types, Vote},
 };
 
-/// For a vote or a heartbeat, and for the quorum that an answer is held back for.
-const ANSWER_LIMIT: Duration = Duration::from_secs(1);
+/// For a vote, a heartbeat or a roll call, and for the quorum that an answer is held back for.
+pub const ANSWER_LIMIT: Duration = Duration::from_secs(1);
 /// A leader appends ten times a second, so a stream that is silent for this long is broken.
 const STREAM_SILENCE: Duration = Duration::from_secs(5);
 /// The follower gives up much sooner on a copy that has stopped moving.
@@ -52,9 +54,14 @@ pub fn unless_silent<T: Send + 'static>(replies: Replies<T>, limit: Duration) ->
         .boxed()
 }
 
-/// Whether a log holds only the first entry, which no leader wrote.
-fn is_empty(last: Option<LogId>) -> bool {
-    last.is_none_or(|last| last.index == 0)
+async fn until_counted(counted: impl Future<Output = bool>) -> Sent<()> {
+    match timeout(ANSWER_LIMIT, counted).await {
+        Ok(true) => Ok(()),
+        _ => {
+            metrics::counter!("kestrel_raft_answers_without_quorum_total").increment(1);
+            Err(gave_up("a quorum"))
+        }
+    }
 }
 
 pub struct Network {
@@ -80,32 +87,30 @@ pub struct Link {
     id: MemberId,
     peer: Peer,
     quorum: QuorumTracker,
-
     heartbeats: bool,
 }
 
 impl Link {
     async fn ask(&self, request: VoteRequest<Types>, pre_vote: bool) -> Sent<VoteResponse<Types>> {
-        let round = Round { ballot: request.vote.leader_id, pre_vote };
-        self.quorum.open_round(round, is_empty(request.last_log_id));
+        let phase = if pre_vote { Phase::PreVote } else { Phase::Election };
+        let round = RoundId { phase, ballot: request.vote.leader_id };
+        if self.quorum.stand(round) && !pre_vote {
+            let last_index = request.last_log_id.map_or(0, |last| last.index);
+            tracing::info!(term = round.ballot.term, last_index, "standing for election");
+        }
+        metrics::counter!("kestrel_raft_vote_requests_total").increment(1);
         let asked = AskVote { request, pre_vote };
-        let Answer { recovery, reply } =
+        let Answer { sender, reply } =
             self.peer.call(&asked, ANSWER_LIMIT).await.map_err(unreachable)?;
         if reply.vote_granted {
-            let grant = Grant { recovery, empty: is_empty(reply.last_log_id) };
-            let won = timeout(ANSWER_LIMIT, self.quorum.granted(round, self.id, grant)).await;
-            if won != Ok(true) {
-                return Err(gave_up("a quorum of votes"));
-            }
+            until_counted(self.quorum.granted(round, self.id, sender)).await?;
         }
         Ok(reply)
     }
 
     async fn count(&self, leader: LeaderId, answer: Answer<Appended>) -> Sent<AppendResult<Types>> {
         if let Appended::Synced(Some(last)) = answer.reply {
-            self.quorum.acknowledged(self.id, last, answer.recovery);
-            let countable = self.quorum.may_count(leader, last, answer.recovery);
-            timeout(ANSWER_LIMIT, countable).await.map_err(|_| gave_up("a quorum of syncs"))?;
+            until_counted(self.quorum.acknowledged(leader, self.id, answer.sender, last)).await?;
         }
         Ok(answer.reply.into())
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt};
 use kestrel_net::{CallError, Caller, Net};
+use kestrel_node::Node;
 use kestrel_protocol::{Call, Role};
 use openraft::raft::VoteResponse;
 use tokio::sync::{Mutex, mpsc};
@@ -11,16 +12,17 @@ use tokio_stream::wrappers::UnboundedReceiverStream;
 
 use super::calls::{
     Answer, Append, Appended, AskVote, FetchFile, FetchTables, Forward, Heartbeat, KeepLog,
-    OrderCopy, PinFiles, Survey,
+    OrderCopy, PinFiles, RollCall, Survey,
 };
 use crate::{
     Machine, Replica,
-    admin::{ListMembers, backup, members},
+    admin::{ListMembers, backup, halt, members},
     apply,
     copy::{Copies, pins},
     encode,
+    evidence::HistoryCheck,
     identity::Gate,
-    rejoin::is_new_ballot,
+    rejoin::{Presence, is_new_ballot},
     types::{Types, Vote},
 };
 
@@ -34,16 +36,25 @@ struct Server<M: Machine> {
     role: Role,
     gate: Gate,
     copies: Copies,
+    history: Arc<HistoryCheck<M>>,
     /// Votes are judged one at a time, so that no ballot is found new twice.
     voting: Mutex<()>,
 }
 
-pub fn serve<M: Machine>(replica: Replica<M>, net: &Net, role: Role, copies: Copies) {
-    let voting = Mutex::default();
+pub fn serve<M: Machine>(replica: Replica<M>, node: &Node, copies: Copies) {
+    let (raft, quorum) = (replica.0.raft.clone(), replica.0.quorum.clone());
+    let history = Arc::new(HistoryCheck { raft, quorum, health: node.health.clone() });
+    let (net, role, voting) = (&node.net, node.role, Mutex::default());
     let gate = Gate::new(net.name(), replica.identity());
-    let server = Arc::new(Server { replica, net: net.clone(), role, gate, copies, voting });
+    let server =
+        Arc::new(Server { replica, net: net.clone(), role, gate, copies, history, voting });
     server.handle(|server, _, asked: AskVote| async move { server.vote(asked).await });
+    server.handle(|server, _, RollCall| async move {
+        let boot = server.replica.0.quorum.sender().boot;
+        Ok(Presence { boot, vote: server.current_vote().await? })
+    });
     server.handle(|server, _, Heartbeat(request)| async move {
+        server.history.append(&request)?;
         Ok(server.replica.0.raft.append_entries(request).await.map_err(stopped)?.into())
     });
     server.handle(|server, _, Forward(commands, priority)| async move {
@@ -54,6 +65,8 @@ pub fn serve<M: Machine>(replica: Replica<M>, net: &Net, role: Role, copies: Cop
     server.handle(|server, _, replace| async move {
         members::replace(&server.replica, &server.net, server.role, replace).await
     });
+    server.handle(|server, _, halt::Inspect| async move { halt::inspect(&server.replica).await });
+    server.handle(|server, _, order| async move { halt::go_on(&server.replica, order).await });
     let appender = server.clone();
     net.handle_duplex(move |caller, appends| {
         std::future::ready(appender.admit(&caller).map(|()| appender.append(appends)))
@@ -90,10 +103,12 @@ fn serve_copies<M: Machine>(server: &Arc<Server<M>>) {
 
 impl<M: Machine> Server<M> {
     fn admit(&self, caller: &Caller) -> Result<(), CallError> {
+        // A replaced member keeps its certificate, but must not be heard once it is unlisted.
+        let is_listed = || self.net.topology().node(&caller.name).is_some();
         match caller.role {
             Role::Operator => Ok(()),
-            role if role == self.role => self.gate.admit(caller),
-            _ => Err(CallError::Denied(format!("{} is not a {}", caller.name, self.role))),
+            role if role == self.role && is_listed() => self.gate.admit(caller),
+            _ => Err(CallError::Denied(format!("{} is not a listed {}", caller.name, self.role))),
         }
     }
 
@@ -110,11 +125,15 @@ impl<M: Machine> Server<M> {
         });
     }
 
+    async fn current_vote(&self) -> Result<Vote, CallError> {
+        self.replica.0.raft.with_raft_state(|state| *state.vote_ref()).await.map_err(stopped)
+    }
+
     async fn vote(&self, asked: AskVote) -> Result<Answer<VoteResponse<Types>>, CallError> {
         let _turn = self.voting.lock().await;
-        let (raft, recovery) = (&self.replica.0.raft, self.replica.0.quorum.recovery());
+        let (raft, sender) = (&self.replica.0.raft, self.replica.0.quorum.sender());
         let AskVote { request, pre_vote } = asked;
-        let current = raft.with_raft_state(|state| *state.vote_ref()).await.map_err(stopped)?;
+        let current = self.current_vote().await?;
         let reply = if !is_new_ballot(&current.leader_id, &request.vote.leader_id) && !pre_vote {
             VoteResponse::new(current, None, false)
         } else if pre_vote {
@@ -122,7 +141,7 @@ impl<M: Machine> Server<M> {
         } else {
             raft.vote(request).await.map_err(stopped)?
         };
-        Ok(Answer { recovery, reply })
+        Ok(Answer { sender, reply })
     }
 
     fn append<S>(
@@ -133,21 +152,24 @@ impl<M: Machine> Server<M> {
         S: Stream<Item = Result<Append, CallError>> + Send + 'static,
     {
         // Raft answers each request once and in order, and takes only a bounded number ahead.
-        let (before, states) = mpsc::unbounded_channel();
-        let quorum = self.replica.0.quorum.clone();
+        let (before, senders) = mpsc::unbounded_channel();
+        let history = self.history.clone();
         let requests = tokio_stream::StreamExt::map_while(appends, move |append| {
-            before.send(quorum.recovery()).ok()?;
-            Some(append.ok()?.0)
+            let Append(request) = append.ok()?;
+            history.append(&request).ok()?;
+            before.send(history.quorum.sender()).ok()?;
+            Some(request)
         });
         let results = self.replica.0.raft.stream_append(requests).boxed().map_err(stopped);
         results
-            .zip(UnboundedReceiverStream::new(states))
-            .map(|(result, recovery)| Ok(Answer { recovery, reply: result?.into() }))
+            .zip(UnboundedReceiverStream::new(senders))
+            .map(|(result, sender)| Ok(Answer { sender, reply: result?.into() }))
     }
 
     async fn install(&self, order: OrderCopy) -> Result<Vote, CallError> {
         let disk = self.copies.fetcher.fetch(order.at_least).await?;
         let at = disk.checkpoint(&disk.snapshot());
+        self.history.copy(&at)?;
         if at.applied.is_some_and(|last| last.leader_id > order.vote.leader_id) {
             return Err(stopped("the copy is from after the caller's time as leader"));
         }

@@ -3,13 +3,9 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
-use crate::group::{Group, copy_folder, eventually};
-
-/// Long enough for several elections, if the group were willing to hold one.
-const HALT: Duration = Duration::from_secs(3);
+use crate::group::{Group, eventually};
 
 fn files_under(folder: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
@@ -45,60 +41,6 @@ pub async fn outrun_every_log(group: &Group) {
     outrun_the_log(group, group.running()[0]).await;
     let compacted = async || firsts.iter().all(|first| !first.exists()).then_some(());
     eventually("every log to be compacted", compacted).await;
-}
-
-/// The entries are on the leader and `forgetful` only. Then that forgets, and the leader dies.
-async fn the_only_copy_is_away(restore_old_disk: bool) {
-    let mut group = Group::of(3).await;
-    let (_, followers) = group.roles().await;
-    let (behind, forgetful) = (followers[0], followers[1]);
-    group.kill(forgetful);
-    copy_folder(&group.data(forgetful), &group.file("old"));
-    group.start(forgetful);
-    group.verify().await;
-
-    group.cut_off(behind);
-    group.client.put(50, 100).await;
-    let holder = 3 - behind - forgetful;
-    group.kill(holder);
-    group.kill(forgetful);
-    group.wipe(forgetful);
-    if restore_old_disk {
-        copy_folder(&group.file("old"), &group.data(forgetful));
-    }
-    group.start(forgetful);
-    group.heal(behind);
-    tokio::time::sleep(HALT).await;
-    for member in [behind, forgetful] {
-        assert!(group.client.try_put(member, Duration::from_secs(1)).await.is_err());
-    }
-    assert!(group.client.look(forgetful).await.is_none_or(|seen| seen.recovering));
-    group.start(holder);
-    group.verify().await;
-}
-
-#[tokio::test]
-async fn an_empty_disk_does_not_outvote_the_only_copy() {
-    the_only_copy_is_away(false).await;
-}
-
-#[tokio::test]
-async fn an_old_disk_does_not_outvote_the_only_copy() {
-    the_only_copy_is_away(true).await;
-}
-
-#[tokio::test]
-async fn a_recovering_replicas_acknowledgement_commits_nothing() {
-    let mut group = Group::of(3).await;
-    let (leader, followers) = group.roles().await;
-    group.cut_off(followers[0]);
-    group.kill(followers[1]);
-    group.start(followers[1]);
-    eventually("it to start", async || group.client.look(followers[1]).await).await;
-    assert!(group.client.try_put(leader, HALT).await.is_err());
-    assert!(group.client.look(followers[1]).await.is_none_or(|seen| seen.recovering));
-    group.heal(followers[0]);
-    group.verify().await;
 }
 
 #[tokio::test]

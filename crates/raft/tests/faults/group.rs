@@ -266,6 +266,15 @@ impl Group {
         self.output(member)
     }
 
+    /// One of a member's counters, or 0 if it does not answer.
+    pub async fn counter(&self, member: usize, counter: &str) -> u64 {
+        let url = format!("{}/metrics", self.cluster.topology.nodes[member].ops);
+        let metrics = async { reqwest::get(url).await?.text().await }.await.unwrap_or_default();
+        let value =
+            metrics.lines().find_map(|line| line.strip_prefix(counter)?.trim().parse().ok());
+        value.unwrap_or(0)
+    }
+
     pub fn running(&self) -> Vec<usize> {
         self.processes.keys().copied().collect()
     }

@@ -8,4 +8,5 @@ mod group;
 mod measure;
 mod member;
 mod operations;
+mod quorums;
 mod returning;

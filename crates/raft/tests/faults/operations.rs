@@ -97,7 +97,7 @@ async fn a_group_that_lost_two_disks_of_three_waits_to_be_forced() {
     (0..3).for_each(|member| group.kill(member));
     (1..3).for_each(|member| group.wipe(member));
     (0..3).for_each(|member| group.start(member));
-    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(group.halts().await);
     assert!(group.client.try_read(0).await.is_err());
 
     group.kill(0);
@@ -115,7 +115,7 @@ async fn after_forced_recovery_members_that_were_further_on_take_the_survivors_h
     group.kill(0);
     let kept = group.client.acknowledged.lock().clone();
     group.client.put(50, 100).await;
-    (1..3).for_each(|member| group.kill(member));
+    (1..3).for_each(|member| group.cut_power(member));
     let holding = |member| admin::holding::<Numbering>(&group.data(member)).unwrap();
     assert!(holding(0) < holding(1).max(holding(2)));
 

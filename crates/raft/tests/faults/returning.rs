@@ -1,54 +1,51 @@
 //! A follower that was away comes back, and must not cost the group its leader.
 
-use std::time::Duration;
-
-use tokio::time::sleep;
-
 use crate::{
     group::{Group, eventually, name},
     member::slow_marker,
 };
 
-/// Time for a follower that hears nothing to try for an election several times.
-const AWAY: Duration = Duration::from_millis(1_500);
-/// A busy machine causes elections too, but a follower that deposes its leader does so every time.
-const RETURNS: usize = 5;
-
-async fn term(group: &Group, member: usize) -> u64 {
-    eventually("a member to answer", async || group.client.look(member).await).await.term
-}
-
-async fn the_leader_stays(leave: fn(&mut Group, usize), come_back: fn(&mut Group, usize)) {
+/// A follower can depose a leader only by standing for election, which raises its term. A busy
+/// machine may make any follower stand that is up to date, but one that has missed a commit never may.
+async fn it_never_stands(leave: fn(&mut Group, usize), come_back: fn(&mut Group, usize)) {
     let mut group = Group::of(3).await;
-    for _ in 0..RETURNS {
-        let (leader, followers) = group.roles().await;
-        let before = term(&group, leader).await;
-        leave(&mut group, followers[0]);
-        tokio::join!(group.client.put(20, 100), sleep(AWAY));
-        come_back(&mut group, followers[0]);
-        group.verify().await;
-        if term(&group, followers[0]).await == before {
-            return;
+    let away = group.roles().await.1[0];
+    group.cut_off(away);
+    let left_at = group.last_index(away).await;
+    leave(&mut group, away);
+    group.client.put(20, 100).await;
+    let said_before = group.output(away).len();
+    come_back(&mut group, away);
+
+    // It tries for an election twice while it hears nothing, and is still trying when the cut heals.
+    let asked = async || group.counter(away, "kestrel_raft_vote_requests_total").await;
+    let enough = asked().await + 4;
+    eventually("it to ask for votes", async || (asked().await >= enough).then_some(())).await;
+    group.heal(away);
+    group.verify().await;
+    for line in group.output(away)[said_before..].lines() {
+        if let Some((_, index)) =
+            line.split_once(" last_index=").filter(|_| line.contains("standing"))
+        {
+            assert!(index.parse::<u64>().unwrap() > left_at, "{line}");
         }
     }
-    panic!("each of {RETURNS} returns brought an election");
 }
 
 #[tokio::test]
 async fn a_follower_that_was_cut_off_does_not_depose_the_leader() {
-    the_leader_stays(|group, member| group.cut_off(member), |group, member| group.heal(member))
-        .await;
+    it_never_stands(|_, _| (), |_, _| ()).await;
 }
 
 #[tokio::test]
 async fn a_follower_that_was_frozen_does_not_depose_the_leader() {
-    the_leader_stays(|group, at| group.signal(at, "STOP"), |group, at| group.signal(at, "CONT"))
+    it_never_stands(|group, at| group.signal(at, "STOP"), |group, at| group.signal(at, "CONT"))
         .await;
 }
 
 #[tokio::test]
 async fn a_follower_that_restarts_does_not_depose_the_leader() {
-    the_leader_stays(Group::kill, Group::start).await;
+    it_never_stands(Group::kill, Group::start).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,161 @@
+//! `kestrel replica recover`.
+
+use std::time::Duration;
+
+use anstream::println;
+use anyhow::{Context, bail};
+use kestrel_ledger::rules::Ledger;
+use kestrel_log::Log;
+use kestrel_net::Net;
+use kestrel_node::{Alarm, Status, cluster::Cluster, config::Config};
+use kestrel_protocol::Role;
+use kestrel_raft::admin::{self, GroupSurvey, Holding, Inspection};
+
+use crate::client::Client;
+
+/// How long the command watches a group that it has told to go on.
+const RESUME_LIMIT: Duration = Duration::from_secs(120);
+const POLL: Duration = Duration::from_millis(200);
+
+/// Shows what every reachable node knows, and with `force` lets each halted group go on.
+pub async fn running_replicas(cluster: Cluster, force: bool) -> anyhow::Result<()> {
+    let (net, client) = (cluster.operator_net()?, Client::new(cluster)?);
+    let (ledger, log, statuses) = tokio::join!(
+        GroupSurvey::take(&net, Role::Ledger),
+        GroupSurvey::take(&net, Role::Log),
+        client.node_statuses(&client.cluster.nodes),
+    );
+    let statuses: Vec<_> = statuses.into_iter().flatten().collect();
+    let mut halted = vec![(Role::Ledger, ledger), (Role::Log, log)];
+    halted.retain(|(_, group)| !group.is_running());
+    if halted.is_empty() {
+        println!("Both groups are running, so there is nothing to recover.");
+        return Ok(());
+    }
+    print_heads(&statuses);
+    for (role, group) in &halted {
+        println!("\nThe {role} group has halted.");
+        print_replicas(group, &statuses);
+        println!("{}", risk(group).join("\n"));
+    }
+    if let Some((role, _)) = halted.iter().find(|(_, group)| !group.can_go_on()) {
+        bail!(
+            "too few {role} replicas are running to go on; start a majority, with the newest disk \
+             among them and on empty data folders where a disk is gone, and run this again"
+        );
+    }
+    if !force {
+        println!(
+            "\nNothing was changed. To accept the risk and go on, run this again with --force."
+        );
+        return Ok(());
+    }
+    for (role, group) in &halted {
+        group.go_on(&net).await.with_context(|| format!("the {role} group; run this again"))?;
+    }
+    for (role, _) in halted {
+        tokio::time::timeout(RESUME_LIMIT, until_running(&net, role)).await.with_context(|| {
+            format!("the {role} group is not running yet; a replica may still be copying its data")
+        })?;
+        println!("The {role} group is running again.");
+    }
+    Ok(())
+}
+
+async fn until_running(net: &Net, role: Role) {
+    // Asking only the leader keeps a silent replica from holding this up.
+    while net.group(role).call(&admin::ListMembers, RESUME_LIMIT).await.is_err() {
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+/// The last finalized block that each role has seen. A follower may know more than any replica.
+fn print_heads(statuses: &[Status]) {
+    for role in [Role::Ledger, Role::Builder, Role::Verifier, Role::Rpc] {
+        let of_role = statuses.iter().filter(|status| status.role == role);
+        let heads = of_role.filter_map(|s| Some((s.details.get("head")?.as_u64()?, &s.name)));
+        if let Some((head, name)) = heads.max() {
+            println!("The highest head of any {role} is block {head}, on {name}.");
+        }
+    }
+}
+
+fn print_replicas(group: &GroupSurvey, statuses: &[Status]) {
+    let row = |[name, last, committed, disk]: [&str; 4]| {
+        println!("{name:<16} {last:<30} {committed:<30} {disk}");
+    };
+    row(["REPLICA", "LOG ENDS AT", "KNOWN TO BE COMMITTED", "DISK"]);
+    for (name, replica) in &group.0 {
+        let show = |entry: Option<Holding>| entry.map_or("-".to_owned(), |entry| entry.to_string());
+        let alarm = statuses.iter().find(|s| s.name == *name).and_then(|s| s.alarm.as_ref());
+        let disk = match (replica, alarm) {
+            (_, Some(alarm)) => format!("stopped with the alarm {alarm}"),
+            (None, _) => "no answer".to_owned(),
+            (Some(Inspection { missing: Some(entry), .. }), _) => {
+                format!("old; it once had {entry}")
+            }
+            (Some(Inspection { lost_data: true, .. }), _) => "empty".to_owned(),
+            (Some(Inspection { vouches: true, .. }), _) => "current".to_owned(),
+            (Some(_), _) => "unproven since a reboot".to_owned(),
+        };
+        let replica = replica.as_ref();
+        let last = show(replica.and_then(Inspection::last));
+        row([name, &last, &show(replica.and_then(|replica| replica.committed)), &disk]);
+    }
+}
+
+/// What going on would keep and could lose, a sentence to a line.
+fn risk(group: &GroupSurvey) -> Vec<String> {
+    let Some((name, Some(last))) = group.newest().map(|(name, best)| (name, best.last())) else {
+        return vec!["No replica that answers has any of the group's data.".into()];
+    };
+    let mut lines = vec![format!(
+        "RISK: it would go on from {name}'s log, which ends at {last}. Anything later is given up \
+         for good, even if a wallet or a bank was told that it was final."
+    )];
+    let missing = group.present().filter_map(|(_, replica)| replica.missing).max();
+    if let Some(missing) = missing.filter(|missing| *missing > last) {
+        lines.push(format!("The log once reached {missing}, so EXPECT TO LOSE DATA."));
+    } else if !group.present().any(|(_, replica)| replica.lost_data) && group.can_go_on() {
+        lines.push(
+            "Nothing is lost unless one of these disks was replaced by an older copy of itself."
+                .into(),
+        );
+    }
+    let absent: Vec<_> = group.absent().into_iter().collect();
+    if !absent.is_empty() {
+        lines.push(format!(
+            "{} may hold more. Bring back any that you can first: one that returns with committed \
+             entries that were given up stops with an alarm.",
+            absent.join(", ")
+        ));
+    }
+    lines
+}
+
+/// Shows how far one stopped replica got, and with `force` makes it its group's only source.
+pub fn stopped_replica(config: &Config, force: bool) -> anyhow::Result<()> {
+    let Config { name, role, data_dir, .. } = config;
+    let holding = match (role, force) {
+        (Role::Log, false) => admin::holding::<Log>(data_dir),
+        (Role::Log, true) => admin::force_recovery::<Log>(data_dir),
+        (Role::Ledger, false) => admin::holding::<Ledger>(data_dir),
+        (Role::Ledger, true) => admin::force_recovery::<Ledger>(data_dir),
+        _ => bail!("{name} is a {role} node; only the log and the ledger have replicas"),
+    }?;
+    println!("{name} got to {holding}.");
+    if force {
+        Alarm::clear(data_dir)?;
+        println!(
+            "At its next start it bootstraps the {role} group anew. Start every {role} node in the \
+             topology; the others will drop their data and copy {name}'s."
+        );
+    } else {
+        println!(
+            "Nothing was changed. Pick the survivor with the highest term, then the highest entry.\n\
+             WARNING: --force gives up for good whatever only other replicas held, even if a wallet \
+             or a bank was told that it was final. If a majority's disks can be brought back, do that."
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,75 @@
+//! What this replica knows about its own disk, and says with each answer.
+
+use super::mark::{Mark, MarkFile};
+use crate::{
+    rejoin::{BootId, RecoveryState, Sender, rejoins},
+    types::{LogId, Position},
+};
+
+pub struct OwnDisk {
+    boot: BootId,
+    recovery: RecoveryState,
+    /// The furthest that this process has found or synced.
+    synced: Position,
+    /// What an earlier process marked.
+    earlier: Option<Position>,
+    file: Option<MarkFile>,
+}
+
+impl OwnDisk {
+    pub fn new(boot: BootId) -> Self {
+        let recovery = RecoveryState::Unproven;
+        Self { boot, recovery, synced: Position::default(), earlier: None, file: None }
+    }
+
+    /// Compares the disk with the mark, and rewrites or voids the mark. It precedes every answer.
+    pub fn start(&mut self, disk: Position, file: Option<MarkFile>, mark: Option<Mark>) {
+        (self.synced, self.earlier, self.file) = (disk, mark.map(|mark| mark.position), file);
+        if mark.is_some_and(|mark| mark.is_kept_up && disk.covers(&mark.position)) {
+            self.recovery = RecoveryState::Marked;
+        }
+        self.write_mark();
+    }
+
+    pub fn sender(&self) -> Sender {
+        // No leader wrote the first entry.
+        let is_empty = self.synced.last.is_none_or(|last| last.index == 0);
+        let lost_data = !self.vouches() && (is_empty || self.missing().is_some());
+        Sender { boot: self.boot, recovery: self.recovery, lost_data }
+    }
+
+    /// The last entry that an earlier process synced, if the disk no longer has it.
+    pub fn missing(&self) -> Option<LogId> {
+        self.earlier?.last.filter(|last| Some(*last) > self.synced.last)
+    }
+
+    pub fn position(&self) -> Position {
+        self.synced
+    }
+
+    fn vouches(&self) -> bool {
+        self.recovery != RecoveryState::Unproven
+    }
+
+    pub fn synced(&mut self, position: Position) {
+        self.synced = self.synced.raised_to(position);
+        if self.vouches() {
+            self.write_mark();
+        }
+    }
+
+    /// Rejoins if the committed entry `applied`, which carries `boots`, allows it.
+    pub fn applied(&mut self, applied: Option<LogId>, boots: &[BootId]) {
+        if rejoins(self.boot, boots) && self.recovery != RecoveryState::Rejoined {
+            (self.recovery, self.earlier) = (RecoveryState::Rejoined, None);
+            // An entry can be applied before it is synced here, and a disk without it proves nothing.
+            self.synced(Position { ballot: None, last: applied });
+        }
+    }
+
+    pub fn write_mark(&self) {
+        let is_kept_up = self.vouches();
+        let position = if is_kept_up { self.synced } else { self.earlier.unwrap_or_default() };
+        self.file.as_ref().inspect(|file| file.write(&Mark { position, is_kept_up }));
+    }
+}
