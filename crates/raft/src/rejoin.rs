@@ -144,6 +144,9 @@ impl<B: Ord + Copy, L: Ord + Copy> Progress<B, L> {
 }
 
 #[cfg(test)]
+mod model;
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

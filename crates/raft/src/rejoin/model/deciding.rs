@@ -1,0 +1,160 @@
+//! Answers, the elections and commits that they decide, and the promises that must then hold.
+//!
+//! An answer counts for as long as the process that asked keeps its role, whatever becomes of the
+//! sender. A candidate wins, and a leader commits, as soon as enough answers have been sent, since
+//! deciding later would only take choices away.
+//!
+//! The roll call is no step of its own. "Same process, same vote" never becomes true again once it
+//! is false, so an unproven answer is dropped as soon as its sender could not confirm it. Of a
+//! vouched answer only the ballot is asked, which lets more through than the rule does.
+
+use super::{
+    setup::{Model, Weakening::*},
+    world::*,
+};
+use crate::rejoin::{BootId, Count, Presence};
+
+/// What a replica has done since it answered.
+#[derive(Clone, Copy)]
+pub enum Since {
+    Restarted,
+    Voted(u8),
+    /// It has taken an append under this ballot, which sets its vote's `committed` flag.
+    Followed(u8),
+}
+
+impl Model {
+    fn calls_roll(&self, role: Role) -> bool {
+        match self.weakening {
+            Some(NoRollCall | FourOfFive) => false,
+            Some(RollCallOnlyForCommits) => role == Role::Leader,
+            _ => true,
+        }
+    }
+
+    /// Drops the unproven answers of replica `i` that it could no longer confirm.
+    pub fn drop_unconfirmed(&self, world: &mut World, i: usize, since: Since) {
+        for b in 1..=self.bounds.ballots {
+            let role = world.ballot(b).role;
+            let (boot, vote) = (BootId(0), (b, role == Role::Leader));
+            let now = match since {
+                Since::Restarted => Presence { boot: BootId(1), vote },
+                _ if self.has(RollCallWithoutVote) => continue,
+                // Such an answer may yet count as vouched, and then no roll call checks it.
+                Since::Voted(_) if self.has(VouchAfterAnswering) => continue,
+                Since::Voted(ballot) if ballot != b => Presence { boot, vote: (ballot, vote.1) },
+                Since::Followed(ballot) if ballot == b && !self.has(RollCallWithoutFlag) => {
+                    Presence { boot, vote: (b, true) }
+                }
+                _ => continue,
+            };
+            if self.calls_roll(role) && !now.confirms(boot, &vote) {
+                world.replicas[i].unproven[slot(b)] = 0;
+            }
+        }
+    }
+
+    /// Replica `i` grants ballot `b`, or acknowledges its leader's nth entry.
+    pub fn answer(&self, world: &mut World, i: usize, b: u8, n: u8) {
+        if world.ballot(b).role == Role::Leader && n <= world.ballot(b).committed {
+            return;
+        }
+        let me = &mut world.replicas[i];
+        let sent = &mut (if me.vouches { &mut me.vouched } else { &mut me.unproven })[slot(b)];
+        *sent = n.max(*sent);
+        if me.unproven[slot(b)] <= me.vouched[slot(b)] {
+            me.unproven[slot(b)] = 0;
+        }
+        self.decide(world, b);
+    }
+
+    /// The answers of at least `n` to ballot `b`, less those that would fail a roll call.
+    fn count(&self, world: &World, is_voter: fn(&Replica) -> bool, b: u8, n: u8) -> Count {
+        let checks_vote = self.calls_roll(world.ballot(b).role) && !self.has(RollCallWithoutVote);
+        let mut count = Count::default();
+        for voter in world.members().iter().filter(|replica| is_voter(replica)) {
+            let vouched = voter.vouched[slot(b)] >= n;
+            let is_asked = checks_vote && !(vouched && self.has(RollCallOnlyOfUnproven));
+            let answered = vouched || voter.unproven[slot(b)] >= n;
+            count.voters += 1;
+            count.vouching += usize::from(vouched);
+            count.answers += usize::from(answered && (!is_asked || voter.disk.ballot == b));
+        }
+        count
+    }
+
+    fn is_quorum(&self, world: &World, config: Config, b: u8, n: u8) -> bool {
+        let holds = |is_voter| {
+            let count = self.count(world, is_voter, b, n);
+            count.quorum().is_some()
+                || match (self.weakening, world.ballot(b).role) {
+                    (Some(ElectByAnyMajority), Role::Candidate)
+                    | (Some(CommitByAnyMajority), Role::Leader) => count.answers > count.voters / 2,
+                    (Some(FourOfFive), _) | (Some(CommitByFourOfFive), Role::Leader) => {
+                        count.answers >= 4
+                    }
+                    _ => false,
+                }
+        };
+        (config == Config::New || holds(|r| r.in_old))
+            && (config == Config::Old || holds(|r| r.in_new))
+    }
+
+    /// Lets ballot `b` win or commit, and checks the promises.
+    pub fn decide(&self, world: &mut World, b: u8) {
+        match world.ballot(b).role {
+            Role::Idle => return,
+            Role::Candidate => self.elect(world, b),
+            Role::Leader => self.commit(world, b),
+        }
+        let lacks = |b| world.ballot(b).won && !world.contains(world.tip(b), world.committed_by(b));
+        if self.bounds.strict && (1..=self.bounds.ballots).any(lacks) {
+            world.loss = world.loss.or(Some(Loss::LeaderLacksCommitted));
+        }
+    }
+
+    fn elect(&self, world: &mut World, b: u8) {
+        let base = world.replicas[world.owner(b).expect("a candidate owns its ballot")].disk.last;
+        if !self.is_quorum(world, world.config(base), b, 1) {
+            return;
+        }
+        let ballot = &mut world.ballots[slot(b)];
+        if !ballot.won {
+            *ballot = Ballot { role: Role::Leader, won: true, base, ..*ballot };
+            forget_answers(world, b, MAX_ENTRIES_PER_BALLOT);
+        } else if self.bounds.ballot_reuse {
+            world.loss = Some(Loss::BallotLedTwice);
+        }
+    }
+
+    fn commit(&self, world: &mut World, b: u8) {
+        let (ballot, config) = (world.ballot(b), world.config(world.tip(b)));
+        let mut open = (ballot.committed + 1..=ballot.appended).rev();
+        let Some(n) = open.find(|n| self.is_quorum(world, config, b, *n)) else { return };
+        let (earlier, entry) = (world.committed(), id(b, n));
+        if !world.contains(entry, earlier) && !world.contains(earlier, entry) {
+            world.loss = Some(Loss::Overwritten);
+        }
+        world.ballots[slot(b)].committed = n;
+        forget_answers(world, b, n);
+    }
+}
+
+/// Replica `i` stops being a candidate or leader, and the answers to it are lost.
+pub fn resign(world: &mut World, i: usize) {
+    for b in 1..=MAX_BALLOTS as u8 {
+        if world.replicas[i].owns & 1 << slot(b) != 0 && world.ballot(b).role != Role::Idle {
+            world.ballots[slot(b)].role = Role::Idle;
+            forget_answers(world, b, MAX_ENTRIES_PER_BALLOT);
+        }
+    }
+}
+
+/// Drops the answers to `b` that can decide nothing more.
+fn forget_answers(world: &mut World, b: u8, up_to: u8) {
+    for replica in &mut world.replicas {
+        for answer in [&mut replica.vouched[slot(b)], &mut replica.unproven[slot(b)]] {
+            *answer = if *answer <= up_to { 0 } else { *answer };
+        }
+    }
+}
