@@ -61,6 +61,13 @@ groups:
         annotations:
           summary: The {{ $labels.role }} group keeps changing leader. Look at its disks and network.
 
+      - alert: ClockIsOff
+        expr: abs(kestrel_raft_wall_clock_ahead_seconds) > 2
+        for: 30s
+        labels: { severity: ticket }
+        annotations:
+          summary: "The wall clock of {{ $labels.node }} differs from its group's time."
+
       - alert: RpcBehind
         expr: kestrel_rpc_lag_seconds > 2
         for: 2m

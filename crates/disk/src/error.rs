@@ -9,7 +9,9 @@ pub enum Error {
     Io(io::Error),
     #[error("a running node is using it")]
     InUse,
-    #[error("a write failed: either the disk is full, or merging files found one damaged")]
+    #[error(
+        "a write or a sync failed, or merging files found one damaged: the log's last errors say which"
+    )]
     WriteFailed,
     #[error("{0}")]
     Damaged(String),

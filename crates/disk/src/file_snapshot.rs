@@ -6,11 +6,12 @@
 //! the files.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use fjall::{Keyspace, PersistMode};
+use nix::sys::statvfs::statvfs;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -20,6 +21,7 @@ use crate::{Error, FileId, Files, Pool, Store, Table, sync_folder};
 const CURRENT: &str = "current";
 const ROWS: &str = "tables";
 pub(crate) const BLOBS: &str = "blobs";
+const SPARE_BYTES: u64 = 16 << 20;
 const POLL: Duration = Duration::from_millis(5);
 
 /// The state after one batch.
@@ -89,6 +91,7 @@ pub(crate) fn check_versions(store: &Path) -> Result<(), Error> {
 impl Store {
     /// Takes a snapshot. Batches wait while the last few of them are written out as files.
     pub fn file_snapshot(&self) -> Result<FileSnapshot, Error> {
+        self.check_room_to_flush()?;
         self.flush()?;
         let _paused = self.batch_marks.pause();
         self.flush()?;
@@ -106,6 +109,17 @@ impl Store {
         };
         let listing = self.keyspaces().map(&mut list).collect::<Result<_, Error>>()?;
         Ok(FileSnapshot { listing: Listing(listing), files })
+    }
+
+    /// A flush that fails leaves the store unusable, so none is forced on a disk that is nearly full.
+    fn check_room_to_flush(&self) -> Result<(), Error> {
+        let disk = statvfs(self.batch_marks.record.path()).map_err(io::Error::from)?;
+        // The files are then merged with others, which needs room too.
+        let needed_bytes = 2 * self.db.write_buffer_size() + SPARE_BYTES;
+        match disk.blocks_available().saturating_mul(disk.fragment_size()) >= needed_bytes {
+            true => Ok(()),
+            false => Err(Error::Io(io::ErrorKind::StorageFull.into())),
+        }
     }
 
     fn flush(&self) -> Result<(), Error> {

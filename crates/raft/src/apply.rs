@@ -115,7 +115,7 @@ impl<M: Machine> Applier<M> {
         let applied = watch::Sender::new(Applied::from(&state.at));
         let writer = Mutex::new(Writer::new(state.at.applied, None));
         quorum.applied(state.at.applied, &[]);
-        let clock = Clock::default();
+        let clock = Clock::open(&folder.clock())?;
         clock.observe(state.at.now_ms);
         Ok(Self { state: RwLock::new(state), applied, folder, clock, config, writer, log, quorum })
     }

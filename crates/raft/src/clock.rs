@@ -1,31 +1,157 @@
-//! The time that a leader stamps on entries.
+//! The time that a leader stamps on entries, which no leap of a wall clock can move.
+//!
+//! `rule` decides it. This module feeds that the other members' readings, and keeps its offset in a
+//! file. The file is never synced, since it means nothing after the boot in which it was written.
 
-use std::time::Instant;
+mod rule;
+#[cfg(test)]
+mod tests;
 
+use std::{fs::File, io, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use kestrel_net::{Net, boot_id, unix_ms};
+use kestrel_protocol::{Role, call};
+use nix::time::{ClockId, clock_gettime};
+use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep, sleep_until},
+};
 
-/// The wall clock, unless the group's time is ahead of it. Then time runs on from the group's at
-/// the normal rate, so a leader with a slow clock does not freeze every timer.
-#[derive(Default)]
-pub struct Clock {
-    /// A time that the group had reached, and when.
-    anchor: Mutex<Option<(u64, Instant)>>,
+use crate::{Fatal, Machine, Replica};
+use rule::{GroupClock, Reading};
+
+const ASK_INTERVAL: Duration = Duration::from_millis(500);
+/// While the clock is not set, the replica serves nobody.
+const ASK_INTERVAL_UNTIL_SET: Duration = Duration::from_millis(50);
+const ASK_LIMIT: Duration = Duration::from_secs(4);
+const SAVE_INTERVAL: Duration = Duration::from_millis(100);
+/// The file is written again once the offset has moved this far.
+const SAVED_ERROR_MS: u64 = 20;
+/// Every version of the file has this size, so each replaces the last in one write.
+const FILE_BYTES: usize = 100;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadClock;
+call!(ReadClock => Reading, "/raft/ReadClock", &[Role::Log, Role::Ledger]);
+
+/// The time since this machine's boot, in any process. It counts the time spent suspended.
+fn uptime_ms() -> u64 {
+    let uptime = clock_gettime(ClockId::CLOCK_BOOTTIME).expect("Linux has this clock");
+    Duration::from(uptime).as_millis() as u64
 }
 
-fn run_on(anchor: Option<(u64, Instant)>) -> u64 {
-    anchor.map_or(0, |(then_ms, then)| then_ms + then.elapsed().as_millis() as u64)
+pub struct Clock {
+    state: Mutex<GroupClock>,
+    file: Arc<File>,
 }
 
 impl Clock {
+    pub fn open(path: &Path) -> Result<Self, Fatal> {
+        let open = || {
+            let mut options = File::options();
+            let file = options.read(true).write(true).create(true).truncate(false).open(path)?;
+            let saved = io::read_to_string(&file).unwrap_or_default();
+            let offset_ms = saved.strip_prefix(boot_id()).and_then(|rest| rest.trim().parse().ok());
+            Ok(Self { state: GroupClock::new(offset_ms, uptime_ms()).into(), file: file.into() })
+        };
+        open().map_err(|error| Fatal::io(path, &error))
+    }
+
     pub fn now_ms(&self) -> u64 {
-        run_on(*self.anchor.lock()).max(kestrel_net::unix_ms())
+        self.state.lock().now_ms(uptime_ms())
+    }
+
+    pub fn is_set(&self) -> bool {
+        self.state.lock().offset_ms().is_some()
     }
 
     /// Notes the time of an applied entry.
-    pub fn observe(&self, group_ms: u64) {
-        let mut anchor = self.anchor.lock();
-        if group_ms > run_on(*anchor) {
-            *anchor = Some((group_ms, Instant::now()));
+    pub fn observe(&self, entry_ms: u64) {
+        self.state.lock().observe(entry_ms);
+    }
+
+    pub fn reading(&self, leads: bool) -> Reading {
+        self.state.lock().reading(unix_ms(), leads, uptime_ms())
+    }
+
+    /// Keeps the file current. If it cannot be written, the next start asks the other members.
+    pub async fn keep_saved(&self) -> ! {
+        let mut saved_ms: Option<i64> = None;
+        loop {
+            let offset_ms = self.state.lock().offset_ms();
+            let has_moved =
+                |now: &i64| saved_ms.is_none_or(|was| was.abs_diff(*now) > SAVED_ERROR_MS);
+            if let Some(offset_ms) = offset_ms.filter(has_moved) {
+                let line = format!("{:FILE_BYTES$}\n", format!("{} {offset_ms}", boot_id()));
+                let file = self.file.clone();
+                let written = spawn_blocking(move || file.write_all_at(line.as_bytes(), 0)).await;
+                saved_ms = matches!(written, Ok(Ok(()))).then_some(offset_ms);
+            }
+            sleep(SAVE_INTERVAL).await;
         }
+    }
+
+    /// Takes this replica's own wall clock, and `heard` if there is such a reading.
+    fn adjust(&self, me: &str, voters: &[String], heard: Option<(String, Reading, [u64; 2])>) {
+        let (mut state, now_ms) = (self.state.lock(), uptime_ms());
+        let (was_set, own) = (state.offset_ms().is_some(), state.reading(unix_ms(), false, now_ms));
+        state.hear(me, own, [now_ms, uptime_ms()]);
+        if let Some((member, reading, between)) = heard {
+            state.hear(&member, reading, between);
+        }
+        state.adjust(voters, uptime_ms());
+        if state.offset_ms().is_some() {
+            let wall_ahead_ms = own.wall_ms as i64 - state.now_ms(now_ms) as i64;
+            metrics::gauge!("kestrel_raft_wall_clock_ahead_seconds")
+                .set(wall_ahead_ms as f64 / 1e3);
+            if !was_set {
+                tracing::info!(wall_ahead_ms, "set the group's clock");
+            }
+        }
+    }
+}
+
+/// Reads the other members' clocks for ever. It makes connections, so it runs on the group's thread.
+pub async fn follow<M: Machine>(replica: Replica<M>, net: Net, role: Role) {
+    let clock = &replica.0.applier.clock;
+    let (mut asking, mut due, mut voters) = (FuturesUnordered::new(), Instant::now(), Vec::new());
+    loop {
+        let heard = tokio::select! {
+            Some(heard) = asking.next() => heard,
+            () = sleep_until(due) => {
+                due = Instant::now() + if clock.is_set() { ASK_INTERVAL } else { ASK_INTERVAL_UNTIL_SET };
+                voters = voter_names(&replica, &net, role);
+                let others = voters.iter().filter(|name| *name != net.name());
+                asking.extend(others.map(|name| ask(&net, name.clone())));
+                None
+            }
+        };
+        // A deposed leader that has not yet heard of it must not move its successor's clock.
+        let leads = replica.0.raft.is_leader();
+        let heard = heard.map(|(member, reading, between): (_, Reading, _)| {
+            (member, Reading { leads: reading.leads && !leads, ..reading }, between)
+        });
+        clock.adjust(net.name(), &voters, heard);
+    }
+}
+
+async fn ask(net: &Net, member: String) -> Option<(String, Reading, [u64; 2])> {
+    let asked_ms = uptime_ms();
+    let reading = net.peer(&member).call(&ReadClock, ASK_LIMIT).await.ok()?;
+    Some((member, reading, [asked_ms, uptime_ms()]))
+}
+
+/// An empty replica knows of no voters, and goes by the topology.
+fn voter_names<M: Machine>(replica: &Replica<M>, net: &Net, role: Role) -> Vec<String> {
+    let stored = replica.0.raft.server_metrics().borrow_watched().membership_config.clone();
+    let voters = stored.voter_ids().filter_map(|id| stored.get_node(&id));
+    let voters: Vec<_> = voters.map(|member| member.name.clone()).collect();
+    match voters.is_empty() {
+        true => net.topology().of_role(role).map(|node| node.name.clone()).collect(),
+        false => voters,
     }
 }

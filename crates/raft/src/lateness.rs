@@ -7,8 +7,8 @@ use std::time::Instant;
 
 /// A replica is late once entries take this much longer than they did, until that has halved.
 const LATE_MS: f64 = 750.0;
-/// The best delay is forgotten at this rate, which is far above any drift between two clocks.
-const FORGOTTEN_MS_PER_MS: f64 = 0.01;
+/// The best delay is forgotten at this rate, which is above any drift or slew of the group's clock.
+const FORGOTTEN_MS_PER_MS: f64 = 0.02;
 
 /// It compares only delays with each other, so the two clocks need not agree.
 #[derive(Default)]

@@ -33,6 +33,7 @@ mod bootstrap;
 mod clock;
 mod compact;
 mod copy;
+mod descriptors;
 mod error;
 mod evidence;
 mod identity;

@@ -34,7 +34,7 @@ pub trait Machine: Sized + Send + Sync + 'static {
         false
     }
 
-    /// Applies one command. `now_ms` is the leader's Unix time, and never goes back.
+    /// Applies one command. `now_ms` is the group's Unix time, and never goes back.
     fn apply(
         &mut self,
         now_ms: u64,

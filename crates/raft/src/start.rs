@@ -10,9 +10,9 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     Fatal, FolderState, Identity, Machine, Replica, Status,
     apply::{Applier, StateMachine},
-    bootstrap, compact,
+    bootstrap, clock, compact,
     copy::Copies,
-    evidence, identity,
+    descriptors, evidence, identity,
     propose::Proposer,
     quorum::{
         QuorumTracker,
@@ -107,6 +107,7 @@ impl<M: Machine> Replica<M> {
         server::serve(replica.clone(), node, copies.clone());
 
         let (this, health) = (replica.clone(), node.health.clone());
+        let clocks = thread.spawn(clock::follow(replica.clone(), node.net.clone(), node.role));
         tokio::spawn(async move {
             let stopped = tokio::select! {
                 stopped = status::run(&this, &set_status, &health) => stopped,
@@ -114,6 +115,9 @@ impl<M: Machine> Replica<M> {
                 stopped = AbortOnDropHandle::new(roll_calls) => stopped.map_err(Fatal::raft).flatten(),
                 alarm = health.alarmed() => Err(Fatal::Alarm(alarm)),
                 never = refresh_mark(&this.0.quorum) => never,
+                ended = AbortOnDropHandle::new(clocks) => ended.map_err(Fatal::raft),
+                never = this.0.applier.clock.keep_saved() => never,
+                never = descriptors::keep_reserve() => never,
                 never = copies.tidy(&set_status) => never,
                 never = this.0.proposer.tick(&this.0.raft, &this.0.applier) => never,
             };

@@ -26,7 +26,7 @@ const POLL: Duration = Duration::from_millis(10);
 pub struct Status {
     /// It leads, and a quorum has just confirmed that.
     pub leading: bool,
-    /// It has started and not yet rejoined, so it must not answer clients.
+    /// It has started and has yet to rejoin or to learn the time, so it must not answer clients.
     pub recovering: bool,
     /// Its disk is known to hold all that it ever promised, so its answers count in full.
     pub vouches: bool,
@@ -70,8 +70,14 @@ impl Status {
         }
     }
 
-    fn judge(raft: &RaftMetrics<Types>, own: Sender, moving: bool, late: bool) -> Self {
-        let recovering = !own.has_rejoined();
+    fn judge(
+        raft: &RaftMetrics<Types>,
+        own: Sender,
+        has_time: bool,
+        moving: bool,
+        late: bool,
+    ) -> Self {
+        let recovering = !own.has_rejoined() || !has_time;
         let [applied, committed] =
             [raft.last_applied, raft.cluster_committed].map(|id| id.map_or(0, |id| id.index));
         let in_touch = !recovering && moving && applied + MAX_LAG_ENTRIES >= committed;
@@ -142,7 +148,8 @@ pub async fn run<M: Machine>(
                 replica.0.raft.runtime_config().elect(stands);
             }
             let moving = moved.elapsed() < IN_TOUCH_FOR;
-            let now = Status::judge(&raft, replica.0.quorum.sender(), moving, lateness.is_late());
+            let (own, has_time) = (replica.0.quorum.sender(), replica.0.applier.clock.is_set());
+            let now = Status::judge(&raft, own, has_time, moving, lateness.is_late());
             if *status.borrow() != now {
                 now.report(health);
                 status.send_replace(now);

@@ -11,6 +11,7 @@ mod hosts;
 mod losing_disks;
 mod mistakes;
 mod operating;
+mod outlasting;
 mod piping;
 mod reading;
 mod recovering;

@@ -8,7 +8,8 @@ use std::{
 
 use bytes::Bytes;
 use futures::{TryStreamExt, future::join_all};
-use kestrel_disk::{Error, FileId, Listing, Pool};
+use itertools::Itertools;
+use kestrel_disk::{Error, FileId, Files, Listing, Pool};
 use kestrel_net::{CallError, Net, Peer};
 use kestrel_node::Node;
 use kestrel_protocol::Role;
@@ -17,7 +18,7 @@ use tokio::{runtime::Handle, sync::mpsc, task::spawn_blocking, time::sleep};
 
 use super::{PIECES_AHEAD, source::Sources};
 use crate::{
-    Machine,
+    Fatal, Machine,
     apply::Applier,
     store::{
         disk::{BlankDisk, Disk, fatal},
@@ -36,6 +37,7 @@ const SURVEY_LIMIT: Duration = Duration::from_millis(300);
 /// A source that needs longer goes on writing its files, and is quicker the next time.
 const PIN_LIMIT: Duration = Duration::from_secs(4);
 const SILENCE: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_millis(500);
 const KEEP_LOG_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Fetcher {
@@ -70,18 +72,29 @@ impl Fetcher {
     pub async fn fetch(self: &Arc<Self>, at_least: u64) -> Result<Disk, CallError> {
         let (this, mut sources) = (self.clone(), self.sources.clone().lock_owned().await);
         let attempt = async move {
-            let source = match sources.current() {
-                Some(source) => source,
-                None => this.choose(&mut sources, at_least).await?,
-            };
-            let copied = this.copy(&this.net.peer(&source), at_least).await;
+            let copied = this.attempt(&mut sources, at_least).await;
             if let Err(error) = &copied {
-                tracing::info!(source, %error, "the copy was interrupted");
-                sources.failed(*this.last_piece.lock(), Instant::now());
+                tracing::warn!(%error, "the copy of the tables has to wait");
+                sleep(RETRY_AFTER).await;
             }
             copied
         };
         self.runtime.spawn(attempt).await.map_err(stopped)?
+    }
+
+    async fn attempt(
+        self: &Arc<Self>,
+        sources: &mut Sources,
+        at_least: u64,
+    ) -> Result<Disk, CallError> {
+        let source = match sources.current() {
+            Some(source) => source,
+            None => self.choose(sources, at_least).await?,
+        };
+        self.copy(&self.net.peer(&source), at_least).await.map_err(|error| {
+            sources.failed(*self.last_piece.lock(), Instant::now());
+            stopped(format!("{source}: {error}"))
+        })
     }
 
     /// Deletes what earlier attempts have left, unless one is under way.
@@ -92,22 +105,31 @@ impl Fetcher {
         }
     }
 
+    /// Over the connections that they have anyway, so that asking costs them no descriptor.
     fn others(&self) -> Vec<Peer> {
         let topology = self.net.topology();
         let others = topology.of_role(self.role).filter(|node| node.name != self.net.name());
-        others.map(|node| self.net.peer(&node.name).for_bulk()).collect()
+        others.map(|node| self.net.peer(&node.name)).collect()
     }
 
-    /// Runs `work` off the runtime. Damage is in what arrived, and fails only the attempt.
+    /// Runs `work` off the runtime. It touches only what is arriving, so an error fails only the
+    /// attempt, unless the disk is full.
     async fn on_disk<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, CallError> {
         let this = self.clone();
-        spawn_blocking(move || work(&this)).await.map_err(stopped)?.map_err(|error| match error {
-            Error::Damaged(cause) => stopped(cause),
-            other => fatal(&self.folder.path, other).stop(),
+        let done = spawn_blocking(move || work(&this)).await.map_err(stopped)?;
+        done.map_err(|error| match fatal(&self.folder.path, error) {
+            full @ Fatal::DiskFull { .. } => full.stop(),
+            Fatal::Damaged { cause, .. } => stopped(cause),
+            other => stopped(other),
         })
+    }
+
+    /// The files that this replica has, which only save it from fetching them.
+    fn own_files(&self) -> Files {
+        (self.own_tables)().files().unwrap_or_default()
     }
 
     async fn choose(
@@ -116,20 +138,25 @@ impl Fetcher {
         at_least: u64,
     ) -> Result<String, CallError> {
         let survey = |peer: Peer| async move {
-            let holdings = peer.call(&Survey, SURVEY_LIMIT).await.ok()?;
-            Some((peer.name().to_owned(), holdings))
+            let holdings = peer.call(&Survey, SURVEY_LIMIT).await;
+            let name = peer.name().to_owned();
+            holdings
+                .map(|holdings| (name.clone(), holdings))
+                .map_err(|why| format!("{name}: {why}"))
         };
-        let members = join_all(self.others().into_iter().map(survey)).await;
-        let members: Vec<_> = members.into_iter().flatten().collect();
+        let answers = join_all(self.others().into_iter().map(survey)).await;
+        let (members, refusals): (Vec<_>, Vec<_>) = answers.into_iter().partition_result();
         let files = members.iter().flat_map(|(_, holdings)| holdings.files.clone());
         let mut arrived: HashSet<_> = files.collect();
         let look = move |this: &Self| {
             arrived.retain(|file| this.pool.has(*file));
-            Ok((arrived, (this.own_tables)().files().ids().collect()))
+            Ok((arrived, this.own_files().ids().collect()))
         };
         let (arrived, own) = self.on_disk(look).await?;
         let source = sources.choose(members, at_least, [&arrived, &own], Instant::now());
-        source.ok_or_else(|| stopped("no member that is far enough on has answered"))
+        source.ok_or_else(|| {
+            stopped(format!("no member that is far enough on can serve it: {refusals:?}"))
+        })
     }
 
     async fn copy(self: &Arc<Self>, source: &Peer, at_least: u64) -> Result<Disk, CallError> {
@@ -156,9 +183,8 @@ impl Fetcher {
     ) -> Result<(Listing, u64), CallError> {
         let pin = PinFiles { formats: self.folder.schema.formats(), at_least };
         let listing = source.for_bulk().call(&pin, PIN_LIMIT).await?;
-        let prepare = move |this: &Self| {
-            Ok((this.pool.prepare(&listing, &(this.own_tables)().files())?, listing))
-        };
+        let prepare =
+            move |this: &Self| Ok((this.pool.prepare(&listing, &this.own_files())?, listing));
         let (mut missing, listing) = self.on_disk(prepare).await?;
         let bytes = missing.iter().map(|file| file.bytes).sum();
         tracing::info!(source = source.name(), bytes, "too far behind for the log; copying tables");

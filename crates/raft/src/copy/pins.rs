@@ -1,4 +1,5 @@
-//! The source's side of a copy.
+//! The source's side of a copy. Only proven damage stops the source: any other trouble is an error
+//! for the member that asked, which then waits or goes elsewhere.
 
 use std::{
     collections::HashMap,
@@ -17,6 +18,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use super::PIECES_AHEAD;
 use crate::{
     Machine, Replica,
+    descriptors::check_enough_for_copy,
     store::disk::Disk,
     wire::{calls::Holdings, server::stopped},
 };
@@ -27,8 +29,15 @@ const IDLE: Duration = Duration::from_secs(30);
 pub async fn holdings<M: Machine>(replica: &Replica<M>) -> Result<Holdings, CallError> {
     let applier = replica.0.applier.clone();
     let (leading, applied) = (replica.0.raft.is_leader(), applier.applied.borrow().index);
-    let files = spawn_blocking(move || applier.disk().files().ids().collect()).await;
-    Ok(Holdings { leading, applied, files: files.map_err(stopped)? })
+    let files = if_affordable(move || Ok(applier.disk().files()?.ids().collect())).await?;
+    Ok(Holdings { leading, applied, files })
+}
+
+/// Runs `work` off the runtime, unless it could leave this replica short of descriptors.
+async fn if_affordable<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, CallError> + Send + 'static,
+) -> Result<T, CallError> {
+    spawn_blocking(|| check_enough_for_copy().and_then(|()| work())).await.map_err(stopped)?
 }
 
 struct Pin {
@@ -43,8 +52,7 @@ pub struct Pins(Arc<Mutex<HashMap<Arc<str>, Arc<Pin>>>>);
 
 impl Pins {
     pub async fn pin(&self, member: Arc<str>, disk: Arc<Disk>) -> Result<Listing, CallError> {
-        let taken = spawn_blocking(move || (disk.file_snapshot(), disk)).await;
-        let (snapshot, disk) = taken.map_err(stopped)?;
+        let (snapshot, disk) = if_affordable(move || Ok((disk.file_snapshot()?, disk))).await?;
         let pin = Pin { files: snapshot.files, disk, used: Instant::now().into() };
         let earlier = self.0.lock().insert(member, Arc::new(pin));
         // Ending a pin can delete files, which the group's thread must not wait for.
@@ -53,19 +61,22 @@ impl Pins {
     }
 
     /// Streams a file. If it no longer matches its checksum, this replica stops.
-    pub fn send(
-        &self,
-        member: &str,
+    pub async fn send(
+        self,
+        member: Arc<str>,
         id: FileId,
-    ) -> Result<impl Stream<Item = Result<Bytes, CallError>> + use<>, CallError> {
+    ) -> Result<impl Stream<Item = Result<Bytes, CallError>>, CallError> {
         let ended = || stopped("the file is not pinned");
-        let pin = self.0.lock().get(member).cloned().ok_or_else(ended)?;
-        let mut file = pin.disk.or_stop(pin.files.read(id)).ok_or_else(ended)?;
+        let pin = self.0.lock().get(&member).cloned().ok_or_else(ended)?;
+        let open = move || Ok((pin.disk.or_decline(pin.files.read(id))?.ok_or_else(ended)?, pin));
+        let (mut file, pin) = if_affordable(open).await?;
         let (sender, pieces) = mpsc::channel(PIECES_AHEAD);
         spawn_blocking(move || {
-            while let Some(piece) = pin.disk.or_stop(file.next_piece())
-                && sender.blocking_send(Ok(piece.into())).is_ok()
-            {
+            while let Some(piece) = pin.disk.or_decline(file.next_piece()).transpose() {
+                let has_failed = piece.is_err();
+                if sender.blocking_send(piece.map(Bytes::from)).is_err() || has_failed {
+                    break;
+                }
                 *pin.used.lock() = Instant::now();
             }
         });

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use kestrel_disk::{
     Blank, Error, FileSnapshot, Files, Listing, Pool, Slice, Snapshot, Store, Table,
 };
+use kestrel_net::CallError;
 use serde::{Deserialize, Serialize};
 
 use super::{folder::Schema, view::Layer};
@@ -135,13 +136,22 @@ impl Disk {
         self.store.snapshot()
     }
 
-    pub fn files(&self) -> Files {
-        self.or_stop(self.store.files())
+    pub fn files(&self) -> Result<Files, CallError> {
+        self.or_decline(self.store.files())
     }
 
     /// The last checkpoint, as files.
-    pub fn file_snapshot(&self) -> FileSnapshot {
-        self.or_stop(self.store.file_snapshot())
+    pub fn file_snapshot(&self) -> Result<FileSnapshot, CallError> {
+        self.or_decline(self.store.file_snapshot())
+    }
+
+    /// For work that only a copy or a backup needs. Proven damage stops the replica, and any other
+    /// error fails just that work.
+    pub fn or_decline<T>(&self, result: Result<T, Error>) -> Result<T, CallError> {
+        result.map_err(|error| match error {
+            Error::Damaged(_) => fatal(self.path(), error).stop(),
+            _ => CallError::Unavailable(format!("cannot use {}: {error}", self.path().display())),
+        })
     }
 
     pub fn or_stop<T>(&self, result: Result<T, Error>) -> T {
@@ -195,12 +205,16 @@ impl Disk {
         Ok(())
     }
 
-    /// Hands `sink` a copy of the last checkpoint, until it returns an error.
+    /// Hands `sink` a copy of the last checkpoint, until it returns an error. If a row cannot be
+    /// read, the copy breaks off before its end.
     pub fn export<E>(&self, mut sink: impl FnMut(Chunk) -> Result<(), E>) -> Result<(), E> {
         let at = self.snapshot();
         for table in self.backed_up() {
             let (mut rows, mut bytes) = (Vec::new(), 0);
-            for (key, value) in self.range(&at, table, (Bound::Unbounded, Bound::Unbounded)) {
+            for row in self.store.range(&at, table, (Bound::Unbounded, Bound::Unbounded)) {
+                let row = self.or_decline(row);
+                let row = row.inspect_err(|error| tracing::warn!(%error, "a backup breaks off"));
+                let Ok((key, value)) = row else { return Ok(()) };
                 bytes += key.len() + value.len();
                 rows.push((Bytes::from_owner(key), Bytes::from_owner(value)));
                 if bytes >= CHUNK_BYTES {

@@ -3,6 +3,7 @@
 //! ```text
 //! manifest.json   formats, the group's identity, and which tables are current
 //! wal/            the Raft log and the vote
+//! clock           the group's time against this boot's uptime
 //! tables-N/       the machine's tables; a copy or a backup becomes another N
 //! incoming/       the files of a copy that have arrived so far
 //! ```
@@ -86,6 +87,10 @@ impl Folder {
 
     pub fn wal(&self) -> PathBuf {
         self.path.join("wal")
+    }
+
+    pub fn clock(&self) -> PathBuf {
+        self.path.join("clock")
     }
 
     pub fn incoming(&self) -> PathBuf {

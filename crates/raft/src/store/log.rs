@@ -4,8 +4,11 @@ use std::{
     fmt::Debug,
     io::{self, Read, Write},
     ops::{Bound, Range, RangeBounds},
-    path::{Path, PathBuf},
-    sync::Arc,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -15,10 +18,18 @@ use openraft::{
     storage::{IOFlushed, RaftLogStorage},
 };
 use parking_lot::RwLock;
-use raft_log::{RaftLog, api::raft_log_writer::RaftLogWriter, codeq};
+use raft_log::{
+    RaftLog,
+    api::raft_log_writer::RaftLogWriter,
+    chunked_wal::{self, ChunkedWal},
+    codeq,
+    codeq::OffsetSize,
+    types::Segment,
+};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::oneshot;
 
+use super::log_files;
 use crate::{
     Fatal, decode, encode,
     quorum::QuorumTracker,
@@ -91,8 +102,27 @@ impl raft_log::Types for Records {
 #[derive(Clone)]
 pub struct Log {
     files: Arc<RwLock<RaftLog<Records>>>,
-    path: Arc<Path>,
+    home: Arc<Home>,
     quorum: QuorumTracker,
+}
+
+/// Where the files are, and how much of them is durable.
+struct Home {
+    config: chunked_wal::Config,
+    synced_end: AtomicU64,
+}
+
+impl Home {
+    fn stop(&self, error: &io::Error) -> ! {
+        Fatal::io(self.config.dir.as_ref(), error).stop()
+    }
+
+    /// For the writer's thread, which then writes nothing more.
+    fn stop_after_failed_sync(&self, error: &io::Error) -> ! {
+        // Failing that, the next start still has the pages, or drops those at the end.
+        log_files::drop_unsynced(&self.config, self.synced_end.load(Relaxed)).ok();
+        self.stop(error)
+    }
 }
 
 impl Log {
@@ -103,37 +133,42 @@ impl Log {
         config.wal.read_buffer_size = Some(1 << 20);
         config.wal.flush_batch_wait = Some(GATHER_FOR);
         config.log_cache_capacity = Some(CACHE_BYTES);
-        // A process that was killed may have left records unsynced, and Raft will vouch for them.
-        let synced = RaftLog::open(Arc::new(config)).and_then(|mut files| {
-            files.flush(true, None)?;
-            files.wait_worker_idle().map(|()| files)
-        });
-        let files = synced.map_err(|error| Fatal::io(&path, &error))?;
-        Ok(Self { files: Arc::new(RwLock::new(files)), path: path.into(), quorum })
+        let wal = config.wal.clone();
+        let open = || {
+            let alone = ChunkedWal::<raft_log::RaftWalTypes<Records>>::acquire_lock(&wal)?;
+            log_files::rewrite_last(&wal, alone)?;
+            RaftLog::open(Arc::new(config))
+        };
+        let files = open().map_err(|error| Fatal::io(&path, &error))?;
+        let home = Home { config: wal, synced_end: files.stat().open_chunk.global_end.into() };
+        Ok(Self { files: Arc::new(RwLock::new(files)), home: home.into(), quorum })
     }
 
     fn or_stop<T>(&self, result: io::Result<T>) -> T {
-        result.unwrap_or_else(|error| Fatal::io(&self.path, &error).stop())
+        result.unwrap_or_else(|error| self.home.stop(&error))
     }
 
     /// Writes records, and calls `then` once they are synced.
-    fn write<T>(
+    fn write(
         &self,
-        records: impl FnOnce(&mut RaftLog<Records>) -> io::Result<T>,
+        records: impl FnOnce(&mut RaftLog<Records>) -> io::Result<Segment>,
         then: impl FnOnce() + Send + 'static,
     ) {
-        let path = self.path.clone();
+        let (mut files, home) = (self.files.write(), self.home.clone());
+        let end = self.or_stop(records(&mut files)).end().0;
         let synced = Synced(Box::new(move |result| match result {
-            Ok(()) => then(),
-            Err(error) => Fatal::io(&path, &error).stop(),
+            Ok(()) => {
+                home.synced_end.fetch_max(end, Relaxed);
+                then();
+            }
+            Err(error) => home.stop_after_failed_sync(&error),
         }));
-        let mut files = self.files.write();
-        self.or_stop(records(&mut files).and_then(|_| files.flush(true, Some(synced))));
+        self.or_stop(files.flush(true, Some(synced)));
     }
 
-    async fn write_and_wait<T>(
+    async fn write_and_wait(
         &self,
-        records: impl FnOnce(&mut RaftLog<Records>) -> io::Result<T>,
+        records: impl FnOnce(&mut RaftLog<Records>) -> io::Result<Segment>,
     ) -> io::Result<()> {
         let (synced, wait) = oneshot::channel();
         self.write(records, move || synced.send(()).unwrap_or(()));
@@ -273,14 +308,13 @@ mod tests {
     use crate::rejoin::BootId;
 
     #[test]
-    fn a_start_syncs_and_writes_that_queue_behind_a_sync_share_the_next() {
+    fn writes_that_queue_behind_a_sync_share_the_next() {
         let dir = tempfile::tempdir().unwrap();
         let log = Log::open(dir.path().into(), QuorumTracker::new(0, BootId(0))).unwrap();
         let syncs = || log.files.read().stat().flush_metrics.sync_batch_count;
-        assert_eq!(syncs(), 1);
 
         let (release, slow_disk) = mpsc::channel();
-        log.write(|_| Ok(()), move || slow_disk.recv().unwrap());
+        log.write(|files| files.save_user_data(None), move || slow_disk.recv().unwrap());
         (0..500).for_each(|number| log.write(|files| files.save_user_data(Some(number)), || ()));
         release.send(()).unwrap();
         log.files.read().wait_worker_idle().unwrap();

@@ -3,5 +3,6 @@
 pub mod disk;
 pub mod folder;
 pub mod log;
+mod log_files;
 mod staged;
 pub mod view;

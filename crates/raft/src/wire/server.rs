@@ -18,6 +18,7 @@ use crate::{
     Machine, Replica,
     admin::{ListMembers, backup, halt, members},
     apply,
+    clock::ReadClock,
     copy::{Copies, pins},
     encode,
     evidence::HistoryCheck,
@@ -67,6 +68,9 @@ pub fn serve<M: Machine>(replica: Replica<M>, node: &Node, copies: Copies) {
     });
     server.handle(|server, _, halt::Inspect| async move { halt::inspect(&server.replica).await });
     server.handle(|server, _, order| async move { halt::go_on(&server.replica, order).await });
+    server.handle(|server, _, ReadClock| async move {
+        Ok(server.replica.0.applier.clock.reading(server.replica.0.raft.is_leader()))
+    });
     let appender = server.clone();
     net.handle_duplex(move |caller, appends| {
         std::future::ready(appender.admit(&caller).map(|()| appender.append(appends)))
@@ -87,7 +91,7 @@ fn serve_copies<M: Machine>(server: &Arc<Server<M>>) {
     });
     let source = server.clone();
     server.net.handle_stream(move |caller, FetchFile(file)| {
-        std::future::ready(source.copies.pins.send(&caller.name, file))
+        source.copies.pins.clone().send(caller.name, file)
     });
     let exporter = server.clone();
     server.net.handle_stream(move |caller, FetchTables { formats }| {

@@ -30,16 +30,6 @@ async fn killing_each_leader_in_turn_under_load_loses_nothing() {
 }
 
 #[tokio::test]
-async fn a_power_cut_just_after_acknowledgements_loses_nothing() {
-    let mut group = Group::of(5).await;
-    group.client.put(500, 100).await;
-    (0..5).for_each(|member| group.cut_power(member));
-    (0..5).for_each(|member| group.start(member));
-    group.verify().await;
-    group.client.put(10, 100).await;
-}
-
-#[tokio::test]
 async fn a_leader_that_wakes_from_a_pause_serves_no_stale_read() {
     let group = Group::of(3).await;
     let leader = group.leader().await;

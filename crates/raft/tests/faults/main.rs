@@ -8,5 +8,6 @@ mod group;
 mod measure;
 mod member;
 mod operations;
+mod power;
 mod quorums;
 mod returning;

@@ -1,5 +1,7 @@
 //! `kestrel_getOverview`: what the operator's page shows besides the pipeline.
 
+use std::sync::Arc;
+
 use kestrel_net::Net;
 use serde_json::json;
 
@@ -9,7 +11,7 @@ use crate::{
     shared::Shared,
 };
 
-pub fn register(methods: &mut Methods, shared: &Shared, net: &Net) {
+pub fn register(methods: &mut Methods, shared: &Arc<Shared>, net: &Net) {
     let (timeline, roll_call) = (Timeline::spawn(shared), RollCall::new(net.clone()));
     let name = net.name().to_owned();
     methods.add("kestrel_getOverview", move |api, _| {

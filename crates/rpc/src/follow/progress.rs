@@ -30,6 +30,9 @@ const MARK_SPACING: Duration = Duration::from_millis(50);
 /// Past this many marks the lag is over any threshold, and more add nothing.
 const MAX_MARKS: usize = 1_024;
 
+/// A wall clock that is further than this from Harrowgate's time has leapt.
+const LEAP_MS: u64 = 60_000;
+
 pub struct Progress {
     /// Every record before this position shows in the published view.
     applied: watch::Sender<Position>,
@@ -111,6 +114,14 @@ impl Progress {
     /// The newest head that Harrowgate has reported.
     pub fn heartbeat(&self) -> Heartbeat {
         self.heard.lock().heartbeat.map(|(heartbeat, _)| heartbeat).unwrap_or_default()
+    }
+
+    /// The time to show beside the groups' times. It is this machine's, which a node that is behind
+    /// still has right, unless that has leapt away from Harrowgate's.
+    pub fn unix_ms(&self) -> u64 {
+        let (wall_ms, heard) = (kestrel_net::unix_ms(), self.heard.lock().heartbeat);
+        let theirs_ms = heard.map(|(beat, at)| beat.time_ms + at.elapsed().as_millis() as u64);
+        theirs_ms.filter(|theirs_ms| theirs_ms.abs_diff(wall_ms) > LEAP_MS).unwrap_or(wall_ms)
     }
 
     pub fn lag(&self, now: Instant) -> Duration {
@@ -198,6 +209,17 @@ mod tests {
         assert_eq!(progress.lag(start + 30 * SECOND), Duration::ZERO);
         progress.heard_log(Position(9_000), start + 30 * SECOND);
         assert_eq!(progress.lag(start + 31 * SECOND), SECOND);
+    }
+
+    #[test]
+    fn a_wall_clock_that_has_leapt_gives_way_to_harrowgates_time() {
+        let wall_ms = kestrel_net::unix_ms();
+        for (behind_ms, expected_ms) in [(50_000, wall_ms), (3_600_000, wall_ms - 3_600_000)] {
+            let progress = Progress::new(Position(0));
+            let heartbeat = Heartbeat { time_ms: wall_ms - behind_ms, ..Heartbeat::default() };
+            progress.heard_harrowgate(heartbeat, Instant::now());
+            assert!((expected_ms..expected_ms + LEAP_MS).contains(&progress.unix_ms()));
+        }
     }
 
     #[test]

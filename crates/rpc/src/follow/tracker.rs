@@ -8,7 +8,6 @@ use std::{
 };
 
 use kestrel_chain::{Block, Event, Tx};
-use kestrel_net::unix_ms;
 use kestrel_protocol::BlockHash;
 
 use crate::{
@@ -129,6 +128,9 @@ impl Tracker {
         if let Some(live) = self.view.uncommitted(block) {
             *live.proving.lock() = BlockStage::Proved;
             live.times.lock().proved_ms = self.now_ms();
+            if self.is_live {
+                live.proved_at.get_or_init(Instant::now);
+            }
         }
     }
 
@@ -161,13 +163,11 @@ impl Tracker {
             self.moved_at = now;
         }
         let oldest = self.view.in_flight.front();
-        let proved_ms = oldest.and_then(|live| live.times.lock().proved_ms);
+        let proved_at = oldest.and_then(|live| live.proved_at.get());
         let proved = self.view.in_flight.iter().filter(|l| *l.proving.lock() == BlockStage::Proved);
         let reading = Reading {
             oldest: oldest.map(|live| *live.proving.lock()),
-            proved_for: Duration::from_millis(
-                proved_ms.map_or(0, |at| unix_ms().saturating_sub(at)),
-            ),
+            proved_for: proved_at.map_or(Duration::ZERO, |at| now.saturating_duration_since(*at)),
             proved_txs: proved.map(|live| live.outcome_count() as u64).sum(),
             stalled_for: now - self.moved_at,
             harrowgate_reachable: progress.harrowgate_reachable(now),
@@ -212,7 +212,7 @@ impl Tracker {
     }
 
     fn now_ms(&self) -> Option<u64> {
-        self.is_live.then(unix_ms)
+        self.is_live.then(|| self.shared.progress.unix_ms())
     }
 
     fn publish_view(&self) {

@@ -6,7 +6,6 @@ use std::{
     sync::Arc,
 };
 
-use kestrel_net::unix_ms;
 use kestrel_protocol::{BlockHash, TxHash};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -102,21 +101,24 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    pub fn spawn(shared: &Shared) -> Arc<Mutex<Self>> {
+    pub fn spawn(shared: &Arc<Shared>) -> Arc<Mutex<Self>> {
         let timeline = Arc::new(Mutex::new(Self { head: shared.head_number(), ..Self::default() }));
         let (mut views, kept) = (shared.views.subscribe(), timeline.clone());
+        let shared = Arc::downgrade(shared);
         tokio::spawn(async move {
-            while views.changed().await.is_ok() {
+            while views.changed().await.is_ok()
+                && let Some(shared) = shared.upgrade()
+            {
                 // The view is read under the lock, so the timeline never goes back to an older one.
                 let mut timeline = kept.lock();
                 let view = views.borrow_and_update().clone();
-                timeline.follow(&view);
+                timeline.follow(&view, shared.progress.unix_ms());
             }
         });
         timeline
     }
 
-    fn follow(&mut self, view: &View) {
+    fn follow(&mut self, view: &View, now_ms: u64) {
         for live in (self.head + 1..=view.head_number()).filter_map(|n| view.finalized(n)) {
             keep(&mut self.finalized, Row::new(live), FINALIZED_KEPT);
             for refusal in &live.block.refusals {
@@ -131,7 +133,7 @@ impl Timeline {
         for row in std::mem::replace(&mut self.in_flight, in_flight) {
             let is_kept = view.uncommitted(row.hash).or(view.finalized_by_hash(row.hash)).is_some();
             if !is_kept && row.number >= view.oldest_number() {
-                let row = Row { discarded_at: Some(unix_ms()), ..row };
+                let row = Row { discarded_at: Some(now_ms), ..row };
                 keep(&mut self.discarded, row, DISCARDED_KEPT);
             }
         }
@@ -139,9 +141,10 @@ impl Timeline {
 
     pub fn render(&mut self, shared: &Shared) -> Value {
         // A proof changes a block without publishing a view.
-        self.follow(&shared.view());
+        let now_ms = shared.progress.unix_ms();
+        self.follow(&shared.view(), now_ms);
         json!({
-            "now": unix_ms(),
+            "now": now_ms,
             "inFlight": self.in_flight,
             "finalized": self.finalized,
             "discarded": self.discarded,

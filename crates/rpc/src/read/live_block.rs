@@ -1,6 +1,9 @@
 //! A block held in memory: uncommitted, or finalized lately.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Instant,
+};
 
 use alloy_rlp::Encodable;
 use kestrel_chain::{Block, Refusal, Tx};
@@ -15,6 +18,8 @@ pub struct LiveBlock {
     pub block: Arc<Block>,
     pub proving: Mutex<BlockStage>,
     pub times: Mutex<Times>,
+    /// When its proof was seen, on a clock that cannot leap.
+    pub proved_at: OnceLock<Instant>,
     /// Worked out on first use, which keeps it off the thread that drives the chain.
     layout: OnceLock<Layout>,
 }
@@ -36,8 +41,9 @@ struct Layout {
 
 impl LiveBlock {
     pub fn new(block: Arc<Block>, proving: BlockStage, times: Times) -> Arc<Self> {
+        let proved_at = times.proved_ms.map_or_else(OnceLock::new, |_| Instant::now().into());
         let (proving, times) = (Mutex::new(proving), Mutex::new(times));
-        Arc::new(Self { block, proving, times, layout: OnceLock::new() })
+        Arc::new(Self { block, proving, times, proved_at, layout: OnceLock::new() })
     }
 
     pub fn id(&self) -> BlockRef {

@@ -101,7 +101,9 @@ impl Appender {
     fn log_time_at(&self, moment: Instant) -> u64 {
         let reading = self.reading.lock().filter(|(_, heard)| heard.elapsed() < READING_LASTS);
         reading.map_or(0, |(then_ms, heard)| {
-            then_ms + moment.saturating_duration_since(heard).as_millis() as u64
+            let elapsed_ms = moment.saturating_duration_since(heard).as_millis() as u64;
+            // A group's clock runs up to 1% slow while it slews.
+            then_ms + elapsed_ms - elapsed_ms / 100
         })
     }
 }

@@ -142,8 +142,11 @@ fn rows_from_before_staging_and_copies_taken_during_filing_stay_right_through_re
     let mut live = open(&source, TABLES);
     let snapshots: Vec<_> = std::thread::scope(|scope| {
         let (disk, writer) = (live.disk().clone(), scope.spawn(|| play(&mut live, 5..60)));
-        let snapshot = || (!writer.is_finished()).then(|| disk.file_snapshot());
-        [disk.file_snapshot()].into_iter().chain(std::iter::from_fn(snapshot).take(2)).collect()
+        let snapshot = || (!writer.is_finished()).then(|| disk.file_snapshot().unwrap());
+        [disk.file_snapshot().unwrap()]
+            .into_iter()
+            .chain(std::iter::from_fn(snapshot).take(2))
+            .collect()
     });
     for (number, snapshot) in snapshots.into_iter().enumerate() {
         let home = dir.path().join(number.to_string());

@@ -1,0 +1,148 @@
+//! One replica's idea of its group's time, as a state machine with no clock of its own.
+//!
+//! The group's time is this machine's *uptime* plus an offset. Uptime is monotonic, and counts from
+//! the boot. Wall clocks have two effects on the offset, and no other:
+//!
+//! - It *slews* toward the time that a majority of them have steadily shown, by at most 1%.
+//! - It is *set* from them when no replica has one, which is so only after they have all rebooted.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// The group's time runs faster or slower than uptime by at most one part in this many.
+pub const SLEW_DIVISOR: u64 = 100;
+/// A wall clock counts once it has kept pace with uptime for this long.
+pub const STEADY_MS: u64 = 60_000;
+/// The same when there is no time to go on from, and the group waits.
+pub const STEADY_TO_SET_MS: u64 = 5_000;
+/// A step forward of at most this much, from the last entry's time, is taken without that wait.
+pub const SHORT_DOWNTIME_MS: u64 = 10_000;
+/// Wall clocks agree if they are this close.
+const AGREEMENT_MS: i64 = 2_000;
+/// A wall clock has leapt if it gains or loses this much between two readings.
+const LEAP_MS: u64 = 250;
+/// A member that has not answered for this long does not count, and starts afresh.
+const SILENCE_MS: u64 = 5_000;
+
+/// What a replica tells the others.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    pub wall_ms: u64,
+    /// The group's time if `is_set`, and otherwise that of its last entry.
+    pub group_ms: u64,
+    pub is_set: bool,
+    pub leads: bool,
+}
+
+/// One member's wall clock, against this machine's uptime.
+struct Wall {
+    offset_ms: i64,
+    /// How far out that may be, which is half a round trip.
+    error_ms: u64,
+    steady_since_ms: u64,
+    heard_ms: u64,
+}
+
+pub struct GroupClock {
+    offset_ms: Option<i64>,
+    /// The time of the latest entry that is known to be committed.
+    floor_ms: u64,
+    walls: BTreeMap<String, Wall>,
+    adjusted_ms: u64,
+}
+
+impl GroupClock {
+    /// `offset_ms` is what an earlier process had, in this boot.
+    pub fn new(offset_ms: Option<i64>, uptime_ms: u64) -> Self {
+        Self { offset_ms, floor_ms: 0, walls: BTreeMap::new(), adjusted_ms: uptime_ms }
+    }
+
+    /// `None` until it is set. Until then the replica must serve nobody.
+    pub fn offset_ms(&self) -> Option<i64> {
+        self.offset_ms
+    }
+
+    pub fn now_ms(&self, uptime_ms: u64) -> u64 {
+        let own_ms = self.offset_ms.map(|offset_ms| uptime_ms.saturating_add_signed(offset_ms));
+        own_ms.unwrap_or(0).max(self.floor_ms)
+    }
+
+    pub fn reading(&self, wall_ms: u64, leads: bool, uptime_ms: u64) -> Reading {
+        let (group_ms, is_set) = (self.now_ms(uptime_ms), self.offset_ms.is_some());
+        Reading { wall_ms, group_ms, is_set, leads }
+    }
+
+    /// Notes the time of a committed entry.
+    pub fn observe(&mut self, entry_ms: u64) {
+        self.floor_ms = self.floor_ms.max(entry_ms);
+    }
+
+    /// Takes a member's reading, which it made between these two uptimes of this machine. This
+    /// replica's own wall clock comes in the same way.
+    pub fn hear(&mut self, member: &str, reading: Reading, [asked_ms, heard_ms]: [u64; 2]) {
+        let error_ms = (heard_ms - asked_ms).div_ceil(2);
+        let offset_ms = reading.wall_ms as i64 - asked_ms.midpoint(heard_ms) as i64;
+        let kept_pace = |last: &&Wall| {
+            last.offset_ms.abs_diff(offset_ms) <= LEAP_MS + last.error_ms + error_ms
+                && heard_ms <= last.heard_ms + SILENCE_MS
+        };
+        let last = self.walls.get(member).filter(kept_pace);
+        let steady_since_ms = last.map_or(heard_ms, |last| last.steady_since_ms);
+        self.walls.insert(member.into(), Wall { offset_ms, error_ms, steady_since_ms, heard_ms });
+
+        let [least, most] = [heard_ms, asked_ms].map(|at| reading.group_ms as i64 - at as i64);
+        match self.offset_ms {
+            _ if !reading.is_set => self.observe(reading.group_ms),
+            None => self.offset_ms = Some(least),
+            // So whoever leads next goes on from the leader's time, however long it has been away.
+            Some(own) if reading.leads => self.offset_ms = Some(own.clamp(least, most)),
+            Some(_) => {}
+        }
+    }
+
+    /// Sets or slews the offset. It is to be called at least once a second.
+    pub fn adjust(&mut self, voters: &[String], uptime_ms: u64) {
+        self.walls
+            .retain(|name, wall| voters.contains(name) && uptime_ms <= wall.heard_ms + SILENCE_MS);
+        let Some(offset_ms) = self.offset_ms.or_else(|| self.first_offset(voters.len(), uptime_ms))
+        else {
+            self.adjusted_ms = uptime_ms;
+            return;
+        };
+        // Time must not stand still at the floor until this clock has caught up with it.
+        let offset_ms = offset_ms.max(self.floor_ms as i64 - uptime_ms as i64);
+        // A process that was frozen does not make up for it in one step.
+        self.adjusted_ms = self.adjusted_ms.max(uptime_ms.saturating_sub(1_000));
+        let allowed_ms = (uptime_ms - self.adjusted_ms) / SLEW_DIVISOR;
+        self.adjusted_ms += allowed_ms * SLEW_DIVISOR;
+        let target = self.majority(voters.len(), STEADY_MS, uptime_ms);
+        let gap_ms = target.map_or(0, |[least, most]| offset_ms.clamp(least, most) - offset_ms);
+        self.offset_ms = Some(offset_ms + gap_ms.clamp(-(allowed_ms as i64), allowed_ms as i64));
+    }
+
+    /// The larger the step, and the less the wall clocks agree, the longer they are watched first.
+    fn first_offset(&self, voters: usize, uptime_ms: u64) -> Option<i64> {
+        let agreed = |steady_ms| {
+            let [least, most] = self.majority(voters, steady_ms, uptime_ms)?;
+            (most - least <= AGREEMENT_MS).then_some(least)
+        };
+        let is_harmless = |offset_ms: &i64| {
+            let step_ms = uptime_ms.saturating_add_signed(*offset_ms).checked_sub(self.floor_ms);
+            self.floor_ms == 0 || step_ms.is_some_and(|step_ms| step_ms <= SHORT_DOWNTIME_MS)
+        };
+        let least = || self.majority(voters, STEADY_MS, uptime_ms).map(|[least, _]| least);
+        agreed(0).filter(is_harmless).or_else(|| agreed(STEADY_TO_SET_MS)).or_else(least)
+    }
+
+    /// The offsets that a majority of all voters' wall clocks are at or past, and at or before,
+    /// counting those that have been steady for this long. With every voter, both are the median.
+    fn majority(&self, voters: usize, steady_ms: u64, uptime_ms: u64) -> Option<[i64; 2]> {
+        let steady =
+            self.walls.values().filter(|wall| wall.steady_since_ms + steady_ms <= uptime_ms);
+        let mut offsets: Vec<_> = steady.map(|wall| wall.offset_ms).collect();
+        offsets.sort_unstable();
+        let majority = voters / 2 + 1;
+        Some([offsets[offsets.len().checked_sub(majority)?], offsets[majority - 1]])
+    }
+}

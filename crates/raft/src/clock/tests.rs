@@ -1,0 +1,251 @@
+//! A group of clocks in simulated time, under leaps, elections, restarts and reboots.
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::rule::{GroupClock, SHORT_DOWNTIME_MS, SLEW_DIVISOR, STEADY_MS, STEADY_TO_SET_MS};
+
+const START_MS: u64 = 1_800_000_000_000;
+const STEP_MS: u64 = 250;
+const HOUR_MS: i64 = 3_600_000;
+/// The longest way that a reading travels.
+const DELAY_MS: u64 = 20;
+
+struct Machine {
+    /// The true time of its boot.
+    booted_ms: u64,
+    wall_error_ms: i64,
+    saved_offset_ms: Option<i64>,
+    /// `None` while its process is down.
+    clock: Option<GroupClock>,
+}
+
+struct World {
+    rng: StdRng,
+    true_ms: u64,
+    names: Vec<String>,
+    machines: Vec<Machine>,
+    leader: usize,
+    /// The time of the last committed entry.
+    entry_ms: u64,
+}
+
+impl World {
+    fn new(seed: u64, size: usize) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let machines = (0..size).map(|_| Machine {
+            booted_ms: START_MS - rng.random_range(1_000..1_000_000_000),
+            wall_error_ms: 0,
+            saved_offset_ms: None,
+            clock: None,
+        });
+        let (machines, names) = (machines.collect(), (0..size).map(|i| i.to_string()).collect());
+        let mut world = Self { rng, true_ms: START_MS, names, machines, leader: 0, entry_ms: 0 };
+        (0..size).for_each(|index| world.start(index));
+        world.run(1_000);
+        assert!(world.error_ms().unwrap().abs() <= 2 * DELAY_MS as i64);
+        world
+    }
+
+    fn start(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        let mut clock = GroupClock::new(machine.saved_offset_ms, self.true_ms - machine.booted_ms);
+        clock.observe(self.entry_ms);
+        machine.clock = Some(clock);
+    }
+
+    fn stop(&mut self, index: usize, reboots: bool) {
+        let machine = &mut self.machines[index];
+        machine.clock = None;
+        if reboots {
+            (machine.booted_ms, machine.saved_offset_ms) = (self.true_ms, None);
+        }
+    }
+
+    fn set_walls(&mut self, errors_ms: &[i64]) {
+        for (machine, error_ms) in self.machines.iter_mut().zip(errors_ms.iter().cycle()) {
+            machine.wall_error_ms = *error_ms;
+        }
+    }
+
+    fn ask(&mut self, asker: usize, member: usize) {
+        let Machine { booted_ms, wall_error_ms, clock: Some(clock), .. } = &self.machines[member]
+        else {
+            return;
+        };
+        let most_ms = if asker == member { 0 } else { DELAY_MS };
+        let [there_ms, back_ms] = [(); 2].map(|()| self.rng.random_range(0..=most_ms));
+        let read_ms = self.true_ms - back_ms;
+        let wall_ms = read_ms.saturating_add_signed(*wall_error_ms);
+        let reading =
+            clock.reading(wall_ms, member == self.leader && member != asker, read_ms - booted_ms);
+        let Machine { booted_ms, clock: Some(clock), .. } = &mut self.machines[asker] else {
+            return;
+        };
+        let between = [read_ms - there_ms, self.true_ms].map(|at_ms| at_ms - *booted_ms);
+        clock.hear(&self.names[member], reading, between);
+    }
+
+    fn run(&mut self, for_ms: u64) {
+        for _ in 0..for_ms / STEP_MS {
+            self.true_ms += STEP_MS;
+            let size = self.machines.len();
+            (0..size * size).for_each(|pair| self.ask(pair / size, pair % size));
+            for machine in &mut self.machines {
+                let Some(clock) = &mut machine.clock else { continue };
+                clock.adjust(&self.names, self.true_ms - machine.booted_ms);
+                machine.saved_offset_ms = clock.offset_ms();
+            }
+            self.entry_ms = self.entry_ms.max(self.group_ms().unwrap_or(0));
+            let clocks = self.machines.iter_mut().filter_map(|machine| machine.clock.as_mut());
+            clocks.for_each(|clock| clock.observe(self.entry_ms));
+        }
+    }
+
+    /// What the leader would stamp on a command, if it would take one.
+    fn group_ms(&self) -> Option<u64> {
+        let Machine { booted_ms, clock, .. } = &self.machines[self.leader];
+        let clock = clock.as_ref().filter(|clock| clock.offset_ms().is_some())?;
+        Some(clock.now_ms(self.true_ms - booted_ms))
+    }
+
+    fn error_ms(&self) -> Option<i64> {
+        self.group_ms().map(|group_ms| group_ms as i64 - self.true_ms as i64)
+    }
+
+    /// Elects, stops or starts at random. Some machine always keeps the time through it.
+    fn disturb(&mut self) {
+        let size = self.machines.len();
+        let index = self.rng.random_range(0..size);
+        let keeps_time = |(other, machine): (usize, &Machine)| {
+            other != index
+                && machine.clock.as_ref().is_some_and(|clock| clock.offset_ms().is_some())
+        };
+        let may_reboot = self.machines.iter().enumerate().any(keeps_time);
+        let is_kept = |machine: &Machine| machine.saved_offset_ms.is_some();
+        let is_up = self.machines[index].clock.is_some();
+        match self.rng.random_range(0..8) {
+            0 | 1 if is_up => self.leader = index,
+            2 if may_reboot => self.stop(index, true),
+            3 if may_reboot => self.stop(index, false),
+            4 if self.machines.iter().all(is_kept) => {
+                (0..size).for_each(|index| self.stop(index, false));
+                let down_ms = self.rng.random_range(0..10_000);
+                self.run(down_ms);
+                (0..size).for_each(|index| self.start(index));
+            }
+            _ if !is_up => self.start(index),
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn no_leap_moves_the_time_whatever_elections_and_restarts_fall_inside_it() {
+    for seed in 0..200 {
+        let mut world = World::new(seed, [1, 3, 5][seed as usize % 3]);
+        let mut served = 0;
+        for _ in 0..12 {
+            let leaps = [0, 1_000, -5_000, 8 * HOUR_MS, -8 * HOUR_MS, 87_600 * HOUR_MS];
+            let leap = |_| leaps[world.rng.random_range(0..leaps.len())];
+            let each: Vec<_> = (0..5).map(leap).collect();
+            // Half of the leaps take every clock to the same wrong time.
+            let alike = if world.rng.random() { 1 } else { 5 };
+            for (errors_ms, most_ms) in
+                [(&each[..alike], STEADY_MS - 15_000), (&[0], 2 * STEADY_MS)]
+            {
+                world.set_walls(errors_ms);
+                let until_ms = world.true_ms + world.rng.random_range(500..most_ms);
+                while world.true_ms < until_ms {
+                    if world.rng.random_bool(0.05) {
+                        world.disturb();
+                    }
+                    world.run(STEP_MS);
+                    let Some(error_ms) = world.error_ms() else { continue };
+                    assert!(error_ms.abs() < 500, "seed {seed}: off by {error_ms} ms");
+                    served += 1;
+                }
+            }
+        }
+        assert!(served > 500, "seed {seed}: the group seldom had a time");
+    }
+}
+
+#[test]
+fn a_minority_of_wrong_clocks_never_moves_the_time_even_if_one_leads_and_another_is_away() {
+    for error_ms in [8 * HOUR_MS, -8 * HOUR_MS] {
+        let mut world = World::new(1, 5);
+        world.set_walls(&[error_ms, error_ms, 0, 0, 0]);
+        world.run(10 * STEADY_MS);
+        (3..5).for_each(|index| world.stop(index, false));
+        world.run(10 * STEADY_MS);
+        assert!(world.error_ms().unwrap().abs() < 50);
+    }
+}
+
+#[test]
+fn the_time_follows_a_lasting_change_at_the_bounded_rate_and_through_elections() {
+    for change_ms in [3_000, -3_000] {
+        let mut world = World::new(2, 3);
+        world.stop(2, false);
+        world.set_walls(&[change_ms]);
+        world.run(STEADY_MS);
+        assert!(world.error_ms().unwrap().abs() < 50);
+        let expected_ms = change_ms.signum() * (100_000 / SLEW_DIVISOR) as i64;
+        for hundreds_of_seconds in 1..=3 {
+            world.leader = hundreds_of_seconds as usize % 2;
+            world.run(100_000);
+            assert!((world.error_ms().unwrap() - hundreds_of_seconds * expected_ms).abs() < 100);
+        }
+        // The third missed all that, and takes over soon after its return.
+        world.start(2);
+        world.run(STEP_MS);
+        world.leader = 2;
+        for _ in 0..2 {
+            assert!((world.error_ms().unwrap() - change_ms).abs() < 100);
+            world.run(2 * STEADY_MS);
+        }
+    }
+}
+
+/// Reboots every machine, and starts these with their wall clocks this far out.
+fn after_downtime(down_ms: u64, errors_ms: &[i64]) -> World {
+    let mut world = World::new(3, 5);
+    (0..5).for_each(|index| world.stop(index, true));
+    world.true_ms += down_ms;
+    world.set_walls(errors_ms);
+    (0..errors_ms.len()).for_each(|index| world.start(index));
+    world
+}
+
+#[test]
+fn after_every_machine_has_rebooted_the_time_steps_to_what_a_majority_shows() {
+    let mut short = after_downtime(SHORT_DOWNTIME_MS / 2, &[0; 5]);
+    short.run(STEP_MS);
+    assert!(short.error_ms().unwrap().abs() < 50);
+
+    let mut long = after_downtime(24 * HOUR_MS as u64, &[8 * HOUR_MS, -8 * HOUR_MS, 0, 0, 0]);
+    long.run(STEADY_TO_SET_MS);
+    assert_eq!(long.error_ms(), None);
+    long.run(2 * STEP_MS);
+    assert!(long.error_ms().unwrap().abs() < 50);
+}
+
+#[test]
+fn wall_clocks_that_are_corrected_just_after_the_boot_do_not_set_the_time() {
+    for error_ms in [8 * HOUR_MS, -8 * HOUR_MS] {
+        let mut world = after_downtime(60_000, &[error_ms; 5]);
+        world.run(STEADY_TO_SET_MS - 1_000);
+        world.set_walls(&[0]);
+        world.run(STEADY_TO_SET_MS + 2 * STEP_MS);
+        assert!(world.error_ms().unwrap().abs() < 50);
+    }
+}
+
+#[test]
+fn wall_clocks_that_disagree_delay_the_start_and_then_give_the_earliest_time() {
+    let mut world = after_downtime(60_000, &[8 * HOUR_MS, 8 * HOUR_MS, 0]);
+    world.run(STEADY_MS);
+    assert_eq!(world.error_ms(), None);
+    world.run(2 * STEP_MS);
+    assert!(world.error_ms().unwrap().abs() < 50);
+}
