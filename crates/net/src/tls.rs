@@ -31,6 +31,8 @@ pub struct TlsFiles {
     pub key: PathBuf,
 }
 
+const AUTHORITY_NAME: &str = "Kestrel deployment authority";
+
 /// Issues identities. Whoever holds it can add any node, so no node does.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -51,7 +53,7 @@ pub struct Identity {
 impl Authority {
     pub fn generate() -> Result<Self, SetupError> {
         let mut params = CertificateParams::default();
-        params.distinguished_name.push(DnType::CommonName, "Kestrel deployment authority");
+        params.distinguished_name.push(DnType::CommonName, AUTHORITY_NAME);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let key = KeyPair::generate()?;
@@ -136,6 +138,15 @@ pub fn public_acceptor(paths: &TlsFiles) -> Result<TlsAcceptor, SetupError> {
             .map_err(bad)
     });
     Ok(Arc::new(config.map_err(|error| SetupError::file(&paths.certificate, error))?).into())
+}
+
+/// The name in a PEM certificate, if it says that a deployment's authority issued it.
+pub fn issued_for(certificate: &str) -> Option<String> {
+    let certificate = CertificateDer::from_pem_slice(certificate.as_bytes()).ok()?;
+    let (_, certificate) = x509_parser::parse_x509_certificate(&certificate).ok()?;
+    let [issuer, subject] = [certificate.issuer(), certificate.subject()]
+        .map(|name| name.iter_common_name().next()?.as_str().ok());
+    subject.filter(|_| issuer == Some(AUTHORITY_NAME)).map(str::to_owned)
 }
 
 pub(crate) fn subject(certificate: &CertificateDer<'_>) -> Option<(String, Role)> {

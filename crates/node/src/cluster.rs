@@ -77,8 +77,8 @@ impl ClusterNode {
 impl Cluster {
     pub const VERSION: u32 = 1;
 
-    /// Reads the file, or the `cluster.json` in a folder. If it has moved away from the files that
-    /// it names, they are looked for beside it.
+    /// Reads the file, or the `cluster.json` in a folder. `init` names the other files relative
+    /// to it. A devnet and release 0.1 name them in full, and if those have moved they lie beside it.
     pub fn read(path: &Path) -> Result<Self, SetupError> {
         let path = if path.is_dir() { &path.join("cluster.json") } else { path };
         if !path.exists() {
@@ -87,8 +87,8 @@ impl Cluster {
         }
         let mut cluster: Self = files::read_versioned(path, Self::VERSION)?;
         for file in [&mut cluster.genesis, &mut cluster.topology, &mut cluster.operator_keys] {
-            if let Some(name) = file.file_name().filter(|_| !file.exists()) {
-                *file = path.with_file_name(name);
+            if file.is_relative() || !file.exists() {
+                *file = path.with_file_name(file.file_name().unwrap_or_default());
             }
         }
         Ok(cluster)

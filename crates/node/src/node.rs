@@ -34,6 +34,8 @@ pub struct Node {
     pub genesis: Arc<Genesis>,
     /// The folder of `genesis.json`, where the bulk wallets' file lies.
     pub genesis_dir: PathBuf,
+    /// The folder of `keys.json`.
+    pub keys_dir: PathBuf,
     pub secrets: Secrets,
     /// 1 or 2.
     pub provers_per_block: u8,
@@ -106,6 +108,7 @@ impl Node {
             data,
             genesis: Arc::new(genesis),
             genesis_dir: config.genesis.parent().unwrap_or(Path::new("")).to_owned(),
+            keys_dir: config.keys.parent().unwrap_or(Path::new("")).to_owned(),
             secrets: keys.secrets,
             provers_per_block: config.provers_per_block.unwrap_or(2),
             net,

@@ -129,7 +129,9 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
     }
     for name in confirmers {
         if !nodes.iter().any(|node| node.participant.as_ref() == Some(name) && node.is_ready()) {
-            missing.push(format!("a verifier of {name} (none is ready)"));
+            let own = nodes.iter().filter(|node| node.participant.as_ref() == Some(name));
+            let why = own.filter_map(|node| node.detail("wrongKey")).next();
+            missing.push(format!("a verifier of {name} ({})", why.unwrap_or("none is ready")));
         }
     }
     missing

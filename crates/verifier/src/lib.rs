@@ -12,6 +12,7 @@
 //! It keeps nothing that cannot be recomputed. A restarted verifier reads the blocks in flight back
 //! from the log.
 
+mod keys;
 mod node;
 mod verifier;
 

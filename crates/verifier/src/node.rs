@@ -22,6 +22,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         kestrel_follower::start(&node, options).await?;
     let mut chain = Chain::new(params.clone(), head, Mode::Verify);
     let verifier = Arc::new(RwLock::new(Verifier::new(params, participant.name, participant.key)));
+    let has_key = crate::keys::follow(&node, verifier.clone())?;
 
     let findings = verifier.clone();
     node.net.handle(move |_, call: Confirm| std::future::ready(Ok(findings.read().confirm(&call))));
@@ -49,7 +50,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
                 }
             }
             verifier.write().learn(&chain);
-            node.health.set_ready(inputs.has_caught_up(&chain));
+            node.health.set_ready(inputs.has_caught_up(&chain) && *has_key.borrow());
         }
     })
     .await

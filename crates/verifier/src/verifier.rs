@@ -30,6 +30,10 @@ impl Verifier {
         self.findings = invalid.chain(valid).collect();
     }
 
+    pub fn set_key(&mut self, key: SecretKey) {
+        self.key = key;
+    }
+
     pub fn confirm(&self, call: &Confirm) -> Result<Confirmation, Unconfirmed> {
         let Params { chain_id, prover_key, .. } = &*self.params;
         let finding = self.findings.get(&call.block).ok_or(Unconfirmed::Unknown)?;

@@ -13,7 +13,7 @@ use kestrel_node::cluster::{Cluster, ClusterNode};
 use kestrel_protocol::Role;
 use serde_json::{Value, json};
 
-use crate::deploy::{Description, Folder, Placement};
+use crate::deploy::{Description, Folder, Placement, voters};
 
 const EXAMPLE: &str = include_str!("../deploy/example.toml");
 
@@ -21,7 +21,8 @@ const EXAMPLE: &str = include_str!("../deploy/example.toml");
 ///
 /// To add or remove nodes later, edit the description and run it again on the same folder. The
 /// chain and every other node's name, keys and ports stay as they are, and running nodes pick up
-/// the new topology.json within a second of its reaching their host.
+/// the new topology.json within a second of its reaching their host. It replaces no key, and
+/// refuses to remove a log or ledger node that has a vote.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
@@ -37,18 +38,24 @@ pub struct Args {
     /// Print a description with every key explained
     #[arg(long, conflicts_with = "description")]
     example: bool,
+    /// A replica to remove although its group cannot answer, before a forced recovery or a restore
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    lost: Vec<String>,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub async fn run(args: Args) -> anyhow::Result<()> {
     let Some(path) = args.description else {
         print!("{EXAMPLE}");
         return Ok(());
     };
-    let description = Description::read(&path)?;
+    let description = Description::read(&path, !Folder::holds_chain(&args.dir))?;
     let folder = Folder::lock(&args.dir)?;
     let before = folder.nodes()?;
     let nodes = description.place(&folder).with_context(|| path.display().to_string())?;
-    let cluster = folder.lay_out(&description.chain, &nodes)?;
+    voters::check_removals(&folder, &nodes, &args.lost).await?;
+    let published = folder.cluster_file();
+    let published = published.exists().then(|| Cluster::read(&published)).transpose()?;
+    let cluster = for_publishing(folder.lay_out(&description.chain, &nodes)?, published);
     folder.publish(&cluster)?;
     files::write_json(
         &folder.path.join("targets.json"),
@@ -56,8 +63,31 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Access::Everyone,
     )?;
 
+    list_hosts(&folder, &nodes)?;
+    for old in before.iter().filter(|old| nodes.iter().all(|node| node.name != old.name)) {
+        println!("  removed from {}: {}", old.host, old.name);
+    }
+    for (name, key) in folder.later_participants()? {
+        println!("\n{name} confirms nothing until the operator adds its key, {}", B256::from(key));
+    }
+    for weakness in weaknesses(&nodes) {
+        println!("\nwarning: {weakness}");
+    }
+    let dir = args.dir.display();
+    println!(
+        "\nCopy each host its files, start its nodes, bootstrap the chain if it is new, and watch:
+  rsync -arb --files-from={dir}/hosts/HOST.files {dir} HOST:kestrel
+  kestrel node --config kestrel/nodes/NAME/config.toml
+  kestrel bootstrap --cluster {dir}/cluster.json
+  kestrel status --cluster {dir}/cluster.json"
+    );
+    Ok(())
+}
+
+/// Prints each host's nodes, and writes the list of its files.
+fn list_hosts(folder: &Folder, nodes: &[Placement]) -> anyhow::Result<()> {
     let mut hosts = BTreeMap::<&str, Vec<&str>>::new();
-    for node in &nodes {
+    for node in nodes {
         hosts.entry(&node.at.host).or_default().push(&node.name);
     }
     println!("Wrote {} nodes on {} hosts to {}\n", nodes.len(), hosts.len(), folder.path.display());
@@ -72,24 +102,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         )?;
         println!("  {host}: {}", names.join(" "));
     }
-    for old in before.iter().filter(|old| nodes.iter().all(|node| node.name != old.name)) {
-        println!("  removed from {}: {}", old.host, old.name);
-    }
-    for (name, key) in folder.later_participants()? {
-        println!("\n{name} confirms nothing until the operator adds its key, {}", B256::from(key));
-    }
-    for weakness in weaknesses(&nodes) {
-        println!("\nwarning: {weakness}");
-    }
-    let dir = args.dir.display();
-    println!(
-        "\nCopy each host its files, start its nodes, bootstrap the chain if it is new, and watch:
-  rsync -ar --files-from={dir}/hosts/HOST.files {dir} HOST:kestrel
-  kestrel node --config kestrel/nodes/NAME/config.toml
-  kestrel bootstrap --cluster {dir}/cluster.json
-  kestrel status --cluster {dir}/cluster.json"
-    );
     Ok(())
+}
+
+/// The operator's files are named relative to `cluster.json`, so that the folder can be moved. Tokens
+/// stay as `earlier` has them, since it may hold the only copy of one that was rotated.
+fn for_publishing(mut cluster: Cluster, earlier: Option<Cluster>) -> Cluster {
+    for path in [&mut cluster.genesis, &mut cluster.topology, &mut cluster.operator_keys] {
+        *path = path.file_name().unwrap_or_default().into();
+    }
+    match earlier.filter(|earlier| earlier.authority == cluster.authority) {
+        Some(Cluster { operator_token, builder_token, banks, .. }) => {
+            Cluster { operator_token, builder_token, banks, ..cluster }
+        }
+        None => cluster,
+    }
 }
 
 /// Every node, in the form of Prometheus's file-based discovery.

@@ -14,7 +14,7 @@ use kestrel_protocol::{
     genesis::{self, BulkWallets, COIN, GenesisAccount, LegPolicy},
 };
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::{Millis, MillisRange};
 use crate::wallet;
@@ -38,6 +38,7 @@ pub struct ChainSpec {
     /// Each bank's opening cash on Harrowgate, in coins.
     pub bank_cash: String,
     /// Opening balances on Kestrel, in coins.
+    #[serde(deserialize_with = "distinct_accounts")]
     pub accounts: BTreeMap<Address, String>,
     /// Whether to fund the ten accounts of Anvil and Hardhat.
     pub dev_accounts: bool,
@@ -117,6 +118,23 @@ impl ChainSpec {
         Ok(())
     }
 
+    /// What `kestrel init` also asks of a chain that it has yet to make.
+    pub fn check_new(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.leg_policy == LegPolicy::Hold,
+            "leg_policy: a deployment must use \"hold\". The other policies can stall the chain, \
+             and exist only for comparison on a devnet"
+        );
+        for key in wallet::DEV_KEYS.into_iter().filter(|_| self.dev_accounts) {
+            let address = wallet::address_of(key)?;
+            ensure!(
+                !self.accounts.contains_key(&address),
+                "accounts: {address} is listed twice, since dev_accounts funds it too"
+            );
+        }
+        Ok(())
+    }
+
     /// Fails, naming the key, unless `self` asks for the chain that `existing` made.
     pub fn check_unchanged(&self, existing: &Self) -> anyhow::Result<()> {
         let (asked, existing) = (toml::Table::try_from(self)?, toml::Table::try_from(existing)?);
@@ -127,6 +145,22 @@ impl ChainSpec {
             None => Ok(()),
         }
     }
+}
+
+/// One address has many spellings, and a map of addresses would keep only one of their balances.
+fn distinct_accounts<'de, D: Deserializer<'de>>(
+    input: D,
+) -> Result<BTreeMap<Address, String>, D::Error> {
+    let mut accounts = BTreeMap::new();
+    for (text, amount) in BTreeMap::<String, String>::deserialize(input)? {
+        let address: Address =
+            text.parse().map_err(|_| de::Error::custom(format!("{text} is not an address")))?;
+        if accounts.insert(address, amount).is_some() {
+            let problem = format!("the account {address} is listed twice, in different spellings");
+            return Err(de::Error::custom(problem));
+        }
+    }
+    Ok(accounts)
 }
 
 /// At most 10^15 coins, so that the cash of every bank together fits an amount.

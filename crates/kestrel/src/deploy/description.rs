@@ -32,6 +32,8 @@ pub struct Description {
 #[serde(default, deny_unknown_fields)]
 struct Host {
     name: String,
+    /// The name that the host had when `init` last ran. Its nodes stay as they are.
+    renamed_from: Option<String>,
     site: Option<String>,
     address: Option<String>,
     listen: Option<IpAddr>,
@@ -58,6 +60,18 @@ impl Host {
             listen: self.listen.or(address.parse().ok()).unwrap_or(by_name.into()),
             address,
         }
+    }
+
+    fn names(&self) -> impl Iterator<Item = String> {
+        [&self.name].into_iter().chain(&self.renamed_from).map(|name| name.to_lowercase())
+    }
+
+    /// The same for every spelling of one address, so that hosts which share it get distinct ports.
+    fn machine(&self) -> String {
+        let address = self.site().address.to_lowercase();
+        let ip =
+            if address == "localhost" { Ok(Ipv4Addr::LOCALHOST.into()) } else { address.parse() };
+        ip.map_or(address, |ip: IpAddr| ip.to_canonical().to_string())
     }
 
     fn nodes(&self) -> impl Iterator<Item = (Role, Option<String>)> {
@@ -96,14 +110,19 @@ impl Host {
 }
 
 impl Description {
-    pub fn read(path: &Path) -> anyhow::Result<Self> {
+    /// `is_new` says that the chain has yet to be made.
+    pub fn read(path: &Path, is_new: bool) -> anyhow::Result<Self> {
         let description: Self = files::read_toml(path)?;
-        description.check().with_context(|| path.display().to_string())?;
+        description.check(is_new).with_context(|| path.display().to_string())?;
         Ok(description)
     }
 
-    fn check(&self) -> anyhow::Result<()> {
+    fn check(&self, is_new: bool) -> anyhow::Result<()> {
         self.chain.check().context("[chain]")?;
+        if is_new {
+            self.chain.check_new().context("[chain]")?;
+            self.check_participants(&[])?;
+        }
         ensure!(
             matches!(self.provers_per_block, None | Some(1 | 2)),
             "provers_per_block: must be 1 or 2"
@@ -111,7 +130,10 @@ impl Description {
         let mut names = HashSet::new();
         for (index, host) in self.hosts.iter().enumerate() {
             host.check().with_context(|| format!("[[host]] number {}", index + 1))?;
-            ensure!(names.insert(&host.name), "[[host]] name: {} is listed twice", host.name);
+            for name in host.names().collect::<BTreeSet<_>>() {
+                let problem = format!("[[host]] name: {name} is listed twice, letter case aside");
+                ensure!(names.insert(name), problem);
+            }
         }
         for role in
             [Role::Ledger, Role::Log, Role::Builder, Role::Prover, Role::Verifier, Role::Rpc]
@@ -122,20 +144,39 @@ impl Description {
         Ok(())
     }
 
+    /// A name in another letter case would be one more participant, with a key of its own.
+    fn check_participants(&self, existing: &[NodeInfo]) -> anyhow::Result<()> {
+        let mut known: Vec<_> =
+            existing.iter().filter_map(|node| node.participant.as_ref()).collect();
+        for name in self.hosts.iter().flat_map(|host| &host.verifiers) {
+            if known.contains(&name) {
+                continue;
+            }
+            if let Some(twin) = known.iter().find(|known| known.eq_ignore_ascii_case(name)) {
+                anyhow::bail!("verifiers: {name} and {twin} differ only in letter case");
+            }
+            known.push(name);
+        }
+        Ok(())
+    }
+
     /// Names each node and gives it ports. A node that `folder` already has keeps both, and the name
     /// of one that was removed is never used again.
     pub fn place(&self, folder: &Folder) -> anyhow::Result<Vec<Placement>> {
         let mut existing = folder.nodes()?;
+        self.check_participants(&existing)?;
+        let taken: HashSet<_> = existing.iter().map(|node| node.name.clone()).collect();
         let mut used = BTreeMap::<String, BTreeSet<u16>>::new();
         let mut numbers = BTreeMap::<Role, usize>::new();
         let mut wanted = Vec::new();
         for host in &self.hosts {
             for (role, participant) in host.nodes() {
                 let same = |old: &NodeInfo| {
-                    (&old.host, old.role, &old.participant) == (&host.name, role, &participant)
+                    (old.role, &old.participant) == (role, &participant)
+                        && host.names().any(|name| old.host.eq_ignore_ascii_case(&name))
                 };
                 let old = existing.iter().position(same).map(|index| existing.remove(index));
-                used.entry(host.site().address)
+                used.entry(host.machine())
                     .or_default()
                     .extend(old.iter().flat_map(NodeInfo::ports));
                 wanted.push((host, role, participant, old));
@@ -148,9 +189,8 @@ impl Description {
             let (name, ports) = match old {
                 Some(old) => (old.name.clone(), old.ports().collect()),
                 None => {
-                    let ports =
-                        free_ports(host, role, used.entry(at.address.clone()).or_default())?;
-                    (unused_name(folder, role, numbers.entry(role).or_default()), ports)
+                    let ports = free_ports(host, role, used.entry(host.machine()).or_default())?;
+                    (unused_name(folder, &taken, role, numbers.entry(role).or_default()), ports)
                 }
             };
             let [port, ops_port, ref public @ ..] = ports[..] else {
@@ -177,11 +217,11 @@ impl Description {
     }
 }
 
-fn unused_name(folder: &Folder, role: Role, last: &mut usize) -> String {
+fn unused_name(folder: &Folder, taken: &HashSet<String>, role: Role, last: &mut usize) -> String {
     loop {
         *last += 1;
         let name = format!("{role}-{last}");
-        if !folder.node_dir(&name).exists() {
+        if !taken.contains(&name) && !folder.node_dir(&name).exists() {
             return name;
         }
     }

@@ -16,7 +16,6 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use alloy_primitives::B256;
 use anyhow::{Context, ensure};
 use kestrel_net::{
     NodeInfo, Topology,
@@ -24,7 +23,7 @@ use kestrel_net::{
     tls::TlsFiles,
 };
 use kestrel_node::{
-    Participant, Secrets,
+    Secrets,
     cluster::{Bank, Cluster, ClusterNode},
     config::{Config, Keys, PublicConfig, genesis_digest},
 };
@@ -37,6 +36,7 @@ use rayon::prelude::*;
 use super::{
     bootstrap::Record,
     chain::{ChainSecrets, ChainSpec, random_key},
+    node_files,
 };
 
 const SECRETS: &str = "secrets.json";
@@ -93,7 +93,7 @@ impl Placement {
         }
     }
 
-    fn config(&self) -> Config {
+    pub(super) fn config(&self) -> Config {
         let listen = |port| SocketAddr::new(self.at.listen, port);
         let tls = self
             .public_tls
@@ -137,13 +137,25 @@ impl Folder {
     }
 
     pub fn has_chain(&self) -> bool {
-        self.path.join(GENESIS).exists()
+        Self::holds_chain(&self.path)
+    }
+
+    pub fn holds_chain(path: &Path) -> bool {
+        path.join(GENESIS).exists()
     }
 
     /// The nodes as last laid out.
     pub fn nodes(&self) -> anyhow::Result<Vec<NodeInfo>> {
         let path = self.path.join(TOPOLOGY);
-        Ok(if path.exists() { Topology::read(&path)?.nodes } else { Vec::new() })
+        if path.exists() {
+            return Ok(Topology::read(&path)?.nodes);
+        }
+        ensure!(
+            !self.has_chain() || Record::read(&self.path)? == Some(Record::New),
+            "{} is missing, and only it says which nodes the chain has: copy it back from any host",
+            path.display()
+        );
+        Ok(Vec::new())
     }
 
     pub fn node_dir(&self, name: &str) -> PathBuf {
@@ -175,6 +187,7 @@ impl Folder {
         }
         let (mut secrets, genesis) = self.read_chain()?;
         chain.check_unchanged(&secrets.chain).with_context(|| self.path.display().to_string())?;
+        self.check_secrets(&secrets, &genesis)?;
         for name in participants {
             secrets.participants.entry(name).or_insert_with(|| random_key().into());
         }
@@ -197,7 +210,9 @@ impl Folder {
             "{} was edited, and a chain's genesis cannot change: restore it",
             self.path.join(GENESIS).display()
         );
-        nodes.par_iter().try_for_each(|node| self.write_node(&secrets, genesis_digest, node))?;
+        nodes.par_iter().try_for_each(|node| {
+            node_files::write(&self.node_dir(&node.name), &secrets, genesis_digest, node)
+        })?;
         let topology = Topology {
             version: Topology::VERSION,
             nodes: nodes.iter().map(Placement::info).collect(),
@@ -214,6 +229,23 @@ impl Folder {
         Ok(files::write_json(&self.cluster_file(), cluster, Access::Owner)?)
     }
 
+    /// Keys are made from `secrets.json`, so it must be this chain's, and know every participant.
+    fn check_secrets(&self, secrets: &ChainSecrets, genesis: &Genesis) -> anyhow::Result<()> {
+        let path = self.path.join(SECRETS);
+        let path = path.display();
+        ensure!(
+            secrets.ledger_key.public() == genesis.params.ledger_key,
+            "{path} is from another chain than {GENESIS}"
+        );
+        for name in self.nodes()?.into_iter().filter_map(|node| node.participant) {
+            ensure!(
+                secrets.participants.contains_key(&name),
+                "{path} has no key for {name}, so it is an old copy: put the latest one back"
+            );
+        }
+        Ok(())
+    }
+
     fn read_chain(&self) -> anyhow::Result<(ChainSecrets, Genesis)> {
         let secrets = files::read_versioned(&self.path.join(SECRETS), ChainSecrets::VERSION)?;
         Ok((secrets, files::read_versioned(&self.path.join(GENESIS), genesis::FORMAT_VERSION)?))
@@ -226,20 +258,15 @@ impl Folder {
     ) -> anyhow::Result<()> {
         let file = |name| self.path.join(name);
         let folder = self.path.display();
-        ensure!(
-            !file("nodes").exists(),
-            "{folder} has nodes but no {GENESIS}: restore it, or use another folder"
-        );
-        if file(SECRETS).exists() {
-            // Only what an interrupted run left may be replaced.
-            files::read_versioned::<ChainSecrets>(&file(SECRETS), ChainSecrets::VERSION)
-                .with_context(|| {
-                    format!("{folder} has another program's {SECRETS}: use another folder")
-                })?;
+        for name in [SECRETS, OPERATOR_KEYS, TOPOLOGY, "nodes"] {
+            ensure!(
+                !file(name).exists(),
+                "{folder} has {name} but no {GENESIS}, and a new chain would replace its keys: \
+                 put {GENESIS} back, or use another folder"
+            );
         }
         let secrets = ChainSecrets::generate(chain.clone(), participants)?;
         let (genesis, wallets) = secrets.genesis()?;
-        files::write_json(&file(SECRETS), &secrets, Access::Owner)?;
         let authority = secrets.authority.certificate.as_bytes();
         files::write(&file("authority.pem"), authority, Access::Everyone)?;
         if !wallets.is_empty() {
@@ -247,51 +274,8 @@ impl Folder {
             files::write(&file(BulkWallets::FILE), &bytes, Access::Everyone)?;
         }
         Record::New.write(&self.path)?;
+        files::write_json(&file(SECRETS), &secrets, Access::Owner)?;
         Ok(files::write_json(&file(GENESIS), &genesis, Access::Everyone)?)
-    }
-
-    fn write_node(
-        &self,
-        chain: &ChainSecrets,
-        genesis_digest: B256,
-        node: &Placement,
-    ) -> anyhow::Result<()> {
-        let dir = self.node_dir(&node.name);
-        let mut config = node.config();
-        if !dir.join(&config.keys).exists() {
-            let only = |role| node.role == role;
-            let secrets = Secrets {
-                ledger_key: only(Role::Ledger).then(|| chain.ledger_key.clone()),
-                token_hashes: only(Role::Ledger).then(|| chain.tokens.hashes()),
-                prover_key: only(Role::Prover).then(|| chain.prover_key.clone()),
-                participant: node
-                    .participant
-                    .clone()
-                    .map(|name| Participant { key: chain.participants[&name].clone(), name }),
-            };
-            let identity = chain.authority.issue(&node.name, node.role)?;
-            let keys = Keys { version: Keys::VERSION, genesis_digest, identity, secrets };
-            files::write_json(&dir.join(&config.keys), &keys, Access::Owner)?;
-        }
-        if let Some(tls) = config.public.as_ref().and_then(|public| public.tls.as_ref()) {
-            let identity = chain.authority.issue_public(&node.at.address)?;
-            files::write(&dir.join(&tls.key), identity.key.as_bytes(), Access::Owner)?;
-            files::write(
-                &dir.join(&tls.certificate),
-                identity.certificate.as_bytes(),
-                Access::Everyone,
-            )?;
-        }
-
-        let path = dir.join("config.toml");
-        if path.exists() {
-            let edited: Config = files::read_toml(&path)?;
-            config = keep_edits(config, &edited);
-            if config == edited {
-                return Ok(());
-            }
-        }
-        Ok(files::write(&path, toml::to_string(&config)?.as_bytes(), Access::Everyone)?)
     }
 
     fn cluster(&self, secrets: ChainSecrets, genesis: Genesis, topology: Topology) -> Cluster {
@@ -331,21 +315,5 @@ impl Folder {
             topology: self.path.join(TOPOLOGY),
             operator_keys: self.path.join(OPERATOR_KEYS),
         }
-    }
-}
-
-/// Addresses come from the layout. Paths are the operator's to change, and stay as they are.
-fn keep_edits(mut fresh: Config, edited: &Config) -> Config {
-    let tls = edited.public.as_ref().and_then(|public| public.tls.clone());
-    if let Some(public) = fresh.public.as_mut().filter(|_| tls.is_some()) {
-        public.tls = tls;
-    }
-    Config {
-        listen: fresh.listen,
-        ops_listen: fresh.ops_listen,
-        public: fresh.public,
-        threads: fresh.threads.or(edited.threads),
-        provers_per_block: fresh.provers_per_block.or(edited.provers_per_block),
-        ..edited.clone()
     }
 }

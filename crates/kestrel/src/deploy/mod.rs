@@ -4,7 +4,9 @@ pub mod bootstrap;
 mod chain;
 mod description;
 mod folder;
+mod node_files;
 mod timing;
+pub mod voters;
 
 pub use chain::ChainSpec;
 pub use description::Description;

@@ -1,0 +1,95 @@
+//! One node's folder: its keys, its public certificate and its config. No key is ever replaced,
+//! except that of a public certificate which `init` made for an address that has since changed.
+
+use std::{fs, path::Path};
+
+use alloy_primitives::B256;
+use anyhow::ensure;
+use kestrel_net::{
+    files::{self, Access},
+    tls::{self, Authority, TlsFiles},
+};
+use kestrel_node::{
+    Participant, Secrets,
+    config::{Config, Keys},
+};
+use kestrel_protocol::Role;
+
+use super::{Placement, chain::ChainSecrets};
+
+pub fn write(
+    dir: &Path,
+    chain: &ChainSecrets,
+    genesis_digest: B256,
+    node: &Placement,
+) -> anyhow::Result<()> {
+    let mut config = node.config();
+    if !dir.join(&config.keys).exists() {
+        let only = |role| node.role == role;
+        let secrets = Secrets {
+            ledger_key: only(Role::Ledger).then(|| chain.ledger_key.clone()),
+            token_hashes: only(Role::Ledger).then(|| chain.tokens.hashes()),
+            prover_key: only(Role::Prover).then(|| chain.prover_key.clone()),
+            participant: node
+                .participant
+                .clone()
+                .map(|name| Participant { key: chain.participants[&name].clone(), name }),
+        };
+        let identity = chain.authority.issue(&node.name, node.role)?;
+        let keys = Keys { version: Keys::VERSION, genesis_digest, identity, secrets };
+        files::write_json(&dir.join(&config.keys), &keys, Access::Owner)?;
+    }
+    if let Some(tls) = config.public.as_ref().and_then(|public| public.tls.as_ref()) {
+        write_public_certificate(dir, tls, &chain.authority, &node.at.address)?;
+    }
+
+    let path = dir.join("config.toml");
+    if path.exists() {
+        let edited: Config = files::read_toml(&path)?;
+        config = keep_edits(config, &edited);
+        if config == edited {
+            return Ok(());
+        }
+    }
+    Ok(files::write(&path, toml::to_string(&config)?.as_bytes(), Access::Everyone)?)
+}
+
+fn write_public_certificate(
+    dir: &Path,
+    paths: &TlsFiles,
+    authority: &Authority,
+    address: &str,
+) -> anyhow::Result<()> {
+    let (certificate, key) = (dir.join(&paths.certificate), dir.join(&paths.key));
+    if certificate.exists() {
+        match tls::issued_for(&files::read_text(&certificate)?) {
+            // It is the operator's own.
+            None => return Ok(()),
+            Some(name) if name == address && key.exists() => return Ok(()),
+            Some(_) if key.exists() => fs::rename(&key, key.with_added_extension("old"))?,
+            Some(_) => {}
+        }
+    }
+    let (shown, missing) = (key.display(), certificate.display());
+    ensure!(!key.exists(), "{shown} has no {missing}: put that back, or move the key aside");
+    let identity = authority.issue_public(address)?;
+    // In this order, an interrupted run leaves something that the next one can tell for its own.
+    files::write(&certificate, identity.certificate.as_bytes(), Access::Everyone)?;
+    Ok(files::write(&key, identity.key.as_bytes(), Access::Owner)?)
+}
+
+/// Addresses come from the layout. Paths are the operator's to change, and stay as they are.
+fn keep_edits(mut fresh: Config, edited: &Config) -> Config {
+    let tls = edited.public.as_ref().and_then(|public| public.tls.clone());
+    if let Some(public) = fresh.public.as_mut().filter(|_| tls.is_some()) {
+        public.tls = tls;
+    }
+    Config {
+        listen: fresh.listen,
+        ops_listen: fresh.ops_listen,
+        public: fresh.public,
+        threads: fresh.threads.or(edited.threads),
+        provers_per_block: fresh.provers_per_block.or(edited.provers_per_block),
+        ..edited.clone()
+    }
+}

@@ -1,0 +1,62 @@
+//! Keeps `kestrel init` from taking a voting replica out of the topology. The others would shut it
+//! out but go on counting it, so its group would have less slack than it seems to, or none.
+
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use kestrel_net::{CallError, NodeInfo};
+use kestrel_node::cluster::Cluster;
+use kestrel_protocol::Role;
+use kestrel_raft::admin::ListMembers;
+
+use super::{Folder, Placement, bootstrap::Record};
+
+const ASK_LIMIT: Duration = Duration::from_secs(5);
+
+/// Fails if the replicas that `nodes` leaves out may have a vote. The running group is asked. If it
+/// cannot answer, only those that the operator has given up as `lost` may go.
+pub async fn check_removals(
+    folder: &Folder,
+    nodes: &[Placement],
+    lost: &[String],
+) -> anyhow::Result<()> {
+    let is_replica = |old: &NodeInfo| matches!(old.role, Role::Ledger | Role::Log);
+    let mut removed = folder.nodes()?;
+    removed.retain(|old| is_replica(old) && nodes.iter().all(|node| node.name != old.name));
+    if let Some(name) = lost.iter().find(|name| removed.iter().all(|old| old.name != **name)) {
+        bail!("--lost: {name} is not a log or ledger node that this description removes");
+    }
+    if removed.is_empty() || Record::read(&folder.path)? == Some(Record::New) {
+        return Ok(());
+    }
+
+    let net = Cluster::read(&folder.cluster_file())?.operator_net()?;
+    let may_vote =
+        async |old: &NodeInfo| match net.group(old.role).call(&ListMembers, ASK_LIMIT).await {
+            Ok(members) => Ok(members.iter().any(|member| member.voter && member.name == old.name)),
+            Err(_) if lost.contains(&old.name) => Ok(false),
+            Err(error) => Err::<_, CallError>(error),
+        };
+    let answers = futures::future::join_all(removed.iter().map(may_vote)).await;
+    let names = |wanted: fn(&Result<bool, CallError>) -> bool| {
+        let chosen = removed.iter().zip(&answers).filter(|(_, answer)| wanted(answer));
+        chosen
+            .map(|(old, _)| format!("{} on {}", old.name, old.host))
+            .collect::<Vec<_>>()
+            .join(", ")
+    };
+    let (voters, unknown) = (names(|answer| *answer == Ok(true)), names(Result::is_err));
+    const RENAME: &str = "Nothing was changed. If a host was renamed, give it `renamed_from`.";
+    ensure!(
+        voters.is_empty(),
+        "this would remove voting replicas: {voters}. {RENAME} To move a replica, add the new one, \
+         run `kestrel replica replace`, and only then remove the old one."
+    );
+    ensure!(
+        unknown.is_empty(),
+        "this would remove {unknown}, whose group does not answer to say who has a vote. {RENAME} \
+         If they are gone for good and you will force a recovery or restore a backup, name each \
+         with --lost."
+    );
+    Ok(())
+}
