@@ -1,8 +1,11 @@
 //! What every role's `run` is given.
 
 use std::{
+    future::poll_fn,
     path::{Path, PathBuf},
     sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
 };
 
 use axum::{Router, middleware::map_response, response::Response};
@@ -22,6 +25,7 @@ use crate::{
 
 /// On every response of a public port, so that any client can tell that the chain was restored.
 const GENERATION_HEADER: &str = "kestrel-generation";
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// A node whose files are checked, whose data folder is locked and whose ports are open.
 #[derive(Clone)]
@@ -116,6 +120,20 @@ impl Node {
             group_thread,
             public,
         })
+    }
+
+    /// Closes each connection to the public port as it comes, so that its client tries another node
+    /// at once. It is for a role that may have to wait long before it can serve.
+    pub async fn turn_clients_away(&self) -> ! {
+        let accept = |cx: &mut Context<'_>| match &*self.public.lock() {
+            Some(public) => public.listener.poll_accept(cx),
+            None => Poll::Pending,
+        };
+        loop {
+            if poll_fn(accept).await.is_err() {
+                tokio::time::sleep(ACCEPT_RETRY).await;
+            }
+        }
     }
 
     /// Starts serving `router` on the public port, with TLS if configured, and with `/ready` and

@@ -195,6 +195,7 @@ pub(crate) async fn establish(node: &Node, folder: &Folder) -> Result<Identity, 
         biased;
         identity = known => identity,
         never = waiting.clone().follow_peers(node) => never,
+        never = node.turn_clients_away() => never,
     };
 
     node.data.set_generation(identity.generation).map_err(Fatal::raft)?;

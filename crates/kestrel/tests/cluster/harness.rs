@@ -228,7 +228,8 @@ impl Devnet {
 
     /// Starts a stopped devnet again on the same folder.
     pub async fn resume(&mut self, flags: &[&str]) {
-        std::fs::remove_file(self.home().join(".kestrel/cluster.json")).unwrap();
+        // A devnet that could not start has already removed it.
+        std::fs::remove_file(self.home().join(".kestrel/cluster.json")).ok();
         (self.process, self.client) = launch(self.home.path(), flags).await;
     }
 }

@@ -1,6 +1,10 @@
 //! A deployment that `kestrel init` lays out, with all its hosts on loopback.
 
-use std::path::Path;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use kestrel::client::Client;
 use kestrel_node::{cluster::Cluster, parent_pipe::ParentPipe, ports::Ports};
@@ -8,7 +12,7 @@ use kestrel_protocol::Role;
 use tempfile::TempDir;
 use tokio::{process::Child, sync::SemaphorePermit};
 
-use crate::harness::{KESTREL, kestrel, permit, until_ready};
+use crate::harness::{KESTREL, Ran, kestrel, permit, until_ready};
 
 pub const REPLICAS: &str = "ledgers = 1\nlogs = 1";
 pub const WORKERS: &str = "builders = 1\nprovers = 1\nrpcs = 1\nverifiers = ['alder']";
@@ -17,7 +21,7 @@ const QUICK_CHAIN: &str =
     "chain = { block_time = '200ms', proof_latency = '300ms', dev_accounts = true }";
 
 pub async fn init(home: &Path, description: &str) -> Cluster {
-    std::fs::write(home.join("hosts.toml"), description).unwrap();
+    fs::write(home.join("hosts.toml"), description).unwrap();
     kestrel(home, &["init", "hosts.toml"]).await.succeeded();
     Cluster::read(&home.join("deployment")).unwrap()
 }
@@ -45,13 +49,51 @@ impl Hosts {
         self.home.path()
     }
 
-    /// Lays out these hosts, each a name and the rest of its table. It can be called again.
-    pub async fn init(&self, hosts: &[(&str, &str)]) -> Cluster {
+    /// Keeps the files, and lets another cluster run.
+    pub fn into_home(self) -> TempDir {
+        self.home
+    }
+
+    /// Runs `init` on these hosts, each a name and the rest of its table. It can be called again.
+    pub async fn try_init(&self, hosts: &[(&str, &str)], flags: &[&str]) -> Ran {
         let base = self.ports.to_vec()[0];
         let host =
             |(name, rest): &_| format!("[[host]]\nname = '{name}'\nbase_port = {base}\n{rest}\n");
         let hosts: String = hosts.iter().map(host).collect();
-        init(self.home(), &format!("{QUICK_CHAIN}\n{hosts}")).await
+        fs::write(self.home().join("hosts.toml"), format!("{QUICK_CHAIN}\n{hosts}")).unwrap();
+        kestrel(self.home(), &[&["init", "hosts.toml"], flags].concat()).await
+    }
+
+    pub async fn init(&self, hosts: &[(&str, &str)]) -> Cluster {
+        self.try_init(hosts, &[]).await.succeeded();
+        Cluster::read(&self.home().join("deployment")).unwrap()
+    }
+
+    /// Where [`Hosts::copy_out`] puts a host's files.
+    pub fn root(&self, host: &str) -> PathBuf {
+        self.home().join(host)
+    }
+
+    /// Copies a host's listed files over any that it has. Its nodes in the result run from there.
+    pub fn copy_out(&self, cluster: &Cluster, host: &str) -> Cluster {
+        let (deployment, root) = (self.home().join("deployment"), self.root(host));
+        let list = fs::read_to_string(deployment.join(format!("hosts/{host}.files"))).unwrap();
+        fs::create_dir_all(&root).unwrap();
+        let mut copy = Command::new("cp");
+        copy.current_dir(deployment).args(["-R", "--parents"]).args(list.lines()).arg(&root);
+        assert!(copy.status().unwrap().success());
+        let mut copied = cluster.clone();
+        for node in copied.nodes.iter_mut().filter(|node| node.host == host) {
+            node.config = root.join("nodes").join(&node.name).join("config.toml");
+        }
+        copied
+    }
+
+    /// Returns once the processes are gone.
+    pub async fn kill(nodes: &mut Vec<Child>) {
+        for mut node in nodes.drain(..) {
+            node.kill().await.unwrap();
+        }
     }
 
     /// Starts one host's nodes, without waiting for them.

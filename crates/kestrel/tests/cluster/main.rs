@@ -1,13 +1,17 @@
 //! Tests on clusters of real processes, one module for each thing that a user does.
 
 mod auditing;
+mod backing_up;
 mod banking;
 mod benchmarking;
+mod bootstrapping;
 mod deploying;
 mod failing;
 mod following;
 mod harness;
 mod hosts;
+mod initializing;
+mod load;
 mod losing_disks;
 mod mistakes;
 mod operating;

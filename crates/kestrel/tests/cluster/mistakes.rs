@@ -18,6 +18,14 @@ rpcs = 1
 verifiers = ["alder"]
 "#;
 
+/// The first of the Anvil and Hardhat accounts.
+const ACCOUNT: &str = "0xf39Fd6e51aad88F6F4ce6aB8827279cffFb92266";
+
+fn accounts(spellings: &[&str]) -> String {
+    let lines: String = spellings.iter().map(|account| format!("'{account}' = '5'\n")).collect();
+    format!("{ONE_HOST}[chain.accounts]\n{lines}")
+}
+
 async fn deploy(home: &Path) {
     fs::write(home.join("hosts.toml"), ONE_HOST).unwrap();
     kestrel(home, &["init", "hosts.toml"]).await.succeeded();
@@ -35,6 +43,15 @@ async fn a_mistake_in_a_description_is_named() {
         (format!("{ONE_HOST}[chain]\nblock_time = \"soon\""), "block_time"),
         (format!("{ONE_HOST}[chain]\nproof_latency = \"50s\""), "hold_time"),
         (format!("{ONE_HOST}[chain]\nbank_cash = \"-1\""), "bank_cash"),
+        (format!("{ONE_HOST}{}", ONE_HOST.replace("one", "One")), "listed twice"),
+        (ONE_HOST.replace("\"alder\"", "\"alder\", \"Alder\""), "letter case"),
+        (accounts(&[ACCOUNT, &ACCOUNT.to_lowercase()]), "listed twice"),
+        (accounts(&[ACCOUNT, &ACCOUNT[2..]]), "listed twice"),
+        (accounts(&[ACCOUNT]) + "[chain]\ndev_accounts = true", "listed twice"),
+        (format!("{ONE_HOST}[chain]\nleg_policy = \"rebuild\""), "leg_policy"),
+        (format!("{ONE_HOST}[chain]\nleg_policy = \"budget\""), "leg_policy"),
+        (format!("{ONE_HOST}builder_mode = \"compete\""), "builder_mode"),
+        (format!("faults = true\n{ONE_HOST}"), "faults"),
     ] {
         fs::write(home.path().join("hosts.toml"), text).unwrap();
         kestrel(home.path(), &["init", "hosts.toml"]).await.failed_naming(&["hosts.toml", key]);

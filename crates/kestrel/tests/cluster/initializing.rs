@@ -1,0 +1,152 @@
+//! Running `kestrel init` again destroys no key and drops no voter.
+
+use std::fs;
+
+use alloy_primitives::{Address, B256};
+use kestrel::{client::Client, wallet::DEV_KEYS};
+use kestrel_net::{Topology, files};
+use kestrel_node::cluster::Cluster;
+use kestrel_protocol::{Role, SecretKey};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::{
+    bootstrapping::stalled_saying,
+    harness::{kestrel, pay, until_ready},
+    hosts::{Hosts, REPLICAS, WORKERS, init},
+    load::Load,
+};
+
+const PAYEE: Address = Address::repeat_byte(0xaa);
+
+#[tokio::test]
+async fn a_participants_own_key_outlives_its_files_being_copied_out_again() {
+    let hosts = Hosts::new().await;
+    let core = format!("{REPLICAS}\nbuilders = 1\nprovers = 1\nrpcs = 1");
+    let layout = [("core", core.as_str()), ("alder", "verifiers = ['alder']")];
+    let (home, cluster) = (hosts.home(), hosts.init(&layout).await);
+    let copied = hosts.copy_out(&cluster, "alder");
+    let verifier = copied.of_role(Role::Verifier).next().unwrap();
+    let keys_file = verifier.config.with_file_name("keys.json");
+    let (mut keys, seed): (Value, _) =
+        (files::read_json(&keys_file).unwrap(), B256::repeat_byte(7));
+    keys["secrets"]["participant"]["key"] = json!(seed);
+    fs::write(&keys_file, keys.to_string()).unwrap();
+
+    let mut alder = hosts.spawn(&copied, "alder");
+    let _core = hosts.start(&cluster, "core").await;
+    stalled_saying(home, "deployment", "Harrowgate knows alder by the key").await;
+    let public = B256::from(SecretKey::from(seed).public()).to_string();
+    let register = ["operator", "--cluster", "deployment", "set-confirmer", "alder", &public];
+    kestrel(home, &register).await.succeeded();
+    let client = Client::new(cluster.clone()).unwrap();
+    let load = Load::start(&client).await;
+    pay(&client, DEV_KEYS[0], PAYEE).await;
+
+    hosts.init(&layout).await;
+    Hosts::kill(&mut alder).await;
+    fs::remove_dir_all(verifier.config.with_file_name("data")).unwrap();
+    let _alder = hosts.spawn(&hosts.copy_out(&cluster, "alder"), "alder");
+    until_ready(&client, verifier).await;
+    pay(&client, DEV_KEYS[0], PAYEE).await;
+    load.verify(&client).await;
+}
+
+#[tokio::test]
+async fn a_voter_leaves_the_topology_only_after_it_is_replaced_or_given_up() {
+    let hosts = Hosts::new().await;
+    let mut layout = vec![("a", REPLICAS), ("b", REPLICAS), ("c", REPLICAS), ("workers", WORKERS)];
+    let (home, cluster) = (hosts.home(), hosts.init(&layout).await);
+    let mut running: Vec<_> = layout.iter().map(|(host, _)| hosts.spawn(&cluster, host)).collect();
+    kestrel(home, &["bootstrap", "--cluster", "deployment"]).await.succeeded();
+    let client = Client::new(cluster.clone()).unwrap();
+    let load = Load::start(&client).await;
+    let addresses = || {
+        let nodes = Topology::read(&cluster.topology).unwrap().nodes;
+        nodes.into_iter().map(|node| (node.name, node.address)).collect::<Vec<_>>()
+    };
+    let before = addresses();
+
+    layout[0].0 = "alpha";
+    layout[1].0 = "beta";
+    let named = ["voting replicas", "ledger-1 on a", "log-2 on b", "renamed_from"];
+    hosts.try_init(&layout, &[]).await.failed_naming(&named);
+    hosts
+        .try_init(&layout, &["--lost", "log-1,log-2,ledger-1,ledger-2"])
+        .await
+        .failed_naming(&named);
+    assert_eq!(addresses(), before);
+    let renamed = ["a", "b"].map(|old| format!("{REPLICAS}\nrenamed_from = '{old}'"));
+    (layout[0].1, layout[1].1) = (&renamed[0], &renamed[1]);
+    hosts.init(&layout).await;
+    assert_eq!(addresses(), before);
+
+    layout.push(("d", REPLICAS));
+    running.push(hosts.spawn(&hosts.init(&layout).await, "d"));
+    for [old, new] in [["log-3", "log-4"], ["ledger-3", "ledger-4"]] {
+        kestrel(home, &["replica", "replace", old, new, "--cluster", "deployment"])
+            .await
+            .succeeded();
+    }
+    layout.remove(2);
+    Hosts::kill(&mut running[2]).await;
+    hosts.init(&layout).await;
+    load.verify(&client).await;
+
+    for host in &mut running {
+        Hosts::kill(host).await;
+    }
+    layout.pop();
+    hosts.try_init(&layout, &[]).await.failed_naming(&["log-4", "does not answer", "--lost"]);
+    hosts.try_init(&layout, &["--lost", "log-4,ledger-4"]).await.succeeded();
+}
+
+#[tokio::test]
+async fn running_it_again_replaces_no_secret() {
+    let home = TempDir::new().unwrap();
+    let (home, folder) = (home.path(), home.path().join("deployment"));
+    let host = |name: &str, rest: &str| format!("[[host]]\nname = '{name}'\n{rest}\n");
+    let workers = WORKERS.replace("rpcs = 1", "rpcs = 2\nrpc_tls = true");
+    let first = host("one", &format!("{REPLICAS}\n{workers}"));
+    init(home, &first).await;
+    let read = |file: &str| fs::read_to_string(folder.join(file)).unwrap();
+    let old_secrets = read("secrets.json");
+    let both = first + &host("two", "verifiers = ['birch']");
+    let cluster = init(home, &both).await;
+
+    fs::write(folder.join("nodes/rpc-2/public.pem"), "the operator's own certificate").unwrap();
+    let rotated = read("cluster.json").replace(&cluster.operator_token, "rotated");
+    fs::write(folder.join("cluster.json"), rotated).unwrap();
+    let public = ["rpc-1/public.pem", "rpc-1/public.key", "rpc-2/public.pem", "rpc-2/public.key"];
+    let secrets = || public.map(|file| read(&format!("nodes/{file}")));
+    let before = secrets();
+    assert_eq!(init(home, &both).await.operator_token, "rotated");
+    assert_eq!(secrets(), before);
+
+    // A new address needs a new certificate, but only where `init` made the old one.
+    let moved = both.replace("'one'\n", "'one'\naddress = 'localhost'\n");
+    init(home, &moved).await;
+    assert_ne!(secrets()[0], before[0]);
+    assert_eq!(secrets()[2..], before[2..]);
+
+    let again = async || kestrel(home, &["init", "hosts.toml"]).await;
+    fs::write(home.join("hosts.toml"), moved.replace("birch", "Birch")).unwrap();
+    again().await.failed_naming(&["Birch", "letter case"]);
+    fs::write(home.join("hosts.toml"), moved).unwrap();
+    fs::write(folder.join("secrets.json"), &old_secrets).unwrap();
+    again().await.failed_naming(&["secrets.json", "birch", "old copy"]);
+    fs::remove_dir_all(&folder).unwrap();
+    fs::create_dir(&folder).unwrap();
+    fs::write(folder.join("secrets.json"), &old_secrets).unwrap();
+    again().await.failed_naming(&["has secrets.json but no genesis.json"]);
+    assert_eq!(read("secrets.json"), old_secrets);
+}
+
+#[tokio::test]
+async fn a_copy_of_the_operators_files_uses_its_own_and_not_the_originals() {
+    let home = TempDir::new().unwrap();
+    let original = init(home.path(), &format!("[[host]]\nname = 'x'\n{REPLICAS}\n{WORKERS}")).await;
+    fs::copy(original.topology.with_file_name("cluster.json"), home.path().join("cluster.json"))
+        .unwrap();
+    assert_eq!(Cluster::read(home.path()).unwrap().topology, home.path().join("topology.json"));
+}
