@@ -62,6 +62,7 @@ pub async fn by_force<M: Machine>(
         let entries = log.try_get_log_entries(start..start + REPLAY_ENTRIES).await;
         entries.map_err(Fatal::raft)?.into_iter().for_each(|entry| drop(applier.apply(entry)));
     }
+    applier.begin_generation(node.data.generation());
     // The lost members may have been further on, by an unknown amount. No group has had an
     // election every second or an entry every microsecond, so the time is beyond them.
     let now = SystemTime::UNIX_EPOCH.elapsed().map_err(Fatal::raft)?;

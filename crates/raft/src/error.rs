@@ -7,6 +7,7 @@ use std::{
 
 use kestrel_net::CallError;
 use kestrel_node::Alarm;
+use kestrel_protocol::BlockHash;
 use serde::{Deserialize, Serialize};
 
 /// Every variant but [`Error::InDoubt`] means that the command was not applied and never will be.
@@ -58,6 +59,8 @@ pub enum Fatal {
     Format { path: PathBuf, what: &'static str, found: u32, known: u32 },
     #[error("stopped with the alarm {0}")]
     Alarm(Alarm),
+    #[error("{path} is from another chain: its genesis is {found}, not {expected}")]
+    OtherChain { path: PathBuf, found: BlockHash, expected: BlockHash },
     #[error("replication stopped: {0}")]
     Raft(String),
 }

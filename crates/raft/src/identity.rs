@@ -5,13 +5,13 @@
 //! group's [`Identity`], and then joins with an empty log. Only an operator's [`Bootstrap`] makes a
 //! replica the first member of a group, from nothing or from a restored backup.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{collections::HashSet, fmt, sync::Arc, time::Duration};
 
 use alloy_primitives::B128;
 use futures::future::join_all;
 use itertools::Itertools;
 use kestrel_net::{CallError, Caller, Net};
-use kestrel_node::Node;
+use kestrel_node::{Alarm, Health, Node};
 use kestrel_protocol::{BlockHash, Role, call};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -45,6 +45,12 @@ impl Identity {
     /// What every folder and backup from before identities gets, without asking any other.
     pub(crate) fn migrated(genesis: BlockHash) -> Self {
         Self { id: B128::from_slice(&genesis[..B128::len_bytes()]), generation: 0 }
+    }
+
+    /// Reads what [`fmt::Display`] writes.
+    fn parse(text: &str) -> Option<Self> {
+        let (generation, id) = text.strip_prefix("generation ")?.split_once(" of group ")?;
+        Some(Self { id: id.parse().ok()?, generation: generation.parse().ok()? })
     }
 }
 
@@ -118,6 +124,7 @@ impl Bootstrap {
 /// A folder and its state, which leaves `Empty` or `Restored` at most once.
 struct Waiting {
     folder: Folder,
+    genesis: BlockHash,
     state: watch::Sender<FolderState>,
     changing: parking_lot::Mutex<()>,
 }
@@ -131,7 +138,7 @@ impl Waiting {
         let change = move || {
             let (_turn, state) = (self.changing.lock(), *self.state.borrow());
             let Some(next) = next(state) else { return state };
-            self.folder.set_state(next).unwrap_or_else(|fatal| fatal.stop());
+            self.folder.set_state(next, self.genesis).unwrap_or_else(|fatal| fatal.stop());
             self.state.send_replace(next);
             next
         };
@@ -163,9 +170,11 @@ impl Waiting {
 
 /// Returns the replica's identity once it has one, and sends it with every call from then on.
 pub(crate) async fn establish(node: &Node, folder: &Folder) -> Result<Identity, Fatal> {
-    let state = folder.migrate_state(Identity::migrated(node.genesis.hash))?;
+    let genesis = node.genesis.hash;
+    let state = folder.migrate_state(genesis)?;
     let (sender, mut states) = watch::channel(state);
-    let waiting = Arc::new(Waiting { folder: folder.clone(), state: sender, changing: ().into() });
+    let waiting =
+        Arc::new(Waiting { folder: folder.clone(), genesis, state: sender, changing: ().into() });
     let (told, current) = (waiting.clone(), states.clone());
     node.net.handle(move |_, order: Bootstrap| told.clone().bootstrap(order));
     node.net.handle(move |_, Identify| std::future::ready(Ok(*current.borrow())));
@@ -223,25 +232,36 @@ fn choose(identities: impl Iterator<Item = Identity>) -> Option<Identity> {
 /// Refuses another replica unless it has the same identity.
 pub(crate) struct Gate {
     name: String,
-    identity: String,
+    identity: Identity,
+    /// The identity as calls carry it.
+    header: String,
+    health: Health,
     /// The replicas that have been refused, so that each is logged once.
-    refused: parking_lot::Mutex<std::collections::HashSet<Arc<str>>>,
+    refused: parking_lot::Mutex<HashSet<Arc<str>>>,
 }
 
 impl Gate {
-    pub fn new(name: &str, identity: Identity) -> Self {
-        Self { name: name.into(), identity: identity.to_string(), refused: Default::default() }
+    pub fn new(node: &Node, identity: Identity) -> Self {
+        let (name, header, health) = (node.name.clone(), identity.to_string(), node.health.clone());
+        Self { name, identity, header, health, refused: Default::default() }
     }
 
     pub fn admit(&self, caller: &Caller) -> Result<(), CallError> {
         let theirs = caller.group().unwrap_or("no group");
-        if theirs == self.identity {
+        if theirs == self.header {
             return Ok(());
         }
         let Self { name, identity, .. } = self;
         let problem = format!("{} holds {theirs}, but {name} holds {identity}", caller.name);
         if self.refused.lock().insert(caller.name.clone()) {
             tracing::error!("refusing a replica of another history: {problem}");
+        }
+        // Enough folders from before a restore could otherwise elect a leader among themselves.
+        if Identity::parse(theirs)
+            .is_some_and(|theirs| theirs.id == identity.id && theirs > *identity)
+        {
+            let detail = format!("This data is from before a restore: {problem}.");
+            self.health.raise(Alarm::new("superseded", detail));
         }
         Err(CallError::Denied(problem))
     }

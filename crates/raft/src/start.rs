@@ -75,11 +75,10 @@ impl<M: Machine> Replica<M> {
         let quorum = QuorumTracker::new(id, BootId(rand::random()));
         let (log, applier) = open(folder, config, quorum.clone()).await?;
         if applier.folder.is_forced()? {
-            applier.begin_generation(identity.generation);
             bootstrap::by_force(node, log.clone(), &applier).await?;
         } else if applier.folder.is_first_member()? {
             bootstrap::from_nothing(node, &log).await?;
-            applier.folder.set_state(FolderState::Member(identity))?;
+            applier.folder.set_state(FolderState::Member(identity), node.genesis.hash)?;
         }
         consult_mark(node, identity, log.clone(), &applier, &quorum).await?;
 

@@ -127,17 +127,15 @@ async fn a_folder_of_another_chain_or_from_a_backup_cannot_take_over_a_live_grou
         net.run(&["restore", "ours", "--config", config]).await.succeeded();
         net.restart(&name);
         refused(&net, &name, "a restored backup").await;
+        load.progress().await;
         net.run(&["bootstrap"]).await.failed_naming(&[&name, "still hold the chain"]);
 
         // The other chain's replica, under this node's own identity file.
         net.kill(&name).await;
         fs::remove_dir_all(data.join("raft")).unwrap();
         fs::rename(other.path().join(&name).join("raft"), data.join("raft")).unwrap();
-        net.restart(&name);
-        refused(&net, &name, "generation 0 of group").await;
-        load.progress().await;
+        net.run(&["node", "--config", config]).await.failed_naming(&named);
 
-        net.kill(&name).await;
         fs::remove_dir_all(&data).unwrap();
         net.restart(&name);
         net.until_ready(&name).await;
@@ -166,10 +164,7 @@ async fn a_folder_from_before_a_restore_is_refused_by_name() {
         fs::remove_dir_all(&data).unwrap();
         fs::rename(data.with_extension("old"), data).unwrap();
         net.restart(name);
-        refused(&net, name, "generation 0").await;
-        let log = || fs::read_to_string(net.node(name).log_file()).unwrap();
-        let says = format!("but {name} holds generation 0");
-        eventually("the refusal in its log", async || log().contains(&says).then_some(())).await;
+        stalled_saying(net.home(), ".kestrel", &format!("but {name} holds generation 0")).await;
     }
     pay(&net.client, DEV_KEYS[1], PAYEE).await;
     assert_eq!(net.status().await["generation"], 1);

@@ -143,5 +143,5 @@ pub fn restore<M: Machine>(
         let error = read_error.unwrap_or_else(|| io::Error::other("chunks are out of order"));
         return Err(AdminError::backup(path, error));
     }
-    Ok(folder.select_restored(&disk, id)?)
+    Ok(folder.select_restored(&disk, id, origin.genesis)?)
 }

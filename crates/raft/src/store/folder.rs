@@ -14,6 +14,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use kestrel_protocol::BlockHash;
 use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
@@ -72,6 +73,8 @@ struct FolderHeader {
     forced: bool,
     /// Absent before [`FIRST_FORMAT_WITH_IDENTITY`].
     state: Option<FolderState>,
+    /// The chain that the tables are of. Absent until the folder has an identity or a backup.
+    genesis: Option<BlockHash>,
 }
 
 #[derive(Clone, Debug)]
@@ -120,7 +123,7 @@ impl Folder {
             }
             None => {
                 let disk = self.stage()?;
-                self.select_first(&disk, FolderState::Empty)?;
+                self.select_first(&disk, FolderState::Empty, None)?;
                 disk
             }
         };
@@ -143,31 +146,43 @@ impl Folder {
     }
 
     /// Makes `disk` the tables of a folder that had none, which waits to be bootstrapped.
-    pub fn select_restored(&self, disk: &Disk, backup: BackupId) -> Result<(), Fatal> {
-        self.select_first(disk, FolderState::Restored(backup))
+    pub fn select_restored(
+        &self,
+        disk: &Disk,
+        backup: BackupId,
+        genesis: BlockHash,
+    ) -> Result<(), Fatal> {
+        self.select_first(disk, FolderState::Restored(backup), Some(genesis))
     }
 
-    fn select_first(&self, disk: &Disk, state: FolderState) -> Result<(), Fatal> {
+    fn select_first(
+        &self,
+        disk: &Disk,
+        state: FolderState,
+        genesis: Option<BlockHash>,
+    ) -> Result<(), Fatal> {
         let header = FolderHeader {
             replication_format: FORMAT,
             table_format: self.schema.format,
             tables: name_of(disk),
             forced: matches!(state, FolderState::Restored(_)),
             state: Some(state),
+            genesis,
         };
         disk.keep(true);
         self.write_header(&header).map_err(|error| Fatal::io(&self.path, &error))
     }
 
-    /// What the folder holds. One from before identities becomes a member of `migrated`, and an
-    /// older release refuses it from then on.
-    pub fn migrate_state(&self, migrated: Identity) -> Result<FolderState, Fatal> {
+    /// What the folder holds, unless that is of another chain than `genesis`. One from before
+    /// identities gets its own here, and an older release refuses it from then on.
+    pub fn migrate_state(&self, genesis: BlockHash) -> Result<FolderState, Fatal> {
         let Some(header) = self.read_header()? else { return Ok(FolderState::Empty) };
-        let state = header.state.unwrap_or(FolderState::Member(migrated));
+        if let Some(found) = header.genesis.filter(|found| *found != genesis) {
+            return Err(Fatal::OtherChain { path: self.path.clone(), found, expected: genesis });
+        }
+        let state = header.state.unwrap_or(FolderState::Member(Identity::migrated(genesis)));
         if header.replication_format != FORMAT {
-            self.edit_header(|header| {
-                (header.replication_format, header.state) = (FORMAT, Some(state));
-            })?;
+            self.set_state(state, genesis)?;
         }
         Ok(state)
     }
@@ -177,11 +192,14 @@ impl Folder {
         Ok(matches!(state, Some(FolderState::FirstMember(_))))
     }
 
-    pub fn set_state(&self, state: FolderState) -> Result<(), Fatal> {
-        match self.is_used() {
-            true => self.edit_header(|header| header.state = Some(state)),
-            false => self.select_first(&self.stage()?, state),
+    pub fn set_state(&self, state: FolderState, genesis: BlockHash) -> Result<(), Fatal> {
+        if !self.is_used() {
+            return self.select_first(&self.stage()?, state, Some(genesis));
         }
+        self.edit_header(|header| {
+            (header.replication_format, header.state) = (FORMAT, Some(state));
+            header.genesis = Some(genesis);
+        })
     }
 
     pub fn is_forced(&self) -> Result<bool, Fatal> {

@@ -46,7 +46,7 @@ pub fn serve<M: Machine>(replica: Replica<M>, node: &Node, copies: Copies) {
     let (raft, quorum) = (replica.0.raft.clone(), replica.0.quorum.clone());
     let history = Arc::new(HistoryCheck { raft, quorum, health: node.health.clone() });
     let (net, role, voting) = (&node.net, node.role, Mutex::default());
-    let gate = Gate::new(net.name(), replica.identity());
+    let gate = Gate::new(node, replica.identity());
     let server =
         Arc::new(Server { replica, net: net.clone(), role, gate, copies, history, voting });
     server.handle(|server, _, asked: AskVote| async move { server.vote(asked).await });

@@ -126,3 +126,31 @@ async fn after_forced_recovery_members_that_were_further_on_take_the_survivors_h
     group.verify().await;
     assert_eq!(group.client.try_read(2).await.unwrap().len(), 60);
 }
+
+#[tokio::test]
+async fn a_member_of_another_group_is_refused_by_name_and_counts_for_nothing() {
+    let mut group = Group::lay_out(3);
+    group.start(2);
+    group.bootstrap(2, Identity::random(), None).await;
+    group.kill(2);
+    let stray = group.file("stray");
+    std::fs::rename(group.data(2), &stray).unwrap();
+    (0..3).for_each(|member| group.start(member));
+    group.bootstrap(0, Identity::random(), None).await;
+    group.client.put(50, 100).await;
+    group.verify().await;
+
+    group.kill(2);
+    group.wipe(2);
+    std::fs::rename(stray, group.data(2)).unwrap();
+    group.start(2);
+    for member in [0, 2] {
+        let refusal = format!("but log-{member} holds generation 0 of group");
+        eventually("a refusal", async || group.output(member).contains(&refusal).then_some(()))
+            .await;
+    }
+    group.client.put(50, 100).await;
+    assert!(group.client.try_read(2).await.is_err());
+    group.kill(2);
+    group.verify().await;
+}
