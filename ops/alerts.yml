@@ -39,7 +39,7 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: The {{ $labels.role }} group stops if it loses or restarts one more replica.
+          summary: The {{ $labels.role }} group stops if it loses or reboots one more replica.
 
       - alert: RefusingWallets
         expr: max(kestrel_rpc_busy) == 1

@@ -31,4 +31,4 @@ tests:
         alertname: OneFailureFromLosingQuorum
         exp_alerts:
           - exp_labels: { severity: page, role: log }
-            exp_annotations: { summary: The log group stops if it loses or restarts one more replica. }
+            exp_annotations: { summary: The log group stops if it loses or reboots one more replica. }

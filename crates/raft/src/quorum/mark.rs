@@ -1,11 +1,11 @@
 //! The mark: how far a replica's disk has got, kept in memory that outlives the process.
 //!
-//! It is one small file on tmpfs for each data folder. Losing it is always safe, and only costs the
+//! It is one small file on tmpfs for each replica. Losing it is always safe, and only costs the
 //! replica its right to vouch at once. Trusting a stale one is not, so a mark is ignored unless it
 //! is from this boot, for this member of this group, and recent.
 
 use std::{
-    fs::{self, DirBuilder, File},
+    fs::{self, DirBuilder, DirEntry, File},
     io::{self, ErrorKind, Read},
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
     path::{Path, PathBuf},
@@ -37,79 +37,85 @@ pub struct Mark {
 pub struct MarkFile {
     file: File,
     path: PathBuf,
-    /// A hash of the boot, the group and the member.
-    owner: B256,
+    /// A hash of the machine's boot ID.
+    boot: B256,
 }
 
 fn folder() -> PathBuf {
     Path::new(MEMORY).join(format!("kestrel-{}", geteuid()))
 }
 
-/// The name depends on nothing inside the data folder, so a start on an empty one finds it too.
-fn path_in(folder: &Path, data_dir: &Path) -> io::Result<PathBuf> {
+/// Half of a file's name. It tells copies of one deployment apart, which share their identity.
+fn place(data_dir: &Path) -> io::Result<String> {
     let data_dir = std::path::absolute(data_dir)?;
-    // The folder may be missing or a link to another disk, but every spelling of its place is one.
+    // The folder itself may be missing, or a link to another disk than last time.
     let parent = data_dir.parent().and_then(|parent| parent.canonicalize().ok());
     let place = parent.zip(data_dir.file_name()).map(|(parent, name)| parent.join(name));
-    let hash = keccak256(place.as_ref().unwrap_or(&data_dir).as_os_str().as_encoded_bytes());
-    Ok(folder.join(format!("{hash:x}")))
+    Ok(format!("{:x}", keccak256(place.unwrap_or(data_dir).as_os_str().as_encoded_bytes())))
+}
+
+/// Deletes the marks that `is_void` picks by name and age, unless a process holds them.
+fn sweep(folder: &Path, is_void: impl Fn(&str, Duration) -> bool) -> io::Result<()> {
+    let unless_gone = |result: io::Result<()>| match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        other => other,
+    };
+    let delete = |entry: DirEntry| {
+        let age = entry.metadata()?.modified()?.elapsed().unwrap_or_default();
+        if is_void(&entry.file_name().to_string_lossy(), age)
+            && File::open(entry.path())?.try_lock().is_ok()
+        {
+            fs::remove_file(entry.path())?;
+        }
+        Ok(())
+    };
+    let all = fs::read_dir(folder);
+    unless_gone(all.and_then(|mut all| all.try_for_each(|entry| unless_gone(delete(entry?)))))
 }
 
 /// Erases the mark of the stopped replica in `data_dir`, as a reboot would.
 pub fn erase_mark(data_dir: &Path) -> io::Result<()> {
-    match fs::remove_file(path_in(&folder(), data_dir)?) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        removed => removed,
-    }
-}
-
-/// Deletes the marks that have outlived their use, unless a process holds them.
-fn sweep(folder: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(folder)?.flatten() {
-        let age = entry.metadata().and_then(|file| file.modified()).map(|at| at.elapsed());
-        if matches!(age, Ok(Ok(age)) if age > LIFETIME)
-            && let Ok(file) = File::open(entry.path())
-            && file.try_lock().is_ok()
-        {
-            fs::remove_file(entry.path()).ok();
-        }
-    }
-    Ok(())
+    let place = place(data_dir)?;
+    sweep(&folder(), |name, _| name.ends_with(&place))
 }
 
 impl MarkFile {
     /// Opens the file for `data_dir`, and returns with it the mark that `member` left there.
     pub fn open(data_dir: &Path, member: &impl Serialize) -> io::Result<(Self, Option<Mark>)> {
-        Self::open_in(&folder(), data_dir, &(kestrel_net::boot_id(), member))
+        Self::open_in(&folder(), data_dir, member, kestrel_net::boot_id())
     }
 
     fn open_in(
         folder: &Path,
         data_dir: &Path,
-        owner: &impl Serialize,
+        member: &impl Serialize,
+        boot: &str,
     ) -> io::Result<(Self, Option<Mark>)> {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         if fs::symlink_metadata(folder)?.uid() != geteuid().as_raw() {
             return Err(io::Error::other(format!("{} is another user's", folder.display())));
         }
-        sweep(folder)?;
-        let path = path_in(folder, data_dir)?;
+        let member = format!("{:x}", keccak256(encode(member)));
+        let own = format!("{member}-{}", place(data_dir)?);
+        // The member must not go back to a mark that it left with another data folder.
+        sweep(folder, |name, age| age > LIFETIME || (name.starts_with(&member) && name != own))?;
+        let path = folder.join(own);
         let mut file =
             File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         // Shared, since the data folder's own lock keeps a second replica out.
         file.lock_shared()?;
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
-        let this = Self { file, path, owner: keccak256(encode(owner)) };
-        let is_whole_and_ours = |mark: &Mark| bytes.starts_with(&this.record(mark));
-        let mark = postcard::from_bytes(&bytes).ok().filter(is_whole_and_ours);
+        let this = Self { file, path, boot: keccak256(boot) };
+        let is_whole_and_of_this_boot = |mark: &Mark| bytes.starts_with(&this.record(mark));
+        let mark = postcard::from_bytes(&bytes).ok().filter(is_whole_and_of_this_boot);
         // This takes the file's one page, so no later write can find the memory full.
         this.file.write_all_at(&[0], FILE_BYTES - 1)?;
         Ok((this, mark))
     }
 
     fn record(&self, mark: &Mark) -> Vec<u8> {
-        let mut record = [&encode(mark)[..], self.owner.as_slice()].concat();
+        let mut record = [&encode(mark)[..], self.boot.as_slice()].concat();
         record.extend(crc32fast::hash(&record).to_le_bytes());
         record
     }
@@ -135,12 +141,12 @@ mod tests {
         Mark { position, is_kept_up: true }
     }
 
-    fn open(folder: &Path, data_dir: &str, owner: &str) -> (MarkFile, Option<Mark>) {
-        MarkFile::open_in(folder, data_dir.as_ref(), &owner).unwrap()
+    fn open(folder: &Path, data_dir: &str, member: &str) -> (MarkFile, Option<Mark>) {
+        MarkFile::open_in(folder, data_dir.as_ref(), &member, "boot").unwrap()
     }
 
     #[test]
-    fn a_mark_is_found_only_whole_and_by_its_owner_in_its_folder() {
+    fn a_mark_is_found_only_whole_and_by_its_member_in_its_folder_and_boot() {
         let memory = tempfile::tempdir().unwrap();
         let (file, found) = open(memory.path(), "data", "log-1");
         assert_eq!(found, None);
@@ -149,21 +155,32 @@ mod tests {
         assert_eq!(open(memory.path(), "./src/../data", "log-1").1, Some(mark(5)));
         assert_eq!(open(memory.path(), "data", "log-2").1, None);
         assert_eq!(open(memory.path(), "other", "log-1").1, None);
+        let rebooted = MarkFile::open_in(memory.path(), "data".as_ref(), &"log-1", "next");
+        assert_eq!(rebooted.unwrap().1, None);
         file.file.write_all_at(&[4], 1).unwrap();
         assert_eq!(open(memory.path(), "data", "log-1").1, None);
+    }
+
+    #[test]
+    fn a_member_that_has_run_in_another_folder_does_not_return_to_its_mark() {
+        let memory = tempfile::tempdir().unwrap();
+        open(memory.path(), "first", "log-1").0.write(&mark(5));
+        assert_eq!(open(memory.path(), "first", "log-1").1, Some(mark(5)));
+        open(memory.path(), "second", "log-1");
+        assert_eq!(open(memory.path(), "first", "log-1").1, None);
     }
 
     #[test]
     fn an_old_mark_is_deleted_unless_its_process_lives() {
         let memory = tempfile::tempdir().unwrap();
         let [living, dead] = ["living", "dead"].map(|data_dir| {
-            let (file, _) = open(memory.path(), data_dir, "log-1");
+            let (file, _) = open(memory.path(), data_dir, data_dir);
             file.write(&mark(5));
             file.file.set_modified(SystemTime::now() - LIFETIME * 2).unwrap();
             file
         });
         drop(dead);
-        assert_eq!(open(memory.path(), "dead", "log-1").1, None);
+        assert_eq!(open(memory.path(), "dead", "dead").1, None);
         assert!(living.path.exists());
     }
 }

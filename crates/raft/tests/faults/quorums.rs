@@ -166,6 +166,21 @@ async fn a_rebooted_replicas_acknowledgement_commits_nothing() {
 }
 
 #[tokio::test]
+async fn after_a_power_cut_every_vote_is_not_enough_without_the_roll_call() {
+    let mut group = Group::of(3).await;
+    group.client.put(50, 100).await;
+    for member in 0..3 {
+        group.cut_power(member);
+        let calls = ["/raft/RollCall".to_owned()].into();
+        group.inject(member, Fault::DropReplies { calls, share: 1.0 });
+    }
+    (0..3).for_each(|member| group.start(member));
+    assert!(group.halts().await);
+    (0..3).for_each(|member| group.heal(member));
+    group.verify().await;
+}
+
+#[tokio::test]
 async fn with_two_of_five_lost_any_process_may_restart_under_load() {
     let mut group = Group::of(5).await;
     let (client, (leader, followers)) = (group.client.clone(), group.roles().await);
