@@ -52,7 +52,7 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: The {{ $labels.role }} group stops if it loses or restarts one more replica.
+          summary: The {{ $labels.role }} group stops if it loses or reboots one more replica.
 
       - alert: RefusingWallets
         expr: max(kestrel_rpc_busy) == 1
@@ -79,6 +79,13 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The {{ $labels.role }} group keeps changing leader. Look at its disks and network.
+
+      - alert: ClockIsOff
+        expr: abs(kestrel_raft_wall_clock_ahead_seconds) > 2
+        for: 30s
+        labels: { severity: ticket }
+        annotations:
+          summary: "The wall clock of {{ $labels.node }} differs from its group's time."
 
       - alert: RpcBehind
         expr: kestrel_rpc_lag_seconds > 2

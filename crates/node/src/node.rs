@@ -1,8 +1,11 @@
 //! What every role's `run` is given.
 
 use std::{
+    future::poll_fn,
     path::{Path, PathBuf},
     sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
 };
 
 use axum::{Router, middleware::map_response, response::Response};
@@ -22,6 +25,7 @@ use crate::{
 
 /// On every response of a public port, so that any client can tell that the chain was restored.
 const GENERATION_HEADER: &str = "kestrel-generation";
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// A node whose files are checked, whose data folder is locked and whose ports are open.
 #[derive(Clone)]
@@ -35,6 +39,8 @@ pub struct Node {
     pub genesis: Arc<Genesis>,
     /// The folder of `genesis.json`, where the bulk wallets' file lies.
     pub genesis_dir: PathBuf,
+    /// The folder of `keys.json`.
+    pub keys_dir: PathBuf,
     pub secrets: Secrets,
     /// 1 or 2.
     pub provers_per_block: u8,
@@ -108,6 +114,7 @@ impl Node {
             data,
             genesis: Arc::new(genesis),
             genesis_dir: config.genesis.parent().unwrap_or(Path::new("")).to_owned(),
+            keys_dir: config.keys.parent().unwrap_or(Path::new("")).to_owned(),
             secrets: keys.secrets,
             provers_per_block: config.provers_per_block.unwrap_or(2),
             net,
@@ -115,6 +122,20 @@ impl Node {
             group_thread,
             public,
         })
+    }
+
+    /// Closes each connection to the public port as it comes, so that its client tries another node
+    /// at once. It is for a role that may have to wait long before it can serve.
+    pub async fn turn_clients_away(&self) -> ! {
+        let accept = |cx: &mut Context<'_>| match &*self.public.lock() {
+            Some(public) => public.listener.poll_accept(cx),
+            None => Poll::Pending,
+        };
+        loop {
+            if poll_fn(accept).await.is_err() {
+                tokio::time::sleep(ACCEPT_RETRY).await;
+            }
+        }
     }
 
     /// Starts serving `router` on the public port, with TLS if configured, and with `/ready` and

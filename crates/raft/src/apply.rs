@@ -114,7 +114,7 @@ impl<M: Machine> Applier<M> {
         let applied = watch::Sender::new(Applied::from(&state.at));
         let writer = Mutex::new(Writer::new(state.at.applied, None));
         quorum.applied(state.at.applied, &[]);
-        let clock = Clock::default();
+        let clock = Clock::open(&folder.clock())?;
         clock.observe(state.at.now_ms);
         Ok(Self { state: RwLock::new(state), applied, folder, clock, config, writer, log, quorum })
     }
@@ -139,6 +139,7 @@ impl<M: Machine> Applier<M> {
         let mut state = self.state.write();
         let State { machine, tables, at } = &mut *state;
         at.applied = Some(entry.log_id);
+        at.authors.applied(entry.log_id);
         let mut boot_ids = Vec::new();
         match entry.payload {
             EntryPayload::Blank => {}
@@ -212,6 +213,8 @@ impl<M: Machine> Applier<M> {
     pub fn jump(&self, to: LogId, membership: StoredMembership) {
         let mut state = self.state.write();
         (state.at.applied, state.at.membership) = (Some(to), membership);
+        // The operator has chosen these tables, so no member's history is evidence against them.
+        state.at.authors = Default::default();
         let applied = Applied::from(&state.at);
         drop(state);
         self.quorum.applied(Some(to), &[]);

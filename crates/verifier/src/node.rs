@@ -24,6 +24,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         kestrel_follower::start(&node, options).await?;
     let mut chain = Chain::new(head);
     let verifier = Arc::new(RwLock::new(Verifier::new(participant.name, participant.key)));
+    let has_key = crate::keys::follow(&node, verifier.clone())?;
 
     let derived = verifier.clone();
     node.net.handle(move |_, call: Confirm| std::future::ready(Ok(derived.read().confirm(&call))));
@@ -60,7 +61,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
                 }
             }
             verifier.write().learn(&chain);
-            node.health.set_ready(inputs.has_caught_up(&chain));
+            node.health.set_ready(inputs.has_caught_up(&chain) && *has_key.borrow());
         }
     })
     .await

@@ -28,6 +28,10 @@ impl Verifier {
             .collect();
     }
 
+    pub fn set_key(&mut self, key: SecretKey) {
+        self.key = key;
+    }
+
     pub fn confirm(&self, call: &Confirm) -> Result<Confirmation, Unconfirmed> {
         let (parent, params) = self.derived.get(&call.block).ok_or(Unconfirmed::Unknown)?;
         if !call.proof.proves(params.chain_id, *parent, call.block, &params.prover_key) {

@@ -89,7 +89,9 @@ async fn replay_to(
                 break;
             }
         };
-        tokio::task::block_in_place(|| blocks.advance((block, &steps), &commit, confirmers, report));
+        tokio::task::block_in_place(|| {
+            blocks.advance((block, &steps), &commit, confirmers, report)
+        });
         heights.push((blocks.head.hash(), blocks.circulation()));
         progress(number, head);
     }

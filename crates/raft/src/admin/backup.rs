@@ -31,7 +31,7 @@ const SILENCE: Duration = Duration::from_secs(15);
 /// A replica's side of a backup.
 pub(crate) fn rows(disk: Arc<Disk>) -> impl Stream<Item = Chunk> {
     let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
-    spawn_blocking(move || disk.export(|chunk| sender.blocking_send(chunk)));
+    spawn_blocking(move || disk.export(|chunk| sender.blocking_send(chunk).map_err(drop)));
     ReceiverStream::new(chunks)
 }
 
@@ -143,5 +143,5 @@ pub fn restore<M: Machine>(
         let error = read_error.unwrap_or_else(|| io::Error::other("chunks are out of order"));
         return Err(AdminError::backup(path, error));
     }
-    Ok(folder.select_restored(&disk, id)?)
+    Ok(folder.select_restored(&disk, id, origin.genesis)?)
 }

@@ -10,11 +10,13 @@ use bytes::Bytes;
 use kestrel_disk::{
     Blank, Error, FileSnapshot, Files, Listing, Pool, Slice, Snapshot, Store, Table,
 };
+use kestrel_net::CallError;
 use serde::{Deserialize, Serialize};
 
 use super::{folder::Schema, sweep::Sweep, view::Layer};
 use crate::{
     Fatal, decode, encode,
+    evidence::Authors,
     types::{LogId, StoredMembership},
 };
 
@@ -24,6 +26,8 @@ const CHUNK_BYTES: usize = 1 << 20;
 
 /// No table can have this name, since it is not lower-case letters.
 const CHECKPOINT: &str = "#checkpoint";
+/// The key of a second row in that table.
+const AUTHORS: &str = "#authors";
 /// The newest rows of unordered tables, as `staged` lays them out.
 const PAGES: &str = "#pages";
 
@@ -33,6 +37,9 @@ pub struct Checkpoint {
     pub applied: Option<LogId>,
     pub now_ms: u64,
     pub membership: StoredMembership,
+    /// It has a row of its own, which older tables and backups lack.
+    #[serde(skip)]
+    pub authors: Authors,
 }
 
 /// A piece of a backup. Rows come in order, table by table.
@@ -136,13 +143,22 @@ impl Disk {
         self.store.snapshot()
     }
 
-    pub fn files(&self) -> Files {
-        self.or_stop(self.store.files())
+    pub fn files(&self) -> Result<Files, CallError> {
+        self.or_decline(self.store.files())
     }
 
     /// The last checkpoint, as files.
-    pub fn file_snapshot(&self) -> FileSnapshot {
-        self.or_stop(self.store.file_snapshot())
+    pub fn file_snapshot(&self) -> Result<FileSnapshot, CallError> {
+        self.or_decline(self.store.file_snapshot())
+    }
+
+    /// For work that only a copy or a backup needs. Proven damage stops the replica, and any other
+    /// error fails just that work.
+    pub fn or_decline<T>(&self, result: Result<T, Error>) -> Result<T, CallError> {
+        result.map_err(|error| match error {
+            Error::Damaged(_) => fatal(self.path(), error).stop(),
+            _ => CallError::Unavailable(format!("cannot use {}: {error}", self.path().display())),
+        })
     }
 
     pub fn or_stop<T>(&self, result: Result<T, Error>) -> T {
@@ -159,8 +175,9 @@ impl Disk {
     }
 
     pub fn checkpoint(&self, at: &Snapshot) -> Checkpoint {
-        let record = self.get(at, self.tables, CHECKPOINT.as_bytes());
-        record.map(|record| decode(&record)).unwrap_or_default()
+        let row = |key: &str| self.get(at, self.tables, key.as_bytes());
+        let authors = row(AUTHORS).map(|row| decode(&row)).unwrap_or_default();
+        Checkpoint { authors, ..row(CHECKPOINT).map(|row| decode(&row)).unwrap_or_default() }
     }
 
     pub fn get(&self, at: &Snapshot, table: usize, key: &[u8]) -> Option<Slice> {
@@ -186,6 +203,7 @@ impl Disk {
             }
         }
         batch.insert(self.tables, CHECKPOINT.into(), Slice::new(&encode(checkpoint)));
+        batch.insert(self.tables, AUTHORS.into(), Slice::new(&encode(&checkpoint.authors)));
         batch.commit().map_err(|error| fatal(self.path(), error))?;
         for (table, full) in &layer.full {
             let filed = self.store.ingest(*table, full.read().sorted());
@@ -197,12 +215,16 @@ impl Disk {
         swept.map_err(|error| fatal(self.path(), error))
     }
 
-    /// Hands `sink` a copy of the last checkpoint, until it returns an error.
+    /// Hands `sink` a copy of the last checkpoint, until it returns an error. If a row cannot be
+    /// read, the copy breaks off before its end.
     pub fn export<E>(&self, mut sink: impl FnMut(Chunk) -> Result<(), E>) -> Result<(), E> {
         let at = self.snapshot();
         for table in self.backed_up() {
             let (mut rows, mut bytes) = (Vec::new(), 0);
-            for (key, value) in self.range(&at, table, (Bound::Unbounded, Bound::Unbounded)) {
+            for row in self.store.range(&at, table, (Bound::Unbounded, Bound::Unbounded)) {
+                let row = self.or_decline(row);
+                let row = row.inspect_err(|error| tracing::warn!(%error, "a backup breaks off"));
+                let Ok((key, value)) = row else { return Ok(()) };
                 bytes += key.len() + value.len();
                 rows.push((Bytes::from_owner(key), Bytes::from_owner(value)));
                 if bytes >= CHUNK_BYTES {

@@ -97,7 +97,7 @@ async fn a_group_that_lost_two_disks_of_three_waits_to_be_forced() {
     (0..3).for_each(|member| group.kill(member));
     (1..3).for_each(|member| group.wipe(member));
     (0..3).for_each(|member| group.start(member));
-    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(group.halts().await);
     assert!(group.client.try_read(0).await.is_err());
 
     group.kill(0);
@@ -115,7 +115,7 @@ async fn after_forced_recovery_members_that_were_further_on_take_the_survivors_h
     group.kill(0);
     let kept = group.client.acknowledged.lock().clone();
     group.client.put(50, 100).await;
-    (1..3).for_each(|member| group.kill(member));
+    (1..3).for_each(|member| group.cut_power(member));
     let holding = |member| admin::holding::<Numbering>(&group.data(member)).unwrap();
     assert!(holding(0) < holding(1).max(holding(2)));
 
@@ -125,4 +125,32 @@ async fn after_forced_recovery_members_that_were_further_on_take_the_survivors_h
     group.client.put(10, 100).await;
     group.verify().await;
     assert_eq!(group.client.try_read(2).await.unwrap().len(), 60);
+}
+
+#[tokio::test]
+async fn a_member_of_another_group_is_refused_by_name_and_counts_for_nothing() {
+    let mut group = Group::lay_out(3);
+    group.start(2);
+    group.bootstrap(2, Identity::random(), None).await;
+    group.kill(2);
+    let stray = group.file("stray");
+    std::fs::rename(group.data(2), &stray).unwrap();
+    (0..3).for_each(|member| group.start(member));
+    group.bootstrap(0, Identity::random(), None).await;
+    group.client.put(50, 100).await;
+    group.verify().await;
+
+    group.kill(2);
+    group.wipe(2);
+    std::fs::rename(stray, group.data(2)).unwrap();
+    group.start(2);
+    for member in [0, 2] {
+        let refusal = format!("but log-{member} holds generation 0 of group");
+        eventually("a refusal", async || group.output(member).contains(&refusal).then_some(()))
+            .await;
+    }
+    group.client.put(50, 100).await;
+    assert!(group.client.try_read(2).await.is_err());
+    group.kill(2);
+    group.verify().await;
 }

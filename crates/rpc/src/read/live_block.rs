@@ -1,6 +1,9 @@
 //! A block held in memory: uncommitted, or finalized lately.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Instant,
+};
 
 use kestrel_chain::{Block, Refusal, Tx};
 use kestrel_protocol::result::{Ending, Executed, Outcome, Payout};
@@ -15,6 +18,8 @@ pub struct LiveBlock {
     pub block: Arc<Block>,
     pub proving: Mutex<BlockStage>,
     pub times: Mutex<Times>,
+    /// When its proof was seen, on a clock that cannot leap.
+    pub proved_at: OnceLock<Instant>,
     /// Worked out on first use, which keeps it off the thread that drives the chain.
     layout: OnceLock<Layout>,
     /// The indices, in order, of the outcomes that are not known to be their hash's first.
@@ -38,8 +43,16 @@ struct Layout {
 
 impl LiveBlock {
     pub fn new(block: Arc<Block>, proving: BlockStage, times: Times) -> Arc<Self> {
+        let proved_at = times.proved_ms.map_or_else(OnceLock::new, |_| Instant::now().into());
         let (proving, times) = (Mutex::new(proving), Mutex::new(times));
-        Arc::new(Self { block, proving, times, layout: OnceLock::new(), repeats: OnceLock::new() })
+        Arc::new(Self {
+            block,
+            proving,
+            times,
+            proved_at,
+            layout: OnceLock::new(),
+            repeats: OnceLock::new(),
+        })
     }
 
     pub fn id(&self) -> BlockRef {
