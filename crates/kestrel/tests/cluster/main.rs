@@ -13,6 +13,7 @@ mod hosts;
 mod initializing;
 mod load;
 mod losing_disks;
+mod losing_history;
 mod mistakes;
 mod operating;
 mod outlasting;
