@@ -98,6 +98,10 @@ impl World {
         self.weather = Weather::default();
         (self.log.clock.skew_ms, self.ledger.clock.skew_ms) = (0, 0);
         self.nodes.iter_mut().for_each(|node| node.until = Until::default());
+        // The last lie may have been told in the name of the only builder.
+        self.run_until("P8: every hold has a transaction behind it", |world| {
+            !world.promises.has_false_entry()
+        });
         self.lift_bars();
     }
 

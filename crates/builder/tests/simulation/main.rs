@@ -39,7 +39,8 @@ fn run(seed: u64) -> World {
 
 #[test]
 fn seeds_keep_every_promise_and_finish_once_faults_stop() {
-    let seeds = std::env::var("KESTREL_SEEDS").unwrap_or(QUICK_SEEDS.into());
+    let chosen = std::env::var("KESTREL_SEEDS");
+    let (is_chosen, seeds) = (chosen.is_ok(), chosen.unwrap_or(QUICK_SEEDS.into()));
     let (first, end) = seeds.split_once("..").expect("KESTREL_SEEDS is FIRST..END");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
     // Execution has rayon's global pool to itself.
@@ -56,7 +57,8 @@ fn seeds_keep_every_promise_and_finish_once_faults_stop() {
 
     let total: promises::Counts = runs.into_iter().flatten().sum();
     println!("{total:?}");
-    assert!(total.0.iter().all(|(_, count)| *count > 0) && total.0.len() == Count::COUNT);
+    let is_covered = total.0.values().filter(|count| **count > 0).count() == Count::COUNT;
+    assert!(is_covered || is_chosen, "some kind of event never happened");
 }
 
 #[test]

@@ -56,9 +56,13 @@ fn cash(ledger: &Store<Ledger>) -> Amount {
         + ledger.machine.backing()
 }
 
-pub fn advance_fully(chain: &mut Chain) -> Vec<Event> {
+/// Advances a chain until it has no work, or `most` times.
+pub fn advance(chain: &mut Chain, most: usize) -> Vec<Event> {
     let mut events = Vec::new();
-    while chain.has_work() {
+    for _ in 0..most {
+        if !chain.has_work() {
+            break;
+        }
         events.extend(chain.advance().expect("P3: a commit is derivable"));
     }
     events
@@ -68,7 +72,7 @@ impl Promises {
     pub fn new(genesis: Arc<Block>, ledger: &Store<Ledger>) -> Self {
         let cursor = FollowLedger::after(&genesis.proposal());
         Self {
-            truth: (Chain::new(genesis.clone(), Mode::Verify), cursor),
+            truth: (Chain::new(genesis.clone()), cursor),
             committed: vec![genesis],
             list: HoldList::default(),
             observer: Observer::default(),
@@ -175,13 +179,21 @@ impl Promises {
         let update = ledger.machine.ledger_update(cursor, &ledger.tables);
         assert!(cursor.advance(&update), "P4: Harrowgate's feed has a gap");
         chain.on_ledger(update);
-        advance_fully(chain);
-        let asked = chain.tip().holds().len as usize + chain.pending().entries().len();
-        let first_false = self.list.entries.get(asked);
-        let is_explained = first_false.is_none_or(|entry| {
+        advance(chain, usize::MAX);
+        let is_explained = self.first_false_entry().is_none_or(|entry| {
             entry.is_liars || self.forged.range(..=entry.question.position()).next().is_some()
         });
         assert!(is_explained, "P8: an entry of the list has no transaction behind it");
+    }
+
+    fn first_false_entry(&self) -> Option<&hold_list::Entry> {
+        let asked =
+            self.truth().tip().holds().len as usize + self.truth().pending().entries().len();
+        self.list.entries.get(asked)
+    }
+
+    pub fn has_false_entry(&self) -> bool {
+        self.first_false_entry().is_some()
     }
 
     fn check_is_committed(&self, who: &str, header: &BlockHeader) {

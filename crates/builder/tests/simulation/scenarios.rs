@@ -34,6 +34,7 @@ fn shape(builders: usize, provers: usize) -> Shape {
         provers,
         proof_ms: (PROOF_MS, PROOF_MS),
         interval_ms: 1_000,
+        hold_ms: 15_000,
         has_small_blocks: false,
         has_liar: false,
         has_forger: false,

@@ -39,6 +39,7 @@ pub struct Shape {
     pub provers: usize,
     pub proof_ms: (u64, u64),
     pub interval_ms: u64,
+    pub hold_ms: u64,
     /// Small enough that blocks fill up.
     pub has_small_blocks: bool,
     /// Whether faults include a builder that lies, and an rpc node that forges.
@@ -59,6 +60,7 @@ impl Shape {
             has_small_blocks: rng.random_bool(0.3),
             has_liar: rng.random_bool(0.3),
             has_forger: rng.random_bool(0.3),
+            hold_ms: rng.random_range(7_000..=15_000),
             wallets: crate::clients::WALLETS,
         }
     }
@@ -66,7 +68,7 @@ impl Shape {
     fn params(&self) -> Params {
         let mut params = testing::params();
         (params.block_interval_ms, params.proof_ms) = (self.interval_ms, self.proof_ms);
-        (params.hold_ms, params.carry_ms) = (15_000, 4_000);
+        (params.hold_ms, params.carry_ms) = (self.hold_ms, 4_000);
         if self.has_small_blocks {
             (params.limits.tx_gas, params.limits.block_gas) = (500_000, 800_000);
         }
@@ -173,7 +175,7 @@ impl World {
             chains.all(|chain| chain.head().header.number >= head)
         });
         self.run_until("P8: every hold has a transaction behind it", |world| {
-            world.promises.truth().objection().is_none()
+            !world.promises.has_false_entry()
         });
     }
 

@@ -23,7 +23,12 @@ impl World {
             || (cursor.holds_epoch, cursor.holds_len) != (epoch, tip.len)
             || self.now_ms.is_multiple_of(HEARTBEAT_MS);
         if self.weather.ledger_is_up(self.now_ms) && is_due {
-            let update = self.ledger.machine.ledger_update(&cursor, &self.ledger.tables);
+            let mut update = self.ledger.machine.ledger_update(&cursor, &self.ledger.tables);
+            if self.weather.strikes(self.now_ms, &mut self.rng) {
+                // As when there is more than one update may carry.
+                update.commits.truncate(1);
+                update.holds.entries.truncate(2);
+            }
             self.send(Message::Ledger { to, life, update: update.into() });
         }
     }

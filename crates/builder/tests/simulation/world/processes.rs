@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use kestrel_builder::{Builder, Peers, Prover, Settings};
-use kestrel_chain::{Chain, Event, Mode};
+use kestrel_chain::{Chain, Event};
 use kestrel_protocol::ledger::FollowLedger;
 use kestrel_protocol::log::ControlRecord;
 use kestrel_protocol::{Proof, Role};
@@ -12,7 +12,7 @@ use rand::Rng;
 
 use super::{Message, World, participant_key};
 use crate::nodes::{Process, SourceStream};
-use crate::promises::advance_fully;
+use crate::promises::advance;
 
 const PUBLISH_LIMIT_MS: u64 = 30_000;
 
@@ -25,27 +25,27 @@ impl World {
         node.ledger_cursor = FollowLedger::after(&head.proposal());
         node.sources = SourceStream::default();
         (node.life, node.competes) = (node.life + 1, false);
-        let chain = |mode| Chain::new(head, mode);
+        let chain = Chain::new(head);
         node.process = Some(if self.peers.builders.contains(&node.name) {
             let settings = Settings { name: node.name.clone(), provers_per_block: 2 };
             let settled = Box::new((HashSet::new(), 0));
-            Process::Builder(
-                Builder::new(chain(Mode::Speculate), settled, settings, &self.peers).into(),
-            )
+            Process::Builder(Builder::new(chain, settled, settings, &self.peers).into())
         } else if let Some(participant) = self.peers.verifiers.get(&node.name) {
             let verifier = Verifier::new(participant.clone(), participant_key(participant));
-            Process::Verifier(chain(Mode::Verify).into(), verifier.into(), Reporter::default())
+            Process::Verifier(chain.into(), verifier.into(), Reporter::default())
         } else if self.peers.provers.contains_key(&node.name) {
             Process::Prover(Prover::default(), None)
         } else {
             self.promises.observer.restart();
-            Process::Observer(chain(Mode::Speculate).into())
+            Process::Observer(chain.into())
         });
     }
 
     pub(super) fn step(&mut self, index: usize) {
         let (node, now_ms) = (&mut self.nodes[index], self.now_ms);
         let (mut requests, mut events, mut messages) = (Vec::new(), Vec::new(), Vec::new());
+        // A real node takes inputs between any two steps of its work.
+        let most_steps = if self.is_chaotic && self.rng.random_bool(0.5) { 1 } else { usize::MAX };
         let publish = |role, records| Message::Publish { from: index, role, records };
         match &mut node.process {
             Some(Process::Builder(builder)) => {
@@ -56,7 +56,7 @@ impl World {
                         if node.competes { Vec::new() } else { self.peers.builders.clone() };
                     builder.set_peers(&Peers { builders, ..self.peers.clone() });
                 }
-                loop {
+                for _ in 0..most_steps {
                     let (asked, happened) =
                         builder.step(now_ms).expect("P3: a commit is derivable");
                     self.promises.on_requests(builder.chain(), &asked);
@@ -69,7 +69,7 @@ impl World {
             }
             Some(Process::Verifier(chain, verifier, reporter)) => {
                 if chain.has_work() {
-                    events = advance_fully(chain);
+                    events = advance(chain, most_steps);
                     verifier.learn(chain);
                 }
                 messages.extend(reporter.reports(now_ms, chain).into_iter().map(|report| {
@@ -80,7 +80,7 @@ impl World {
                 }));
             }
             Some(Process::Observer(chain)) => {
-                events = advance_fully(chain);
+                events = advance(chain, most_steps);
                 self.promises.on_observed(now_ms, chain, &events);
                 self.clients.hear(&events);
             }
