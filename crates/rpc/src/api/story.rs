@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use alloy_consensus::Transaction;
 use alloy_primitives::{Address, B256, Bytes, U64};
-use kestrel_protocol::{Leg, TxHash, result::Ending, tx::decode};
+use kestrel_protocol::{Leg, LegKind, TxHash, result::Ending, tx::decode};
 use serde_json::{Value, json};
 
 use super::{Api, Args, Json, Methods, Params, json};
@@ -13,7 +13,10 @@ use crate::{
     error::{Error, Result},
     history::Times,
     page::Timestamps,
-    read::{legs::legs_of, lookup::FoundTx},
+    read::{
+        legs::{LegId, legs_of},
+        lookup::FoundTx,
+    },
     shared::Shared,
     status::Status,
 };
@@ -37,16 +40,19 @@ struct Story {
 
 async fn story(api: Arc<Api>, params: Params) -> Result<Json> {
     let id: B256 = Args::new(&params).required("id")?;
-    let story = match api.story_of_transaction(id).await {
-        Ok(Some(story)) => Some(story),
-        // A node that cannot rule out a hash may still have the leg.
-        by_hash => api.story_of_leg(id).await?.map_or(by_hash, |story| Ok(Some(story)))?,
-    };
-    json(&story.map(|story| story.render()))
+    let mut found = api.story_of_transaction(id).await;
+    for kind in [LegKind::Withdrawal, LegKind::Deposit] {
+        // A node that cannot rule out one reading of the ID may still find another.
+        if !matches!(found, Ok(Some(_))) {
+            found =
+                api.story_of_leg((kind, id)).await.transpose().or(found.transpose()).transpose();
+        }
+    }
+    json(&found?.map(|story| story.render()))
 }
 
 async fn withdrawal_status(api: Arc<Api>, params: Params) -> Result<Option<Value>> {
-    let story = api.story_of_leg(Args::new(&params).required("id")?).await?;
+    let story = api.story_of_leg((LegKind::Withdrawal, Args::new(&params).required("id")?)).await?;
     Ok(story.map(|story| {
         let mut reply = json!(story.status.reply(None));
         reply["transactionHash"] = json!(story.hash);
@@ -64,7 +70,7 @@ impl Api {
         self.workers.run(move || Story::read(&shared, hash, status)).await.map(Some)
     }
 
-    async fn story_of_leg(&self, id: B256) -> Result<Option<Story>> {
+    async fn story_of_leg(&self, id: LegId) -> Result<Option<Story>> {
         let end = self.locator.read_log().await?;
         let pending = self.shared.pending.maker_of(id, end).await?;
         let (shared, maker) = (self.shared.clone(), pending.as_ref().map(|(hash, _)| *hash));

@@ -42,7 +42,7 @@ impl Turns {
         for event in &events {
             match event {
                 Event::Proposed(block) => {
-                    drop(proposals.insert(block.hash(), proposed(block, chain)))
+                    proposals.insert(block.hash(), proposed(block, chain));
                 }
                 // What was executed again may be queued this time.
                 Event::Superseded(_) | Event::Reopened(_) | Event::Voided { .. } => {

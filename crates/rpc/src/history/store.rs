@@ -13,14 +13,13 @@ use std::{
     sync::atomic::{AtomicU64, Ordering},
 };
 
-use alloy_primitives::B256;
 use kestrel_disk::{Batch, Slice, Store, Table};
 use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::Summary;
-use crate::read::legs::legs_of;
+use crate::read::legs::{LegId, legs_of};
 
 const FORMAT_VERSION: u32 = 2;
 const CACHE_BYTES: u64 = 64 << 20;
@@ -52,7 +51,7 @@ const OUTCOMES: usize = 3;
 const INDEX: usize = 4;
 /// Block number to [`Summary`].
 const SUMMARIES: usize = 5;
-/// Leg ID to [`LegPlace`].
+/// A leg's ID and kind to [`LegPlace`]. Anybody can claim a deposit under a withdrawal's ID.
 const LEGS: usize = 6;
 
 /// Outcomes under one key: few enough to decode for one receipt, enough to make keys cheap.
@@ -70,6 +69,7 @@ pub enum HistoryError {
     Damaged(#[from] postcard::Error),
 }
 
+type Legs = BTreeMap<[u8; 33], LegPlace>;
 type Result<T> = std::result::Result<T, HistoryError>;
 
 /// Where an outcome lies: its block, and its index among that block's outcomes.
@@ -187,20 +187,23 @@ impl History {
     }
 
     /// Adds the legs that consecutive outcomes made or asked for.
-    fn find_legs(&self, first: Place, outcomes: &[Outcome], found: &mut BTreeMap<B256, LegPlace>) {
+    fn find_legs(&self, first: Place, outcomes: &[Outcome], found: &mut Legs) {
         for (index, outcome) in (first.index..).zip(outcomes) {
             let is_settled = outcome.ending.executed().is_some_and(|ran| ran.success);
             let new = LegPlace { is_settled, place: Place { index, ..first } };
             for leg in legs_of(self.chain_id, outcome) {
-                found.entry(leg.id).and_modify(|old| *old = new.max(*old)).or_insert(new);
+                found
+                    .entry(leg_key((leg.kind, leg.id)))
+                    .and_modify(|old| *old = new.max(*old))
+                    .or_insert(new);
             }
         }
     }
 
-    fn index_legs(&self, legs: BTreeMap<B256, LegPlace>, batch: &mut Batch) -> Result<()> {
-        for (id, new) in legs {
-            if new.is_settled || self.place_of_leg(id)?.is_none_or(|old| old < new) {
-                batch.insert(LEGS, owned(id), encode(&new));
+    fn index_legs(&self, legs: Legs, batch: &mut Batch) -> Result<()> {
+        for (key, new) in legs {
+            if new.is_settled || self.read(LEGS, key)?.is_none_or(|old: LegPlace| old < new) {
+                batch.insert(LEGS, owned(key), encode(&new));
             }
         }
         Ok(())
@@ -236,8 +239,8 @@ impl History {
         self.read(INDEX, tx)
     }
 
-    pub fn place_of_leg(&self, id: B256) -> Result<Option<LegPlace>> {
-        self.read(LEGS, id)
+    pub fn place_of_leg(&self, leg: LegId) -> Result<Option<LegPlace>> {
+        self.read(LEGS, leg_key(leg))
     }
 
     pub fn outcome(&self, Place { number, index }: Place) -> Result<Outcome> {
@@ -277,6 +280,12 @@ fn chunk_key(number: u64, chunk: u32) -> [u8; 12] {
     let mut key = [0; 12];
     key[..8].copy_from_slice(&number.to_be_bytes());
     key[8..].copy_from_slice(&chunk.to_be_bytes());
+    key
+}
+
+fn leg_key((kind, id): LegId) -> [u8; 33] {
+    let mut key = [kind as u8; 33];
+    key[..32].copy_from_slice(&id.0);
     key
 }
 

@@ -68,7 +68,7 @@ impl Shared {
         match gap {
             Err(gap) if open.novelty == Novelty::Doubted => return Err(gap),
             Err(_) => {}
-            Ok(()) => drop(self.open.edit(&open.tx, |entry| entry.novelty = Novelty::Certain)),
+            Ok(()) => _ = self.open.edit(&open.tx, |entry| entry.novelty = Novelty::Certain),
         }
         Ok(Some(First::Open(open)))
     }

@@ -6,7 +6,7 @@
 use alloy_primitives::{Address, B256};
 use kestrel_chain::{leg_asked_for, legs_from_logs};
 use kestrel_protocol::{
-    Leg, TxHash, gateway,
+    Leg, LegKind, TxHash, gateway,
     result::{Ending, Outcome},
     tx::decode,
 };
@@ -16,6 +16,12 @@ use crate::{
     read::{first::First, live_block::ending_of, open::OpenTx},
     shared::Shared,
 };
+
+pub type LegId = (LegKind, B256);
+
+pub fn has_leg(legs: &[Leg], id: LegId) -> bool {
+    legs.iter().any(|leg| (leg.kind, leg.id) == id)
+}
 
 /// The legs that a transaction made, was denied, or asked the gateway for directly.
 pub fn legs_of(chain_id: u64, outcome: &Outcome) -> Vec<Leg> {
@@ -30,11 +36,12 @@ fn legs(chain_id: u64, sender: Address, raw: &[u8], ending: Option<&Ending>) -> 
     }
 }
 
-/// Nothing has checked these terms, so the text is cut to what the gateway would take.
+/// Nothing has checked these terms, so of their texts only as much of the name is kept as the
+/// gateway would take.
 fn asked_directly(chain_id: u64, sender: Address, raw: &[u8]) -> Option<Leg> {
     let leg = leg_asked_for(chain_id, sender, &decode(raw).ok()?)?;
     let recipient = leg.recipient.chars().take(gateway::MAX_RECIPIENT_BYTES).collect();
-    Some(Leg { recipient, ..leg })
+    Some(Leg { recipient, details: None, ..leg })
 }
 
 impl OpenTx {
@@ -62,11 +69,11 @@ impl OpenTx {
 impl Shared {
     /// The transaction of leg `id`, given the one that has made it in the pending block. A leg moves
     /// from there to a sealed block and on to the history, so they are read in that order.
-    pub fn transaction_of_leg(&self, id: B256, pending: Option<TxHash>) -> Result<Option<TxHash>> {
+    pub fn transaction_of_leg(&self, id: LegId, pending: Option<TxHash>) -> Result<Option<TxHash>> {
         let (view, gap) = (self.view(), self.history_gap());
         let recent = (view.oldest_number()..=view.head_number()).filter_map(|n| view.finalized(n));
         let mut made = recent.chain(&view.in_flight).flat_map(|live| &live.block.legs);
-        if let Some(made) = made.find(|made| made.legs.iter().any(|leg| leg.id == id)) {
+        if let Some(made) = made.find(|made| has_leg(&made.legs, id)) {
             return Ok(Some(made.tx));
         }
         let open = self.open_asker(id)?;
@@ -84,12 +91,12 @@ impl Shared {
     }
 
     /// The open transaction that asks for `id`: the first that has no ending, or else the latest.
-    fn open_asker(&self, id: B256) -> Result<Option<TxHash>> {
+    fn open_asker(&self, id: LegId) -> Result<Option<TxHash>> {
         let candidate = |open: &OpenTx| open.may_have_unlisted_legs().then(|| open.clone());
         let candidates: Vec<_> = self.open.read_all(candidate).flatten().collect();
         let mut askers = Vec::new();
         for open in candidates {
-            if open.legs(self.params.chain_id).iter().any(|leg| leg.id == id)
+            if has_leg(&open.legs(self.params.chain_id), id)
                 && matches!(self.first(open.tx.hash)?, Some(First::Open(_)))
             {
                 askers.push((open.tx.position, open.ending().is_none(), open.tx.hash));

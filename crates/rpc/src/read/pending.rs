@@ -13,7 +13,7 @@ use std::{
 };
 
 use alloy_primitives::{
-    Address, B256,
+    Address,
     map::{HashMap, HashSet},
 };
 use kestrel_chain::{AccountView, Chain, Step};
@@ -24,7 +24,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 use crate::{
     error::{Error, Result},
     limits::{CATCH_UP_TIME, HOLD_LIST_TIME},
-    read::locator::BEHIND,
+    read::{
+        legs::{LegId, has_leg},
+        locator::BEHIND,
+    },
 };
 
 /// Copies are spaced by this many times what the last one cost, which caps the driver's loss.
@@ -168,10 +171,10 @@ impl Pending {
     }
 
     /// The transaction in the pending block that has made leg `id`, after every record before `end`.
-    pub async fn maker_of(&self, id: B256, end: Position) -> Result<Option<(TxHash, Vec<Leg>)>> {
+    pub async fn maker_of(&self, id: LegId, end: Position) -> Result<Option<(TxHash, Vec<Leg>)>> {
         let read = move |chain: &Chain, _| {
             let mut all = chain.pending().legs().iter();
-            let found = all.find(|made| made.legs.iter().any(|leg| leg.id == id));
+            let found = all.find(|made| has_leg(&made.legs, id));
             found.map(|made| (made.tx, made.legs.clone()))
         };
         self.read_at(end, read).await

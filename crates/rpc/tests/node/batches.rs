@@ -4,7 +4,7 @@ use alloy_primitives::B256;
 use kestrel_chain::testing::{BALANCE, Wallet};
 use serde_json::{Value, json};
 
-use crate::world::{PAYEE, Rpc, World, alice, bob, request};
+use crate::world::{PAYEE, Rpc, World, alice, bob, request, until};
 
 const SEND: &str = "eth_sendRawTransaction";
 const STATUS: &str = "kestrel_getTransactionStatus";
@@ -13,6 +13,8 @@ async fn assert_same_as_singly(rpc: &Rpc, calls: Vec<Value>) -> Value {
     let together = rpc.post(json!(calls).to_string()).await;
     assert_eq!(together.as_array().map(Vec::len), Some(calls.len()));
     for (index, call) in calls.iter().enumerate() {
+        // For a moment after a transaction is accepted, sending it again is "already known".
+        until(async || rpc.post(call.to_string()).await["error"]["code"] != -32010).await;
         assert_eq!(together[index], rpc.post(call.to_string()).await, "{call}");
     }
     together
@@ -24,15 +26,16 @@ async fn a_batch_gets_the_answers_that_its_calls_would_get_singly() {
     let old = bob().pay(0, PAYEE, 1);
     rpc.send(&old).await;
     world.finalize(&rpc).await;
+    rpc.resend(&old).await.unwrap();
 
     let mut txs: Vec<_> = (0..150).map(|nonce| alice().pay(nonce, PAYEE, 1)).collect();
     let unfunded = Wallet::new(99).pay(0, PAYEE, 1);
-    txs.splice(70..70, [old, bob().pay(0, PAYEE, 2), unfunded, txs[0].clone()]);
+    txs.splice(70..70, [old, bob().pay(0, PAYEE, 2), unfunded]);
     let mut sends: Vec<_> =
         (0..).zip(&txs).map(|(id, tx)| request(id, SEND, json!([tx.raw]))).collect();
     sends.push(json!({ "jsonrpc": "2.0", "id": "a \"name\"", "method": SEND, "params": ["0x02"] }));
     let answers = assert_same_as_singly(&rpc, sends).await;
-    assert_eq!(answers[153]["result"], json!(txs[153].hash));
+    assert_eq!(answers[152]["result"], json!(txs[152].hash));
     assert_eq!(answers[71]["error"]["data"]["reason"], "nonce_too_low");
 
     let hashes = txs[68..74].iter().map(|tx| tx.hash).chain([B256::ZERO]);

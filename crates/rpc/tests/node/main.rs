@@ -1,8 +1,10 @@
 //! Real rpc nodes, reached over HTTP and WebSocket, against a log and a ledger that each test
 //! scripts. That puts a node in states, such as "behind", which a cluster passes through by chance.
 
+mod backfill;
 mod bad_input;
 mod batches;
+mod copies;
 mod large_blocks;
 mod reading;
 mod restarting;
@@ -10,4 +12,6 @@ mod rewinding;
 mod sending;
 mod statuses;
 mod stores;
+mod waiting;
+mod withdrawals;
 mod world;

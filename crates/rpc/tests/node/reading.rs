@@ -1,7 +1,7 @@
 //! Blocks, receipts, logs, state and calls, as wallets read them.
 
 use alloy_consensus::{BlockBody, TxEnvelope, proofs};
-use alloy_primitives::{B256, Bytes, U256, keccak256};
+use alloy_primitives::{B256, Bytes, TxKind, U256, keccak256};
 use alloy_rlp::Encodable;
 use alloy_rpc_types_eth::{Block, EIP1186AccountProofResponse, TransactionReceipt};
 use alloy_sol_types::SolCall;
@@ -185,4 +185,41 @@ async fn a_block_of_several_pages_keeps_its_order() {
             list.as_array().unwrap().iter().map(|tx| json!([tx["transactionIndex"], tx[hash]]));
         assert!(found.eq((0..).zip(&txs).map(|(index, tx)| json!([hex(index), tx.hash]))));
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn receipts_and_the_withdrawal_account_for_every_wei_of_a_fee() {
+    let (world, rpc) = World::start().await;
+    // An invalid opcode uses all the gas, so ten of these burn over a gwei of base fees.
+    let burn = |wallet: testing::Wallet, nonce| {
+        let mut tx = testing::unsigned(nonce, TxKind::Create, 0, vec![0xfe]);
+        (tx.gas_limit, tx.max_fee_per_gas) = (testing::params().limits.tx_gas, 2_000_000_000);
+        wallet.sign(tx)
+    };
+    let wallets = [alice(), bob()];
+    let txs: Vec<_> = (0..10).map(|index| burn(wallets[index % 2], index as u64 / 2)).collect();
+    for tx in &txs {
+        world.stores().append(tx.clone());
+    }
+    let sealed = world.finalize(&rpc).await;
+    rpc.wait_until_none_is_open().await;
+
+    let block: Block =
+        from_value(rpc.call("eth_getBlockByNumber", json!(["0x1", true])).await).unwrap();
+    assert_eq!((block.header.base_fee_per_gas, block.transactions.len()), (Some(7), 10));
+    let withdrawals = block.withdrawals.clone().unwrap();
+    assert_eq!((withdrawals[0].address, withdrawals[0].amount), (testing::OPERATOR, 1));
+    assert_eq!(
+        Some(proofs::calculate_withdrawals_root(&withdrawals)),
+        sealed.header.withdrawals_root
+    );
+    let size = block.header.size.unwrap().to::<usize>();
+    assert_eq!(size, block.into_consensus().map_transactions(|tx| tx.into_inner()).length());
+
+    let receipt = rpc.call("eth_getTransactionReceipt", json!([txs[0].hash])).await;
+    let receipt: TransactionReceipt = from_value(receipt).unwrap();
+    assert_eq!(receipt.effective_gas_price, 1_000_000_007);
+    let left = BALANCE - 5 * receipt.effective_gas_price * u128::from(receipt.gas_used);
+    let balance = rpc.call("eth_getBalance", json!([alice().address, "latest"])).await;
+    assert_eq!(balance, json!(U256::from(left)));
 }

@@ -4,27 +4,26 @@
 use std::cell::Cell;
 
 use futures::future::join_all;
-use kestrel_protocol::log::Entry;
-use serde_json::json;
+use kestrel_protocol::Reason;
+use serde_json::{Value, json};
 
-use crate::world::{PAYEE, World, alice, bob, hex, request};
+use crate::world::{PAYEE, World, alice, bob, hex, request, withdrawal};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pending_reads_count_every_accepted_transaction_while_the_pending_block_starts_again() {
     let (world, rpc) = World::start().await;
-    let cut_after_payment = |nonce| {
-        let mut stores = world.stores();
-        stores.append(alice().pay(nonce, PAYEE, 0));
-        stores.push(Entry::Cut);
-        stores.end()
-    };
-    let ends: Vec<_> = (0..60).map(cut_after_payment).collect();
-    rpc.send(&bob().pay(0, PAYEE, 7)).await;
+    let leg = withdrawal(alice(), 0);
+    world.stores().append(leg.clone());
+    for nonce in 0..60 {
+        world.stores().append(bob().pay(nonce, PAYEE, 0));
+        world.stores().propose();
+    }
+    rpc.send(&bob().pay(60, PAYEE, 7)).await;
 
     // PUSH20 payee BALANCE PUSH0 MSTORE PUSH1 32 PUSH0 RETURN
     let payees_balance = json!({ "input": format!("0x73{PAYEE:x}315f5260205ff3") });
     let reads = [
-        (request(0, "eth_getTransactionCount", json!([bob().address, "pending"])), hex(1)),
+        (request(0, "eth_getTransactionCount", json!([bob().address, "pending"])), hex(61)),
         (request(0, "eth_call", json!([payees_balance, "pending"])), json!(format!("{:#066x}", 7))),
     ];
     let is_over = Cell::new(false);
@@ -36,14 +35,16 @@ async fn pending_reads_count_every_accepted_transaction_while_the_pending_block_
             assert_eq!(results.find(|result| *result != expected), None, "{read}");
         }
     });
-    let commits = async {
-        for (number, end) in (1..).zip(ends) {
-            world.stores().commit_unannounced(end);
-            rpc.wait_for("eth_blockNumber", json!([]), |head| *head == hex(number)).await;
+    // Each new reason changes the hold list's first leg, so every block after it is lost.
+    let losses = async {
+        for reason in [Reason::BankFrozen, Reason::AllocationExpired].into_iter().cycle().take(60) {
+            world.stores().deny(leg.hash, reason);
+            let is_it = |status: &Value| status["reason"] == reason.code();
+            rpc.wait_for("kestrel_getTransactionStatus", json!([leg.hash]), is_it).await;
         }
         is_over.set(true);
     };
-    tokio::join!(join_all(readers), commits);
+    tokio::join!(join_all(readers), losses);
     for (read, expected) in &reads {
         assert_eq!(&rpc.post(read.to_string()).await["result"], expected);
     }

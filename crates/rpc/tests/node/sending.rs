@@ -1,31 +1,81 @@
 //! Admission: what each answer to a send promises.
 
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
 use kestrel_chain::testing::{self, BALANCE, Wallet};
 use kestrel_protocol::{Reason, log::SignedTx};
 use serde_json::{Value, json};
 
-use crate::world::{PAYEE, Rpc, World, alice, bob, hex, request, withdrawal};
+use crate::world::{PAYEE, Rpc, World, alice, bob, hex, request, until, withdrawal};
 
 async fn rejection(rpc: &Rpc, tx: &SignedTx) -> Value {
     rpc.try_send(tx).await.unwrap_err()["data"]["reason"].clone()
 }
 
+/// The code and the data are those of a send in doubt, so that no program takes it for a rejection.
+#[track_caller]
+fn assert_already_known(error: &Value, tx: &SignedTx) {
+    assert_eq!((&error["code"], &error["data"]), (&json!(-32010), &json!(tx.hash)));
+    assert!(error["message"].as_str().unwrap().starts_with("already known"), "{error}");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_resend_gets_the_hash_at_every_stage_and_a_taken_nonce_is_too_low() {
+async fn a_resend_gets_the_hash_at_every_stage_and_only_a_finalized_nonce_is_too_low() {
     let (world, rpc) = World::start().await;
     let (payment, rival) = (alice().pay(0, PAYEE, 1), alice().pay(0, PAYEE, 2));
     rpc.send(&payment).await;
-    rpc.send(&payment).await;
     assert_eq!(rpc.pending_nonce(alice()).await, hex(1));
+    assert_eq!(rpc.resend(&payment).await, Ok(json!(payment.hash)));
+    let block = world.stores().propose();
+    rpc.wait_for_status(&payment, "proposed").await;
+    let error = rpc.try_send(&rival).await.unwrap_err();
+    let message = error["message"].as_str().unwrap();
+    assert!(message.starts_with("replacement transaction underpriced"), "{error}");
+    assert_eq!(
+        (&error["code"], &error["data"]["reason"]),
+        (&json!(-32003), &json!("nonce_pending"))
+    );
+
+    world.stores().commit(&block);
+    rpc.wait_until_none_is_open().await;
+    assert_eq!(rpc.resend(&payment).await, Ok(json!(payment.hash)));
     let error = rpc.try_send(&rival).await.unwrap_err();
     assert!(error["message"].as_str().unwrap().starts_with("nonce too low"), "{error}");
-
-    world.finalize(&rpc).await;
-    rpc.wait_for("kestrel_getPipeline", json!([]), |p| p["openTransactions"] == hex(0)).await;
-    rpc.send(&payment).await;
-    assert_eq!(rejection(&rpc, &rival).await, "nonce_too_low");
-    assert!(!world.stores().has(rival.hash));
+    assert_eq!(error["data"]["reason"], "nonce_too_low");
+    assert_eq!([&payment, &rival].map(|tx| world.stores().copies(tx.hash)), [1, 0]);
     assert_eq!(rpc.status(&rival).await, Value::Null);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn equal_sends_succeed_once_at_whichever_nodes_they_arrive() {
+    let (world, first) = World::start().await;
+    let second = world.launch("rpc-2").await.ready().await;
+    for nonce in 0..10 {
+        let payment = alice().pay(nonce, PAYEE, 1);
+        let sends = [&first, &second, &first, &second].map(|rpc| rpc.try_send(&payment));
+        let began = Instant::now();
+        let answers = join_all(sends).await;
+        let (successes, errors): (Vec<_>, Vec<_>) = answers.into_iter().partition(Result::is_ok);
+        // A node cannot tell its own slow call, sent twice, from two sends.
+        let is_prompt = began.elapsed() < Duration::from_millis(100);
+        assert!(successes.len() == 1 || (successes.len() > 1 && !is_prompt), "{errors:?}");
+        errors.into_iter().for_each(|error| assert_already_known(&error.unwrap_err(), &payment));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_repeat_is_known_even_at_a_node_that_had_not_read_the_first_copy() {
+    let (world, rpc) = World::start().await;
+    let payment = alice().pay(0, PAYEE, 1);
+    let end = world.stores().end();
+    world.stores().feed_stops_at = Some(end);
+    world.stores().append(payment.clone());
+    world.stores().feed_resumes_on_append = true;
+    assert_already_known(&rpc.try_send(&payment).await.unwrap_err(), &payment);
+    assert_eq!(world.stores().copies(payment.hash), 2);
+    assert_eq!(rpc.status(&payment).await["status"], "accepted");
+    assert_eq!(rpc.resend(&payment).await, Ok(json!(payment.hash)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -59,14 +109,19 @@ async fn a_refused_transaction_frees_its_nonce_and_can_never_be_sent_again() {
     assert_eq!(rpc.pending_nonce(bob()).await, hex(0), "a parked transaction does not count");
 
     world.stores().deny(leg.hash, Reason::AllocationRevoked);
+    rpc.wait_for_status(&leg, "refusing").await;
     assert_eq!(rpc.pending_nonce(alice()).await, hex(0));
-    rpc.send(&leg).await;
+    let error = rpc.try_send(&leg).await.unwrap_err();
+    assert_already_known(&error, &leg);
+    let message = error["message"].as_str().unwrap();
+    assert!(message.contains("allocation_revoked") && message.contains("same nonce"), "{error}");
     rpc.send(&alice().pay(0, PAYEE, 7)).await;
     let price = rpc.call("eth_gasPrice", json!([])).await;
 
     let block = world.finalize(&rpc).await;
     let error = rpc.try_send(&leg).await.unwrap_err();
     assert_eq!(error["data"]["refusalReason"], "allocation_revoked");
+    assert!(error["message"].as_str().unwrap().contains("1 wei higher"), "{error}");
     assert_eq!(rejection(&rpc, &later).await, "refused");
     assert_ne!(rpc.call("eth_gasPrice", json!([])).await, price);
 
@@ -79,21 +134,27 @@ async fn a_refused_transaction_frees_its_nonce_and_can_never_be_sent_again() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_node_that_is_behind_is_busy_but_still_knows_a_resend() {
+async fn a_node_that_has_not_read_the_log_denies_nothing() {
     let (world, rpc) = World::start().await;
     let end = world.stores().end();
     world.stores().feed_stops_at = Some(end);
     let elsewhere = alice().pay(0, PAYEE, 1);
     world.stores().append(elsewhere.clone());
-    assert_eq!(rpc.status(&elsewhere).await["status"], "accepted");
-    let nonce = rpc.error("eth_getTransactionCount", json!([alice().address, "pending"])).await;
-    assert_eq!(nonce["data"]["reason"], "busy");
+    let (status, nonce) = tokio::join!(
+        rpc.error("kestrel_getTransactionStatus", json!([elsewhere.hash])),
+        rpc.error("eth_getTransactionCount", json!([alice().address, "pending"])),
+    );
+    assert_eq!((&status["code"], &nonce["data"]["reason"]), (&json!(-32002), &json!("busy")));
 
     let block = world.stores().propose();
     world.stores().commit(&block);
-    rpc.send(&elsewhere).await;
+    until(async || rpc.call("kestrel_getPipeline", json!([])).await["busy"] == true).await;
+    world.stores().backlog_is_full = true;
     let new = bob().pay(0, PAYEE, 1);
-    assert_eq!(rejection(&rpc, &new).await, "busy");
+    for answer in join_all([&elsewhere, &new].map(|tx| rpc.try_send(tx))).await {
+        assert_eq!(answer.unwrap_err()["code"], -32010);
+    }
+    world.stores().backlog_is_full = false;
     assert!(!world.stores().has(new.hash));
     assert_eq!(rpc.call("eth_blockNumber", json!([])).await, hex(0));
     assert_eq!(rpc.call("eth_getTransactionReceipt", json!([elsewhere.hash])).await, Value::Null);
@@ -146,9 +207,15 @@ async fn a_full_backlog_and_a_spent_quota_turn_sends_away() {
 
     world.stores().backlog_is_full = true;
     assert_eq!(rejection(&rpc, &bob().pay(0, PAYEE, 1)).await, "busy");
+    let elsewhere = bob().pay(0, PAYEE, 2);
+    let end = world.stores().end();
+    world.stores().feed_stops_at = Some(end);
+    world.stores().feed_resumes_on_append = true;
+    world.stores().append(elsewhere.clone());
+    assert_already_known(&rpc.try_send(&elsewhere).await.unwrap_err(), &elsewhere);
     world.stores().backlog_is_full = false;
     world.finalize(&rpc).await;
-    rpc.wait_for("kestrel_getPipeline", json!([]), |p| p["openTransactions"] == hex(0)).await;
+    rpc.wait_until_none_is_open().await;
     rpc.send(&alice().pay(2, PAYEE, 1)).await;
 }
 

@@ -4,9 +4,9 @@ use alloy_primitives::B256;
 use kestrel_protocol::{Reason, log::SignedTx};
 use serde_json::{Value, json};
 
-use crate::world::{PAYEE, Pushes, Rpc, World, alice, bob, hex, withdrawal};
+use crate::world::{PAYEE, Pushes, Rpc, World, alice, bob, hex, request, withdrawal};
 
-async fn expect(pushes: &mut Pushes, tx: &SignedTx, status: &str) -> Value {
+pub async fn expect(pushes: &mut Pushes, tx: &SignedTx, status: &str) -> Value {
     let push = pushes.next().await;
     assert_eq!((&push["hash"], &push["status"]), (&json!(tx.hash), &json!(status)), "{push}");
     push
@@ -36,13 +36,15 @@ async fn a_lost_block_gives_its_transactions_back_and_every_change_is_pushed() {
     assert_eq!(rpc.call("eth_getTransactionReceipt", json!([payment.hash])).await, Value::Null);
     assert_eq!(rpc.call("eth_getBlockByHash", json!([lost.hash(), false])).await, Value::Null);
 
+    world.stores().pause_builder();
     world.stores().deny(leg.hash, Reason::BankFrozen);
     expect(&mut by_hash, &payment, "accepted").await;
+    world.stores().resume_builder();
     let push = expect(&mut refusing, &leg, "refusing").await;
     assert_eq!((&push["reason"], &push["nextNonce"]), (&json!("bank_frozen"), &hex(0)));
     assert_eq!(block_status(&rpc, lost.hash()).await, "superseded");
 
-    let rebuilt = world.stores().propose();
+    let rebuilt = world.stores().tip();
     world.stores().prove(&rebuilt);
     expect(&mut by_hash, &payment, "proposed").await;
     rpc.wait_for("kestrel_getBlockStatus", json!([rebuilt.hash()]), |b| b["status"] == "proved")
@@ -115,11 +117,91 @@ async fn outcomes_resume_from_a_past_block_and_go_on_with_no_gap() {
         (&json!(first.hash()), &json!(payment.hash))
     );
     assert_eq!(message["gasUsed"], "0x00005208");
-    let refused = json!([{ "hash": leg.hash, "reason": "allocation_missing", "nextNonce": "0x0" }]);
+    let denied = json!({ "index": "0x0", "caller": leg.sender });
+    let refused = json!([
+        { "hash": leg.hash, "reason": "allocation_missing", "nextNonce": "0x0", "leg": denied }
+    ]);
     assert_eq!(message["refused"], refused);
 
     rpc.send(&alice().pay(1, PAYEE, 1)).await;
     world.finalize(&rpc).await;
     let message = outcomes.next().await;
     assert_eq!((&message["number"], &message["parentHash"]), (&hex(2), &json!(first.hash())));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_hash_that_differs_only_in_its_last_digit_has_no_status() {
+    let (world, rpc) = World::start().await;
+    let payment = alice().pay(0, PAYEE, 1);
+    let other = SignedTx { hash: payment.hash ^ B256::with_last_byte(1), ..payment.clone() };
+    rpc.send(&payment).await;
+    assert_eq!(rpc.status(&other).await, Value::Null);
+    world.finalize(&rpc).await;
+    rpc.wait_until_none_is_open().await;
+    assert_eq!(rpc.status(&other).await, Value::Null);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_payment_that_shares_its_nonce_with_a_bad_leg_is_never_refusing() {
+    let (world, rpc) = World::start().await;
+    let (leg, payment) = (withdrawal(alice(), 0), alice().pay(0, PAYEE, 1));
+    let filter = json!(["transactionStatus", { "hashes": [payment.hash] }]);
+    let mut pushes = rpc.subscribe("kestrel", filter).await;
+    world.stores().pause_builder();
+    world.stores().append(leg.clone());
+    world.stores().append(payment.clone());
+    // This read waits for the hold list in vain, so the node has had its chance to guess.
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(1));
+    expect(&mut pushes, &payment, "accepted").await;
+
+    world.stores().deny(leg.hash, Reason::AllocationRevoked);
+    world.stores().resume_builder();
+    world.finalize(&rpc).await;
+    expect(&mut pushes, &payment, "proposed").await;
+    expect(&mut pushes, &payment, "finalized").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_transaction_past_a_gap_names_the_missing_nonce_at_once() {
+    let (_world, rpc) = World::start().await;
+    let txs = [0, 1, 2].map(|nonce| alice().pay(nonce, PAYEE, 1));
+    let filter = json!(["transactionStatus", { "senders": [alice().address] }]);
+    let mut pushes = rpc.subscribe("kestrel", filter).await;
+    let waiting =
+        |nonce| json!({ "status": "accepted", "waitingFor": "nonce", "nextNonce": hex(nonce) });
+    rpc.send(&txs[2]).await;
+    assert_eq!(rpc.status(&txs[2]).await, waiting(0));
+    expect(&mut pushes, &txs[2], "accepted").await;
+    assert_eq!(expect(&mut pushes, &txs[2], "accepted").await["waitingFor"], "nonce");
+
+    rpc.send(&txs[0]).await;
+    rpc.pending_nonce(alice()).await;
+    let batch = json!([request(0, "kestrel_getTransactionStatus", json!([txs[2].hash]))]);
+    assert_eq!(rpc.post(batch.to_string()).await[0]["result"], waiting(1));
+    rpc.send(&txs[1]).await;
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(3));
+    for tx in &txs {
+        assert_eq!(rpc.status(tx).await, json!({ "status": "accepted" }));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_that_is_only_pending_looks_mined() {
+    let (world, rpc) = World::start().await;
+    let payment = alice().pay(0, PAYEE, 1);
+    rpc.send(&payment).await;
+    world.stores().propose();
+    rpc.wait_for_status(&payment, "proposed").await;
+
+    let block = rpc.call("eth_getBlockByNumber", json!(["pending", true])).await;
+    assert_eq!((&block["number"], block.get("hash")), (&hex(1), Some(&Value::Null)));
+    let by_index = rpc.call("eth_getTransactionByBlockNumberAndIndex", json!(["pending", "0x0"]));
+    let by_hash = rpc.call("eth_getTransactionByHash", json!([payment.hash]));
+    for tx in [&block["transactions"][0], &by_index.await, &by_hash.await] {
+        assert_eq!(tx["hash"], json!(payment.hash));
+        for field in ["blockHash", "blockNumber", "transactionIndex"] {
+            assert_eq!(tx.get(field), Some(&Value::Null), "{tx}");
+        }
+    }
+    assert_eq!(rpc.call("eth_getBlockReceipts", json!(["pending"])).await, Value::Null);
 }

@@ -15,8 +15,8 @@ use kestrel_protocol::{
     holds::{HoldEntry, HoldUpdate},
     ledger::{CheckLegs, FollowLedger, GetHead, Heartbeat, LedgerUpdate, SignedUpdate},
     log::{
-        AppendBy, AppendReply, Appended, ControlRecord, Entry, FollowLog, GetLogEnd, LogBatch,
-        Record, SignedTx,
+        AppendBy, AppendReply, Appended, CheckLog, ControlRecord, Entry, FollowLog, GetLogEnd,
+        LogBatch, LogChecked, Record, SignedTx,
     },
 };
 use parking_lot::Mutex;
@@ -37,6 +37,8 @@ pub struct Stores {
     started: Instant,
     /// The log's feed carries nothing from here on, though its leader still answers.
     pub feed_stops_at: Option<Position>,
+    /// The next call to append lets the feed go on.
+    pub feed_resumes_on_append: bool,
     /// The log's feed cannot be opened at position 0.
     pub hides_start: bool,
     pub backlog_is_full: bool,
@@ -86,6 +88,7 @@ impl Stores {
             holds: Vec::new(),
             started: Instant::now(),
             feed_stops_at: None,
+            feed_resumes_on_append: false,
             hides_start: false,
             backlog_is_full: false,
             loses_replies: false,
@@ -151,7 +154,11 @@ impl Stores {
             true => Appended::Busy,
             false => Appended::At(self.push(Entry::Transaction(SignedTx { origin: caller, ..tx }))),
         });
-        AppendReply { now_ms, answers: (now_ms <= call.by_ms).then(|| answers.collect()) }
+        let answers = (now_ms <= call.by_ms).then(|| answers.collect());
+        if answers.is_some() && std::mem::take(&mut self.feed_resumes_on_append) {
+            self.feed_stops_at = None;
+        }
+        AppendReply { now_ms, answers }
     }
 
     pub fn deny(&mut self, hash: TxHash, reason: Reason) {
@@ -189,7 +196,14 @@ impl Stores {
 
     pub fn resume_builder(&mut self) {
         self.judge.is_paused = false;
-        self.push(Entry::Control(Box::new(ControlRecord::Retired)));
+        self.pad(1);
+    }
+
+    /// Adds records that do nothing.
+    pub fn pad(&mut self, count: usize) {
+        for _ in 0..count {
+            self.push(Entry::Control(Box::new(ControlRecord::Retired)));
+        }
     }
 
     fn cut(&mut self) {
@@ -293,6 +307,11 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
         if stores.loses_replies { Err(CallError::InDoubt("lost".into())) } else { Ok(answers) }
     });
     answer(net, stores, |stores, (_, GetLogEnd)| unless(stores.log_is_down).map(|()| stores.end()));
+    answer(net, stores, |stores, (_, CheckLog { before })| {
+        unless(stores.log_is_down)?;
+        let record = before.0.checked_sub(1).and_then(|at| stores.records.get(at as usize));
+        Ok(LogChecked { end: stores.end(), generation: 0, record: record.map(Record::digest) })
+    });
     let stores = stores.clone();
     net.handle_stream(move |_: Caller, call: FollowLog| {
         std::future::ready(Ok(feed(stores.clone(), call.from.0, |stores, from| {

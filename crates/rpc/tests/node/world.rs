@@ -20,7 +20,7 @@ use tokio::task::JoinHandle;
 use crate::stores::{self, Stores};
 
 /// Long enough for a busy machine. No test passes because of it.
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub const PAYEE: Address = Address::repeat_byte(0x77);
 
 pub fn alice() -> Wallet {
@@ -104,6 +104,20 @@ impl World {
         rpc.wait_for("eth_blockNumber", json!([]), |head| *head == hex(block.header.number)).await;
         block
     }
+
+    /// Finalizes a block that is long enough for `rpc` to write a checkpoint of it, then stops the
+    /// node and deletes its history. It will restart as if from a snapshot.
+    pub async fn lose_history(&self, rpc: Rpc) {
+        let folder = self.data_dir(&rpc.node.name);
+        self.stores().pad(100_000);
+        let prefix = format!("{:020}.", self.finalize(&rpc).await.header.number);
+        let names =
+            || std::fs::read_dir(folder.join("checkpoints")).into_iter().flatten().flatten();
+        until(async || names().any(|it| it.file_name().to_string_lossy().starts_with(&prefix)))
+            .await;
+        rpc.stop().await;
+        std::fs::remove_dir_all(folder.join("history")).unwrap();
+    }
 }
 
 pub struct Rpc {
@@ -175,6 +189,12 @@ impl Rpc {
     pub async fn wait_for_status(&self, tx: &SignedTx, status: &str) {
         let is_it = |reply: &Value| reply["status"] == status;
         self.wait_for("kestrel_getTransactionStatus", json!([tx.hash]), is_it).await;
+    }
+
+    /// Waits until only the history has the finalized transactions.
+    pub async fn wait_until_none_is_open(&self) {
+        self.wait_for("kestrel_getPipeline", json!([]), |it| it["openTransactions"] == hex(0))
+            .await;
     }
 
     pub async fn pending_nonce(&self, wallet: Wallet) -> Value {

@@ -8,8 +8,7 @@ import { call, reasonOf } from "./node.js";
 
 const POLL_MS = 500;
 const NOT_FOUND =
-  "The log has no transaction with this hash, and no recent block has a leg with this ID. " +
-  "An older leg can be found by its transaction's hash.";
+  "The log has no transaction with this hash, and none has asked for a leg with this ID.";
 
 /** Rises with each search, so that an earlier one stops. */
 let latestSearch = 0;
@@ -28,7 +27,8 @@ export async function follow(query) {
       tell(story);
       if (hasEnded(story)) return;
       await new Promise((resolve) => setTimeout(resolve, POLL_MS));
-      story = await call("kestrel_getStory", story.status.hash);
+      // Another transaction may take over a leg's ID, so the query is asked again, and not the hash.
+      story = await call("kestrel_getStory", `0x${digits}`);
     }
   } catch (error) {
     if (search === latestSearch) notice(query, `This node cannot tell: ${reasonOf(error)}`);
@@ -50,7 +50,8 @@ const notice = (query, text) =>
 
 /** @param {Story} story */
 function tell(story) {
-  const { status } = story.status;
+  const isReverted = story.reverted && story.status.status === "finalized";
+  const status = isReverted ? "reverted" : story.status.status;
   const subject =
     { withdrawal: "Withdrawal", deposit: "Deposit" }[story.legs[0]?.kind ?? ""] ?? "Transaction";
   const rows = facts(story).flatMap(([name, ...value]) => [
@@ -61,7 +62,7 @@ function tell(story) {
     html("ol", { class: "steps" }, ...steps(story)),
     html("dl", { class: "facts" }, ...rows),
   ];
-  frame(status, [subject, html("span", { class: "badge" }, status)], body);
+  frame(isReverted ? "refused" : status, [subject, html("span", { class: "badge" }, status)], body);
 }
 
 /** @param {Story} story */

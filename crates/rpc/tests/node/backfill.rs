@@ -1,0 +1,105 @@
+//! A node that lacks old blocks: what it says meanwhile, and whom it believes.
+
+use alloy_primitives::B256;
+use kestrel_net::Caller;
+use kestrel_protocol::{
+    gateway,
+    result::{Ending, Executed},
+};
+use kestrel_rpc::{FetchBlock, Page};
+use serde_json::json;
+
+use crate::{
+    restarting::{answers, some_history},
+    world::{PAYEE, TIMEOUT, World, alice, bob, until},
+};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn missing_history_is_an_error_until_it_is_fetched_from_a_peer() {
+    let (world, rpc) = World::start().await;
+    let txs = some_history(&world, &rpc).await;
+    let before = answers(&rpc, &txs).await.unwrap();
+    world.lose_history(rpc).await;
+
+    // The start of the log is out of reach, so the node cannot replay it.
+    world.stores().hides_start = true;
+    let rpc = world.launch("rpc-1").await.ready().await;
+    for method in ["kestrel_getTransactionStatus", "eth_getTransactionReceipt"] {
+        assert_eq!(rpc.error(method, json!([txs[0].hash])).await["code"], -32002);
+        assert_eq!(rpc.error(method, json!([bob().pay(7, PAYEE, 1).hash])).await["code"], -32002);
+    }
+    let id = gateway::withdrawal_id(7447, bob().address, B256::ZERO);
+    assert_eq!(rpc.error("kestrel_getWithdrawalStatus", json!([id])).await["code"], -32002);
+    // Any of these may be in a missing block: the first two are, and the third only shares a nonce.
+    for tx in [&txs[0], &txs[1], &alice().pay(0, PAYEE, 2)] {
+        assert_eq!(rpc.try_send(tx).await.unwrap_err()["code"], -32010);
+    }
+    rpc.send(&bob().pay(0, PAYEE, 1)).await;
+    // A later copy is refused, which must not pass for its outcome.
+    world.stores().append(txs[0].clone());
+    world.finalize(&rpc).await;
+    for method in ["kestrel_getTransactionStatus", "eth_getTransactionReceipt"] {
+        assert_eq!(rpc.error(method, json!([txs[0].hash])).await["code"], -32002);
+    }
+    assert_eq!(rpc.error("eth_getBlockByNumber", json!(["0x1", false])).await["code"], -32002);
+    assert_eq!(rpc.status(&txs[2]).await["status"], "accepted");
+    rpc.stop().await;
+
+    world.stores().hides_start = false;
+    let _peer = world.launch("rpc-2").await.ready().await;
+    world.stores().hides_start = true;
+    let rpc = world.launch("rpc-1").await.ready().await;
+    until(async || answers(&rpc, &txs).await.is_ok()).await;
+    assert_eq!(answers(&rpc, &txs).await.unwrap(), before);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn history_that_no_peer_has_is_derived_again_from_the_log() {
+    let (world, rpc) = World::start().await;
+    let txs = some_history(&world, &rpc).await;
+    let before = answers(&rpc, &txs).await.unwrap();
+    world.lose_history(rpc).await;
+
+    let rpc = world.launch("rpc-1").await.ready().await;
+    until(async || answers(&rpc, &txs).await.is_ok()).await;
+    assert_eq!(answers(&rpc, &txs).await.unwrap(), before);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_peer_that_forges_a_block_is_named_and_another_is_asked() {
+    let (world, rpc) = World::start().await;
+    let txs = some_history(&world, &rpc).await;
+    let before = answers(&rpc, &txs).await.unwrap();
+    let forger = world.open("rpc-3").await;
+    let fetch = FetchBlock { number: 1, first: 0 };
+    let peer = forger.net.peer("rpc-1");
+    until(async || peer.call(&fetch, TIMEOUT).await.is_ok()).await;
+    let mut forged = peer.call(&fetch, TIMEOUT).await.unwrap().result;
+    let Ending::Included(Executed { success, .. }) = &mut forged.outcomes[0].ending else {
+        panic!("the payment comes first")
+    };
+    *success = false;
+    forger.net.handle(move |_: Caller, _: FetchBlock| {
+        std::future::ready(Ok(Page { result: forged.clone(), is_last: true }))
+    });
+    world.lose_history(rpc).await;
+
+    // With the start of the log out of reach, only a peer can fill the gap.
+    world.stores().hides_start = true;
+    let rpc = world.launch("rpc-1").await.ready().await;
+    until(async || rpc.node.net.accused().contains_key("rpc-3")).await;
+    assert!(rpc.node.net.accused()["rpc-3"].contains("block 1: its receipts"));
+    assert_eq!(rpc.error("eth_getTransactionReceipt", json!([txs[0].hash])).await["code"], -32002);
+    world.stores().append(bob().pay(0, PAYEE, 1));
+    world.finalize(&rpc).await;
+    rpc.wait_for("kestrel_getPipeline", json!([]), |it| it["openTransactions"] == "0x1").await;
+    rpc.stop().await;
+
+    world.stores().hides_start = false;
+    let _honest = world.launch("rpc-2").await.ready().await;
+    world.stores().hides_start = true;
+    let rpc = world.launch("rpc-1").await.ready().await;
+    until(async || answers(&rpc, &txs).await.is_ok()).await;
+    assert_eq!(answers(&rpc, &txs).await.unwrap(), before);
+    assert!(!rpc.node.net.accused().contains_key("rpc-2"));
+}

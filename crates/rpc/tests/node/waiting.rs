@@ -1,0 +1,55 @@
+//! While nothing extends the hold list, execution waits and wallets do not.
+
+use kestrel_chain::testing::{BALANCE, Wallet};
+use kestrel_protocol::Reason;
+use serde_json::json;
+
+use crate::world::{PAYEE, World, alice, bob, hex, withdrawal};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sends_and_pending_reads_go_on_while_execution_waits_for_the_hold_list() {
+    let (world, rpc) = World::start().await;
+    let (newcomer, refused) = (Wallet::new(99), withdrawal(bob(), 0));
+    world.stores().deny(refused.hash, Reason::AllocationRevoked);
+    world.stores().append(refused.clone());
+    rpc.send(&alice().pay(0, PAYEE, 5)).await;
+    world.stores().pause_builder();
+    rpc.send(&withdrawal(alice(), 1)).await;
+    rpc.send(&alice().pay(2, newcomer.address, BALANCE / 2)).await;
+    rpc.send(&alice().pay(4, PAYEE, 1)).await;
+    world.stores().append(refused);
+
+    // Its funds are on their way, behind a leg that has not been judged.
+    let spending = newcomer.pay(0, PAYEE, 1);
+    rpc.send(&spending).await;
+    for (wallet, nonce) in [(alice(), 3), (newcomer, 1), (bob(), 0)] {
+        assert_eq!(rpc.pending_nonce(wallet).await, hex(nonce));
+    }
+    let rival = rpc.try_send(&alice().pay(2, PAYEE, 1)).await.unwrap_err();
+    assert_eq!(rival["data"]["reason"], "nonce_pending");
+    assert_eq!(rpc.call("eth_getBalance", json!([PAYEE, "pending"])).await, hex(5));
+    assert_eq!(rpc.call("eth_estimateGas", json!([{ "to": PAYEE }])).await, hex(21_000));
+    assert_eq!(rpc.status(&spending).await, json!({ "status": "accepted" }));
+    let pipeline = rpc.call("kestrel_getPipeline", json!([])).await;
+    assert_eq!((&pipeline["waitingFor"], &pipeline["busy"]), (&json!("builders"), &json!(false)));
+
+    world.stores().resume_builder();
+    world.finalize(&rpc).await;
+    assert_eq!(rpc.status(&spending).await["status"], "finalized");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_large_backlog_that_waits_for_the_hold_list_is_not_lag() {
+    let (world, rpc) = World::start().await;
+    world.stores().pause_builder();
+    world.stores().propose();
+    world.stores().pad(30_000);
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(0));
+    // A node that counted this as lag would turn every send away after 4 s.
+    for nonce in 0..45 {
+        rpc.send(&alice().pay(nonce, PAYEE, 1)).await;
+        world.stores().pad(500);
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(45));
+}

@@ -1,0 +1,138 @@
+//! What became of a withdrawal, by its ID, and which leg a refusal names.
+
+use alloy_primitives::{Address, B256, TxKind, hex};
+use kestrel_chain::testing;
+use kestrel_protocol::{
+    Denial, Reason, gateway,
+    log::SignedTx,
+    payout::{self, RefFrom},
+};
+use serde_json::{Value, json};
+
+use crate::world::{Rpc, World, alice, bob, withdrawal};
+
+const ALLOCATION: B256 = B256::repeat_byte(9);
+
+fn id(caller: Address, reference: u8) -> B256 {
+    gateway::withdrawal_id(7447, caller, B256::with_last_byte(reference))
+}
+
+/// The API and the page's story must agree on the transaction.
+async fn expect(rpc: &Rpc, id: B256, tx: &SignedTx, status: &str) -> Value {
+    let is_it = |reply: &Value| reply["status"] == status;
+    rpc.wait_for("kestrel_getWithdrawalStatus", json!([id]), is_it).await;
+    let reply = rpc.call("kestrel_getWithdrawalStatus", json!([id])).await;
+    assert_eq!(reply["transactionHash"], json!(tx.hash));
+    let story = rpc.call("kestrel_getStory", json!([id])).await;
+    assert_eq!((&story["status"]["hash"], &story["legs"][0]["id"]), (&json!(tx.hash), &json!(id)));
+    assert_eq!(story["reverted"] == true, status == "reverted");
+    reply
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_id_follows_its_attempts_until_one_settles_and_then_never_changes() {
+    let (world, rpc) = World::start().await;
+    let id = id(alice().address, 0);
+    let attempt =
+        |nonce, amount| alice().withdraw(nonce, B256::ZERO, ALLOCATION, "bank-02", amount);
+    assert_eq!(rpc.call("kestrel_getWithdrawalStatus", json!([id])).await, Value::Null);
+
+    let refused = attempt(0, 5);
+    world.stores().pause_builder();
+    rpc.send(&refused).await;
+    expect(&rpc, id, &refused, "accepted").await;
+    world.stores().deny(refused.hash, Reason::AllocationInsufficient);
+    world.stores().resume_builder();
+    expect(&rpc, id, &refused, "refusing").await;
+    world.finalize(&rpc).await;
+    rpc.wait_until_none_is_open().await;
+    // Anybody can claim a deposit under this ID, and that is not the withdrawal.
+    let claim = bob().claim(0, id, 1);
+    world.stores().deny(claim.hash, Reason::DepositMissing);
+    rpc.send(&claim).await;
+    world.finalize(&rpc).await;
+    assert_eq!(expect(&rpc, id, &refused, "refused").await["reason"], "allocation_insufficient");
+
+    let reverted = attempt(0, 0);
+    rpc.send(&reverted).await;
+    world.finalize(&rpc).await;
+    expect(&rpc, id, &reverted, "reverted").await;
+
+    let (settled, repeat) = (attempt(1, 4), attempt(2, 4));
+    rpc.send(&settled).await;
+    rpc.send(&repeat).await;
+    expect(&rpc, id, &settled, "accepted").await;
+    world.stores().propose();
+    expect(&rpc, id, &settled, "proposed").await;
+    world.finalize(&rpc).await;
+    expect(&rpc, id, &settled, "settled").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn ids_that_contracts_made_or_that_have_left_memory_keep_their_outcomes() {
+    let (world, rpc) = World::start().await;
+    let pay_out = |nonce, reference| {
+        let reference = (RefFrom::Caller, B256::with_last_byte(reference));
+        alice().pay_out(nonce, reference, &[ALLOCATION], "bank-02", 5)
+    };
+    let (settled, refused, direct) = (pay_out(0, 1), pay_out(1, 2), withdrawal(bob(), 0));
+    let reverted = bob().withdraw(0, B256::with_last_byte(7), ALLOCATION, "bank-02", 0);
+    for tx in [&refused, &direct] {
+        world.stores().deny(tx.hash, Reason::AllocationRevoked);
+    }
+    for tx in [&settled, &refused, &direct, &reverted] {
+        world.stores().append(tx.clone());
+    }
+    expect(&rpc, id(payout::ADDRESS, 1), &settled, "accepted").await;
+    expect(&rpc, id(payout::ADDRESS, 2), &refused, "refusing").await;
+
+    for _ in 0..140 {
+        let block = world.stores().propose();
+        world.stores().commit(&block);
+    }
+    world.finalize(&rpc).await;
+    rpc.wait_until_none_is_open().await;
+    world.finalize(&rpc).await;
+    assert_eq!(rpc.error("eth_getBalance", json!([bob().address, "0x1"])).await["code"], -32002);
+    expect(&rpc, id(payout::ADDRESS, 1), &settled, "settled").await;
+    expect(&rpc, id(payout::ADDRESS, 2), &refused, "refused").await;
+    expect(&rpc, id(bob().address, 0), &direct, "refused").await;
+    expect(&rpc, id(bob().address, 7), &reverted, "reverted").await;
+}
+
+/// Code that makes two withdrawals of 1 wei, with the references 0 and 1.
+fn two_withdrawals() -> Vec<u8> {
+    let input = testing::withdraw_input(B256::ZERO, ALLOCATION, "bank-02");
+    let size = u8::try_from(input.len()).unwrap();
+    // CALL(gas, gateway, 1, 0, size, 0, 0)
+    let call = [&hex!("5f 5f 60")[..], &[size], &hex!("5f 6001 617447 5a f1")].concat();
+    // CODECOPY(0, CODESIZE - size, size); call; MSTORE8(35, 1); call; STOP
+    let copy = [&[0x60, size][..], &hex!("80 38 03 5f 39")].concat();
+    [&copy[..], &call, &hex!("6001 6023 53"), &call, &[0x00], &input].concat()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_refusal_names_the_leg_and_its_caller_and_nothing_of_the_bank() {
+    let (world, rpc) = World::start().await;
+    let batch = alice().sign(testing::unsigned(0, TxKind::Create, 2, two_withdrawals()));
+    world.stores().deny_leg(batch.hash, Denial { leg: 1, reason: Reason::AllocationInsufficient });
+    rpc.send(&batch).await;
+    let leg = json!({ "index": "0x1", "caller": alice().address.create(0) });
+    let mut status = json!({
+        "status": "refusing",
+        "reason": "allocation_insufficient",
+        "message": Reason::AllocationInsufficient.message(),
+        "leg": leg,
+        "nextNonce": "0x0",
+    });
+    rpc.wait_for_status(&batch, "refusing").await;
+    assert_eq!(rpc.status(&batch).await, status);
+
+    let block = world.finalize(&rpc).await;
+    rpc.wait_until_none_is_open().await;
+    status["status"] = json!("refused");
+    (status["blockNumber"], status["blockHash"]) = (json!("0x1"), json!(block.hash()));
+    assert_eq!(rpc.status(&batch).await, status);
+    assert_eq!(rpc.call("eth_getTransactionReceipt", json!([batch.hash])).await["refusalLeg"], leg);
+    assert_eq!(rpc.try_send(&batch).await.unwrap_err()["data"]["leg"], leg);
+}
