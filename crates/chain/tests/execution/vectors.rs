@@ -37,10 +37,9 @@ fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
 }
 
 #[test]
+#[ignore = "needs Ethereum's TransactionTests, in the folder that KESTREL_VECTORS names"]
 fn validation_agrees_with_ethereums_transaction_tests() {
-    let Some(vectors) = std::env::var_os("KESTREL_VECTORS") else {
-        return eprintln!("skipped: KESTREL_VECTORS is not set");
-    };
+    let vectors = std::env::var_os("KESTREL_VECTORS").expect("KESTREL_VECTORS is set");
     let mut params = Params { chain_id: 1, min_gas_price: 0, ..testing::params() };
     params.limits.tx_gas = u64::MAX;
     let (mut checked, mut excused) = (0, 0);
@@ -67,11 +66,12 @@ fn validation_agrees_with_ethereums_transaction_tests() {
     assert_eq!(excused, STRICTER.len());
 }
 
-/// Validation's verdict, were it to take transactions signed for no chain, as most cases are.
+/// Validation's verdict, were it to take transactions signed for no chain, as most cases are, and
+/// those below the base fee, which the cases know nothing of.
 fn judge(params: &Params, raw: &Bytes) -> Option<(B256, Address)> {
     match admit(params, raw.clone()) {
         Ok(admitted) => Some((admitted.tx.hash, admitted.tx.sender)),
-        Err(ValidationError::Unprotected { .. }) => {
+        Err(ValidationError::Unprotected { .. } | ValidationError::BelowBaseFee { .. }) => {
             let sender = TxEnvelope::decode_2718_exact(raw).unwrap().recover_signer().ok()?;
             Some((keccak256(raw), sender))
         }
