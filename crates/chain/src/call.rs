@@ -5,7 +5,7 @@ use alloy_eips::{
     eip7702::SignedAuthorization,
 };
 use alloy_primitives::{Address, B256, Bytes, U256};
-use kestrel_protocol::{Leg, Params};
+use kestrel_protocol::{Leg, Params, gateway};
 use kestrel_rules::evm::{self, ViewDb};
 use kestrel_rules::{StateView, legs};
 use revm::ExecuteEvm;
@@ -15,6 +15,10 @@ use revm::context_interface::{TransactionType, either::Either};
 
 /// An estimate is within this fraction of the least gas that works.
 const ESTIMATE_PRECISION: u64 = 64;
+/// What a leg costs more if its ID falls in an empty slot of the gateway's table: 17,100, and the
+/// sixty-fourths that five nested calls hold back. A contract may give the leg another ID by the
+/// time it runs, so an estimate does not count on a filled slot.
+const EMPTY_SLOT_GAS: u64 = 18_600;
 
 /// An unsigned transaction. It runs at the sender's next nonce.
 #[derive(Clone, Debug, Default)]
@@ -90,7 +94,10 @@ pub fn estimate_gas(
         }
         guess = too_little.midpoint(enough).min(too_little * 2);
     }
-    Ok(CallOutput { gas: enough, ..first })
+    let is_in_filled_slot =
+        |leg: &&Leg| !view.storage(gateway::ADDRESS, gateway::recent_id_slot(leg.id)).is_zero();
+    let margin = EMPTY_SLOT_GAS * first.legs.iter().filter(is_in_filled_slot).count() as u64;
+    Ok(CallOutput { gas: (enough + margin).min(trial.most_gas), ..first })
 }
 
 /// The accounts and slots that `request` reaches, and the gas that it uses when it lists them.

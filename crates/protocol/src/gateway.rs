@@ -31,6 +31,11 @@ sol! {
     event DepositSponsor(bytes32 indexed id, address indexed sponsor);
 }
 
+/// The slot in which the gateway remembers `id`, until another ID with the same last 16 bits comes.
+pub fn recent_id_slot(id: B256) -> U256 {
+    U256::from(1 + u32::from(u16::from_be_bytes([id[30], id[31]])))
+}
+
 /// The ID of the withdrawal that `sender` makes with `reference`. It is the same in every rebuild.
 pub fn withdrawal_id(chain_id: u64, sender: Address, reference: B256) -> B256 {
     keccak256((U256::from(chain_id), sender, reference).abi_encode())

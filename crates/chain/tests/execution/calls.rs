@@ -1,11 +1,13 @@
 //! Trying transactions without sending them.
 
+use alloy_consensus::{Transaction, TxEip1559};
 use alloy_primitives::{Address, B256, TxKind, U256};
 use alloy_sol_types::SolCall;
-use kestrel_chain::testing::{BALANCE, transferCall, unsigned, withdraw_input};
+use kestrel_chain::testing::{BALANCE, Wallet, transferCall, unsigned, withdraw_input};
 use kestrel_chain::{CallError, CallRequest, call, estimate_gas};
 use kestrel_protocol::genesis::BulkWallets;
-use kestrel_protocol::{Amount, gateway};
+use kestrel_protocol::payout::{self, RefFrom};
+use kestrel_protocol::{Amount, gateway, tx::decode};
 
 use crate::harness::*;
 use crate::probe;
@@ -41,6 +43,27 @@ fn an_estimate_is_enough_and_close_and_names_the_legs() {
     }
     let payment = request(bob.address.into(), 1, Vec::new());
     assert_eq!(estimate_gas(&chain.params, &*chain.head, &payment).unwrap().gas, 21_000);
+}
+
+#[test]
+fn an_estimate_holds_when_its_id_moves_to_an_empty_slot_of_the_gateway() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    let pay_out = |wallet: Wallet, nonce| {
+        wallet.pay_out(nonce, (RefFrom::Counter, B256::ZERO), &[LIVE], "bank-02", 1)
+    };
+    // This claim fills the slot of the ID that the estimate meets.
+    let mut deposit = gateway::withdrawal_id(7447, payout::ADDRESS, B256::with_last_byte(1));
+    deposit[0] ^= 1;
+    chain.send(bob.claim(0, deposit, 1));
+    chain.send(pay_out(bob, 1));
+    chain.block();
+    let data = decode(&pay_out(alice, 0).raw).unwrap().input().to_vec();
+    let estimate = request(payout::ADDRESS.into(), 1, data.clone());
+    let gas_limit = estimate_gas(&chain.params, &*chain.head, &estimate).unwrap().gas;
+
+    chain.send(pay_out(bob, 2));
+    chain.send(alice.sign(TxEip1559 { gas_limit, ..unsigned(0, payout::ADDRESS.into(), 1, data) }));
+    assert_eq!(chain.block().legs.len(), 2);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use alloy_primitives::{B256, U256, keccak256};
 use alloy_sol_types::SolCall;
 use alloy_trie::{Nibbles, proof::verify_proof};
 use kestrel_chain::testing::{BALANCE, OPERATOR, Wallet, unsigned};
-use kestrel_chain::{CallRequest, StateView, call, leg_asked_for};
+use kestrel_chain::{CallRequest, StateView, Stop, call, leg_asked_for};
 use kestrel_protocol::payout::{self, RefFrom};
 use kestrel_protocol::{Answer, Denial, Leg, LegKind, PaymentDetails, Reason, gateway};
 
@@ -88,6 +88,23 @@ fn a_denied_leg_drops_its_transaction_and_the_senders_later_ones_and_no_others()
 
     let again = [0, 1].map(|nonce| chain.send(alice.pay(nonce, bob.address, 2)).hash);
     assert_eq!(included(&chain.block()), again);
+}
+
+#[test]
+fn a_leg_that_waits_for_its_answer_shows_nowhere_and_those_before_it_do() {
+    let (mut chain, (alice, _)) = (Harness::new(), alice_and_bob());
+    // The last of these releases the other two, so all three run in one step.
+    let [second, third, first] = [1, 2, 0].map(|nonce| chain.send(withdraw(alice, nonce, LIVE)));
+    let mut pending = chain.pending();
+    let stop = chain.run(&mut pending, 3, |index, it| (index < 3).then(|| chain.answer(it)));
+    assert_eq!((stop, pending.end()), (Stop::Unanswered, first.position));
+    assert_eq!(pending.txs(), [first, second]);
+    assert_eq!(Vec::from_iter(pending.queued()), [&third]);
+    assert_eq!(
+        (pending.snapshot().account(alice.address).nonce, pending.missing_nonce(&third)),
+        (2, None)
+    );
+    assert_eq!((chain.fill(&mut pending), pending.txs().len()), (Stop::OutOfSteps, 3));
 }
 
 #[test]

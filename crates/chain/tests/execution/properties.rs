@@ -109,6 +109,10 @@ fn a_rewound_pending_block_equals_one_that_never_went_further() {
                 });
                 assert_same_so_far(&pending, &straight);
             }
+            // What waits for an answer must go with the rewind too.
+            chain.run(&mut pending, usize::MAX, |_, it| {
+                rng.random_bool(0.7).then(|| chain.answer(it))
+            });
             let to = rng.random_range(block.start.0..=pending.end().0);
             pending.rewind(Position(to));
             let mut straight = chain.pending();
