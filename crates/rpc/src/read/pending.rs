@@ -39,8 +39,10 @@ const QUESTIONS: usize = 64;
 struct Question {
     needs: Position,
     asked_at: Instant,
-    answer: Box<dyn FnOnce(&Chain, Reach) + Send>,
+    answer: Box<Reader>,
 }
+
+type Reader = dyn FnOnce(&Chain, Reach) + Send;
 
 /// How much of the log an answer stands for.
 #[derive(Clone, Copy)]
