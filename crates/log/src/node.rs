@@ -2,25 +2,20 @@
 
 use std::{future::ready, sync::Arc, time::Duration};
 
-use futures::StreamExt;
-use kestrel_net::{CallError, Caller, Encoded, Net};
+use bytes::Bytes;
+use futures::{Stream, StreamExt};
+use kestrel_net::{CallError, Caller, Encoded, Net, blocking};
 use kestrel_node::Node;
 use kestrel_protocol::{
-    TxHash,
-    log::{AppendBy, AppendReply, Appended, FollowLog, Locate, Located, Publish},
+    Position,
+    log::{AppendReply, CheckLog, FollowLog, FollowSignedLog, GetLogEnd, LogChecked, Publish},
 };
 use kestrel_raft::Replica;
-use tokio::{
-    sync::Semaphore,
-    time::{sleep, timeout},
-};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
 
-use crate::{Command, Config, Log, feed::Feed, history, index, tail::Tail};
+use crate::{Command, Config, Log, allowance::Allowances, feed::Feed, history, tail::Tail};
 
-/// The most hashes in one [`Locate`].
-const LOCATE_HASHES: usize = 65_536;
-/// Searches of the index that run at once. Each has a thread, and holds old rows in memory.
-static SEARCHES: Semaphore = Semaphore::const_new(4);
 /// How long the leader waits for a tick to commit before it sends another.
 const TICK_TIMEOUT: Duration = Duration::from_millis(250);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -33,9 +28,10 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
 
     let disk = replica.clone();
     let read_disk = move |from| history::one_batch(history::chunks(&disk.view(), from));
-    let feed = Arc::new(Feed::new(tail.clone(), Arc::new(read_disk), replica.status()));
+    let generation = replica.identity().generation;
+    let feed = Arc::new(Feed::new(tail.clone(), Arc::new(read_disk), replica.status(), generation));
     serve_calls(&node.net, &replica, &tail);
-    serve_followers(&node.net, &feed);
+    serve_followers(&node.net, &replica, &feed);
     tokio::select! {
         fatal = replica.failed() => Err(fatal.into()),
         _ = async { tokio::join!(feed.pace(), tick(&replica, &tail), report(&feed, &tail)) } => Ok(()),
@@ -44,83 +40,76 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
 
 fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>) {
     let log = replica.clone();
-    net.handle(move |_, request| append(log.clone(), request));
-    let (log, tail) = (replica.clone(), tail.clone());
-    net.handle(move |_, Locate(hashes)| locate(log.clone(), tail.clone(), hashes));
-    let log = replica.clone();
-    net.handle(move |_, Publish(control_records)| {
+    net.handle(move |caller: Caller, call| {
         let log = log.clone();
-        async move { Ok(log.propose(Command::Publish(control_records)).await.map(drop)?) }
+        async move {
+            let answers = log.propose(Command::append(&caller.name, call)).await?;
+            Ok(AppendReply { now_ms: log.now_ms(), answers })
+        }
+    });
+    let (log, tail) = (replica.clone(), tail.clone());
+    net.handle(move |_, GetLogEnd| {
+        let (log, tail) = (log.clone(), tail.clone());
+        async move { Ok(log.barrier().await.map(|()| tail.end())?) }
+    });
+    let log = replica.clone();
+    net.handle(move |_, CheckLog { before }| check(log.clone(), before));
+    let (log, allowances) = (replica.clone(), Arc::<Mutex<Allowances>>::default());
+    net.handle(move |Caller { name, role, .. }, Publish(records)| {
+        let (log, allowances) = (log.clone(), allowances.clone());
+        async move {
+            allowances.lock().take(log.now_ms(), &name, &records)?;
+            Ok(log.propose(Command::publish(&name, role, records)?).await.map(drop)?)
+        }
     });
 }
 
-async fn append(replica: Replica<Log>, mut call: AppendBy) -> Result<AppendReply, CallError> {
-    if !replica.status().borrow().leading {
-        // This is turned away at once, unless the replica has only just been elected.
-        replica.propose(Command::Tick).await?;
+async fn check(log: Replica<Log>, before: Position) -> Result<LogChecked, CallError> {
+    log.barrier().await?;
+    let (end, generation) = (log.read(|log, _| log.end()), log.identity().generation);
+    let read = move || history::record_before(&log.view(), before);
+    Ok(LogChecked { end, generation, record: blocking(read).await.map(|record| record.digest()) })
+}
+
+fn serve_followers(net: &Net, replica: &Replica<Log>, feed: &Arc<Feed>) {
+    let plain = feed.clone();
+    net.handle_encoded_stream(move |caller, FollowLog { from }| {
+        let batches = follow(&plain, caller, from);
+        ready(batches.map(|batches| batches.map(|bytes| Ok(Encoded::from_postcard(bytes)))))
+    });
+    let (signer, log, feed) = (net.clone(), replica.clone(), feed.clone());
+    net.handle_stream(move |caller, FollowSignedLog { from }| {
+        let (signer, log) = (signer.clone(), log.clone());
+        let sign = move |bytes| Ok(signer.sign_batch(bytes, log.now_ms()));
+        ready(follow(&feed, caller, from).map(|batches| batches.map(sign)))
+    });
+}
+
+fn follow(
+    feed: &Arc<Feed>,
+    caller: Caller,
+    from: Position,
+) -> Result<impl Stream<Item = Bytes> + use<>, CallError> {
+    let drawback = move |feed: &Feed| feed.drawback().filter(|_| !caller.last_resort);
+    if !feed.in_touch() {
+        return Err(CallError::Unavailable("this replica is not in touch with a leader".into()));
     }
-    let known = find(&replica, call.append.txs.iter().map(|tx| tx.hash).collect()).await?;
-    let mut positions = known.positions.iter();
-    call.append.txs.retain(|_| positions.next() == Some(&None));
-    let mut rest = replica.propose(Command::Screened(call, known.end)).await?.into_iter();
-    let answer = |known: Option<_>| known.map(Appended::Known).or_else(|| rest.next());
-    let answers = known.positions.into_iter().map(answer).collect();
-    Ok(AppendReply { now_ms: replica.now_ms(), answers })
-}
-
-async fn locate(
-    replica: Replica<Log>,
-    tail: Arc<Tail>,
-    hashes: Vec<TxHash>,
-) -> Result<Located, CallError> {
-    if hashes.len() > LOCATE_HASHES {
-        return Err(CallError::Invalid(format!("more than {LOCATE_HASHES} hashes")));
+    if let Some(drawback) = drawback(feed) {
+        return Err(CallError::Unavailable(drawback.into()));
     }
-    replica.barrier().await?;
-    let positions =
-        if hashes.is_empty() { Vec::new() } else { find(&replica, hashes).await?.positions };
-    Ok(Located { positions, end: tail.end() })
+    let (batches, feed) = (feed.clone().follow(caller.role, from), feed.clone());
+    Ok(batches.take_while(move |_| ready(drawback(&feed).is_none())))
 }
 
-/// Finds at least every one of `hashes` that lies before the `end` that it returns.
-async fn find(replica: &Replica<Log>, hashes: Vec<TxHash>) -> Result<Located, CallError> {
-    let (replica, turn) = (replica.clone(), SEARCHES.acquire().await);
-    let found = tokio::task::spawn_blocking(move || {
-        let _turn = turn;
-        let end = replica.read(|log, _| log.end());
-        Located { positions: index::screen(&hashes, &replica.view()), end }
-    });
-    found.await.map_err(|error| CallError::Unavailable(error.to_string()))
-}
-
-fn serve_followers(net: &Net, feed: &Arc<Feed>) {
-    let feed = feed.clone();
-    net.handle_encoded_stream(move |caller: Caller, FollowLog { from }| {
-        let feed = feed.clone();
-        let drawback = move |feed: &Feed| feed.drawback().filter(|_| !caller.last_resort);
-        ready(if !feed.in_touch() {
-            Err(CallError::Unavailable("this replica is not in touch with a leader".into()))
-        } else if let Some(drawback) = drawback(&feed) {
-            Err(CallError::Unavailable(drawback.into()))
-        } else {
-            let batches = feed.clone().follow(caller.role, from);
-            let batches = batches.take_while(move |_| ready(drawback(&feed).is_none()));
-            Ok(batches.map(|bytes| Ok(Encoded::from_postcard(bytes))))
-        })
-    });
-}
-
-/// While this replica leads, sends a tick at each grid point where a cut is owed.
+/// While this replica leads, sends a tick at each grid point.
 async fn tick(replica: &Replica<Log>, tail: &Tail) {
-    let (mut status, mut progress) = (replica.status(), tail.progress());
-    while status.wait_for(|status| status.leading).await.is_ok()
-        && let Ok(Some(due_ms)) =
-            progress.wait_for(|now| now.next_cut_ms.is_some()).await.map(|now| now.next_cut_ms)
-    {
+    let (mut status, progress) = (replica.status(), tail.progress());
+    while status.wait_for(|status| status.leading).await.is_ok() {
+        let due_ms = progress.borrow().next_cut_ms;
         let wait = Duration::from_millis(due_ms.saturating_sub(replica.now_ms()));
         if !wait.is_zero() {
             sleep(wait.min(TICK_TIMEOUT)).await;
-        } else if let Ok(Err(error)) = timeout(TICK_TIMEOUT, replica.propose(Command::Tick)).await {
+        } else if let Ok(Err(error)) = timeout(TICK_TIMEOUT, replica.propose(Command::TICK)).await {
             tracing::debug!(%error, "a tick was not applied");
             sleep(Duration::from_millis(5)).await;
         }

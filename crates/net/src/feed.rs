@@ -1,13 +1,12 @@
-//! Following the log or the commits from whichever replica or relay is healthy.
+//! Following the log or the ledger from whichever replica or relay is healthy.
+
+mod followed;
+mod lag;
 
 use std::{collections::VecDeque, time::Duration};
 
-use futures::StreamExt;
-use kestrel_protocol::{
-    Call, Role,
-    ledger::{CommitBatch, FollowCommits},
-    log::{FollowLog, LogBatch},
-};
+use futures::{StreamExt, TryStreamExt, future::Either};
+use kestrel_protocol::Call;
 use tokio::{
     sync::mpsc,
     task::JoinSet,
@@ -15,7 +14,9 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{CallError, Net, codec, fanout::Sources};
+pub use self::followed::{BadBatch, Followed, LedgerKey, VerifiedBatch, VerifiedUpdate};
+use self::lag::Lag;
+use crate::{CallError, Net, Replies, codec, fanout::Sources};
 
 /// A source sends something at least this often, if only an empty batch.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,55 +33,22 @@ const REVIEW: Duration = Duration::from_secs(4);
 /// Batches read ahead of the consumer. When they are full the source waits.
 const READ_AHEAD: usize = 8;
 
-/// A streaming call that can resume where it stopped.
-pub trait Followed: Call {
-    /// The role whose replicas serve it.
-    const SOURCE: Role;
-
-    /// Moves the request past `batch`. False, changing nothing, if the batch does not start here.
-    fn advance(&mut self, batch: &Self::Reply) -> bool;
-}
-
-impl Followed for FollowLog {
-    const SOURCE: Role = Role::Log;
-
-    fn advance(&mut self, batch: &LogBatch) -> bool {
-        let follows = batch.first == self.from;
-        if follows {
-            self.from.0 += batch.records.len() as u64;
-        }
-        follows
-    }
-}
-
-impl Followed for FollowCommits {
-    const SOURCE: Role = Role::Ledger;
-
-    fn advance(&mut self, batch: &CommitBatch) -> bool {
-        let follows = batch.commits.iter().zip(self.from..).all(|(c, n)| c.header.number == n);
-        if follows {
-            self.from += batch.commits.len() as u64;
-        }
-        follows
-    }
-}
-
 /// Batches in order, with no gap or repeat, heartbeats included. After a change of source, a
 /// heartbeat may be a little older than the one before it.
 pub struct Feed<C: Followed> {
-    batches: mpsc::Receiver<C::Reply>,
+    batches: mpsc::Receiver<C::Batch>,
     _task: AbortOnDropHandle<()>,
 }
 
 impl<C: Followed> Feed<C> {
-    pub(crate) fn spawn(net: Net, request: C) -> Self {
+    pub(crate) fn spawn(net: Net, request: C, key: C::Key) -> Self {
         let (sender, batches) = mpsc::channel(READ_AHEAD);
-        let reader = Reader { net, request, sender, silence: SILENCE };
+        let reader = Reader { net, request, key, sender, silence: SILENCE, lag: Lag::default() };
         Self { batches, _task: AbortOnDropHandle::new(tokio::spawn(reader.run())) }
     }
 
     /// Waits for as long as no source serves. Safe to cancel.
-    pub async fn next(&mut self) -> C::Reply {
+    pub async fn next(&mut self) -> C::Batch {
         match self.batches.recv().await {
             Some(batch) => batch,
             // The reader ends only when the runtime does.
@@ -89,7 +57,7 @@ impl<C: Followed> Feed<C> {
     }
 
     /// A batch that has already arrived.
-    pub fn try_next(&mut self) -> Option<C::Reply> {
+    pub fn try_next(&mut self) -> Option<C::Batch> {
         self.batches.try_recv().ok()
     }
 }
@@ -97,9 +65,14 @@ impl<C: Followed> Feed<C> {
 struct Reader<C: Followed> {
     net: Net,
     request: C,
-    sender: mpsc::Sender<C::Reply>,
+    key: C::Key,
+    sender: mpsc::Sender<C::Batch>,
     silence: Duration,
+    lag: Lag,
 }
+
+/// A replica's reply, or a relay's.
+type Reply<C> = Either<<C as Call>::Reply, <<C as Followed>::Relayed as Call>::Reply>;
 
 /// Why a reader left a source that had not failed.
 enum Left {
@@ -120,7 +93,7 @@ impl<C: Followed> Reader<C> {
                 let mut batches = 0;
                 let is_replica = sources.replicas.contains(&source);
                 let insist = is_replica && (last_resort || sources.replicas.len() == 1);
-                let ended = self.read(&source, insist, &mut batches).await;
+                let ended = self.read(&source, is_replica, insist, &mut batches).await;
                 all_silent &= !is_replica || ended.as_ref().is_err_and(CallError::may_have_applied);
                 if batches > 0 {
                     (served, last_resort) = (true, false);
@@ -148,30 +121,71 @@ impl<C: Followed> Reader<C> {
     }
 
     fn sources(&self) -> Sources {
-        Sources::new(&self.net.topology(), self.net.name(), C::SOURCE)
+        let mut sources = Sources::new(&self.net.topology(), self.net.name(), C::SOURCE);
+        sources.relays.retain(|relay| !self.net.shuns(relay) && !self.lag.passes_over(relay));
+        sources.replicas.sort_by_key(|replica| self.net.shuns(replica));
+        sources
+    }
+
+    async fn open(
+        &self,
+        source: &str,
+        is_replica: bool,
+        last_resort: bool,
+    ) -> Result<Replies<Reply<C>>, CallError> {
+        let (peer, deadline) = (self.net.peer(source), Instant::now() + self.silence);
+        if is_replica {
+            let replies = peer.open::<C>(codec::encode(&self.request)?, last_resort, deadline);
+            return Ok(replies.await?.map_ok(Either::Left).boxed());
+        }
+        let request = codec::encode(&C::Relayed::from(self.request.clone()))?;
+        Ok(peer.open::<C::Relayed>(request, false, deadline).await?.map_ok(Either::Right).boxed())
+    }
+
+    fn check(
+        &mut self,
+        source: &str,
+        reply: Reply<C>,
+        waited: Duration,
+    ) -> Result<C::Batch, CallError> {
+        let Self { net, request, key, lag, .. } = self;
+        let checked = match reply {
+            Either::Left(reply) => request.accept(reply, net, key),
+            Either::Right(reply) => {
+                request.accept_relayed(reply, net, key).map(|(batch, sent_ms)| {
+                    lag.note(source, waited, sent_ms);
+                    batch
+                })
+            }
+        };
+        checked.map_err(|bad| {
+            if bad.is_dishonest() {
+                net.accuse(source, &bad);
+            }
+            CallError::Invalid(bad.to_string())
+        })
     }
 
     /// Reads from one source until it fails or there is a reason to leave.
     async fn read(
         &mut self,
         source: &str,
+        is_replica: bool,
         last_resort: bool,
         batches: &mut u64,
     ) -> Result<Left, CallError> {
-        let (peer, start) = (self.net.peer(source), Instant::now());
-        let request = codec::encode(&self.request)?;
-        let mut replies = peer.open::<C>(request, last_resort, start + self.silence).await?;
+        let start = Instant::now();
+        let mut replies = self.open(source, is_replica, last_resort).await?;
+        self.lag.start_on_new_source();
         let mut review_at = start + REVIEW.mul_f64(rand::random_range(0.5..1.0));
         let mut probes = JoinSet::new();
         while !last_resort || start.elapsed() < LAST_RESORT_STAY {
             let asked = Instant::now();
-            let batch = timeout(self.silence, replies.next())
+            let reply = timeout(self.silence, replies.next())
                 .await
                 .map_err(|_| CallError::InDoubt("the source is silent".into()))?
                 .ok_or_else(|| CallError::Unavailable("the source ended the stream".into()))??;
-            if !self.request.advance(&batch) {
-                return Err(CallError::Invalid("the source sent a batch out of order".into()));
-            }
+            let batch = self.check(source, reply, asked.elapsed())?;
             if asked.elapsed() < SILENCE / 2 {
                 self.silence = SILENCE;
             }
@@ -179,6 +193,9 @@ impl<C: Followed> Reader<C> {
             // The feed aborts this task when it drops the receiver.
             let _ = self.sender.send(batch).await;
 
+            if self.lag.is_too_long() {
+                return Err(CallError::Unavailable("the relay has fallen behind".into()));
+            }
             if let Some(Ok(Some(relay))) = probes.try_join_next() {
                 return Ok(Left::For(relay));
             }
@@ -189,11 +206,8 @@ impl<C: Followed> Reader<C> {
                     break;
                 }
                 let better = sources.relays.into_iter().take_while(|relay| relay != source);
-                probes.spawn(first_serving(
-                    self.net.clone(),
-                    better.collect(),
-                    self.request.clone(),
-                ));
+                let request = C::Relayed::from(self.request.clone());
+                probes.spawn(first_serving(self.net.clone(), better.collect(), request));
             }
         }
         Ok(Left::Done)
@@ -201,7 +215,7 @@ impl<C: Followed> Reader<C> {
 }
 
 /// Tries relays beside the stream in use, so that a dead one costs the follower no time.
-async fn first_serving<C: Followed>(net: Net, relays: Vec<String>, request: C) -> Option<String> {
+async fn first_serving<C: Call>(net: Net, relays: Vec<String>, request: C) -> Option<String> {
     for relay in relays {
         let first_batch =
             async { net.peer(&relay).stream(&request, SILENCE).await.ok()?.next().await?.ok() };

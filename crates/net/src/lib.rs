@@ -9,6 +9,8 @@
 //!   certificate names the node and its role, and a call outside `Call::CALLERS` reaches no handler.
 //! - Only [`CallError::InDoubt`] leaves open whether a call took effect.
 //! - A feed yields each record or commit once and in order, whatever happens to its sources.
+//!   It takes nothing from a relay that a replica did not sign.
+//! - No call is served between two nodes that share no protocol version.
 //!
 //! # Crash recovery
 //!
@@ -28,15 +30,18 @@ mod net;
 mod peer;
 mod relay;
 mod server;
+mod signatures;
+mod suspects;
 pub mod threads;
 pub mod tls;
 pub mod topology;
+mod versions;
 
 pub use blocking::blocking;
 pub use clock::{boot_id, unix_ms};
 pub use codec::{Encoded, MAX_MESSAGE_BYTES};
 pub use error::{CallError, SetupError};
-pub use feed::{Feed, Followed, HEARTBEAT_INTERVAL};
+pub use feed::{BadBatch, Feed, Followed, HEARTBEAT_INTERVAL, LedgerKey, VerifiedUpdate};
 pub use group::Group;
 pub use net::Net;
 pub use peer::{Peer, Replies};

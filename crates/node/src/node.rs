@@ -11,7 +11,7 @@ use std::{
 use axum::{Router, middleware::map_response, response::Response};
 use kestrel_faults::Injector;
 use kestrel_net::{Net, SetupError, files, listen, threads, tls, topology};
-use kestrel_protocol::{Genesis, Role, genesis};
+use kestrel_protocol::{Genesis, Role};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle};
 use tokio_rustls::TlsAcceptor;
@@ -32,7 +32,8 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 pub struct Node {
     pub name: String,
     pub role: Role,
-    /// The role's own, apart from the file `stamp.json`.
+    /// The role's own, apart from the file `stamp.json`. Whatever a follower keeps here must be
+    /// listed in `data_dir::FOLLOWER_DATA`, so that a restore drops it.
     pub data_dir: PathBuf,
     pub data: DataIdentity,
     pub genesis: Arc<Genesis>,
@@ -61,7 +62,7 @@ impl Node {
     /// locked until the process ends or [`Net::close`] is called.
     pub fn open(config: &Config, injector: Option<Injector>) -> Result<Self, SetupError> {
         let (name, role) = (config.name.clone(), config.role);
-        let genesis = read_genesis(&config.genesis)?;
+        let genesis = files::read_genesis(&config.genesis)?;
         let keys = Keys::read(&config.keys)?;
         if keys.genesis_digest != genesis_digest(&config.genesis)? {
             let keys = config.keys.display();
@@ -101,6 +102,7 @@ impl Node {
         if serves {
             net.listen(&keys.identity, calls, group_thread.clone().map(|thread| (role, thread)))?;
         }
+        net.spawn(ops::report_peers(net.clone(), health.clone()));
         net.spawn(async move {
             let _lock = lock;
             ops.await
@@ -150,10 +152,6 @@ impl Node {
         self.net.spawn(kestrel_admission::serve(public.listener, public.tls, router, injector));
         Ok(())
     }
-}
-
-fn read_genesis(path: &Path) -> Result<Genesis, SetupError> {
-    files::read_versioned(path, genesis::FORMAT_VERSION)
 }
 
 fn check_keys(keys: &Keys, config: &Config, genesis: &Genesis) -> Result<(), String> {

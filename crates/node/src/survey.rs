@@ -1,9 +1,12 @@
 //! Asking nodes how they are, and what the chain lacks. `kestrel status` and the page share it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use kestrel_net::Net;
-use kestrel_protocol::{Role, ledger::GetConfirmers};
+use kestrel_protocol::{
+    Role,
+    ledger::{GetConfirmers, GetHead},
+};
 use serde::Serialize;
 use serde_json::{Map, Value};
 
@@ -58,6 +61,11 @@ impl NodeReport {
         self.details.get(key)?.as_str()
     }
 
+    /// That release's status names no version.
+    fn is_release_0_1(&self) -> bool {
+        self.state != State::Down && !self.details.contains_key("version")
+    }
+
     pub fn leads(&self) -> bool {
         self.is_ready() && self.details.get("leader") == Some(&Value::Bool(true))
     }
@@ -75,6 +83,40 @@ pub async fn confirmers(net: &Net, nodes: &[NodeReport]) -> Option<Vec<String>> 
     nodes.iter().find(|node| node.role == Role::Ledger && node.leads())?;
     let confirmers = net.group(Role::Ledger).call(&GetConfirmers, TIMEOUT).await.ok()?;
     Some(confirmers.into_keys().collect())
+}
+
+/// The protocol version under which the next block is built, if Harrowgate can say.
+pub async fn protocol_version(net: &Net, nodes: &[NodeReport]) -> Option<u32> {
+    let leader = nodes.iter().find(|node| node.role == Role::Ledger && node.leads())?;
+    if leader.is_release_0_1() {
+        return Some(1);
+    }
+    let head = net.group(Role::Ledger).call(&GetHead, TIMEOUT).await.ok()?;
+    Some(head.protocol_version)
+}
+
+/// A sentence for each node that is of the last release, that another cannot work with, or that
+/// has been caught sending false data.
+pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
+    let (mut by_peer, mut others) = (BTreeMap::new(), Vec::new());
+    for node in nodes {
+        let named = |key| node.details.get(key).and_then(Value::as_object).into_iter().flatten();
+        let text = |value: &Value| value.as_str().unwrap_or_default().to_owned();
+        if node.is_release_0_1() {
+            let why = format!("{} runs release 0.1.0, with protocol version 1", node.name);
+            by_peer.entry((&node.name, "incompatible")).or_insert(why);
+        }
+        for (peer, why) in named("incompatible") {
+            by_peer.insert((peer, "incompatible"), text(why));
+        }
+        for (peer, what) in named("falseSources") {
+            by_peer
+                .insert((peer, "false"), format!("{} says that {peer} {}", node.name, text(what)));
+        }
+        let older = ["olderLedger", "olderLog"].into_iter().filter_map(|key| node.detail(key));
+        others.extend(older.map(str::to_owned));
+    }
+    by_peer.into_values().chain(others).collect()
 }
 
 /// Why a group does not start, if none of its running replicas is a member of it.
@@ -110,6 +152,13 @@ pub fn strays(nodes: &[NodeReport]) -> Vec<String> {
     nodes.iter().filter_map(stray).collect()
 }
 
+/// Whether Harrowgate's leader says that this builder is barred.
+pub fn is_barred(builder: &NodeReport, nodes: &[NodeReport]) -> bool {
+    let leaders = nodes.iter().filter(|node| node.role == Role::Ledger && node.leads());
+    let mut barred = leaders.filter_map(|node| node.details.get("barredBuilders")?.as_array());
+    barred.any(|names| names.iter().any(|name| *name == builder.name))
+}
+
 /// What the chain cannot move without, and does not have. This is known before any wallet waits.
 pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
     let of = |role| nodes.iter().filter(move |node| node.role == role);
@@ -126,6 +175,12 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
         if !of(role).any(NodeReport::is_ready) {
             missing.push(format!("a {role} (none is ready)"));
         }
+    }
+    let (barred, free): (Vec<_>, Vec<_>) =
+        of(Role::Builder).partition(|node| is_barred(node, nodes));
+    if !barred.is_empty() && !free.into_iter().any(NodeReport::is_ready) {
+        let names: Vec<_> = barred.iter().map(|node| node.name.as_str()).collect();
+        missing.push(format!("the operator to lift the bar on {}", names.join(" or ")));
     }
     for name in confirmers {
         if !nodes.iter().any(|node| node.participant.as_ref() == Some(name) && node.is_ready()) {
@@ -158,4 +213,29 @@ fn missing_quorum(group: &str, replicas: &[&NodeReport]) -> Option<String> {
     (ready <= minority).then(|| {
         format!("a quorum of {group} ({running} of {all} running, {ready} ready){cause}{remedy}")
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Health;
+
+    #[test]
+    fn a_bar_stalls_the_chain_only_when_no_other_builder_is_ready() {
+        let missing_with = |barred: &[&str]| {
+            let others = [("log-1", Role::Log), ("ledger-1", Role::Ledger), ("p", Role::Prover)];
+            let builders = ["builder-1", "builder-2"].map(|name| (name, Role::Builder));
+            let report = |&(name, role): &(&str, Role)| {
+                let health = Health::new(name, role);
+                health.set_ready(true);
+                health.set("leader", true);
+                health.set("barredBuilders", (role == Role::Ledger).then_some(barred));
+                NodeReport::new(name, role, None, Some(health.status()))
+            };
+            missing(&others.iter().chain(&builders).map(report).collect::<Vec<_>>(), &[])
+        };
+        assert!(missing_with(&["builder-1"]).is_empty());
+        let expected = "the operator to lift the bar on builder-1 or builder-2";
+        assert_eq!(missing_with(&["builder-1", "builder-2"]), [expected]);
+    }
 }

@@ -1,11 +1,13 @@
 //! Trying transactions without sending them.
 
+use alloy_consensus::{Transaction, TxEip1559};
 use alloy_primitives::{Address, B256, TxKind, U256};
 use alloy_sol_types::SolCall;
-use kestrel_chain::testing::{BALANCE, transferCall, unsigned, withdraw_input};
+use kestrel_chain::testing::{BALANCE, Wallet, transferCall, unsigned, withdraw_input};
 use kestrel_chain::{CallError, CallRequest, call, estimate_gas};
 use kestrel_protocol::genesis::BulkWallets;
-use kestrel_protocol::{Amount, gateway};
+use kestrel_protocol::payout::{self, RefFrom};
+use kestrel_protocol::{Amount, gateway, tx::decode};
 
 use crate::harness::*;
 use crate::probe;
@@ -44,13 +46,34 @@ fn an_estimate_is_enough_and_close_and_names_the_legs() {
 }
 
 #[test]
+fn an_estimate_holds_when_its_id_moves_to_an_empty_slot_of_the_gateway() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    let pay_out = |wallet: Wallet, nonce| {
+        wallet.pay_out(nonce, (RefFrom::Counter, B256::ZERO), &[LIVE], "bank-02", 1)
+    };
+    // This claim fills the slot of the ID that the estimate meets.
+    let mut deposit = gateway::withdrawal_id(7447, payout::ADDRESS, B256::with_last_byte(1));
+    deposit[0] ^= 1;
+    chain.send(bob.claim(0, deposit, 1));
+    chain.send(pay_out(bob, 1));
+    chain.block();
+    let data = decode(&pay_out(alice, 0).raw).unwrap().input().to_vec();
+    let estimate = request(payout::ADDRESS.into(), 1, data.clone());
+    let gas_limit = estimate_gas(&chain.params, &*chain.head, &estimate).unwrap().gas;
+
+    chain.send(pay_out(bob, 2));
+    chain.send(alice.sign(TxEip1559 { gas_limit, ..unsigned(0, payout::ADDRESS.into(), 1, data) }));
+    assert_eq!(chain.block().legs.len(), 2);
+}
+
+#[test]
 fn the_gateway_reverts_with_a_reason() {
     let (mut chain, (alice, _)) = (Harness::new(), alice_and_bob());
     let used = B256::with_last_byte(1);
     chain.send(alice.withdraw(0, used, LIVE, "bank-02", 1));
     let pending = chain.build().snapshot();
     let to = |recipient: &str| withdraw_input(B256::ZERO, LIVE, recipient);
-    let claim = |amount| gateway::claimCall { deposit: B256::ZERO, amount }.abi_encode();
+    let claim = |amount| gateway::claimCall { deposit: B256::repeat_byte(3), amount }.abi_encode();
     let cases = [
         (1, withdraw_input(used, LIVE, "bank-03"), "this ID has been used"),
         (0, to("bank-02"), "amount must be"),
@@ -60,6 +83,9 @@ fn the_gateway_reverts_with_a_reason() {
         (1, to("bänk"), "recipient must be"),
         (1, to("bank\n"), "recipient must be"),
         (1, to(&"b".repeat(gateway::MAX_RECIPIENT_BYTES + 1)), "recipient must be"),
+        (1, withdraw_for_input("", "", ""), "recipient must be"),
+        (1, withdraw_for_input("b", &"r".repeat(gateway::MAX_DETAIL_BYTES + 1), ""), "at most 140"),
+        (1, withdraw_for_input("b", "", "Müller"), "at most 140"),
         (1, Vec::new(), "no plain transfers"),
     ];
     for (value, data, reason) in cases {
@@ -73,6 +99,26 @@ fn the_gateway_reverts_with_a_reason() {
     let longest =
         request(gateway::ADDRESS.into(), 1, to(&"b".repeat(gateway::MAX_RECIPIENT_BYTES)));
     assert_eq!(call(&chain.params, &pending, &longest).unwrap().legs.len(), 1);
+}
+
+#[test]
+fn the_gateway_takes_exactly_printable_ascii_at_every_place() {
+    let chain = Harness::new();
+    for (length, place) in [(1, 0), (31, 30), (32, 0), (32, 31), (33, 32), (64, 40), (64, 63)] {
+        for byte in 0..=u8::MAX {
+            // What follows the text is no part of it.
+            let mut input = withdraw_input(B256::ZERO, LIVE, &"~".repeat(length));
+            input[4 + 4 * 32 + length..].fill(0xff);
+            input[4 + 4 * 32 + place] = byte;
+            let outcome =
+                call(&chain.params, &*chain.head, &request(gateway::ADDRESS.into(), 1, input));
+            assert_eq!(
+                outcome.is_ok(),
+                (0x20..0x7f).contains(&byte),
+                "{byte} at {place} of {length}"
+            );
+        }
+    }
 }
 
 #[test]

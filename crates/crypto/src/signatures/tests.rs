@@ -77,7 +77,13 @@ fn nobody_signs_for_the_zero_point() {
     let signature = Signature::new(number(point.x), number(s), point.y.into_bigint().is_odd());
     let raw = Bytes::from(tx.into_signed(signature.normalized_s()).encoded_2718());
     let sender = Address::from_raw_public_key(&[0; 64]);
-    assert_forged(&[SignedTx { hash: keccak256(&raw), sender, key: B512::ZERO, raw }]);
+    assert_forged(&[SignedTx {
+        origin: Default::default(),
+        hash: keccak256(&raw),
+        sender,
+        key: B512::ZERO,
+        raw,
+    }]);
 }
 
 #[test]

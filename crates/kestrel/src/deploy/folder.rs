@@ -27,10 +27,7 @@ use kestrel_node::{
     cluster::{Bank, Cluster, ClusterNode},
     config::{Config, Keys, PublicConfig, genesis_digest},
 };
-use kestrel_protocol::{
-    Genesis, PublicKey, Role, gateway,
-    genesis::{self, BulkWallets},
-};
+use kestrel_protocol::{Genesis, PublicKey, Role, gateway, genesis::BulkWallets};
 use rayon::prelude::*;
 
 use super::{
@@ -248,7 +245,7 @@ impl Folder {
 
     fn read_chain(&self) -> anyhow::Result<(ChainSecrets, Genesis)> {
         let secrets = files::read_versioned(&self.path.join(SECRETS), ChainSecrets::VERSION)?;
-        Ok((secrets, files::read_versioned(&self.path.join(GENESIS), genesis::FORMAT_VERSION)?))
+        Ok((secrets, files::read_genesis(&self.path.join(GENESIS))?))
     }
 
     fn create_chain(

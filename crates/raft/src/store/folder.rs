@@ -32,13 +32,19 @@ const TABLES_PREFIX: &str = "tables-";
 #[derive(Clone, Copy, Debug)]
 pub struct Schema {
     pub format: u32,
+    pub oldest_format: u32,
     pub tables: &'static [Table],
     pub append_only: &'static [Table],
 }
 
 impl Schema {
     pub fn of<M: Machine>() -> Self {
-        Self { format: M::FORMAT, tables: M::TABLES, append_only: M::APPEND_ONLY }
+        Self {
+            format: M::FORMAT,
+            oldest_format: M::OLDEST_FORMAT,
+            tables: M::TABLES,
+            append_only: M::APPEND_ONLY,
+        }
     }
 
     /// Replication's format, and the machine's.
@@ -49,7 +55,8 @@ impl Schema {
     /// Refuses data at `path` that this release cannot read.
     pub fn check_stored(&self, path: &Path, replication: u32, machine: u32) -> Result<(), Fatal> {
         let replication = if (1..FORMAT).contains(&replication) { FORMAT } else { replication };
-        self.check(path, replication, machine)
+        let is_readable = (self.oldest_format..=self.format).contains(&machine);
+        self.check(path, replication, if is_readable { self.format } else { machine })
     }
 
     /// Refuses any formats but those that this release writes.
@@ -118,6 +125,10 @@ impl Folder {
                 let path = self.path.join(&header.tables);
                 if !path.is_dir() {
                     return Err(Fatal::damaged(&path, "the folder is missing"));
+                }
+                if header.table_format != self.schema.format {
+                    // From here on an older release could meet commands that it does not know.
+                    self.edit_header(|header| header.table_format = self.schema.format)?;
                 }
                 Disk::open(path, self.schema)?
             }

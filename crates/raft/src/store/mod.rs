@@ -5,4 +5,5 @@ pub mod folder;
 pub mod log;
 mod log_files;
 mod staged;
+mod sweep;
 pub mod view;

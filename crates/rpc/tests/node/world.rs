@@ -20,7 +20,7 @@ use tokio::task::JoinHandle;
 use crate::stores::{self, Stores};
 
 /// Long enough for a busy machine. No test passes because of it.
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub const PAYEE: Address = Address::repeat_byte(0x77);
 
 pub fn alice() -> Wallet {
@@ -51,7 +51,7 @@ impl World {
     pub async fn with(params: Params) -> (Self, Rpc) {
         let folder = tempfile::tempdir().unwrap();
         let wallets = [alice().address, bob().address];
-        let (genesis, block) = testing::genesis(params.clone(), &wallets);
+        let (genesis, block) = testing::genesis(params, &wallets);
         std::fs::write(folder.path().join(BulkWallets::FILE), wallets.map(|a| a.0.0).concat())
             .unwrap();
         let nodes = [
@@ -59,9 +59,10 @@ impl World {
             ("ledger-1", Role::Ledger),
             ("rpc-1", Role::Rpc),
             ("rpc-2", Role::Rpc),
+            ("rpc-3", Role::Rpc),
         ];
         let cluster = TestCluster::new(folder.path(), &genesis, &nodes);
-        let stores = Arc::new(Mutex::new(Stores::new(block, params)));
+        let stores = Arc::new(Mutex::new(Stores::new(block)));
 
         let log = cluster.open("log-1", Secrets::default(), None).await;
         stores::serve_log(&log.net, &stores);
@@ -84,8 +85,13 @@ impl World {
         self.folder.path().join(name)
     }
 
+    /// A node that runs no role until the test gives it one.
+    pub async fn open(&self, name: &str) -> Node {
+        self.cluster.open(name, Secrets::default(), None).await
+    }
+
     pub async fn launch(&self, name: &str) -> Rpc {
-        let node = self.cluster.open(name, Secrets::default(), None).await;
+        let node = self.open(name).await;
         let url = self.cluster.topology.node(name).unwrap().url.clone().unwrap();
         let running = tokio::spawn(kestrel_rpc::run(node.clone()));
         Rpc { node, url, running, http: reqwest::Client::new() }
@@ -97,6 +103,20 @@ impl World {
         self.stores().commit(&block);
         rpc.wait_for("eth_blockNumber", json!([]), |head| *head == hex(block.header.number)).await;
         block
+    }
+
+    /// Finalizes a block that is long enough for `rpc` to write a checkpoint of it, then stops the
+    /// node and deletes its history. It will restart as if from a snapshot.
+    pub async fn lose_history(&self, rpc: Rpc) {
+        let folder = self.data_dir(&rpc.node.name);
+        self.stores().pad(100_000);
+        let prefix = format!("{:020}.", self.finalize(&rpc).await.header.number);
+        let names =
+            || std::fs::read_dir(folder.join("checkpoints")).into_iter().flatten().flatten();
+        until(async || names().any(|it| it.file_name().to_string_lossy().starts_with(&prefix)))
+            .await;
+        rpc.stop().await;
+        std::fs::remove_dir_all(folder.join("history")).unwrap();
     }
 }
 
@@ -156,6 +176,12 @@ impl Rpc {
         assert_eq!(self.try_send(tx).await, Ok(json!(tx.hash)));
     }
 
+    /// Sends known bytes again until they no longer count as a repeat, as the manual says to.
+    pub async fn resend(&self, tx: &SignedTx) -> Result<Value, Value> {
+        until(async || !self.try_send(tx).await.is_err_and(|error| error["code"] == -32010)).await;
+        self.try_send(tx).await
+    }
+
     pub async fn status(&self, tx: &SignedTx) -> Value {
         self.call("kestrel_getTransactionStatus", json!([tx.hash])).await
     }
@@ -163,6 +189,12 @@ impl Rpc {
     pub async fn wait_for_status(&self, tx: &SignedTx, status: &str) {
         let is_it = |reply: &Value| reply["status"] == status;
         self.wait_for("kestrel_getTransactionStatus", json!([tx.hash]), is_it).await;
+    }
+
+    /// Waits until only the history has the finalized transactions.
+    pub async fn wait_until_none_is_open(&self) {
+        self.wait_for("kestrel_getPipeline", json!([]), |it| it["openTransactions"] == hex(0))
+            .await;
     }
 
     pub async fn pending_nonce(&self, wallet: Wallet) -> Value {

@@ -3,14 +3,15 @@
 use kestrel_protocol::proving::{Prove, Proving};
 use kestrel_protocol::{BlockHash, BlockHeader};
 
+use crate::builder::retry::pause_ms;
 use crate::{Place, Request};
 
-/// How long a prover is left alone after saying that it is busy, or returning garbage.
+/// How long a prover is left alone after first saying that it is busy, or after returning garbage.
 const BUSY_REST_MS: u64 = 100;
 const GARBAGE_REST_MS: u64 = 60_000;
 /// How long after that garbage still has it picked last, and not counted on.
 const SUSPECT_MS: u64 = 20_000;
-/// How soon a silent prover is asked again whether it is there.
+/// How soon a silent prover is asked again whether it is there. This is a heartbeat, so it never slows.
 const PROBE_MS: u64 = 250;
 /// How long a silent prover gets no order. After that it gets one if no other is free.
 const SILENT_REST_MS: u64 = 20_000;
@@ -25,6 +26,9 @@ pub struct Slot {
     /// Whether a call awaits its answer. There is one at a time.
     pub is_asked: bool,
     silence: Option<Silence>,
+    /// When the log last said that it had started a job.
+    pub last_order_ms: u64,
+    busy_since_ms: Option<u64>,
     rests_until_ms: u64,
     suspect_until_ms: u64,
 }
@@ -34,11 +38,15 @@ pub struct Job {
     pub block: BlockHash,
     pub started_ms: u64,
     pub heard_ms: u64,
+    /// When it started on the log's clock, once the log has said so.
+    pub logged_ms: Option<u64>,
 }
 
 /// A prover did not answer. Either it or this builder may be the one that is away.
 struct Silence {
     since_ms: u64,
+    /// When it last left an order unanswered.
+    failed_ms: u64,
     probe_at_ms: u64,
     /// What it was working on, and still is if it was only out of reach.
     job: Option<Job>,
@@ -50,7 +58,7 @@ impl Slot {
     }
 
     pub fn is_free(&self, now_ms: u64) -> bool {
-        let silent_until_ms = self.silence.as_ref().map_or(0, |s| s.since_ms + SILENT_REST_MS);
+        let silent_until_ms = self.silence.as_ref().map_or(0, |s| s.failed_ms + SILENT_REST_MS);
         self.job.is_none() && !self.is_asked && now_ms >= self.rests_until_ms.max(silent_until_ms)
     }
 
@@ -59,9 +67,31 @@ impl Slot {
         if self.silence.is_some() { u64::MAX } else { self.suspect_until_ms.saturating_sub(now_ms) }
     }
 
-    pub fn record_job(&mut self, now_ms: u64, block: BlockHash) {
-        let started_ms = self.job_on(block).map_or(now_ms, |job| job.started_ms);
-        self.job = Some(Job { block, started_ms, heard_ms: now_ms });
+    /// Whether it has started a job for another builder since it stopped answering this one.
+    pub fn answers_only_others(&self) -> bool {
+        self.silence.as_ref().is_some_and(|silence| silence.since_ms < self.last_order_ms)
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.silence.is_some()
+    }
+
+    /// How long it should be out of use. A silence is expected to last as long again, so a short
+    /// one counts for little, and a prover that is long dead for nothing.
+    pub fn away_for_ms(&self, now_ms: u64) -> u64 {
+        let silent_ms = self.silence.as_ref().map_or(0, |silence| now_ms - silence.since_ms);
+        silent_ms.max(self.rests_until_ms.saturating_sub(now_ms))
+    }
+
+    /// Its job, which a silent prover may still be working on.
+    pub fn last_job(&self) -> Option<Job> {
+        self.job.or(self.silence.as_ref().and_then(|silence| silence.job))
+    }
+
+    pub fn record_job(&mut self, now_ms: u64, block: BlockHash) -> &mut Job {
+        let new = Job { block, started_ms: now_ms, heard_ms: now_ms, logged_ms: None };
+        let job = self.job_on(block).unwrap_or(new);
+        self.job.insert(Job { heard_ms: now_ms, ..job })
     }
 
     pub fn ask(&mut self, name: &str, now_ms: u64, header: &BlockHeader) -> Request {
@@ -74,13 +104,18 @@ impl Slot {
         self.is_asked = false;
         let ended = self.job.take_if(|job| job.block == block && answer != Some(Proving::Started));
         self.silence = answer.is_none().then_some(Silence {
-            since_ms: now_ms,
+            since_ms: self.silence.as_ref().map_or(now_ms, |silence| silence.since_ms),
+            failed_ms: now_ms,
             probe_at_ms: now_ms + PROBE_MS,
             job: ended,
         });
+        let busy_since_ms = self.busy_since_ms.take().unwrap_or(now_ms);
         match answer {
             Some(Proving::Started) => self.suspect_until_ms = 0,
-            Some(Proving::Busy) => self.rest(now_ms + BUSY_REST_MS),
+            Some(Proving::Busy) => {
+                self.busy_since_ms = Some(busy_since_ms);
+                self.rest(now_ms + pause_ms(now_ms, busy_since_ms, BUSY_REST_MS));
+            }
             Some(Proving::Done(_)) | None => {}
         }
     }
@@ -97,8 +132,8 @@ impl Slot {
 
     pub fn on_probe(&mut self, now_ms: u64, answer: Option<Option<BlockHash>>) {
         self.is_asked = false;
-        let silence = self.silence.take();
-        let job = self.job.take().or(silence.as_ref().and_then(|silence| silence.job));
+        let (job, silence) = (self.last_job(), self.silence.take());
+        self.job = None;
         match answer {
             Some(Some(block)) => {
                 self.job = job;
@@ -107,8 +142,10 @@ impl Slot {
             Some(None) if silence.is_some() => self.rest(now_ms + RETURN_REST_MS),
             Some(None) => {}
             None => {
-                let since_ms = silence.map_or(now_ms, |silence| silence.since_ms);
-                self.silence = Some(Silence { since_ms, probe_at_ms: now_ms + PROBE_MS, job });
+                let (since_ms, failed_ms) =
+                    silence.map_or((now_ms, now_ms), |s| (s.since_ms, s.failed_ms));
+                self.silence =
+                    Some(Silence { since_ms, failed_ms, probe_at_ms: now_ms + PROBE_MS, job });
             }
         }
     }
