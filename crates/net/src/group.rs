@@ -49,6 +49,15 @@ impl Group {
     ///
     /// The error is [`CallError::InDoubt`] if any attempt may have been applied, and never `NotLeader`.
     pub async fn call<C: Call>(&self, request: &C, limit: Duration) -> Result<C::Reply, CallError> {
+        self.call_noting_repeats(request, limit).await.map(|(reply, _)| reply)
+    }
+
+    /// As [`Group::call`], and says whether another attempt may have been applied too, or may yet be.
+    pub async fn call_noting_repeats<C: Call>(
+        &self,
+        request: &C,
+        limit: Duration,
+    ) -> Result<(C::Reply, bool), CallError> {
         let request = codec::encode(request)?;
         let deadline = Instant::now() + limit;
         let mut search = Search::new(self, request.len());
@@ -70,7 +79,7 @@ impl Group {
                 Some((name, result)) = attempts.next() => match result {
                     Ok(reply) => {
                         self.leaders.lock().insert(self.role, name);
-                        return Ok(reply);
+                        return Ok((reply, search.in_doubt || !attempts.is_empty()));
                     }
                     Err(error @ (CallError::Denied(_) | CallError::Invalid(_))) => {
                         let in_doubt = search.in_doubt || !attempts.is_empty();

@@ -20,11 +20,11 @@ use kestrel_net::{
     Group,
     batcher::{Batcher, Full, Shape},
 };
-use kestrel_protocol::{Position, TxHash, log::Appended};
+use kestrel_protocol::{Position, TxHash};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::{
-    append::{Appender, InDoubt},
+    append::{Accepted, Answer, Appender},
     check::{Check, Checked, Verdict},
     known::Known,
     queue_timeout::QueueTimeout,
@@ -49,7 +49,7 @@ pub struct Admission {
     locator: Arc<Locator>,
     permits: Semaphore,
     checks: Batcher<Vec<(Bytes, Instant)>, Vec<Check>>,
-    appends: Batcher<Vec<append::Request>, Vec<append::Answer>>,
+    appends: Batcher<Vec<append::Request>, Vec<Answer>>,
 }
 
 /// How far a send got with its group.
@@ -57,7 +57,7 @@ enum Reached {
     Answer(Result<TxHash>),
     Closed(&'static str),
     Suspect(Box<Checked>),
-    Log(append::Answer),
+    Log(Answer),
 }
 
 /// One send on its way.
@@ -104,6 +104,7 @@ impl Admission {
             Ok(_permit) => self.check_and_append(raws, now).await,
             Err(why) => raws.iter().map(|_| Reached::Closed(why)).collect(),
         };
+        // Only the log before a copy shows whether it is the first.
         let last = reached.iter().filter_map(Reached::position).max();
         self.shared.progress.read_to(last.unwrap_or_default(), REPEAT_CHECK_TIME).await;
 
@@ -113,7 +114,7 @@ impl Admission {
         for ((answer, send), reached) in answers.iter_mut().zip(sends).zip(reached) {
             match reached {
                 Reached::Answer(known) => *answer = known,
-                Reached::Log(Ok(Appended::At(position))) => *answer = self.accepted(send, position),
+                Reached::Log(Answer::Accepted(copy)) => *answer = self.accepted(send, copy),
                 reached => alone.push(async move { *answer = self.conclude(send, reached).await }),
             }
         }
@@ -177,14 +178,14 @@ impl Admission {
             }
         };
         match appended {
-            Ok(Appended::At(position)) => {
-                self.shared.progress.read_to(position, REPEAT_CHECK_TIME).await;
-                self.accepted(send, position)
+            Answer::Accepted(copy) => {
+                self.shared.progress.read_to(copy.position, REPEAT_CHECK_TIME).await;
+                self.accepted(send, copy)
             }
-            Ok(Appended::Busy) => {
+            Answer::Busy => {
                 Box::pin(self.turn_away(send, "the log's backlog is at its limit")).await
             }
-            Err(InDoubt(until)) => {
+            Answer::InDoubt(until) => {
                 // After this the log takes no copy, so any node's answer to a resend will be true.
                 Box::pin(tokio::time::sleep_until(until.into())).await;
                 Err(Error::InDoubt(send.hash))
@@ -192,9 +193,9 @@ impl Admission {
         }
     }
 
-    /// Answers a send that the log took at `position`, which is a repeat if a copy lies before that.
-    fn accepted(&self, send: Sending, position: Position) -> Result<TxHash> {
-        let earlier = Known::before(&self.shared, send.hash, position, send.arrived_at);
+    /// Answers a send that the log took, which is a repeat if another copy lies before that one.
+    fn accepted(&self, send: Sending, copy: Accepted) -> Result<TxHash> {
+        let earlier = Known::before(&self.shared, send.hash, copy, send.arrived_at);
         earlier.map_or(Ok(send.hash), |known| known.answer(send.arrived_at))
     }
 
@@ -239,7 +240,7 @@ impl Admission {
 impl Reached {
     fn position(&self) -> Option<Position> {
         match self {
-            Self::Log(Ok(Appended::At(position))) => Some(*position),
+            Self::Log(answer) => answer.position(),
             _ => None,
         }
     }

@@ -104,3 +104,6 @@ fn are_signed(included: &[(&Outcome, &Executed)]) -> bool {
         })
     })
 }
+
+#[cfg(test)]
+mod tests;

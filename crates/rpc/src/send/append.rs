@@ -6,7 +6,10 @@ use std::{
 };
 
 use kestrel_net::{CallError, Group};
-use kestrel_protocol::log::{Append, AppendBy, Appended, SignedTx};
+use kestrel_protocol::{
+    Position,
+    log::{Append, AppendBy, Appended, SignedTx},
+};
 use parking_lot::Mutex;
 
 use crate::shared::Shared;
@@ -16,8 +19,6 @@ pub const EXTRA_SLOTS: usize = 128;
 /// The most transaction bytes in one call, well under the log's limit for one entry.
 const CALL_BYTES: usize = 4 << 20;
 const CALL_TRANSACTIONS: usize = 4_096;
-/// A call that takes this long may have been sent twice, with its first copy still on the way.
-const RESENT_AFTER: Duration = Duration::from_secs(1);
 /// Clocks drift apart, so an older reading of the log's is not used.
 const READING_LASTS: Duration = Duration::from_secs(60);
 
@@ -27,12 +28,31 @@ pub struct Request {
     pub by: Instant,
 }
 
-/// The log may have the transaction, or may take it until this moment. That holds even if no attempt
-/// left this node, since the bytes may be a resend.
 #[derive(Clone, Copy)]
-pub struct InDoubt(pub Instant);
+pub enum Answer {
+    Accepted(Accepted),
+    /// The log's backlog is at its limit, and it has taken no copy from this request.
+    Busy,
+    /// The log may have the transaction, or may take it until this moment. That holds even if no
+    /// attempt left this node, since the bytes may be a resend.
+    InDoubt(Instant),
+}
 
-pub type Answer = Result<Appended, InDoubt>;
+#[derive(Clone, Copy)]
+pub struct Accepted {
+    pub position: Position,
+    /// Whether the call was sent more than once, so that it may have appended an earlier copy too.
+    pub was_retried: bool,
+}
+
+impl Answer {
+    pub fn position(&self) -> Option<Position> {
+        match self {
+            Self::Accepted(accepted) => Some(accepted.position),
+            Self::Busy | Self::InDoubt(_) => None,
+        }
+    }
+}
 
 pub struct Appender {
     shared: Arc<Shared>,
@@ -70,29 +90,34 @@ impl Appender {
         metrics::histogram!("kestrel_rpc_append_seconds").record(now - started);
         let answers =
             answers.inspect_err(|error| tracing::warn!(count, %error, "sends are in doubt"));
-        let Some(answers) = answers.ok().filter(|answers| answers.len() == count) else {
-            return vec![Err(InDoubt(by)); count];
+        let Some((answers, was_retried)) = answers.ok().filter(|(it, _)| it.len() == count) else {
+            return vec![Answer::InDoubt(by); count];
         };
-        let newest = answers.iter().rev().find_map(|answer| match answer {
-            Appended::At(position) => Some(position),
-            _ => None,
-        });
-        if let Some(position) = newest {
+        let answer = |appended| match appended {
+            Appended::At(position) => Answer::Accepted(Accepted { position, was_retried }),
+            Appended::Busy if was_retried => Answer::InDoubt(by),
+            Appended::Busy => Answer::Busy,
+        };
+        let answers: Vec<_> = answers.into_iter().map(answer).collect();
+        if let Some(position) = answers.iter().rev().find_map(Answer::position) {
             progress.heard_log(position.next(), now);
         }
-        let is_sure = |answer: &Appended| *answer != Appended::Busy || now - started < RESENT_AFTER;
-        answers.into_iter().map(|answer| Some(answer).filter(is_sure).ok_or(InDoubt(by))).collect()
+        answers
     }
 
     /// A call that is too late on the log's clock brings back a reading with which to try again.
-    async fn call(&self, append: Append, by: Instant) -> Result<Vec<Appended>, CallError> {
+    async fn call(&self, append: Append, by: Instant) -> Result<(Vec<Appended>, bool), CallError> {
         let mut call = AppendBy { append, by_ms: 0 };
+        let mut was_retried = false;
         loop {
             call.by_ms = self.log_time_at(by);
-            let reply = self.log.call(&call, by.saturating_duration_since(Instant::now())).await?;
+            let limit = by.saturating_duration_since(Instant::now());
+            let (reply, is_repeated) = self.log.call_noting_repeats(&call, limit).await?;
+            // A call with no deadline yet only reads the clock.
+            was_retried |= is_repeated && call.by_ms > 0;
             *self.reading.lock() = Some((reply.now_ms, Instant::now()));
             if let Some(answers) = reply.answers {
-                return Ok(answers);
+                return Ok((answers, was_retried));
             }
         }
     }

@@ -4,8 +4,9 @@ use std::time::{Duration, Instant};
 
 use kestrel_chain::Tx;
 use kestrel_net::unix_ms;
-use kestrel_protocol::{Position, TxHash};
+use kestrel_protocol::TxHash;
 
+use super::append::Accepted;
 use crate::{
     error::{Error, Result},
     limits::REPEAT_TIME,
@@ -16,9 +17,6 @@ use crate::{
     shared::Shared,
     status::Status,
 };
-
-/// A call to the log that has taken this long may have been sent twice.
-const SENT_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Known {
@@ -50,19 +48,18 @@ impl Known {
         }))
     }
 
-    /// A copy that lies before the one which a send has just appended at `position`, unless that
-    /// send may have appended both.
+    /// A copy that lies before the one which a send has just appended, unless that send may have
+    /// appended both.
     pub fn before(
         shared: &Shared,
         hash: TxHash,
-        position: Position,
+        Accepted { position, was_retried }: Accepted,
         sent_at: Instant,
     ) -> Option<Self> {
         let if_earlier = |open: &OpenTx| (open.tx.position < position).then(|| open.clone());
         let head_number = shared.head_number();
         let earlier = shared.open.read(hash, if_earlier)??;
-        let may_be_own =
-            earlier.is_own && earlier.read_at > sent_at && sent_at.elapsed() >= SENT_AGAIN_AFTER;
+        let may_be_own = was_retried && earlier.is_own && earlier.read_at > sent_at;
         let is_copy = !may_be_own && (earlier.is_own || earlier.tx.is_authentic());
         let status = match earlier.novelty {
             Novelty::Doubted => Status::Accepted,

@@ -1,7 +1,5 @@
 //! Admission: what each answer to a send promises.
 
-use std::time::{Duration, Instant};
-
 use futures::future::join_all;
 use kestrel_chain::testing::{self, BALANCE, Wallet};
 use kestrel_protocol::{Reason, log::SignedTx};
@@ -54,14 +52,26 @@ async fn equal_sends_succeed_once_at_whichever_nodes_they_arrive() {
     for nonce in 0..10 {
         let payment = alice().pay(nonce, PAYEE, 1);
         let sends = [&first, &second, &first, &second].map(|rpc| rpc.try_send(&payment));
-        let began = Instant::now();
         let answers = join_all(sends).await;
         let (successes, errors): (Vec<_>, Vec<_>) = answers.into_iter().partition(Result::is_ok);
-        // A node cannot tell its own slow call, sent twice, from two sends.
-        let is_prompt = began.elapsed() < Duration::from_millis(100);
-        assert!(successes.len() == 1 || (successes.len() > 1 && !is_prompt), "{errors:?}");
+        assert_eq!(successes.len(), 1, "{errors:?}");
         errors.into_iter().for_each(|error| assert_already_known(&error.unwrap_err(), &payment));
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn equal_sends_in_one_batch_succeed_once_and_a_retry_inside_the_node_is_no_repeat() {
+    let (world, rpc) = World::start().await;
+    let payment = alice().pay(0, PAYEE, 1);
+    let calls = (0..10).map(|id| request(id, "eth_sendRawTransaction", json!([payment.raw])));
+    let replies = rpc.post(Value::from_iter(calls).to_string()).await;
+    assert_eq!(replies[0]["result"], json!(payment.hash));
+    (1..10).for_each(|id| assert_already_known(&replies[id]["error"], &payment));
+
+    let retried = alice().pay(1, PAYEE, 1);
+    world.stores().loses_one_reply = true;
+    rpc.send(&retried).await;
+    assert_eq!(world.stores().copies(retried.hash), 2);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

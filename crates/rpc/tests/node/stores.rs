@@ -44,6 +44,8 @@ pub struct Stores {
     pub backlog_is_full: bool,
     /// Appends take effect, but their replies are lost.
     pub loses_replies: bool,
+    /// The same, for the next append only.
+    pub loses_one_reply: bool,
     /// Appends that are still on their way, while there is a list to put them in.
     pub delayed: Option<Vec<(NodeTag, AppendBy)>>,
     pub log_is_down: bool,
@@ -92,6 +94,7 @@ impl Stores {
             hides_start: false,
             backlog_is_full: false,
             loses_replies: false,
+            loses_one_reply: false,
             delayed: None,
             log_is_down: false,
             ledger_is_down: false,
@@ -275,7 +278,7 @@ fn unless(is_down: bool) -> Result<(), CallError> {
 fn answer<C: kestrel_protocol::Call>(
     net: &Net,
     stores: &Arc<Mutex<Stores>>,
-    answer: fn(&mut Stores, (NodeTag, C)) -> Result<C::Reply, CallError>,
+    answer: impl Fn(&mut Stores, (NodeTag, C)) -> Result<C::Reply, CallError> + Send + Sync + 'static,
 ) {
     let stores = stores.clone();
     net.handle(move |caller: Caller, call: C| {
@@ -304,7 +307,8 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
             return Err(CallError::InDoubt("delayed".into()));
         }
         let answers = stores.take(call);
-        if stores.loses_replies { Err(CallError::InDoubt("lost".into())) } else { Ok(answers) }
+        let is_lost = std::mem::take(&mut stores.loses_one_reply) || stores.loses_replies;
+        if is_lost { Err(CallError::InDoubt("lost".into())) } else { Ok(answers) }
     });
     answer(net, stores, |stores, (_, GetLogEnd)| unless(stores.log_is_down).map(|()| stores.end()));
     answer(net, stores, |stores, (_, CheckLog { before })| {

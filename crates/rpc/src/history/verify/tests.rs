@@ -1,0 +1,106 @@
+use std::sync::Arc;
+
+use alloy_consensus::Header;
+use alloy_primitives::B256;
+use kestrel_chain::{
+    PendingBlock, Step,
+    testing::{self, Log, Wallet},
+};
+use kestrel_protocol::{
+    Answer, Denial, Manifest, Question, Reason,
+    result::{DeniedLegs, Ending, Grounds, Payout},
+};
+
+use super::*;
+use crate::read::live_block::{BlockStage, LiveBlock};
+
+/// A block that includes a token transfer and a payment, and refuses a leg and a spent nonce.
+fn block() -> (Arc<LiveBlock>, BlockResult) {
+    let (alice, bob) = (Wallet::new(0), Wallet::new(1));
+    let (_, genesis) = testing::genesis(testing::params(), &[alice.address, bob.address]);
+    let mut log = Log::default();
+    log.append(alice.pay_token(0, bob.address, 1));
+    log.append(alice.pay(1, bob.address, 1));
+    log.append(bob.withdraw(0, B256::ZERO, B256::ZERO, "bank-02", 5));
+    log.append(alice.pay(1, bob.address, 2));
+    log.cut(2_000);
+    let (steps, params): (Vec<&Step>, _) = (log.steps.iter().collect(), genesis.params.clone());
+    let mut pending = PendingBlock::new(genesis);
+    pending.run(&steps, steps.len(), &mut |_, question| match question {
+        Question::Open { .. } => Some(testing::hold_all(&params, question)),
+        Question::Legs { .. } => {
+            Some(Answer::Denied(Denial { leg: 0, reason: Reason::BankFrozen }))
+        }
+    });
+    let live = LiveBlock::new(pending.seal().into(), BlockStage::Proved, Times::default());
+    let Summary { header, payout, .. } = live.summary();
+    let outcomes = (0..4).map(|index| live.outcome(index)).collect();
+    (live, BlockResult { header, payout, outcomes, state_diff: None })
+}
+
+fn receipt(result: &mut BlockResult, index: usize) -> &mut Executed {
+    let Ending::Included(ran) = &mut result.outcomes[index].ending else { panic!("it ran") };
+    ran
+}
+
+fn denial(result: &mut BlockResult) -> (&mut Grounds, &mut DeniedLegs) {
+    let Ending::Denied(grounds, legs) = &mut result.outcomes[2].ending else {
+        panic!("it did not")
+    };
+    (grounds, legs)
+}
+
+#[test]
+fn a_true_result_gives_the_summary_that_executing_it_gave() {
+    let (live, result) = block();
+    assert_eq!(verify(&result, &live.block.proposal()), Ok(live.summary()));
+}
+
+#[test]
+fn a_change_to_any_field_is_caught() {
+    type Change = fn(&mut BlockResult);
+    const STRANGER: Address = Address::repeat_byte(1);
+    let changes: [(Change, Forgery); 21] = [
+        (|it| it.header = Header { timestamp: 1, ..(*it.header).clone() }.into(), Forgery::Header),
+        (|it| it.outcomes[0].hash = B256::ZERO, Forgery::Hash),
+        (|it| it.outcomes[2].raw = it.outcomes[3].raw.clone(), Forgery::Hash),
+        (|it| it.outcomes.swap(0, 1), Forgery::Transactions),
+        (|it| drop(it.outcomes.remove(1)), Forgery::Transactions),
+        (|it| it.outcomes[1].ending = it.outcomes[3].ending.clone(), Forgery::Transactions),
+        (|it| it.outcomes[1].sender = STRANGER, Forgery::Sender),
+        (|it| receipt(it, 0).success = false, Forgery::Receipts),
+        (|it| receipt(it, 0).logs[0].address = STRANGER, Forgery::Receipts),
+        (|it| receipt(it, 1).cumulative_gas_used = 0, Forgery::Receipts),
+        (|it| receipt(it, 1).gas_used += 1, Forgery::Receipts),
+        (|it| receipt(it, 1).first_log += 1, Forgery::Receipts),
+        (|it| drop(it.outcomes.pop()), Forgery::Refusals),
+        (|it| it.outcomes.push(it.outcomes[0].clone()), Forgery::Refusals),
+        (|it| it.outcomes.swap(2, 3), Forgery::Refusals),
+        (|it| it.outcomes[2].sender = STRANGER, Forgery::Refusals),
+        (|it| denial(it).0.reason = Reason::AllocationRevoked, Forgery::Refusals),
+        (|it| denial(it).0.next_nonce += 1, Forgery::Refusals),
+        (|it| denial(it).1.caller = STRANGER, Forgery::Refusals),
+        (|it| denial(it).1.legs[0].id = B256::ZERO, Forgery::Refusals),
+        (
+            |it| {
+                it.payout =
+                    Some(Payout { index: 0, validator_index: 0, address: STRANGER, gwei: 1 })
+            },
+            Forgery::Payout,
+        ),
+    ];
+    let (live, result) = block();
+    for (index, (change, forgery)) in changes.into_iter().enumerate() {
+        let mut forged = result.clone();
+        change(&mut forged);
+        assert_eq!(verify(&forged, &live.block.proposal()), Err(forgery), "change {index}");
+    }
+}
+
+#[test]
+fn no_peer_is_believed_about_a_block_of_version_1() {
+    let (live, result) = block();
+    let committed =
+        Proposal { manifest: Manifest::V1(Default::default()), ..live.block.proposal() };
+    assert_eq!(verify(&result, &committed), Err(Forgery::Refusals));
+}
