@@ -66,6 +66,24 @@ async fn a_statement_shows_a_withdrawal_and_a_deposit_as_kestrel_settled_them() 
 }
 
 #[tokio::test]
+async fn both_banks_statements_show_a_payments_reference_and_beneficiary() {
+    let devnet = Devnet::start(&[]).await;
+    let offer = "bank --as bank-01 allocate 5 --to bank-02 --drawer any --show-funds";
+    let offered = json(&devnet, offer).await;
+    assert_eq!(offered["showFunds"], true);
+    let id: B256 = offered["id"].as_str().unwrap().parse().unwrap();
+    run(&devnet, &format!("bank --as bank-02 accept {id}")).await.succeeded();
+    let call = (B256::ZERO, id, "bank-02".into(), "=INV 7".into(), "Smith, Ann".into());
+    let call = gateway::withdrawForCall::new(call).abi_encode().into();
+    let hash = devnet.client.send(BulkWallets::dev_key(0), gateway::ADDRESS, coins(4), call).await;
+    assert_eq!(outcome(&devnet.client, hash.unwrap()).await.status, "finalized");
+    for bank in ["bank-01", "bank-02"] {
+        let statement = run(&devnet, &format!("bank --as {bank} statement")).await.succeeded();
+        assert!(statement.ends_with(",'=INV 7,\"Smith, Ann\"\n"), "{statement}");
+    }
+}
+
+#[tokio::test]
 async fn the_operator_freezes_a_bank_changes_confirmers_and_rotates_a_token() {
     let devnet = Devnet::start(&[]).await;
     let allocate = "bank --as bank-01 allocate 1 --to bank-02 --drawer any --expires 1h";
