@@ -1,5 +1,7 @@
 # The old-disk rule, as built on openraft
 
+This rule survived one bad disk. [bad-disk-rule.md](bad-disk-rule.md) replaces it and its model, and keeps its way of making openraft obey.
+
 The starting rule: after every start a replica is recovering and its acknowledgements do not count; it rejoins on an
 entry appended after its start and committed without it; an election that counts a recovering voter needs 3 of 3 or
 4 of 5, each vote requested with the voter's nonce. Building it left one gap and found two holes.

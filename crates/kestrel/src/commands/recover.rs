@@ -7,7 +7,7 @@ use anyhow::{Context, bail};
 use kestrel_ledger::rules::Ledger;
 use kestrel_log::Log;
 use kestrel_net::Net;
-use kestrel_node::{Alarm, Status, cluster::Cluster, config::Config};
+use kestrel_node::{Status, cluster::Cluster, config::Config};
 use kestrel_protocol::Role;
 use kestrel_raft::admin::{self, GroupSurvey, Holding, Inspection};
 
@@ -145,7 +145,6 @@ pub fn stopped_replica(config: &Config, force: bool) -> anyhow::Result<()> {
     }?;
     println!("{name} got to {holding}.");
     if force {
-        Alarm::clear(data_dir)?;
         println!(
             "At its next start it bootstraps the {role} group anew. Start every {role} node in the \
              topology; the others will drop their data and copy {name}'s."

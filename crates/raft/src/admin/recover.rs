@@ -2,11 +2,12 @@
 
 use std::{fmt, path::Path};
 
+use kestrel_node::Alarm;
 use serde::{Deserialize, Serialize};
 
 use super::AdminError;
 use crate::{
-    Machine,
+    Fatal, Machine,
     quorum::QuorumTracker,
     rejoin::BootId,
     store::{folder::Folder, log::Log},
@@ -47,9 +48,10 @@ pub fn holding<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError> {
 }
 
 /// Makes the stopped replica in `data_dir` bootstrap its group anew at its next start. Whatever
-/// only other replicas held is lost for good, even if it was acknowledged.
+/// only other replicas held is lost for good, even if it was acknowledged. It lifts any alarm.
 pub fn force_recovery<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError> {
     let holding = holding::<M>(data_dir)?;
     Folder::of::<M>(data_dir).set_forced(true)?;
+    Alarm::clear(data_dir).map_err(|error| Fatal::io(data_dir, &error))?;
     Ok(holding)
 }

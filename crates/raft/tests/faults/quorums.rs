@@ -4,11 +4,12 @@ use std::{fs, time::Duration};
 
 use kestrel_faults::{Fault, Syncs};
 use kestrel_protocol::Role;
-use kestrel_raft::admin::{GroupSurvey, Inspection};
+use kestrel_raft::admin::{self, GroupSurvey, Inspection};
 
 use crate::{
     disks::{files_named, outrun_every_log, outrun_the_log},
     group::{Group, copy_folder, eventually},
+    member::Numbering,
 };
 
 impl Group {
@@ -254,7 +255,7 @@ async fn a_true_disk_returns(after_compaction: bool) {
         group.cut_power(member);
         group.swap_disks(member);
     }
-    group.client.acknowledged.lock().clear();
+    let true_history = std::mem::take(&mut *group.client.acknowledged.lock());
     holders.iter().chain(&behind).for_each(|member| group.start(*member));
     group.verify().await;
     group.kill(witness);
@@ -278,6 +279,14 @@ async fn a_true_disk_returns(after_compaction: bool) {
     }
     assert_eq!(group.output(witness).contains("copied the tables"), after_compaction);
     assert!(tables.iter().any(|file| file.exists()), "the evidence is gone");
+    group.verify().await;
+
+    // The operator takes the witness's history after all.
+    group.running().into_iter().for_each(|member| group.kill(member));
+    admin::force_recovery::<Numbering>(&group.data(witness)).unwrap();
+    *group.client.acknowledged.lock() = true_history;
+    holders.iter().chain(&behind).for_each(|member| group.start(*member));
+    eventually("the witness to serve", async || group.client.try_read(witness).await.ok()).await;
     group.verify().await;
 }
 
