@@ -81,10 +81,12 @@ impl Builder {
         events.iter().for_each(|event| self.observe(now_ms, event));
         self.holds.send(now_ms, &self.chain, extends_list, &mut self.requests);
 
-        if self.has_read_log() && !self.chain.is_behind_ledger() && !self.holds.is_barred() {
-            self.release_provers(now_ms);
-            self.order_proofs(now_ms);
-            self.order_late_copies(now_ms);
+        if !self.chain.is_behind_ledger() && !self.holds.is_barred() {
+            if self.has_read_log() {
+                self.release_provers(now_ms);
+                self.order_proofs(now_ms);
+                self.order_late_copies(now_ms);
+            }
             self.commit_blocks(now_ms);
             self.book.fetch_settled(now_ms, &mut self.requests);
         }
@@ -188,8 +190,8 @@ impl Builder {
         let asks = self.chain.question().is_some_and(|(index, _)| index >= end.len);
         let is_needed = asks || !self.chain.predictions().is_empty() || self.turn.is_lead();
         is_needed
-            && !self.chain.is_behind_ledger()
             && self.turn.is_due(Task::Extend(epoch, end.len))
+            && !self.chain.is_behind_ledger()
     }
 
     fn has_read_log(&self) -> bool {
@@ -209,9 +211,8 @@ impl Builder {
         let ends = opens_block
             .then(|| Ends::new(now_ms, &self.chain, &self.provers, &self.lost_ends))
             .flatten();
-        let judges_legs = predicts
-            && self.book.can_judge()
-            && !self.holds.awaits_fresher_copy(now_ms, self.book.version());
+        let is_copy_stale = self.holds.awaits_fresher_copy(now_ms, self.book.version());
+        let judges_legs = predicts && self.book.can_judge() && !is_copy_stale;
         self.chain.advance_with(&mut Predictions { book: &mut self.book, judges_legs, ends })
     }
 

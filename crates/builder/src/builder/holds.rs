@@ -12,20 +12,18 @@ use super::retry::Retry;
 const RETRY_MS: u64 = 50;
 /// How often a barred builder asks whether it still is.
 const BARRED_RETRY_MS: u64 = 1_000;
-/// The longest wait for the copy after a wrong prediction. It is shorter than a stagger. A builder
-/// whose feed is stuck then goes on with the old copy, and pays a round trip for each mistake.
-const FRESH_COPY_MS: u64 = 250;
+/// The longest wait for the copy after a wrong prediction. It is longer than a stagger, so a standby
+/// takes over from a lead whose feed is stuck. With no standby, the lead goes on with its old copy.
+const FRESH_COPY_MS: u64 = 700;
 
 /// The list's epoch and end.
 type ListEnd = (u64, HoldPoint);
 
-/// What follows a wrong prediction of legs, while banks' edits wait for this builder.
+/// A version of the sources that would have prevented a wrong prediction.
 #[derive(Clone, Copy)]
-struct CatchUp {
-    sources_version: u64,
-    waits_until_ms: u64,
-    /// Where the log ended at the time.
-    to: Position,
+struct Awaited {
+    version: u64,
+    until_ms: u64,
 }
 
 #[derive(Default)]
@@ -36,7 +34,10 @@ pub struct Holds {
     stale: Option<ListEnd>,
     /// The end that this builder's last entries made.
     written: Option<ListEnd>,
-    catch_up: Option<CatchUp>,
+    /// It stays past its deadline until the copy has it, so a stuck feed is waited for only once.
+    awaited: Option<Awaited>,
+    /// Where the log ended at the last wrong prediction, while banks' edits wait for this builder.
+    catch_up_to: Option<Position>,
     is_barred: bool,
     /// The last epoch in which Harrowgate answered. A bar always comes with a new one.
     answered_epoch: Option<u64>,
@@ -53,10 +54,9 @@ impl Holds {
     }
 
     /// Whether a copy at this version would only repeat the last mistake.
-    pub fn awaits_fresher_copy(&self, now_ms: u64, version: Option<u64>) -> bool {
-        self.catch_up.is_some_and(|catch_up| {
-            version < Some(catch_up.sources_version) && now_ms < catch_up.waits_until_ms
-        })
+    pub fn awaits_fresher_copy(&mut self, now_ms: u64, version: Option<u64>) -> bool {
+        self.awaited.take_if(|awaited| version >= Some(awaited.version));
+        self.awaited.is_some_and(|awaited| now_ms < awaited.until_ms)
     }
 
     /// Sends the predictions, if `is_due`. A call with none lets banks' edits go on, or finds out
@@ -72,8 +72,8 @@ impl Holds {
         let predictions = if is_due { fitting(chain.predictions()) } else { &[] };
         let is_caught_up = is_due
             && predictions.len() == chain.predictions().len()
-            && self.catch_up.is_none_or(|catch_up| chain.executed_to() >= catch_up.to);
-        let releases_edits = is_caught_up && self.catch_up.is_some();
+            && self.catch_up_to.is_none_or(|position| chain.executed_to() >= position);
+        let releases_edits = is_caught_up && self.catch_up_to.is_some();
         let may_be_barred = self.is_barred || self.answered_epoch != Some(epoch);
         if !predictions.is_empty() || releases_edits || may_be_barred {
             let predictions = predictions.to_vec();
@@ -99,16 +99,15 @@ impl Holds {
         }
         match reply.stopped {
             None => {
-                self.catch_up.take_if(|_| call.is_caught_up);
+                self.catch_up_to.take_if(|_| call.is_caught_up);
                 self.retry.succeed();
             }
             Some(Stopped::WrongPrediction) => {
                 if !matches!(reply.answers.last(), Some(Answer::End { .. })) {
-                    self.catch_up = Some(CatchUp {
-                        sources_version: reply.sources_version,
-                        waits_until_ms: now_ms + FRESH_COPY_MS,
-                        to: chain.log_end(),
-                    });
+                    let until_ms =
+                        self.awaited.map_or(now_ms + FRESH_COPY_MS, |last| last.until_ms);
+                    self.awaited = Some(Awaited { version: reply.sources_version, until_ms });
+                    self.catch_up_to = Some(chain.log_end());
                 }
                 self.retry.succeed();
             }

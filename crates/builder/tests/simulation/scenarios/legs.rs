@@ -179,6 +179,24 @@ fn a_builder_whose_copy_is_stuck_still_gets_every_leg_judged_rightly() {
 }
 
 #[test]
+fn a_lead_whose_copy_is_stuck_gives_way_or_if_alone_pays_a_round_trip_for_each_mistake() {
+    for (builders, most_ms) in [(2, 300), (1, 700 + 20 * 2 * TICK_MS)] {
+        let mut world = World::new(1, Shape { wallets: 20, ..shape(builders, 14) });
+        let id = lasting_allocation(&mut world, 100);
+        world.run_idle(1_300);
+        world.node("builder-0").until.no_sources_ms = u64::MAX;
+        edit(&mut world, id, Edit::Revoke);
+        (0..20).for_each(|n| {
+            world.post(0, payout(Reference::Counter, id, 1).sign(Wallet::new(n), 0, 0))
+        });
+        world.drain();
+        assert_eq!(world.promises.count(Denials), 20);
+        let refusal_ms = world.promises.observer.longest_refusal_ms;
+        assert!(refusal_ms <= most_ms + 250, "{builders} builders: {refusal_ms} ms");
+    }
+}
+
+#[test]
 fn good_legs_whose_ids_come_from_the_block_number_all_settle_across_cuts_and_rewinds() {
     let mut world = with_customers(CROWD);
     let ids: Vec<_> = (0..CROWD).map(|_| lasting_allocation(&mut world, 3)).collect();

@@ -68,6 +68,19 @@ fn a_barred_builder_stands_aside_and_says_why_until_the_operator_lifts_the_bar()
 }
 
 #[test]
+fn an_rpc_node_that_never_stops_forging_costs_little_time() {
+    let mut world = running(14);
+    for _ in 0..100 {
+        world.play_forger();
+        world.run_with_load(200);
+    }
+    world.drain();
+    assert_eq!([Voids, Bars].map(|count| world.promises.count(count)), [100, 0]);
+    // A verifier repeats a report after half a second.
+    assert_waits_at_most(&world, FLOOR_MS + SLACK_MS + 500);
+}
+
+#[test]
 fn a_forged_withdrawal_holds_nothing_bars_nobody_and_leaves_the_true_one_its_hash() {
     let mut world = with_builders(1, 14);
     let (id, victim) = (lasting_allocation(&mut world, 100), Wallet::new(0));

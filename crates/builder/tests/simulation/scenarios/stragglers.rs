@@ -106,6 +106,14 @@ fn a_builders_death_costs_one_stagger_however_much_waits_behind_a_bad_leg() {
     assert_costs_only_a_stagger(&world);
 }
 
+#[test]
+fn a_builders_death_costs_one_stagger_when_blocks_are_short() {
+    let mut world = World::new(1, Shape { interval_ms: 200, ..shape(2, 70) });
+    world.run_with_load(7_000);
+    kill(&mut world, "builder-0");
+    assert_waits_at_most(&finish(world), PROOF_MS + 200 + SLACK_MS + 300);
+}
+
 /// Longer than every stagger, every time limit on a call, and a proof.
 #[test]
 fn a_block_that_is_slow_to_execute_on_every_node_is_waited_for_and_proved_once() {
