@@ -38,21 +38,20 @@ fn time_ms<T>(work: impl FnOnce() -> T) -> (T, f64) {
 fn main() {
     let mut numbers = std::env::args().filter_map(|argument| argument.parse::<usize>().ok());
     let (count, per_block) = (numbers.next().unwrap_or(400_000), numbers.next().unwrap_or(3000));
-    let mut traffic = Traffic::among(count);
-    let (_, mut head) = testing::genesis(testing::params(), &traffic.addresses);
-    let mut log = Log::default();
-
     println!("block  role      execute_ms  seal_ms  tx_per_s");
-    for number in 1..=2 * BLOCKS {
-        (0..per_block).for_each(|_| drop(log.append(traffic.next_tx())));
-        log.cut(2000);
-        let (mut pending, stops) = (PendingBlock::new(head), number % 2 == 0);
-        let ((), execute_ms) = time_ms(|| execute(&mut pending, &log, stops));
-        let (block, seal_ms) = time_ms(|| pending.seal());
-        assert_eq!(block.receipts.iter().filter(|receipt| receipt.success).count(), per_block);
-        head = block.into();
-        let (role, rate) =
-            (if stops { "follower" } else { "builder" }, per_block as f64 / execute_ms * 1e3);
-        println!("{number:5}  {role:8}  {execute_ms:10.1}  {seal_ms:7.1}  {rate:8.0}");
+    for (role, stops) in [("builder", false), ("follower", true)] {
+        let (mut traffic, mut log) = (Traffic::among(count), Log::default());
+        let (_, mut head) = testing::genesis(testing::params(), &traffic.addresses);
+        for number in 1..=BLOCKS {
+            (0..per_block).for_each(|_| drop(log.append(traffic.next_tx())));
+            log.cut(2000);
+            let mut pending = PendingBlock::new(head);
+            let ((), execute_ms) = time_ms(|| execute(&mut pending, &log, stops));
+            let (block, seal_ms) = time_ms(|| pending.seal());
+            assert_eq!(block.receipts.iter().filter(|receipt| receipt.success).count(), per_block);
+            head = block.into();
+            let rate = per_block as f64 / execute_ms * 1e3;
+            println!("{number:5}  {role:8}  {execute_ms:10.1}  {seal_ms:7.1}  {rate:8.0}");
+        }
     }
 }

@@ -4,8 +4,8 @@
 //! have paid by another transaction. So there can be many, and nothing here costs more for that
 //! than a logarithm: copies share their maps, and the digest is kept up to date with each edit.
 
-use alloy_primitives::{Address, B256};
-use imbl::{HashMap, OrdMap, OrdSet};
+use alloy_primitives::{Address, B256, map::FbBuildHasher};
+use imbl::{GenericHashMap, OrdMap, OrdSet, shared_ptr::DefaultSharedPtr};
 use kestrel_protocol::TxHash;
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +44,7 @@ pub(crate) struct Tombstones {
     by_nonce: OrdMap<(Address, u64, TxHash), u128>,
     by_price: OrdSet<(Address, u128, u64, TxHash)>,
     /// Only those that have a tombstone or a floor.
-    senders: HashMap<Address, Sender>,
+    senders: GenericHashMap<Address, Sender, FbBuildHasher<20>, DefaultSharedPtr>,
     sum: LatticeHash,
 }
 
@@ -87,7 +87,7 @@ impl Tombstones {
     }
 
     pub fn has_any(&self, sender: Address) -> bool {
-        !self.senders.is_empty() && self.senders.contains_key(&sender)
+        self.senders.contains_key(&sender)
     }
 
     pub fn has(&self, sender: Address, nonce: u64, hash: TxHash) -> bool {
