@@ -7,7 +7,7 @@ use kestrel_protocol::{
     Denial, Submission,
     holds::{ExtendHolds, Extended, MAX_EXTENSION, Object},
     judge::GetSettledIds,
-    ledger::{CheckLegs, GetConfirmers, GetHead, Heartbeat, Verdict},
+    ledger::{CheckLegs, GetConfirmers, GetHead, Reopen, Verdict},
 };
 use kestrel_raft::{Error, ReadTables, Replica};
 use metrics::counter;
@@ -28,10 +28,8 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, genesis_config: &Arc<GenesisC
         let Server { replica, genesis_config } = this.clone();
         async move { Ok(commit(&replica, genesis_config, submission).await?) }
     });
-    let (this, generation) = (server.clone(), replica.identity().generation);
-    net.handle(move |_: Caller, _: GetHead| {
-        this.clone().read(move |ledger, _| Heartbeat { generation, ..ledger.heartbeat() })
-    });
+    let this = server.clone();
+    net.handle(move |_: Caller, _: GetHead| this.clone().read(|ledger, _| ledger.heartbeat()));
     let this = server.clone();
     net.handle(move |_: Caller, _: GetConfirmers| {
         this.clone().read(|ledger, _| ledger.confirmers().clone())
@@ -40,6 +38,11 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, genesis_config: &Arc<GenesisC
     net.handle(move |_: Caller, call: GetSettledIds| {
         let replica = this.replica.clone();
         async move { Ok(blocking(move || read_settled_ids(call, &replica.view())).await) }
+    });
+    let this = server.clone();
+    net.handle(move |_: Caller, Reopen { generation }| {
+        let replica = this.replica.clone();
+        async move { Ok(replica.submit(Command::Reopen { generation }.into()).await.map(drop)?) }
     });
     net.handle(move |_: Caller, call: CheckLegs| server.clone().check_legs(call));
 }

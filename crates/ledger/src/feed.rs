@@ -135,8 +135,7 @@ impl Follower {
 
 impl Publisher {
     fn update_for(&self, position: FollowLedger) -> Shared {
-        let mut update = self.replica.read(|ledger, _| ledger.holds_update(&position));
-        update.heartbeat.generation = self.replica.identity().generation;
+        let update = self.replica.read(|ledger, _| ledger.holds_update(&position));
         let update = add_commits(update, &position, &self.replica.view());
         let mut next = position;
         let follows = next.advance(&update);

@@ -72,6 +72,9 @@ async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
         gauge!("kestrel_ledger_head").set(head as f64);
         gauge!("kestrel_ledger_open_allocations").set(open as f64);
         gauge!("kestrel_ledger_held_legs").set(held as f64);
+        let is_closed = replica.read(|ledger, _| ledger.is_closed());
+        health.set("closedForReview", is_closed.then_some(true));
+        gauge!("kestrel_ledger_closed_for_review").set(u8::from(is_closed));
         barred = report_bars(replica, health, &barred);
         sleep(REPORT_INTERVAL).await;
     }

@@ -171,6 +171,11 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
         // The other roles wait for these two, so naming them as well would mislead.
         return missing;
     }
+    if of(Role::Ledger).any(|node| node.leads() && node.details.contains_key("closedForReview")) {
+        let review = "the operator to review the restored tokens and freezes, and then to run \
+                      `kestrel operator reopen`";
+        missing.push(review.into());
+    }
     for role in [Role::Builder, Role::Prover] {
         if !of(role).any(NodeReport::is_ready) {
             missing.push(format!("a {role} (none is ready)"));

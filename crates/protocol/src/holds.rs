@@ -166,6 +166,8 @@ pub enum Stopped {
     ListFull,
     /// A verifier found a false entry of this builder's, and the operator has not lifted the bar.
     Barred,
+    /// The next question has legs, and the operator has not reopened the ledger since a restore.
+    ClosedForReview,
 }
 
 /// A verifier's execution asks another question than the list's entry that ends at `entry`.

@@ -65,6 +65,14 @@ call!(GetHead => Heartbeat, "/ledger/GetHead", Role::FOLLOWERS);
 pub struct GetConfirmers;
 call!(GetConfirmers => BTreeMap<String, PublicKey>, "/ledger/GetConfirmers", Role::FOLLOWERS);
 
+/// Ends the review that follows the restore which began this generation. It takes the operator's
+/// certificate, because the operator's token is one of those that the restore may have brought back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reopen {
+    pub generation: u64,
+}
+call!(Reopen => (), "/ledger/Reopen", &[Role::Operator]);
+
 /// Streams commits and the hold list, with heartbeats. Served by any replica in touch with its
 /// leader, and by relays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

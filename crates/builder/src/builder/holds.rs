@@ -115,7 +115,9 @@ impl Holds {
                 self.stale = Some((call.epoch, call.after));
                 self.retry.fail(now_ms, RETRY_MS);
             }
-            Some(Stopped::Barred) => self.retry.fail(now_ms, BARRED_RETRY_MS),
+            Some(Stopped::Barred | Stopped::ClosedForReview) => {
+                self.retry.fail(now_ms, BARRED_RETRY_MS)
+            }
             Some(Stopped::BadEnd | Stopped::BadQuestion | Stopped::ListFull) => {
                 self.retry.fail(now_ms, RETRY_MS);
             }

@@ -36,7 +36,7 @@ async fn call(net: &Net, request: Request) -> Result<Reply, CallError> {
                 Some(why @ (Stopped::BadEnd | Stopped::BadQuestion | Stopped::ListFull)) => {
                     tracing::warn!(?why, "Harrowgate will not extend the hold list");
                 }
-                Some(Stopped::Stale | Stopped::Barred) | None => {}
+                Some(Stopped::Stale | Stopped::Barred | Stopped::ClosedForReview) | None => {}
             }
             Reply::Extended(Some(reply))
         }

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use alloy_primitives::{B256, U64, U256};
 use anyhow::Context;
 use futures::{Stream, StreamExt, stream};
+use kestrel_ledger::rules::NUMBERS_PER_GENERATION;
 use kestrel_net::Net;
 use kestrel_protocol::{Position, PublicKey, Role, Submission, log::GetLogEnd};
 use serde::{Deserialize, de::DeserializeOwned};
@@ -49,6 +50,8 @@ pub struct Confirmers {
 #[serde(rename_all = "camelCase")]
 pub struct Update {
     pub seq: U64,
+    /// The number before it, in the update with which a restore makes the numbers jump.
+    pub previous: Option<U64>,
     pub kind: String,
     pub amount: U256,
     pub free: U256,
@@ -118,13 +121,24 @@ impl Records {
         &self,
         bank: &str,
     ) -> anyhow::Result<impl Stream<Item = anyhow::Result<UpdatePage>>> {
-        let first = self.updates(bank, 0).await?;
-        let starts = (UPDATES_PAGE..first.last.to()).step_by(UPDATES_PAGE as usize);
-        let rest = stream::iter(starts).map(async |after| {
+        let last = self.updates(bank, u64::MAX).await?.last.to::<u64>();
+        let base = last - last % NUMBERS_PER_GENERATION;
+        // Where an earlier generation's numbers end is not known, so its pages come one by one.
+        let earlier = stream::try_unfold(0, move |after| async move {
+            if after >= base {
+                return Ok(None);
+            }
+            let mut page = self.updates(bank, after).await?;
+            let end = page.updates.last().map_or(base, |update| update.seq.to());
+            page.updates.retain(|update| update.seq.to::<u64>() < base);
+            Ok(Some((page, end)))
+        });
+        let starts = (base..last).step_by(UPDATES_PAGE as usize);
+        let latest = stream::iter(starts).map(async |after| {
             let (this, bank) = (self.clone(), bank.to_owned());
             tokio::spawn(async move { this.updates(&bank, after).await }).await?
         });
-        Ok(stream::iter([Ok(first)]).chain(rest.buffered(PAGES_AHEAD)))
+        Ok(earlier.chain(latest.buffered(PAGES_AHEAD)))
     }
 
     async fn updates(&self, bank: &str, after: u64) -> anyhow::Result<UpdatePage> {

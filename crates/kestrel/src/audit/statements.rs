@@ -29,7 +29,7 @@ impl<'a> Statement<'a> {
 
     pub fn read(&mut self, update: &Update, legs: &mut Settlements, report: &mut Report) {
         let row = format_args!("{}'s update {}", self.bank, update.seq);
-        if update.seq != self.seq.saturating_add(U64::ONE) {
+        if update.previous.unwrap_or(update.seq.saturating_sub(U64::ONE)) != self.seq {
             report.find(Check::Cash, format!("{row} follows {}", self.seq));
         }
         let is_recipient = update.recipient.as_deref() == Some(self.bank);

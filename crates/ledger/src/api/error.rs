@@ -4,7 +4,7 @@ use jsonrpsee::types::ErrorObjectOwned;
 use serde_json::json;
 
 use super::views::Quantity;
-use crate::rules::CommandError;
+use crate::rules::{CommandError, Undone};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -14,6 +14,12 @@ pub enum Error {
     Unknown { field: &'static str, what: &'static str, name: String },
     #[error(transparent)]
     Refused(#[from] CommandError),
+    #[error(
+        "{field}: Harrowgate has been restored from a backup, which undid that update. Discard \
+         everything past number {0}, and resume with {field} = {0:#x}",
+        undone.resume_after
+    )]
+    Undone { field: &'static str, undone: Undone },
     #[error("this replica has too much waiting; nothing was applied, so try again")]
     Busy,
     #[error("{0}; a write may or may not have applied, so send it again unchanged, to any replica")]
@@ -41,10 +47,12 @@ impl From<Error> for ErrorObjectOwned {
         let (code, reason, field) = match &error {
             Error::InvalidParams { field, .. } => (-32602, "invalid_params", Some(field.as_str())),
             Error::Unknown { field, .. } => (-32000, "unknown_bank", Some(*field)),
+            Error::Undone { field, .. } => (-32000, "history_restored", Some(*field)),
             Error::Refused(refusal) => {
                 let (code, field) = match refusal {
                     CommandError::Unauthenticated => (-32001, None),
                     CommandError::Forbidden => (-32003, None),
+                    CommandError::ClosedForReview => (-32005, None),
                     CommandError::CommandIdReused => (-32000, Some("commandId")),
                     CommandError::ExpiryInPast => (-32000, Some("expiresAt")),
                     _ => (-32000, None),
@@ -64,6 +72,10 @@ impl From<Error> for ErrorObjectOwned {
         ) = error
         {
             data["available"] = json!(Quantity(available));
+        }
+        if let Error::Undone { undone, .. } = error {
+            data["resumeAfter"] = json!(Quantity::from(undone.resume_after));
+            data["generation"] = json!(Quantity::from(undone.generation));
         }
         Self::owned(code, error.to_string(), Some(data))
     }

@@ -33,7 +33,8 @@ impl Api {
             Read::GetHead => self.summary(fields, |ledger| {
                 let head = ledger.heartbeat();
                 let (number, time) = (Quantity::from(head.number), Quantity::from(head.time_ms));
-                json!({ "number": number, "hash": head.hash, "time": time })
+                let generation = Quantity::from(head.generation);
+                json!({ "number": number, "hash": head.hash, "time": time, "generation": generation })
             }),
             Read::GetParty => {
                 self.summary(fields, |_| json!({ "party": self.genesis_config.name(party) }))
@@ -134,15 +135,15 @@ impl Api {
 
     async fn get_updates(&self, caller: Party, mut fields: Fields<'_>) -> Answer {
         let party = self.subject(caller, &mut fields)?;
-        let after = fields.optional("after", Fields::number)?.unwrap_or(0);
+        let (numbering, after) = self.resume(party, &mut fields, "after")?;
         let limit = fields.limit(limits::UPDATES_PER_DEFAULT_PAGE, limits::UPDATES_PER_PAGE)?;
         fields.finish()?;
         let recent = self.replica.read(|ledger, _| ledger.updates(party, after));
         let answer = self.history(caller, move |view, genesis_config| {
-            let last = recent.last.into();
+            let last = numbering.number(recent.last).into();
             let updates = recent.read(limit, view);
             render(&views::UpdatePage {
-                updates: views::updates(party, after, &updates, genesis_config),
+                updates: views::updates(party, &numbering, after, &updates, genesis_config),
                 last,
             })
         });
@@ -153,7 +154,7 @@ impl Api {
         let bank = self.subject_bank(caller, &mut fields)?;
         let state: Option<State> = fields.optional("state", Fields::take)?;
         let side: Option<Side> = fields.optional("role", Fields::take)?;
-        let cursor = fields.optional("cursor", Fields::number)?.unwrap_or(0);
+        let (numbering, cursor) = self.resume(Party::Bank(bank), &mut fields, "cursor")?;
         let limit =
             fields.limit(limits::ALLOCATIONS_PER_DEFAULT_PAGE, limits::ALLOCATIONS_PER_PAGE)?;
         fields.finish()?;
@@ -179,7 +180,7 @@ impl Api {
             }
             let found =
                 found.iter().map(|(id, found)| views::allocation(*id, found, genesis_config));
-            let cursor = listing.peek().map(|_| Quantity::from(cursor));
+            let cursor = listing.peek().map(|_| Quantity::from(numbering.number(cursor)));
             render(&json!({ "allocations": found.collect::<Vec<_>>(), "cursor": cursor }))
         });
         Ok(answer.await)

@@ -27,6 +27,7 @@ use tokio::sync::Semaphore;
 
 use super::{
     error::Error,
+    fields::Fields,
     limits::{HISTORY_READERS, TRANSPORT},
     methods::{COMMIT, Change, NOTIFICATION, Read, SUBSCRIBE, UNSUBSCRIBE},
     shares::{Share, Shares},
@@ -34,7 +35,7 @@ use super::{
     turns::{Turn, Turns},
     writer::Writer,
 };
-use crate::rules::{CommandError, GenesisConfig, Ledger, Party, token_hash};
+use crate::rules::{CommandError, GenesisConfig, Ledger, Numbering, Party, token_hash};
 
 const TOKEN_MEMORY: Duration = Duration::from_millis(100);
 
@@ -147,8 +148,10 @@ impl jsonrpc::Gate for Api {
 impl Api {
     /// The token's party as this replica has it, which may be out of date.
     pub fn party(&self, credential: Credential) -> Result<Party, Error> {
-        let party = self.replica.read(|ledger, _| ledger.authenticate(credential.0));
-        party.ok_or(CommandError::Unauthenticated.into())
+        self.replica.read(|ledger, _| match ledger.authenticate(credential.0) {
+            Some(Party::Bank(_)) if ledger.is_closed() => Err(CommandError::ClosedForReview.into()),
+            party => party.ok_or(CommandError::Unauthenticated.into()),
+        })
     }
 
     /// As [`Api::party`], but it seldom waits for the machine. Only for sharing out the replica,
@@ -176,6 +179,19 @@ impl Api {
         self.replica.barrier().await?;
         let party = self.party(credential)?;
         allows(party).then_some(party).ok_or(CommandError::Forbidden.into())
+    }
+
+    /// How `party`'s updates are numbered, and the place of the one that `field` names, if any.
+    pub fn resume(
+        &self,
+        party: Party,
+        fields: &mut Fields,
+        field: &'static str,
+    ) -> Result<(Numbering, u64), Error> {
+        let number = fields.optional(field, Fields::number)?.unwrap_or(0);
+        let numbering = self.replica.read(|ledger, _| ledger.numbering(party));
+        let place = numbering.place(number).map_err(|undone| Error::Undone { field, undone })?;
+        Ok((numbering, place))
     }
 
     /// Runs a read that may take long, a few at a time and without holding up the machine.

@@ -21,7 +21,7 @@ use super::{
     server::{Api, Credential},
     views::{self, render},
 };
-use crate::rules::Party;
+use crate::rules::{Numbering, Party};
 
 /// Updates that come closer together than this share a notification.
 const GATHER: Duration = Duration::from_millis(20);
@@ -34,6 +34,8 @@ struct Subscription<'a> {
     credential: Credential,
     caller: Party,
     party: Party,
+    numbering: Numbering,
+    /// The place of the last update that was sent.
     after: u64,
 }
 
@@ -67,9 +69,9 @@ async fn open<'a>(
     let caller = api.admit(credential, |party| Read::GetUpdates.allows(party)).await?;
     let mut fields = Fields::new(params)?;
     let party = api.subject(caller, &mut fields)?;
-    let after = fields.optional("after", Fields::number)?.unwrap_or(0);
+    let (numbering, after) = api.resume(party, &mut fields, "after")?;
     fields.finish()?;
-    Ok(Subscription { _permit, credential, caller, party, after })
+    Ok(Subscription { _permit, credential, caller, party, numbering, after })
 }
 
 impl Subscription<'_> {
@@ -96,8 +98,13 @@ impl Subscription<'_> {
                         .await
                     }
                 };
-                let message =
-                    render(&views::updates(self.party, self.after, &updates, &api.genesis_config));
+                let message = render(&views::updates(
+                    self.party,
+                    &self.numbering,
+                    self.after,
+                    &updates,
+                    &api.genesis_config,
+                ));
                 let bytes = message.get().len();
                 unread.wait_for_capacity(bytes, SUBSCRIBER_BYTES, TRANSPORT.unread_bytes).await;
                 sink.send(message).await?;

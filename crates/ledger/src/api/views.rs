@@ -8,8 +8,8 @@ use serde::{Serialize, Serializer};
 use serde_json::{Value, json, value::RawValue};
 
 use crate::rules::{
-    About, Allocation, BankId, Bar, Closure, GenesisConfig, Kind, Ledger, Party, Payee, SettledLeg,
-    Settlement, State, Update,
+    About, Allocation, BankId, Bar, Closure, GenesisConfig, Kind, Ledger, Numbering, Party, Payee,
+    SettledLeg, Settlement, State, Update,
 };
 
 pub fn render(view: &impl Serialize) -> Box<RawValue> {
@@ -239,18 +239,23 @@ pub struct UpdateView<'a> {
     party: Option<&'a str>,
     participant: Option<&'a str>,
     builder: Option<&'a str>,
+    generation: Option<Quantity>,
+    previous: Option<Quantity>,
 }
 
-/// `updates` are `party`'s, starting just past number `after`.
+/// `updates` are `party`'s, starting just past the place `after`.
 pub fn updates<'a>(
     party: Party,
+    numbering: &Numbering,
     after: u64,
     updates: &'a [Update],
     genesis_config: &'a GenesisConfig,
 ) -> Vec<UpdateView<'a>> {
     let numbered = updates.iter().enumerate();
     numbered
-        .map(|(index, each)| update(party, after + 1 + index as u64, each, genesis_config))
+        .map(|(index, each)| {
+            update(party, numbering.number(after + 1 + index as u64), each, genesis_config)
+        })
         .collect()
 }
 
@@ -284,6 +289,12 @@ fn update<'a>(
         About::Party(party) => UpdateView { party: Some(genesis_config.name(party)), ..view },
         About::Confirmer(ref name) => UpdateView { participant: Some(name), ..view },
         About::Builder(ref name) => UpdateView { builder: Some(name), ..view },
+        About::Restore { generation, previous, block } => UpdateView {
+            generation: Some(generation.into()),
+            previous: Some(previous.into()),
+            block_number: Some(block.into()),
+            ..view
+        },
         About::Block(number) => UpdateView { block_number: Some(number.into()), ..view },
     }
 }

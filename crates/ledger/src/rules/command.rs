@@ -46,6 +46,10 @@ pub enum Command {
         call: Object,
     },
     Commit(Box<Examined>),
+    /// The operator has reviewed the restore that began this generation.
+    Reopen {
+        generation: u64,
+    },
 }
 
 /// A [`Command`]'s reply is the variant of the same name, if there is one.
@@ -72,6 +76,10 @@ impl Ledger {
                 Reply::Nothing
             }
             Command::Commit(examined) => Reply::Commit(self.commit(*examined, tables)),
+            Command::Reopen { generation } => {
+                self.reopen(generation, tables);
+                Reply::Nothing
+            }
         }
     }
 

@@ -76,6 +76,7 @@ impl Ledger {
             self.end_edit_wait(tables);
         }
         let must_wait = self.v2.edit_wait.is_on()
+            && !self.is_closed()
             && matches!(write.party, Party::Bank(_))
             && self.authenticate(write.token_hash) == Some(write.party)
             && write.first_outcome(tables).is_none();

@@ -80,6 +80,7 @@ impl Ledger {
             (Question::Open { timestamp_ms, .. }, Answer::End { end_ms, .. }) => {
                 Ok(Answer::End { end_ms: self.name_end(*timestamp_ms, *end_ms)?, amendment: None })
             }
+            (Question::Legs { .. }, _) if self.is_closed() => Err(Stopped::ClosedForReview),
             (Question::Legs { legs, timestamp_ms }, Answer::Held | Answer::Denied(_))
                 if self.could_be_made(&legs.legs) =>
             {

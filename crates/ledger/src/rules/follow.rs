@@ -16,7 +16,6 @@ const MAX_COMMITS_PER_UPDATE: usize = 64;
 const MAX_DENIALS_PER_UPDATE: usize = 65_536;
 
 impl Ledger {
-    /// The generation is not part of the replicated state, so the replica that serves this sets it.
     pub fn heartbeat(&self) -> Heartbeat {
         let ChainRecord { number, hash, end, .. } = self.root.record;
         Heartbeat {
@@ -27,7 +26,7 @@ impl Ledger {
             holds: self.list.root.head,
             lead: self.list.root.lead.as_deref().map(NodeTag::of),
             confirmers_epoch: self.root.confirmers_epoch,
-            generation: 0,
+            generation: self.v2.generation,
             protocol_version: if self.v1.is_some() { 1 } else { 2 },
             first_v2_block: self.v1.is_none().then_some(self.v2.first_block),
         }

@@ -13,6 +13,7 @@ use super::{
     book::Book,
     edit_wait::EditWait,
     hold_list::HoldList,
+    restores::Restores,
     settled::Settled,
     sources::Changes,
     tables::{self, ROOT},
@@ -62,9 +63,12 @@ pub(super) struct Root {
 pub(super) struct RootV2 {
     /// The first block past version 1.
     pub first_block: u64,
+    /// Rises only when the ledger is deliberately restored.
+    pub generation: u64,
     /// By the builder's name.
     pub bars: BTreeMap<String, Bar>,
     pub edit_wait: EditWait,
+    pub restores: Restores,
 }
 
 impl Root {
@@ -161,6 +165,10 @@ impl Machine for Ledger {
                 Reply::Nothing
             }
         }
+    }
+
+    fn begin_generation(&mut self, generation: u64, tables: &mut dyn Tables) {
+        self.go_on_in(generation, tables);
     }
 
     fn would_checkpoint_slowly(&self) -> bool {

@@ -8,6 +8,7 @@
 //! | `examine`, `commit` | committing a block that the list starts with |
 //! | `follow`, `sources` | what followers and builders are sent |
 //! | `allocation`, `book`, `settled`, `updates`, `blocks` | the records, and how they are stored |
+//! | `restores` | going on from a backup |
 //! | `v1`, `policies` | the last entries of protocol version 1, and the policies kept for comparison |
 
 mod allocation;
@@ -27,6 +28,7 @@ mod judging;
 mod ledger;
 mod policies;
 mod queries;
+mod restores;
 mod settled;
 mod sources;
 mod tables;
@@ -46,6 +48,7 @@ pub use follow::{MAX_ENTRIES_PER_UPDATE, add_commits};
 pub use genesis_config::{BankId, GenesisConfig, GenesisConfigError, Party, token_hash};
 pub use ledger::{Account, Ledger};
 pub use queries::read_listing;
+pub use restores::{NUMBERS_PER_GENERATION, Numbering, Undone};
 pub use settled::Settlement;
 pub use sources::SourceFeed;
 pub use tables::ROOT;

@@ -1,6 +1,7 @@
 //! Each party's gap-free record of what happened to it.
 //!
-//! Updates are numbered from 1 and stored in chunks of a fixed size. Only the last, unfinished
+//! Updates have places from 1, which are also their numbers until a restore: see `restores`. They
+//! are stored in chunks of a fixed size. Only the last, unfinished
 //! chunk is in memory, so an edit costs no row of its own and a subscriber that keeps up reads no disk.
 
 use alloy_primitives::B256;
@@ -36,6 +37,8 @@ pub enum Kind {
     ConfirmersChanged,
     BuilderBarred,
     BarLifted,
+    Restored,
+    Reopened,
 }
 
 /// The ID of the leg that an update reports as settled, and its block's number. The first two
@@ -71,6 +74,13 @@ pub enum About {
     Confirmer(String),
     Block(u64),
     Builder(String),
+    Restore {
+        generation: u64,
+        /// The number of the party's last update that the backup had.
+        previous: u64,
+        /// The head in the backup.
+        block: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,7 +142,7 @@ impl Feed {
 pub struct Recent {
     party: Party,
     after: u64,
-    /// The number of the party's latest update.
+    /// The place of the party's latest update.
     pub last: u64,
     newest: Vec<Update>,
 }

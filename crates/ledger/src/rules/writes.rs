@@ -129,6 +129,10 @@ pub enum CommandError {
     TooManyOpen,
     #[error("no builder of this name is barred")]
     NotBarred,
+    #[error(
+        "Harrowgate has been restored from a backup, and is closed until its operator has reviewed it"
+    )]
+    ClosedForReview,
 }
 
 pub type Outcome = Result<Done, CommandError>;
@@ -147,6 +151,9 @@ impl Write {
 
 impl Ledger {
     pub(super) fn write(&mut self, write: &Write, tables: &mut dyn Tables) -> Outcome {
+        if self.is_closed() && write.party != Party::Operator {
+            return Err(CommandError::ClosedForReview);
+        }
         // Before the token, because a forwarded write may arrive twice with a rotation between.
         if let Some(outcome) = write.first_outcome(tables) {
             return outcome;

@@ -15,5 +15,6 @@ mod holds;
 mod migration;
 mod nodes;
 mod properties;
+mod restores;
 mod service;
 mod world;

@@ -1,11 +1,17 @@
 //! `kestrel operator`.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use alloy_primitives::{B256, U64};
+use anstream::println;
 use anyhow::Context;
 use kestrel_ledger::rules::token_hash;
 use kestrel_net::files::{self, Access};
+use kestrel_node::cluster::Cluster;
+use kestrel_protocol::{
+    Role,
+    ledger::{GetHead, Reopen},
+};
 use serde_json::{Value, json};
 
 use super::{
@@ -14,6 +20,7 @@ use super::{
     updates,
 };
 
+const REOPEN_LIMIT: Duration = Duration::from_secs(30);
 const SHORTEST_TOKEN: usize = 32;
 
 /// The operator's business on Harrowgate: freezes, confirming participants, bars and tokens
@@ -67,16 +74,23 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         new_token_file: PathBuf,
     },
+    /// After a restore, let banks and legs in again. First redo every token rotation, freeze and
+    /// change of confirmers that came after the backup. It needs --cluster, for the operator's certificate
+    Reopen,
     /// Print commits and the operator's own changes, in order and without gaps
     Updates(updates::Args),
 }
 
 pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
+    if let Command::Reopen = command {
+        return reopen(&Cluster::read(&options.cluster)?).await;
+    }
     let session = Session::open(options, |cluster| Ok(cluster.operator_token.clone()))?;
     let output = session.output;
     match command {
         Command::Updates(args) => updates::print(&session, args).await?,
         Command::Confirmers { block } => list_confirmers(&session, block).await?,
+        Command::Reopen => unreachable!("it needs no session"),
         Command::Bars => list_bars(&session).await?,
         Command::LiftBar { builder } => {
             session.write("liftBar", json!({ "builder": builder })).await?;
@@ -113,6 +127,14 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
             rotate_token(&session, &party, new_token_file).await?;
         }
     }
+    Ok(())
+}
+
+async fn reopen(cluster: &Cluster) -> anyhow::Result<()> {
+    let ledger = cluster.operator_net()?.group(Role::Ledger);
+    let generation = ledger.call(&GetHead, REOPEN_LIMIT).await?.generation;
+    ledger.call(&Reopen { generation }, REOPEN_LIMIT).await?;
+    println!("Harrowgate is open to banks and legs, in generation {generation}.");
     Ok(())
 }
 

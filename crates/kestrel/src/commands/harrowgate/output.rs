@@ -59,7 +59,9 @@ pub fn cell(record: &Value, key: &str) -> String {
         "amount" | "held" | "free" | "allocated" | "remaining" | "reduce" | "backing"
         | "balance" => Coins::deserialize(value).ok().map(|coins| coins.to_string()),
         "time" | "expiresAt" | "closesBy" | "settledAt" => number(value).map(time),
-        "seq" | "blockNumber" | "epoch" | "entry" => number(value).map(|number| number.to_string()),
+        "seq" | "blockNumber" | "epoch" | "entry" | "generation" => {
+            number(value).map(|number| number.to_string())
+        }
         _ => None,
     };
     decimal.unwrap_or_else(|| match value {

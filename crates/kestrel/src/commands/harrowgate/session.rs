@@ -16,7 +16,7 @@ const TOKEN_VARIABLE: &str = "HARROWGATE_TOKEN";
 pub struct Options {
     /// The cluster.json that `devnet` or `init` wrote, or its folder; not needed with --url
     #[arg(long, global = true, visible_alias = "dir", value_name = "FILE", env = "KESTREL_CLUSTER", default_value = cluster::DEFAULT_PATH)]
-    cluster: PathBuf,
+    pub cluster: PathBuf,
     /// Ledger replicas to try in turn, separated by commas
     #[arg(long, global = true, env = "HARROWGATE_URL", value_delimiter = ',')]
     url: Vec<reqwest::Url>,

@@ -34,6 +34,7 @@ const DETAILS: &[&str] = &[
     "party",
     "participant",
     "builder",
+    "generation",
     "details",
 ];
 const STATEMENT: &[&str] = &[
@@ -88,8 +89,11 @@ impl Reader<'_> {
             .context("Harrowgate's reply is not a page of updates")?;
         self.end.get_or_insert(last);
         for update in updates {
-            self.after += 1;
-            ensure!(number(&update["seq"]) == Some(self.after), "update {} is missing", self.after);
+            let seq = number(&update["seq"]).context("an update has no number")?;
+            // The numbers jump at a restore, whose update says which one it follows.
+            let previous = number(&update["previous"]).or(seq.checked_sub(1));
+            ensure!(previous == Some(self.after), "update {} is missing", self.after + 1);
+            self.after = seq;
         }
         Ok(updates)
     }
@@ -119,7 +123,9 @@ pub async fn print(session: &Session, args: Args) -> anyhow::Result<()> {
 
 fn is_passing(error: &ClientError) -> bool {
     match error {
-        ClientError::Refused(error) => error.data["reason"] == "busy",
+        ClientError::Refused(error) => {
+            matches!(error.data["reason"].as_str(), Some("busy" | "closed_for_review"))
+        }
         other => matches!(other, ClientError::Unreachable { .. }),
     }
 }
