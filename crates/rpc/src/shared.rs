@@ -24,6 +24,8 @@ pub struct Shared {
     pub params: Arc<Params>,
     /// The number of the block from which this run started. Memory has its state but not its body.
     pub started_from: u64,
+    /// The generation of the chain that this run follows. Only a restore raises it.
+    pub generation: u64,
     pub views: watch::Sender<Arc<View>>,
     pub open: OpenTxs,
     pub history: History,
@@ -37,6 +39,7 @@ impl Shared {
     /// The state of a node that starts from the committed block `head`.
     pub fn new(
         params: Arc<Params>,
+        generation: u64,
         head: Arc<Block>,
         history: History,
         pending: Pending,
@@ -48,6 +51,7 @@ impl Shared {
         let open = OpenTxs::new();
         head.queued().for_each(|tx| open.accept(tx, Novelty::Certain, false, Instant::now()));
         Ok(Self {
+            generation,
             started_from: head.header.number,
             views: watch::Sender::new(Arc::new(View::new(live))),
             progress: Progress::new(head.manifest.end()),

@@ -20,5 +20,6 @@ mod outlasting;
 mod piping;
 mod reading;
 mod recovering;
+mod restoring;
 mod upgrading;
 mod withdrawing;

@@ -51,11 +51,19 @@ async fn ask(client: &Client, method: &str, params: &Value) -> Value {
     results.remove(0)
 }
 
-async fn assert_answers_as_before(net: &Devnet) {
+/// After a restore, each party's updates go on with one that reports it.
+async fn assert_answers_as_before(net: &Devnet, is_restored: bool) {
     let answers: Vec<Answer> = files::read_json(&net.home().join("answers.json")).unwrap();
     assert!(answers.len() > 20);
     for Answer { method, params, result } in answers {
-        assert_eq!(ask(&net.client, &method, &params).await, result, "{method} {params}");
+        let mut answer = ask(&net.client, &method, &params).await;
+        if let Some(updates) = answer.get_mut("updates").and_then(Value::as_array_mut)
+            && is_restored
+        {
+            let restore = updates.iter().position(|update| update["kind"] == "restored").unwrap();
+            answer["last"] = updates.split_off(restore)[0]["previous"].take();
+        }
+        assert_eq!(answer, result, "{method} {params}");
     }
 }
 
@@ -69,7 +77,7 @@ async fn the_folders_and_backups_of_release_0_1_open_whole() {
     let archive = format!("{FIXTURES}/0.1.0.tar.gz");
     let unpack = async |home: &Path| tar(home, &["-xzf", &archive]).await;
     let mut net = Devnet::start_on(unpack, ONE_OF_EACH).await;
-    assert_answers_as_before(&net).await;
+    assert_answers_as_before(&net, false).await;
     for name in ["log-1", "ledger-1"] {
         let manifest = net.node(name).data_dir.join("raft/manifest.json");
         let manifest: Value = files::read_json(&manifest).unwrap();
@@ -94,7 +102,7 @@ async fn the_folders_and_backups_of_release_0_1_open_whole() {
         net.run(&["restore", "backup", "--config", config]).await.succeeded();
     }
     net.resume(&[]).await;
-    assert_answers_as_before(&net).await;
+    assert_answers_as_before(&net, true).await;
     pay(&net.client, DEV_KEYS[0], Address::repeat_byte(9)).await;
 }
 

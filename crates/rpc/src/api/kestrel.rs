@@ -20,6 +20,7 @@ pub fn register(methods: &mut Methods) {
     methods.add(STATUS, transaction_status);
     methods.add("kestrel_getBlockStatus", block_status);
     methods.add_plain("kestrel_getPipeline", pipeline);
+    methods.add_plain("kestrel_getGeneration", |shared| U64::from(shared.generation));
 }
 
 async fn transaction_status(api: Arc<Api>, params: Params) -> Result<Option<StatusReply>> {

@@ -1,0 +1,121 @@
+//! Every client can tell that the chain was restored, and access stays shut until it is reviewed.
+
+use std::fs;
+
+use alloy_primitives::{Address, U64};
+use kestrel::{
+    client::{Client, ClientError},
+    wallet::DEV_KEYS,
+};
+use kestrel_protocol::Role;
+use serde_json::{Value, json};
+
+use crate::{
+    bootstrapping::stalled_saying,
+    harness::{Devnet, coins, eventually, outcome, pay},
+    load::Load,
+};
+
+/// The result, or the `data` of the error.
+async fn ask(client: &Client, token: &str, method: &str, params: Value) -> Result<Value, Value> {
+    let answer = async || match client.ledger(token, method, params.clone()).await {
+        Ok(result) => Some(Ok(result)),
+        Err(ClientError::Refused(error)) => Some(Err(error.data)),
+        Err(_) => None,
+    };
+    eventually(method, answer).await
+}
+
+async fn updates(client: &Client, token: &str, after: &Value) -> Result<Vec<Value>, Value> {
+    let page = ask(client, token, "harrowgate_getUpdates", json!({ "after": after })).await?;
+    Ok(page["updates"].as_array().unwrap().clone())
+}
+
+/// Only the replicas lose their data. The other nodes must drop theirs by themselves.
+async fn restore(net: &mut Devnet) {
+    net.stop().await;
+    let replicas = [Role::Ledger, Role::Log].map(|role| net.client.cluster.of_role(role));
+    replicas.into_iter().flatten().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
+    for name in ["ledger-2", "log-3"] {
+        let config = net.node(name).config.to_str().unwrap();
+        net.run(&["restore", "monday", "--config", config]).await.succeeded();
+    }
+    net.resume(&[]).await;
+    stalled_saying(net.home(), ".kestrel", "`kestrel operator reopen`").await;
+}
+
+async fn assert_generation(net: &Devnet, generation: u64) {
+    let (cluster, wanted) = (&net.client.cluster, json!(U64::from(generation)));
+    let head = ask(&net.client, &cluster.operator_token, "harrowgate_getHead", json!({})).await;
+    assert_eq!(head.unwrap()["generation"], wanted);
+    assert_eq!(net.client.rpc::<Value>("kestrel_getGeneration", json!([])).await.unwrap(), wanted);
+    assert_eq!(net.status().await["generation"], generation);
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    for url in cluster.rpc.iter().chain(&cluster.ledger) {
+        let call = json!({ "jsonrpc": "2.0", "id": 1, "method": "eth_chainId" });
+        let response = http.post(url).json(&call).send().await.unwrap();
+        assert_eq!(response.headers()["kestrel-generation"], generation.to_string());
+    }
+}
+
+#[tokio::test]
+async fn a_restore_shows_to_every_client_and_stays_shut_until_the_operator_reopens_it() {
+    let mut net = Devnet::start(&[]).await;
+    let [leaked, payee] = [0, 1].map(|bank| net.client.cluster.banks[bank].token.clone());
+    let allocation = net.client.live_allocation(0, 1, coins(10)).await.unwrap();
+    let load = Load::start(&net.client).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    let rotate = ["operator", "rotate-token", "bank-01", "--new-token-file", "token"];
+    net.run(&rotate).await.succeeded();
+    let (lost, _) =
+        net.client.withdraw(DEV_KEYS[0], allocation, "bank-02", coins(1)).await.unwrap();
+    assert_eq!(outcome(&net.client, lost).await.status, "finalized");
+    drop(load);
+    let seen = updates(&net.client, &payee, &json!("0x0")).await.unwrap();
+    let last_seen = &seen.last().unwrap()["seq"];
+    assert_generation(&net, 0).await;
+
+    restore(&mut net).await;
+    let balance = async |client| ask(client, &leaked, "harrowgate_getBalance", json!({})).await;
+    let client = net.client.clone();
+    assert_eq!(balance(&client).await.unwrap_err()["reason"], "closed_for_review");
+    let revoke = json!({ "commandId": "revoke", "id": allocation });
+    let revoked = ask(&client, &leaked, "harrowgate_revokeAllocation", revoke).await;
+    assert_eq!(revoked.unwrap_err()["reason"], "closed_for_review");
+    pay(&client, DEV_KEYS[1], Address::repeat_byte(1)).await;
+    assert_generation(&net, 1).await;
+
+    // Had the leg not waited for the review, it would have settled before the freeze.
+    let (waiting, _) = client.withdraw(DEV_KEYS[2], allocation, "bank-02", coins(2)).await.unwrap();
+    net.run(&rotate).await.succeeded();
+    net.run(&["audit"]).await.succeeded();
+    net.run(&["operator", "freeze", "bank-01"]).await.succeeded();
+    net.run(&["operator", "reopen"]).await.succeeded();
+    assert_eq!(outcome(&client, waiting).await.reason.as_deref(), Some("bank_frozen"));
+    assert_eq!(balance(&client).await.unwrap_err()["reason"], "unauthenticated");
+    net.run(&["operator", "unfreeze", "bank-01"]).await.succeeded();
+    let (leg, _) = client.withdraw(DEV_KEYS[3], allocation, "bank-02", coins(3)).await.unwrap();
+    assert_eq!(outcome(&client, leg).await.status, "finalized");
+
+    let undone = updates(&client, &payee, last_seen).await.unwrap_err();
+    assert_eq!(undone["reason"], "history_restored");
+    let kept = undone["resumeAfter"].clone();
+    let since = updates(&client, &payee, &kept).await.unwrap();
+    assert_eq!((&since[0]["kind"], &since[0]["previous"]), (&json!("restored"), &kept));
+    assert!(since.iter().all(|new| seen.iter().all(|old| old["seq"] != new["seq"])));
+    let kept = seen.iter().position(|update| update["seq"] == kept).unwrap();
+    let whole = updates(&client, &payee, &json!("0x0")).await.unwrap();
+    assert_eq!(whole, [&seen[..=kept], &since].concat());
+    let statement = net.run(&["bank", "--as", "bank-02", "statement"]).await.succeeded();
+    assert_eq!(statement.lines().count(), 1 + whole.len());
+    net.run(&["audit"]).await.succeeded();
+
+    // The same backup again, which knows nothing of the first restore.
+    restore(&mut net).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+    pay(&net.client, DEV_KEYS[1], Address::repeat_byte(1)).await;
+    assert_generation(&net, 2).await;
+    let undone = updates(&net.client, &payee, &since[0]["seq"]).await.unwrap_err();
+    assert_eq!(undone["reason"], "history_restored");
+    net.run(&["status"]).await.succeeded();
+}
