@@ -80,6 +80,12 @@ groups:
         annotations:
           summary: The {{ $labels.role }} group keeps changing leader. Look at its disks and network.
 
+      - alert: ClosedForReview
+        expr: max(kestrel_ledger_closed_for_review) == 1
+        labels: { severity: page }
+        annotations:
+          summary: Harrowgate was restored, and banks and legs wait for `kestrel operator reopen`.
+
       - alert: ClockIsOff
         expr: abs(kestrel_raft_wall_clock_ahead_seconds) > 2
         for: 30s

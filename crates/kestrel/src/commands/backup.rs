@@ -39,15 +39,16 @@ pub struct BackupArgs {
 
 /// Fill one log or ledger node's empty data folder from a backup. LOSES ALL THAT CAME AFTER IT
 ///
-/// Stop the cluster and move every node's data folder aside. Restore one log node and one ledger
-/// node from the same backup, start all nodes, and run `kestrel bootstrap`. The other nodes copy or
-/// recompute their data. Each of the two hosts needs the backup's whole folder.
+/// Stop every log and ledger node, and move their data folders aside. Restore one of each from the
+/// same backup, start them all, and run `kestrel bootstrap`. The other nodes copy or recompute
+/// their data. Each of the two hosts needs the backup's whole folder.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
   kestrel restore backups/monday --config nodes/log-1/config.toml
   kestrel restore backups/monday --config nodes/ledger-1/config.toml
-  kestrel bootstrap --cluster deployment      # once every node runs; a devnet does this itself")]
+  kestrel bootstrap --cluster deployment      # once every node runs; a devnet does this itself
+  kestrel operator --cluster deployment reopen    # once you have reviewed tokens and freezes")]
 pub struct RestoreArgs {
     /// The folder that `kestrel backup` wrote
     folder: PathBuf,

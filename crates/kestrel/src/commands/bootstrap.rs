@@ -37,7 +37,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             println!("Nothing to do: the chain has been started already, as {identity}.");
         }
         Outcome::New(identity) => println!("Started the chain as {identity}."),
-        Outcome::Restored(identity) => println!("Started the restored chain as {identity}."),
+        Outcome::Restored(identity) => println!(
+            "Started the restored chain as {identity}.\nBanks and legs wait until you have reviewed tokens and freezes, and run `kestrel operator reopen`."
+        ),
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use tokio::process::Command;
 
 use crate::{
     bootstrapping::stalled_saying,
-    harness::{Devnet, KESTREL, Ran, outcome, pay},
+    harness::{Devnet, KESTREL, Ran, eventually, outcome, pay},
     load::Load,
 };
 
@@ -31,19 +31,38 @@ fn assemble(home: &Path, name: &str, files: &[&str]) {
     }
 }
 
+/// Rewrites a file as release 0.1 framed it: in replication format 2, with no ID and no digest.
+fn without_identity(path: &Path) {
+    let bytes = fs::read(path).unwrap();
+    let (magic, mut rest) = bytes.split_at("kestrel backup\n".len());
+    let mut frames = Vec::new();
+    while let Some(length) = rest.first_chunk() {
+        frames.push(rest.split_off(..8 + u32::from_be_bytes(*length) as usize).unwrap());
+    }
+    let formats = [2, frames[0][9]];
+    let header =
+        [magic, &frames[0][..4], &crc32fast::hash(&formats).to_be_bytes(), &formats, frames[1]];
+    fs::write(path, [&header, &frames[3..frames.len() - 1]].concat().concat()).unwrap();
+}
+
 #[tokio::test]
 async fn a_backup_that_runs_out_of_space_leaves_nothing_and_can_be_taken_again() {
-    let net = Devnet::start(&[]).await;
-    // The log's file, which is written second, is to be the one that does not fit.
-    let noise = (0..4_000).map(|_| rand::random::<u8>()).collect::<Vec<_>>();
-    for key in &DEV_KEYS[..8] {
-        let data = noise.clone().into();
-        net.client.send(*key, PAYEE, Default::default(), data).await.unwrap();
-    }
-    net.run(&["backup", "whole"]).await.succeeded();
-    let size = |name: &str| net.home().join("whole").join(name).metadata().unwrap().len();
-    let limit = size("log.backup") - 1024;
-    assert!(size("ledger.backup") < limit / 2);
+    let mut net = Devnet::start(&["--provers", "1"]).await;
+    // The log's file, which is written second, is to be the one that does not fit. With no prover,
+    // the ledger's stops growing.
+    net.kill("prover-1").await;
+    let limit = eventually("a log much larger than the ledger", async || {
+        for key in DEV_KEYS {
+            let noise: Vec<u8> = (0..4_000).map(|_| rand::random()).collect();
+            net.client.send(key, PAYEE, Default::default(), noise.into()).await.unwrap();
+        }
+        net.run(&["backup", "whole"]).await.succeeded();
+        let size = |name: &str| net.home().join("whole").join(name).metadata().unwrap().len();
+        let (ledger, log) = (size("ledger.backup"), size("log.backup"));
+        fs::remove_dir_all(net.home().join("whole")).unwrap();
+        (log > 4 * ledger).then_some(log - 1024)
+    })
+    .await;
 
     let script = format!("trap '' XFSZ; ulimit -f {}; exec \"$0\" backup full", limit / 512);
     let mut full = Command::new("sh");
@@ -74,7 +93,12 @@ async fn only_both_whole_files_of_one_backup_restore_the_chain() {
     assemble(&home, "cut", &["tuesday/ledger.backup", "tuesday/log.backup"]);
     let cut = fs::File::options().write(true).open(home.join("cut/log.backup")).unwrap();
     cut.set_len(cut.metadata().unwrap().len() - 1).unwrap();
+    assemble(&home, "0.1", &["tuesday/ledger.backup", "monday/log.backup"]);
+    ["0.1/ledger.backup", "0.1/log.backup"]
+        .iter()
+        .for_each(|file| without_identity(&home.join(file)));
     for (backup, why) in [
+        ("0.1", "do not belong together"),
         ("no-log", "log.backup is missing"),
         ("no-ledger", "ledger.backup is missing"),
         ("old-log", "different backups"),

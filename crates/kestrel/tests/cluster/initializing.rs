@@ -149,4 +149,9 @@ async fn a_copy_of_the_operators_files_uses_its_own_and_not_the_originals() {
     fs::copy(original.topology.with_file_name("cluster.json"), home.path().join("cluster.json"))
         .unwrap();
     assert_eq!(Cluster::read(home.path()).unwrap().topology, home.path().join("topology.json"));
+
+    // Release 0.1 named them in full, and the folder may have moved since.
+    let gone = Cluster { topology: "/moved/away/topology.json".into(), ..original };
+    fs::write(home.path().join("cluster.json"), json!(gone).to_string()).unwrap();
+    assert_eq!(Cluster::read(home.path()).unwrap().topology, home.path().join("topology.json"));
 }
