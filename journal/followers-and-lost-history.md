@@ -12,6 +12,11 @@ Comparing positions alone fails for the log. It now cuts for ever and takes thou
 grows past the follower again. `CheckLog` therefore also returns a digest of the follower's last record. The follower compares what it has
 read, not what it has executed, so no role has to report its progress.
 
+That was not enough either. If the log grows past the follower *between* two checks, the follower reads on, and its last record is then one of the
+new history. Two histories can only be joined where the feed opens a new stream, so the follower also keeps the last record before each such place until
+the log has confirmed it. A follower whose relay made the join, with no break in its own stream, does not see it. The relay raises the alarm, and the
+follower stops at the next commit, whose manifest hashes other records.
+
 `CheckLog` carries its own generation. With the ledger's alone, a restored log that starts before the old ledger has been stopped would
 raise a false alarm on every follower.
 

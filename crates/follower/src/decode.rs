@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kestrel_chain::{Decoded, Mode};
-use kestrel_net::{Feed, blocking};
+use kestrel_net::blocking;
 use kestrel_protocol::Position;
-use kestrel_protocol::log::{Entry, FollowLog, LogBatch, Record, SignedTx};
+use kestrel_protocol::log::{Entry, LogBatch, Record, SignedTx};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::inputs::LogInput;
-use super::watchdog::Witness;
+use super::watchdog::WitnessedLog;
 
 /// The most records in a batch.
 const BATCH_RECORDS: usize = 2048;
@@ -30,8 +30,7 @@ const GATHER_SHARE: f64 = 0.125;
 /// No block that is still to be confirmed reaches before `committed`, so a verifier that replays
 /// checks no signature there.
 pub(super) async fn decode_log(
-    feed: Feed<FollowLog>,
-    witness: Witness,
+    feed: WitnessedLog,
     mode: Mode,
     proof_ms: u64,
     committed: Position,
@@ -54,7 +53,6 @@ pub(super) async fn decode_log(
         let records = if count > few { blocking(work).await } else { work() };
         LogInput { first, records, end }
     };
-    let batches = batches.inspect(|batch| witness.on_log(batch));
     // Execution keeps at least half the cores.
     let inputs = batches.map(decode).buffered(rayon::current_num_threads().div_ceil(2));
     let mut inputs = std::pin::pin!(inputs.take_until(out.closed()));
@@ -65,7 +63,7 @@ pub(super) async fn decode_log(
 
 /// Returns the next batch, and what was read beyond it.
 async fn gather(
-    feed: &mut Feed<FollowLog>,
+    feed: &mut WitnessedLog,
     rest: Option<LogBatch>,
     mode: Mode,
     timeout: Duration,

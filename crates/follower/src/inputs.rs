@@ -7,7 +7,6 @@ use kestrel_net::Feed;
 use kestrel_node::Node;
 use kestrel_protocol::Position;
 use kestrel_protocol::ledger::{FollowLedger, LedgerUpdate};
-use kestrel_protocol::log::FollowLog;
 use tokio::sync::{mpsc, oneshot};
 
 use super::decode::decode_log;
@@ -59,9 +58,9 @@ impl Inputs {
         witness.start_from(head);
 
         let (decoded, log) = mpsc::channel(QUEUE);
-        let feed = net.feed(FollowLog { from: head.manifest.end() });
+        let feed = witness.follow_log(head.manifest.end());
         let (proof_ms, committed) = (params.proof_ms.0, watchdog.committed_end());
-        tokio::spawn(decode_log(feed, witness.clone(), mode, proof_ms, committed, decoded));
+        tokio::spawn(decode_log(feed, mode, proof_ms, committed, decoded));
 
         let (updates, ledger) = mpsc::channel(QUEUE);
         let feed = net.ledger_feed(FollowLedger::after(&head.proposal()), params);

@@ -10,14 +10,15 @@
 //! | is of a higher generation | an operator has restored the chain | drops its data and starts over |
 //! | is of a lower generation | the group runs on data from before a restore | takes nothing from it |
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kestrel_chain::{Block, Chain};
+use kestrel_net::Feed;
 use kestrel_node::{Alarm, Node};
 use kestrel_protocol::{
     BlockHash, Call, Position, Role,
     ledger::{GetHead, Heartbeat, LedgerUpdate},
-    log::{CheckLog, LogBatch, LogChecked, Record},
+    log::{CheckLog, FollowLog, LogBatch, LogChecked, Record},
 };
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::sleep};
@@ -27,6 +28,9 @@ const PAUSE: Duration = Duration::from_millis(100);
 /// Each node asks this often, or less often if all together would ask more than 25 times a second.
 const SHORTEST_PERIOD: Duration = Duration::from_secs(1);
 const PERIOD_PER_NODE: Duration = Duration::from_millis(40);
+
+/// Further changes of stream go unchecked until the log has answered about these.
+const MAX_SEAMS: usize = 64;
 
 const LEDGER_ALARM: &str = "ledger_contradicted";
 const LOG_ALARM: &str = "log_contradicted";
@@ -40,6 +44,9 @@ struct Read {
     committed_end: Position,
     /// The last record, with the position after it.
     record: Option<(Position, Record)>,
+    /// The same for each place where the feed changed streams, until it has been checked. A log that
+    /// has lost records soon grows past them, and then only these show it.
+    seams: VecDeque<(Position, Record)>,
 }
 
 /// Where the groups stood when they first answered, and had all that this node had read.
@@ -110,7 +117,7 @@ impl Watchdog {
 impl Read {
     fn of(head: &Block) -> Self {
         let (number, committed_end) = (head.header.number, head.manifest.end());
-        Self { number, hash: head.hash(), committed_end, record: None }
+        Self { number, hash: head.hash(), committed_end, record: None, seams: VecDeque::new() }
     }
 
     /// `hash` is what Harrowgate says that block `number` is.
@@ -137,9 +144,13 @@ impl Read {
         Err(Alarm::new(LEDGER_ALARM, detail))
     }
 
+    fn record_to_check(&self) -> Option<&(Position, Record)> {
+        self.seams.front().or(self.record.as_ref())
+    }
+
     fn check_log(&self, log: &LogChecked) -> Result<(), Alarm> {
         let end = log.end;
-        let detail = match &self.record {
+        let detail = match self.record_to_check() {
             _ if end < self.committed_end => {
                 format!("The log ends at {end}, and committed blocks reach {}.", self.committed_end)
             }
@@ -155,17 +166,42 @@ impl Read {
     }
 }
 
+/// The log's feed, which notes what it yields.
+pub(super) struct WitnessedLog {
+    feed: Feed<FollowLog>,
+    read: Arc<Mutex<Read>>,
+}
+
+impl WitnessedLog {
+    pub async fn next(&mut self) -> LogBatch {
+        let batch = self.feed.next().await;
+        self.note(batch)
+    }
+
+    pub fn try_next(&mut self) -> Option<LogBatch> {
+        self.feed.try_next().map(|batch| self.note(batch))
+    }
+
+    fn note(&self, batch: LogBatch) -> LogBatch {
+        let Read { record, seams, .. } = &mut *self.read.lock();
+        if self.feed.has_resumed() && seams.len() < MAX_SEAMS && seams.back() != record.as_ref() {
+            seams.extend(record.clone());
+        }
+        if let Some(last) = batch.records.last() {
+            *record = Some((Position(batch.first.0 + batch.records.len() as u64), last.clone()));
+        }
+        batch
+    }
+}
+
 impl Witness {
     /// For a node that goes on from a peer's snapshot.
     pub fn start_from(&self, head: &Block) {
         *self.read.lock() = Read::of(head);
     }
 
-    pub fn on_log(&self, batch: &LogBatch) {
-        if let Some(last) = batch.records.last() {
-            let after = Position(batch.first.0 + batch.records.len() as u64);
-            self.read.lock().record = Some((after, last.clone()));
-        }
+    pub fn follow_log(&self, from: Position) -> WitnessedLog {
+        WitnessedLog { feed: self.node.net.feed(FollowLog { from }), read: self.read.clone() }
     }
 
     /// Whether the update continues what this node has read. If not, it has raised an alarm.
@@ -211,7 +247,7 @@ impl Witness {
     async fn keep_checking_log(&self, found: &watch::Sender<Targets>) {
         loop {
             let read = self.read.lock().clone();
-            let before = read.record.as_ref().map_or(Position(0), |(after, _)| *after);
+            let before = read.record_to_check().map_or(Position(0), |(after, _)| *after);
             let log = ask(&self.node, Role::Log, &CheckLog { before }).await;
             self.note_generation("the log", "olderLog", log.generation);
             if log.generation == self.node.data.generation() {
@@ -219,6 +255,10 @@ impl Witness {
                     return;
                 }
                 found.send_modify(|targets| _ = targets.log.get_or_insert(log.end));
+                if !read.seams.is_empty() {
+                    self.read.lock().seams.pop_front();
+                    continue;
+                }
             }
             sleep(period(&self.node)).await;
         }

@@ -36,7 +36,8 @@ const READ_AHEAD: usize = 8;
 /// Batches in order, with no gap or repeat, heartbeats included. After a change of source, a
 /// heartbeat may be a little older than the one before it.
 pub struct Feed<C: Followed> {
-    batches: mpsc::Receiver<C::Batch>,
+    batches: mpsc::Receiver<(C::Batch, bool)>,
+    has_resumed: bool,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -44,13 +45,17 @@ impl<C: Followed> Feed<C> {
     pub(crate) fn spawn(net: Net, request: C, key: C::Key) -> Self {
         let (sender, batches) = mpsc::channel(READ_AHEAD);
         let reader = Reader { net, request, key, sender, silence: SILENCE, lag: Lag::default() };
-        Self { batches, _task: AbortOnDropHandle::new(tokio::spawn(reader.run())) }
+        Self {
+            batches,
+            has_resumed: false,
+            _task: AbortOnDropHandle::new(tokio::spawn(reader.run())),
+        }
     }
 
     /// Waits for as long as no source serves. Safe to cancel.
     pub async fn next(&mut self) -> C::Batch {
         match self.batches.recv().await {
-            Some(batch) => batch,
+            Some(received) => self.take(received),
             // The reader ends only when the runtime does.
             None => std::future::pending().await,
         }
@@ -58,7 +63,18 @@ impl<C: Followed> Feed<C> {
 
     /// A batch that has already arrived.
     pub fn try_next(&mut self) -> Option<C::Batch> {
-        self.batches.try_recv().ok()
+        self.batches.try_recv().ok().map(|received| self.take(received))
+    }
+
+    /// Whether the last batch began a new stream. Only there can a source that has lost history
+    /// continue the feed with another.
+    pub fn has_resumed(&self) -> bool {
+        self.has_resumed
+    }
+
+    fn take(&mut self, (batch, is_first): (C::Batch, bool)) -> C::Batch {
+        self.has_resumed = is_first;
+        batch
     }
 }
 
@@ -66,7 +82,8 @@ struct Reader<C: Followed> {
     net: Net,
     request: C,
     key: C::Key,
-    sender: mpsc::Sender<C::Batch>,
+    /// Each batch goes with whether it is the first of its stream.
+    sender: mpsc::Sender<(C::Batch, bool)>,
     silence: Duration,
     lag: Lag,
 }
@@ -191,7 +208,7 @@ impl<C: Followed> Reader<C> {
             }
             *batches += 1;
             // The feed aborts this task when it drops the receiver.
-            let _ = self.sender.send(batch).await;
+            let _ = self.sender.send((batch, *batches == 1)).await;
 
             if self.lag.is_too_long() {
                 return Err(CallError::Unavailable("the relay has fallen behind".into()));

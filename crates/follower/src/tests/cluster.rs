@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
 use kestrel_chain::{Chain, Event, Mode, testing};
-use kestrel_net::{HEARTBEAT_INTERVAL, Net};
+use kestrel_net::{CallError, HEARTBEAT_INTERVAL, Net};
 use kestrel_node::testing::TestCluster;
 use kestrel_node::{Node, Secrets};
 use kestrel_protocol::genesis::BulkWallets;
@@ -31,6 +31,8 @@ type Held = (Arc<History>, u64);
 pub struct Cluster {
     pub ledger: watch::Sender<Held>,
     pub log: watch::Sender<Held>,
+    /// While it is false, the log turns checks away.
+    pub log_is_checked: watch::Sender<bool>,
     nodes: TestCluster,
     pub dir: TempDir,
 }
@@ -50,11 +52,13 @@ impl Cluster {
 
         let [ledger, log] =
             [0, 0].map(|generation| watch::Sender::new((history.clone(), generation)));
-        serve_log(&nodes.open("log", Secrets::default(), None).await.net, log.subscribe());
+        let log_is_checked = watch::Sender::new(true);
+        let net = nodes.open("log", Secrets::default(), None).await.net;
+        serve_log(&net, log.subscribe(), log_is_checked.subscribe());
         let (ledger_key, token_hashes) = (Some(testing::ledger_key()), Some(Default::default()));
         let secrets = Secrets { ledger_key, token_hashes, ..Secrets::default() };
         serve_ledger(&nodes.open("ledger", secrets, None).await.net, ledger.subscribe());
-        Self { ledger, log, nodes, dir }
+        Self { ledger, log, log_is_checked, nodes, dir }
     }
 
     /// The ledger's.
@@ -95,28 +99,34 @@ impl Cluster {
     }
 }
 
-/// Streams what `next` makes of the history, at once while it says that there is more.
+/// Streams what `next` makes of the history, at once while it says that there is more. The stream
+/// ends when the history is replaced, as it would with the replica's process.
 fn feed<R: Send, T>(
-    held: watch::Receiver<Held>,
+    mut held: watch::Receiver<Held>,
     request: R,
     next: fn(&Held, &mut R) -> (Option<T>, bool),
 ) -> impl Stream<Item = T> {
+    held.mark_unchanged();
     let replies = stream::unfold((request, true), move |(mut request, has_more)| {
         let held = held.clone();
         async move {
             if !has_more {
                 sleep(HEARTBEAT_INTERVAL).await;
             }
-            let (reply, has_more) = next(&held.borrow(), &mut request);
+            let now = Some(held.borrow()).filter(|now| !now.has_changed())?;
+            let (reply, has_more) = next(&now, &mut request);
             Some((reply, (request, has_more)))
         }
     });
     replies.filter_map(ready)
 }
 
-fn serve_log(net: &Net, held: watch::Receiver<Held>) {
+fn serve_log(net: &Net, held: watch::Receiver<Held>, is_checked: watch::Receiver<bool>) {
     let checked = held.clone();
     net.handle(move |_, CheckLog { before }| {
+        if !*is_checked.borrow() {
+            return ready(Err(CallError::Unavailable("not now".into())));
+        }
         let (history, generation) = checked.borrow().clone();
         let record = before.0.checked_sub(1).and_then(|at| history.records.get(at as usize));
         let end = Position(history.records.len() as u64);

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use kestrel_chain::Chain;
+use kestrel_chain::{Chain, Mode};
 use kestrel_node::Node;
 use tokio::time::timeout;
 
 use super::History;
 use super::cluster::{Cluster, LIMIT, OPTIONS, eventually, store};
+use crate::Options;
 
 /// The same genesis and block 1 as `History::new(0)`, and then other blocks over a longer log.
 fn fork() -> History {
@@ -57,6 +58,26 @@ async fn a_log_that_loses_or_replaces_uncommitted_records_stops_a_follower_that_
         cluster.log.send_replace((Arc::new(lost), 0));
         assert_alarm(&cluster, node, "log_contradicted").await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_loses_records_and_grows_past_the_follower_before_it_asks_stops_it_too() {
+    let cluster = Cluster::new(History::new(0).up_to(5)).await;
+    cluster.ledger.send_replace((Arc::new(History::new(0).up_to(4)), 0));
+    let node = cluster.open("new").await;
+    let (_, mut follower) =
+        cluster.catch_up(&node, Options { mode: Mode::Speculate, ..OPTIONS }).await;
+    let (mut regrown, read_to) = (History::new(0), cluster.log.borrow().0.records.len());
+    regrown.records[read_to - 1].timestamp_ms += 1;
+    let end = regrown.records.len() as u64;
+
+    cluster.log_is_checked.send_replace(false);
+    cluster.log.send_replace((Arc::new(regrown), 0));
+    while let Some(input) = follower.inputs.log.recv().await
+        && input.first.0 + (input.records.len() as u64) < end
+    {}
+    cluster.log_is_checked.send_replace(true);
+    assert_alarm(&cluster, node, "log_contradicted").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -65,7 +65,8 @@ async fn restore_and_go_on(mut net: Devnet) {
     assert_eq!(paid, coins(2), "one payment is in the backup, and one follows it");
 }
 
-/// Puts every replica of `group` back on its disk from before a finalized payment.
+/// Puts every replica of `group` back on its disk from before a finalized payment. Their machines
+/// reboot too, or the replicas would notice for themselves and halt.
 async fn lose_history(group: &str) {
     let mut net = start().await;
     let data = |net: &Devnet, name: &str| {
@@ -81,7 +82,8 @@ async fn lose_history(group: &str) {
     let put_back = async |net: &Devnet, name: &str| {
         let (old, data) = data(net, name);
         fs::remove_dir_all(&data).unwrap();
-        fs::rename(old, data).unwrap();
+        fs::rename(old, &data).unwrap();
+        kestrel_raft::admin::erase_mark(&data).unwrap();
     };
     restart(&mut net, &replicas(group), put_back).await;
 
