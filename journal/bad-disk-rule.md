@@ -88,6 +88,7 @@ since delayed appends refill it to any older log and a start that keeps its disk
 | 3 | 3 | 2 | full | 5,106,875 | |
 | 5 | 2 | 1 | full | 6,264,661 | |
 | 5 | 2 | 4 | lean | 29,522,030 | |
+| 5 | 3 | 2 | lean | 52,627,980 | |
 | 3, replacing one | 2 | 3 | lean | 11,869,461 | |
 | 3, growing to 5 | 2 | 2 | lean | 8,813,793 | |
 | 5, replacing one | 1 | 3 | lean | 20,332,450 | |

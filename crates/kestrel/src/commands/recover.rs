@@ -91,10 +91,10 @@ fn print_replicas(group: &GroupSurvey, statuses: &[Status]) {
         let disk = match (replica, alarm) {
             (_, Some(alarm)) => format!("stopped with the alarm {alarm}"),
             (None, _) => "no answer".to_owned(),
-            (Some(Inspection { missing: Some(entry), .. }), _) => {
-                format!("old; it once had {entry}")
+            (Some(replica), _) if replica.lost_data => {
+                let kind = if replica.last().is_some() { "old" } else { "empty" };
+                replica.missing.map_or(kind.into(), |entry| format!("{kind}; it once had {entry}"))
             }
-            (Some(Inspection { lost_data: true, .. }), _) => "empty".to_owned(),
             (Some(Inspection { vouches: true, .. }), _) => "current".to_owned(),
             (Some(_), _) => "unproven since a reboot".to_owned(),
         };

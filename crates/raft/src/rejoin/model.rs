@@ -14,7 +14,7 @@
 //! append of committed entries; pre-votes, leases and the limit on known losses, which only refuse;
 //! a second change of membership; and the code in `quorum` that holds answers back from openraft.
 //!
-//! The deeper searches take about half an hour on 8 cores, and up to 16 GB:
+//! The deeper searches have tens of millions of states, and take minutes and gigabytes each:
 //!
 //! ```sh
 //! cargo test -p kestrel-raft --lib model -- --ignored --nocapture --test-threads 1
