@@ -4,6 +4,8 @@
 accepted, it pays twice. So every error but -32010 has to mean "not accepted". The reasoning here is argued, and each
 case has a test in `crates/rpc/tests/node/sending.rs`.
 
+Protocol version 2 took away the index that this entry asks, and changed two answers: see `first-outcomes.md` and `repeated-sends.md`.
+
 **First guess: an error is safe whenever this call appended nothing.** It is not, because the bytes may be a resend. A node
 that is busy, behind or cut off knows nothing about a copy that another node took. And a finalized transaction fails the
 nonce check, so the natural answer to its resend is `nonce too low`.

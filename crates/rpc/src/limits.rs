@@ -33,6 +33,8 @@ pub const REPEAT_TIME: Duration = Duration::from_millis(500);
 pub const REPEAT_CHECK_TIME: Duration = Duration::from_secs(1);
 /// How long a `pending` read waits for the hold list, before it answers from the last judged position.
 pub const HOLD_LIST_TIME: Duration = Duration::from_secs(1);
+/// How long a status waits to learn which nonce a transaction lacks, before it goes without.
+pub const MISSING_NONCE_TIME: Duration = Duration::from_millis(500);
 /// Reads that wait for the log's end, or for the pending block.
 pub const QUEUED_LOOKUPS: usize = 65_536;
 /// How long a read waits for the log's leader.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use alloy_consensus::Transaction;
 use alloy_primitives::{Address, B256, Bytes, U64};
+use futures::executor::block_on;
 use kestrel_protocol::{Leg, LegKind, TxHash, result::Ending, tx::decode};
 use serde_json::{Value, json};
 
@@ -14,7 +15,7 @@ use crate::{
     history::Times,
     page::Timestamps,
     read::{
-        legs::{LegId, legs_of},
+        legs::{LegId, has_leg, legs_of},
         lookup::FoundTx,
     },
     shared::Shared,
@@ -71,16 +72,28 @@ impl Api {
     }
 
     async fn story_of_leg(&self, id: LegId) -> Result<Option<Story>> {
-        let end = self.locator.read_log().await?;
-        let pending = self.shared.pending.maker_of(id, end).await?;
-        let (shared, maker) = (self.shared.clone(), pending.as_ref().map(|(hash, _)| *hash));
-        let found = self.workers.run(move || shared.transaction_of_leg(id, maker)).await?;
-        let Some(hash) = found else { return Ok(None) };
-        let mut story = self.story_of_transaction(hash).await?;
-        if let Some((story, (_, legs))) = story.as_mut().zip(pending).filter(|_| maker == found) {
-            story.legs = legs;
+        if let Some(hash) = self.shared.settler_of(id)? {
+            return self.story_of_transaction(hash).await;
         }
-        Ok(story)
+        let (end, shared) = (self.locator.read_log().await?, self.shared.clone());
+        // On a worker, so that few of these searches reach the driver at once.
+        let search = self.workers.run(move || {
+            let pending = block_on(shared.pending.maker_of(id, end))?;
+            Ok((shared.transaction_of_leg(id, pending.as_ref().map(|(hash, _)| *hash))?, pending))
+        });
+        let (Some(hash), pending) = search.await? else { return Ok(None) };
+        let Some(mut story) = self.story_of_transaction(hash).await? else { return Ok(None) };
+        match pending.filter(|(maker, _)| *maker == hash) {
+            Some((_, legs)) if story.ending.is_none() => story.legs = legs,
+            // A rebuild has made it ask for other legs since it was found.
+            _ if story.status.stage().is_final() && !has_leg(&story.legs, id) => {
+                return Err(Error::Unavailable(
+                    "its block has just been rebuilt; ask again".into(),
+                ));
+            }
+            _ => {}
+        }
+        Ok(Some(story))
     }
 }
 

@@ -67,6 +67,12 @@ impl OpenTx {
 }
 
 impl Shared {
+    /// The transaction in the history that settled leg `id`.
+    pub fn settler_of(&self, id: LegId) -> Result<Option<TxHash>> {
+        let settled = self.history.place_of_leg(id)?.filter(|stored| stored.is_settled);
+        settled.map(|stored| Ok(self.history.outcome(stored.place)?.hash)).transpose()
+    }
+
     /// The transaction of leg `id`, given the one that has made it in the pending block. A leg moves
     /// from there to a sealed block and on to the history, so they are read in that order.
     pub fn transaction_of_leg(&self, id: LegId, pending: Option<TxHash>) -> Result<Option<TxHash>> {
@@ -77,17 +83,16 @@ impl Shared {
             return Ok(Some(made.tx));
         }
         let open = self.open_asker(id)?;
-        let stored = self.history.place_of_leg(id)?;
-        let stored_hash = stored.map(|it| self.history.outcome(it.place)).transpose()?;
-        let stored_hash = stored_hash.map(|outcome| outcome.hash);
-        if stored.is_some_and(|stored| stored.is_settled) {
-            return Ok(stored_hash);
+        let latest = self.history.place_of_leg(id)?;
+        if let Some(hash) = self.settler_of(id)? {
+            return Ok(Some(hash));
         }
         // A block that this node lacks may have settled it. If not, Harrowgate would not hold it now.
         if pending.is_none() {
             gap?;
         }
-        Ok(pending.or(open).or(stored_hash))
+        let latest = latest.map(|stored| self.history.outcome(stored.place)).transpose()?;
+        Ok(pending.or(open).or(latest.map(|outcome| outcome.hash)))
     }
 
     /// The open transaction that asks for `id`: the first that has no ending, or else the latest.

@@ -14,7 +14,7 @@ use kestrel_protocol::{Position, TxHash, log::GetLogEnd};
 
 use crate::{
     error::{Error, Result},
-    limits::{CATCH_UP_TIME, LOOKUP_TIME, QUEUED_LOOKUPS},
+    limits::{CATCH_UP_TIME, LOOKUP_TIME, MISSING_NONCE_TIME, QUEUED_LOOKUPS},
     read::{
         first::First,
         lookup::FoundTx,
@@ -140,11 +140,12 @@ impl Locator {
 
     /// Names the nonce that an accepted transaction waits for, if this node can tell in time.
     async fn accepted_status(&self, OpenTx { tx, .. }: &OpenTx) -> Status {
-        let pending = self.pending_account(tx.sender, tx.position.next()).await;
+        let reading = self.pending_account(tx.sender, tx.position.next());
+        let pending = tokio::time::timeout(MISSING_NONCE_TIME, reading).await;
         // Executing it may have changed its status meanwhile.
         let head_number = self.shared.head_number();
         match (self.shared.open.read(tx.hash, |open| open.status(head_number)), pending) {
-            (Some(Status::Accepted), Ok(pending)) if pending.account.nonce < tx.nonce => {
+            (Some(Status::Accepted), Ok(Ok(pending))) if pending.account.nonce < tx.nonce => {
                 Status::Queued { next_nonce: pending.account.nonce }
             }
             (status, _) => status.unwrap_or(Status::Accepted),

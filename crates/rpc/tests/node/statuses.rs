@@ -170,9 +170,9 @@ async fn a_transaction_past_a_gap_names_the_missing_nonce_at_once() {
     let waiting =
         |nonce| json!({ "status": "accepted", "waitingFor": "nonce", "nextNonce": hex(nonce) });
     rpc.send(&txs[2]).await;
-    assert_eq!(rpc.status(&txs[2]).await, waiting(0));
     expect(&mut pushes, &txs[2], "accepted").await;
     assert_eq!(expect(&mut pushes, &txs[2], "accepted").await["waitingFor"], "nonce");
+    assert_eq!(rpc.status(&txs[2]).await, waiting(0));
 
     rpc.send(&txs[0]).await;
     rpc.pending_nonce(alice()).await;
