@@ -10,8 +10,10 @@ use std::{
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use kestrel::client::{Client, TxStatus};
+use kestrel_net::{Net, Topology};
 use kestrel_node::{
     cluster::{Cluster, ClusterNode},
+    config::{Config, Keys},
     parent_pipe::ParentPipe,
 };
 use kestrel_protocol::{Role, genesis::COIN};
@@ -179,6 +181,13 @@ impl Devnet {
         self.client.cluster.nodes.iter().find(|node| node.name == name).unwrap()
     }
 
+    /// Makes calls with a node's certificate, as that node could if it were broken.
+    pub fn acting_as(&self, name: &str) -> Net {
+        let config = Config::read(&self.node(name).config).unwrap();
+        let identity = Keys::read(&config.keys).unwrap().identity;
+        Net::client(&identity, Topology::read(&config.topology).unwrap()).unwrap()
+    }
+
     pub async fn leader(&self, role: Role) -> String {
         let replicas: Vec<_> = self.client.cluster.of_role(role).cloned().collect();
         eventually("a leader", async || {
@@ -261,7 +270,9 @@ fn output_file(home: &Path) -> PathBuf {
 
 async fn launch(home: &Path, flags: &[&str]) -> (Child, Client) {
     let output = std::fs::File::create(output_file(home)).unwrap();
-    let mut process = Command::new(KESTREL)
+    // Fixtures are written by the release whose data they hold.
+    let program = std::env::var("KESTREL_RELEASE").unwrap_or(KESTREL.into());
+    let mut process = Command::new(program)
         .args(["devnet", "--supervised"])
         .args(flags)
         .current_dir(home)

@@ -51,20 +51,38 @@ async fn ask(client: &Client, method: &str, params: &Value) -> Value {
     results.remove(0)
 }
 
-/// After a restore, each party's updates go on with one that reports it.
-async fn assert_answers_as_before(net: &Devnet, is_restored: bool) {
+pub async fn assert_answers_as_before(net: &Devnet) {
     let answers: Vec<Answer> = files::read_json(&net.home().join("answers.json")).unwrap();
     assert!(answers.len() > 20);
-    for Answer { method, params, result } in answers {
+    for Answer { method, params, mut result } in answers {
         let mut answer = ask(&net.client, &method, &params).await;
-        if let Some(updates) = answer.get_mut("updates").and_then(Value::as_array_mut)
-            && is_restored
-        {
-            let restore = updates.iter().position(|update| update["kind"] == "restored").unwrap();
-            answer["last"] = updates.split_off(restore)[0]["previous"].take();
+        match method.as_str() {
+            // Statements go on, with empty blocks and with a restore.
+            "harrowgate_getUpdates" => {
+                result = result["updates"].take();
+                answer = answer["updates"].take();
+                answer.as_array_mut().unwrap().truncate(result.as_array().unwrap().len());
+            }
+            // The upgrade replaces the gateway's code, and keeps its cash and its running hash.
+            "eth_getProof" => {
+                let kept =
+                    |proof: &Value| json!([proof["balance"], proof["storageProof"][0]["value"]]);
+                (result, answer) = (kept(&result), kept(&answer));
+            }
+            _ => {}
         }
         assert_eq!(answer, result, "{method} {params}");
     }
+}
+
+/// Records this release's answers to the `wanted` methods.
+pub async fn save_answers(net: &Devnet, wanted: impl Fn(&str) -> bool) {
+    let mut answers = Vec::new();
+    for (method, params) in questions(&net.client).await.into_iter().filter(|(m, _)| wanted(m)) {
+        let result = ask(&net.client, method, &params).await;
+        answers.push(Answer { method: method.into(), params, result });
+    }
+    fs::write(net.home().join("answers.json"), json!(answers).to_string()).unwrap();
 }
 
 async fn tar(home: &Path, args: &[&str]) {
@@ -72,12 +90,36 @@ async fn tar(home: &Path, args: &[&str]) {
     assert!(status.success());
 }
 
+/// Packs the chain's folder, its backup, and the JSON `files` beside them.
+pub async fn write_fixture(net: &Devnet, name: &str, files: &[&str]) {
+    let archive = format!("{FIXTURES}/{name}.tar.gz");
+    let options =
+        ["--sparse", "--exclude=*.log", "--exclude=cluster.json", "--owner=0", "--group=0"];
+    let contents = ["-czf", &archive, ".kestrel", "backup"];
+    tar(net.home(), &[&options[..], &contents, files].concat()).await;
+}
+
+pub async fn start_on_fixture(name: &str) -> Devnet {
+    let archive = format!("{FIXTURES}/{name}.tar.gz");
+    Devnet::start_on(async |home: &Path| tar(home, &["-xzf", &archive]).await, ONE_OF_EACH).await
+}
+
+/// Destroys every data folder, and starts again from the fixture's backup.
+pub async fn restore_everything(net: &mut Devnet) {
+    net.stop().await;
+    net.client.cluster.nodes.iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
+    for name in ["log-1", "ledger-1"] {
+        let config = net.node(name).config.to_str().unwrap();
+        net.run(&["restore", "backup", "--config", config]).await.succeeded();
+    }
+    net.resume(&[]).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+}
+
 #[tokio::test]
 async fn the_folders_and_backups_of_release_0_1_open_whole() {
-    let archive = format!("{FIXTURES}/0.1.0.tar.gz");
-    let unpack = async |home: &Path| tar(home, &["-xzf", &archive]).await;
-    let mut net = Devnet::start_on(unpack, ONE_OF_EACH).await;
-    assert_answers_as_before(&net, false).await;
+    let mut net = start_on_fixture("0.1.0").await;
+    assert_answers_as_before(&net).await;
     for name in ["log-1", "ledger-1"] {
         let manifest = net.node(name).data_dir.join("raft/manifest.json");
         let manifest: Value = files::read_json(&manifest).unwrap();
@@ -95,14 +137,8 @@ async fn the_folders_and_backups_of_release_0_1_open_whole() {
     assert_eq!(outcome(&net.client, hash).await.status, "finalized");
     net.run(&["audit"]).await.succeeded();
 
-    net.stop().await;
-    net.client.cluster.nodes.iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
-    for name in ["log-1", "ledger-1"] {
-        let config = net.node(name).config.to_str().unwrap();
-        net.run(&["restore", "backup", "--config", config]).await.succeeded();
-    }
-    net.resume(&[]).await;
-    assert_answers_as_before(&net, true).await;
+    restore_everything(&mut net).await;
+    assert_answers_as_before(&net).await;
     pay(&net.client, DEV_KEYS[0], Address::repeat_byte(9)).await;
 }
 
@@ -111,12 +147,7 @@ async fn the_folders_and_backups_of_release_0_1_open_whole() {
 async fn write_the_fixture() {
     let mut net = chain_with_history(ONE_OF_EACH).await;
     pay_until_saved(&net, &mut 0).await;
-    let mut answers = Vec::new();
-    for (method, params) in questions(&net.client).await {
-        let result = ask(&net.client, method, &params).await;
-        answers.push(Answer { method: method.into(), params, result });
-    }
-    fs::write(net.home().join("answers.json"), json!(answers).to_string()).unwrap();
+    save_answers(&net, |_| true).await;
     net.run(&["backup", "backup"]).await.succeeded();
     net.stop().await;
 
@@ -124,11 +155,7 @@ async fn write_the_fixture() {
     for name in ["log-3", "ledger-3"] {
         fs::remove_dir_all(&net.node(name).data_dir).unwrap();
     }
-    let archive = format!("{FIXTURES}/{}.tar.gz", env!("CARGO_PKG_VERSION"));
-    let options =
-        ["--sparse", "--exclude=*.log", "--exclude=cluster.json", "--owner=0", "--group=0"];
-    let contents = ["-czf", &archive, ".kestrel", "backup", "answers.json"];
-    tar(net.home(), &[&options[..], &contents].concat()).await;
+    write_fixture(&net, env!("CARGO_PKG_VERSION"), &["answers.json"]).await;
 }
 
 /// Calls that between them read every table.
@@ -152,8 +179,9 @@ async fn questions(client: &Client) -> Vec<(&'static str, Value)> {
                 if is_claim { "harrowgate_getDeposit" } else { "harrowgate_getWithdrawal" };
             questions.push((method, json!([{ "id": leg["id"] }])));
         }
-        for denial in committed["submission"]["manifest"]["denials"].as_array().unwrap() {
-            questions.push(("kestrel_getTransactionStatus", json!([denial["tx"]])));
+        let denials = committed["submission"]["manifest"]["denials"].as_array().unwrap();
+        for hash in denials.iter().filter_map(|denial| denial.get("tx")) {
+            questions.push(("kestrel_getTransactionStatus", json!([hash])));
         }
         questions.push(("harrowgate_getCommit", commit));
         questions.push(("eth_getBlockByHash", json!([committed["hash"], true])));

@@ -1,0 +1,119 @@
+//! An rpc node or a builder that forges is caught and named, and the chain goes on.
+
+use std::time::Duration;
+
+use alloy_primitives::{Address, B256, U256};
+use kestrel::{
+    client::TxStatus,
+    wallet::{DEV_KEYS, address_of},
+};
+use kestrel_chain::testing::Wallet;
+use kestrel_net::{Net, files};
+use kestrel_protocol::{
+    Answer, Leg, LegKind, Position, Question, Role, TxLegs,
+    genesis::COIN,
+    holds::ExtendHolds,
+    ledger::FollowLedger,
+    log::{Append, AppendBy, SignedTx},
+};
+use serde_json::{Value, json};
+
+use crate::harness::{Devnet, coins, eventually, outcome, pay};
+
+const PAYEE: Address = Address::repeat_byte(0xaa);
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Puts records in the log without an rpc node's checks.
+pub async fn append(rpc: &Net, txs: Vec<SignedTx>) {
+    let call = AppendBy { append: Append { txs, settled: Position(0) }, by_ms: u64::MAX };
+    let log = rpc.group(Role::Log);
+    eventually("an append", async || log.call(&call, TIMEOUT).await.ok()?.answers).await;
+}
+
+async fn bars(net: &Devnet) -> String {
+    let token = &net.client.cluster.operator_token;
+    let bars =
+        async || net.client.ledger::<Value>(token, "harrowgate_listBars", json!({})).await.ok();
+    eventually("the bars", bars).await.to_string()
+}
+
+#[tokio::test]
+async fn forged_senders_and_hashes_are_void_and_the_true_copies_still_run() {
+    let net = Devnet::start(&[]).await;
+    let (client, [thief, victim, other]) = (&net.client, [0, 1, 2].map(Wallet::new));
+    let allocation = client.live_allocation(0, 1, coins(5)).await.unwrap();
+    let withdrawal = thief.withdraw(0, B256::ZERO, allocation, "bank-02", 5 * COIN);
+    let payment = other.pay(0, PAYEE, COIN);
+    let forged = vec![
+        SignedTx { sender: victim.address, key: victim.pay(0, PAYEE, 1).key, ..withdrawal.clone() },
+        SignedTx { hash: payment.hash, ..thief.pay(0, PAYEE, 2 * COIN) },
+    ];
+    append(&net.acting_as("rpc-2"), forged).await;
+
+    for tx in [&withdrawal, &payment] {
+        let sent: B256 = client.rpc("eth_sendRawTransaction", json!([tx.raw])).await.unwrap();
+        assert_eq!(sent, tx.hash);
+    }
+    for tx in [&withdrawal, &payment] {
+        assert_eq!(outcome(client, tx.hash).await.status, "finalized");
+    }
+    let read = async |method, of| client.rpc::<U256>(method, json!([of, "latest"])).await.unwrap();
+    assert_eq!(read("eth_getTransactionCount", victim.address).await, U256::ZERO);
+    assert_eq!(read("eth_getBalance", PAYEE).await, coins(1));
+
+    let said = net.run(&["status"]).await.stdout;
+    assert!(said.contains("rpc-2 appended a transaction with a false hash or sender"), "{said}");
+    assert!(!bars(&net).await.contains("builder-"), "the builders only trusted the log");
+    net.run(&["audit"]).await.succeeded();
+}
+
+/// Holds all of `allocation` for a transaction that does not exist.
+async fn hold_falsely(net: &Devnet, builder: &str, allocation: B256) {
+    let params = files::read_genesis(&net.client.cluster.genesis).unwrap().params;
+    let liar = net.acting_as(builder);
+    let leg = Leg {
+        kind: LegKind::Withdrawal,
+        id: B256::repeat_byte(7),
+        sender: PAYEE,
+        allocation,
+        recipient: "bank-02".into(),
+        amount: 5 * COIN,
+        details: None,
+    };
+    let legs = TxLegs { tx: B256::ZERO, position: Position(u64::MAX), legs: vec![leg] };
+    let predictions = vec![(Question::Legs { legs, timestamp_ms: 0 }, Answer::Held)];
+    let mut feed =
+        liar.ledger_feed(FollowLedger { commit: 1, holds_epoch: 0, holds_len: 0 }, &params);
+    eventually("a false hold", async || {
+        let mut holds = feed.next().await.update.holds;
+        while let Some(later) = feed.try_next() {
+            holds = later.update.holds;
+        }
+        let after = holds.entries.iter().fold(holds.after, |point, entry| point.then(entry));
+        let predictions = predictions.clone();
+        let call = ExtendHolds { epoch: holds.epoch, after, predictions, is_caught_up: true };
+        let reply = liar.group(Role::Ledger).call(&call, TIMEOUT).await.ok()?;
+        (reply.answers == [Answer::Held]).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_builder_that_holds_a_false_leg_is_barred_and_the_cash_is_free_again() {
+    let net = Devnet::start(&[]).await;
+    let client = &net.client;
+    let allocation = client.live_allocation(0, 1, coins(5)).await.unwrap();
+    hold_falsely(&net, "builder-2", allocation).await;
+
+    let (hash, _) = client.withdraw(DEV_KEYS[0], allocation, "bank-02", coins(5)).await.unwrap();
+    let TxStatus { status, .. } = outcome(client, hash).await;
+    assert_eq!(status, "finalized");
+    let barred = bars(&net).await;
+    assert!(barred.contains("builder-2") && !barred.contains("builder-1"), "{barred}");
+    assert!(net.run(&["status"]).await.stdout.contains("barred"));
+
+    net.run(&["operator", "lift-bar", "builder-2"]).await.succeeded();
+    net.signal("builder-1", nix::sys::signal::Signal::SIGKILL);
+    pay(client, DEV_KEYS[0], address_of(DEV_KEYS[1]).unwrap()).await;
+    net.run(&["audit"]).await.succeeded();
+}
