@@ -110,6 +110,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_rewritten_file_outlasts_a_power_cut() {
+        let [data, record] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let injector = kestrel_faults::Injector::default();
+        let machine = injector.catch_syncs(data.path(), record.path()).unwrap();
+        let path = data.path().join("records");
+        fs::write(&path, "never synced").unwrap();
+        rewrite(&path).unwrap();
+        machine.cut_power().unwrap();
+        assert_eq!(fs::read_to_string(path).unwrap(), "never synced");
+    }
+
+    #[test]
     fn a_rewrite_keeps_zeros_within_a_file_and_only_a_few_at_its_end() {
         let dir = tempfile::tempdir().unwrap();
         let (path, gap) = (dir.path().join("records"), vec![0; 2 * PIECE_BYTES as usize + 5]);

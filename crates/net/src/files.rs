@@ -1,6 +1,11 @@
 //! Reading and writing the small files that describe a deployment. Errors name the file and key.
 
-use std::{fs, io::Write, os::unix::fs::OpenOptionsExt, path::Path};
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+};
 
 use kestrel_protocol::{Genesis, genesis};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -63,20 +68,39 @@ pub fn write_json(path: &Path, value: &impl Serialize, access: Access) -> Result
     write(path, (text + "\n").as_bytes(), access)
 }
 
-/// Replaces a file in one step, making its folder if need be. A crash leaves the old or the new.
+/// [`replace`], with an error that names the file.
 pub fn write(path: &Path, contents: &[u8], access: Access) -> Result<(), SetupError> {
-    let replace = || {
-        let path = std::path::absolute(path)?;
-        let folder = path.parent().unwrap_or(&path);
-        fs::create_dir_all(folder)?;
-        let temporary = path.with_added_extension("tmp");
-        let mut options = fs::File::options();
-        options.write(true).create(true).truncate(true).mode(access as u32);
-        let mut file = options.open(&temporary)?;
-        file.write_all(contents)?;
-        file.sync_all()?;
-        fs::rename(temporary, &path)?;
-        fs::File::open(folder)?.sync_all()
-    };
-    replace().map_err(SetupError::io(path))
+    replace(path, contents, access).map_err(SetupError::io(path))
+}
+
+/// Replaces a file in one step, making its folder if need be. A crash leaves the old or the new.
+pub fn replace(path: &Path, contents: &[u8], access: Access) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let folder = path.parent().unwrap_or(&path);
+    fs::create_dir_all(folder)?;
+    let temporary = path.with_added_extension("tmp");
+    let mut options = fs::File::options();
+    options.write(true).create(true).truncate(true).mode(access as u32);
+    let mut file = options.open(&temporary)?;
+    file.write_all(contents)?;
+    file.sync_all()?;
+    fs::rename(temporary, &path)?;
+    fs::File::open(folder)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replaced_file_outlasts_a_power_cut() {
+        let [data, record] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let path = data.path().join("file");
+        fs::write(&path, "old").unwrap();
+        let injector = kestrel_faults::Injector::default();
+        let machine = injector.catch_syncs(data.path(), record.path()).unwrap();
+        write(&path, b"new", Access::Everyone).unwrap();
+        machine.cut_power().unwrap();
+        assert_eq!(read_text(&path).unwrap(), "new");
+    }
 }

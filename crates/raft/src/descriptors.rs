@@ -9,7 +9,8 @@ use parking_lot::Mutex;
 /// This many are held open for nothing, and closed when the process runs short.
 const RESERVED: usize = 64;
 const SHORT: usize = 16;
-/// A copy writes out every table, and holds a connection and a file for each stream.
+/// A copy writes out every table, and holds a connection and a file for each stream. The reserve
+/// counts toward this.
 const NEEDED_FOR_COPY: usize = 2 * RESERVED;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -25,8 +26,8 @@ fn spare(enough: usize) -> usize {
 
 /// Refuses work for another member that could leave this one short.
 pub fn check_enough_for_copy() -> Result<(), CallError> {
-    match spare(NEEDED_FOR_COPY) {
-        NEEDED_FOR_COPY => Ok(()),
+    match spare(NEEDED_FOR_COPY) + RESERVE.lock().len() {
+        NEEDED_FOR_COPY.. => Ok(()),
         spare => Err(CallError::Unavailable(format!(
             "only {spare} file descriptors are spare, and a copy needs {NEEDED_FOR_COPY}"
         ))),

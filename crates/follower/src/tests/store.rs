@@ -56,6 +56,16 @@ impl Disk {
 }
 
 #[test]
+fn a_saved_block_outlasts_a_power_cut() {
+    let (disk, record) = (Disk::new(None, &[]), TempDir::new().unwrap());
+    let injector = kestrel_faults::Injector::default();
+    let machine = injector.catch_syncs(disk.dir.path(), record.path()).unwrap();
+    disk.try_open(u64::MAX).unwrap().0.save(&disk.history.blocks[3]).unwrap();
+    machine.cut_power().unwrap();
+    assert_eq!(disk.restart(u64::MAX), 3);
+}
+
+#[test]
 fn a_restart_gives_the_last_block_saved_and_carries_on() {
     for snapshot in [None, Some(2)] {
         let disk = Disk::new(snapshot, &[3, 5]);

@@ -12,6 +12,7 @@ mod forging;
 mod harness;
 mod hosts;
 mod initializing;
+mod injecting;
 mod leaving_version_1;
 mod load;
 mod losing_disks;

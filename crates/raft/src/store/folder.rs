@@ -9,11 +9,12 @@
 //! ```
 
 use std::{
-    fs::{self, File},
-    io::{self, ErrorKind, Write},
+    fs,
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
 
+use kestrel_net::files::{self, Access};
 use kestrel_protocol::BlockHash;
 use serde::{Deserialize, Serialize};
 
@@ -248,16 +249,12 @@ impl Folder {
         Ok(Some(header))
     }
 
+    /// The tables that it names are durable already, since opening them syncs this folder.
     fn write_header(&self, header: &FolderHeader) -> io::Result<()> {
-        let temporary = self.path.join("manifest.draft");
-        let mut file = File::create(&temporary)?;
-        file.write_all(&serde_json::to_vec_pretty(header)?)?;
-        file.sync_all()?;
-        // The tables that it names must not be lost in a power cut that it survives.
-        sync_dir(&self.path)?;
-        fs::rename(temporary, self.path.join(HEADER))?;
-        // The folder itself may be new, so its own entry is synced too.
-        self.path.ancestors().take(2).filter(|dir| dir.is_dir()).try_for_each(sync_dir)
+        let json = serde_json::to_vec_pretty(header)?;
+        files::replace(&self.path.join(HEADER), &json, Access::Everyone)?;
+        // The folder itself may be new.
+        kestrel_disk::sync_folder(&self.path.join(".."))
     }
 
     fn sweep(&self, current: &Path) -> io::Result<()> {
@@ -274,8 +271,4 @@ impl Folder {
 
 fn name_of(disk: &Disk) -> String {
     disk.path().file_name().unwrap_or_default().to_string_lossy().into_owned()
-}
-
-pub fn sync_dir(dir: &Path) -> io::Result<()> {
-    File::open(dir)?.sync_all()
 }

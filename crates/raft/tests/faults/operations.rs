@@ -154,3 +154,15 @@ async fn a_member_of_another_group_is_refused_by_name_and_counts_for_nothing() {
     group.kill(2);
     group.verify().await;
 }
+
+#[tokio::test]
+async fn a_backup_outlasts_a_power_cut() {
+    let group = Group::of(1).await;
+    let (folder, injector) = (group.file("backups"), kestrel_faults::Injector::default());
+    std::fs::create_dir(&folder).unwrap();
+    let machine = injector.catch_syncs(&folder, &group.file("record")).unwrap();
+    let file = folder.join("log.backup");
+    admin::backup::<Numbering>(&group.client.net, ORIGIN, Default::default(), &file).await.unwrap();
+    machine.cut_power().unwrap();
+    Contents::read::<Numbering>(&file, ORIGIN, COUNTERS).unwrap();
+}

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use kestrel_chain::Tx;
-use kestrel_net::unix_ms;
 use kestrel_protocol::TxHash;
 
 use super::append::Accepted;
@@ -37,7 +36,8 @@ impl Known {
             // A development chain can finalize a transaction before its repeat arrives.
             First::Stored(place) => {
                 let times = shared.finalized(&shared.view(), place.number)?.summary.times;
-                let age_ms = times.proposed_ms.map(|at_ms| unix_ms().saturating_sub(at_ms));
+                let age_ms =
+                    times.proposed_ms.map(|at_ms| shared.progress.unix_ms().saturating_sub(at_ms));
                 age_ms.and_then(|age_ms| Instant::now().checked_sub(Duration::from_millis(age_ms)))
             }
         };

@@ -1,0 +1,55 @@
+//! Which nodes the fault injector reaches, and that its delays reach clients.
+
+use std::time::{Duration, Instant};
+
+use kestrel_faults::{Control, Fault, Syncs};
+use kestrel_protocol::Role;
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{Devnet, coins},
+    hosts::{Hosts, REPLICAS, WORKERS},
+};
+
+const DELAY_MS: u64 = 400;
+
+async fn inject(devnet: &Devnet, role: Role, fault: &Fault) {
+    for node in devnet.client.cluster.of_role(role) {
+        let control = Control::beside(&node.config);
+        control.add("test", fault).unwrap();
+        assert!(control.apply().await.unwrap());
+    }
+}
+
+#[tokio::test]
+async fn a_devnet_has_faults_only_while_it_is_started_with_the_flag() {
+    let mut devnet = Devnet::start(&["--faults", "--ledgers", "1"]).await;
+    inject(&devnet, Role::Rpc, &Fault::SlowLink { delay_ms: DELAY_MS, except: [].into() }).await;
+    let started = Instant::now();
+    devnet.client.rpc::<Value>("eth_chainId", json!([])).await.unwrap();
+    assert!(started.elapsed() >= Duration::from_millis(2 * DELAY_MS));
+
+    let only = Syncs::of("/wal/");
+    inject(&devnet, Role::Ledger, &Fault::SlowSync { delay_ms: DELAY_MS / 2, only }).await;
+    let started = Instant::now();
+    devnet.client.live_allocation(0, 1, coins(1)).await.unwrap();
+    assert!(started.elapsed() >= Duration::from_millis(DELAY_MS), "it takes two writes");
+
+    devnet.stop().await;
+    devnet.resume(&[]).await;
+    assert!(!Control::beside(&devnet.node("rpc-1").config).0.exists());
+}
+
+#[tokio::test]
+async fn a_deployment_ignores_a_folder_of_faults() {
+    let hosts = Hosts::new().await;
+    let cluster = hosts.init(&[("only", &format!("{REPLICAS}\n{WORKERS}"))]).await;
+    let controls = cluster.nodes.iter().map(|node| Control::beside(&node.config));
+    for control in controls.clone() {
+        control.add("test", &Fault::FailSync { only: Syncs::default() }).unwrap();
+    }
+    let _ready = hosts.start(&cluster, "only").await;
+    for control in controls {
+        assert!(!control.apply().await.unwrap());
+    }
+}
