@@ -5,7 +5,7 @@
 //! They go on between calls, so an execution that stops often, or waits for an answer, loses nothing.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_primitives::map::AddressMap;
@@ -69,6 +69,7 @@ impl ReadAhead {
         if ahead >= STEPS_AHEAD / 2 {
             return;
         }
+        let mut later = Vec::new();
         // A short batch waits for more of the log, until its turn has come.
         while ahead < STEPS_AHEAD && (ahead == 0 || ahead + BATCH_STEPS <= upcoming.len()) {
             let steps = ahead..upcoming.len().min(ahead + BATCH_STEPS);
@@ -81,12 +82,15 @@ impl ReadAhead {
                 (parent.clone(), env.clone(), <_>::default());
             let batch = Arc::new(Mutex::new(Batch { parent, env, txs, reads, speculations }));
             if ahead > 0 {
-                let batch = Arc::downgrade(&batch);
-                rayon::spawn(move || batch.upgrade().iter().for_each(|it| it.lock().prepare(true)));
+                later.push(Arc::downgrade(&batch));
             }
             self.batches.push_back((Position(position.0 + ahead as u64), batch));
             ahead = steps.end.max(1);
             self.end = Position(position.0 + ahead as u64);
+        }
+        if !later.is_empty() {
+            // Waking a thread is a system call, so this thread wakes one, which wakes the rest.
+            rayon::spawn(|| later.into_iter().for_each(prepare_in_pool));
         }
     }
 
@@ -114,6 +118,11 @@ impl Batch {
             self.speculations = Speculations::new(&self.parent, &self.env, &valid, &self.reads);
         }
     }
+}
+
+/// A batch whose executor has gone by then is skipped.
+fn prepare_in_pool(batch: Weak<Mutex<Batch>>) {
+    rayon::spawn_fifo(move || batch.upgrade().iter().for_each(|batch| batch.lock().prepare(true)));
 }
 
 /// Fetches a transaction's fields, and the counts that lie before them.
