@@ -11,13 +11,15 @@ use crate::harness::{Harness, REVOKED, WALLETS, assert_same, refused};
 use crate::probe;
 use crate::traffic::Traffic;
 
-/// Takes one step, and then waits until other threads have begun all that it handed out.
+/// Takes one step, and then waits until other threads have done all that it handed out.
 fn speculate(chain: &Harness, answer: impl Fn(&Question) -> Answer) -> PendingBlock {
     let mut pending = chain.pending();
     chain.run(&mut pending, 1, |_, question| Some(answer(question)));
     let (reached, wait) = std::sync::mpsc::channel();
     rayon::spawn(move || reached.send(()).unwrap());
     wait.recv().unwrap();
+    // A pool thread comes to this only when it has no other job of its own.
+    rayon::broadcast(|_| ());
     pending
 }
 
