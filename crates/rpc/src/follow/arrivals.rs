@@ -5,14 +5,17 @@
 
 use std::{sync::Arc, time::Instant};
 
-use kestrel_chain::{Block, Decoded, Tx};
+use kestrel_chain::{Decoded, Tx};
 use kestrel_follower::LogInput;
 use kestrel_protocol::{NodeTag, Position};
 use tokio::sync::mpsc;
 
 use crate::{
     history::HistoryError,
-    read::{first::may_have_ended, open::Novelty},
+    read::{
+        first::{accounts_in, may_have_ended},
+        open::Novelty,
+    },
     shared::Shared,
     status::Status,
     watchers::Change,
@@ -66,14 +69,24 @@ impl Arrivals {
 
     fn note(&self, input: &LogInput) -> Result<(), HistoryError> {
         let (shared, now, mut new) = (&self.shared, Instant::now(), Vec::new());
-        for (tx, origin) in input.records.iter().filter_map(Decoded::tx) {
+        let (txs, head) =
+            (input.records.iter().filter_map(Decoded::tx), shared.view().head().clone());
+        let senders = accounts_in(&head.block, txs.clone().map(|(tx, _)| tx.sender));
+        for ((tx, origin), sender) in txs.zip(senders) {
             if self.is_followed(tx) {
                 continue;
             }
-            // An entry is closed only after the head has passed it, so the head is read second.
-            let (head, is_own) =
-                (shared.views.borrow().head().block.clone(), origin == self.origin);
-            let Some(novelty) = self.novelty(tx, &head, is_own)? else { continue };
+            // An entry is closed only after the head has passed it, so the head is checked second.
+            let may_have_ended = match shared.head_number() == head.id().number {
+                true => may_have_ended(&head.block, tx, sender.nonce),
+                false => shared.may_have_ended(tx),
+            };
+            let is_own = origin == self.origin;
+            let novelty = match may_have_ended {
+                true => self.novelty_in_history(tx)?,
+                false => Some(if is_own { Novelty::Certain } else { Novelty::Presumed }),
+            };
+            let Some(novelty) = novelty else { continue };
             shared.open.accept(tx, novelty, is_own, now);
             new.extend((novelty != Novelty::Doubted).then_some(tx));
         }
@@ -92,15 +105,7 @@ impl Arrivals {
     }
 
     /// `None` if its hash has an outcome.
-    fn novelty(
-        &self,
-        tx: &Tx,
-        head: &Block,
-        is_own: bool,
-    ) -> Result<Option<Novelty>, HistoryError> {
-        if !may_have_ended(head, tx) {
-            return Ok(Some(if is_own { Novelty::Certain } else { Novelty::Presumed }));
-        }
+    fn novelty_in_history(&self, tx: &Tx) -> Result<Option<Novelty>, HistoryError> {
         let novelty = self.shared.history_gap().map_or(Novelty::Doubted, |()| Novelty::Certain);
         Ok(self.shared.history.place_of(tx.hash)?.is_none().then_some(novelty))
     }

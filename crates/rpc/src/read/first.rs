@@ -4,7 +4,8 @@
 //! the first outcome counts, and everything that a client is told about a hash starts here.
 
 use alloy_consensus::Transaction;
-use kestrel_chain::{Block, PriceFloor, StateView, Tx};
+use alloy_primitives::Address;
+use kestrel_chain::{AccountView, Block, PriceFloor, StateView, Tx};
 use kestrel_protocol::{Reason, TxHash, result::Outcome};
 
 use crate::{
@@ -21,11 +22,18 @@ pub enum First {
     Stored(Place),
 }
 
+/// Many accounts, at a fraction of the cost of reading each.
+pub fn accounts_in(block: &Block, addresses: impl Iterator<Item = Address>) -> Vec<AccountView> {
+    let view = |(nonce, balance, code_hash)| AccountView { nonce, balance, code_hash };
+    let found = block.state.wallets(&Vec::from_iter(addresses));
+    found.into_iter().map(|found| found.map_or_else(AccountView::default, view)).collect()
+}
+
 /// Whether some block up to `block` can have ended a true copy of `tx`. Any outcome spends the
 /// nonce, finds it spent, or leaves a tombstone, which a price floor may replace. A block of version
-/// 1 has no tombstones.
-pub fn may_have_ended(block: &Block, tx: &Tx) -> bool {
-    tx.nonce < block.account(tx.sender).nonce
+/// 1 has no tombstones. `next_nonce` is the sender's in `block`.
+pub fn may_have_ended(block: &Block, tx: &Tx, next_nonce: u64) -> bool {
+    tx.nonce < next_nonce
         || block.is_tombstoned(tx)
         || floor_over(block, tx).is_some()
         || block.needs_upgrade()
@@ -48,6 +56,12 @@ fn may_be_repeat(outcome: &Outcome) -> bool {
 }
 
 impl Shared {
+    /// [`may_have_ended`] at the head.
+    pub fn may_have_ended(&self, tx: &Tx) -> bool {
+        let head = self.view().head().block.clone();
+        may_have_ended(&head, tx, head.account(tx.sender).nonce)
+    }
+
     /// Finds a hash among what this node has read. It fails if what it finds may repeat an outcome
     /// in a block that the node lacks. `None` proves nothing while the history has a gap.
     pub fn first(&self, hash: TxHash) -> Result<Option<First>> {

@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 
 use alloy_consensus::Transaction;
 use alloy_primitives::{Bytes, U256};
-use kestrel_chain::{Admitted, Block, StateView, Tx, ValidationError, admit_all};
+use kestrel_chain::{AccountView, Admitted, Block, StateView, Tx, ValidationError, admit_all};
 use kestrel_protocol::{Position, log::SignedTx};
 
 use super::known::Known;
 use crate::{
     error::{Error, Result},
     read::{
-        first::{floor_over, may_have_ended},
+        first::{accounts_in, floor_over, may_have_ended},
         open::Sender,
         pending::PendingAccount,
     },
@@ -61,22 +61,25 @@ impl Checked {
 
     /// What this node knows of an earlier copy. It fails if a block that it lacks may have ended one.
     pub fn known(&self, shared: &Shared) -> Result<Option<Known>> {
-        let tx = &self.record;
-        let is_open = shared.open.read(tx.hash, |_| ()).is_some();
-        // An entry is closed only after the head has passed it, so the head is read second.
-        let (gap, head) = (shared.history_gap(), shared.view().head().block.clone());
-        if !is_open && !may_have_ended(&head, tx) {
-            return Ok(None);
-        }
-        match Known::find(shared, tx)? {
-            None if may_have_ended(&head, tx) => gap.map(|()| None),
+        let gap = shared.history_gap();
+        match Known::find(shared, &self.record)? {
+            None if shared.may_have_ended(&self.record) => gap.map(|()| None),
             known => Ok(known),
         }
     }
 
+    /// The verdict from this node's memory. Only a likely copy costs a look at the history.
+    fn judge(&self, shared: &Shared, tip: &Block, account: AccountView) -> Result<Verdict> {
+        let may_be_known = shared.open.read(self.tx.hash, |_| ()).is_some()
+            || may_have_ended(tip, &self.record, account.nonce);
+        let known = if may_be_known { self.known(shared) } else { Ok(None) };
+        let known = known.map_err(|_| Error::InDoubt(self.tx.hash))?;
+        Ok(known.map_or_else(|| self.at_tip(shared, tip, account), Verdict::Known))
+    }
+
     /// Judges without the pending block, so that few sends cost the driver anything.
-    fn at_tip(&self, shared: &Shared, tip: &Block) -> Verdict {
-        let (account, sender) = (tip.account(self.tx.sender), shared.open.sender(self.tx.sender));
+    fn at_tip(&self, shared: &Shared, tip: &Block, account: AccountView) -> Verdict {
+        let sender = shared.open.sender(self.tx.sender);
         let is_clear_of = |sender: Sender| {
             sender.latest < tip.manifest.end()
                 || (self.record.nonce > sender.top_nonce
@@ -99,11 +102,8 @@ impl Checked {
         let (nonce, max_cost) = (&self.record.nonce, &self.max_cost);
         let quota = shared.params.limits.sender_open;
         let (reason, message) = if *nonce < account.nonce {
-            taken_nonce(
-                *nonce,
-                shared.view().head().block.account(self.tx.sender).nonce,
-                account.nonce,
-            )
+            let finalized = shared.view().head().block.account(self.tx.sender);
+            taken_nonce(*nonce, finalized.nonce, account.nonce)
         } else if *max_cost > account.balance && !is_partial {
             let figures = format!("have {} want {max_cost}", account.balance);
             ("insufficient_funds", format!("insufficient funds for gas * price + value: {figures}"))
@@ -140,6 +140,9 @@ pub fn check_all(
     let (now, tip) = (Instant::now(), shared.view().tip().block.clone());
     let is_timely = |(_, arrived_at): &&(Bytes, Instant)| now - *arrived_at < longest_wait;
     let timely = raws.iter().filter(is_timely).map(|(raw, _)| raw.clone());
+    let admitted = admit_all(&tip.params, timely.collect());
+    let mut accounts =
+        accounts_in(&tip, admitted.iter().flatten().map(|it| it.tx.sender)).into_iter();
     let judge = |admitted: Result<Admitted, ValidationError>| {
         let Admitted { tx, envelope, max_cost } = admitted.map_err(|error| Error::Rejected {
             reason: error.code(),
@@ -148,14 +151,10 @@ pub fn check_all(
         let (hash, sender, nonce, raw) = (tx.hash, tx.sender, envelope.nonce(), tx.raw.clone());
         let record = Tx { hash, sender, nonce, position: Position(0), timestamp_ms: 0, raw };
         let checked = Checked { tx, record, max_cost, verdict: Verdict::Clear };
-        let verdict = match checked.known(shared) {
-            Ok(Some(known)) => Verdict::Known(known),
-            Ok(None) => checked.at_tip(shared, &tip),
-            Err(_) => return Err(Error::InDoubt(checked.tx.hash)),
-        };
-        Ok(Checked { verdict, ..checked })
+        let account = accounts.next().expect("each admitted transaction has an account");
+        Ok(Checked { verdict: checked.judge(shared, &tip, account)?, ..checked })
     };
-    let mut checks = admit_all(&tip.params, timely.collect()).into_iter().map(judge);
+    let mut checks = admitted.into_iter().map(judge);
     raws.iter().map(|send| is_timely(&send).then(|| checks.next()).flatten()).collect()
 }
 
