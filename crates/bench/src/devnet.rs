@@ -48,7 +48,7 @@ impl Devnet {
             .arg(dir)
             .args(flags)
             .arg(format!("--confirmers={}", system.confirmers))
-            .arg(format!("--wallets={}", population.wallets + extra_wallets))
+            .arg(format!("--wallets={}", workload.wallets() + extra_wallets))
             .arg(format!("--banks={}", population.banks.max(USUAL_BANKS)))
             .arg(format!("--block-time={}ms", system.block_interval.as_millis()))
             .arg(format!("--proof-latency={fastest}ms..{slowest}ms"))

@@ -11,9 +11,10 @@ use std::{
     time::Duration,
 };
 
-use alloy_primitives::U64;
+use alloy_primitives::{Bytes, U64};
 use anyhow::{Context, ensure};
 use kestrel_node::cluster::Cluster;
+use kestrel_protocol::payout;
 use serde_json::json;
 use tokio::{
     runtime::Runtime,
@@ -94,7 +95,7 @@ fn run_on(
     let api = Api::new(cluster, Clock::start())?;
     let runner = Arc::new(runtime.block_on(prepare_faults(options, workload, cluster_file))?);
 
-    anstream::eprintln!("Reading {} wallets' balances", workload.population.wallets);
+    anstream::eprintln!("Reading {} wallets' balances", workload.wallets());
     let history = runtime.block_on(open_books(&api, workload))?;
     let (news, heard) = mpsc::channel();
     let listeners = feeds::listen(&api, &history.opening, news);
@@ -149,7 +150,7 @@ fn start_devnet(
 fn fit(options: &Options, cluster: &Cluster) -> anyhow::Result<Workload> {
     let workload = &options.workload;
     for (key, wanted, funded) in [
-        ("wallets", workload.population.wallets + options.flood.wallets(), cluster.wallets),
+        ("wallets", workload.wallets() + options.flood.wallets(), cluster.wallets),
         ("banks", workload.population.banks, cluster.banks.len() as u64),
     ] {
         let fits = u64::from(wanted) <= funded;
@@ -180,14 +181,21 @@ async fn prepare_faults(
 }
 
 async fn open_books(api: &Api, workload: &Workload) -> anyhow::Result<History> {
-    let wallets = dev_addresses(workload.population.wallets);
+    let wallets = dev_addresses(workload.wallets());
+    if workload.needs_payout_contract() {
+        let at = json!([payout::ADDRESS, "latest"]);
+        let code: Bytes = api.rpc.read(None, "eth_getCode", at).await?;
+        ensure!(!code.is_empty(), "the cluster has no development payout contract");
+    }
     let (mut opening, current, reports) = api.books(&wallets).await?;
     api.pin_to_statements(&mut opening.banks).await?;
-    let nonces = if opening.number == 0 {
-        vec![0; wallets.len()]
-    } else {
-        current.rpc.nonces(&wallets).await?
-    };
+    // Every transaction pays the operator, so until then no nonce has been used.
+    let nonces =
+        if opening.operator == 0 && current.rpc.nonces(&[api.cluster.operator]).await? == [0] {
+            vec![0; wallets.len()]
+        } else {
+            current.rpc.nonces(&wallets).await?
+        };
     let setting = Setting {
         chain_id: api.cluster.chain_id,
         run_id: api.clock.now().ms(),
@@ -237,12 +245,8 @@ fn play(
 
     anstream::eprintln!("Playing for {:?}", workload.duration());
     let (counts, setting) = (Counts::default(), player.history.setting.clone());
-    let flood = options.flood.clone().play(
-        api.clone(),
-        setting,
-        workload.population.wallets,
-        counts.clone(),
-    );
+    let flood =
+        options.flood.clone().play(api.clone(), setting, workload.wallets(), counts.clone());
     let flood = tokio::spawn(flood);
     player.play(workload, zero)?;
     flood.abort();
@@ -255,12 +259,12 @@ fn play(
         player.wait(deadline.min(calm + SETTLING_TIME), |_| false)?;
     }
     let sample = player.resolve_doubts(deadline)?;
-    let usage = meter.end(runtime)?;
+    let (usage, drained) = (meter.end(runtime)?, api.clock.now());
 
     anstream::eprintln!("Reconciling");
     close_books(runtime, api, player, sample)?;
     let (faults, invalid) = faults.end(runtime)?;
-    let mut conditions = Conditions { usage, faults, invalid, ..Conditions::at(zero) };
+    let mut conditions = Conditions { drained, usage, faults, invalid, ..Conditions::at(zero) };
     if workload.faults.iter().any(|fault| zero + fault.at > deadline) {
         conditions.invalid.push("a fault is due after the end of the drain".into());
     }

@@ -109,7 +109,7 @@ fn done(history: &History, fates: &[Fate]) -> Vec<Done> {
         }
     }
     for (tx, fate) in history.txs.iter().zip(fates) {
-        if let (Payment::Leg { allocation, bad }, Fate::Finalized { .. }) = (tx.payment, fate) {
+        if let (Payment::Leg { allocation, bad, .. }, Fate::Finalized { .. }) = (tx.payment, fate) {
             all[allocation as usize].drawn += Payment::leg_amount(bad);
         }
     }

@@ -24,10 +24,16 @@ pub fn of_wallets(history: &History, _: &[Fate], found: &mut Findings) {
     for (id, inclusion) in history.blocks.iter().flat_map(|block| block.ours()) {
         let tx = history.tx(id);
         let which = || tx.hash.to_string();
-        found.require(!inclusion.reverted, P8, "a funded payment does not revert", which);
+        let may_revert = history.burst_of(tx).is_some();
+        found.require(
+            !inclusion.reverted || may_revert,
+            P8,
+            "a funded payment does not revert",
+            which,
+        );
 
         let from = &mut wallets[tx.sender as usize];
-        let fee = Amount::from(inclusion.gas_used) * Amount::from(history.setting.gas_price);
+        let fee = Amount::from(inclusion.gas_used) * history.setting.price(tx);
         transfer(&mut from.native, &mut operator, fee);
         let (amount, mut moving) = (history.setting.transfer_amount(id), 0);
         match tx.payment {
@@ -44,6 +50,7 @@ pub fn of_wallets(history: &History, _: &[Fate], found: &mut Findings) {
             Payment::Leg { bad, .. } => {
                 transfer(&mut from.native, &mut gateway, Payment::leg_amount(bad));
             }
+            Payment::Burst { .. } => {}
         }
     }
 
@@ -70,7 +77,7 @@ pub fn of_banks(history: &History, fates: &[Fate], found: &mut Findings) {
     let mut totals: Vec<_> = opening.banks.iter().map(|(_, balance)| balance.total()).collect();
     let mut backing = opening.backing;
     for (tx, fate) in history.txs.iter().zip(fates) {
-        if let (Payment::Leg { allocation, bad }, Fate::Finalized { .. }) = (tx.payment, fate) {
+        if let (Payment::Leg { allocation, bad, .. }, Fate::Finalized { .. }) = (tx.payment, fate) {
             let recipient = usize::from(history.allocations[allocation as usize].recipient);
             transfer(&mut backing, &mut totals[recipient], Payment::leg_amount(bad));
         }

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::{allocations, balances, heads, legs, order, outcomes};
+use super::{allocations, balances, bursts, heads, legs, order, outcomes};
 use crate::history::{Fate, History};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -71,6 +71,7 @@ pub fn check(history: &History) -> Vec<Violation> {
     let mut checks: Vec<Check> = vec![
         outcomes::one_for_each_accepted,
         legs::sink_nothing_else,
+        bursts::fail_for_the_right_reason,
         order::is_kept,
         allocations::pay_nothing_once_closed,
         books_were_read,

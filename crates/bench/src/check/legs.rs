@@ -1,7 +1,7 @@
 //! P1, P5 and P6: the legs on Harrowgate are those of the finalized transactions.
 
 use alloy_primitives::map::B256Set;
-use kestrel_protocol::{Leg, Reason};
+use kestrel_protocol::{Leg, Reason, payout};
 
 use super::{
     Promise::{P1, P5, P6},
@@ -17,8 +17,10 @@ pub fn settle_with_their_block(history: &History, _: &[Fate], found: &mut Findin
         });
     }
 
-    for (block, commit) in history.blocks.iter().zip(&history.commits) {
-        let made: Vec<_> = block.ours().filter_map(|(tx, _)| history.leg(tx)).collect();
+    for ((block, made), commit) in
+        history.blocks.iter().zip(history.made_legs()).zip(&history.commits)
+    {
+        let made: Vec<_> = made.into_iter().map(|made| made.leg).collect();
         let ids = |legs: &[Leg]| legs.iter().map(|leg| leg.id).collect::<B256Set>();
         let (made_ids, settled_ids) = (ids(&made), ids(&commit.legs));
         let place = |leg: &Leg| format!("withdrawal {} in block {}", leg.id, block.number);
@@ -41,6 +43,12 @@ pub fn fold_to_the_running_hash(history: &History, _: &[Fate], found: &mut Findi
     let held = history.closing.running_hash;
     let rule = "the settled legs fold to the gateway's running hash";
     found.require(folded == held, P5, rule, || format!("{folded}, but the gateway has {held}"));
+
+    let legs = history.commits.iter().flat_map(|commit| &commit.legs);
+    let paid_out = legs.filter(|leg| leg.sender == payout::ADDRESS).count() as u64;
+    let (counted, expected) = (history.closing.payouts, history.opening.payouts + paid_out);
+    let rule = "the payout contract counts exactly its settled legs";
+    found.require(counted == expected, P5, rule, || format!("{counted}, not {expected}"));
 }
 
 pub fn sink_nothing_else(history: &History, fates: &[Fate], found: &mut Findings) {
@@ -73,6 +81,7 @@ fn blames_a_leg(reason: Reason) -> bool {
             | InsufficientFunds
             | DropBudgetSpent
             | GasBudgetSpent
+            | PriceFloor
             | InvalidTransaction
     )
 }

@@ -2,6 +2,7 @@
 
 mod allocations;
 mod balances;
+mod bursts;
 mod findings;
 mod heads;
 mod legs;

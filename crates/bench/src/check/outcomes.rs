@@ -80,7 +80,10 @@ pub fn agree_with_other_answers(history: &History, fates: &[Fate], found: &mut F
             Some(Receipt { block_number: number(block), status, gas_used, refusal_reason })
         };
         let expected = match fates[tx as usize] {
-            Fate::Finalized { block, gas_used } => of(block, 1, gas_used, None),
+            Fate::Finalized { block, gas_used } => {
+                let reverts = history.burst_of(history.tx(tx)).is_some();
+                of(block, u8::from(!reverts), gas_used, None)
+            }
             Fate::Refused { block, reason } => of(block, 0, 0, reason),
             Fate::NotAccepted(_) | Fate::Open => None,
         };

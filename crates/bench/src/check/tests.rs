@@ -50,13 +50,13 @@ pub fn honest() -> History {
 }
 
 fn add_transactions(history: &mut History) {
-    let good = Payment::Leg { allocation: 0, bad: None };
+    let good = Payment::Leg { allocation: 0, bad: None, route: Route::Direct };
     let payments = [
         (0, 0, Payment::Native { to: 1 }),
         (1, 7, Payment::Token { to: 0 }),
         (0, 1, good),
-        (1, 8, good),
-        (0, 2, Payment::Leg { allocation: 1, bad: Some(BadLeg::Missing) }),
+        (1, 8, Payment::Leg { allocation: 0, bad: None, route: Route::Counter }),
+        (0, 2, Payment::Leg { allocation: 1, bad: Some(BadLeg::Missing), route: Route::Direct }),
         (0, 3, Payment::Native { to: 1 }),
         (1, 9, Payment::Native { to: 0 }),
     ];
@@ -69,6 +69,7 @@ fn add_transactions(history: &mut History) {
             sender,
             nonce,
             payment,
+            premium: 0,
             scheduled,
             sent,
             answer,
@@ -145,7 +146,8 @@ fn add_heads(history: &mut History) {
         });
     }
     for number in 1..=2 {
-        let made = history.blocks[number as usize - 1].ours().filter_map(|(tx, _)| history.leg(tx));
+        let made = history.made_legs().nth(number as usize - 1).unwrap();
+        let made = made.into_iter().map(|made| made.leg);
         let (legs, parent_hash, hash) = (made.collect(), hash(number - 1), hash(number));
         history.commits.push(Commit { number, hash, parent_hash, legs });
         for node in ["one", "two"].map(String::from) {
@@ -176,6 +178,7 @@ fn add_books(history: &mut History) {
         gateway: TOTAL_SUPPLY - 2 * FUNDS + 2 * UNIT,
         operator: 4 * 42_000,
         running_hash: Leg::fold_all(B256::ZERO, &history.commits[0].legs),
+        payouts: 1,
         backing: 2 * FUNDS - 2 * UNIT,
         banks: vec![(5, bank(FUNDS)), (2, bank(FUNDS + 2 * UNIT))],
     };

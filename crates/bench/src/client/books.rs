@@ -2,13 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use alloy_primitives::{Address, B256, U64, U128};
+use alloy_primitives::{Address, B256, U64, U128, U256};
 use futures::{
     StreamExt, TryStreamExt,
     future::{join_all, try_join_all},
 };
 use kestrel_node::cluster::{Bank, Cluster};
-use kestrel_protocol::{BlockHash, Submission, TxHash, gateway};
+use kestrel_protocol::{BlockHash, Submission, TxHash, gateway, payout};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tokio_rustls::rustls::{
@@ -90,6 +90,7 @@ impl Api {
             Ok(rpc.read::<U128>(None, "eth_getBalance", json!([of, "latest"])).await?.to())
         };
         let slot = json!([self.cluster.gateway, gateway::RUNNING_HASH_SLOT, "latest"]);
+        let counter = json!([payout::ADDRESS, "0x0", "latest"]);
         let backing: Value = self.as_operator("harrowgate_getBacking", json!({})).await?;
         let backing = U128::deserialize(&backing["balance"])
             .map_err(|error| CallError::Garbled(format!("the backing account: {error}")))?;
@@ -100,6 +101,7 @@ impl Api {
             gateway: balance(self.cluster.gateway).await?,
             operator: balance(self.cluster.operator).await? + self.unpaid_fees(number).await?,
             running_hash: rpc.read::<B256>(None, "eth_getStorageAt", slot).await?,
+            payouts: rpc.read::<U256>(None, "eth_getStorageAt", counter).await?.saturating_to(),
             backing: backing.to(),
             banks: try_join_all(self.cluster.banks.iter().map(|bank| self.balance(bank))).await?,
         };

@@ -42,6 +42,11 @@ impl RpcError {
         self.data.get("reason")?.as_str()
     }
 
+    /// Whether these bytes were accepted, though not by this call.
+    pub fn is_already_known(&self) -> bool {
+        self.code == Self::IN_DOUBT && self.message.starts_with("already known")
+    }
+
     /// Whether the node judged the call itself, so that any other node would say the same.
     pub fn is_verdict(&self) -> bool {
         matches!(self.code, -32000 | -32001 | -32003 | -32602..=-32600)

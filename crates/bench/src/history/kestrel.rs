@@ -5,7 +5,7 @@ use kestrel_protocol::{Amount, BlockHash, Reason, TxHash};
 use serde::{Deserialize, Serialize};
 
 use super::{AllocationId, Time, UNIT};
-use crate::workload::BadLeg;
+use crate::workload::{BadLeg, BurstKind};
 
 /// An index into [`History::txs`](super::History::txs).
 pub type TxId = u32;
@@ -15,9 +15,55 @@ pub type WalletId = u32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub enum Payment {
-    Native { to: WalletId },
-    Token { to: WalletId },
-    Leg { allocation: AllocationId, bad: Option<BadLeg> },
+    Native {
+        to: WalletId,
+    },
+    Token {
+        to: WalletId,
+    },
+    Leg {
+        allocation: AllocationId,
+        bad: Option<BadLeg>,
+        route: Route,
+    },
+    /// One of this element of [`History::bursts`](super::History::bursts).
+    Burst {
+        burst: u32,
+    },
+}
+
+/// Who calls the gateway for a leg, and where its `ref` comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Route {
+    /// The wallet, with a `ref` of its own.
+    Direct,
+    /// The payout contract, with its counter.
+    Counter,
+    /// The payout contract, with a hash over the block number.
+    BlockNumber,
+}
+
+/// Bad legs that depend on each other, one from each of `count` wallets.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Burst {
+    pub kind: BurstKind,
+    pub start: Time,
+    pub count: u32,
+    pub first_wallet: WalletId,
+    /// Those that the payout contract picks from. They have one recipient.
+    pub allocations: Vec<AllocationId>,
+    /// The references of settled legs, if it repeats them.
+    pub references: Vec<B256>,
+}
+
+impl Burst {
+    /// The reference that one of its wallets repeats, if any.
+    pub fn reference(&self, wallet: WalletId) -> Option<B256> {
+        let turn = (wallet - self.first_wallet) as usize;
+        Some(self.references[turn.checked_rem(self.references.len())?])
+    }
 }
 
 impl Payment {
@@ -34,6 +80,8 @@ pub struct Tx {
     pub sender: WalletId,
     pub nonce: u64,
     pub payment: Payment,
+    /// What it pays for a unit of gas above the run's price, to clear its wallet's price floor.
+    pub premium: u16,
     pub scheduled: Time,
     /// Just before its first copy left.
     pub sent: Option<Time>,
@@ -66,9 +114,11 @@ pub enum Answer {
 #[strum(serialize_all = "snake_case")]
 pub enum AdmissionRefusal {
     Busy,
+    /// Another transaction has the nonce, finally or not.
     NonceTooLow,
     InsufficientFunds,
     Underpriced,
+    PriceFloor,
     /// The message is among the history's notes.
     Other,
 }

@@ -4,6 +4,7 @@
 
 mod harrowgate;
 mod kestrel;
+mod legs;
 mod record;
 mod time;
 
@@ -12,8 +13,9 @@ pub use harrowgate::{
     EditId, HeadRead, Listed, Update, UpdateKind,
 };
 pub use kestrel::{
-    AdmissionRefusal, Answer, Block, BlockReport, Inclusion, Payment, Poll, Receipt, Resend,
-    StageTimes, Status, Tx, TxId, WalletBalance, WalletId,
+    AdmissionRefusal, Answer, Block, BlockReport, Burst, Inclusion, Payment, Poll, Receipt, Resend,
+    Route, StageTimes, Status, Tx, TxId, WalletBalance, WalletId,
 };
+pub use legs::RecentIds;
 pub use record::{Books, Fate, History, Setting, UNIT};
 pub use time::{Clock, Time};

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io::Write, sync::Arc};
 
 use alloy_primitives::{Address, B256, U256};
-use kestrel_protocol::{Amount, BlockHash, Leg, LegKind, Reason, gateway};
+use kestrel_protocol::{Amount, BlockHash, Reason};
 use serde::{Deserialize, Serialize};
 
 use super::*;
@@ -21,7 +21,7 @@ pub struct Setting {
     pub chain_id: u64,
     /// Keeps this run's references and command IDs apart from an earlier run's.
     pub run_id: u64,
-    /// What every transaction pays for a unit of gas.
+    /// What a transaction pays for a unit of gas, before its premium.
     pub gas_price: u64,
     pub token: Address,
     pub banks: Vec<String>,
@@ -31,6 +31,11 @@ impl Setting {
     /// What a transfer moves. No two of a run move the same, so no two have the same hash.
     pub fn transfer_amount(&self, tx: TxId) -> Amount {
         Amount::from(self.run_id % 1_000_000_007) + Amount::from(tx) + 1
+    }
+
+    /// What a transaction pays for a unit of gas.
+    pub fn price(&self, tx: &Tx) -> Amount {
+        Amount::from(self.gas_price) + Amount::from(tx.premium)
     }
 
     /// A leg's reference.
@@ -52,6 +57,8 @@ pub struct Books {
     #[serde(with = "alloy_serde::quantity")]
     pub operator: Amount,
     pub running_hash: B256,
+    /// The payout contract's counter.
+    pub payouts: u64,
     #[serde(with = "alloy_serde::quantity")]
     pub backing: Amount,
     /// Each bank's balance, at or after the line of its statement with this number.
@@ -71,6 +78,7 @@ pub struct History {
     /// Whether some node told the status of every send that was in doubt.
     pub doubts_resolved: bool,
     pub txs: Vec<Tx>,
+    pub bursts: Vec<Burst>,
     pub resends: Vec<Resend>,
     pub polls: Vec<Poll>,
     /// In order, from the block after the opening books.
@@ -141,22 +149,15 @@ impl History {
         fates
     }
 
-    /// The leg that a transaction was signed to make, if any.
-    pub fn leg(&self, id: TxId) -> Option<Leg> {
-        let tx = self.tx(id);
-        let Payment::Leg { allocation, bad } = tx.payment else { return None };
-        let allocation = &self.allocations[allocation as usize];
-        let (sender, reference) = (self.wallets[tx.sender as usize], self.setting.reference(id));
-        Some(Leg {
-            details: None,
-            kind: LegKind::Withdrawal,
-            id: gateway::withdrawal_id(self.setting.chain_id, sender, reference),
-            sender,
-            // The reference will do for an ID that Harrowgate does not have.
-            allocation: allocation.id.unwrap_or(reference),
-            recipient: self.setting.banks[usize::from(allocation.recipient)].clone(),
-            amount: Payment::leg_amount(bad),
-        })
+    /// The burst that a transaction is part of, if any.
+    pub fn burst_of(&self, tx: &Tx) -> Option<&Burst> {
+        let Payment::Burst { burst } = tx.payment else { return None };
+        Some(&self.bursts[burst as usize])
+    }
+
+    /// A block's transactions of this run, without those of bursts.
+    pub fn ordinary(&self, block: &Block) -> impl Iterator<Item = &Tx> {
+        block.ours().map(|(tx, _)| self.tx(tx)).filter(|tx| self.burst_of(tx).is_none())
     }
 
     /// Writes JSON Lines: `[table, index, record]` each, starting with the format's version.
@@ -176,6 +177,7 @@ impl History {
         table(out, "wallet", self.wallets.iter().zip(&self.nonces))?;
         table(out, "books", [&self.opening, &self.closing])?;
         table(out, "tx", &self.txs)?;
+        table(out, "burst", &self.bursts)?;
         table(out, "resend", &self.resends)?;
         table(out, "poll", &self.polls)?;
         table(out, "block", &self.blocks)?;

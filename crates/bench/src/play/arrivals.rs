@@ -10,7 +10,7 @@ use rand::{
 use rand_distr::{Distribution, Exp1, Zipf};
 
 use crate::{
-    history::WalletId,
+    history::{Route, WalletId},
     workload::{BadLeg, EditKind, Load, Phase, SHUFFLE_SPREAD, Weights},
 };
 
@@ -28,8 +28,9 @@ pub enum Intent {
     /// `otherwise` gets a transfer instead if no allocation can take a leg.
     GoodLeg {
         otherwise: WalletId,
+        route: Route,
     },
-    BadLeg(BadLeg),
+    BadLeg(BadLeg, Route),
 }
 
 /// One transaction. Those of a batch come together, in nonce order.
@@ -81,6 +82,17 @@ impl Poisson {
 
 fn weighted<T: Copy>(weights: &Weights<T>, rng: &mut SmallRng) -> T {
     weights.0.choose_weighted(rng, |(_, weight)| *weight).expect("some weight is above 0").0
+}
+
+/// With no share of contract legs it draws nothing, so a seed gives the plan that it gave in 0.1.0.
+fn route(load: &Load, rng: &mut SmallRng) -> Route {
+    if load.contract_leg_share == 0.0 || !rng.random_bool(load.contract_leg_share) {
+        Route::Direct
+    } else if rng.random() {
+        Route::Counter
+    } else {
+        Route::BlockNumber
+    }
 }
 
 /// Draws a rank from 0.
@@ -172,9 +184,9 @@ impl<'a> Arrivals<'a> {
         } else if kind >= load.leg_share {
             Intent::Token { to }
         } else if rng.random_bool(load.bad_leg_share) {
-            Intent::BadLeg(weighted(&load.bad_leg_mix, rng))
+            Intent::BadLeg(weighted(&load.bad_leg_mix, rng), route(load, rng))
         } else {
-            Intent::GoodLeg { otherwise: to }
+            Intent::GoodLeg { otherwise: to, route: route(load, rng) }
         }
     }
 
@@ -220,7 +232,7 @@ mod tests {
         assert_near(count(|_| true), 1_800_000.0);
         assert_near(count(|tx| matches!(tx.intent, Intent::Token { .. })), 828_000.0);
         assert_near(count(|tx| matches!(tx.intent, Intent::GoodLeg { .. })), 142_560.0);
-        assert_near(count(|tx| matches!(tx.intent, Intent::BadLeg(_))), 1_440.0);
+        assert_near(count(|tx| matches!(tx.intent, Intent::BadLeg(..))), 1_440.0);
         assert_near(batches.iter().map(Vec::len).filter(|&size| size > 1).sum(), 90_000.0);
     }
 

@@ -1,17 +1,27 @@
 //! A wallet's calls as JSON, and what their replies mean.
 
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{B256, Bytes, U64, U256, hex};
+use alloy_primitives::{Address, B256, Bytes, U64, U256, hex};
 use alloy_sol_types::SolCall;
-use kestrel_protocol::{Reason, gateway};
+use kestrel_protocol::{
+    Amount, Reason, gateway,
+    payout::{self, RefFrom},
+};
 use serde::Deserialize;
 
 use crate::{
     client::RpcError,
-    history::{AdmissionRefusal, Answer, History, Payment, Status, TxId},
+    history::{AdmissionRefusal, Answer, Burst, History, Payment, Route, Status, TxId, UNIT},
+    workload::BurstKind,
 };
 
 alloy_sol_types::sol! { function transfer(address to, uint256 amount); }
+
+const GATEWAY_GAS: u64 = 100_000;
+const PAYOUT_GAS: u64 = 150_000;
+
+/// A transaction's receiver, value, gas limit and input.
+type Call = (Address, Amount, u64, Bytes);
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -43,6 +53,7 @@ pub fn read_answer(
         Err(error) => error,
     };
     Answer::NotAccepted(match error.reason() {
+        _ if error.is_already_known() => return Answer::Accepted,
         Some("refused") => return Answer::Accepted,
         // What other Ethereum nodes say to a resend.
         None if error.message.contains("already") => return Answer::Accepted,
@@ -50,6 +61,7 @@ pub fn read_answer(
         Some("nonce_too_low" | "nonce_pending") => AdmissionRefusal::NonceTooLow,
         Some("insufficient_funds") => AdmissionRefusal::InsufficientFunds,
         Some("underpriced") => AdmissionRefusal::Underpriced,
+        Some("price_floor") => AdmissionRefusal::PriceFloor,
         reason => {
             history
                 .note(&format!("a send was turned away: {}", reason.unwrap_or(&error.message)), 1);
@@ -81,24 +93,65 @@ pub fn unsigned(history: &History, id: TxId) -> TxEip1559 {
                 transferCall { to: history.wallets[to as usize], amount: U256::from(amount) };
             (setting.token, 0, 60_000, call.abi_encode().into())
         }
-        Payment::Leg { .. } => {
-            let leg = history.leg(id).expect("the payment is a leg");
-            let (reference_, allocation) = (setting.reference(id), leg.allocation);
-            let call = gateway::withdrawCall { reference_, allocation, recipient: leg.recipient };
-            (gateway::ADDRESS, leg.amount, 100_000, call.abi_encode().into())
+        Payment::Leg { allocation, bad, route } => {
+            let terms = history.allocation_terms(allocation, id);
+            leg_call(route, setting.reference(id), terms, Payment::leg_amount(bad))
         }
+        Payment::Burst { burst } => burst_call(history, &history.bursts[burst as usize], id),
     };
     TxEip1559 {
         chain_id: setting.chain_id,
         nonce: tx.nonce,
         gas_limit,
-        max_fee_per_gas: setting.gas_price.into(),
-        max_priority_fee_per_gas: setting.gas_price.into(),
+        max_fee_per_gas: setting.price(tx),
+        max_priority_fee_per_gas: setting.price(tx),
         to: to.into(),
         value: U256::from(value),
         access_list: Default::default(),
         input,
     }
+}
+
+fn leg_call(
+    route: Route,
+    reference_: B256,
+    (allocation, recipient): (B256, String),
+    amount: Amount,
+) -> Call {
+    let from = match route {
+        Route::Direct => {
+            let call = gateway::withdrawCall { reference_, allocation, recipient };
+            return (gateway::ADDRESS, amount, GATEWAY_GAS, call.abi_encode().into());
+        }
+        Route::Counter => RefFrom::Counter,
+        Route::BlockNumber => RefFrom::BlockNumber,
+    };
+    let (allocations, spread) = (vec![allocation], U256::ZERO);
+    let call = payout::payCall { from, reference_, allocations, recipient, spread };
+    (payout::ADDRESS, amount, PAYOUT_GAS, call.abi_encode().into())
+}
+
+fn burst_call(history: &History, burst: &Burst, id: TxId) -> Call {
+    // A live allocation for bad legs holds one unit.
+    let (from, value, spread) = match burst.kind {
+        BurstKind::Counter | BurstKind::VaryingAllocation => (RefFrom::Counter, UNIT, 0),
+        BurstKind::VaryingAmount => (RefFrom::Counter, 2 * UNIT, UNIT - 1),
+        BurstKind::RepeatedId => (RefFrom::Caller, 1, 0),
+        BurstKind::FalseClaim => {
+            let deposit = history.setting.reference(TxId::MAX);
+            let call = gateway::claimCall { deposit, amount: U256::from(UNIT) };
+            return (gateway::ADDRESS, 0, GATEWAY_GAS, call.abi_encode().into());
+        }
+    };
+    let terms = |&allocation| history.allocation_terms(allocation, id);
+    let call = payout::payCall {
+        reference_: burst.reference(history.tx(id).sender).unwrap_or(history.setting.reference(id)),
+        allocations: burst.allocations.iter().map(|allocation| terms(allocation).0).collect(),
+        recipient: terms(&burst.allocations[0]).1,
+        spread: U256::from(spread),
+        from,
+    };
+    (payout::ADDRESS, value, PAYOUT_GAS, call.abi_encode().into())
 }
 
 /// Writes a call whose one parameter is `bytes`.

@@ -4,6 +4,7 @@
 mod allocations;
 mod arrivals;
 mod banks;
+mod bursts;
 mod calls;
 mod nonces;
 mod player;

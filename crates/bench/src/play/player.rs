@@ -43,6 +43,8 @@ pub struct Player {
     pub(super) wallets: Wallets,
     pub banks: Banks,
     pub(super) bad: BadAllocations,
+    /// The wallets after these are for bursts.
+    pub(super) ordinary_wallets: u32,
     news: Receiver<News>,
     /// Later news waits for this.
     arriving: Option<Arriving>,
@@ -81,6 +83,7 @@ impl Player {
             statements_reach: Time::MIN,
             clock,
             bad: BadAllocations::default(),
+            ordinary_wallets: workload.population.wallets,
             arriving: None,
             ticks: 0,
             gather: (1, 5),
@@ -187,11 +190,12 @@ impl Player {
     }
 
     /// Plays every phase from time `zero`.
-    pub fn play(&mut self, workload: &Workload, zero: Time) -> Result<(), Interrupted> {
+    pub fn play(&mut self, workload: &Workload, zero: Time) -> anyhow::Result<()> {
         self.wait(zero, |_| false)?;
         (self.zero, self.next_progress) = (zero, zero);
         let (mut start, mut before) = (zero, None);
         for phase in &workload.phases {
+            self.begin_burst(phase, start)?;
             self.play_phase(phase, before, start)?;
             (start, before) = (start + phase.duration, Some(&phase.load));
         }
@@ -205,8 +209,7 @@ impl Player {
         start: Time,
     ) -> Result<(), Interrupted> {
         let load = &phase.load;
-        let wallets = self.history.wallets.len() as u32;
-        let mut arrivals = Arrivals::new(phase, before, wallets, &mut self.seeds);
+        let mut arrivals = Arrivals::new(phase, before, self.ordinary_wallets, &mut self.seeds);
         self.wallets.polling.per_s = load.polls_per_s;
         self.banks.allocations.set_exponent(load.allocation_zipf);
         // A request costs far more than a call, so a busy client gathers for longer.
@@ -215,8 +218,9 @@ impl Player {
             if load.edits_per_s > 4_000.0 { 8 } else { 2 },
         );
         let edit_bank = load.edit_bank.checked_sub(1).map(|bank| bank as BankId);
-        let (mut batch, mut now) = (Vec::new(), self.clock.now());
+        let (mut batch, mut now, mut burst_sent) = (Vec::new(), self.clock.now(), 0);
         loop {
+            self.continue_burst(phase, &mut burst_sent, now);
             let mut capacity = (MAX_ARRIVALS_PER_TICK, MAX_ARRIVALS_PER_TICK);
             while capacity.0 > 0 && arrivals.next_send(now - start, &mut batch) {
                 batch.iter().for_each(|planned| self.pay(planned, start, now));
@@ -242,12 +246,12 @@ impl Player {
         let payment = match planned.intent {
             Intent::Native { to } => Payment::Native { to },
             Intent::Token { to } => Payment::Token { to },
-            Intent::BadLeg(why) => {
+            Intent::BadLeg(why, route) => {
                 let allocation = *self.bad[why as usize].choose(rng).expect("set-up made some");
-                Payment::Leg { allocation, bad: Some(why) }
+                Payment::Leg { allocation, bad: Some(why), route }
             }
-            Intent::GoodLeg { otherwise } => match allocations.claim(rng) {
-                Some(allocation) => Payment::Leg { allocation, bad: None },
+            Intent::GoodLeg { otherwise, route } => match allocations.claim(rng) {
+                Some(allocation) => Payment::Leg { allocation, bad: None, route },
                 None => {
                     self.history.legs_without_allocation += 1;
                     Payment::Native { to: otherwise }

@@ -7,7 +7,7 @@ use strum::VariantArray;
 
 use super::{Player, allocations::Stage};
 use crate::{
-    history::{AllocationId, EditAnswer, Time},
+    history::{Allocation, AllocationId, EditAnswer, Time},
     workload::{BadLeg, EditKind, Workload},
 };
 
@@ -84,9 +84,15 @@ impl Player {
     fn make_bad(&mut self, why: BadLeg, life: Duration) -> anyhow::Result<bool> {
         let (first_edit, now) = (self.history.edits.len(), self.clock.now());
         let expires = (why == BadLeg::Expired).then_some(now + life);
-        let made: Vec<_> = (0..BAD_ALLOCATIONS_PER_KIND)
-            .map(|_| self.banks.enter(&mut self.history, None, None, expires))
-            .collect();
+        // They are between the same two banks, so that one call of the payout contract fits each.
+        let first = self.banks.enter(&mut self.history, None, None, expires);
+        let Allocation { owner, recipient, .. } = self.history.allocations[first as usize];
+        let mut made = vec![first];
+        for _ in 1..BAD_ALLOCATIONS_PER_KIND {
+            let next = self.banks.enter(&mut self.history, Some(owner), None, expires);
+            self.history.allocations[next as usize].recipient = recipient;
+            made.push(next);
+        }
         let steps: &[_] = match why {
             BadLeg::Missing => &[],
             BadLeg::Unaccepted => &[EditKind::Create],

@@ -6,7 +6,7 @@ use std::{
 };
 
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{B256, keccak256};
+use alloy_primitives::{B256, keccak256, map::HashMap};
 use hashbrown::HashTable;
 use kestrel_protocol::{Reason, TxHash};
 use rand::rngs::SmallRng;
@@ -85,6 +85,8 @@ pub struct Wallets {
     /// Network threads sign. Each reports a hash here before any node can have heard of it.
     signed: (mpsc::Sender<Signed>, mpsc::Receiver<Signed>),
     nonces: Nonces,
+    /// Wallets that have met their price floor.
+    premiums: HashMap<WalletId, u16>,
     tracked: Vec<Tracked>,
     by_hash: HashTable<TxId>,
     timers: Timers<Task>,
@@ -107,7 +109,8 @@ impl Wallets {
             persistent,
             is_definite,
         };
-        let refuses: fn(&RpcError) -> bool = |e| e.is_verdict() || e.code == RpcError::BUSY;
+        let refuses: fn(&RpcError) -> bool =
+            |e| e.is_verdict() || e.code == RpcError::BUSY || e.is_already_known();
         Self {
             counts: Counts::default(),
             polling: Polling::new(rng, clock.now()),
@@ -115,6 +118,7 @@ impl Wallets {
             signer: Arc::default(),
             signed: mpsc::channel(),
             nonces: Nonces::new(&history.nonces),
+            premiums: HashMap::default(),
             tracked: Vec::with_capacity(history.txs.capacity()),
             by_hash: touched_table(history.txs.capacity()),
             timers: Timers::default(),
@@ -139,6 +143,7 @@ impl Wallets {
             sender,
             nonce: self.nonces.take(sender, id),
             payment,
+            premium: self.premiums.get(&sender).copied().unwrap_or(0),
             scheduled,
             sent: None,
             answer: None,
@@ -285,6 +290,9 @@ impl Wallets {
             self.counts.refused += 1;
             self.close(history, id, false);
             self.give_up(history, id, refusal == AdmissionRefusal::NonceTooLow);
+            if refusal == AdmissionRefusal::PriceFloor {
+                self.outbid(history.tx(id));
+            }
         } else if !tracked.open {
             self.counts.refused -= 1;
             self.counts.open += 1;
@@ -302,7 +310,7 @@ impl Wallets {
         let tracked = &mut self.tracked[id as usize];
         self.counts.open -= usize::from(std::mem::take(&mut tracked.open));
         // A leg that was turned away while another copy is in doubt may yet draw its unit.
-        if let Payment::Leg { allocation, bad: None } = history.tx(id).payment
+        if let Payment::Leg { allocation, bad: None, .. } = history.tx(id).payment
             && (tracked.decided || !history.tx(id).in_doubt)
         {
             let released = std::mem::take(&mut tracked.claims);
@@ -320,6 +328,12 @@ impl Wallets {
         }
     }
 
+    /// Prices a wallet's later transactions above one that was under its floor.
+    fn outbid(&mut self, tx: &Tx) {
+        let premium = self.premiums.entry(tx.sender).or_default();
+        *premium = tx.premium.saturating_add(1).max(*premium);
+    }
+
     fn find(&self, history: &History, hash: &TxHash) -> Option<TxId> {
         self.by_hash.find(bucket(hash), |&id| history.tx(id).hash == *hash).copied()
     }
@@ -330,6 +344,9 @@ impl Wallets {
         if history.tx(id).refusing.is_none() {
             history.txs[id as usize].refusing = Some(seen);
             self.give_up(history, id, refusal.reason == Reason::NonceUsed.code());
+            if refusal.reason == Reason::PriceFloor.code() {
+                self.outbid(history.tx(id));
+            }
         }
     }
 

@@ -33,16 +33,17 @@ impl fmt::Display for FaultFigures {
     }
 }
 
-/// When each commit was first heard of, from either ledger. They end with the last outcome: after
-/// that the chain has nothing to do.
-pub fn first_heard(history: &History) -> Vec<Time> {
+/// When each commit was first heard of, from either ledger. They run from time `zero` to the last
+/// block with one of the run's transactions.
+pub fn first_heard(history: &History, zero: Time) -> Vec<Time> {
     let last_busy = history.blocks.iter().rposition(|block| block.ours().next().is_some());
     let heard = |block: &Block| {
         let read =
             history.heads.get(history.heads.partition_point(|read| read.number < block.number));
         read.map_or(block.seen, |read| read.answered.min(block.seen))
     };
-    history.blocks[..last_busy.map_or(0, |last| last + 1)].iter().map(heard).collect()
+    let blocks = &history.blocks[..last_busy.map_or(0, |last| last + 1)];
+    blocks.iter().map(heard).filter(|&heard| heard >= zero).collect()
 }
 
 pub fn longest_gap(commits: &[Time]) -> Duration {

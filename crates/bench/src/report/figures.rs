@@ -8,6 +8,7 @@ use strum::VariantArray;
 
 use super::{
     Spread,
+    bursts::{self, BurstFigures},
     commits::{self, FaultFigures},
     edits::{self, EditFigures},
     refusals::{self, Class, Refusal},
@@ -28,6 +29,8 @@ const MAX_EXAMPLES: usize = 5;
 /// What is known of a run besides its history.
 pub struct Conditions {
     pub zero: Time,
+    /// When `usage` was last read.
+    pub drained: Time,
     pub usage: Usage,
     pub faults: Vec<Event>,
     pub invalid: Vec<String>,
@@ -36,7 +39,14 @@ pub struct Conditions {
 
 impl Conditions {
     pub fn at(zero: Time) -> Self {
-        Self { zero, usage: Usage::default(), faults: vec![], invalid: vec![], caveats: vec![] }
+        Self {
+            zero,
+            drained: Time::MAX,
+            usage: Usage::default(),
+            faults: vec![],
+            invalid: vec![],
+            caveats: vec![],
+        }
     }
 }
 
@@ -54,6 +64,7 @@ pub struct Report {
     #[serde(flatten)]
     pub run: Figures,
     pub phases: Vec<Figures>,
+    pub bursts: Vec<BurstFigures>,
     pub blocks_committed: usize,
     pub proofs_per_block: f64,
     pub max_commit_gap_s: f64,
@@ -126,7 +137,7 @@ impl Report {
         workload: &Workload,
         history: &History,
         violations: Option<Vec<Violation>>,
-        Conditions { zero, usage, faults, invalid, caveats }: Conditions,
+        Conditions { zero, drained, usage, faults, invalid, caveats }: Conditions,
     ) -> Self {
         let (fates, completions) = (history.fates(), edits::completions(history));
         let refusals = refusals::classify(history, &fates, &completions);
@@ -145,14 +156,17 @@ impl Report {
         }
         let mut phases: Vec<_> =
             spans.par_iter().map(|(sent, length)| facts.figures(sent, *length)).collect();
-        let commits = commits::first_heard(history);
-        let blocks_committed = history.blocks.len().max(history.commits.len());
+        let commits = commits::first_heard(history, zero);
+        // Empty blocks go on before and after the span in which proofs were counted.
+        let blocks = history.blocks.iter().filter(|block| (zero..drained).contains(&block.seen));
+        let blocks_committed = blocks.count();
         Self {
             version: FORMAT_VERSION,
             floor_s: workload.floor().as_secs_f64(),
             run: phases.remove(0),
             proofs_per_block: usage.proofs_started as f64 / blocks_committed.max(1) as f64,
             max_commit_gap_s: commits::longest_gap(&commits).as_secs_f64(),
+            bursts: bursts::figures(history, &facts.fates, zero),
             wait_breakdown: stages::breakdown(history),
             unexplained_examples: facts.unexplained_examples(),
             legs_without_allocation: history.legs_without_allocation,
@@ -183,7 +197,10 @@ impl Report {
 impl Facts<'_> {
     fn figures(&self, sent: &Range<Time>, length: Duration) -> Figures {
         let txs = || {
-            self.history.txs.iter().zip(&self.fates).filter(|(tx, _)| sent.contains(&tx.scheduled))
+            let txs = self.history.txs.iter().zip(&self.fates);
+            txs.filter(|(tx, _)| {
+                sent.contains(&tx.scheduled) && self.history.burst_of(tx).is_none()
+            })
         };
         let count = |wanted: fn(&Fate) -> bool| txs().filter(|(_, fate)| wanted(fate)).count();
         let waits = || txs().filter_map(|(tx, fate)| Some((tx, self.wait(tx, fate)?)));
@@ -262,7 +279,8 @@ impl Facts<'_> {
         let blocks: Vec<_> =
             self.history.blocks.iter().filter(|block| seen.contains(&block.seen)).collect();
         let [first, .., last] = blocks[..] else { return 0.0 };
-        let count: usize = blocks[1..].iter().map(|block| block.ours().count()).sum();
+        let count: usize =
+            blocks[1..].iter().map(|block| self.history.ordinary(block).count()).sum();
         count as f64 / (last.seen - first.seen).as_secs_f64().max(1e-3)
     }
 

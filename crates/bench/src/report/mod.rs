@@ -1,5 +1,6 @@
 //! A run's figures, computed from its [`History`](crate::history::History).
 
+mod bursts;
 mod commits;
 mod edits;
 mod figures;

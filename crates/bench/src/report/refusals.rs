@@ -59,14 +59,23 @@ pub fn classify(history: &History, fates: &[Fate], completions: &[Option<Time>])
     let evidence = Evidence { history, harm, gaps: gaps(history, fates) };
     let refusal = |((id, tx), fate): ((TxId, &Tx), &Fate)| {
         let (class, reason, at) = match *fate {
+            _ if history.burst_of(tx).is_some() => return None,
             Fate::Refused { block, reason } => {
                 let at = history.blocks[block as usize].seen;
                 let class = reason.map_or(Class::Unexplained, |why| evidence.class(tx, why, at));
                 (class, reason.map_or("unknown", Reason::code), at)
             }
             Fate::NotAccepted(why) => {
-                let reused = why == AdmissionRefusal::NonceTooLow && evidence.shares_nonce(tx);
-                (if reused { Class::Behind } else { Class::Unexplained }, why.into(), tx.answer?.0)
+                let explained = match why {
+                    AdmissionRefusal::NonceTooLow => evidence.shares_nonce(tx),
+                    AdmissionRefusal::PriceFloor => evidence.may_have_a_floor(tx),
+                    _ => false,
+                };
+                (
+                    if explained { Class::Behind } else { Class::Unexplained },
+                    why.into(),
+                    tx.answer?.0,
+                )
             }
             Fate::Finalized { .. } | Fate::Open => return None,
         };
@@ -116,11 +125,12 @@ impl Evidence<'_> {
             (Reason::EarlierTransactionRefused | Reason::NonceGap, _) => {
                 (Class::Behind, self.was_behind_a_gap(tx))
             }
+            (Reason::PriceFloor, _) => (Class::Behind, self.may_have_a_floor(tx)),
             (Reason::NonceUsed, _) => (Class::Behind, self.shares_nonce(tx)),
             (_, Payment::Leg { bad: Some(why), .. }) => {
                 (Class::Bad, reason == reason_for(why) || reason == Reason::DropBudgetSpent)
             }
-            (_, Payment::Leg { allocation, bad: None }) => {
+            (_, Payment::Leg { allocation, bad: None, .. }) => {
                 (Class::Overtaken, self.was_overtaken(allocation, reason, tx.scheduled, at))
             }
             _ => (Class::Unexplained, false),
@@ -144,6 +154,12 @@ impl Evidence<'_> {
         let gaps = self.gaps_of(tx);
         let own = gaps.binary_search_by_key(&tx.nonce, |gap| gap.nonce).map(|index| &gaps[index]);
         own.is_ok_and(|gap| gap.refusals > 1 || gap.filled.is_some())
+    }
+
+    /// A floor covers a nonce only if another transaction was refused at that nonce or a higher one.
+    fn may_have_a_floor(&self, tx: &Tx) -> bool {
+        let gaps = self.gaps_of(tx).iter().filter(|gap| gap.nonce >= tx.nonce);
+        gaps.map(|gap| gap.refusals).sum::<u32>() > 1
     }
 
     /// Whether something that gives this reason happened while the leg was in flight.

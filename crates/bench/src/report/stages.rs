@@ -39,9 +39,10 @@ fn moments(tx: &Tx, block: &Block) -> Option<[Time; STAGES.len() + 1]> {
 
 pub fn breakdown(history: &History) -> Vec<Stage> {
     let stage = |(index, stage)| {
-        let all = history.blocks.iter().flat_map(|block| {
-            block.ours().filter_map(move |(tx, _)| moments(history.tx(tx), block))
-        });
+        let all = history
+            .blocks
+            .iter()
+            .flat_map(|block| history.ordinary(block).filter_map(move |tx| moments(tx, block)));
         Stage { stage, time: all.map(|moments| moments[index + 1] - moments[index]).collect() }
     };
     STAGES.into_par_iter().enumerate().map(stage).collect()

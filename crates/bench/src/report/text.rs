@@ -57,6 +57,19 @@ impl Report {
         self.unexplained_examples.iter().try_for_each(|example| writeln!(f, "    {example}"))
     }
 
+    fn bursts(&self, f: &mut Formatter) -> Result {
+        if !self.bursts.is_empty() {
+            heading(f, "Bad bursts, to `refusing`")?;
+        }
+        for burst in &self.bursts {
+            row(f, &format!("{} at {:.0} s", burst.kind, burst.at_s), &burst.refusing)?;
+            for (outcome, count) in &burst.outcomes {
+                writeln!(f, "    {outcome:<28}{count:>10}")?;
+            }
+        }
+        Ok(())
+    }
+
     fn edits(&self, f: &mut Formatter) -> Result {
         let edits = &self.run.edits;
         heading(f, "Edits")?;
@@ -156,6 +169,7 @@ impl Report {
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter) -> Result {
         self.transactions(f)?;
+        self.bursts(f)?;
         self.phases(f)?;
         if self.checked {
             self.edits(f)?;

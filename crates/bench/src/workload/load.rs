@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use strum::{IntoStaticStr, VariantArray};
+use strum::{Display, EnumString, IntoStaticStr, VariantArray};
 
 use super::section::{Integer, Number, Parsed, Range, SHARE, Section, ZIPF};
 
@@ -38,6 +38,25 @@ pub enum EditKind {
     Accept,
     WithdrawAcceptance,
     Revoke,
+}
+
+/// What is wrong with every leg of a burst.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display, EnumString, VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum BurstKind {
+    /// Its `ref` is the payout contract's counter, and its allocation is revoked.
+    Counter,
+    /// The counter also picks one of several revoked allocations.
+    VaryingAllocation,
+    /// The counter also sets the amount, which is always too much.
+    VaryingAmount,
+    /// Its ID has settled.
+    RepeatedId,
+    /// It claims the same deposit as the others, which does not exist.
+    FalseClaim,
 }
 
 impl EditKind {
@@ -77,6 +96,7 @@ impl<T: Copy + VariantArray + Into<&'static str>> Weights<T> {
 pub struct Load {
     pub tx_per_s: f64,
     pub leg_share: f64,
+    pub contract_leg_share: f64,
     pub erc20_share: f64,
     pub sender_zipf: f64,
     pub receiver_zipf: f64,
@@ -99,6 +119,7 @@ impl Default for Load {
         Self {
             tx_per_s: 1500.0,
             leg_share: 0.08,
+            contract_leg_share: 0.0,
             erc20_share: 0.46,
             sender_zipf: 0.6,
             receiver_zipf: 0.8,
@@ -126,6 +147,7 @@ impl Load {
         let load = Self {
             tx_per_s: keys.get("tx_per_s", RATE, self.tx_per_s)?,
             leg_share: keys.get("leg_share", SHARE, self.leg_share)?,
+            contract_leg_share: keys.get("contract_leg_share", SHARE, self.contract_leg_share)?,
             erc20_share: keys.get("erc20_share", SHARE, self.erc20_share)?,
             sender_zipf: keys.get("sender_zipf", ZIPF, self.sender_zipf)?,
             receiver_zipf: keys.get("receiver_zipf", ZIPF, self.receiver_zipf)?,

@@ -9,8 +9,10 @@ use std::{
 use toml::Value;
 
 use super::{
-    Fault, Load,
-    section::{ANY_TIME, Flag, Integer, KeyError, Kind, Parsed, Range, SOME_TIME, Section, ZIPF},
+    BurstKind, Fault, Load,
+    section::{
+        ANY_TIME, Flag, Integer, KeyError, Kind, Name, Parsed, Range, SOME_TIME, Section, ZIPF,
+    },
 };
 
 /// The history is held in memory, at some 200 bytes for each transaction or edit.
@@ -60,6 +62,8 @@ pub struct Phase {
     pub duration: Duration,
     pub ramp: bool,
     pub burst_tx: u32,
+    /// Dependent bad legs besides the load, and how many.
+    pub bad_burst: Option<(BurstKind, u32)>,
     /// `[load]`, with this phase's overrides.
     pub load: Load,
 }
@@ -88,6 +92,17 @@ impl Workload {
         *self.system.proof.end() + self.system.block_interval
     }
 
+    /// The population's wallets, and after them one for each transaction of a bad burst.
+    pub fn wallets(&self) -> u32 {
+        let bursts = self.phases.iter().filter_map(|phase| phase.bad_burst);
+        bursts.fold(self.population.wallets, |sum, (_, count)| sum.saturating_add(count))
+    }
+
+    /// Whether it may call the payout contract.
+    pub fn needs_payout_contract(&self) -> bool {
+        self.phases.iter().any(|it| it.load.contract_leg_share > 0.0 || it.bad_burst.is_some())
+    }
+
     /// The length of all phases.
     pub fn duration(&self) -> Duration {
         self.phases.iter().map(|phase| phase.duration).sum()
@@ -96,7 +111,8 @@ impl Workload {
     /// A generous estimate of how many transactions, and how many edits, it sends.
     pub fn most_arrivals(&self) -> (usize, usize) {
         let (mut txs, mut edits, mut before) = (0.0, 0.0, (0.0, 0.0));
-        for Phase { duration, ramp, burst_tx, load } in &self.phases {
+        txs += f64::from(self.wallets() - self.population.wallets);
+        for Phase { duration, ramp, burst_tx, load, .. } in &self.phases {
             let rates = (load.tx_per_s, load.edits_per_s);
             let from = if *ramp { before } else { rates };
             txs += (from.0 + rates.0) / 2.0 * duration.as_secs_f64() + f64::from(*burst_tx);
@@ -176,7 +192,14 @@ impl Population {
 
 impl Phase {
     fn read(mut keys: Section, load: &Load, banks: u32) -> Parsed<Self> {
+        let has_kind = keys.has("bad_burst");
+        let kind = keys.get("bad_burst", Name::ANY, BurstKind::Counter)?;
+        let count = keys.get("bad_burst_tx", Integer(0..=1_000_000), 0)?;
+        if has_kind && count == 0 {
+            return Err(keys.error("bad_burst", "needs a bad_burst_tx above 0"));
+        }
         let phase = Self {
+            bad_burst: (count > 0).then_some((kind, count)),
             duration: keys.get("duration_s", SOME_TIME, Duration::from_secs(120))?,
             ramp: keys.get("ramp", Flag, false)?,
             burst_tx: keys.get("burst_tx", Integer(0..=10_000_000), 0)?,
