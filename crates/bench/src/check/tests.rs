@@ -1,12 +1,12 @@
 //! A small honest history passes, and each way of doctoring it is caught under the right promise.
 
-use alloy_primitives::{Address, B256};
+use alloy_primitives::{Address, B256, U256};
 use kestrel_protocol::{Amount, Leg, Reason, genesis::TOTAL_SUPPLY};
 
 use super::{Promise, Promise::*, check};
 use crate::{
     history::{AllocationState as State, *},
-    workload::{BadLeg, EditKind},
+    workload::{BadLeg, BurstKind, EditKind},
 };
 
 const FUNDS: Amount = 1000 * UNIT;
@@ -204,7 +204,9 @@ fn an_honest_history_passes() {
 fn p1_a_leg_apart_from_its_block_or_settled_twice() {
     caught(P1, "settles in its block", |h| drop(h.commits[0].legs.pop()));
     caught(P1, "settles once", |h| h.commits[1].legs = h.commits[0].legs.clone());
-    caught(P1, "comes from", |h| h.commits[1].legs = h.leg(BAD_LEG).into_iter().collect());
+    caught(P1, "comes from", |h| {
+        h.commits[1].legs = vec![Leg { id: hash(9), ..h.commits[0].legs[0].clone() }];
+    });
 }
 
 #[test]
@@ -316,4 +318,43 @@ fn p8_a_leg_against_a_closed_or_unaccepted_allocation() {
     });
     caught(P8, "accepted, open", |h| h.statements[0][1].owned = Some((0, State::Offered)));
     caught(P8, "accepted, open", |h| h.statements[0][2].owned = Some((0, State::Expired)));
+}
+
+#[test]
+fn a_contract_leg_must_have_the_id_that_its_turn_gives() {
+    caught(P1, "settles in its block", |h| h.opening.payouts = 1);
+    caught(P5, "counts exactly", |h| h.closing.payouts = 2);
+}
+
+/// Adds a burst of one to block 2. It repeats the payout contract's `reference`, of which only 0
+/// has settled, and it reverts if it has no `reason`.
+fn repeat(history: &mut History, reference: u64, reason: Option<Reason>) {
+    let (kind, references) = (BurstKind::RepeatedId, vec![U256::from(reference).into()]);
+    let (start, allocations) = (at(200), vec![0]);
+    history.bursts =
+        vec![Burst { kind, start, count: 1, first_wallet: 1, allocations, references }];
+    let (id, payment) = (history.txs.len() as TxId, Payment::Burst { burst: 0 });
+    let (sent, answer) = (Some(at(200)), Some((at(205), Answer::Accepted)));
+    history.txs.push(Tx { hash: hash(120), payment, sent, answer, ..history.tx(BUSY).clone() });
+    let block = &mut history.blocks[1];
+    match reason {
+        Some(_) => block.refused.push((id, reason)),
+        None => block.included.push(Inclusion { tx: Some(id), gas_used: 0, reverted: true }),
+    }
+}
+
+#[test]
+fn a_burst_must_fail_in_the_right_way() {
+    for (reference, reason) in [(0, None), (1, Some(Reason::AlreadySettled))] {
+        let mut history = honest();
+        repeat(&mut history, reference, reason);
+        assert!(check(&history).is_empty(), "{:#?}", check(&history));
+    }
+    caught(P8, "what is wrong with it", |h| repeat(h, 1, Some(Reason::AllocationInsufficient)));
+    caught(P6, "remembers reverts", |h| repeat(h, 0, Some(Reason::AlreadySettled)));
+    caught(P6, "only to revert", |h| repeat(h, 1, None));
+    caught(P6, "only to revert", |h| {
+        repeat(h, 0, None);
+        h.blocks[1].included[0].reverted = false;
+    });
 }

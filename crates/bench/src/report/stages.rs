@@ -26,9 +26,9 @@ pub struct Stage {
 /// The moments between stages, if all are known. They never go back, so the stages add up.
 fn moments(tx: &Tx, block: &Block) -> Option<[Time; STAGES.len() + 1]> {
     let StageTimes { cut, proposed, proved, finalized } = block.times;
-    // A block that filled up was sealed with no cut.
+    // A block that filled up was sealed with no cut, and a node may hear of a commit before its proof.
     let [cut, proposed, proved, finalized] =
-        [cut.or(proposed)?, proposed?, proved?, finalized?].map(Time::from_ms);
+        [cut.or(proposed)?, proposed?, proved.or(finalized)?, finalized?].map(Time::from_ms);
     let mut moments =
         [tx.scheduled, tx.sent?, tx.accepted_at()?, cut, proposed, proved, finalized, block.seen];
     for index in 1..moments.len() {
