@@ -43,17 +43,18 @@ The same queue of bytes gives link delays, for clients too, without lowering the
 
 ## Checking the tests
 
-`tests/planted-bugs/syncs` removes each sync in turn. Each of its 18 removals fails a test. Three syncs are not on its list: the blobs' folder, for the reason above; the
-one after cutting back a failed log, since the model takes a truncation as durable; and those of a backup's folders, which the `backup` command makes in its own
-process. Writing the list showed two syncs to be needless, and they are gone.
+`tests/planted-bugs/syncs` removes each sync in turn. Each of its 18 removals fails a test. Some syncs are not on its list: the blobs' folder, for the reason above; the
+one after cutting back a failed log, since the model takes a truncation as durable; those of a backup's folders, which the `backup` command makes in its own
+process; and the one after a follower drops its data for a restore. Two syncs of folders are gone, since opening a store now makes them.
 
 ## What the random schedule found
 
 It found no broken promise. These are single runs of a development build with 1 s blocks, 2 to 3 s proofs and 2 confirmers, on a shared 32-core machine at a load average
-of 100 to 230, so the gaps err high. Only the last was long enough for replicas to need copies, and it made ten.
+that was mostly over 100, so the gaps err high. Seed 3 was long enough for replicas to need copies, and made ten. Only seed 4 ran on protocol version 2.
 
 | Replicas | Seed | Load | Faults | Accepted, all with an outcome | Longest gap between commits |
 | --- | --- | --- | --- | --- | --- |
 | 5 and 5 | 1 | 300 tx/s for 6 minutes | 133 | 108,486 | 6.9 s |
 | 3 and 3 | 2 | 300 tx/s for 6 minutes | 88 | 108,486 | 6.3 s |
 | 5 and 5 | 3 | 1,500 tx/s for 10 minutes | 193 | 901,071 | 9.1 s |
+| 5 and 5 | 4 | 300 tx/s for 5 minutes | 102 | 89,936 | 7.0 s |
