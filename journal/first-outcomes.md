@@ -45,6 +45,9 @@ A node executes only as far as the list answers, which is usually a few millisec
 would let an estimate miss the approval that its wallet had just sent. Waiting without limit would stop all reads when Harrowgate or the builders
 stop. So a read waits up to 1 s, and not at all once execution has stood still for that long.
 
+Never predicting is also what keeps `refusing` true. When a bad leg and a payment were sent at once with one nonce, 54 of 100 payments
+were `refusing` and then finalized on 0.1.0, and none now.
+
 ## Checking a backfill
 
 A peer's block is checked against Harrowgate's signed feed of commits. Following parent hashes back from the node's own head would need no feed,

@@ -19,6 +19,23 @@ The 500 ms run from when the answering node read the first copy, on its own cloc
 before that. Of any number of equal sends, only the one at the lowest position gets the hash. On a quiet log there is nothing to wait for. The wait
 ends after 1 s with the hash, which is still true: the alternative was to put every send in doubt whenever a feed stalls.
 
+**What the wait costs.** A send's reply now follows the node's feed of the log, and the transaction itself is not delayed. `kestrel bench` ran the
+reference mix at 15,000 transactions a second for 20 s, with one replica of each store and two rpc nodes, alternately with 0.1.0. The 32-core machine
+was shared, at a load average of 90 to 140, so only large differences mean anything.
+
+| Four runs of each | 0.1.0 | With the wait |
+| --- | --- | --- |
+| To accepted, median (ms) | 56, 31, 55, 13 | 47, 16, 176, 36 |
+| To accepted, p99 (ms) | 413, 304, 585, 185 | 529, 122, 831, 959 |
+| To final, p99 (s) | 17.64, 17.48, 18.04, 17.27 | 17.75, 17.12, 17.88, 17.60 |
+| The rpc nodes' CPU (s) | 33.0, 38.9, 36.3, 37.9 | 35.7, 43.6, 40.0, 27.6 |
+
+The last two runs read senders' nonces in batches, which a profile of the second had suggested. In those two, about 1,000 of 300,000 replies took
+just over 1 s, which looks like a stalled feed using up the whole wait. A limit of 500 ms would halve that, but would end before a feed notices a dead
+source, and so give a repeat its hash in just the case that the wait is for.
+
+With ethers 6 the ten payments now gave 3 successes and 3 payments, at one node and at two.
+
 **A wrong guess.** The node's own call to the log can be applied twice, and that must not look like a repeat. The first version presumed so for any
 call that had taken 100 ms, which is when a second attempt starts. Under load, two equal sends could then both succeed, and the test could only
 hold the rule for prompt calls. The transport knows whether another attempt may have been applied, and now says so. That also replaced the guess that
