@@ -25,7 +25,7 @@ mod v1;
 
 pub use admit::{Admitted, admit, admit_all};
 pub use block::Block;
-pub use call::{CallError, CallOutput, CallRequest, access_list, call, estimate_gas};
+pub use call::{Accessed, CallError, CallOutput, CallRequest, access_list, call, estimate_gas};
 pub use checkpoint::{Checkpoint, CheckpointError, CheckpointV1};
 pub use derive::{DeriveError, derive};
 pub use genesis::{GenesisError, genesis_block, token_balance_slot};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use alloy_primitives::Address;
 use kestrel_executor::{Fast, PendingState};
-use kestrel_protocol::{Answer, Denial, Params, Position, Question, TxLegs};
+use kestrel_protocol::{Answer, Denial, Params, Position, Question, Reason, TxLegs};
 use kestrel_rules::{
     AccountView, Answers, BlockEnv, Execution, Executor, PriceFloor, Refusal, Step, Stop, Tx,
 };
@@ -121,6 +121,10 @@ impl PendingBlock {
 
     pub fn price_floor(&self, sender: Address) -> Option<PriceFloor> {
         self.execution.cross_block().price_floor(sender)
+    }
+
+    pub fn check_budgets(&self, sender: Address) -> Result<(), Reason> {
+        self.execution.check_budgets(sender)
     }
 
     pub fn account(&self, address: Address) -> AccountView {

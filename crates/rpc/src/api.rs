@@ -2,9 +2,11 @@
 
 mod blocks;
 mod bulk;
+mod calls;
 mod capacity;
 mod fees;
 mod filters;
+mod freshness;
 mod kestrel;
 mod logs;
 mod memo;
@@ -37,7 +39,7 @@ use self::{bulk::Bulk, filters::Filters, memo::HeadMemo, params::Args};
 use crate::{
     error::{Error, Result},
     limits, page,
-    read::locator::Locator,
+    read::{head_check::HeadCheck, locator::Locator},
     send::Admission,
     shared::Shared,
     workers::Workers,
@@ -49,7 +51,8 @@ pub fn router(shared: Arc<Shared>, net: &Net) -> Router {
     let api = Arc::new(Api::spawn(shared, net));
     let router = jsonrpc::router(Methods::all(api.clone(), net), limits::SERVER, net, SEND)
         .layer(from_fn(page::serve))
-        .layer(from_fn_with_state(Bulk::new(api, net.clone()), bulk::serve));
+        .layer(from_fn_with_state(Bulk::new(api, net.clone()), bulk::serve))
+        .layer(from_fn(freshness::mark));
     // The node holds no keys and takes no cookies, so a page from any origin may call it.
     router.layer(map_request(without_extensions)).layer(CorsLayer::permissive())
 }
@@ -68,6 +71,7 @@ struct Api {
     shared: Arc<Shared>,
     admission: Admission,
     locator: Arc<Locator>,
+    head_check: HeadCheck,
     ledger: Group,
     workers: Workers,
     filters: Filters,
@@ -85,6 +89,7 @@ impl Api {
         let locator = Arc::new(Locator::spawn(shared.clone(), net.group(Role::Log)));
         Self {
             admission: Admission::spawn(shared.clone(), locator.clone(), net.group(Role::Log)),
+            head_check: HeadCheck::spawn(shared.clone(), net.group(Role::Ledger)),
             ledger: net.group(Role::Ledger),
             workers: Workers::new(),
             filters: Filters::default(),
@@ -117,7 +122,7 @@ impl Methods {
     fn all(api: Arc<Api>, net: &Net) -> RpcModule<Api> {
         let shared = api.shared.clone();
         let mut methods = Self(RpcModule::from_arc(api.clone()));
-        methods.add(SEND, send);
+        methods.add_unchecked(SEND, send);
         methods.add_plain("eth_chainId", |shared| U64::from(shared.params.chain_id));
         methods.add_plain("net_version", |shared| shared.params.chain_id.to_string());
         methods.add_plain("net_listening", |_| true);
@@ -128,7 +133,9 @@ impl Methods {
         methods.add_plain("eth_accounts", |_| Vec::<Address>::new());
         blocks::register(&mut methods);
         state::register(&mut methods);
+        calls::register(&mut methods);
         fees::register(&mut methods);
+        freshness::register(&mut methods);
         logs::register(&mut methods);
         filters::register(&mut methods, api);
         kestrel::register(&mut methods);
@@ -138,7 +145,26 @@ impl Methods {
         methods.0
     }
 
+    /// Adds a method that reads the chain. It starts after the check of Harrowgate's head.
     fn add<Reply, Replying>(
+        &mut self,
+        name: &'static str,
+        method: impl Fn(Arc<Api>, Params) -> Replying + Clone + Send + Sync + 'static,
+    ) where
+        Reply: Serialize + Clone + 'static,
+        Replying: Future<Output = Result<Reply>> + Send,
+    {
+        self.add_unchecked(name, move |api, params| {
+            let method = method.clone();
+            async move {
+                api.head_check.wait().await;
+                method(api, params).await
+            }
+        });
+    }
+
+    /// Adds a method that must not wait for Harrowgate.
+    fn add_unchecked<Reply, Replying>(
         &mut self,
         name: &'static str,
         method: impl Fn(Arc<Api>, Params) -> Replying + Clone + Send + Sync + 'static,
@@ -172,12 +198,12 @@ impl Methods {
         self.0.verify_and_insert(name, call).expect("each method is added once");
     }
 
-    /// Adds a method that takes no parameters and cannot fail.
+    /// Adds a method that takes no parameters, cannot fail, and does not wait for Harrowgate.
     fn add_plain<Reply>(&mut self, name: &'static str, method: fn(&Shared) -> Reply)
     where
         Reply: Serialize + Clone + Send + 'static,
     {
-        self.add(name, move |api, _| std::future::ready(Ok(method(&api.shared))));
+        self.add_unchecked(name, move |api, _| std::future::ready(Ok(method(&api.shared))));
     }
 }
 

@@ -3,8 +3,8 @@
 use alloy_primitives::Bytes;
 use alloy_sol_types::{Revert, SolError};
 use jsonrpsee::types::{ErrorObject, ErrorObjectOwned};
-use kestrel_chain::CallError;
-use kestrel_protocol::{Reason, TxHash};
+use kestrel_chain::{CallError, PriceFloor};
+use kestrel_protocol::{Denial, TxHash};
 use serde_json::json;
 
 use crate::{history::HistoryError, status::Cause};
@@ -54,15 +54,38 @@ pub enum Error {
     Unavailable(String),
     #[error(transparent)]
     Call(#[from] CallError),
-    #[error("a leg cannot settle ({0}): {message}", message = .0.message())]
-    LegDenied(Reason),
+    #[error(
+        "a leg cannot settle ({}), so the transaction would be refused, not reverted: {}",
+        .0.reason,
+        .0.reason.message()
+    )]
+    LegDenied(Denial),
     #[error(transparent)]
     History(#[from] HistoryError),
 }
 
 impl Error {
     pub fn param(field: &'static str, problem: impl ToString) -> Self {
-        Self::Param { field, problem: problem.to_string() }
+        // The problem can quote the input, which may be megabytes long.
+        Self::Param { field, problem: problem.to_string().chars().take(200).collect() }
+    }
+
+    pub fn under(floor: PriceFloor) -> Self {
+        let message = format!(
+            "transaction underpriced: so many of this sender's transactions were refused that up \
+             to nonce {} it must pay more than {}",
+            floor.nonce, floor.price
+        );
+        Self::Rejected { reason: "price_floor", message }
+    }
+
+    /// ethers shows no reason for a failed call or estimate unless it finds revert data.
+    fn as_revert(&self, reason: &str) -> serde_json::Value {
+        json!({
+            "reason": reason,
+            "message": format!("execution reverted: {self}"),
+            "data": Bytes::from(Revert::from(self.to_string()).abi_encode()),
+        })
     }
 
     pub fn code(&self) -> i32 {
@@ -95,12 +118,11 @@ impl Error {
             }
             Self::Busy(_) => json!({ "reason": "busy" }),
             Self::Call(CallError::Reverted(output)) => json!(output),
-            // ethers shows no reason for a failed estimate unless it finds revert data.
-            Self::LegDenied(reason) => json!({
-                "reason": reason,
-                "message": format!("execution reverted: {self}"),
-                "data": Bytes::from(Revert::from(self.to_string()).abi_encode()),
-            }),
+            Self::LegDenied(Denial { reason, .. }) | Self::Call(CallError::Refused(reason)) => {
+                self.as_revert(reason.code())
+            }
+            Self::Call(CallError::Rejected(error)) => self.as_revert(error.code()),
+            Self::Call(CallError::UnknownSigner { .. }) => self.as_revert("unknown_signer"),
             _ => return None,
         })
     }

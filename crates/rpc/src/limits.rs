@@ -35,13 +35,15 @@ pub const REPEAT_CHECK_TIME: Duration = Duration::from_secs(1);
 pub const HOLD_LIST_TIME: Duration = Duration::from_secs(1);
 /// How long a status waits to learn which nonce a transaction lacks, before it goes without.
 pub const MISSING_NONCE_TIME: Duration = Duration::from_millis(500);
+/// How long a read waits for the check of Harrowgate's head, before it is answered as stale.
+pub const HEAD_CHECK_TIME: Duration = Duration::from_secs(1);
 /// Reads that wait for the log's end, or for the pending block.
 pub const QUEUED_LOOKUPS: usize = 65_536;
 /// How long a read waits for the log's leader.
 pub const LOOKUP_TIME: Duration = Duration::from_secs(3);
 /// How long an answer that needs the end of the log waits for this node to get there.
 pub const CATCH_UP_TIME: Duration = Duration::from_secs(2);
-/// How long an estimate waits for Harrowgate to check its legs.
+/// How long a call or an estimate waits for Harrowgate to check its legs.
 pub const CHECK_LEGS_TIME: Duration = Duration::from_secs(2);
 
 /// Calls, estimates, log searches and block reads that wait for a thread.

@@ -1,6 +1,7 @@
 //! What requests read: blocks, transactions and state, in memory or in the history.
 
 pub mod first;
+pub mod head_check;
 pub mod legs;
 pub mod live_block;
 pub mod locator;

@@ -2,7 +2,7 @@
 
 use alloy_consensus::TxEnvelope;
 use alloy_primitives::{Address, Log, U256};
-use kestrel_protocol::{Changes, Leg, LegKind, Position, gateway};
+use kestrel_protocol::{Changes, Leg, LegKind, Params, Position, Reason, gateway};
 use revm::context::result::ExecutionResult;
 use revm::state::Account;
 
@@ -122,6 +122,17 @@ impl Executed {
             self.authorities.push((address, before.nonce));
         }
         after
+    }
+
+    /// Fails if the chain refuses a transaction that did this, whatever Harrowgate says of `legs`.
+    pub fn check(&self, params: &Params, base_fee: u64, legs: &[Leg]) -> Result<(), Reason> {
+        if !self.conserves_cash(base_fee, legs) {
+            Err(Reason::CashBurnt)
+        } else if legs.len() > params.limits.tx_legs as usize {
+            Err(Reason::TooManyLegs)
+        } else {
+            Ok(())
+        }
     }
 
     /// Whether only the base fee was burnt, and only `legs` moved cash in or out of circulation.

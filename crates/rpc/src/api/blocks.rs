@@ -25,7 +25,7 @@ const RECEIPTS_ADVICE: &str = "get its hashes from eth_getBlockByNumber, then ca
      eth_getTransactionReceipt for them in batches";
 
 pub fn register(methods: &mut Methods) {
-    methods.add_plain("eth_blockNumber", |shared| U64::from(shared.head_number()));
+    methods.add("eth_blockNumber", |api, _| async move { Ok(U64::from(api.shared.head_number())) });
     methods.add("eth_getBlockByNumber", |api, params| block(api, params, by_number));
     methods.add("eth_getBlockByHash", |api, params| block(api, params, by_hash));
     methods
@@ -120,7 +120,11 @@ async fn transaction(api: Arc<Api>, params: Params) -> Result<Option<Transaction
     let found = api.locator.find_tx(hash, true).await?;
     let rendered = found.map(|found| match found {
         FoundTx::Open(open) => render::transaction(&open.tx.raw, open.tx.sender, None),
-        FoundTx::Final(block, index) => placed(&block, index, &block.outcome(index)?),
+        FoundTx::Final(block, index) => match block.outcome(index)? {
+            // A refused transaction never ran. Given a block, `cast run` would replay it there.
+            it if it.ending.executed().is_none() => render::transaction(&it.raw, it.sender, None),
+            outcome => placed(&block, index, &outcome),
+        },
     });
     rendered.transpose()
 }

@@ -92,7 +92,9 @@ impl Bulk {
                 Some(respond(calls, answers.into_iter()))
             }
             STATUS => {
-                let statuses = self.api.locator.statuses(&parameters(&calls)?).await.into_iter();
+                let hashes = parameters(&calls)?;
+                self.api.head_check.wait().await;
+                let statuses = self.api.locator.statuses(&hashes).await.into_iter();
                 let replies = statuses.map(|status| Ok(status?.map(|status| status.reply(None))));
                 Some(respond(calls, replies))
             }

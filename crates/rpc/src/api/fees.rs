@@ -1,4 +1,8 @@
-//! Gas prices. The base fee is 0, and every transaction pays at least one flat minimum.
+//! Gas prices. The base fee never moves, and every transaction pays at least one flat minimum.
+//!
+//! A refused hash can never run, so a payment that is signed again needs another price. The
+//! suggestions therefore move by a wei each millisecond. Every suggested tip lies below every
+//! suggested price, so a wallet may take the two from different nodes at different times.
 
 use std::sync::Arc;
 
@@ -15,24 +19,27 @@ use crate::{
     shared::Shared,
 };
 
-/// The suggested price cycles through this many values: more than the head and the tip together
-/// move between a send and its refusal.
-const PRICE_STEPS: u64 = 64;
+/// The suggestions cycle through this many values, which takes longer than a refusal does.
+const PRICE_STEPS: u64 = 1 << 16;
 
 pub fn register(methods: &mut Methods) {
-    methods.add_plain("eth_gasPrice", suggested_price);
-    methods.add_plain("eth_maxPriorityFeePerGas", suggested_price);
+    methods.add_plain("eth_gasPrice", |shared| U128::from(suggested_price(shared)));
+    methods.add_plain("eth_maxPriorityFeePerGas", |shared| U128::from(suggested_tip(shared)));
     methods.add_plain("eth_baseFee", |_| U64::from(BASE_FEE));
     methods.add_plain("eth_blobBaseFee", |_| U64::ONE);
     methods.add("eth_feeHistory", fee_history);
 }
 
-/// A few wei over the minimum, changing with each block, so that a refused payment signed again has
-/// a new hash.
-fn suggested_price(shared: &Shared) -> U128 {
-    let view = shared.view();
-    let step = (view.head_number() + view.tip().id().number) % PRICE_STEPS;
-    U128::from(shared.params.min_gas_price) + U128::from(step)
+fn minimum(shared: &Shared) -> u128 {
+    shared.view().tip().block.params.min_gas_price.into()
+}
+
+fn suggested_tip(shared: &Shared) -> u128 {
+    minimum(shared) + u128::from(kestrel_net::unix_ms() % PRICE_STEPS)
+}
+
+fn suggested_price(shared: &Shared) -> u128 {
+    suggested_tip(shared) + u128::from(PRICE_STEPS + BASE_FEE)
 }
 
 async fn fee_history(api: Arc<Api>, params: Params) -> Result<Json> {
@@ -50,7 +57,7 @@ async fn fee_history(api: Arc<Api>, params: Params) -> Result<Json> {
     }
     api.work(move |shared| {
         let view = shared.view();
-        let newest = number_of(&view, newest);
+        let (is_by_number, newest) = (newest.is_number(), number_of(&view, newest));
         if newest > view.head_number() {
             return Err(Error::NotFound(format!("block {newest}")));
         }
@@ -60,13 +67,21 @@ async fn fee_history(api: Arc<Api>, params: Params) -> Result<Json> {
             Ok(block.header().gas_used as f64 / block.header().gas_limit as f64)
         };
         let gas_used_ratio = (oldest..=newest).map(ratio).collect::<Result<Vec<_>>>()?;
-        let (blocks, minimum) = (gas_used_ratio.len(), shared.params.min_gas_price.into());
+        let blocks = gas_used_ratio.len();
+        let base_fee = |number| match number > view.head_number() {
+            true => Ok(BASE_FEE.into()),
+            false => {
+                Ok(shared.finalized(&view, number)?.header().base_fee_per_gas.unwrap_or(0).into())
+            }
+        };
+        // cast and Hardhat take their tip from the rewards up to `latest`.
+        let reward = if is_by_number { minimum(shared) } else { suggested_tip(shared) };
         Ok(FeeHistory {
             oldest_block: oldest,
-            base_fee_per_gas: vec![0; blocks + 1],
+            base_fee_per_gas: (oldest..=newest + 1).map(base_fee).collect::<Result<_>>()?,
             base_fee_per_blob_gas: vec![1; blocks + 1],
             blob_gas_used_ratio: vec![0.0; blocks],
-            reward: percentiles.map(|list| vec![vec![minimum; list.len()]; blocks]),
+            reward: percentiles.map(|list| vec![vec![reward; list.len()]; blocks]),
             gas_used_ratio,
         })
     })

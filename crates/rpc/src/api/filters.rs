@@ -24,7 +24,9 @@ pub fn register(methods: &mut Methods, api: Arc<Api>) {
         api.filters.expire();
         api.filters.install(Cursor::Transactions(api.shared.watchers.watch(Interest::arrivals())?))
     });
-    methods.add("eth_uninstallFilter", |api, params| async move { api.filters.remove(&params) });
+    methods.add_unchecked("eth_uninstallFilter", |api, params| async move {
+        api.filters.remove(&params)
+    });
     methods.add_with_amends("eth_getFilterChanges", api, poll, |api, params| {
         // The client never sees these changes, so no later poll may seem to follow on from them.
         api.filters.remove(params).ok();
@@ -106,6 +108,7 @@ async fn new_log_filter(api: Arc<Api>, params: Params) -> Result<U128> {
 
 async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
     let cursor = api.filters.get(&params)?;
+    api.head_check.wait().await;
     api.work(move |shared| cursor.lock().advance(shared)).await
 }
 

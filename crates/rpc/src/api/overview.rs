@@ -14,7 +14,7 @@ use crate::{
 pub fn register(methods: &mut Methods, shared: &Arc<Shared>, net: &Net) {
     let (timeline, roll_call) = (Timeline::spawn(shared), RollCall::new(net.clone()));
     let name = net.name().to_owned();
-    methods.add("kestrel_getOverview", move |api, _| {
+    methods.add_unchecked("kestrel_getOverview", move |api, _| {
         let (timeline, name, health) = (timeline.clone(), name.clone(), roll_call.latest());
         let read = move |shared: &Shared| {
             Ok(json!({

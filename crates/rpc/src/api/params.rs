@@ -22,8 +22,7 @@ impl<'a> Args<'a> {
             let detail =
                 error.data().and_then(|data| serde_json::from_str::<String>(data.get()).ok());
             let detail = detail.as_deref().unwrap_or(error.message());
-            // The detail can quote the input, which may be megabytes long.
-            Error::param(field, detail.chars().take(200).collect::<String>())
+            Error::param(field, detail)
         })
     }
 }

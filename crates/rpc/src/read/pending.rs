@@ -16,8 +16,8 @@ use alloy_primitives::{
     Address,
     map::{HashMap, HashSet},
 };
-use kestrel_chain::{AccountView, Chain, Step};
-use kestrel_protocol::{Leg, Position, TxHash};
+use kestrel_chain::{AccountView, Chain, PriceFloor, Step};
+use kestrel_protocol::{Leg, Position, Reason, TxHash};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -60,6 +60,9 @@ pub struct PendingAccount {
     pub account: AccountView,
     /// Whether any accepted transaction waits so, in which case the balance may yet change.
     pub is_partial: bool,
+    /// Why its next transaction would be refused without running.
+    pub spent_budget: Option<Reason>,
+    pub price_floor: Option<PriceFloor>,
 }
 
 /// The readers' end.
@@ -202,10 +205,12 @@ impl Pending {
         self.published_turns.send_modify(|turns| *turns += 1);
     }
 
-    /// A copy of the pending block's state, taken after `asked_at` and past `end`. This blocks.
+    /// A copy of the pending block's state, taken after `asked_at` and past `end`, at the time that
+    /// a transaction sent at about `now_ms` would see. This blocks.
     pub fn snapshot(
         &self,
         asked_at: Instant,
+        now_ms: u64,
         end: Position,
     ) -> Result<Arc<kestrel_chain::PendingState>> {
         let mut latest = self.latest.lock();
@@ -216,8 +221,9 @@ impl Pending {
             }
             std::thread::sleep(latest.next_at.saturating_duration_since(Instant::now()));
         }
-        let copy = |chain: &Chain, reach| {
-            let (taken_at, state) = (Instant::now(), Arc::new(chain.pending().snapshot()));
+        let copy = move |chain: &Chain, reach| {
+            let now_ms = now_ms + asked_at.elapsed().as_millis() as u64;
+            let (taken_at, state) = (Instant::now(), Arc::new(chain.pending().snapshot_at(now_ms)));
             let next_at = taken_at + (taken_at.elapsed() * COPY_SPACING).min(LONGEST_SPACING);
             Snapshot { state, reach, taken_at, next_at }
         };
@@ -254,7 +260,9 @@ fn read_accounts(chain: &Chain, addresses: &[Address], reach: Reach) -> Vec<Pend
             while queued.next_if(|nonce| *nonce < account.nonce).is_some() {}
             let is_unjudged = nonces.get(address).is_some_and(|it| it.contains(&account.nonce));
             if !is_unjudged && queued.peek() != Some(&account.nonce) {
-                return PendingAccount { account, is_partial };
+                let spent_budget = pending.check_budgets(*address).err();
+                let price_floor = pending.price_floor(*address);
+                return PendingAccount { account, is_partial, spent_budget, price_floor };
             }
             account.nonce += 1;
         }

@@ -49,14 +49,8 @@ pub enum Verdict {
 impl Checked {
     pub fn against(&self, shared: &Shared, pending: &PendingAccount) -> Result<()> {
         self.against_sender(shared, pending, shared.open.sender(self.tx.sender))?;
-        floor_over(&shared.view().tip().block, &self.record).map_or(Ok(()), |floor| {
-            let message = format!(
-                "transaction underpriced: so many of this sender's transactions were refused that \
-                 up to nonce {} it must pay more than {}",
-                floor.nonce, floor.price
-            );
-            Err(Error::Rejected { reason: "price_floor", message })
-        })
+        let floor = floor_over(&shared.view().tip().block, &self.record);
+        floor.map_or(Ok(()), |floor| Err(Error::under(floor)))
     }
 
     /// What this node knows of an earlier copy. It fails if a block that it lacks may have ended one.
@@ -85,7 +79,8 @@ impl Checked {
                 || (self.record.nonce > sender.top_nonce
                     && sender.most_spent().saturating_add(self.max_cost) <= account.balance)
         };
-        match self.against_sender(shared, &PendingAccount { account, is_partial: false }, sender) {
+        match self.against_sender(shared, &PendingAccount { account, ..Default::default() }, sender)
+        {
             Err(_) => Verdict::Suspect,
             Ok(()) if floor_over(tip, &self.record).is_some() => Verdict::Suspect,
             Ok(()) if sender.is_none_or(is_clear_of) => Verdict::Clear,
@@ -96,7 +91,7 @@ impl Checked {
     fn against_sender(
         &self,
         shared: &Shared,
-        PendingAccount { account, is_partial }: &PendingAccount,
+        PendingAccount { account, is_partial, .. }: &PendingAccount,
         sender: Option<Sender>,
     ) -> Result<()> {
         let (nonce, max_cost) = (&self.record.nonce, &self.max_cost);

@@ -5,6 +5,7 @@ mod backfill;
 mod bad_input;
 mod batches;
 mod copies;
+mod estimating;
 mod large_blocks;
 mod reading;
 mod restarting;

@@ -121,7 +121,7 @@ async fn recent_state_is_readable_and_provable_and_older_state_is_a_clear_error(
     assert_eq!(keccak256(&proof.storage_proof[0].proof[0]), proof.storage_hash);
     assert_eq!(proof.storage_proof[0].value.to::<u128>(), BALANCE);
 
-    let history = rpc.call("eth_feeHistory", json!([200, "latest", [50]])).await;
+    let history = rpc.call("eth_feeHistory", json!([200, hex(135), [50]])).await;
     assert_eq!(
         (&history["oldestBlock"], &history["reward"][0]),
         (&hex(0), &json!([hex(1_000_000_000)]))

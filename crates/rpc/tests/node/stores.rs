@@ -50,6 +50,8 @@ pub struct Stores {
     pub delayed: Option<Vec<(NodeTag, AppendBy)>>,
     pub log_is_down: bool,
     pub ledger_is_down: bool,
+    /// How far a read of the head is past the feed.
+    pub unfed_commits: u64,
     /// Harrowgate's answer to any check of legs.
     pub leg_check: Option<Reason>,
     pub append_calls: usize,
@@ -98,6 +100,7 @@ impl Stores {
             delayed: None,
             log_is_down: false,
             ledger_is_down: false,
+            unfed_commits: 0,
             leg_check: None,
             append_calls: 0,
         };
@@ -330,7 +333,9 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
 
 pub fn serve_ledger(net: &Net, stores: &Arc<Mutex<Stores>>) {
     answer(net, stores, |stores, (_, GetHead)| {
-        unless(stores.ledger_is_down).map(|()| stores.heartbeat())
+        let fed = stores.heartbeat();
+        let head = Heartbeat { number: fed.number + stores.unfed_commits, ..fed };
+        unless(stores.ledger_is_down).map(|()| head)
     });
     answer(net, stores, |stores, _: (_, CheckLegs)| {
         Ok(stores.leg_check.map(|reason| Denial { leg: 0, reason }))

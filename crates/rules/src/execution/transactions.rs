@@ -99,10 +99,8 @@ impl<E: Executor> Execution<E> {
             Err(NotExecuted::Rejected) => return drop(Reason::InvalidTransaction, 0),
         };
         let legs = legs::from_logs(&executed.logs);
-        if !executed.conserves_cash(self.env.base_fee(), &legs) {
-            drop(Reason::CashBurnt, executed.gas_used)
-        } else if legs.len() > self.env.params.limits.tx_legs as usize {
-            drop(Reason::TooManyLegs, executed.gas_used)
+        if let Err(reason) = executed.check(&self.env.params, self.env.base_fee(), &legs) {
+            drop(reason, executed.gas_used)
         } else if legs.is_empty() {
             Ok(Verdict::Include(executed, None))
         } else {
@@ -120,9 +118,14 @@ impl<E: Executor> Execution<E> {
         } else if tx.nonce > next_nonce || self.is_full() {
             Some(Verdict::Queue { ready: tx.nonce == next_nonce })
         } else {
-            let reason = self.sender_limit(tx).check_budgets().err()?;
+            let reason = self.check_budgets(tx.sender).err()?;
             Some(Verdict::Drop { reason, wasted_gas: 0 })
         }
+    }
+
+    /// Fails if `sender`'s next transaction would now be refused without running.
+    pub fn check_budgets(&self, sender: Address) -> Result<(), Reason> {
+        self.cross_block.sender_limit(sender, self.progress.now_ms).check_budgets()
     }
 
     fn question(&self, tx: &Tx, legs: Vec<Leg>) -> Question {

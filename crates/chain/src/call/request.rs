@@ -1,0 +1,116 @@
+//! A transaction that is not signed yet, and what can be said of it before it runs.
+
+use alloy_consensus::{SignableTransaction, TxEip1559, TxEip7702, TxEnvelope};
+use alloy_eips::{
+    Encodable2718,
+    eip2930::AccessList,
+    eip7702::{
+        Authorization, RecoveredAuthority, RecoveredAuthorization, SignedAuthorization,
+        constants::EIP7702_DELEGATION_DESIGNATOR,
+    },
+};
+use alloy_primitives::{Address, Bytes, Signature, U256};
+use kestrel_protocol::{Params, genesis::BASE_FEE};
+use kestrel_rules::{StateView, validate};
+
+use super::CallError;
+
+/// An unsigned transaction. It runs at the sender's next nonce.
+#[derive(Clone, Debug, Default)]
+pub struct CallRequest {
+    pub from: Address,
+    /// `None` creates a contract.
+    pub to: Option<Address>,
+    pub value: U256,
+    pub data: Bytes,
+    /// At most, and by default, the chain's limit for one transaction.
+    pub gas: Option<u64>,
+    /// The fee cap or the gas price. The gas is limited to what the sender can pay for at this
+    /// price. With 0 the call is free.
+    pub max_fee: u128,
+    /// The tip or the gas price.
+    pub tip: u128,
+    pub access_list: AccessList,
+    pub authorizations: Vec<SignedAuthorization>,
+}
+
+impl CallRequest {
+    /// Applies admission's rules to the longest transaction that signing this could give.
+    pub(super) fn validate(&self, params: &Params, view: &dyn StateView) -> Result<(), CallError> {
+        let enough = u128::from(params.min_gas_price + BASE_FEE);
+        let is_free = self.max_fee == 0 && self.tip == 0;
+        let (max_fee_per_gas, max_priority_fee_per_gas) =
+            if is_free { (enough, enough) } else { (self.max_fee, self.tip) };
+        let (chain_id, gas_limit) = (params.chain_id, params.limits.tx_gas);
+        let (nonce, value) = (view.account(self.from).nonce, self.value);
+        let (input, access_list) = (self.data.clone(), self.access_list.clone());
+        let signature = Signature::new(U256::MAX, U256::MAX, true);
+        let longest = |it: &SignedAuthorization| {
+            SignedAuthorization::new_unchecked(
+                it.inner().clone(),
+                it.y_parity(),
+                U256::MAX,
+                U256::MAX,
+            )
+        };
+        let tx: TxEnvelope = match self.to.filter(|_| !self.authorizations.is_empty()) {
+            Some(to) => TxEip7702 {
+                authorization_list: self.authorizations.iter().map(longest).collect(),
+                chain_id,
+                nonce,
+                gas_limit,
+                max_fee_per_gas,
+                max_priority_fee_per_gas,
+                to,
+                value,
+                access_list,
+                input,
+            }
+            .into_signed(signature)
+            .into(),
+            None => TxEip1559 {
+                to: self.to.into(),
+                chain_id,
+                nonce,
+                gas_limit,
+                max_fee_per_gas,
+                max_priority_fee_per_gas,
+                value,
+                access_list,
+                input,
+            }
+            .into_signed(signature)
+            .into(),
+        };
+        validate::check(view.env().version, params, &tx.encoded_2718())?;
+        Ok(())
+    }
+
+    /// Wallets estimate before they ask for a signature. An authorization that has none is taken
+    /// to be the recipient's or the sender's, whichever its nonce fits, so that the delegate runs.
+    pub(super) fn authorities(
+        &self,
+        view: &dyn StateView,
+    ) -> Result<Vec<RecoveredAuthorization>, CallError> {
+        let mut all = Vec::<RecoveredAuthorization>::new();
+        for (index, signed) in self.authorizations.iter().enumerate() {
+            let fits = |signer: &Address| {
+                let earlier = all.iter().filter(|it| it.authority() == Some(*signer)).count();
+                could_sign(view, *signer, signed, earlier as u64 + u64::from(*signer == self.from))
+            };
+            let guess = || self.to.into_iter().chain([self.from]).find(fits);
+            let signer = signed.recover_authority().ok().or_else(guess);
+            let signer =
+                RecoveredAuthority::Valid(signer.ok_or(CallError::UnknownSigner { index })?);
+            all.push(RecoveredAuthorization::new_unchecked(signed.inner().clone(), signer));
+        }
+        Ok(all)
+    }
+}
+
+/// `spent` is how many of `signer`'s nonces the transaction has used before this authorization.
+fn could_sign(view: &dyn StateView, signer: Address, it: &Authorization, spent: u64) -> bool {
+    let code = view.code(signer);
+    view.account(signer).nonce + spent == it.nonce
+        && (code.is_empty() || code.starts_with(&EIP7702_DELEGATION_DESIGNATOR))
+}

@@ -1,0 +1,32 @@
+//! How a client can tell that a reply may be out of date.
+
+use std::sync::Arc;
+
+use alloy_primitives::U64;
+use axum::{extract::Request, http::HeaderValue, middleware::Next, response::Response};
+use serde_json::{Value, json};
+
+use super::{Api, Methods, Params};
+use crate::{error::Result, read::head_check::noting_staleness};
+
+pub fn register(methods: &mut Methods) {
+    methods.add_unchecked("kestrel_checkHead", check_head);
+}
+
+pub async fn mark(request: Request, next: Next) -> Response {
+    let (mut response, is_stale) = noting_staleness(next.run(request)).await;
+    if is_stale {
+        response.headers_mut().insert("kestrel-stale", HeaderValue::from_static("true"));
+    }
+    response
+}
+
+/// What the headers say, for a WebSocket or a library that hides them.
+async fn check_head(api: Arc<Api>, _: Params) -> Result<Value> {
+    let is_current = api.head_check.wait().await;
+    Ok(json!({
+        "stale": !is_current,
+        "number": U64::from(api.shared.head_number()),
+        "generation": U64::from(api.shared.generation),
+    }))
+}

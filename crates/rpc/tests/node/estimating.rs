@@ -1,0 +1,51 @@
+//! What estimates and reads say in states that a cluster is slow to reach.
+
+use alloy_consensus::TxLegacy;
+use alloy_primitives::{U128, U256};
+use kestrel_chain::testing;
+use serde_json::{from_value, json};
+
+use crate::world::{PAYEE, World, alice, hex};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_price_floor_is_named_by_an_estimate_and_a_send_and_the_suggested_price_clears_it() {
+    let mut params = testing::params();
+    params.limits.sender_open = 2;
+    let (chain_id, minimum) = (Some(params.chain_id), u128::from(params.min_gas_price));
+    let (world, rpc) = World::with(params).await;
+    let sign = |gas_price, value| {
+        let tx = TxLegacy { chain_id, gas_price, gas_limit: 21_000, value, ..Default::default() };
+        alice().sign(TxLegacy { to: PAYEE.into(), ..tx })
+    };
+    for step in 0..4 {
+        world.stores().append(sign(minimum + step, U256::from(u128::MAX)));
+    }
+    world.finalize(&rpc).await;
+
+    let estimate =
+        json!([{ "from": alice().address, "to": PAYEE, "gasPrice": U128::from(minimum) }]);
+    assert_eq!(rpc.error("eth_estimateGas", estimate).await["data"]["reason"], "price_floor");
+    let rejected = rpc.try_send(&sign(minimum, Default::default())).await.unwrap_err();
+    assert_eq!(rejected["data"]["reason"], "price_floor");
+
+    let suggested: U128 = from_value(rpc.call("eth_gasPrice", json!([])).await).unwrap();
+    let payment = sign(suggested.to(), Default::default());
+    rpc.send(&payment).await;
+    world.finalize(&rpc).await;
+    assert_eq!(rpc.status(&payment).await["status"], "finalized");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_cannot_reach_harrowgates_head_is_stale_until_it_does() {
+    let (world, rpc) = World::start().await;
+    let is = |stale: bool| move |check: &serde_json::Value| check["stale"] == stale;
+    rpc.wait_for("kestrel_checkHead", json!([]), is(false)).await;
+    world.stores().unfed_commits = 1;
+    assert_eq!(rpc.call("kestrel_checkHead", json!([])).await["stale"], true);
+    assert_eq!(rpc.call("eth_blockNumber", json!([])).await, hex(0));
+    rpc.send(&alice().pay(0, PAYEE, 1)).await;
+
+    world.stores().unfed_commits = 0;
+    world.finalize(&rpc).await;
+    rpc.wait_for("kestrel_checkHead", json!([]), is(false)).await;
+}
