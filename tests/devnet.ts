@@ -17,6 +17,7 @@ const SMALL = {
   "base-port": "0",
   ledgers: "1",
   logs: "1",
+  rpcs: "2",
   provers: "4",
   confirmers: "1",
   verifiers: "1",
@@ -102,5 +103,20 @@ export async function startDevnet(flags: Partial<typeof SMALL> = {}) {
     const { id } = await bank("bank-01", "allocate", coins, "--to", "bank-02", "--drawer", "any");
     return (await bank("bank-02", "accept", id)).id;
   };
-  return { cluster, url, wsUrl: url.replace("http", "ws"), run, kestrel, bank, allocate };
+  /** Does `work` while the nodes whose names start with `prefix` are paused. */
+  const whilePaused = async <T>(prefix: string, work: () => Promise<T>) => {
+    const nodes = cluster.nodes.filter((node) => node.name.startsWith(prefix));
+    nodes.forEach((node) => process.kill(node.pid, "SIGSTOP"));
+    return work().finally(() => nodes.forEach((node) => process.kill(node.pid, "SIGCONT")));
+  };
+  return {
+    cluster,
+    url,
+    wsUrl: url.replace("http", "ws"),
+    run,
+    kestrel,
+    bank,
+    allocate,
+    whilePaused,
+  };
 }

@@ -1,9 +1,15 @@
 # shellcheck shell=bash
 # Sourced by each suite. Moves to the repository's root, and gives it the tools that suites share.
 cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
-PATH=$PWD/.venv/bin:$PWD/node_modules/.bin:$PATH
+PATH=$PWD/.venv/bin:$PWD/.node22/bin:$PWD/node_modules/.bin:$PATH
 
+# Hardhat needs Node.js 22, which conda-forge has if this machine's is older.
 need_node() {
+  if [ "$(node --print 'parseInt(process.versions.node)')" -lt 22 ]; then
+    command -v micromamba >/dev/null || { echo "install Node.js 22, or micromamba"; exit 1; }
+    micromamba create --quiet --yes --prefix "$PWD/.node22" --channel conda-forge nodejs=22
+    hash -r
+  fi
   [ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --no-audit --no-fund
 }
 

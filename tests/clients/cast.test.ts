@@ -2,15 +2,13 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { keccak256 } from "viem";
 import { devKey, startDevnet } from "../devnet.ts";
-import { MISSING_ALLOCATION, PAYEE, TOKEN_INITCODE } from "./fixtures.ts";
+import { CAST } from "./clients.ts";
+import { MISSING_ALLOCATION, PAYEE, TOKEN_INITCODE, withdrawal } from "./fixtures.ts";
 
 const net = await startDevnet();
 const { gateway, token } = net.cluster;
 const key = `--private-key=${devKey(0)}`;
-// The package's own launcher exits with 0 even when cast fails.
-const platform = `${process.platform}-${process.arch.replace("x64", "amd64")}`;
-const cast = (...args: string[]) =>
-  net.run(`node_modules/@foundry-rs/cast-${platform}/bin/cast`, ...args);
+const cast = (...args: string[]) => net.run(CAST, ...args);
 const send = async (...args: string[]) => JSON.parse(await cast("send", "--json", key, ...args));
 const TRANSFER = "transfer(address,uint256)";
 
@@ -49,4 +47,20 @@ test("a refused withdrawal ends the wait, and frees its nonce", async () => {
   const { reason } = JSON.parse(await cast("rpc", "kestrel_getTransactionStatus", transactionHash));
   assert.deepEqual([status, reason], ["0x0", "allocation_missing"]);
   assert.equal((await send(PAYEE)).status, "0x1");
+});
+
+const badWithdrawal = [gateway, withdrawal(MISSING_ALLOCATION), "--value=1"];
+
+test("repeating a command after its refusal signs a new transaction", async () => {
+  const attempt = () => send(...badWithdrawal, "--gas-limit=200000");
+  const receipts = [await attempt(), await attempt(), await attempt()];
+  assert.equal(new Set(receipts.map((receipt) => receipt.transactionHash)).size, 3);
+  const raw = await cast("tx", "--raw", receipts[0].transactionHash);
+  await assert.rejects(cast("publish", raw), /can never run.*sign a different one/);
+});
+
+test("neither a call nor a replay says that a withdrawal worked when it cannot settle", async () => {
+  await assert.rejects(cast("call", key, ...badWithdrawal), /allocation_missing/);
+  const { transactionHash } = await send(...badWithdrawal, "--gas-limit=200001");
+  await assert.rejects(cast("run", transactionHash), /pending/);
 });

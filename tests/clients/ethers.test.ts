@@ -58,7 +58,7 @@ test("a refused withdrawal ends the wait, and frees its nonce", async () => {
   await assert.rejects(refused.wait(), { code: "CALL_EXCEPTION" });
 });
 
-test("the door's refusals become ethers' own errors", async () => {
+test("admission's refusals become ethers' own errors", async () => {
   const send = (tx: object) => wallet(0).sendTransaction({ to: PAYEE, gasLimit: 21_000, ...tx });
   await assert.rejects(send({ nonce: 0 }), { code: "NONCE_EXPIRED" });
   await assert.rejects(send({ value: 2n ** 120n }), { code: "INSUFFICIENT_FUNDS" });

@@ -26,8 +26,9 @@ function checkedCaller(url: string) {
       .flat()
       .map((method) => [method.name, method.result.schema]),
   );
-  // The specification allows a receipt no other fields, and a refused transaction's has this one.
+  // The specification allows a receipt no other fields, and a refused transaction's has these.
   components.schemas.ReceiptInfo.properties.refusalReason = { type: "string" };
+  components.schemas.ReceiptInfo.properties.refusalLeg = { type: "object" };
   const ajv = new Ajv2019({ strict: false });
   return async (method: string, ...params: unknown[]) => {
     const body = JSON.stringify(request(method, ...params));
@@ -84,8 +85,12 @@ test("replies fit the schemas", { skip: !vectors && "KESTREL_VECTORS is not set"
   ];
 
   for (const hash of await sendEachKind(url, cluster.token)) {
-    assert.equal((await call("eth_getTransactionByHash", hash)).hash, hash);
-    const { blockHash, blockNumber } = await call("eth_getTransactionReceipt", hash);
+    const { blockHash, blockNumber, refusalReason } = await call("eth_getTransactionReceipt", hash);
+    // The specification has no shape for a transaction that is in no block.
+    if (refusalReason) {
+      const { result } = await post(url, request("eth_getTransactionByHash", hash));
+      assert.deepEqual([result.hash, result.blockNumber], [hash, null]);
+    } else assert.equal((await call("eth_getTransactionByHash", hash)).hash, hash);
     await call("eth_getBlockByHash", blockHash, true);
     await call("eth_getBlockReceipts", blockNumber);
     await call("eth_getBlockTransactionCountByHash", blockHash);

@@ -13,6 +13,7 @@ from web3.exceptions import ContractLogicError, Web3Exception
 from web3.types import Wei
 
 PAYEE = Web3.to_checksum_address("0x000000000000000000000000000000000000dead")
+OTHER = Web3.to_checksum_address("0x000000000000000000000000000000000000beef")
 ABI = json.loads(Path("contracts/compiled/DevToken.abi.json").read_text())
 
 w3 = connect()
@@ -64,6 +65,18 @@ class Defaults(unittest.TestCase):
         with self.assertRaisesRegex(Refused, "allocation_missing"):
             until_final(w3, call.transact({"value": Wei(1), "gas": 200_000}))
         self.assertEqual(until_final(w3, w3.eth.send_transaction({"to": PAYEE}))["status"], 1)
+
+    def test_a_fee_cap_and_a_later_tip_are_accepted_together(self) -> None:
+        caps = []
+        for _ in range(3):
+            caps.append(w3.eth.gas_price)
+            until_final(w3, w3.eth.send_transaction({"to": OTHER}))
+        for cap in caps:
+            tip = w3.eth.max_priority_fee
+            sent = w3.eth.send_transaction(
+                {"to": OTHER, "maxFeePerGas": cap, "maxPriorityFeePerGas": tip}
+            )
+        self.assertEqual(until_final(w3, sent)["status"], 1)
 
 
 if __name__ == "__main__":

@@ -42,8 +42,8 @@ test("sends, waits, and reads the block and the past", async () => {
   assert.equal((await client.getBlockReceipts({ blockNumber }))[0].gasUsed, 21_000n);
   const proof = await client.getProof({ address: PAYEE, storageKeys: [], blockNumber });
   assert.deepEqual([keccak256(proof.accountProof[0]), proof.balance], [block.stateRoot, 5n]);
-  const fees = await client.getFeeHistory({ blockCount: 1, rewardPercentiles: [50] });
-  assert.deepEqual(fees.reward, [[1_000_000_000n]]);
+  const fees = await client.getFeeHistory({ blockCount: 1, blockNumber, rewardPercentiles: [50] });
+  assert.deepEqual([fees.reward, fees.baseFeePerGas], [[[1_000_000_000n]], [7n, 7n]]);
 });
 
 test("deploys and calls, and decodes a revert", async () => {
@@ -107,7 +107,7 @@ test("a refused withdrawal ends the wait, and frees its nonce", async () => {
   assert.equal(Reflect.get(await wait(refused), "refusalReason"), "allocation_missing");
 });
 
-test("the door's refusals become viem's own errors", async () => {
+test("admission's refusals become viem's own errors", async () => {
   const failure = (tx: { nonce?: number; value?: bigint }) =>
     client.sendTransaction({ to: PAYEE, gas: 21_000n, ...tx }).catch((error) => error.cause.name);
   assert.equal(await failure({ nonce: 0 }), "NonceTooLowError");

@@ -1,0 +1,9 @@
+import ignition from "@nomicfoundation/hardhat-ignition";
+import { defineConfig } from "hardhat/config";
+
+const { ETH_RPC_URL = "", PRIVATE_KEY = "" } = process.env;
+
+export default defineConfig({
+  plugins: [ignition],
+  networks: { kestrel: { type: "http", url: ETH_RPC_URL, accounts: [PRIVATE_KEY] } },
+});
