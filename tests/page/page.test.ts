@@ -5,7 +5,7 @@ import { after, test } from "node:test";
 import { chromium } from "playwright-core";
 import { type Hex, parseEther, toHex } from "viem";
 import { GATEWAY, connect, gatewayAbi, withdrawalId } from "../../examples/typescript/kestrel.ts";
-import { PATIENCE_MS, devKey, eventually, startDevnet } from "../devnet.ts";
+import { PATIENCE_MS, devKey, eventually, post, request, startDevnet } from "../devnet.ts";
 
 const net = await startDevnet({ verifiers: "2", "block-time": "50ms", "proof-latency": "100ms" });
 const wallet = connect(net.url, devKey(0));
@@ -33,11 +33,11 @@ async function search(query: string) {
 }
 
 let references = 0;
-async function withdraw(allocation: Hex, recipient: string) {
-  const reference = toHex(++references, { size: 32 });
+async function withdraw(allocation: Hex, recipient: string, number = ++references, gas = 200_000n) {
+  const reference = toHex(number, { size: 32 });
   const args = [reference, allocation, recipient] as const;
   const call = { address: GATEWAY, abi: gatewayAbi, functionName: "withdraw", args } as const;
-  const hash = await wallet.writeContract({ ...call, value: parseEther("1.5"), gas: 200_000n });
+  const hash = await wallet.writeContract({ ...call, value: parseEther("1.5"), gas });
   return { hash, id: withdrawalId(wallet.account.address, reference) };
 }
 
@@ -85,11 +85,33 @@ test("a refusal is counted and explained, and a sender's text stays text", async
   await page.locator("#story").waitFor({ state: "hidden" });
 });
 
+test("an open search follows an ID through a refusal and a revert, until it settles", async () => {
+  const [allocation, number] = [await net.allocate("10"), ++references];
+  const { id } = await withdraw(allocation, "bank-03", number);
+  await search(id);
+  await sees("story", /Withdrawal\s*refused.*wrong_recipient/);
+  await withdraw(allocation, "bank-02", number, 25_000n);
+  await sees("story", /Withdrawal\s*reverted/);
+  const { hash } = await withdraw(allocation, "bank-02", number);
+  await sees("story", RegExp(`Withdrawal\\s*finalized.*${hash}`));
+});
+
+test("empty blocks do not push the others out of the timeline", async () => {
+  const head = () => wallet.getBlockNumber({ cacheTime: 0 });
+  const from = await head();
+  await eventually("ten empty blocks", async () => (await head()) > from + 10n);
+  const { finalized } = (await post(net.url, request("kestrel_getOverview"))).result.timeline;
+  const rows: { transactions: number; refusals: number }[] = finalized;
+  const empty = rows.filter((row) => row.transactions + row.refusals === 0);
+  assert.deepEqual(empty, rows.slice(-1));
+  assert.ok(rows.length > 1);
+});
+
 test("a freeze rewinds the block that was in flight", async () => {
   const allocation = await net.allocate("10");
   signal("verifier", "SIGSTOP");
-  await withdraw(allocation, "bank-02");
-  await sees("pipeline", "Confirming");
+  await search((await withdraw(allocation, "bank-02")).id);
+  await sees("story", /Withdrawal\s*proposed/);
   await net.kestrel("operator", "freeze", "bank-01");
   await sees("rewinds", "Work lost");
   signal("verifier", "SIGCONT");

@@ -120,6 +120,8 @@ impl Timeline {
 
     fn follow(&mut self, view: &View, now_ms: u64) {
         for live in (self.head + 1..=view.head_number()).filter_map(|n| view.finalized(n)) {
+            // Empty blocks would soon push out all the others, so only the head may be one.
+            self.finalized.pop_back_if(|row| row.transactions + row.refusals == 0);
             keep(&mut self.finalized, Row::new(live), FINALIZED_KEPT);
             for refusal in live.first_refusals() {
                 let (reason, latest) = (refusal.reason, refusal.tx.hash);

@@ -29,16 +29,21 @@ export function pipelineChart({ timeline, floorMs }, available) {
   const { now, inFlight, finalized, discarded } = timeline;
   // The oldest blocks in flight are the ones that the chain is waiting for.
   const open = inFlight.slice(0, ROWS - LEAST_FINAL_ROWS);
-  const final = finalized.slice(open.length - ROWS);
+  const final = finalized
+    .slice(open.length - ROWS)
+    .filter((row) => row === finalized.at(-1) || now - (row.finalizedAt ?? 0) < 8 * floorMs);
   const rewound = discarded.filter((row) => now - (row.discardedAt ?? 0) < floorMs).slice(-3);
   const rows = [...final, ...rewound, ...open]
     .toSorted((a, b) => b.number - a.number)
     .slice(0, ROWS);
-  if (rows.length === 0) return empty("No block yet. A block starts with the next transaction.");
+  if (rows.length === 0) return empty("No block yet.");
 
   const width = Math.max(available, 760);
   const [left, right, bottom] = [160, width - 250, (rows.length + 1) * ROW_PX];
-  const oldest = Math.min(now - floorMs, ...rows.map((row) => row.openedAt ?? now));
+  const oldest = Math.min(
+    now - floorMs,
+    ...rows.map((row) => row.openedAt ?? row.proposedAt ?? now),
+  );
   const spanMs = Math.min(Math.ceil(((now - oldest) / floorMs) * 2) / 2, 8) * floorMs;
   /** @param {number} at */
   const x = (at) => right - Math.min(1, Math.max(0, (now - at) / spanMs)) * (right - left);

@@ -7,6 +7,8 @@ import { call, reasonOf } from "./node.js";
 /** @import { Leg, Story } from "./node.js" */
 
 const POLL_MS = 500;
+/** For a search that only a new transaction, or the node's return, can change. */
+const SLOW_POLL_MS = 2000;
 const NOT_FOUND =
   "The log has no transaction with this hash, and none has asked for a leg with this ID.";
 
@@ -20,20 +22,32 @@ export async function follow(query) {
   const digits = /^(?:0x)?([0-9a-f]{64})$/i.exec(query)?.[1];
   if (!digits) return notice(query, "A hash or an ID is 0x and 64 hex digits.");
   notice(query, "Searching…");
-  try {
-    let story = await call("kestrel_getStory", `0x${digits}`);
-    while (search === latestSearch) {
-      if (!story) return notice(query, NOT_FOUND);
-      tell(story);
-      if (hasEnded(story)) return;
-      await new Promise((resolve) => setTimeout(resolve, POLL_MS));
-      // Another transaction may take over a leg's ID, so the query is asked again, and not the hash.
-      story = await call("kestrel_getStory", `0x${digits}`);
+  const id = `0x${digits.toLowerCase()}`;
+  let shown = "";
+  while (search === latestSearch) {
+    // Another transaction may take over a leg's ID, so the query is asked again, and not the hash.
+    const story = await call("kestrel_getStory", id).catch(reasonOf);
+    if (search !== latestSearch) return;
+    // Drawing the same again would clear the reader's selection.
+    if (shown !== JSON.stringify(story)) {
+      shown = JSON.stringify(story);
+      if (typeof story === "string") notice(query, `This node cannot tell: ${story}`);
+      else if (story) tell(story);
+      else notice(query, NOT_FOUND);
     }
-  } catch (error) {
-    if (search === latestSearch) notice(query, `This node cannot tell: ${reasonOf(error)}`);
+    const isFound = typeof story !== "string" && story !== null;
+    if (isFound && isLastWord(story, id)) return;
+    const pauseMs = isFound && !hasEnded(story) ? POLL_MS : SLOW_POLL_MS;
+    await new Promise((resolve) => setTimeout(resolve, pauseMs));
   }
 }
+
+/** A hash ends once. A leg that was refused or reverted can be signed again, until it settles.
+ * @param {Story} story @param {string} id */
+const isLastWord = (story, id) =>
+  story.status.hash === id
+    ? hasEnded(story)
+    : story.status.status === "finalized" && !story.reverted;
 
 /** @param {Story} story */
 const hasEnded = ({ status }) => ["finalized", "refused"].includes(status.status);
