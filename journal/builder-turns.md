@@ -1,5 +1,7 @@
 # Whose turn it is, and when to seal
 
+Since protocol version 2, the lead is the builder that wrote the end of [the hold list](hold-list.md), and [ends are named in advance](naming-ends.md).
+
 ## Ranks follow the last proposer
 
 With fixed ranks, a dead first builder costs a stagger on every block for as long as it is dead, and,

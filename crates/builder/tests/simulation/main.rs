@@ -61,6 +61,14 @@ fn seeds_keep_every_promise_and_finish_once_faults_stop() {
     assert!(is_covered || is_chosen, "some kind of event never happened");
 }
 
+/// Each of these once failed. A seed tells another story whenever a node sends one message more.
+#[test]
+fn seeds_that_once_failed_finish() {
+    for seed in [124, 295, 474, 477] {
+        assert_eq!(run(seed).promises.open(), 0);
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let trace = |seed| catch_unwind(|| run(seed).trace.finalize()).unwrap();

@@ -21,10 +21,10 @@ use kestrel_protocol::{Amount, BlockHash, BlockHeader, Position, TxHash, gateway
 
 pub use counts::{Count, Counts};
 pub use hold_list::Cause;
+pub use observer::Observer;
 
 use crate::stores::Store;
 use hold_list::HoldList;
-use observer::Observer;
 
 /// The longest that a bank's write waits for a builder to catch up.
 const LONGEST_WRITE_WAIT_MS: u64 = 1_000;

@@ -5,6 +5,7 @@ use kestrel_chain::testing::BALANCE;
 
 use super::*;
 use crate::payouts::{Payout, Reference, Terms, colliding_references};
+use crate::promises::Observer;
 
 const FLOOD: u64 = 10_000;
 const CROWD: u64 = 990;
@@ -40,6 +41,7 @@ fn assert_flood_costs_nothing(
     world.post(0, payment.clone());
     world.run_idle(1_000);
     let calls = world.promises.count(HoldCalls) - calls;
+    println!("{calls} round trips for {customers} bad legs");
     assert!(calls <= FEW_CALLS, "{calls} round trips");
     assert_eq!(world.promises.list.entries.len() - entries, customers + 1, "one entry for each");
 
@@ -47,7 +49,9 @@ fn assert_flood_costs_nothing(
     let refusals = world.promises.committed.iter().flat_map(|block| &block.refusals);
     assert_eq!(refusals.filter(|refusal| reasons.contains(&refusal.reason)).count(), customers);
     assert_eq!(outcome(&world, &payment), Ok(()));
-    assert!(world.promises.observer.longest_refusal_ms <= 250);
+    let Observer { longest_wait_ms, longest_refusal_ms, .. } = world.promises.observer;
+    println!("refusing within {longest_refusal_ms} ms, and final within {longest_wait_ms} ms");
+    assert!(longest_refusal_ms <= 250);
     assert_eq!(world.promises.count(Discarded), 0);
     assert_waits_at_most(&world, FLOOR_MS + SLACK_MS);
 }
