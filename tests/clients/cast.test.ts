@@ -19,6 +19,7 @@ test("sends, waits, and reads the block and the past", async () => {
   assert.equal(await cast("balance", PAYEE, "--block=0"), "0");
   const { accountProof } = JSON.parse(await cast("proof", PAYEE));
   assert.equal(keccak256(accountProof[0]), await cast("block", "--field=stateRoot"));
+  assert.ok(Number(await cast("block", "pending", "--field=number")) > 0);
   assert.equal((await send("--legacy", PAYEE)).type, "0x0");
 });
 

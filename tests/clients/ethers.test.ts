@@ -18,6 +18,7 @@ test("sends, waits, and reads the block and the past", async () => {
   assert.equal(await provider.getBalance(PAYEE, receipt.blockNumber - 1), 0n);
   const block = await provider.getBlock(receipt.blockHash, true);
   assert.equal(block?.getPrefetchedTransaction(0).hash, receipt.hash);
+  assert.equal((await provider.getBlock("pending"))?.isMined(), false);
 });
 
 test("deploys and calls, and decodes a revert", async () => {

@@ -6,7 +6,7 @@ import { WebSocketProvider } from "ethers";
 import { createPublicClient, erc20Abi, http } from "viem";
 import { eventually, post, request, startDevnet } from "../devnet.ts";
 import { clientsOf } from "./clients.ts";
-import { PAYEE } from "./fixtures.ts";
+import { PAYEE, withdrawal } from "./fixtures.ts";
 
 const net = await startDevnet();
 const { viem, receipt } = clientsOf(net.url);
@@ -53,6 +53,26 @@ test("a node that has been paused shows all that another has, or says that it is
       unmarked += Number(!isStale);
     }
     return unmarked >= 24;
+  });
+});
+
+test("a pending read that leaves out an accepted transaction is marked stale", async () => {
+  const { client, isStale } = reader(net.url);
+  const [to, blockTag] = [`0x${"42".repeat(20)}`, "pending"] as const;
+  const leg = { to: net.cluster.gateway, data: withdrawal(await net.allocate("1")), value: 1n };
+  // Nobody asks Harrowgate about the leg, so the payment behind it cannot run.
+  const hash = await net.whilePaused("builder", async () => {
+    await filler.sendTransaction({ ...leg, gas: 200_000n });
+    const sent = await wallet.sendTransaction({ to, value: 5n });
+    assert.deepEqual([await client.getBalance({ address: to, blockTag }), isStale()], [0n, true]);
+    await client.call({ to, blockTag });
+    assert.ok(isStale());
+    return sent;
+  });
+  await receipt(hash);
+  await eventually("an unmarked balance", async () => {
+    assert.equal(await client.getBalance({ address: to, blockTag }), 5n);
+    return !isStale();
   });
 });
 

@@ -36,7 +36,17 @@ function checkedCaller(url: string) {
     assert.equal(error, undefined, method);
     // An empty list fits several branches of one `oneOf`, in any implementation.
     const { oneOf: anyOf, ...rest } = methods.get(method);
-    const fits = ajv.validate({ ...rest, anyOf, components }, structuredClone(result));
+    const checked = structuredClone(result);
+    // The specification has no shape for a block that is not mined, so its nulls are filled in.
+    if (method === "eth_getBlockByNumber" && params[0] === "pending") {
+      assert.deepEqual([result.hash, result.nonce, result.miner], [null, null, null]);
+      Object.assign(checked, {
+        hash: result.parentHash,
+        nonce: toHex(0, { size: 8 }),
+        miner: PAYEE,
+      });
+    }
+    const fits = ajv.validate({ ...rest, anyOf, components }, checked);
     assert.ok(fits, `${body} gave ${JSON.stringify(result)}: ${ajv.errorsText()}`);
     return result;
   };

@@ -29,6 +29,7 @@ class Defaults(unittest.TestCase):
         self.assertEqual(w3.eth.get_block_receipts(number), [receipt])
         root_node = w3.eth.get_proof(PAYEE, [], number)["accountProof"][0]  # type: ignore[call-arg, arg-type]
         self.assertEqual(w3.keccak(root_node), w3.eth.get_block(number, True)["stateRoot"])
+        self.assertIsNone(w3.eth.get_block("pending")["hash"])
         self.assertEqual(w3.eth.fee_history(1, number, [50])["reward"], [[10**9]])
 
     def test_deploys_and_calls_and_decodes_a_revert(self) -> None:

@@ -40,6 +40,7 @@ test("sends, waits, and reads the block and the past", async () => {
   const block = await client.getBlock({ blockNumber, includeTransactions: true });
   assert.equal(block.transactions[0].hash, transactionHash);
   assert.equal((await client.getBlockReceipts({ blockNumber }))[0].gasUsed, 21_000n);
+  assert.equal((await client.getBlock({ blockTag: "pending" })).hash, null);
   const proof = await client.getProof({ address: PAYEE, storageKeys: [], blockNumber });
   assert.deepEqual([keccak256(proof.accountProof[0]), proof.balance], [block.stateRoot, 5n]);
   const fees = await client.getFeeHistory({ blockCount: 1, blockNumber, rewardPercentiles: [50] });

@@ -6,12 +6,13 @@ use alloy_eips::BlockId;
 use alloy_primitives::{Address, B256, U64, U256};
 use alloy_rpc_types_eth::{EIP1186AccountProofResponse, EIP1186StorageProof};
 use alloy_serde::storage::JsonStorageKey;
-use kestrel_chain::{AccountView, Block, StateView};
+use kestrel_chain::{Block, StateView};
 
 use super::{Api, Args, Json, Methods, Params, json};
 use crate::{
     error::{Error, Result},
     limits::PROOF_SLOTS,
+    read::{head_check::mark_stale, pending::PendingAccount},
     shared::Shared,
 };
 
@@ -53,10 +54,15 @@ impl Api {
         if id.is_pending() {
             let end = self.locator.catch_up().await?;
             let (asked_at, now_ms) = (Instant::now(), shared.progress.unix_ms());
-            return self
-                .workers
-                .run(move || read(&shared, &*shared.pending.snapshot(asked_at, now_ms, end)?))
-                .await;
+            let reading = self.workers.run(move || {
+                let copy = shared.pending.snapshot(asked_at, now_ms, end)?;
+                Ok((read(&shared, &*copy.state), copy.is_partial))
+            });
+            let (result, is_partial) = reading.await?;
+            if is_partial {
+                mark_stale();
+            }
+            return result;
         }
         let block = block_with_state(&shared, id)?;
         self.workers.run(move || read(&shared, &*block)).await
@@ -64,24 +70,29 @@ impl Api {
 
     /// A pending nonce that is too low would have the wallet sign a nonce that is taken, so this
     /// fails if it cannot catch up with the log.
-    async fn account(&self, params: &Params) -> Result<AccountView> {
+    async fn account(&self, params: &Params) -> Result<PendingAccount> {
         let mut args = Args::new(params);
         let address: Address = args.required("address")?;
         let id: BlockId = args.optional("block")?.unwrap_or_default();
         if id.is_pending() {
             let end = self.locator.log_end().await?;
-            return Ok(self.locator.pending_account(address, end).await?.account);
+            return self.locator.pending_account(address, end).await;
         }
-        Ok(block_with_state(&self.shared, id)?.account(address))
+        let account = block_with_state(&self.shared, id)?.account(address);
+        Ok(PendingAccount { account, ..PendingAccount::default() })
     }
 }
 
 async fn balance(api: Arc<Api>, params: Params) -> Result<U256> {
-    Ok(api.account(&params).await?.balance)
+    let PendingAccount { account, is_partial, .. } = api.account(&params).await?;
+    if is_partial {
+        mark_stale();
+    }
+    Ok(account.balance)
 }
 
 async fn nonce(api: Arc<Api>, params: Params) -> Result<U64> {
-    Ok(U64::from(api.account(&params).await?.nonce))
+    Ok(U64::from(api.account(&params).await?.account.nonce))
 }
 
 async fn code(api: Arc<Api>, params: Params) -> Result<Json> {

@@ -42,6 +42,7 @@ pub async fn noting_staleness<T>(request: impl Future<Output = T>) -> (T, bool) 
 
 /// Marks the reply to the present HTTP request. A WebSocket's replies have no header to mark.
 pub fn mark_stale() {
+    metrics::counter!("kestrel_rpc_stale_reads_total").increment(1);
     let _ = IS_STALE.try_with(|is_stale| is_stale.set(true));
 }
 
@@ -88,7 +89,6 @@ impl HeadCheck {
             Ok(Ok(ended)) if ended.last_passed >= needed
         );
         if !is_current {
-            metrics::counter!("kestrel_rpc_stale_reads_total").increment(1);
             mark_stale();
         }
         is_current

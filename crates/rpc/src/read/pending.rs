@@ -65,6 +65,13 @@ pub struct PendingAccount {
     pub price_floor: Option<PriceFloor>,
 }
 
+/// The pending block's whole state.
+pub struct PendingCopy {
+    pub state: Arc<kestrel_chain::PendingState>,
+    /// Whether it stops short of the position that was asked for, to wait for the hold list.
+    pub is_partial: bool,
+}
+
 /// The readers' end.
 pub struct Pending {
     questions: mpsc::Sender<Question>,
@@ -77,21 +84,23 @@ pub struct Questions {
     waiting: mpsc::Receiver<Question>,
     /// Those that the pending block is too short for: at most one copy, and one batch of accounts.
     kept: Vec<Question>,
-    /// How far execution has got, and since when.
+    /// How far execution has got, and since when it has stood there with records ahead of it.
     executed: (Position, Instant),
     turns: u64,
 }
 
 struct Snapshot {
     state: Arc<kestrel_chain::PendingState>,
+    judged_to: Position,
     reach: Reach,
     taken_at: Instant,
     next_at: Instant,
 }
 
 impl Snapshot {
-    fn reaching(&self, end: Position) -> Result<Arc<kestrel_chain::PendingState>> {
-        (self.reach.end >= end).then(|| self.state.clone()).ok_or(BEHIND)
+    fn reaching(&self, end: Position) -> Result<PendingCopy> {
+        let copy = || PendingCopy { state: self.state.clone(), is_partial: self.judged_to < end };
+        (self.reach.end >= end).then(copy).ok_or(BEHIND)
     }
 }
 
@@ -109,7 +118,8 @@ impl Questions {
     /// Called once after each turn.
     pub fn answer_waiting(&mut self, chain: &Chain) {
         self.turns += 1;
-        if self.executed.0 != chain.executed_to() {
+        // Time spent with nothing to execute is not time spent waiting for the hold list.
+        if self.executed.0 != chain.executed_to() || chain.executed_to() == chain.log_end() {
             self.executed = (chain.executed_to(), Instant::now());
         }
         let mut questions = std::mem::take(&mut self.kept);
@@ -207,12 +217,7 @@ impl Pending {
 
     /// A copy of the pending block's state, taken after `asked_at` and past `end`, at the time that
     /// a transaction sent at about `now_ms` would see. This blocks.
-    pub fn snapshot(
-        &self,
-        asked_at: Instant,
-        now_ms: u64,
-        end: Position,
-    ) -> Result<Arc<kestrel_chain::PendingState>> {
+    pub fn snapshot(&self, asked_at: Instant, now_ms: u64, end: Position) -> Result<PendingCopy> {
         let mut latest = self.latest.lock();
         if let Some(latest) = &*latest {
             let is_overdue = latest.taken_at >= asked_at + CATCH_UP_TIME;
@@ -225,7 +230,7 @@ impl Pending {
             let now_ms = now_ms + asked_at.elapsed().as_millis() as u64;
             let (taken_at, state) = (Instant::now(), Arc::new(chain.pending().snapshot_at(now_ms)));
             let next_at = taken_at + (taken_at.elapsed() * COPY_SPACING).min(LONGEST_SPACING);
-            Snapshot { state, reach, taken_at, next_at }
+            Snapshot { state, judged_to: chain.executed_to(), reach, taken_at, next_at }
         };
         latest.insert(futures::executor::block_on(self.ask(end, copy))?).reaching(end)
     }
