@@ -70,7 +70,8 @@ impl Reason {
             Self::DepositMismatch => "The deposit is for a different wallet or amount.",
             Self::LegBudget => "Too many unprotected legs are in flight.",
             Self::EarlierTransactionRefused => {
-                "An earlier transaction from this sender was refused; sign again from its nonce."
+                "An earlier transaction from this sender was refused; fill its nonce, and sign \
+                 this one again with the same nonce as before."
             }
             Self::NonceGap => "An earlier nonce from this sender did not arrive in time.",
             Self::NonceUsed => "Another transaction from this sender took this nonce.",

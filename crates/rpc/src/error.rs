@@ -21,7 +21,7 @@ pub enum Error {
     Rejected { reason: &'static str, message: String },
     #[error(
         "this transaction was refused ({}) and can never run, even if the cause is fixed; sign a \
-         different one, for example with a gas price that is 1 wei higher. {}",
+         different one, for example with the same nonce and a gas price that is 1 wei higher. {}",
         .0.reason,
         .0.reason.message()
     )]
