@@ -1,0 +1,105 @@
+"""A payment, its checks, and the transaction fields that make it."""
+
+import csv
+import re
+from dataclasses import dataclass
+from pathlib import Path
+
+from eth_abi.abi import encode
+from web3 import Web3
+
+GATEWAY = "0x0000000000000000000000000000000000007447"
+WITHDRAW_FOR = ["bytes32", "bytes32", "string", "string", "string"]
+SELECTOR = Web3.keccak(text=f"withdrawFor({','.join(WITHDRAW_FOR)})")[:4]
+COLUMNS = ["id", "to", "coins", "allocation", "reference", "beneficiary"]
+
+
+class PayoutError(Exception):
+    """Something that a person must put right. Trying again will not help."""
+
+
+@dataclass(frozen=True)
+class Payment:
+    """A withdrawal to the bank `to`, or with no allocation a transfer to the address `to`."""
+
+    id: str
+    to: str
+    amount: int
+    allocation: str = ""
+    reference: str = ""
+    beneficiary: str = ""
+
+    def check(self) -> None:
+        require("id", self.id, r"[A-Za-z0-9][\w./:-]{0,63}", "1 to 64 letters, digits or _./:-")
+        if not 0 < self.amount < 2**128:
+            raise PayoutError("the amount must be from 1 to 2^128 - 1 base units")
+        if self.allocation:
+            require("allocation", self.allocation, "0x[0-9a-fA-F]{64}", "0x and 64 hex digits")
+            require("to", self.to, "[ -~]{1,64}", "1 to 64 printable ASCII characters")
+            for name, text in ("reference", self.reference), ("beneficiary", self.beneficiary):
+                require(name, text, "[ -~]{0,140}", "at most 140 printable ASCII characters")
+            return
+        require("to", self.to, "0x[0-9a-fA-F]{40}", "an address, since there is no allocation")
+        if self.to != self.to.lower() and not Web3.is_checksum_address(self.to):
+            raise PayoutError(f"the address {self.to} has a wrong checksum")
+        if self.reference or self.beneficiary:
+            raise PayoutError("only a withdrawal can have a reference or a beneficiary")
+
+    def call(self) -> tuple[str, bytes]:
+        """The transaction's recipient and data."""
+        if not self.allocation:
+            return Web3.to_checksum_address(self.to), b""
+        allocation = bytes.fromhex(self.allocation[2:])
+        arguments = [self.ref(), allocation, self.to, self.reference, self.beneficiary]
+        return GATEWAY, bytes(SELECTOR) + encode(WITHDRAW_FOR, arguments)
+
+    def ref(self) -> bytes:
+        """Harrowgate settles a wallet's `ref` once, which is a second guard for withdrawals."""
+        return Web3.keccak(text=self.id)
+
+    def withdrawal_id(self, chain_id: int, wallet: str) -> str:
+        fields = encode(["uint256", "address", "bytes32"], [chain_id, wallet, self.ref()])
+        return Web3.keccak(fields).to_0x_hex()
+
+
+def require(name: str, text: str, pattern: str, rule: str) -> None:
+    if not re.fullmatch(pattern, text, re.ASCII):
+        raise PayoutError(f"`{name}` must be {rule}, not {text!r}")
+
+
+def base_units(coins: str) -> int:
+    require("coins", coins, r"\d{1,21}(\.\d{1,18})?", "a number with at most 18 decimals")
+    whole, _, fraction = coins.partition(".")
+    return int(whole + fraction.ljust(18, "0"))
+
+
+def read_csv(path: Path, required: list[str]) -> list[dict[str, str]]:
+    """Rows by lower-case column name."""
+    try:
+        with path.open(newline="", encoding="utf-8-sig") as file:
+            header, *rows = [row for row in csv.reader(file, strict=True) if row] or [[]]
+    except (OSError, UnicodeError, csv.Error) as error:
+        raise PayoutError(f"cannot read {path} as CSV in UTF-8: {error}") from error
+    names = [name.strip().lower() for name in header]
+    if missing := [name for name in required if names.count(name) != 1]:
+        raise PayoutError(f"{path} needs one comma-separated column each for {', '.join(missing)}")
+    for number, row in enumerate(rows, 2):
+        if len(row) != len(names):
+            raise PayoutError(f"{path}, row {number}: {len(row)} fields, not {len(names)}")
+    return [dict(zip(names, row, strict=True)) for row in rows]
+
+
+def read_payments(path: Path) -> list[Payment]:
+    payments: dict[str, Payment] = {}
+    for number, row in enumerate(read_csv(path, COLUMNS[:3]), 2):
+        try:
+            if unknown := row.keys() - COLUMNS:
+                raise PayoutError(f"unknown columns {sorted(unknown)}")
+            payment = Payment(amount=base_units(row.pop("coins")), **row)
+            payment.check()
+            if payment.id in payments:
+                raise PayoutError(f"an earlier row has the ID {payment.id}")
+        except PayoutError as error:
+            raise PayoutError(f"{path}, row {number}: {error}") from error
+        payments[payment.id] = payment
+    return list(payments.values())

@@ -1,0 +1,172 @@
+"""Pays each payment once. Any number of workers run this loop, and any may die at any moment.
+
+A payment keeps its nonce until one of this file's transactions is final at that nonce. Only the
+receipt of that transaction ends the payment or frees it for another nonce. Every other reply just
+prompts a further copy at the same nonce, so a stale or lost one can cost time and nothing else.
+"""
+
+import logging
+import time
+from dataclasses import replace
+from typing import Any
+
+from eth_account.signers.local import LocalAccount
+from node import NoAnswer, Node
+from payment import PayoutError
+from store import Copy, Store, Wallet
+
+WINDOW = 64  # The most nonces past the pending one. A refusal has all of them signed again.
+SETTLE_BATCH = 256
+POLL_S = 0.02
+RETRY_S = 0.5
+GAS = 200_000
+MAX_SUGGESTED_PRICE = 100 * 10**9
+
+# These reasons are no fault of the payment, so it is signed again. Any other makes it fail.
+BEHIND_ANOTHER = {"earlier_transaction_refused", "nonce_gap"}
+PASSING = BEHIND_ANOTHER | {
+    "nonce_used",
+    "drop_budget_spent",
+    "gas_budget_spent",
+    "deferred_too_long",
+    "price_floor",
+    "underpriced",
+}
+# These rejections only say that some copy has been accepted, which the next reads will show.
+ALREADY_SENT = {"nonce_pending", "nonce_too_low", "refused"}
+
+log = logging.getLogger("payout")
+
+
+class Worker:
+    def __init__(self, store: Store, node: Node, account: LocalAccount) -> None:
+        self.store, self.node, self.account = store, node, account
+
+    def run(self) -> None:
+        while True:
+            try:
+                self.step()
+                time.sleep(POLL_S)
+            except NoAnswer as error:
+                log.warning("will ask again: %s", error)
+                time.sleep(5 * POLL_S)
+
+    def step(self) -> None:
+        address = self.account.address
+        chain_id, generation, finalized, pending, price = self.node.numbers(
+            ("eth_chainId", []),
+            ("kestrel_getGeneration", []),
+            ("eth_getTransactionCount", [address, "finalized"]),
+            ("eth_getTransactionCount", [address, "pending"]),
+            ("eth_gasPrice", []),
+        )
+        wallet = self.store.wallet()
+        if not wallet:
+            raise PayoutError("this file has no wallet yet: run `init`")
+        self.check(wallet, chain_id, generation, pending)
+        self.send(self.prepare(wallet, pending, min(price, MAX_SUGGESTED_PRICE)))
+        self.settle(finalized)
+
+    def check(self, wallet: Wallet, chain_id: int, generation: int, pending: int) -> None:
+        if (wallet.address, wallet.chain_id) != (self.account.address, chain_id):
+            raise PayoutError(f"this file belongs to {wallet.address} on chain {wallet.chain_id}")
+        if generation > wallet.generation:
+            raise PayoutError("the chain was restored from a backup, which may undo paid payments")
+        if pending > self.store.next_nonce():
+            raise PayoutError(
+                "the wallet has used nonces that this file does not know: either something else "
+                "signs with its key, or the file is an old copy"
+            )
+
+    def prepare(self, wallet: Wallet, pending: int, price: int) -> list[Copy]:
+        """Saves and returns what to send, in the order of nonces."""
+        newest = [self.store.copies(n)[-1] for n in self.store.open_nonces(pending, WINDOW)]
+        statuses = self.node.by_hash("kestrel_getTransactionStatus", [c.hash for c in newest])
+        batch = []
+        with self.store.transaction():
+            for copy in newest:
+                # Another worker may have dealt with this nonce meanwhile.
+                unchanged = self.store.copies(copy.nonce)[-1] == copy
+                if unchanged and (again := self.repair(wallet, copy, statuses[copy.hash], price)):
+                    batch.append(self.store.save(again))
+                elif copy.nonce == pending:
+                    return []  # Nothing can run before this one, so wait for it.
+            room = pending + WINDOW - self.store.next_nonce()
+            for nonce in self.store.assign_nonces(max(room, 0)):
+                batch.append(self.store.save(self.sign(wallet, nonce, price, is_filler=False)))
+        return batch
+
+    def repair(self, wallet: Wallet, copy: Copy, status: Any, price: int) -> Copy | None:
+        """What to send for a nonce that the chain still lacks, given its newest copy's status."""
+        overdue = abs(time.time() - copy.sent_at) > RETRY_S
+        price = max(price, copy.price + 1)
+        reason = status.get("reason") if status else copy.rejection
+        if reason and reason not in PASSING and not copy.is_filler:
+            return self.sign(wallet, copy.nonce, price, is_filler=True)
+        if reason in BEHIND_ANOTHER or (overdue and reason and (status or reason in PASSING)):
+            return self.sign(wallet, copy.nonce, price, copy.is_filler)
+        if overdue and not status:
+            return replace(copy, sent_at=time.time())
+        return None
+
+    def sign(self, wallet: Wallet, nonce: int, price: int, is_filler: bool) -> Copy:
+        payment = self.store.payment_at(nonce)
+        to, data = (wallet.address, b"") if is_filler else payment.call()
+        fields: dict[str, Any] = {
+            "chainId": wallet.chain_id,
+            "nonce": nonce,
+            "gasPrice": price,
+            "gas": 21_000 if is_filler else GAS,
+            "to": to,
+            "value": 0 if is_filler else payment.amount,
+            "data": data,
+        }
+        signed = self.account.sign_transaction(fields)
+        raw = bytes(signed.raw_transaction)
+        return Copy(nonce, price, signed.hash.to_0x_hex(), raw, is_filler, time.time())
+
+    def send(self, batch: list[Copy]) -> None:
+        # A batch has no order, and whatever overtakes the replacement of a refusal is refused too.
+        first = 1 if batch and len(self.store.copies(batch[0].nonce)) > 1 else 0
+        for part in batch[:first], batch[first:]:
+            calls = [("eth_sendRawTransaction", ["0x" + copy.raw.hex()]) for copy in part]
+            for copy, reply in zip(part, self.node.replies(calls), strict=True):
+                error = reply.get("error", {})
+                if error.get("code") == -32003 and error["data"]["reason"] not in ALREADY_SENT:
+                    log.warning("nonce %d was not accepted: %s", copy.nonce, error["message"])
+                    with self.store.transaction():
+                        self.store.save(replace(copy, rejection=error["data"]["reason"]))
+
+    def settle(self, finalized: int) -> None:
+        """Finds which copy spent each nonce. A missing receipt decides nothing."""
+        with self.store.transaction():
+            nonces = self.store.claim_spent(finalized, RETRY_S, SETTLE_BATCH)
+        groups = [self.store.copies(nonce) for nonce in nonces]
+        hashes = [copy.hash for copies in groups for copy in copies]
+        receipts = self.node.by_hash("eth_getTransactionReceipt", hashes)
+        with self.store.transaction():
+            for copies in groups:
+                if ending := outcome(copies, receipts):
+                    self.store.close_nonce(*ending)
+                else:
+                    log.warning("nonce %d is spent, but no receipt says how yet", copies[0].nonce)
+
+
+def outcome(copies: list[Copy], receipts: dict[str, Any]) -> tuple[Copy, str, str | None] | None:
+    """The copy that spent a nonce, with the payment's new state and the reason for a failure."""
+    final, fault = None, None
+    for copy in copies:
+        receipt = receipts[copy.hash]
+        reason = receipt.get("refusalReason") if receipt else copy.rejection
+        if receipt and not reason:
+            final = copy
+        elif reason and reason not in PASSING and not copy.is_filler:
+            fault = reason
+    if not final:
+        return None
+    if final.is_filler:
+        # No copy of the payment can run now. If a lost block undid its refusal, it goes again.
+        return final, "failed" if fault else "waiting", fault
+    if int(receipts[final.hash]["status"], 16):
+        return final, "paid", None
+    return final, "failed", "reverted"
