@@ -47,8 +47,11 @@ then comes back by itself. With 1 s blocks it never would, so while it is ahead,
 Harrowgate gives a rebuilt block its old end. We first let the builder find that out from a wrong prediction, since lost blocks are rare. But it then named the log's last cut
 each time, and executed and sent the whole backlog once for every lost block. It now remembers the lost blocks' ends.
 
-## What got worse
+## A lapse inside the first proof
 
 A hold used to be denied when it had too little time left for a proof. Now a hold has no deadline until an edit waits for it, and the lapse empties the whole list. After an outage of the provers
-that is longer than the hold time, a lapse can therefore fall within the first proof, and the head moves after two proof times instead of one. It cannot happen twice in a row, since the next
-lapse is a whole hold time away. Keeping the proofs of lost blocks until they are rebuilt would help only if the first block had no lapsed hold, which at 3,000 edits a second is unlikely.
+that is longer than the hold time, a lapse could therefore fall within the first proof, and the head then moved after two proof times instead of one. The
+scenario for such an outage failed on that, and was at first loosened. Keeping the proofs of lost blocks until they are rebuilt would help only if the first block had no lapsed hold, which at 3,000 edits a second is unlikely.
+
+No fixed deadline avoids it, since Harrowgate cannot see when proofs start. So the lead builder tells it when the proof of the head's child starts more than one floor late, and Harrowgate then
+brings forward a lapse that is due within one floor. The scenario has its old limit again.

@@ -37,7 +37,7 @@ What it did find was lost time, all through scenarios with a bound on the wait:
 | A lead that could not reach the provers kept the lead | 5 s on the longest wait | [Naming ends](naming-ends.md) |
 | A lead with a stuck copy kept the lead | 290 ms for each bad leg | [The builder's copy](the-builders-copy.md) |
 | A rebuild sent the whole backlog once for each lost block | A wrong prediction for each | [Naming ends](naming-ends.md) |
-| A lapse can fall within the first proof after an outage | One proof time; not fixed | [Naming ends](naming-ends.md) |
+| A lapse can fall within the first proof after an outage | One proof time; fixed by lapsing early | [Naming ends](naming-ends.md) |
 | A late copy with under 500 ms to go was not cancelled, but its prover was counted as free | Up to 260 ms, with 8 provers | It is now cancelled unless it has under 50 ms to go. |
 
 Backing off the question to a silent prover was tried, and taken back. It made recovery slower, by up to 750 ms.

@@ -13,7 +13,7 @@ mod turn;
 use kestrel_chain::{Chain, Decoded, Diverged, Event};
 use kestrel_protocol::judge::SourceBatch;
 use kestrel_protocol::proving::Cancel;
-use kestrel_protocol::{Position, Question};
+use kestrel_protocol::{BlockHash, Position, Question};
 
 pub use book::Fingerprints;
 pub use io::{Peers, Place, Reply, Request, Settings, WaitingFor};
@@ -40,6 +40,8 @@ pub struct Builder {
     lost_ends: LostEnds,
     provers: Provers,
     committer: Committer,
+    /// The last block whose proof started late.
+    reported_late: Option<BlockHash>,
     requests: Vec<Request>,
 }
 
@@ -59,6 +61,7 @@ impl Builder {
             lost_ends: LostEnds::new(),
             provers: Provers::new(chain.params().clone()),
             committer: Committer::new(chain.params().chain_id),
+            reported_late: None,
             requests: Vec::new(),
             chain,
             settings,
@@ -118,7 +121,7 @@ impl Builder {
                     }
                 }
             }
-            Reply::Cancelled => {}
+            Reply::Cancelled | Reply::ProvingLate => {}
             Reply::Job { prover, answer } => self.provers.on_job(now_ms, &prover, answer),
             Reply::Confirmers { epoch, confirmers } => {
                 self.committer.on_confirmers(now_ms, epoch, confirmers);
@@ -220,6 +223,7 @@ impl Builder {
         match event {
             Event::Ordered { block, prover, timestamp_ms } => {
                 self.provers.on_order(now_ms, prover, *block, *timestamp_ms);
+                self.report_late_proof(*block, *timestamp_ms);
             }
             Event::Proposed(block) => self.provers.want(block.hash(), &block.params),
             Event::Proved(block) => self.provers.finish(*block),
@@ -233,6 +237,18 @@ impl Builder {
                 self.lost_ends = self.lost_ends.split_off(&block.end());
             }
             Event::Refusing(_) | Event::Reopened(_) | Event::Voided { .. } => {}
+        }
+    }
+
+    /// After an outage of the provers, a lapse that is about to come should not wait for a proof
+    /// that it would waste.
+    fn report_late_proof(&mut self, block: BlockHash, started_ms: u64) {
+        let Some(first) = self.chain.branch().first().filter(|first| first.hash() == block) else {
+            return;
+        };
+        let is_late = started_ms > ends::end_ms(&first.block) + first.block.params.floor_ms();
+        if is_late && self.turn.is_lead() && self.reported_late.replace(block) != Some(block) {
+            self.requests.push(Request::ProvingLate);
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_protocol::{
     Denial, Submission,
-    holds::{ExtendHolds, Extended, MAX_EXTENSION, Object},
+    holds::{ExtendHolds, Extended, MAX_EXTENSION, Object, ProvingLate},
     judge::GetSettledIds,
     ledger::{CheckLegs, GetConfirmers, GetHead, Reopen, Verdict},
 };
@@ -22,6 +22,11 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, genesis_config: &Arc<GenesisC
     net.handle(move |caller: Caller, call: Object| {
         let verifier = topology.borrow().node(&caller.name).cloned();
         this.clone().object(verifier.and_then(|verifier| verifier.participant), call)
+    });
+    let this = server.clone();
+    net.handle(move |_: Caller, _: ProvingLate| {
+        let replica = this.replica.clone();
+        async move { Ok(replica.submit(Command::ProvingLate.into()).await.map(drop)?) }
     });
     let this = server.clone();
     net.handle(move |_: Caller, submission: Submission| {

@@ -179,3 +179,10 @@ pub struct Object {
     pub blames_builder: bool,
 }
 call!(Object => (), "/ledger/Object", &[Role::Verifier]);
+
+/// The proof of the head's child starts only now, long after that block ended. If a waiting edit
+/// would empty the list within [`Params::floor_ms`], Harrowgate empties it at once, so that the proof
+/// is not wasted.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ProvingLate;
+call!(ProvingLate => (), "/ledger/ProvingLate", &[Role::Builder]);

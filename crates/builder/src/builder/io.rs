@@ -57,6 +57,7 @@ pub enum Request {
         call: Confirm,
     },
     Submit(Box<Submission>),
+    ProvingLate,
 }
 
 /// The reply to the [`Request`] in the same place. `None` means that no answer came; the
@@ -88,6 +89,8 @@ pub enum Reply {
         block: BlockHash,
         verdict: Option<Verdict>,
     },
+    /// If it was lost, that costs one proof at most.
+    ProvingLate,
 }
 
 impl Request {
@@ -100,6 +103,7 @@ impl Request {
                 Reply::Proving { prover: prover.clone(), block: call.header.hash(), answer: None }
             }
             Self::Cancel { .. } => Reply::Cancelled,
+            Self::ProvingLate => Reply::ProvingLate,
             Self::Job { prover } => Reply::Job { prover: prover.clone(), answer: None },
             Self::Confirmers { epoch } => Reply::Confirmers { epoch: *epoch, confirmers: None },
             Self::Confirm { verifier, call } => {

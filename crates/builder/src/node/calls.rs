@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_net::{CallError, Net};
 use kestrel_protocol::Role;
-use kestrel_protocol::holds::Stopped;
+use kestrel_protocol::holds::{ProvingLate, Stopped};
 use kestrel_protocol::ledger::{GetConfirmers, Verdict};
 use kestrel_protocol::proving::GetJob;
 
@@ -62,6 +62,10 @@ async fn call(net: &Net, request: Request) -> Result<Reply, CallError> {
         Request::Confirm { verifier, call } => {
             let answer = net.peer(&verifier).call(&call, PEER_LIMIT).await?;
             Reply::Confirmed { verifier, block: call.block, answer: Some(answer) }
+        }
+        Request::ProvingLate => {
+            ledger.call(&ProvingLate, GROUP_LIMIT).await?;
+            Reply::ProvingLate
         }
         Request::Submit(submission) => {
             let block = submission.header.hash();

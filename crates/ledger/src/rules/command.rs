@@ -50,6 +50,8 @@ pub enum Command {
     Reopen {
         generation: u64,
     },
+    /// See [`ProvingLate`](kestrel_protocol::holds::ProvingLate).
+    ProvingLate,
 }
 
 /// A [`Command`]'s reply is the variant of the same name, if there is one.
@@ -73,6 +75,10 @@ impl Ledger {
             Command::Extend { builder, call } => Reply::Extend(self.extend(builder, call, tables)),
             Command::Object { participant, call } => {
                 self.object(participant, call, tables);
+                Reply::Nothing
+            }
+            Command::ProvingLate => {
+                self.lapse_holds_within(self.genesis_config.params.floor_ms(), tables);
                 Reply::Nothing
             }
             Command::Commit(examined) => Reply::Commit(self.commit(*examined, tables)),

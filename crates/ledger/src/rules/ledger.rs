@@ -202,7 +202,7 @@ impl Ledger {
         if self.v1.is_some() {
             self.leave_v1(tables);
         }
-        self.lapse_holds(tables);
+        self.lapse_holds_within(0, tables);
         if self.v2.edit_wait.is_overdue(self.root.now_ms) {
             self.end_edit_wait(tables);
         }

@@ -15,6 +15,7 @@ use crate::stores::Store;
 #[derive(Clone, Copy)]
 pub enum Cause {
     Time,
+    ProvingLate,
     Freeze(BankId),
     Objection(Object),
     Other,
@@ -155,11 +156,13 @@ impl HoldList {
     pub fn follow(&mut self, cause: Cause, ledger: &Store<Ledger>) {
         let (epoch, tip) = ledger.machine.holds_tip();
         let now_ms = ledger.clock.now_ms;
-        let hold_ms = ledger.genesis_config().params().hold_ms;
-        let has_lapsed =
-            self.closing_since_ms.values().any(|since_ms| since_ms + hold_ms <= now_ms);
+        let params = ledger.genesis_config().params();
+        let lapses_by = |at_ms| {
+            self.closing_since_ms.values().any(|since_ms| since_ms + params.hold_ms <= at_ms)
+        };
         let cut_to = match cause {
-            Cause::Time => has_lapsed.then_some(self.head),
+            Cause::Time => lapses_by(now_ms).then_some(self.head),
+            Cause::ProvingLate => lapses_by(now_ms + params.floor_ms()).then_some(self.head),
             Cause::Freeze(bank) => (self.head..self.entries.len()).find(|index| {
                 let source = |leg| ledger.allocation(source_of(leg)).expect("a hold has a source");
                 self.entries[*index].held().iter().any(|leg| source(leg).involves(bank))
@@ -183,7 +186,7 @@ impl HoldList {
         let (count, is_loss) = match cause {
             Cause::Objection(_) => (Count::Objections, self.has_forgery),
             Cause::Freeze(_) => (Count::FreezesThatCut, true),
-            Cause::Time | Cause::Other => (Count::Lapses, true),
+            Cause::Time | Cause::ProvingLate | Cause::Other => (Count::Lapses, true),
         };
         self.counts.add(count, 1);
         self.losses.extend(is_loss.then_some(self.epoch));

@@ -86,7 +86,7 @@ fn a_builder_that_cannot_reach_provers_costs_one_stagger_and_no_block() {
 }
 
 #[test]
-fn with_every_prover_down_the_head_stands_and_moves_one_proof_after_they_return_or_a_hold_lapses() {
+fn with_every_prover_down_the_head_stands_and_moves_one_proof_after_they_return() {
     let mut world = running(14);
     names(0..14).for_each(|name| kill(&mut world, &name));
     world.run_with_load(1_000);
@@ -94,16 +94,8 @@ fn with_every_prover_down_the_head_stands_and_moves_one_proof_after_they_return_
     world.run_with_load(25_000);
     assert_eq!(world.promises.count(Blocks), stuck_at);
     names(0..14).for_each(|name| restart(&mut world, &name));
-    // An edit that began to wait during the outage may yet cost the blocks in flight, once.
-    let (lapses, mut deadline_ms) = (world.promises.count(Lapses), world.now_ms + PROOF_MS + 2_000);
-    let mut has_lapsed = false;
-    while world.promises.count(Blocks) == stuck_at {
-        world.run_with_load(TICK_MS);
-        if world.promises.count(Lapses) > lapses && !std::mem::replace(&mut has_lapsed, true) {
-            deadline_ms = world.now_ms + PROOF_MS;
-        }
-        assert!(world.now_ms <= deadline_ms + SLACK_MS);
-    }
+    world.run_with_load(PROOF_MS + 2_000 + SLACK_MS);
+    assert!(world.promises.count(Blocks) > stuck_at);
     finish(world);
 }
 

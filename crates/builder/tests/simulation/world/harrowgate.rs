@@ -34,6 +34,13 @@ impl World {
         self.promises.list.follow(Cause::Objection(call), &self.ledger);
     }
 
+    pub(super) fn proving_late(&mut self) {
+        self.tick_ledger();
+        let Store { machine, tables, clock, .. } = &mut self.ledger;
+        machine.execute(clock.now_ms, Command::ProvingLate, tables);
+        self.promises.list.follow(Cause::ProvingLate, &self.ledger);
+    }
+
     pub fn submit(&mut self, submission: Submission) -> Verdict {
         self.tick_ledger();
         let before = self.ledger.saved();

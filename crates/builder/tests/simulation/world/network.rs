@@ -185,6 +185,11 @@ impl World {
                 let builder = self.nodes[from].name.clone();
                 Reply::Extended(Some(self.extend(&builder, (*call).clone())))
             }
+            Request::ProvingLate => {
+                ledger_is_up?;
+                self.proving_late();
+                Reply::ProvingLate
+            }
             Request::SettledIds(call) => {
                 ledger_is_up?;
                 Reply::SettledIds(Some(read_settled_ids(call, &self.ledger.tables)))
