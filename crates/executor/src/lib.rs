@@ -16,6 +16,7 @@ mod table;
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use kestrel_protocol::{Changes, Position};
+use kestrel_rules::meter::Work;
 use kestrel_rules::{AccountView, BlockEnv, Executed, Executor, NotExecuted, StateView, Step, Tx};
 use kestrel_state::State;
 
@@ -72,10 +73,12 @@ impl Executor for Fast {
         self.state.peek_account(address)
     }
 
-    fn execute(&mut self, tx: &Tx) -> Result<Executed, NotExecuted> {
+    fn execute(&mut self, tx: &Tx, limit: Work) -> Result<Executed, NotExecuted> {
         let Ran { executed, tip } = match self.speculations.replay(tx, &mut self.state) {
             Some(ran) => ran,
-            None => run::run(&self.env, &mut self.state, tx.sender, &tx.validated(&self.env)?)?,
+            None => {
+                run::run(&self.env, &mut self.state, tx.sender, &tx.validated(&self.env)?, limit)?
+            }
         };
         self.tip = tip;
         Ok(executed)

@@ -1,14 +1,12 @@
 //! Running one transaction on an overlay: on revm, or directly if it is a plain payment.
 
 use std::cell::RefCell;
-use std::convert::Infallible;
 
 use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_primitives::{Address, U256};
 use kestrel_rules::evm::{self, Evm, TRANSFER_GAS};
-use kestrel_rules::{BlockEnv, Executed, NotExecuted};
-use revm::context::result::{EVMError, HaltReason};
-use revm::handler::{FrameResult, Handler};
+use kestrel_rules::meter::{self, Tip, Work};
+use kestrel_rules::{AccountView, BlockEnv, Executed, NotExecuted};
 
 use crate::overlay::Overlay;
 
@@ -24,36 +22,19 @@ pub(crate) struct Ran {
     pub tip: U256,
 }
 
-/// Ethereum's rules, but the caller pays the operator. Otherwise every transaction would read an
-/// account that the one before it changed, and no [speculation](crate::speculation) would stand.
-struct TipUnpaid;
-
-impl Handler for TipUnpaid {
-    type Evm = Evm<Overlay>;
-    type Error = EVMError<Infallible>;
-    type HaltReason = HaltReason;
-
-    fn reward_beneficiary(
-        &self,
-        _: &mut Self::Evm,
-        _: &mut FrameResult,
-    ) -> Result<(), Self::Error> {
-        Ok(())
-    }
-}
-
 /// Runs a valid transaction that has its sender's next nonce, and leaves its writes uncommitted.
 pub(crate) fn run(
     env: &BlockEnv,
     state: &mut Overlay,
     sender: Address,
     tx: &TxEnvelope,
+    limit: Work,
 ) -> Result<Ran, NotExecuted> {
     state.discard();
     let (price, operator) = (tx.effective_gas_price(Some(env.base_fee())), env.params.operator);
     let (mut executed, is_tip_burnt) = match transfer(state, sender, tx, price)? {
         Some(executed) => (executed, false),
-        None => on_revm(env, state, sender, tx)?,
+        None => on_revm(env, state, sender, tx, limit)?,
     };
     let tip_per_gas = if is_tip_burnt { 0 } else { price - u128::from(env.base_fee()) };
     let tip = U256::from(tip_per_gas) * U256::from(executed.gas_used);
@@ -67,19 +48,22 @@ fn on_revm(
     state: &mut Overlay,
     sender: Address,
     tx: &TxEnvelope,
+    limit: Work,
 ) -> Result<(Executed, bool), NotExecuted> {
     EVM.with_borrow_mut(|evm| {
         evm::enter(evm, env);
         std::mem::swap(&mut evm.ctx.journaled_state.database, state);
         evm.ctx.tx = evm::tx_env(sender, tx);
-        let result = TipUnpaid.run(evm);
+        // If revm paid the operator, every transaction would read an account that the one before it
+        // changed, and no speculation would stand.
+        let result = meter::run(evm, limit, Tip::PaidByCaller);
         let journal = &mut evm.ctx.journaled_state;
         std::mem::swap(&mut journal.database, state);
         journal.inner.transaction_id = Default::default();
 
         // Draining, where revm's `finalize` would take the map, keeps its memory for the next one.
         let loaded = journal.inner.state.drain();
-        let mut executed = Executed::new(result.map_err(|_| NotExecuted::Rejected)?);
+        let mut executed = result?;
         let mut is_tip_burnt = false;
         for (address, account) in loaded.filter(|(_, account)| account.is_touched()) {
             is_tip_burnt |= account.is_selfdestructed() && address == env.params.operator;
@@ -111,13 +95,14 @@ fn transfer(
     if payee.has_code() {
         return Ok(None);
     }
+    let creates_account = payee == AccountView::default() && !tx.value().is_zero();
+    let mut executed = Executed::payment(creates_account);
     let fee = U256::from(price) * U256::from(TRANSFER_GAS);
     payer.nonce += 1;
     payer.balance -= tx.value() + fee;
     payee.balance += tx.value();
     state.accounts.access(payer_index, Some(payer));
     state.accounts.access(payee_index, Some(payee));
-    let mut executed = Executed::plain(TRANSFER_GAS);
     executed.record_balance(sender, fee, U256::ZERO);
     Ok(Some(executed))
 }

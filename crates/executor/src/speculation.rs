@@ -11,7 +11,8 @@ use std::ops::Range;
 use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_primitives::{Address, U256};
 use kestrel_protocol::{Position, TxHash, gateway};
-use kestrel_rules::{AccountView, BlockEnv, Tx, heavy_gas};
+use kestrel_rules::meter::{LARGE, SMALL, Work};
+use kestrel_rules::{AccountView, BlockEnv, NotExecuted, Tx};
 use kestrel_state::State;
 
 use crate::overlay::Overlay;
@@ -19,9 +20,9 @@ use crate::read_ahead::Reads;
 use crate::run::{Ran, run};
 use crate::table::Access;
 
-/// A transaction may be speculated on and then refused, which costs its sender nothing. So none is
-/// tried that names more gas than this, and a batch stops once it has used this much heavy gas.
-const MOST_GAS: u64 = 500_000;
+/// A transaction may be speculated on and then refused, which costs its sender nothing. So a batch
+/// stops once its transactions have used this much more work than they brought.
+const MOST_HEAVY_WORK: Work = 5 * LARGE;
 
 /// Those of one batch of transactions, in log order.
 #[derive(Default)]
@@ -52,15 +53,18 @@ impl Speculations {
         };
         let mut heavy = 0;
         for (tx, envelope) in txs.iter().filter(|(_, envelope)| is_worth_trying(envelope)) {
-            if heavy < MOST_GAS
-                && state.peek_account(tx.sender).nonce == tx.nonce
-                && let Ok(ran) = run(env, &mut state, tx.sender, envelope)
-            {
-                let executed = &ran.executed;
-                heavy += heavy_gas(executed.gas_used, executed.storage_gas, &executed.logs);
-                if !state.has_uncommitted_code() {
-                    all.keep(tx, ran, &mut state);
+            if heavy >= MOST_HEAVY_WORK || state.peek_account(tx.sender).nonce != tx.nonce {
+                continue;
+            }
+            match run(env, &mut state, tx.sender, envelope, LARGE) {
+                Ok(ran) => {
+                    heavy += ran.executed.work.saturating_sub(SMALL);
+                    if !state.has_uncommitted_code() {
+                        all.keep(tx, ran, &mut state);
+                    }
                 }
+                Err(NotExecuted::OverLimit) => heavy += LARGE,
+                Err(_) => {}
             }
         }
         all
@@ -89,5 +93,5 @@ impl Speculations {
 
 /// Every leg moves the gateway's running hash, so no speculation on a call to it would stand.
 fn is_worth_trying(tx: &TxEnvelope) -> bool {
-    tx.gas_limit() <= MOST_GAS && tx.to().is_some_and(|to| to != gateway::ADDRESS)
+    tx.to().is_some_and(|to| to != gateway::ADDRESS)
 }

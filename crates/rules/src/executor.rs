@@ -6,6 +6,7 @@ use kestrel_protocol::{Changes, Leg, LegKind, Params, Position, Reason, gateway}
 use revm::context::result::ExecutionResult;
 use revm::state::Account;
 
+use crate::meter::{self, Work};
 use crate::{AccountView, BlockEnv, Step, Tx, validate};
 
 /// One block's state, on which transactions run as Ethereum would run them. It decides no rule of
@@ -23,7 +24,9 @@ pub trait Executor {
 
     /// Runs a transaction that has its sender's next nonce. Nothing of it shows in the state until
     /// [`Executor::commit`], so one that is refused, or waits for an answer, has nothing to undo.
-    fn execute(&mut self, tx: &Tx) -> Result<Executed, NotExecuted>;
+    ///
+    /// If its work is over `limit`, an executor may either give up or finish it.
+    fn execute(&mut self, tx: &Tx, limit: Work) -> Result<Executed, NotExecuted>;
 
     /// Makes the writes of the transaction that was executed last, with no other write since.
     fn commit(&mut self);
@@ -48,6 +51,8 @@ pub enum NotExecuted {
     Unfunded,
     /// Ethereum would not take it in this state, as when its sender is a contract.
     Rejected,
+    /// None of the above, and its work is over the limit.
+    OverLimit,
 }
 
 impl Tx {
@@ -69,6 +74,8 @@ impl AccountView {
 pub struct Executed {
     pub success: bool,
     pub gas_used: u64,
+    /// What [`meter::run`] counts for it.
+    pub work: Work,
     /// The price of writing, once each, the slots that it changed.
     pub storage_gas: u64,
     pub logs: Vec<Log>,
@@ -80,16 +87,17 @@ pub struct Executed {
 }
 
 impl Executed {
-    /// A success with no logs. The caller records each account that it changed.
-    pub fn plain(gas_used: u64) -> Self {
-        Self { success: true, gas_used, ..Self::default() }
+    /// A payment between two accounts with no code. The caller records each balance that it changed.
+    pub fn payment(creates_account: bool) -> Self {
+        let work = meter::payment(creates_account);
+        Self { success: true, gas_used: crate::evm::TRANSFER_GAS, work, ..Self::default() }
     }
 
     /// revm's result. The caller records each account that it touched.
-    pub fn new(result: ExecutionResult) -> Self {
+    pub fn new(result: ExecutionResult, work: Work) -> Self {
         let (success, gas_used) = (result.is_success(), result.tx_gas_used());
         let logs = if success { result.into_logs() } else { Vec::new() };
-        Self { success, logs, ..Self::plain(gas_used) }
+        Self { success, gas_used, work, logs, ..Self::default() }
     }
 
     pub fn record_balance(&mut self, address: Address, before: U256, after: U256) {

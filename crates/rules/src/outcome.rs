@@ -10,6 +10,7 @@ use kestrel_protocol::{
     Answer, HoldPoint, ManifestV2, Position, Question, Reason, TxLegs, VERSION,
 };
 
+use crate::meter::Work;
 use crate::tx::Summary;
 use crate::{BlockEnv, CrossBlockState, Tx};
 
@@ -20,6 +21,8 @@ pub struct Receipt {
     pub gas_used: u64,
     pub cumulative_gas_used: u64,
     pub logs: Vec<Log>,
+    /// All that it cost to run and to include. No root covers this.
+    pub work: Work,
 }
 
 impl Receipt {

@@ -27,7 +27,7 @@ const LIGHT_LEG_GAS: u64 = 12_000;
 
 /// The gas that a transaction used beyond what a simple one with the same effects would.
 /// `storage_gas` is the price of the slots that it changed.
-pub fn heavy_gas(gas_used: u64, storage_gas: u64, logs: &[Log]) -> u64 {
+pub(crate) fn heavy_gas(gas_used: u64, storage_gas: u64, logs: &[Log]) -> u64 {
     let log_gas = |log: &Log| {
         let for_leg = if log.address == gateway::ADDRESS { LIGHT_LEG_GAS } else { 0 };
         for_leg + 375 * (1 + log.topics().len() as u64) + 8 * log.data.data.len() as u64

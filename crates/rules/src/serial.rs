@@ -9,6 +9,7 @@ use kestrel_protocol::Changes;
 use revm::ExecuteEvm;
 
 use crate::evm::{self, ViewDb};
+use crate::meter::{self, Tip, Work};
 use crate::{AccountView, BlockEnv, Executed, Executor, NotExecuted, StateView, Tx};
 
 /// It is written to be obviously right, and faster executors are tested against it.
@@ -68,16 +69,17 @@ impl Executor for Serial {
         StateView::account(self, address)
     }
 
-    fn execute(&mut self, tx: &Tx) -> Result<Executed, NotExecuted> {
+    fn execute(&mut self, tx: &Tx, limit: Work) -> Result<Executed, NotExecuted> {
         let envelope = tx.validated(&self.env)?;
         StateView::account(self, tx.sender).can_pay_for(&envelope)?;
-        let done = {
+        let (mut executed, state) = {
             let mut evm = evm::new(ViewDb(self));
             evm::enter(&mut evm, &self.env);
-            evm.transact(evm::tx_env(tx.sender, &envelope)).map_err(|_| NotExecuted::Rejected)?
+            evm.ctx.tx = evm::tx_env(tx.sender, &envelope);
+            (meter::run(&mut evm, limit, Tip::PaidByEvm)?, evm.finalize())
         };
-        let (mut executed, mut writes) = (Executed::new(done.result), self.writes().clone());
-        for (&address, account) in done.state.iter().filter(|(_, account)| account.is_touched()) {
+        let mut writes = self.writes().clone();
+        for (&address, account) in state.iter().filter(|(_, account)| account.is_touched()) {
             let before = StateView::account(self, address);
             let after = executed.record(tx.sender, address, before, account);
             writes.accounts.insert(address, after);

@@ -166,7 +166,7 @@ impl<'a> Trial<'a> {
                 return Err(CallError::Halted(reason.to_string()));
             }
         };
-        let mut executed = Executed::new(result);
+        let mut executed = Executed::new(result, 0);
         for (&address, account) in state.iter().filter(|(_, account)| account.is_touched()) {
             executed.record(self.tx.caller, address, self.view.account(address), account);
         }

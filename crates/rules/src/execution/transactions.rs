@@ -92,9 +92,10 @@ impl<E: Executor> Execution<E> {
             });
         }
         let drop = |reason, wasted_gas| Ok(Verdict::Drop { reason, wasted_gas });
-        let executed = match self.executor.execute(tx) {
+        let executed = match self.executor.execute(tx, u64::MAX) {
             Ok(executed) => executed,
             Err(NotExecuted::Malformed) => return Ok(Verdict::Refuse(Reason::InvalidTransaction)),
+            Err(NotExecuted::OverLimit) => unreachable!("it had no limit"),
             Err(NotExecuted::Unfunded) => return drop(Reason::InsufficientFunds, 0),
             Err(NotExecuted::Rejected) => return drop(Reason::InvalidTransaction, 0),
         };
@@ -166,14 +167,14 @@ impl<E: Executor> Execution<E> {
     }
 
     fn include(&mut self, tx: &Arc<Tx>, executed: Executed, legs: Option<TxLegs>) {
-        let Executed { success, gas_used, storage_gas, logs, authorities, .. } = executed;
+        let Executed { success, gas_used, storage_gas, logs, authorities, work, .. } = executed;
         self.executor.commit();
         let heavy = heavy_gas(gas_used, storage_gas, &logs);
         if heavy > 0 {
             self.edit(Edit::SenderLimit(tx.sender, Some(self.sender_limit(tx).after_heavy(heavy))));
         }
         let cumulative_gas_used = self.body.gas_used() + gas_used;
-        self.body.receipts.push(Receipt { success, gas_used, cumulative_gas_used, logs });
+        self.body.receipts.push(Receipt { success, gas_used, cumulative_gas_used, logs, work });
         self.body.txs.push(tx.clone());
         self.body.legs.extend(legs);
         self.progress.gas += gas_used;
