@@ -29,10 +29,9 @@ async fn call(net: &Net, request: Request) -> Result<Reply, CallError> {
         Request::Extend(call) => {
             let reply = ledger.call(&*call, GROUP_LIMIT).await?;
             metrics::counter!("kestrel_hold_calls_total").increment(1);
+            let wrong_predictions = metrics::counter!("kestrel_wrong_predictions_total");
             match reply.stopped {
-                Some(Stopped::WrongPrediction) => {
-                    metrics::counter!("kestrel_wrong_predictions_total").increment(1);
-                }
+                Some(Stopped::WrongPrediction) => wrong_predictions.increment(1),
                 Some(why @ (Stopped::BadEnd | Stopped::BadQuestion | Stopped::ListFull)) => {
                     tracing::warn!(?why, "Harrowgate will not extend the hold list");
                 }

@@ -4,6 +4,7 @@ use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::SolCall;
 use axum::{Json, Router, routing::post};
 use kestrel::wallet::{DEV_KEYS, address_of};
+use kestrel_net::files;
 use kestrel_protocol::gateway;
 use serde_json::{Value, json};
 
@@ -33,7 +34,11 @@ pub async fn chain_with_history(flags: &[&str]) -> Devnet {
 }
 
 /// Serves what `upstream` does, but passes the results of `method` through `lie`.
-async fn liar(upstream: String, method: &'static str, lie: Lie) -> String {
+async fn liar(
+    upstream: String,
+    method: &'static str,
+    lie: impl Fn(&mut Value) + Clone + Send + Sync + 'static,
+) -> String {
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let relay = move |mut headers: axum::http::HeaderMap, Json(request): Json<Value>| async move {
         headers.remove("content-length");
@@ -48,6 +53,23 @@ async fn liar(upstream: String, method: &'static str, lie: Lie) -> String {
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, Router::new().route("/", post(relay))).into_future());
     url
+}
+
+/// Audits through relays that falsify the results of `method`. Returns the checks that broke.
+async fn broken_by(
+    net: &Devnet,
+    method: &'static str,
+    lie: impl Fn(&mut Value) + Clone + Send + Sync + 'static,
+) -> Value {
+    let mut cluster = (*net.client.cluster).clone();
+    cluster.ledger = vec![liar(cluster.ledger[0].clone(), method, lie.clone()).await];
+    cluster.rpc = vec![liar(cluster.rpc[0].clone(), method, lie).await];
+    std::fs::write(net.home().join("lying.json"), json!(cluster).to_string()).unwrap();
+    let ran = net.run(&["audit", "--json", "--cluster", "lying.json"]).await;
+    let mut report: Value =
+        serde_json::from_str(&ran.stdout).unwrap_or_else(|_| panic!("{ran:#?}"));
+    assert_eq!(ran.code, Some(i32::from(report["broken"] != json!([]))), "{ran:#?}");
+    report["broken"].take()
 }
 
 fn updates(page: &mut Value) -> impl Iterator<Item = &mut Value> {
@@ -91,18 +113,46 @@ async fn an_audit_passes_and_catches_each_falsified_record() {
     assert_eq!((counts, &report["unchecked"]), ([3, 1, 2], &json!([])));
 
     for &(check, method, lie) in LIES {
-        let mut cluster = (*net.client.cluster).clone();
-        cluster.ledger = vec![liar(cluster.ledger[0].clone(), method, lie).await];
-        cluster.rpc = vec![liar(cluster.rpc[0].clone(), method, lie).await];
-        std::fs::write(net.home().join("lying.json"), json!(cluster).to_string()).unwrap();
-        let ran = net.run(&["audit", "--json", "--cluster", "lying.json"]).await;
-        assert_eq!(ran.code, Some(1), "{check}: {ran:#?}");
-        let report: Value = serde_json::from_str(&ran.stdout).unwrap();
-        assert_eq!(report["broken"], json!([check]), "{report:#}");
+        assert_eq!(broken_by(&net, method, lie).await, json!([check]), "{method}");
     }
 
     for ledger in ["ledger-1", "ledger-2", "ledger-3"] {
         net.kill(ledger).await;
     }
     assert_eq!(net.run(&["audit"]).await.code, Some(2), "no records is not a finding");
+}
+
+#[tokio::test]
+async fn each_block_is_checked_against_the_confirmers_of_its_time() {
+    let net = Devnet::start(&[]).await;
+    let client = &net.client;
+    let confirmers = files::read_genesis(&client.cluster.genesis).unwrap().confirmers;
+    let [(stays, _), (leaves, key)] = Vec::from_iter(confirmers).try_into().unwrap();
+    let block_of_a_payment = async || {
+        let hash = pay(client, DEV_KEYS[0], Address::ZERO).await;
+        outcome(client, hash).await.block_number.unwrap()
+    };
+    let before = block_of_a_payment().await;
+    net.run(&["operator", "remove-confirmer", &leaves]).await.succeeded();
+    let between = block_of_a_payment().await;
+    net.run(&["operator", "set-confirmer", &leaves, &B256::from(key).to_string()])
+        .await
+        .succeeded();
+    let after = block_of_a_payment().await;
+
+    let broken_without = async |participant: &str, block| {
+        let participant = json!(participant);
+        let lie = move |commit: &mut Value| {
+            if commit["number"] == json!(block) {
+                let confirmations = commit["submission"]["confirmations"].as_array_mut().unwrap();
+                confirmations.retain(|each| each["participant"] != participant);
+            }
+        };
+        broken_by(&net, "harrowgate_getCommit", lie).await
+    };
+    assert_eq!(broken_without(&leaves, between).await, json!([]), "it was no confirmer then");
+    for (participant, block) in [(&leaves, before), (&stays, between), (&leaves, after)] {
+        let broken = broken_without(participant, block).await;
+        assert_eq!(broken, json!(["signatures"]), "{participant} in block {block}");
+    }
 }

@@ -95,9 +95,14 @@ impl Ran {
     }
 }
 
+/// `KESTREL_RELEASE` may name an earlier release, to write a fixture or to see a test fail on it.
+fn program() -> String {
+    std::env::var("KESTREL_RELEASE").unwrap_or(KESTREL.into())
+}
+
 /// Runs `kestrel ARGS` to its end, in `dir`.
 pub async fn kestrel(dir: &Path, args: &[&str]) -> Ran {
-    let run = Command::new(KESTREL).args(args).current_dir(dir).kill_on_drop(true).output();
+    let run = Command::new(program()).args(args).current_dir(dir).kill_on_drop(true).output();
     let output = tokio::time::timeout(TIMEOUT, run).await.expect("the command ends").unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
     Ran { code: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
@@ -270,9 +275,7 @@ fn output_file(home: &Path) -> PathBuf {
 
 async fn launch(home: &Path, flags: &[&str]) -> (Child, Client) {
     let output = std::fs::File::create(output_file(home)).unwrap();
-    // Fixtures are written by the release whose data they hold.
-    let program = std::env::var("KESTREL_RELEASE").unwrap_or(KESTREL.into());
-    let mut process = Command::new(program)
+    let mut process = Command::new(program())
         .args(["devnet", "--supervised"])
         .args(flags)
         .current_dir(home)
