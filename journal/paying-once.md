@@ -34,3 +34,11 @@ something else signs with the key. The likeliest such thing is the same program 
 
 A withdrawal's ID settles only once, so withdrawals alone would hide a wrong policy. That is why a fifth of the driver's payments are plain transfers.
 The figures are in [the example's README](../examples/payout/README.md#test).
+
+## What the runs showed
+
+- **Lost blocks.** In a run of 1,500 payments, the recipient was frozen and unfrozen four times, which discarded 31 blocks. Two payments lost their nonces to fillers without being finally at fault, and were
+  paid at new ones. The books agreed. So the path that moves a payment is needed, though rarely.
+- **The round trip is the limit, not signing,** which takes 0.6 ms. With calls of 36 ms, 3,500 payments with 5 s proofs had a p99 of 0.34 s over the floor, and a payment's last copy was sent within 0.31 s at p99.
+  When an overloaded machine stretched many calls to between 0.5 and 1 s, the wallet fell below 100 a second and a queue built up in the file. A larger window would save only part of that, since each bad leg costs
+  a read of the nonce, a read of the statuses, the filler and the new copies, one after another.
