@@ -1,9 +1,18 @@
-//! What every public port does before a request reaches its method: the listener, the JSON-RPC
-//! server, and the limits on what clients may send and leave unread.
+//! The one layer that stands between a public port and its methods.
+//!
+//! A connection is let in by the [listener](serve), which keeps their number below the descriptor
+//! limit. Each request gets a [`Caller`]: a client, and one of its connections. Whatever the request
+//! then needs of the node, be it memory for its body and its reply or a turn on a thread, it takes
+//! from a [`Budget`] before it uses it, and budgets share themselves out between callers.
 
+mod budget;
+mod caller;
+mod connections;
 pub mod jsonrpc;
 mod listener;
-mod unread;
+mod settings;
 
+pub use budget::{Budget, Busy, Permit, Reserve, Shape};
+pub use caller::{Caller, Client};
 pub use listener::serve;
-pub use unread::Unread;
+pub use settings::Settings;

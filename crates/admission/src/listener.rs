@@ -1,49 +1,122 @@
 //! The HTTP listener behind a public JSON-RPC endpoint or the ops endpoints.
 
-use std::time::Duration;
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
-use axum::{Extension, Router};
+use axum::Router;
+use http::{Request, Version};
 use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    rt::{TokioExecutor, TokioIo},
     server::conn::auto,
     service::TowerToHyperService,
 };
 use kestrel_faults::{Injector, Remote};
 use kestrel_net::listen;
-use tokio::net::TcpListener;
+use rlimit::Resource;
+use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{either::Either, io::InspectWriter};
-use tower::Layer;
+use tower::ServiceExt;
 
-use crate::Unread;
+use crate::{
+    Caller, Client, Settings,
+    connections::{CloseAll, Connection, Connections, HTTP2_WEIGHT},
+    settings::seconds,
+};
 
-/// A connection that sends no request for this long is closed. It is longer than the time for which
-/// common clients keep an idle connection, so that they close first.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The most that one connection reads ahead, which is also the limit for a request's headers.
+const BUFFER_BYTES: usize = 64 << 10;
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-/// Serves HTTP/1.1, HTTP/2 and upgrades to WebSocket, for ever.
-pub async fn serve(
-    listener: TcpListener,
+struct Port {
     tls: Option<TlsAcceptor>,
     router: Router,
     injector: Option<Injector>,
+    settings: Settings,
+    descriptor_share: u64,
+    connections: Arc<Connections>,
+}
+
+/// Serves HTTP/1.1, HTTP/2 and upgrades to WebSocket, until it is dropped. The port takes at most one in
+/// `descriptor_share` of the process's file descriptors.
+pub async fn serve(
+    (listener, tls): (TcpListener, Option<TlsAcceptor>),
+    router: Router,
+    (settings, descriptor_share): (Settings, u64),
+    injector: Option<Injector>,
 ) {
-    let port = Unread::default();
-    listen::accept(listener, |stream, _| {
-        let unread = port.sibling();
-        let service = TowerToHyperService::new(Extension(unread.clone()).layer(router.clone()));
-        let (tls, injector) = (tls.clone(), injector.clone());
-        async move {
-            let stream = match tls {
-                Some(tls) => Either::Left(listen::handshake(&tls, stream).await?),
-                None => Either::Right(stream),
-            };
-            let stream = kestrel_faults::wrap(injector.as_ref(), Remote::Client, stream);
-            let stream = InspectWriter::new(stream, move |bytes| unread.written(bytes.len()));
-            let mut http = auto::Builder::new(TokioExecutor::new());
-            http.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
-            http.serve_connection_with_upgrades(TokioIo::new(stream), service).await
+    let connections = Arc::default();
+    let port = Arc::new(Port { tls, router, injector, settings, descriptor_share, connections });
+    let _close_all = CloseAll(port.connections.clone());
+    loop {
+        match listener.accept().await {
+            Ok((stream, peer)) => {
+                tokio::spawn(port.clone().open(stream, peer.ip()));
+                port.connections.make_room(port.limit()).await;
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY).await;
+            }
         }
-    })
-    .await
+    }
+}
+
+impl Port {
+    /// The descriptor limit can change while the process runs.
+    fn limit(&self) -> usize {
+        let descriptors = Resource::NOFILE.get().map_or(u64::MAX, |(soft, _)| soft);
+        self.settings.connections.get().min((descriptors / self.descriptor_share).max(1) as usize)
+    }
+
+    /// Counts the connection at once, and returns the task that serves it.
+    fn open(self: Arc<Self>, stream: TcpStream, peer: IpAddr) -> impl Future<Output = ()> {
+        // This fails only on a socket that is already dead, which serving it will find.
+        let _ = stream.set_nodelay(true);
+        let connection = Arc::new(Connection::new(Client::at(peer), self.settings.trusts(peer)));
+        let (place, writer) = (self.connections.add(connection.clone()), connection.clone());
+        // A WebSocket takes the stream away from this task, and the place must go with it.
+        let stream = InspectWriter::new(stream, move |bytes: &[u8]| {
+            let _place = &place;
+            writer.wrote(bytes.len());
+        });
+        async move {
+            let Settings { header_seconds, idle_seconds, .. } = self.settings;
+            let idled = connection.idled(seconds(header_seconds), seconds(idle_seconds));
+            tokio::select! {
+                _ = self.speak(stream, peer, &connection) => {}
+                () = idled => connection.close("idle"),
+                () = connection.closing.cancelled() => {}
+            }
+        }
+    }
+
+    async fn speak(
+        self: &Arc<Self>,
+        stream: InspectWriter<TcpStream, impl FnMut(&[u8]) + Send + Unpin + 'static>,
+        peer: IpAddr,
+        connection: &Arc<Connection>,
+    ) -> Result<(), axum::BoxError> {
+        let stream = match &self.tls {
+            Some(tls) => Either::Left(listen::handshake(tls, stream).await?),
+            None => Either::Right(stream),
+        };
+        let stream = kestrel_faults::wrap(self.injector.as_ref(), Remote::Client, stream);
+        let (port, connection) = (self.clone(), connection.clone());
+        let service = self.router.clone().map_request(move |mut request: Request<_>| {
+            connection.heard();
+            if request.version() == Version::HTTP_2 {
+                port.connections.count_as_http2(&connection, port.limit().max(HTTP2_WEIGHT));
+            }
+            let client = Client::behind(peer, request.headers(), &port.settings);
+            request.extensions_mut().insert(Caller { client, connection: connection.clone() });
+            request
+        });
+        let mut http = auto::Builder::new(TokioExecutor::new());
+        // Without `writev`, hyper would copy a reply out of the bytes that its permit is tied to.
+        http.http1().max_buf_size(BUFFER_BYTES).writev(true);
+        let window = (HTTP2_WEIGHT * BUFFER_BYTES) as u32;
+        http.http2().initial_connection_window_size(window).initial_stream_window_size(window / 4);
+        let service = TowerToHyperService::new(service);
+        http.serve_connection_with_upgrades(TokioIo::new(stream), service).await
+    }
 }

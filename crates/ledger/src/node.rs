@@ -36,7 +36,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         // On threads of their own, banks' requests are never in a queue with builders' calls.
         let banks = threads::pool("banks", BANK_THREADS)?;
         let _inside = banks.enter();
-        node.serve_public(api::router(&node.net, &replica, &genesis_config))?;
+        node.serve_public(api::router(&node.net, &node.limits, &replica, &genesis_config))?;
     }
     tokio::select! {
         fatal = replica.failed() => Err(fatal.into()),

@@ -7,6 +7,7 @@ use std::{
 };
 
 use alloy_primitives::{B256, keccak256};
+use kestrel_admission::Settings;
 use kestrel_net::{
     SetupError, files,
     tls::{Identity, TlsFiles},
@@ -43,6 +44,8 @@ pub struct Config {
 pub struct PublicConfig {
     pub listen: SocketAddr,
     pub tls: Option<TlsFiles>,
+    #[serde(default, skip_serializing_if = "Settings::is_default")]
+    pub limits: Settings,
 }
 
 impl Config {

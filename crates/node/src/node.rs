@@ -9,6 +9,7 @@ use std::{
 };
 
 use axum::{Router, middleware::map_response, response::Response};
+use kestrel_admission::Settings;
 use kestrel_faults::Injector;
 use kestrel_net::{Net, SetupError, files, listen, threads, tls, topology};
 use kestrel_protocol::{Genesis, Role};
@@ -25,6 +26,9 @@ use crate::{
 
 /// On every response of a public port, so that any client can tell that the chain was restored.
 const GENERATION_HEADER: &str = "kestrel-generation";
+/// Each port takes at most one in this many file descriptors. The rest are for files and peers.
+const PUBLIC_DESCRIPTOR_SHARE: u64 = 2;
+const OPS_DESCRIPTOR_SHARE: u64 = 16;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// A node whose files are checked, whose data folder is locked and whose ports are open.
@@ -49,6 +53,8 @@ pub struct Node {
     /// For a log or a ledger, the one thread that serves the other replicas. Tasks that talk to them
     /// belong there too, and must never block.
     pub group_thread: Option<Handle>,
+    /// The limits of the public port.
+    pub limits: Settings,
     public: Arc<Mutex<Option<PublicListener>>>,
 }
 
@@ -95,7 +101,8 @@ impl Node {
         });
         let public = Arc::new(Mutex::new(public.transpose()?));
 
-        let ops = kestrel_admission::serve(ops, None, ops::router(&health), None);
+        let limits = (Settings::default(), OPS_DESCRIPTOR_SHARE);
+        let ops = kestrel_admission::serve((ops, None), ops::router(&health), limits, None);
         let net = Net::new(&keys.identity, topology, injector)?;
         let group_thread = matches!(role, Role::Log | Role::Ledger).then(threads::for_group);
         let group_thread = group_thread.transpose().map_err(SetupError::Thread)?;
@@ -120,6 +127,7 @@ impl Node {
             net,
             health,
             group_thread,
+            limits: config.public.as_ref().map(|public| public.limits.clone()).unwrap_or_default(),
             public,
         })
     }
@@ -149,7 +157,13 @@ impl Node {
         });
         let router = router.merge(ops::probes(&self.health)).layer(name_generation);
         let injector = self.net.injector().cloned();
-        self.net.spawn(kestrel_admission::serve(public.listener, public.tls, router, injector));
+        let limits = (self.limits.clone(), PUBLIC_DESCRIPTOR_SHARE);
+        self.net.spawn(kestrel_admission::serve(
+            (public.listener, public.tls),
+            router,
+            limits,
+            injector,
+        ));
         Ok(())
     }
 }

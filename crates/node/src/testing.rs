@@ -53,7 +53,11 @@ impl TestCluster {
                 ops_listen: next(),
                 threads: None,
                 provers_per_block: None,
-                public: is_public.then(|| PublicConfig { listen: next(), tls: None }),
+                public: is_public.then(|| PublicConfig {
+                    listen: next(),
+                    tls: None,
+                    limits: Default::default(),
+                }),
             };
             topology.nodes.push(NodeInfo {
                 name: name.into(),

@@ -1,7 +1,6 @@
 //! The JSON-RPC methods, and the server that carries them over HTTP and WebSocket.
 
 mod blocks;
-mod bulk;
 mod calls;
 mod capacity;
 mod fees;
@@ -20,22 +19,18 @@ mod subscriptions;
 use std::{future::Future, sync::Arc};
 
 use alloy_primitives::{Address, Bytes, U64};
-use axum::{
-    Router,
-    extract::Request,
-    http::Method,
-    middleware::{from_fn, from_fn_with_state, map_request},
+use axum::{Router, middleware::from_fn};
+use kestrel_admission::{
+    Budget, Permit, Settings,
+    jsonrpc::{self, Answer, Json, Params},
 };
-use jsonrpsee::{IntoResponse, MethodCallback, MethodResponse, RpcModule};
-use kestrel_admission::{Unread, jsonrpc};
 use kestrel_net::{Group, Net};
 use kestrel_protocol::{Role, TxHash};
 use serde::Serialize;
-use serde_json::value::RawValue;
-use tokio::sync::Semaphore;
+use serde::de::DeserializeOwned;
 use tower_http::cors::CorsLayer;
 
-use self::{bulk::Bulk, filters::Filters, memo::HeadMemo, params::Args};
+use self::{filters::Filters, memo::HeadMemo, params::Args};
 use crate::{
     error::{Error, Result},
     limits, page,
@@ -47,24 +42,12 @@ use crate::{
 
 const SEND: &str = "eth_sendRawTransaction";
 
-pub fn router(shared: Arc<Shared>, net: &Net) -> Router {
-    let api = Arc::new(Api::spawn(shared, net));
-    let router = jsonrpc::router(Methods::all(api.clone(), net), limits::SERVER, net, SEND)
-        .layer(from_fn(page::serve))
-        .layer(from_fn_with_state(Bulk::new(api, net.clone()), bulk::serve))
-        .layer(from_fn(freshness::mark));
+pub fn router(shared: Arc<Shared>, net: &Net, settings: &Settings) -> Router {
+    let methods = Methods::all(Arc::new(Api::spawn(shared, net, settings)), net);
+    let service = jsonrpc::Service { methods, limits: limits::SERVER, tokens: None, losable: SEND };
+    let router = service.router(settings, net).layer(from_fn(page::serve));
     // The node holds no keys and takes no cookies, so a page from any origin may call it.
-    router.layer(map_request(without_extensions)).layer(CorsLayer::permissive())
-}
-
-/// jsonrpsee copies a request's extensions into every call of its batch, and no method reads them.
-async fn without_extensions(mut request: Request) -> Request {
-    if request.method() == Method::POST {
-        let unread = request.extensions_mut().remove::<Unread>();
-        request.extensions_mut().clear();
-        request.extensions_mut().insert(unread.unwrap_or_default());
-    }
-    request
+    router.layer(from_fn(freshness::mark)).layer(CorsLayer::permissive())
 }
 
 struct Api {
@@ -75,17 +58,14 @@ struct Api {
     ledger: Group,
     workers: Workers,
     filters: Filters,
-    /// Bounds the subscriptions of all connections together.
-    subscriptions: Semaphore,
+    /// The memory of subscriptions and filters.
+    subscriptions: Budget,
     head_block: HeadMemo,
     head_outcomes: HeadMemo,
 }
 
-type Json = Box<RawValue>;
-type Params = jsonrpsee::types::Params<'static>;
-
 impl Api {
-    fn spawn(shared: Arc<Shared>, net: &Net) -> Self {
+    fn spawn(shared: Arc<Shared>, net: &Net, settings: &Settings) -> Self {
         let locator = Arc::new(Locator::spawn(shared.clone(), net.group(Role::Log)));
         Self {
             admission: Admission::spawn(shared.clone(), locator.clone(), net.group(Role::Log)),
@@ -93,12 +73,19 @@ impl Api {
             ledger: net.group(Role::Ledger),
             workers: Workers::new(),
             filters: Filters::default(),
-            subscriptions: Semaphore::new(limits::SUBSCRIPTIONS),
+            subscriptions: jsonrpc::subscription_budget(settings),
             head_block: HeadMemo::default(),
             head_outcomes: HeadMemo::default(),
             locator,
             shared,
         }
+    }
+
+    /// Room for a subscription or a filter that lists this many addresses, topics or hashes.
+    fn room_to_watch(&self, terms: usize) -> Result<Permit> {
+        let bytes = limits::SUBSCRIPTION_BYTES + terms * limits::TERM_BYTES;
+        let crowded = Error::Busy("this client has all the subscriptions and filters that fit");
+        self.subscriptions.try_take(bytes).or(Err(crowded))
     }
 
     /// Does a read that takes real work, and serializes its result, on a worker's thread.
@@ -116,13 +103,18 @@ fn json(value: &impl Serialize) -> Result<Json> {
 }
 
 /// The table of methods while it is being filled.
-struct Methods(RpcModule<Api>);
+struct Methods {
+    table: jsonrpc::Methods,
+    api: Arc<Api>,
+}
 
 impl Methods {
-    fn all(api: Arc<Api>, net: &Net) -> RpcModule<Api> {
+    fn all(api: Arc<Api>, net: &Net) -> jsonrpc::Methods {
         let shared = api.shared.clone();
-        let mut methods = Self(RpcModule::from_arc(api.clone()));
-        methods.add_unchecked(SEND, send);
+        let mut methods = Self { table: Default::default(), api };
+        // A send has budgets of its own, since it must be looked for before it is turned away.
+        methods.add_grouped(SEND, "transaction", send);
+        methods.table.budget(Budget::new(limits::CALLS));
         methods.add_plain("eth_chainId", |shared| U64::from(shared.params.chain_id));
         methods.add_plain("net_version", |shared| shared.params.chain_id.to_string());
         methods.add_plain("net_listening", |_| true);
@@ -137,12 +129,12 @@ impl Methods {
         fees::register(&mut methods);
         freshness::register(&mut methods);
         logs::register(&mut methods);
-        filters::register(&mut methods, api);
+        filters::register(&mut methods);
         kestrel::register(&mut methods);
         overview::register(&mut methods, &shared, net);
         story::register(&mut methods);
         subscriptions::register(&mut methods);
-        methods.0
+        methods.table
     }
 
     /// Adds a method that reads the chain. It starts after the check of Harrowgate's head.
@@ -151,8 +143,8 @@ impl Methods {
         name: &'static str,
         method: impl Fn(Arc<Api>, Params) -> Replying + Clone + Send + Sync + 'static,
     ) where
-        Reply: Serialize + Clone + 'static,
-        Replying: Future<Output = Result<Reply>> + Send,
+        Reply: Serialize,
+        Replying: Future<Output = Result<Reply>> + Send + 'static,
     {
         self.add_unchecked(name, move |api, params| {
             let method = method.clone();
@@ -169,46 +161,55 @@ impl Methods {
         name: &'static str,
         method: impl Fn(Arc<Api>, Params) -> Replying + Clone + Send + Sync + 'static,
     ) where
-        Reply: Serialize + Clone + 'static,
-        Replying: Future<Output = Result<Reply>> + Send,
+        Reply: Serialize,
+        Replying: Future<Output = Result<Reply>> + Send + 'static,
     {
-        let added = self.0.register_async_method(name, move |params, api, _| method(api, params));
-        added.expect("each method is added once");
+        let api = self.api.clone();
+        self.table.add(name, move |params| {
+            let replying = method(api.clone(), params);
+            async move { answer(replying.await) }
+        });
     }
 
-    /// Adds a method whose reply cannot be had again. If a limit withholds one, `amends` is called.
-    fn add_with_amends<Replying: Future<Output = Result<Json>> + Send + 'static>(
+    /// Adds a method of one parameter that gets all its calls in a request at once. Sends and
+    /// status queries are nearly all of a busy node's calls, and most of their work can be shared.
+    fn add_grouped<Param, Reply, Replying>(
         &mut self,
         name: &'static str,
-        api: Arc<Api>,
-        method: fn(Arc<Api>, Params) -> Replying,
-        amends: fn(&Api, &Params),
-    ) {
-        let call = MethodCallback::Async(Arc::new(move |id, params, _, most_bytes, _| {
-            let (api, params) = (api.clone(), params.into_owned());
-            let (id, replying) = (id.into_owned(), method(api.clone(), params.clone()));
-            let amends = jsonrpc::IfWithheld(Arc::new(move || amends(&api, &params)));
-            Box::pin(async move {
-                let result = IntoResponse::into_response(replying.await);
-                let mut reply = MethodResponse::response(id, result, most_bytes);
-                reply.extensions_mut().insert(amends);
-                reply
-            })
-        }));
-        self.0.verify_and_insert(name, call).expect("each method is added once");
+        field: &'static str,
+        method: fn(Arc<Api>, Vec<Param>) -> Replying,
+    ) where
+        Param: DeserializeOwned + 'static,
+        Reply: Serialize,
+        Replying: Future<Output = Vec<Result<Reply>>> + Send + 'static,
+    {
+        let api = self.api.clone();
+        self.table.add_grouped(name, move |calls| {
+            let mut good = Vec::with_capacity(calls.len());
+            let parse = |params| Args::new(params).required(field).map(|it| good.push(it)).err();
+            let flaws: Vec<_> = calls.iter().map(parse).collect();
+            let replying = method(api.clone(), good);
+            async move {
+                let mut replies = replying.await.into_iter();
+                let reply = |flaw: Option<Error>| flaw.map(Err).or_else(|| replies.next());
+                flaws.into_iter().filter_map(reply).map(answer).collect()
+            }
+        });
     }
 
     /// Adds a method that takes no parameters, cannot fail, and does not wait for Harrowgate.
     fn add_plain<Reply>(&mut self, name: &'static str, method: fn(&Shared) -> Reply)
     where
-        Reply: Serialize + Clone + Send + 'static,
+        Reply: Serialize + Send + 'static,
     {
         self.add_unchecked(name, move |api, _| std::future::ready(Ok(method(&api.shared))));
     }
 }
 
-async fn send(api: Arc<Api>, params: Params) -> Result<TxHash> {
-    let raw: Bytes = Args::new(&params).required("transaction")?;
-    drop(params);
-    api.admission.send_all(vec![raw]).await.remove(0)
+fn answer(reply: Result<impl Serialize>) -> Answer {
+    Ok(json(&reply?)?)
+}
+
+async fn send(api: Arc<Api>, raws: Vec<Bytes>) -> Vec<Result<TxHash>> {
+    api.admission.send_all(raws).await
 }

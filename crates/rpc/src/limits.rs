@@ -2,28 +2,38 @@
 
 use std::time::Duration;
 
-use kestrel_admission::jsonrpc;
+use kestrel_admission::{Reserve, Shape, jsonrpc};
 
 pub const SERVER: jsonrpc::Limits = jsonrpc::Limits {
     request_bytes: 16 << 20,
     response_bytes: 128 << 20,
-    unread_bytes: 1 << 30,
     batch_calls: 10_000,
-    connections: 16_384,
     subscriptions_per_connection: 1_024,
-    socket_buffer: 256,
+    socket_requests: 256,
 };
 
-/// Sends that wait for their signature check, or for the log. Past this admission is `busy`.
-pub const QUEUED_SENDS: usize = 32_768;
+/// Running calls, other than sends.
+pub const CALLS: Shape = Shape {
+    name: "calls",
+    capacity: 32_768,
+    client_share: 16_384,
+    reserve: Reserve::for_each(16),
+    longest_wait: READ_QUEUE_TIME,
+};
+/// Sends from their arrival to their answer. No read takes any of it.
+pub const SENDS: Shape = Shape {
+    name: "sends",
+    capacity: 49_152,
+    client_share: 32_768,
+    reserve: Reserve { capacity: 8_192, per_connection: 64, longest_use: None },
+    longest_wait: CHECK_QUEUE_TIME,
+};
 /// A larger transaction counts as several sends, one for each this many bytes.
 pub const SEND_UNIT_BYTES: usize = 4_096;
 /// Towards its sender's quota, a transaction counts once for each this many bytes.
 pub const QUOTA_UNIT_BYTES: usize = 512;
 /// How long a send may wait for its signature check. Past this admission is `busy`.
 pub const CHECK_QUEUE_TIME: Duration = Duration::from_secs(1);
-/// The same, once that queue has not been empty for [`CHECK_QUEUE_TIME`].
-pub const STANDING_QUEUE_TIME: Duration = Duration::from_millis(200);
 /// How long the node keeps trying a send before it answers "in doubt".
 pub const SEND_TIME: Duration = Duration::from_secs(5);
 /// For this long after a transaction is accepted, the same bytes get "already known". It outlasts
@@ -46,16 +56,14 @@ pub const CATCH_UP_TIME: Duration = Duration::from_secs(2);
 /// How long a call or an estimate waits for Harrowgate to check its legs.
 pub const CHECK_LEGS_TIME: Duration = Duration::from_secs(2);
 
-/// Calls, estimates, log searches and block reads that wait for a thread.
-pub const QUEUED_READS: usize = 2_048;
-/// How long one of them waits for a thread.
+/// How long a read waits to start, and how long one that takes real work waits for a thread.
 pub const READ_QUEUE_TIME: Duration = Duration::from_secs(5);
 
-/// The finalized blocks whose state can still be read: this many, or fewer if they hold more than
-/// [`RECENT_TRANSACTIONS`], but at least [`RECENT_BLOCKS_MIN`].
+/// The finalized blocks whose state can still be read: this many, or fewer if they take more than
+/// [`RECENT_BYTES`], but at least [`RECENT_BLOCKS_MIN`].
 pub const RECENT_BLOCKS: usize = 128;
 pub const RECENT_BLOCKS_MIN: usize = 4;
-pub const RECENT_TRANSACTIONS: usize = 400_000;
+pub const RECENT_BYTES: usize = 512 << 20;
 
 pub const LOG_RANGE_BLOCKS: u64 = 10_000;
 /// Transactions that one log search may read, counting only blocks whose bloom matches.
@@ -68,21 +76,21 @@ pub const FEE_HISTORY_BLOCKS: u64 = 1_024;
 pub const FEE_HISTORY_PERCENTILES: usize = 100;
 pub const PROOF_SLOTS: usize = 1_024;
 
-pub const FILTERS: usize = 10_000;
 pub const FILTER_IDLE_TIME: Duration = Duration::from_secs(300);
 
-pub const SUBSCRIPTIONS: usize = 65_536;
-/// Subscriptions and filters that take every transaction's changes.
-pub const UNFILTERED_SUBSCRIPTIONS: usize = 256;
+/// What a subscription or a filter counts as, and what each address, topic or hash in it adds.
+pub const SUBSCRIPTION_BYTES: usize = 4 << 10;
+pub const TERM_BYTES: usize = 256;
+/// Subscriptions and filters that take every transaction's changes, and those that list any one
+/// hash or sender. It bounds what publishing one change can cost.
+pub const WATCHERS_OF_A_CHANGE: usize = 256;
 /// Hashes plus senders in one status subscription.
 pub const SUBSCRIPTION_TERMS: usize = 10_000;
-/// Hashes plus senders in all of a node's status subscriptions.
-pub const SUBSCRIPTION_TERMS_TOTAL: usize = 2_000_000;
 /// Status changes that one subscriber may fall behind by.
 pub const SUBSCRIBER_BACKLOG: usize = 1_000_000;
-/// Bytes of block messages that may wait for one subscriber.
-pub const SUBSCRIBER_BYTES: usize = 16 << 20;
-/// A subscriber that takes no message for this long is dropped.
-pub const SUBSCRIBER_STALL_TIME: Duration = Duration::from_secs(10);
+/// The changes that wait for all filtered subscribers, who share none. Past this, one that is more
+/// than a [`LAGGING_SHARE`]th of it behind is dropped.
+pub const BACKLOG_BYTES: usize = 128 << 20;
+pub const LAGGING_SHARE: usize = 16_384;
 /// How far behind the head an `outcomes` subscription may start.
 pub const OUTCOMES_REPLAY_BLOCKS: u64 = 1_024;

@@ -58,7 +58,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let serving = async {
         // If the driver stops first, its own error is the one to report.
         if ready.await.is_ok() {
-            node.serve_public(api::router(shared.clone(), &node.net))?;
+            node.serve_public(api::router(shared.clone(), &node.net, &node.limits))?;
             node.health.set_ready(true);
         }
         Ok(())

@@ -10,28 +10,26 @@
 mod append;
 mod check;
 mod known;
-mod queue_timeout;
 
 use std::{sync::Arc, time::Instant};
 
 use alloy_primitives::{Bytes, keccak256};
-use futures::future::join_all;
+use futures::{FutureExt, StreamExt, future::join_all, stream};
+use kestrel_admission::{Budget, Permit, Reserve};
 use kestrel_net::{
     Group,
     batcher::{Batcher, Full, Shape},
 };
 use kestrel_protocol::{Position, TxHash};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::{
     append::{Accepted, Answer, Appender},
     check::{Check, Checked, Verdict},
     known::Known,
-    queue_timeout::QueueTimeout,
 };
 use crate::{
     error::{Error, Result},
-    limits::{QUEUED_SENDS, REPEAT_CHECK_TIME, SEND_TIME, SEND_UNIT_BYTES},
+    limits::{REPEAT_CHECK_TIME, SEND_TIME, SEND_UNIT_BYTES, SENDS},
     read::locator::Locator,
     shared::Shared,
     workers::quarter_of_cores,
@@ -42,15 +40,22 @@ const GROUP: usize = 64;
 /// The most groups that one thread checks at once, and that leave for the log at once.
 const CHECK_BATCH: usize = 8;
 const APPEND_BATCH: usize = 1_024;
+/// Each group holds a unit of [`SENDS`] or more, so the queues of groups never fill.
+const QUEUED_GROUPS: usize = SENDS.capacity + SENDS.reserve.capacity;
 const CROWDED: &str = "too many sends are waiting at this node";
 
 pub struct Admission {
     shared: Arc<Shared>,
     locator: Arc<Locator>,
-    permits: Semaphore,
-    checks: Batcher<Vec<(Bytes, Instant)>, Vec<Check>>,
+    sends: Budget,
+    /// Sends whose signatures are being checked. The rest wait here, where callers take turns.
+    checking: Budget,
+    checks: Batcher<Vec<Bytes>, Vec<Check>>,
     appends: Batcher<Vec<append::Request>, Vec<Answer>>,
 }
+
+/// For a group's whole way and for its check, or why it gets neither.
+type Permits = Result<(Permit, Permit), &'static str>;
 
 /// How far a send got with its group.
 enum Reached {
@@ -72,38 +77,65 @@ impl Admission {
     pub fn spawn(shared: Arc<Shared>, locator: Arc<Locator>, log: Group) -> Self {
         let node = shared.clone();
         let shape =
-            Shape { queue: QUEUED_SENDS, batch: CHECK_BATCH, slots: 2 * quarter_of_cores() };
-        let queue_timeout = QueueTimeout::default();
+            Shape { queue: QUEUED_GROUPS, batch: CHECK_BATCH, slots: 2 * quarter_of_cores() };
+        let at_once = shape.slots * CHECK_BATCH * GROUP;
+        let checking = Budget::new(kestrel_admission::Shape {
+            name: "checks",
+            capacity: at_once,
+            client_share: at_once,
+            reserve: Reserve { capacity: at_once, ..SENDS.reserve },
+            ..SENDS
+        });
         let checks = Batcher::spawn_blocking(shape, move |groups| {
-            let longest_wait = queue_timeout.for_batch(Instant::now(), groups.len() < CHECK_BATCH);
             let (sizes, raws) = ungroup(groups);
-            regroup(&sizes, check::check_all(&node, raws, longest_wait))
+            regroup(&sizes, check::check_all(&node, raws))
         });
         let appender = Appender::new(shared.clone(), log);
-        let shape = Shape { queue: QUEUED_SENDS, batch: APPEND_BATCH, slots: 4 };
+        let shape = Shape { queue: QUEUED_GROUPS, batch: APPEND_BATCH, slots: 4 };
         let appends = Batcher::spawn_overtaking(shape, append::EXTRA_SLOTS, move |groups| {
             let (appender, (sizes, requests)) = (appender.clone(), ungroup(groups));
             async move { regroup(&sizes, appender.append_all(requests).await) }
         });
-        Self { shared, locator, permits: Semaphore::new(QUEUED_SENDS), checks, appends }
+        Self { shared, locator, sends: Budget::new(SENDS), checking, checks, appends }
     }
 
     /// Gives one answer for each transaction, in order.
     pub async fn send_all(&self, raws: Vec<Bytes>) -> Vec<Result<TxHash>> {
-        let groups: Vec<_> = raws.chunks(GROUP).map(|raws| self.send_group(raws)).collect();
-        let answers: Vec<_> = join_all(groups).await.into_iter().flatten().collect();
+        let now = Instant::now();
+        // The groups ask for their turns one at a time, which keeps them in order.
+        let let_in = stream::iter(raws.chunks(GROUP)).then(|raws| self.let_in(raws, now));
+        let groups = let_in.map(|(raws, permits)| self.send_group(raws, permits, now));
+        let answers: Vec<_> = groups.buffered(QUEUED_GROUPS).boxed().concat().await;
         count_failures(&answers);
         answers
     }
 
-    async fn send_group(&self, raws: &[Bytes]) -> Vec<Result<TxHash>> {
-        let now = Instant::now();
-        // Shedding comes before the signature check, which is most of what a send costs.
-        let reached = match self.acquire_permit(raws, now) {
-            // One send that goes on alone can take seconds, so the permit ends before that.
-            Ok(_permit) => self.check_and_append(raws, now).await,
-            Err(why) => raws.iter().map(|_| Reached::Closed(why)).collect(),
+    /// Waits until there is room for these sends and for their checks, or says why there is none.
+    /// Shedding comes before the signature check, which is most of what a send costs.
+    async fn let_in<'a>(&self, raws: &'a [Bytes], since: Instant) -> (&'a [Bytes], Permits) {
+        let permits = async {
+            self.shared.overload(Instant::now(), rand::random()).map_or(Ok(()), Err)?;
+            let units = raws.iter().map(|raw| raw.len().div_ceil(SEND_UNIT_BYTES).max(1)).sum();
+            let sending = self.sends.take_since(units, since).await.or(Err(CROWDED))?;
+            Ok((sending, self.checking.take_since(units, since).await.or(Err(CROWDED))?))
         };
+        (raws, permits.await)
+    }
+
+    async fn send_group(
+        &self,
+        raws: &[Bytes],
+        permits: Permits,
+        now: Instant,
+    ) -> Vec<Result<TxHash>> {
+        let (_sending, reached) = match permits {
+            Ok((sending, checking)) => {
+                (Some(sending), self.check_and_append(raws, checking, now).await)
+            }
+            Err(why) => (None, raws.iter().map(|_| Reached::Closed(why)).collect()),
+        };
+        // Those that are turned away share one reading of the log, which starts when one needs it.
+        let has_read = self.locator.read_log().map(|end| end.is_ok()).boxed().shared();
         // Only the log before a copy shows whether it is the first.
         let last = reached.iter().filter_map(Reached::position).max();
         self.shared.progress.read_to(last.unwrap_or_default(), REPEAT_CHECK_TIME).await;
@@ -115,36 +147,32 @@ impl Admission {
             match reached {
                 Reached::Answer(known) => *answer = known,
                 Reached::Log(Answer::Accepted(copy)) => *answer = self.accepted(send, copy),
-                reached => alone.push(async move { *answer = self.conclude(send, reached).await }),
+                reached => {
+                    let concluding = self.conclude(send, reached, has_read.clone());
+                    alone.push(async move { *answer = concluding.await });
+                }
             }
         }
         join_all(alone).await;
         answers
     }
 
-    /// Room for these sends for as long as the permit lasts, or why admission is closed.
-    fn acquire_permit(
+    /// Says how far each send got. One that finds a queue full is left closed.
+    async fn check_and_append(
         &self,
         raws: &[Bytes],
+        checking: Permit,
         now: Instant,
-    ) -> Result<SemaphorePermit<'_>, &'static str> {
-        self.shared.overload(now, rand::random()).map_or(Ok(()), Err)?;
-        let units: usize = raws.iter().map(|raw| raw.len().div_ceil(SEND_UNIT_BYTES).max(1)).sum();
-        self.permits.try_acquire_many(units as u32).map_err(|_| CROWDED)
-    }
-
-    /// Says how far each send got. One that finds a queue full is left closed.
-    async fn check_and_append(&self, raws: &[Bytes], now: Instant) -> Vec<Reached> {
+    ) -> Vec<Reached> {
         let mut reached: Vec<_> = raws.iter().map(|_| Reached::Closed(CROWDED)).collect();
-        let timed = raws.iter().map(|raw| (raw.clone(), now)).collect();
-        let Ok(mut checks) = self.checks.submit(timed).await else { return reached };
+        let Ok(mut checks) = self.checks.submit(raws.to_vec()).await else { return reached };
+        drop(checking);
         check::settle_doubts(&self.shared, &mut checks).await;
         let (mut appending, mut requests) = (Vec::new(), Vec::new());
         for (place, check) in reached.iter_mut().zip(checks) {
             match check {
-                None => {}
-                Some(Err(rejection)) => *place = Reached::Answer(Err(rejection)),
-                Some(Ok(checked)) => match checked.verdict {
+                Err(rejection) => *place = Reached::Answer(Err(rejection)),
+                Ok(checked) => match checked.verdict {
                     Verdict::Known(known) => *place = Reached::Answer(known.answer(now)),
                     Verdict::Suspect => *place = Reached::Suspect(checked.into()),
                     Verdict::Clear | Verdict::Doubtful => {
@@ -161,10 +189,15 @@ impl Admission {
         reached
     }
 
-    async fn conclude(&self, send: Sending<'_>, reached: Reached) -> Result<TxHash> {
+    async fn conclude(
+        &self,
+        send: Sending<'_>,
+        reached: Reached,
+        has_read: impl Future<Output = bool>,
+    ) -> Result<TxHash> {
         let appended = match reached {
             Reached::Answer(answer) => return answer,
-            Reached::Closed(why) => return Box::pin(self.turn_away(send, why)).await,
+            Reached::Closed(why) => return Box::pin(self.turn_away(send, why, has_read)).await,
             Reached::Log(appended) => appended,
             Reached::Suspect(checked) => {
                 if let Some(known) = Box::pin(self.check_afresh(&checked)).await? {
@@ -173,7 +206,7 @@ impl Admission {
                 let request = append::Request { tx: checked.tx, by: send.arrived_at + SEND_TIME };
                 match self.appends.submit(vec![request]).await {
                     Ok(mut answers) => answers.remove(0),
-                    Err(Full) => return Box::pin(self.turn_away(send, CROWDED)).await,
+                    Err(Full) => return Box::pin(self.turn_away(send, CROWDED, has_read)).await,
                 }
             }
         };
@@ -183,7 +216,7 @@ impl Admission {
                 self.accepted(send, copy)
             }
             Answer::Busy => {
-                Box::pin(self.turn_away(send, "the log's backlog is at its limit")).await
+                Box::pin(self.turn_away(send, "the log's backlog is at its limit", has_read)).await
             }
             Answer::InDoubt(until) => {
                 // After this the log takes no copy, so any node's answer to a resend will be true.
@@ -213,10 +246,15 @@ impl Admission {
     }
 
     /// Says `busy`, once it is sure that the log does not have the transaction.
-    async fn turn_away(&self, send: Sending<'_>, why: &'static str) -> Result<TxHash> {
+    async fn turn_away(
+        &self,
+        send: Sending<'_>,
+        why: &'static str,
+        has_read: impl Future<Output = bool>,
+    ) -> Result<TxHash> {
         let in_doubt = || Error::InDoubt(send.hash);
         if self.shared.open.read(send.hash, |_| ()).is_none() {
-            let has_read = self.locator.read_log().await.is_ok();
+            let has_read = has_read.await;
             let is_whole = self.shared.history_gap().is_ok();
             match self.shared.first(send.hash) {
                 Ok(None) if !has_read => return Err(in_doubt()),
@@ -225,9 +263,10 @@ impl Admission {
             }
         }
         // The record may be forged, or lie in a missing block, and it takes the sender to tell.
-        let checks = self.checks.submit(vec![(send.raw.clone(), Instant::now())]).await;
+        let checking = self.checking.take(1).await.map_err(|_| in_doubt())?;
         let checked =
-            checks.ok().and_then(|mut checks| checks.remove(0)).ok_or_else(in_doubt)??;
+            self.checks.submit(vec![send.raw.clone()]).await.map_err(|_| in_doubt())?.remove(0)?;
+        drop(checking);
         if let Verdict::Known(known) = checked.verdict {
             return known.answer(send.arrived_at);
         }

@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 
 use crate::{
     error::{Error, Result},
-    limits::{SUBSCRIBER_BACKLOG, SUBSCRIPTION_TERMS_TOTAL, UNFILTERED_SUBSCRIPTIONS},
+    limits::{BACKLOG_BYTES, LAGGING_SHARE, SUBSCRIBER_BACKLOG, WATCHERS_OF_A_CHANGE},
     status::{Stage, Status},
 };
 
@@ -54,7 +54,7 @@ impl Interest {
         Self { hashes: Vec::new(), senders: Vec::new(), stages: vec![Stage::Accepted] }
     }
 
-    fn terms(&self) -> usize {
+    pub fn terms(&self) -> usize {
         self.hashes.len() + self.senders.len()
     }
 }
@@ -65,6 +65,8 @@ struct Watcher {
     queue: Mutex<Option<mpsc::UnboundedSender<Arc<[Change]>>>>,
     /// Changes in the queue. This is the queue's bound.
     backlog: AtomicUsize,
+    /// Changes in the queues of all filtered watchers, if this is one.
+    all_backlogs: Option<Arc<AtomicUsize>>,
 }
 
 impl Watcher {
@@ -73,11 +75,28 @@ impl Watcher {
     }
 
     fn offer(&self, changes: Arc<[Change]>) {
-        let mut queue = self.queue.lock();
-        if self.backlog.fetch_add(changes.len(), Ordering::Relaxed) > SUBSCRIBER_BACKLOG {
+        const ALL_BACKLOGS: usize = BACKLOG_BYTES / size_of::<Change>();
+        let (mut queue, count) = (self.queue.lock(), changes.len());
+        let backlog = self.backlog.load(Ordering::Relaxed);
+        let is_crowded =
+            |all: &Arc<AtomicUsize>| all.load(Ordering::Relaxed) + count > ALL_BACKLOGS;
+        let is_lagging = backlog + count > ALL_BACKLOGS / LAGGING_SHARE;
+        if backlog > SUBSCRIBER_BACKLOG || (is_lagging && self.all_backlogs.iter().any(is_crowded))
+        {
             *queue = None;
         }
-        queue.take_if(|queue| queue.send(changes).is_err());
+        queue.take_if(|queue| {
+            self.counts().for_each(|backlog| _ = backlog.fetch_add(count, Ordering::Relaxed));
+            queue.send(changes).is_err()
+        });
+    }
+
+    fn taken(&self, count: usize) {
+        self.counts().for_each(|backlog| _ = backlog.fetch_sub(count, Ordering::Relaxed));
+    }
+
+    fn counts(&self) -> impl Iterator<Item = &AtomicUsize> {
+        self.all_backlogs.as_deref().into_iter().chain([&self.backlog])
     }
 }
 
@@ -90,21 +109,23 @@ struct Index {
     by_sender: HashMap<Address, Vec<Arc<Watcher>>>,
     unfiltered: Vec<Arc<Watcher>>,
     terms: usize,
+    backlogs: Arc<AtomicUsize>,
 }
 
 impl Watchers {
     pub fn watch(self: &Arc<Self>, interest: Interest) -> Result<Watch> {
         let (queue, changes) = mpsc::unbounded_channel();
         let (queue, backlog) = (Mutex::new(Some(queue)), AtomicUsize::new(0));
-        let watcher = Arc::new(Watcher { interest, queue, backlog });
-        let interest = &watcher.interest;
-
         let mut index = self.0.write();
-        if index.terms + interest.terms() > SUBSCRIPTION_TERMS_TOTAL {
-            return Err(Error::Busy("this node watches as many hashes and senders as it can"));
+        let all_backlogs = (interest.terms() > 0).then(|| index.backlogs.clone());
+        let watcher = Arc::new(Watcher { interest, queue, backlog, all_backlogs });
+        let interest = &watcher.interest;
+        if is_full(&index.by_hash, &interest.hashes) || is_full(&index.by_sender, &interest.senders)
+        {
+            return Err(Error::Busy("one of these hashes or senders has too many subscribers"));
         }
         if interest.terms() == 0 {
-            if index.unfiltered.len() >= UNFILTERED_SUBSCRIPTIONS {
+            if index.unfiltered.len() >= WATCHERS_OF_A_CHANGE {
                 return Err(Error::Busy("this node has too many subscribers to every transaction"));
             }
             index.unfiltered.push(watcher.clone());
@@ -156,6 +177,10 @@ impl Index {
 
 type Lists<Key> = HashMap<Key, Vec<Arc<Watcher>>>;
 
+fn is_full<Key: Eq + Hash>(lists: &Lists<Key>, keys: &[Key]) -> bool {
+    keys.iter().filter_map(|key| lists.get(key)).any(|list| list.len() >= WATCHERS_OF_A_CHANGE)
+}
+
 fn link<Key: Copy + Eq + Hash>(lists: &mut Lists<Key>, keys: &[Key], watcher: &Arc<Watcher>) {
     for key in keys {
         let list = lists.entry(*key).or_default();
@@ -190,7 +215,7 @@ impl Watch {
     /// The next changes, or `None` once the subscriber has been cut off.
     pub async fn next(&mut self) -> Option<Arc<[Change]>> {
         let changes = self.changes.recv().await?;
-        self.watcher.backlog.fetch_sub(changes.len(), Ordering::Relaxed);
+        self.watcher.taken(changes.len());
         Some(changes)
     }
 
@@ -200,7 +225,7 @@ impl Watch {
         while let Ok(changes) = self.changes.try_recv() {
             drained.extend_from_slice(&changes);
         }
-        self.watcher.backlog.fetch_sub(drained.len(), Ordering::Relaxed);
+        self.watcher.taken(drained.len());
         (!self.changes.is_closed()).then_some(drained)
     }
 }
@@ -208,6 +233,7 @@ impl Watch {
 impl Drop for Watch {
     fn drop(&mut self) {
         let (watcher, mut index) = (&self.watcher, self.watchers.0.write());
+        watcher.taken(watcher.backlog.load(Ordering::Relaxed));
         index.terms -= watcher.interest.terms();
         index.unfiltered.retain(|other| !Arc::ptr_eq(other, watcher));
         unlink(&mut index.by_hash, &watcher.interest.hashes, watcher);
@@ -249,6 +275,25 @@ mod tests {
         let index = watchers.0.read();
         assert!(index.by_hash.is_empty() && index.by_sender.is_empty());
         assert_eq!((index.terms, index.unfiltered.len()), (0, 0));
+    }
+
+    #[test]
+    fn the_changes_that_wait_for_filtered_subscribers_are_bounded_together() {
+        let watchers = Arc::new(Watchers::default());
+        let watch = |sender| watchers.watch(interest(&[], &[sender], Stage::Accepted));
+        let stuck: Vec<_> = std::iter::from_fn(|| watch(1).ok()).collect();
+        assert_eq!(stuck.len(), WATCHERS_OF_A_CHANGE);
+        let mut quiet = watch(2).unwrap();
+        let waiting = || watchers.0.read().backlogs.load(Ordering::Relaxed) * size_of::<Change>();
+        for _ in 0..8 {
+            let changes = (0..1_000).map(|serial| accepted(serial as u8, 1));
+            watchers.publish(Stage::Accepted, changes.chain([accepted(0, 2)]));
+            assert!(waiting() < BACKLOG_BYTES + BACKLOG_BYTES / LAGGING_SHARE);
+            assert_eq!(quiet.drain().unwrap().len(), 1);
+        }
+        assert!(waiting() > BACKLOG_BYTES / 2);
+        drop(stuck);
+        assert_eq!(waiting(), 0);
     }
 
     #[test]

@@ -1,14 +1,14 @@
 //! The threads for reads that take real work: calls, estimates, log searches and whole blocks.
 //! A flood of them queues here, and so leaves admission and the pushes their share of the machine.
 
-use std::sync::{Arc, LazyLock};
+use std::{sync::LazyLock, time::Duration};
 
+use kestrel_admission::{Budget, Reserve, Shape};
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use tokio::sync::Semaphore;
 
 use crate::{
     error::{Error, Result},
-    limits::{QUEUED_READS, READ_QUEUE_TIME},
+    limits::READ_QUEUE_TIME,
 };
 
 /// A quarter of the cores, and at least two.
@@ -26,28 +26,30 @@ pub fn spread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     POOL.install(work)
 }
 
-pub struct Workers {
-    running: Arc<Semaphore>,
-    waiting: Semaphore,
-}
+/// A connection whose reads have lately taken less than this in all need not wait for a thread.
+const LIGHT_USE: Duration = Duration::from_millis(250);
+
+pub struct Workers(Budget);
 
 impl Workers {
     pub fn new() -> Self {
-        Self {
-            running: Arc::new(Semaphore::new(quarter_of_cores())),
-            waiting: Semaphore::new(QUEUED_READS),
-        }
+        let threads = quarter_of_cores();
+        Self(Budget::new(Shape {
+            name: "workers",
+            // One client can keep a quarter of the cores busy, and never all the threads.
+            capacity: threads + 1,
+            client_share: threads,
+            reserve: Reserve { capacity: 4, per_connection: 1, longest_use: Some(LIGHT_USE) },
+            longest_wait: READ_QUEUE_TIME,
+        }))
     }
 
     pub async fn run<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        const BUSY: Error = Error::Busy("too many reads are waiting at this node");
-        let place = self.waiting.try_acquire().map_err(|_| BUSY)?;
-        let turn = tokio::time::timeout(READ_QUEUE_TIME, self.running.clone().acquire_owned());
-        let turn = turn.await.map_err(|_| BUSY)?;
-        drop(place);
+        let turn =
+            self.0.take(1).await.or(Err(Error::Busy("too many reads are waiting at this node")))?;
         take_turn(turn, work).await
     }
 
@@ -56,7 +58,7 @@ impl Workers {
         &self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        take_turn(self.running.clone().acquire_owned().await, work).await
+        take_turn(self.0.take_patiently(1).await, work).await
     }
 }
 

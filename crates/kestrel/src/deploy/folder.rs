@@ -107,7 +107,11 @@ impl Placement {
             ops_listen: listen(self.ops_port),
             threads: self.threads,
             provers_per_block: self.provers_per_block,
-            public: self.public_port.map(|port| PublicConfig { listen: listen(port), tls }),
+            public: self.public_port.map(|port| PublicConfig {
+                listen: listen(port),
+                tls,
+                limits: Default::default(),
+            }),
         }
     }
 }

@@ -80,6 +80,9 @@ fn write_public_certificate(
 
 /// Addresses come from the layout. Paths are the operator's to change, and stay as they are.
 fn keep_edits(mut fresh: Config, edited: &Config) -> Config {
+    if let Some((public, edited)) = fresh.public.as_mut().zip(edited.public.as_ref()) {
+        public.limits = edited.limits.clone();
+    }
     let tls = edited.public.as_ref().and_then(|public| public.tls.clone());
     if let Some(public) = fresh.public.as_mut().filter(|_| tls.is_some()) {
         public.tls = tls;

@@ -1,5 +1,6 @@
 //! Every method, and which parties may call it. What a bank may see is narrowed in `reads`.
 
+use kestrel_admission::jsonrpc::SubscriptionNames;
 use strum::{IntoStaticStr, VariantArray};
 
 use crate::rules::Party;
@@ -60,10 +61,6 @@ pub enum Change {
 }
 
 impl Change {
-    pub fn is_named(method: &str) -> bool {
-        Self::VARIANTS.iter().any(|change| <&str>::from(change) == method)
-    }
-
     pub fn allows(self, party: Party) -> bool {
         match self {
             Self::CreateAllocation
@@ -85,6 +82,9 @@ impl Change {
 }
 
 pub const COMMIT: &str = "harrowgate_commit";
-pub const SUBSCRIBE: &str = "harrowgate_subscribeUpdates";
-pub const NOTIFICATION: &str = "harrowgate_updates";
-pub const UNSUBSCRIBE: &str = "harrowgate_unsubscribeUpdates";
+pub const UPDATES: SubscriptionNames = SubscriptionNames {
+    subscribe: "harrowgate_subscribeUpdates",
+    notification: "harrowgate_updates",
+    unsubscribe: "harrowgate_unsubscribeUpdates",
+    can_notify_error: true,
+};

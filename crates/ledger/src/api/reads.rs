@@ -39,7 +39,7 @@ impl Api {
             Read::GetParty => {
                 self.summary(fields, |_| json!({ "party": self.genesis_config.name(party) }))
             }
-            Read::GetConfirmers => self.get_confirmers(party, fields).await,
+            Read::GetConfirmers => self.get_confirmers(fields).await,
             Read::GetBacking => self.summary(fields, |ledger| {
                 let number = Quantity::from(ledger.record().number);
                 json!({ "balance": Quantity(ledger.backing()), "blockNumber": number })
@@ -56,7 +56,7 @@ impl Api {
             Read::GetAllocation => self.get_allocation(party, false, fields),
             Read::GetDeposit => self.get_allocation(party, true, fields),
             Read::GetWithdrawal => self.get_withdrawal(party, fields),
-            Read::GetCommit => self.get_commit(party, fields).await,
+            Read::GetCommit => self.get_commit(fields).await,
             Read::GetUpdates => self.get_updates(party, fields).await,
             Read::ListAllocations => self.list_allocations(party, fields).await,
         }
@@ -113,21 +113,21 @@ impl Api {
     }
 
     /// Those of the next block, or those that a committed block faced.
-    async fn get_confirmers(&self, caller: Party, mut fields: Fields<'_>) -> Answer {
+    async fn get_confirmers(&self, mut fields: Fields<'_>) -> Answer {
         let Some(number) = fields.optional("blockNumber", Fields::number)? else {
             return self.summary(fields, |ledger| {
                 views::confirmers(ledger.heartbeat().confirmers_epoch, ledger.confirmers())
             });
         };
         fields.finish()?;
-        let context = self.history(caller, move |view, _| read_context(number, view)).await;
+        let context = self.history(move |view, _| read_context(number, view)).await;
         Ok(render(&context.map(|then| views::confirmers(then.confirmers_epoch, &then.confirmers))))
     }
 
-    async fn get_commit(&self, caller: Party, mut fields: Fields<'_>) -> Answer {
+    async fn get_commit(&self, mut fields: Fields<'_>) -> Answer {
         let number = fields.number("number")?;
         fields.finish()?;
-        let answer = self.history(caller, move |view, _| {
+        let answer = self.history(move |view, _| {
             render(&read_submission(number, view).as_ref().map(views::commit))
         });
         Ok(answer.await)
@@ -139,7 +139,7 @@ impl Api {
         let limit = fields.limit(limits::UPDATES_PER_DEFAULT_PAGE, limits::UPDATES_PER_PAGE)?;
         fields.finish()?;
         let recent = self.replica.read(|ledger, _| ledger.updates(party, after));
-        let answer = self.history(caller, move |view, genesis_config| {
+        let answer = self.history(move |view, genesis_config| {
             let last = numbering.number(recent.last).into();
             let updates = recent.read(limit, view);
             render(&views::UpdatePage {
@@ -167,7 +167,7 @@ impl Api {
                 })
         };
         let replica = self.replica.clone();
-        let answer = self.history(caller, move |view, genesis_config| {
+        let answer = self.history(move |view, genesis_config| {
             let look_up = |id| replica.read(|ledger, tables| ledger.allocation(id, tables));
             let mut listing = read_listing(bank, cursor, view).peekable();
             let (mut found, mut cursor) = (Vec::<(B256, Allocation)>::new(), cursor);

@@ -6,33 +6,26 @@ use std::{
 };
 
 use alloy_primitives::{B256, map::B256Map};
-use axum::{
-    Router,
-    extract::Request,
-    http::{Extensions, header::AUTHORIZATION},
-    middleware::map_request,
+use axum::Router;
+use futures::{FutureExt, future::BoxFuture};
+use jsonrpsee::types::{ErrorObjectOwned, Params};
+use kestrel_admission::{
+    Budget, Caller, Client, Settings,
+    jsonrpc::{Methods, Service, Tokens},
 };
-use jsonrpsee::{
-    RpcModule,
-    types::{ErrorObjectOwned, Params},
-};
-use kestrel_admission::jsonrpc;
 use kestrel_net::{Net, blocking};
 use kestrel_raft::{Replica, View};
 use metrics::{Histogram, histogram};
 use parking_lot::Mutex;
 use serde_json::value::RawValue;
 use strum::VariantArray;
-use tokio::sync::Semaphore;
 
 use super::{
     error::Error,
     fields::Fields,
-    limits::{HISTORY_READERS, TRANSPORT},
-    methods::{COMMIT, Change, NOTIFICATION, Read, SUBSCRIBE, UNSUBSCRIBE},
-    shares::{Share, Shares},
+    limits::{CALLS, HISTORY_READERS, SUBSCRIPTIONS, TRANSPORT, WRITES},
+    methods::{COMMIT, Change, Read, UPDATES},
     subscription,
-    turns::{Turn, Turns},
     writer::Writer,
 };
 use crate::rules::{CommandError, GenesisConfig, Ledger, Numbering, Party, token_hash};
@@ -52,45 +45,69 @@ pub struct Api {
     pub writer: Writer,
     /// Tokens that were valid a moment ago, and when.
     recent_tokens: Mutex<B256Map<(Party, Instant)>>,
-    shares: Shares,
-    turns: Turns,
-    history_readers: Semaphore,
+    pub subscriptions: Budget,
+    history_readers: Budget,
 }
 
-pub fn router(net: &Net, replica: &Replica<Ledger>, genesis_config: &Arc<GenesisConfig>) -> Router {
+pub fn router(
+    net: &Net,
+    settings: &Settings,
+    replica: &Replica<Ledger>,
+    genesis_config: &Arc<GenesisConfig>,
+) -> Router {
     let api = Arc::new(Api {
         replica: replica.clone(),
         genesis_config: genesis_config.clone(),
         writer: Writer::spawn(net, replica),
         recent_tokens: Mutex::default(),
-        shares: Shares::new(genesis_config),
-        turns: Turns::default(),
-        history_readers: Semaphore::new(HISTORY_READERS),
+        subscriptions: Budget::new(SUBSCRIPTIONS),
+        history_readers: Budget::new(HISTORY_READERS),
     });
-    let mut module = RpcModule::from_arc(api.clone());
-    for &method in Read::VARIANTS {
-        register(&mut module, method.into(), true, move |api, credential, params| async move {
-            api.read(method, credential, &params).await
-        });
-    }
-    for &method in Change::VARIANTS {
-        // Metrics are public, and a count of the operator's changes would announce each freeze.
-        let is_timed = !method.allows(Party::Operator);
-        register(&mut module, method.into(), is_timed, move |api, credential, params| async move {
-            api.change(method, credential, &params).await
-        });
-    }
-    register(&mut module, COMMIT, true, |api, credential, params| async move {
-        api.commit(credential, &params).await
-    });
-    module
-        .register_subscription(SUBSCRIBE, NOTIFICATION, UNSUBSCRIBE, subscription::serve)
-        .expect("method names differ");
-    jsonrpc::gated_router(module, TRANSPORT, net, COMMIT, api).layer(map_request(read_token))
+    let service =
+        Service { methods: methods(&api), limits: TRANSPORT, tokens: Some(api), losable: COMMIT };
+    service.router(settings, net)
 }
 
-fn register<F: Future<Output = Answer> + Send>(
-    module: &mut RpcModule<Api>,
+fn methods(api: &Arc<Api>) -> Methods {
+    let mut methods = Methods::default();
+    // Metrics are public, and a count of the operator's changes would announce each freeze.
+    let add_changes = |methods: &mut Methods, by_banks: bool| {
+        for &method in Change::VARIANTS.iter().filter(|it| it.allows(Party::Operator) != by_banks) {
+            register(
+                methods,
+                api,
+                method.into(),
+                by_banks,
+                move |api, credential, params| async move {
+                    api.change(method, credential, &params).await
+                },
+            );
+        }
+    };
+    methods.budget(Budget::new(WRITES));
+    add_changes(&mut methods, true);
+    methods.budget(Budget::new(CALLS));
+    add_changes(&mut methods, false);
+    for &method in Read::VARIANTS {
+        register(
+            &mut methods,
+            api,
+            method.into(),
+            true,
+            move |api, credential, params| async move { api.read(method, credential, &params).await },
+        );
+    }
+    register(&mut methods, api, COMMIT, true, |api, credential, params| async move {
+        api.commit(credential, &params).await
+    });
+    let api = api.clone();
+    methods.add_subscription(UPDATES, move |params| subscription::open(api.clone(), params));
+    methods
+}
+
+fn register<F: Future<Output = Answer> + Send + 'static>(
+    methods: &mut Methods,
+    api: &Arc<Api>,
     name: &'static str,
     is_timed: bool,
     method: impl Fn(Arc<Api>, Credential, Params<'static>) -> F + Copy + Send + Sync + 'static,
@@ -99,49 +116,42 @@ fn register<F: Future<Output = Answer> + Send>(
         true => histogram!("kestrel_ledger_call_seconds", "method" => name),
         false => Histogram::noop(),
     };
-    let timed = move |params, api: Arc<Api>, extensions: Extensions| {
-        let (timer, start) = (timer.clone(), Instant::now());
+    let api = api.clone();
+    methods.add(name, move |params| {
+        let (api, timer, start) = (api.clone(), timer.clone(), Instant::now());
         async move {
-            let credential = Credential::of(&extensions)?;
-            let answer = api.share(credential).run(method(api.clone(), credential, params)).await;
+            let answer = method(api, Credential::current()?, params).await;
             timer.record(start.elapsed());
-            answer
+            Ok(answer?)
         }
-    };
-    module.register_async_method(name, timed).expect("method names differ");
-}
-
-async fn read_token(mut request: Request) -> Request {
-    let header = request.headers_mut().remove(AUTHORIZATION);
-    let parts = header.as_ref().and_then(|value| value.to_str().ok()?.split_once(' '));
-    if let Some((_, token)) = parts.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) {
-        request.extensions_mut().insert(Credential(token_hash(token.trim())));
-    }
-    request
+    });
 }
 
 impl Credential {
-    pub fn of(extensions: &Extensions) -> Result<Self, Error> {
-        extensions.get().copied().ok_or(CommandError::Unauthenticated.into())
+    pub fn current() -> Result<Self, Error> {
+        match Caller::current().client {
+            Client::Token(hash) => Ok(Self(hash.into())),
+            _ => Err(CommandError::Unauthenticated.into()),
+        }
     }
 }
 
-impl jsonrpc::Gate for Api {
-    type Pass = Option<Turn>;
-
-    fn is_gated(method: &str) -> bool {
-        Change::is_named(method)
+impl Tokens for Api {
+    fn hash(&self, token: &str) -> [u8; 32] {
+        token_hash(token).0
     }
 
-    async fn enter(
-        &self,
-        extensions: &Extensions,
-        writes: usize,
-    ) -> Result<Option<Turn>, ErrorObjectOwned> {
-        match Credential::of(extensions).and_then(|credential| self.likely_party(credential)) {
-            Ok(Party::Bank(bank)) => Ok(Some(self.turns.take(bank, writes).await?)),
-            _ => Ok(None),
-        }
+    fn check(&self, hash: Option<[u8; 32]>) -> BoxFuture<'_, Result<[u8; 32], ErrorObjectOwned>> {
+        let check = async move {
+            let hash = hash.ok_or(Error::from(CommandError::Unauthenticated))?;
+            let credential = Credential(hash.into());
+            // Only a refusal needs this replica to be up to date.
+            if self.likely_party(credential).is_err() {
+                self.admit(credential, |_| true).await?;
+            }
+            Ok(hash)
+        };
+        check.boxed()
     }
 }
 
@@ -164,10 +174,6 @@ impl Api {
         let party = self.party(credential)?;
         self.recent_tokens.lock().insert(credential.0, (party, Instant::now()));
         Ok(party)
-    }
-
-    pub fn share(&self, credential: Credential) -> &Share {
-        self.shares.of(self.likely_party(credential).ok())
     }
 
     /// Catches up with every acknowledged write, and then checks the token.
@@ -197,12 +203,10 @@ impl Api {
     /// Runs a read that may take long, a few at a time and without holding up the machine.
     pub async fn history<T: Send + 'static>(
         &self,
-        caller: Party,
         reader: impl FnOnce(&View, &GenesisConfig) -> T + Send + 'static,
     ) -> T {
-        let _callers_turn = self.shares.of(Some(caller)).history_readers.acquire().await;
-        let _turn = self.history_readers.acquire().await;
+        let turn = self.history_readers.take_patiently(1).await;
         let (view, genesis_config) = (self.replica.view(), self.genesis_config.clone());
-        blocking(move || reader(&view, &genesis_config)).await
+        blocking(move || (reader(&view, &genesis_config), turn).0).await
     }
 }

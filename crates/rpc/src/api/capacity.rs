@@ -28,7 +28,7 @@ impl ReplyCapacity {
     /// Renders one item of `block`, or fails with [`Error::Limit`].
     pub fn json(&self, block: &BlockReader, item: &impl Serialize) -> Result<Json> {
         let item = json(item)?;
-        let (bytes, limit) = (item.get().len() + 1, SERVER.response_bytes as usize);
+        let (bytes, limit) = (item.get().len() + 1, SERVER.response_bytes);
         if self.used_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes > limit {
             let (number, mib, advice) = (block.header().number, limit >> 20, self.advice);
             let problem = format!("block {number:#x} does not fit a reply of {mib} MiB; {advice}");

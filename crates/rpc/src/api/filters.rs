@@ -1,33 +1,41 @@
 //! Filters that a client polls. They live in this node's memory and end when left idle.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{U128, map::HashMap};
 use alloy_rpc_types_eth::Filter;
+use kestrel_admission::Permit;
 use parking_lot::Mutex;
 
 use super::{Api, Args, Json, Methods, Params, json, logs};
 use crate::{
     error::{Error, Result},
-    limits::{FILTER_IDLE_TIME, FILTERS, LOG_RANGE_BLOCKS},
+    limits::{FILTER_IDLE_TIME, LOG_RANGE_BLOCKS},
     shared::Shared,
     watchers::{Interest, Watch},
 };
 
-pub fn register(methods: &mut Methods, api: Arc<Api>) {
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub fn register(methods: &mut Methods) {
     methods.add("eth_newFilter", new_log_filter);
     methods.add("eth_newBlockFilter", |api, _| async move {
-        api.filters.install(Cursor::Blocks { next: api.shared.head_number() + 1 })
+        api.install(Cursor::Blocks { next: api.shared.head_number() + 1 })
     });
     methods.add("eth_newPendingTransactionFilter", |api, _| async move {
         api.filters.expire();
-        api.filters.install(Cursor::Transactions(api.shared.watchers.watch(Interest::arrivals())?))
+        api.install(Cursor::Transactions(api.shared.watchers.watch(Interest::arrivals())?))
     });
     methods.add_unchecked("eth_uninstallFilter", |api, params| async move {
         api.filters.remove(&params)
     });
-    methods.add_with_amends("eth_getFilterChanges", api, poll, |api, params| {
+    methods.add_unchecked("eth_getFilterChanges", poll);
+    let api = methods.api.clone();
+    methods.table.if_withheld("eth_getFilterChanges", move |params| {
         // The client never sees these changes, so no later poll may seem to follow on from them.
         api.filters.remove(params).ok();
     });
@@ -47,11 +55,15 @@ fn random_id() -> U128 {
 }
 
 #[derive(Default)]
-pub struct Filters(Mutex<HashMap<U128, Installed>>);
+pub struct Filters {
+    installed: Mutex<HashMap<U128, Installed>>,
+    expired_at: Mutex<Option<Instant>>,
+}
 
 struct Installed {
     cursor: Arc<Mutex<Cursor>>,
     polled_at: Instant,
+    _room: Permit,
 }
 
 enum Cursor {
@@ -60,32 +72,42 @@ enum Cursor {
     Transactions(Watch),
 }
 
-impl Filters {
+impl Api {
     fn install(&self, cursor: Cursor) -> Result<U128> {
-        self.expire();
-        let mut filters = self.0.lock();
-        if filters.len() >= FILTERS {
-            return Err(Error::Limit(format!("this node keeps {FILTERS} filters")));
-        }
+        self.filters.expire();
+        let _room = self.room_to_watch(match &cursor {
+            Cursor::Logs { filter, .. } => logs::terms(filter).sum(),
+            _ => 0,
+        })?;
         let (id, cursor) = (random_id(), Arc::new(Mutex::new(cursor)));
-        filters.insert(id, Installed { cursor, polled_at: Instant::now() });
+        self.filters
+            .installed
+            .lock()
+            .insert(id, Installed { cursor, polled_at: Instant::now(), _room });
         Ok(id)
     }
+}
 
+impl Filters {
+    /// Looks at them all, so it does that only once in a while.
     fn expire(&self) {
         let now = Instant::now();
-        self.0.lock().retain(|_, filter| now - filter.polled_at < FILTER_IDLE_TIME);
+        let mut expired_at = self.expired_at.lock();
+        if expired_at.is_none_or(|at| now - at > EXPIRY_INTERVAL) {
+            *expired_at = Some(now);
+            self.installed.lock().retain(|_, filter| now - filter.polled_at < FILTER_IDLE_TIME);
+        }
     }
 
     /// Returns whether it was installed.
     fn remove(&self, params: &Params) -> Result<bool> {
         let id: U128 = Args::new(params).required("filterId")?;
-        Ok(self.0.lock().remove(&id).is_some())
+        Ok(self.installed.lock().remove(&id).is_some())
     }
 
     fn get(&self, params: &Params) -> Result<Arc<Mutex<Cursor>>> {
         let id: U128 = Args::new(params).required("filterId")?;
-        let mut filters = self.0.lock();
+        let mut filters = self.installed.lock();
         let filter = filters.get_mut(&id).ok_or_else(not_found)?;
         filter.polled_at = Instant::now();
         Ok(filter.cursor.clone())
@@ -103,7 +125,7 @@ async fn new_log_filter(api: Arc<Api>, params: Params) -> Result<U128> {
         return Err(Error::param("blockHash", "a filter follows new blocks; use eth_getLogs"));
     }
     let next = filter.get_from_block().unwrap_or(0).max(api.shared.head_number() + 1);
-    api.filters.install(Cursor::Logs { filter: Box::new(filter), next })
+    api.install(Cursor::Logs { filter: Box::new(filter), next })
 }
 
 async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {

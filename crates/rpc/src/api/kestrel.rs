@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Instant};
 
 use alloy_primitives::U64;
-use kestrel_protocol::BlockHash;
+use kestrel_protocol::{BlockHash, TxHash};
 use serde_json::{Value, json};
 
 use super::{Api, Args, Methods, Params};
@@ -14,18 +14,20 @@ use crate::{
     status::StatusReply,
 };
 
-pub const STATUS: &str = "kestrel_getTransactionStatus";
-
 pub fn register(methods: &mut Methods) {
-    methods.add(STATUS, transaction_status);
+    methods.add_grouped("kestrel_getTransactionStatus", "transactionHash", transaction_statuses);
     methods.add("kestrel_getBlockStatus", block_status);
     methods.add_plain("kestrel_getPipeline", pipeline);
     methods.add_plain("kestrel_getGeneration", |shared| U64::from(shared.generation));
 }
 
-async fn transaction_status(api: Arc<Api>, params: Params) -> Result<Option<StatusReply>> {
-    let hash = Args::new(&params).required("transactionHash")?;
-    Ok(api.locator.status(hash).await?.map(|status| status.reply(None)))
+async fn transaction_statuses(
+    api: Arc<Api>,
+    hashes: Vec<TxHash>,
+) -> Vec<Result<Option<StatusReply>>> {
+    api.head_check.wait().await;
+    let statuses = api.locator.statuses(&hashes).await.into_iter();
+    statuses.map(|status| Ok(status?.map(|status| status.reply(None)))).collect()
 }
 
 async fn block_status(api: Arc<Api>, params: Params) -> Result<Option<Value>> {

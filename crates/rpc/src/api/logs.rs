@@ -26,9 +26,13 @@ async fn get_logs(api: Arc<Api>, params: Params) -> Result<Json> {
     api.work(move |shared| search_all(shared, &filter)).await
 }
 
+/// The lengths of a filter's lists.
+pub fn terms(filter: &Filter) -> impl Iterator<Item = usize> {
+    filter.topics.iter().map(|topic| topic.len()).chain([filter.address.len()])
+}
+
 pub fn bounded(filter: Filter) -> Result<Filter> {
-    let mut terms = filter.topics.iter().map(|topic| topic.len()).chain([filter.address.len()]);
-    if terms.any(|count| count > FILTER_TERMS) {
+    if terms(&filter).any(|count| count > FILTER_TERMS) {
         let limit =
             format!("a filter may list {FILTER_TERMS} addresses, and as many of each topic");
         return Err(Error::Limit(limit));
@@ -107,7 +111,7 @@ pub fn search(
 }
 
 /// Every log of one block that the filter matches.
-pub fn in_block(
+fn in_block(
     block: &BlockReader,
     filter: &Filter,
     json: impl Fn(&Log) -> Result<Json>,

@@ -1,21 +1,20 @@
 //! `eth_subscribe` and `kestrel_subscribe`.
 //!
 //! A subscription to blocks is a cursor over the archive, so it has no queue and leaves no gap.
-//! One that cannot go on ends with a notification that carries `error`.
+//! One that cannot go on ends with a notification that carries `error`, or for Ethereum's clients,
+//! which know no such thing, by closing its socket.
 
+mod log_pieces;
 mod outcomes;
-mod sink;
 mod statuses;
 
-use std::{future::Future, sync::Arc};
+use std::sync::Arc;
 
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::Filter;
-use jsonrpsee::{PendingSubscriptionSink, core::SubscriptionResult};
-use kestrel_admission::Unread;
+use kestrel_admission::jsonrpc::{self, Push, Sink, SubscriptionNames};
 use serde::Deserialize;
 
-use self::sink::{Sink, too_slow};
 use super::{Api, Args, Json, Methods, Params, json, logs, render};
 use crate::{
     error::{Error, Result},
@@ -24,13 +23,26 @@ use crate::{
     watchers::{Interest, Watch},
 };
 
+const ETH: SubscriptionNames = SubscriptionNames {
+    subscribe: "eth_subscribe",
+    notification: "eth_subscription",
+    unsubscribe: "eth_unsubscribe",
+    can_notify_error: false,
+};
+const KESTREL: SubscriptionNames = SubscriptionNames {
+    subscribe: "kestrel_subscribe",
+    notification: "kestrel_subscription",
+    unsubscribe: "kestrel_unsubscribe",
+    can_notify_error: true,
+};
+
 pub fn register(methods: &mut Methods) {
-    add(methods, ["eth_subscribe", "eth_subscription", "eth_unsubscribe"], open_eth);
-    add(
-        methods,
-        ["kestrel_subscribe", "kestrel_subscription", "kestrel_unsubscribe"],
-        open_kestrel,
-    );
+    for (names, open) in [(ETH, open_eth as Open), (KESTREL, open_kestrel)] {
+        let api = methods.api.clone();
+        methods.table.add_subscription(names, move |params| {
+            std::future::ready(start(api.clone(), &params, open).map_err(Into::into))
+        });
+    }
 }
 
 enum Subscription {
@@ -42,18 +54,6 @@ enum Subscription {
 }
 
 type Open = fn(&Shared, &mut Args) -> Result<Subscription>;
-
-fn add(methods: &mut Methods, [start, notification, end]: [&'static str; 3], open: Open) {
-    let added = methods.0.register_subscription(
-        start,
-        notification,
-        end,
-        move |params, sink, api, extras| {
-            serve(api, params, sink, extras.get().cloned().unwrap_or_default(), open)
-        },
-    );
-    added.expect("each method is added once");
-}
 
 fn open_eth(shared: &Shared, args: &mut Args) -> Result<Subscription> {
     let from = shared.head_number() + 1;
@@ -96,81 +96,62 @@ fn open_kestrel(shared: &Shared, args: &mut Args) -> Result<Subscription> {
     }
 }
 
-async fn serve(
-    api: Arc<Api>,
-    params: Params,
-    pending: PendingSubscriptionSink,
-    unread: Unread,
-    open: Open,
-) -> SubscriptionResult {
-    let permit = api.subscriptions.try_acquire();
-    let permit =
-        permit.map_err(|_| Error::Busy("this node has as many subscriptions as it can serve"));
-    let opened =
-        permit.and_then(|permit| Ok((permit, open(&api.shared, &mut Args::new(&params))?)));
-    let (_permit, subscription) = match opened {
-        Ok(opened) => opened,
-        Err(error) => {
-            pending.reject(error).await;
-            return Ok(());
-        }
-    };
-    let sink = Sink::new(pending.accept().await?, unread);
-    tokio::select! {
-        () = sink.closed() => Ok(()),
-        ended = push(&api, subscription, &sink) => Ok(ended?),
-    }
+fn start(api: Arc<Api>, params: &Params, open: Open) -> Result<Push> {
+    let subscription = open(&api.shared, &mut Args::new(params))?;
+    let room = api.room_to_watch(match &subscription {
+        Subscription::Logs { filter, .. } => logs::terms(filter).sum(),
+        Subscription::Statuses(watch) => watch.interest().terms(),
+        _ => 0,
+    })?;
+    Ok(jsonrpc::push(async move |sink| {
+        let _room = room;
+        push(&api, subscription, &sink).await.map_err(|why| why.to_string())
+    }))
+}
+
+fn too_slow() -> Error {
+    metrics::counter!("kestrel_rpc_subscribers_dropped_total").increment(1);
+    Error::Limit("this subscriber fell too far behind; subscribe again".into())
 }
 
 async fn push(api: &Api, subscription: Subscription, sink: &Sink) -> Result<()> {
     let shared = &api.shared;
     match subscription {
         Subscription::Heads { from } => {
-            let head = |number| async move {
+            for number in from..u64::MAX {
+                finalized(shared, number).await;
                 let summary = shared.finalized(&shared.view(), number)?.summary;
-                Ok(vec![json(&render::header(&summary))?])
-            };
-            each_block(shared, from, sink, head).await
+                sink.send(json(&render::header(&summary))?).await;
+            }
+            Ok(())
         }
         Subscription::Logs { from, filter } => {
-            let matching = |number| {
-                let (shared, filter) = (shared.clone(), filter.clone());
-                api.workers.run_patiently(move || {
-                    logs::in_block(&shared.finalized(&shared.view(), number)?, &filter, json)
-                })
-            };
-            each_block(shared, from, sink, matching).await
+            for number in from..u64::MAX {
+                finalized(shared, number).await;
+                log_pieces::push_block(api, number, &filter, sink).await?;
+            }
+            Ok(())
         }
         Subscription::Outcomes { from } => {
-            let message = |number| async move { Ok(vec![outcomes::message(api, number).await?]) };
-            each_block(shared, from, sink, message).await
+            for number in from..u64::MAX {
+                finalized(shared, number).await;
+                let _turn = sink.turn().await;
+                sink.send(outcomes::message(api, number).await?).await;
+            }
+            Ok(())
         }
         Subscription::Arrivals(mut watch) => loop {
             for change in
                 watch.next().await.ok_or_else(too_slow)?.iter().filter(|it| it.is_arrival())
             {
-                sink.send(json(&change.hash)?).await?;
+                sink.send(json(&change.hash)?).await;
             }
         },
         Subscription::Statuses(watch) => statuses::push(api, watch, sink).await,
     }
 }
 
-/// Sends the messages of each finalized block from `from` on.
-async fn each_block<Messages: Future<Output = Result<Vec<Json>>>>(
-    shared: &Shared,
-    from: u64,
-    sink: &Sink,
-    messages: impl Fn(u64) -> Messages,
-) -> Result<()> {
-    let mut views = shared.views.subscribe();
-    for number in from..u64::MAX {
-        if views.wait_for(|view| view.head_number() >= number).await.is_err() {
-            break;
-        }
-        for message in messages(number).await? {
-            sink.send_large(message).await?;
-        }
-    }
-    Ok(())
+async fn finalized(shared: &Shared, number: u64) {
+    // `shared` holds the sender, so this cannot fail.
+    let _ = shared.views.subscribe().wait_for(|view| view.head_number() >= number).await;
 }

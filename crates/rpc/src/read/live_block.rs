@@ -14,6 +14,12 @@ use crate::{
     status::BlockRef,
 };
 
+/// What a transaction and a log take beside their own bytes.
+const TX_BYTES: usize = 768;
+const LOG_BYTES: usize = 128;
+/// A block keeps the nodes of the state trie that it replaced, and gas bounds how many those are.
+const GAS_PER_STATE_BYTE: u64 = 64;
+
 pub struct LiveBlock {
     pub block: Arc<Block>,
     pub proving: Mutex<BlockStage>,
@@ -37,6 +43,7 @@ pub enum BlockStage {
 
 struct Layout {
     size_bytes: u64,
+    memory_bytes: usize,
     /// For each included transaction, the index of its first log.
     first_logs: Vec<u32>,
 }
@@ -122,6 +129,18 @@ impl LiveBlock {
         }
     }
 
+    /// About what keeping the block costs.
+    pub fn memory_bytes(&self) -> usize {
+        self.layout().memory_bytes
+    }
+
+    fn estimate_memory(&self) -> usize {
+        let txs = self.txs().map(|tx| TX_BYTES + tx.raw.len());
+        let logs = self.block.receipts.iter().flat_map(|receipt| receipt.logs.iter());
+        let logs = logs.map(|log| LOG_BYTES + size_of_val(log.topics()) + log.data.data.len());
+        txs.chain(logs).sum::<usize>() + (self.block.header.gas_used / GAS_PER_STATE_BYTE) as usize
+    }
+
     fn payout(&self) -> Option<Payout> {
         self.block.withdrawal.map(Payout::from)
     }
@@ -133,7 +152,11 @@ impl LiveBlock {
             });
             let raws = self.block.txs.iter().map(|tx| &tx.raw[..]);
             let size_bytes = rlp_length(&self.block.header, raws, self.payout());
-            Layout { size_bytes, first_logs: first_logs.collect() }
+            Layout {
+                size_bytes,
+                memory_bytes: self.estimate_memory(),
+                first_logs: first_logs.collect(),
+            }
         })
     }
 }

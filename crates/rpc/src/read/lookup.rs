@@ -3,7 +3,10 @@
 //! A finalized block leaves memory only after the history has it, so every search looks in memory
 //! first and can miss nothing.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::{ControlFlow, Range},
+    sync::Arc,
+};
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::Log;
@@ -57,16 +60,34 @@ impl BlockReader<'_> {
         wanted: impl Fn(&[Log]) -> bool,
         mut visit: impl FnMut(u32, &Outcome) -> Result<()>,
     ) -> Result<()> {
-        if let Some(live) = &self.live {
-            let mut found = (0..).zip(&live.block.receipts).filter(|(_, ran)| wanted(&ran.logs));
-            return found.try_for_each(|(index, _)| visit(index, &live.outcome(index)));
-        }
+        self.scan_from(0, wanted, |index, outcome| visit(index, outcome).map(ControlFlow::Continue))
+    }
+
+    /// As [`Self::scan`], from the index `start` until `visit` has had enough.
+    pub fn scan_from(
+        &self,
+        start: u32,
+        wanted: impl Fn(&[Log]) -> bool,
+        mut visit: impl FnMut(u32, &Outcome) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
         let included = self.summary.included;
-        for first in (0..included).step_by(PAGE as usize) {
+        if let Some(live) = &self.live {
+            for index in start..included {
+                if wanted(&live.block.receipts[index as usize].logs)
+                    && visit(index, &live.outcome(index))?.is_break()
+                {
+                    break;
+                }
+            }
+            return Ok(());
+        }
+        for first in (start..included).step_by(PAGE as usize) {
             for (index, outcome) in (first..).zip(self.outcomes(first..included.min(first + PAGE))?)
             {
-                if outcome.ending.executed().is_some_and(|ran| wanted(&ran.logs)) {
-                    visit(index, &outcome)?;
+                if outcome.ending.executed().is_some_and(|ran| wanted(&ran.logs))
+                    && visit(index, &outcome)?.is_break()
+                {
+                    return Ok(());
                 }
             }
         }

@@ -6,7 +6,7 @@ use std::{collections::VecDeque, sync::Arc};
 use kestrel_protocol::BlockHash;
 
 use crate::{
-    limits::{RECENT_BLOCKS, RECENT_BLOCKS_MIN, RECENT_TRANSACTIONS},
+    limits::{RECENT_BLOCKS, RECENT_BLOCKS_MIN, RECENT_BYTES},
     read::live_block::LiveBlock,
 };
 
@@ -62,13 +62,13 @@ impl View {
 
     /// Takes out the oldest blocks past the bounds, but none from `written_below` on.
     pub fn evict(&mut self, written_below: u64) -> Vec<Arc<LiveBlock>> {
-        let mut txs: usize = self.recent.iter().map(|live| live.outcome_count()).sum();
+        let mut bytes: usize = self.recent.iter().map(|live| live.memory_bytes()).sum();
         let mut evicted = Vec::new();
         while self.recent.len() > RECENT_BLOCKS_MIN
-            && (self.recent.len() > RECENT_BLOCKS || txs > RECENT_TRANSACTIONS)
+            && (self.recent.len() > RECENT_BLOCKS || bytes > RECENT_BYTES)
             && self.oldest_number() < written_below
         {
-            txs -= self.recent[0].outcome_count();
+            bytes -= self.recent[0].memory_bytes();
             evicted.extend(self.recent.pop_front());
         }
         evicted

@@ -1,7 +1,7 @@
 //! The checks at admission: the signature and the other stateless rules, whether the transaction is
 //! known, and then nonce, funds and quota.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use alloy_consensus::Transaction;
 use alloy_primitives::{Bytes, U256};
@@ -23,8 +23,7 @@ use crate::{
 /// What it lets through wrongly is then refused by execution, with the same reason.
 const PENDING_TIMEOUT: Duration = Duration::from_millis(5);
 
-/// `None` if the send waited too long to be checked.
-pub type Check = Option<Result<Checked>>;
+pub type Check = Result<Checked>;
 
 /// A transaction that passed the stateless checks.
 pub struct Checked {
@@ -125,17 +124,9 @@ fn taken_nonce(nonce: u64, finalized: u64, pending: u64) -> (&'static str, Strin
     ("nonce_pending", message)
 }
 
-/// Checks transactions, each with the time at which it arrived. One that has waited too long gets
-/// `None` and costs nothing.
-pub fn check_all(
-    shared: &Shared,
-    raws: Vec<(Bytes, Instant)>,
-    longest_wait: Duration,
-) -> Vec<Check> {
-    let (now, tip) = (Instant::now(), shared.view().tip().block.clone());
-    let is_timely = |(_, arrived_at): &&(Bytes, Instant)| now - *arrived_at < longest_wait;
-    let timely = raws.iter().filter(is_timely).map(|(raw, _)| raw.clone());
-    let admitted = admit_all(&tip.params, timely.collect());
+pub fn check_all(shared: &Shared, raws: Vec<Bytes>) -> Vec<Check> {
+    let tip = shared.view().tip().block.clone();
+    let admitted = admit_all(&tip.params, raws);
     let mut accounts =
         accounts_in(&tip, admitted.iter().flatten().map(|it| it.tx.sender)).into_iter();
     let judge = |admitted: Result<Admitted, ValidationError>| {
@@ -149,14 +140,13 @@ pub fn check_all(
         let account = accounts.next().expect("each admitted transaction has an account");
         Ok(Checked { verdict: checked.judge(shared, &tip, account)?, ..checked })
     };
-    let mut checks = admitted.into_iter().map(judge);
-    raws.iter().map(|send| is_timely(&send).then(|| checks.next()).flatten()).collect()
+    admitted.into_iter().map(judge).collect()
 }
 
 /// Judges against the pending block whatever the tip did not clear. If the driver is busy, the
 /// tip's verdict stands, and a doubtful transaction gets the benefit.
 pub async fn settle_doubts(shared: &Shared, checks: &mut [Check]) {
-    let all = checks.iter_mut().flatten().flatten();
+    let all = checks.iter_mut().flatten();
     let is_unclear = |it: &&mut Checked| matches!(it.verdict, Verdict::Doubtful | Verdict::Suspect);
     let unclear: Vec<_> = all.filter(is_unclear).collect();
     if unclear.is_empty() {

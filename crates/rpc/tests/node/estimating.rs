@@ -21,6 +21,7 @@ async fn a_price_floor_is_named_by_an_estimate_and_a_send_and_the_suggested_pric
         world.stores().append(sign(minimum + step, U256::from(u128::MAX)));
     }
     world.finalize(&rpc).await;
+    rpc.wait_until_none_is_open().await;
 
     let estimate =
         json!([{ "from": alice().address, "to": PAYEE, "gasPrice": U128::from(minimum) }]);

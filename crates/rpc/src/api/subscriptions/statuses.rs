@@ -74,7 +74,7 @@ pub async fn push(api: &Api, mut watch: Watch, sink: &Sink) -> Result<()> {
         if let Some(status) = status?.filter(|status| stages.contains(&status.stage()))
             && is_news(hash, status)
         {
-            sink.send(json(&status.reply(Some(hash)))?).await?;
+            sink.send(json(&status.reply(Some(hash)))?).await;
         }
     }
     loop {
@@ -82,7 +82,7 @@ pub async fn push(api: &Api, mut watch: Watch, sink: &Sink) -> Result<()> {
             let is_forged =
                 !change.status.stage().is_final() && api.shared.is_impostor(change.hash)?;
             if !is_forged && is_news(change.hash, change.status) {
-                sink.send(json(&change.status.reply(Some(change.hash)))?).await?;
+                sink.send(json(&change.status.reply(Some(change.hash)))?).await;
             }
         }
     }

@@ -1,0 +1,180 @@
+//! A quantity that callers share fairly: bytes of memory, calls in progress, or threads.
+//!
+//! While there is enough, a caller just takes it. Otherwise the client that has used least lately
+//! goes first, and within a client the connection that has. No client may hold everything, and a
+//! reserve lets small requests past whatever waits.
+
+mod accounts;
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::{Mutex, MutexGuard};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout_at},
+};
+
+use self::accounts::{Accounts, Waiter};
+use crate::Caller;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    /// The label of its metrics.
+    pub name: &'static str,
+    pub capacity: usize,
+    /// The most that one client may hold. A single larger request runs alone.
+    pub client_share: usize,
+    pub reserve: Reserve,
+    /// After this in line, the answer is [`Busy`].
+    pub longest_wait: Duration,
+}
+
+/// Capacity beyond [`Shape::capacity`], for connections that ask for little.
+#[derive(Clone, Copy, Debug)]
+pub struct Reserve {
+    /// One client may have half of it.
+    pub capacity: usize,
+    pub per_connection: usize,
+    /// If set, a connection that lately held its part for longer than this has no claim on it.
+    pub longest_use: Option<Duration>,
+}
+
+impl Reserve {
+    pub const NONE: Self = Self { capacity: 0, per_connection: 0, longest_use: None };
+
+    /// This much for every connection, so that the number of connections is the bound.
+    pub const fn for_each(per_connection: usize) -> Self {
+        Self { capacity: usize::MAX, per_connection, longest_use: None }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Busy;
+
+#[derive(Clone)]
+pub struct Budget(Arc<Mutex<Accounts>>);
+
+/// A caller's part of a budget. Dropping it gives that back.
+pub struct Permit {
+    budget: Budget,
+    caller: Caller,
+    units: usize,
+    is_reserved: bool,
+    since: Instant,
+}
+
+/// A place in line. Dropping it leaves the line.
+struct Ticket<'a> {
+    budget: &'a Budget,
+    caller: &'a Caller,
+    place: accounts::Place,
+}
+
+impl Budget {
+    pub fn new(shape: Shape) -> Self {
+        Self(Arc::new(Mutex::new(Accounts::new(shape))))
+    }
+
+    /// Waits for the turn of the current caller.
+    pub async fn take(&self, units: usize) -> Result<Permit, Busy> {
+        self.take_since(units, Instant::now().into_std()).await
+    }
+
+    /// As [`Budget::take`], for a request that has been waiting since `start`.
+    pub async fn take_since(
+        &self,
+        units: usize,
+        start: std::time::Instant,
+    ) -> Result<Permit, Busy> {
+        let Shape { longest_wait, .. } = self.0.lock().shape;
+        let taken = timeout_at((start + longest_wait).into(), self.take_patiently(units)).await;
+        taken.map_err(|_| self.refuse())
+    }
+
+    /// Waits for as long as it takes. The caller bounds how many do.
+    pub async fn take_patiently(&self, units: usize) -> Permit {
+        let (caller, (admit, admitted)) = (Caller::current(), oneshot::channel());
+        let place = {
+            let mut accounts = self.0.lock();
+            if let Some(is_reserved) = accounts.try_take(&caller, units) {
+                return self.permit(caller, units, is_reserved);
+            }
+            let since = Instant::now();
+            let place = accounts.join(Waiter { caller: caller.clone(), units, since, admit });
+            self.admit_waiters(accounts);
+            place
+        };
+        let _ticket = Ticket { budget: self, caller: &caller, place };
+        admitted.await.expect("a waiter leaves the line only with a permit, or with its ticket")
+    }
+
+    /// Takes `units` without waiting.
+    pub fn try_take(&self, units: usize) -> Result<Permit, Busy> {
+        let caller = Caller::current();
+        let taken = self.0.lock().try_take(&caller, units);
+        taken
+            .map(|is_reserved| self.permit(caller, units, is_reserved))
+            .ok_or_else(|| self.refuse())
+    }
+
+    /// For bytes that wait to be read: makes room by closing connections that hoard them. If there
+    /// is none even so, only what `is_due` regardless is taken.
+    pub(crate) fn take_from_hoarders(&self, units: usize, is_due: bool) -> Result<Permit, Busy> {
+        let (caller, mut accounts) = (Caller::current(), self.0.lock());
+        if let Some(is_reserved) = accounts.try_take(&caller, units) {
+            return Ok(self.permit(caller, units, is_reserved));
+        }
+        if !accounts.close_hoarders(&caller, units) && !is_due {
+            drop(accounts);
+            return Err(self.refuse());
+        }
+        accounts.charge(&caller, units, false);
+        Ok(self.permit(caller, units, false))
+    }
+
+    fn permit(&self, caller: Caller, units: usize, is_reserved: bool) -> Permit {
+        Permit { budget: self.clone(), caller, units, is_reserved, since: Instant::now() }
+    }
+
+    fn refuse(&self) -> Busy {
+        let name = self.0.lock().shape.name;
+        metrics::counter!("kestrel_admission_busy_total", "budget" => name).increment(1);
+        Busy
+    }
+
+    fn admit_waiters(&self, mut accounts: MutexGuard<Accounts>) {
+        let admitted: Vec<_> = std::iter::from_fn(|| accounts.admit_next()).collect();
+        // A permit that nobody takes is dropped here, and needs the lock.
+        drop(accounts);
+        for Waiter { caller, units, admit, .. } in admitted {
+            drop(admit.send(self.permit(caller, units, false)));
+        }
+    }
+}
+
+impl Permit {
+    /// Whether others wait while this one's client has at least an even share.
+    pub(crate) fn is_contended(&self) -> bool {
+        !self.is_reserved && self.budget.0.lock().is_contended(self.caller.client)
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let mut accounts = self.budget.0.lock();
+        accounts.release(&self.caller, self.units, self.is_reserved, self.since);
+        self.budget.admit_waiters(accounts);
+    }
+}
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        let mut accounts = self.budget.0.lock();
+        if accounts.leave(self.caller.client, self.place).is_some() {
+            self.budget.admit_waiters(accounts);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

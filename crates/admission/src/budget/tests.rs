@@ -1,0 +1,131 @@
+use futures::{FutureExt, future::BoxFuture};
+use tokio::time::advance;
+
+use super::{
+    accounts::{STALE_LINE, STALLED},
+    *,
+};
+use crate::Client;
+
+const SHAPE: Shape = Shape {
+    name: "test",
+    capacity: 100,
+    client_share: 100,
+    reserve: Reserve { capacity: 8, per_connection: 2, longest_use: Some(Duration::from_secs(1)) },
+    longest_wait: Duration::from_secs(60),
+};
+
+type Asking = BoxFuture<'static, Result<Permit, Busy>>;
+
+/// A new connection of this client.
+fn caller(client: u8) -> Caller {
+    Caller { client: Client::Token([client; 32]), ..Caller::default() }
+}
+
+fn ask(budget: &Budget, caller: &Caller, units: usize) -> Asking {
+    let budget = budget.clone();
+    caller.clone().scope(async move { budget.take(units).await }).boxed()
+}
+
+fn at_once(budget: &Budget, caller: &Caller, units: usize) -> Option<Permit> {
+    ask(budget, caller, units).now_or_never()?.ok()
+}
+
+fn waiting(budget: &Budget, caller: &Caller, units: usize) -> Asking {
+    let mut asking = ask(budget, caller, units);
+    assert!((&mut asking).now_or_never().is_none());
+    asking
+}
+
+/// The order in which `requests` run, if each takes a millisecond.
+async fn order(requests: impl IntoIterator<Item = Asking>) -> Vec<usize> {
+    let mut requests: Vec<_> = requests.into_iter().map(FutureExt::fuse).collect();
+    let mut order = Vec::new();
+    while let Some((index, _permit)) =
+        requests.iter_mut().enumerate().find_map(|(at, asking)| Some((at, asking.now_or_never()?)))
+    {
+        advance(Duration::from_millis(1)).await;
+        order.push(index);
+    }
+    order
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_take_turns_however_many_connections_they_have() {
+    let budget = Budget::new(SHAPE);
+    let full = at_once(&budget, &caller(0), 100);
+    let requests = [1, 1, 1, 2, 2, 3].map(|client| waiting(&budget, &caller(client), 100));
+    drop(full);
+    assert_eq!(order(requests).await, [0, 3, 5, 1, 4, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn behind_one_address_a_connection_that_has_used_little_goes_first() {
+    let (budget, heavy) = (Budget::new(SHAPE), caller(1));
+    let earlier = at_once(&budget, &heavy, 100);
+    advance(Duration::from_secs(1)).await;
+    drop(earlier);
+    let full = at_once(&budget, &caller(1), 100);
+    let requests = [&heavy, &heavy, &caller(1)].map(|caller| waiting(&budget, caller, 60));
+    drop(full);
+    assert_eq!(order(requests).await, [2, 0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_at_its_share_holds_up_nobody_else() {
+    let budget = Budget::new(Shape { client_share: 50, ..SHAPE });
+    let _share = at_once(&budget, &caller(1), 50).unwrap();
+    let _more = waiting(&budget, &caller(1), 10);
+    assert!(at_once(&budget, &caller(2), 50).is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_reserve_is_for_small_requests_from_connections_that_ask_for_little() {
+    let (budget, regular) = (Budget::new(SHAPE), caller(1));
+    let _full = at_once(&budget, &caller(1), 100).unwrap();
+    assert!(at_once(&budget, &regular, 3).is_none());
+    let small = at_once(&budget, &regular, 2).unwrap();
+    assert!(at_once(&budget, &regular, 1).is_none());
+    advance(Duration::from_secs(2)).await;
+    drop(small);
+    assert!(at_once(&budget, &regular, 1).is_none());
+
+    let half: Vec<_> = std::iter::from_fn(|| at_once(&budget, &caller(1), 2)).collect();
+    assert_eq!(half.len(), 2);
+    assert!(at_once(&budget, &caller(2), 2).is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_line_is_served_newest_first_and_without_those_who_left() {
+    let budget = Budget::new(SHAPE);
+    let (full, join) = (at_once(&budget, &caller(0), 100), || waiting(&budget, &caller(1), 100));
+    let mut requests = vec![join(), join()];
+    advance(STALE_LINE * 2).await;
+    requests.push(join());
+    drop(join());
+    drop(full);
+    assert_eq!(order(requests).await, [2, 1, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_waits_too_long_is_busy_and_leaves_nothing_behind() {
+    let budget = Budget::new(SHAPE);
+    let half = at_once(&budget, &caller(0), 50);
+    assert_eq!(waiting(&budget, &caller(1), 100).await.err(), Some(Busy));
+    assert!(at_once(&budget, &caller(2), 50).is_some());
+    let granted_but_never_polled = waiting(&budget, &caller(1), 100);
+    drop((half, granted_but_never_polled));
+    assert!(at_once(&budget, &caller(2), 100).is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn room_for_a_reply_is_taken_only_from_a_connection_that_has_stopped_reading() {
+    let (budget, slow, stalled) = (Budget::new(SHAPE), caller(1), caller(1));
+    let _held = [&slow, &stalled].map(|caller| at_once(&budget, caller, 50));
+    let reply = async || caller(1).scope(async { budget.take_from_hoarders(40, false) }).await;
+    assert!(reply().await.is_err());
+    advance(STALLED).await;
+    slow.connection.wrote(1 << 20);
+    assert!(reply().await.is_ok());
+    assert_eq!([slow, stalled].map(|it| it.connection.closing.is_cancelled()), [false, true]);
+}

@@ -1,0 +1,95 @@
+//! Who a request is from.
+
+use std::{
+    net::{IpAddr, Ipv6Addr, SocketAddr},
+    sync::Arc,
+};
+
+use http::HeaderMap;
+
+use crate::{Settings, connections::Connection};
+
+/// Budgets are shared first between these.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Client {
+    /// The hash of a token that the port has checked.
+    Token([u8; 32]),
+    /// For IPv6, the /64 that the address is in, since one host can use all of it.
+    Address(IpAddr),
+    /// Everybody without a valid token, on a port that needs one.
+    #[default]
+    Unknown,
+}
+
+/// A client, and one of its connections. Many users may be behind one address, so a client's share
+/// is divided between its connections in the same way.
+#[derive(Clone, Default)]
+pub struct Caller {
+    pub client: Client,
+    pub(crate) connection: Arc<Connection>,
+}
+
+tokio::task_local! {
+    static CALLER: Caller;
+}
+
+impl Caller {
+    /// The caller of the running method or subscription.
+    pub fn current() -> Self {
+        CALLER.try_with(Self::clone).unwrap_or_default()
+    }
+
+    pub(crate) fn scope<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
+        CALLER.scope(self, work)
+    }
+}
+
+impl Client {
+    pub(crate) fn at(address: IpAddr) -> Self {
+        Self::Address(match address.to_canonical() {
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        })
+    }
+
+    /// Each proxy appends the address that it heard from. What stands before the last untrusted one
+    /// was written by the client.
+    pub(crate) fn behind(peer: IpAddr, headers: &HeaderMap, settings: &Settings) -> Self {
+        let lines = headers.get_all("x-forwarded-for").iter().rev();
+        let mut hops = lines.flat_map(|line| line.as_bytes().rsplit(|byte| *byte == b','));
+        let mut address = peer;
+        while settings.trusts(address)
+            && let Some(previous) = hops.next().and_then(parse_hop)
+        {
+            address = previous;
+        }
+        Self::at(address)
+    }
+}
+
+fn parse_hop(hop: &[u8]) -> Option<IpAddr> {
+    let hop = str::from_utf8(hop).ok()?.trim();
+    hop.parse().or_else(|_| hop.parse().map(|with_port: SocketAddr| with_port.ip())).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_trusted_proxy_can_name_the_client() {
+        let trusted_proxies = vec!["10.0.0.0/8".parse().unwrap()];
+        let settings = Settings { trusted_proxies, ..Settings::default() };
+        for (peer, forwarded, client) in [
+            ("192.0.2.1", "192.0.2.2", "192.0.2.1"),
+            ("10.0.0.1", "192.0.2.9, 192.0.2.2:4711, 10.0.0.2", "192.0.2.2"),
+            ("::ffff:10.0.0.1", "2001:db8::7", "2001:db8::"),
+            ("10.0.0.1", "192.0.2.9, unknown", "10.0.0.1"),
+        ] {
+            let mut headers = HeaderMap::new();
+            headers.insert("x-forwarded-for", forwarded.parse().unwrap());
+            let named = Client::behind(peer.parse().unwrap(), &headers, &settings);
+            assert_eq!(named, Client::Address(client.parse().unwrap()));
+        }
+    }
+}

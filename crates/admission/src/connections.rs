@@ -1,0 +1,253 @@
+//! A port's open connections, and which of them to close when there are too many.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::{sync::Notify, time::Instant};
+use tokio_util::sync::CancellationToken;
+
+use crate::Client;
+
+/// A reader that takes less than this is not moving.
+pub(crate) const PROGRESS_BYTES: usize = 16 << 10;
+/// An HTTP/2 connection counts as this many, for the bodies that its window lets in unread.
+pub(crate) const HTTP2_WEIGHT: usize = 8;
+/// A connection this young has had no time to show a token.
+const NEW: Duration = Duration::from_millis(250);
+/// A full port closes this fraction at once, so that it seldom has to rank them all.
+const SHED_SHARE: usize = 32;
+
+pub(crate) struct Connection {
+    pub id: u64,
+    pub closing: CancellationToken,
+    opened_at: Instant,
+    is_http2: AtomicBool,
+    state: Mutex<State>,
+}
+
+#[derive(Clone, Copy)]
+struct State {
+    client: Client,
+    /// It has shown a valid token, or is a trusted proxy's.
+    is_known: bool,
+    has_asked: bool,
+    /// Whole requests that are being answered, and subscriptions.
+    working: usize,
+    active_at: Instant,
+    written_bytes: usize,
+    progressed_at: Instant,
+}
+
+/// Keeps its connection from counting as idle.
+pub(crate) struct Working(Arc<Connection>);
+
+impl Default for Connection {
+    fn default() -> Self {
+        Self::new(Client::Unknown, false)
+    }
+}
+
+impl Connection {
+    pub fn new(client: Client, is_known: bool) -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let now = Instant::now();
+        let state = State {
+            client,
+            is_known,
+            has_asked: false,
+            working: 0,
+            active_at: now,
+            written_bytes: 0,
+            progressed_at: now,
+        };
+        Self {
+            id: NEXT_ID.fetch_add(1, Relaxed),
+            closing: CancellationToken::new(),
+            opened_at: now,
+            is_http2: false.into(),
+            state: Mutex::new(state),
+        }
+    }
+
+    pub fn close(&self, cause: &'static str) {
+        if !self.closing.is_cancelled() {
+            metrics::counter!("kestrel_admission_closed_total", "cause" => cause).increment(1);
+            self.closing.cancel();
+        }
+    }
+
+    pub fn authenticate(&self, client: Client) {
+        let mut state = self.state.lock();
+        (state.client, state.is_known) = (client, true);
+    }
+
+    /// The client has sent something that shows it to be there.
+    pub fn heard(&self) {
+        let mut state = self.state.lock();
+        (state.has_asked, state.active_at) = (true, Instant::now());
+    }
+
+    pub fn work(self: &Arc<Self>) -> Working {
+        self.state.lock().working += 1;
+        Working(self.clone())
+    }
+
+    pub fn wrote(&self, bytes: usize) {
+        let mut state = self.state.lock();
+        state.written_bytes += bytes;
+        if state.written_bytes >= PROGRESS_BYTES {
+            (state.written_bytes, state.progressed_at) = (0, Instant::now());
+        }
+    }
+
+    pub fn progressed_at(&self) -> Instant {
+        self.state.lock().progressed_at
+    }
+
+    /// Returns once nothing has been asked or read for `idle`, or for `first` if nothing ever was.
+    pub async fn idled(&self, first: Duration, idle: Duration) {
+        loop {
+            let state = *self.state.lock();
+            let since = state.active_at.max(state.progressed_at);
+            let due = since + if state.has_asked { idle } else { first };
+            if due <= Instant::now() {
+                return;
+            }
+            tokio::time::sleep_until(due.min(Instant::now() + idle)).await;
+        }
+    }
+
+    fn weight(&self) -> usize {
+        if self.is_http2.load(Relaxed) { HTTP2_WEIGHT } else { 1 }
+    }
+}
+
+impl Drop for Working {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        (state.working, state.active_at) = (state.working - 1, Instant::now());
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Connections {
+    open: Mutex<HashMap<u64, Arc<Connection>>>,
+    weight: AtomicUsize,
+    closed: Notify,
+}
+
+/// A connection's place in the count. It lives as long as the socket does.
+pub(crate) struct Place(Arc<Connections>, Arc<Connection>);
+
+impl Connections {
+    pub fn add(self: &Arc<Self>, connection: Arc<Connection>) -> Place {
+        self.weight.fetch_add(1, Relaxed);
+        self.open.lock().insert(connection.id, connection.clone());
+        Place(self.clone(), connection)
+    }
+
+    pub fn count_as_http2(&self, connection: &Connection, limit: usize) {
+        let open = self.open.lock();
+        if open.contains_key(&connection.id) && !connection.is_http2.swap(true, Relaxed) {
+            self.weight.fetch_add(HTTP2_WEIGHT - 1, Relaxed);
+        }
+        drop(open);
+        self.shed(limit);
+    }
+
+    /// Returns once at most `limit` are open.
+    pub async fn make_room(&self, limit: usize) {
+        while self.weight.load(Relaxed) > limit {
+            self.shed(limit);
+            self.closed.notified().await;
+        }
+    }
+
+    /// Closes first the connections of a client that has over a quarter of them, then those that
+    /// showed no token, then idle ones, and among equals those that have been quiet for longest.
+    fn shed(&self, limit: usize) {
+        if self.weight.load(Relaxed) <= limit {
+            return;
+        }
+        let open = self.open.lock();
+        let staying = open.values().filter(|connection| !connection.closing.is_cancelled());
+        let mut ranked: Vec<_> = staying.map(|it| (it, *it.state.lock())).collect();
+        let mut weights = HashMap::<Client, usize>::new();
+        for (connection, state) in &ranked {
+            *weights.entry(state.client).or_default() += connection.weight();
+        }
+        let mut weight: usize = weights.values().sum();
+        if weight <= limit {
+            return;
+        }
+        let now = Instant::now();
+        ranked.sort_by_cached_key(|(connection, state)| {
+            let is_proxy = state.is_known && matches!(state.client, Client::Address(_));
+            let is_modest = is_proxy || weights[&state.client] <= limit / 4;
+            let is_new = now - connection.opened_at < NEW;
+            let is_spared = state.is_known || (is_new && is_modest);
+            (is_modest, is_spared, state.working > 0, state.active_at)
+        });
+        for (connection, _) in ranked {
+            if weight <= limit - limit / SHED_SHARE {
+                break;
+            }
+            weight -= connection.weight();
+            connection.close("too_many");
+        }
+    }
+}
+
+/// Closes every connection when it is dropped, WebSockets too.
+pub(crate) struct CloseAll(pub Arc<Connections>);
+
+impl Drop for CloseAll {
+    fn drop(&mut self) {
+        self.0.open.lock().values().for_each(|connection| connection.closing.cancel());
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let Self(all, connection) = self;
+        let mut open = all.open.lock();
+        open.remove(&connection.id);
+        all.weight.fetch_sub(connection.weight(), Relaxed);
+        all.closed.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_port_closes_a_hoarders_connections_first_and_a_banks_last() {
+        let all = Arc::new(Connections::default());
+        let open = |client, is_known| all.add(Arc::new(Connection::new(client, is_known)));
+        let address = |last| Client::at([192, 0, 2, last].into());
+        let bank = open(Client::Token([1; 32]), true);
+        let (working, idle) = (open(address(1), false), open(address(2), false));
+        let _work = working.1.work();
+        tokio::time::advance(NEW).await;
+        let hoarded = [(); 5].map(|()| open(address(3), false));
+        let is_closed = |place: &Place| place.1.closing.is_cancelled();
+
+        all.shed(4);
+        assert_eq!(hoarded.iter().filter(|place| is_closed(place)).count(), 4);
+        drop(hoarded);
+        let _new = [open(address(4), false), open(address(5), false)];
+        all.shed(4);
+        assert_eq!([&idle, &working, &bank].map(is_closed), [true, false, false]);
+        let _newer = open(address(6), false);
+        all.shed(4);
+        assert_eq!([&working, &bank].map(is_closed), [true, false]);
+    }
+}

@@ -1,0 +1,124 @@
+//! A request over HTTP.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension,
+    body::HttpBody,
+    extract::{Request, State},
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use futures::StreamExt;
+use http::{
+    HeaderMap, Method, StatusCode,
+    header::{AUTHORIZATION, CONTENT_TYPE},
+};
+use jsonrpsee::types::{ErrorObjectOwned, error::reject_too_big_request};
+use soketto::handshake::http::is_upgrade_request;
+
+use super::{
+    ALLOWANCE_BYTES, Server,
+    body::{Body, Unread},
+    socket, wire,
+};
+use crate::Caller;
+
+pub async fn serve(
+    State(server): State<Arc<Server>>,
+    Extension(mut caller): Extension<Caller>,
+    request: Request,
+) -> Response {
+    let tokens = server.service.tokens.as_ref();
+    let token = tokens.and_then(|tokens| Some(tokens.hash(bearer_token(request.headers())?)));
+    if is_upgrade_request(&request) {
+        return socket::upgrade(server, caller, token, request);
+    }
+    if request.method() != Method::POST {
+        return (StatusCode::METHOD_NOT_ALLOWED, "use POST, or a WebSocket\n").into_response();
+    }
+    if !is_json(request.headers()) {
+        let advice = "set Content-Type: application/json\n";
+        return (StatusCode::UNSUPPORTED_MEDIA_TYPE, advice).into_response();
+    }
+    let refusal = server.identify(&mut caller, token).await;
+    caller.scope(server.post(request.into_body(), refusal)).await
+}
+
+impl Server {
+    async fn post(
+        &self,
+        incoming: axum::body::Body,
+        refusal: Option<ErrorObjectOwned>,
+    ) -> Response {
+        let limit = self.service.limits.request_bytes;
+        let announced = incoming.size_hint().lower() as usize;
+        let most = self.most_bytes(refusal.is_some());
+        let (status, text) = match (self.read(incoming, most).await, refusal) {
+            (Ok(body), refusal) => {
+                let text = self.answer(&body.bytes, refusal, None).await.text;
+                (StatusCode::OK, text.unwrap_or(Bytes::from_static(b"null")))
+            }
+            (Err(Unread::TooLarge), Some(refusal)) if announced <= limit => {
+                let is_in_doubt = refusal.code() == UNAVAILABLE;
+                let status = match is_in_doubt {
+                    true => StatusCode::SERVICE_UNAVAILABLE,
+                    false => StatusCode::UNAUTHORIZED,
+                };
+                (status, wire::refusal(refusal).into())
+            }
+            (Err(Unread::TooLarge), _) => {
+                let error = reject_too_big_request(limit as u32);
+                (StatusCode::PAYLOAD_TOO_LARGE, wire::refusal(error).into())
+            }
+            // These are no JSON-RPC errors, which would promise something about a resend in the body.
+            (Err(why), _) => {
+                let status = match why {
+                    Unread::Busy => StatusCode::TOO_MANY_REQUESTS,
+                    Unread::TooSlow => StatusCode::REQUEST_TIMEOUT,
+                    _ => StatusCode::BAD_REQUEST,
+                };
+                return (status, format!("{why}\n")).into_response();
+            }
+        };
+        (status, [(CONTENT_TYPE, "application/json; charset=utf-8")], text).into_response()
+    }
+
+    /// Without a valid token, only enough is read to give each call its error.
+    pub(super) fn most_bytes(&self, is_refused: bool) -> usize {
+        let limit = self.service.limits.request_bytes;
+        if is_refused { limit.min(ALLOWANCE_BYTES) } else { limit }
+    }
+
+    async fn read(&self, incoming: axum::body::Body, most: usize) -> Result<Body, Unread> {
+        let mut body = Body::new(self.stall);
+        body.grow(incoming.size_hint().lower() as usize, most, &self.requests).await?;
+        let mut chunks = incoming.into_data_stream();
+        loop {
+            let chunk = tokio::select! {
+                biased;
+                chunk = chunks.next() => chunk.transpose().or(Err(Unread::Broken))?,
+                why = body.overdue() => return Err(why),
+            };
+            let Some(chunk) = chunk else { return Ok(body) };
+            body.grow(body.bytes.len() + chunk.len(), most, &self.requests).await?;
+            body.bytes.extend_from_slice(&chunk);
+        }
+    }
+}
+
+/// The code with which a replica says that it cannot tell.
+const UNAVAILABLE: i32 = -32010;
+
+fn bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
+}
+
+fn is_json(headers: &HeaderMap) -> bool {
+    let value = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    let media_type = value.and_then(|value| value.split(';').next()).unwrap_or_default().trim();
+    ["application/json", "application/json-rpc"]
+        .iter()
+        .any(|it| it.eq_ignore_ascii_case(media_type))
+}

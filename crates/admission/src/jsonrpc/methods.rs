@@ -1,0 +1,109 @@
+//! The table of an API's methods.
+
+use std::collections::HashMap;
+
+use futures::{FutureExt, future::BoxFuture};
+use jsonrpsee::types::ErrorObjectOwned;
+use serde_json::value::RawValue;
+
+use super::Sink;
+use crate::Budget;
+
+pub type Json = Box<RawValue>;
+pub type Answer = Result<Json, ErrorObjectOwned>;
+pub type Params = jsonrpsee::types::Params<'static>;
+/// A subscription that has been accepted. It runs once its client has been told its ID, and an
+/// error ends it with that reason.
+pub type Push = Box<dyn FnOnce(Sink) -> BoxFuture<'static, Result<(), String>> + Send>;
+
+type Handler<T> = Box<dyn Fn(Params) -> BoxFuture<'static, T> + Send + Sync>;
+type GroupHandler =
+    Box<dyn Fn(&[jsonrpsee::types::Params]) -> BoxFuture<'static, Vec<Answer>> + Send + Sync>;
+type Amends = Box<dyn Fn(&Params) + Send + Sync>;
+
+#[derive(Clone, Copy)]
+pub struct SubscriptionNames {
+    pub subscribe: &'static str,
+    pub notification: &'static str,
+    pub unsubscribe: &'static str,
+    /// Whether clients understand a last notification that carries `error`. If they don't, a
+    /// subscription that cannot go on closes its socket, which they do understand.
+    pub can_notify_error: bool,
+}
+
+pub fn push<F>(run: impl FnOnce(Sink) -> F + Send + 'static) -> Push
+where
+    F: Future<Output = Result<(), String>> + Send + 'static,
+{
+    Box::new(move |sink| run(sink).boxed())
+}
+
+#[derive(Default)]
+pub struct Methods {
+    pub(super) by_name: HashMap<&'static str, Method>,
+    pub(super) budgets: Vec<Budget>,
+    budget: Option<usize>,
+}
+
+pub(super) struct Method {
+    pub kind: Kind,
+    /// Which of the budgets its calls wait for.
+    pub budget: Option<usize>,
+    pub amends: Option<Amends>,
+}
+
+pub(super) enum Kind {
+    Single(Handler<Answer>),
+    Grouped(GroupHandler),
+    Subscribe(SubscriptionNames, Handler<Result<Push, ErrorObjectOwned>>),
+    Unsubscribe,
+}
+
+impl Methods {
+    /// The methods added from now on take a unit of `budget` for each running call. A request's
+    /// calls start together or are refused together, since it is answered only when all of them are.
+    /// Methods added before any budget must bound themselves.
+    pub fn budget(&mut self, budget: Budget) {
+        self.budget = Some(self.budgets.len());
+        self.budgets.push(budget);
+    }
+
+    pub fn add<F: Future<Output = Answer> + Send + 'static>(
+        &mut self,
+        name: &'static str,
+        method: impl Fn(Params) -> F + Send + Sync + 'static,
+    ) {
+        self.insert(name, Kind::Single(Box::new(move |params| method(params).boxed())));
+    }
+
+    /// Adds a method that gets all its calls in a request at once, and answers them in order.
+    pub fn add_grouped<F: Future<Output = Vec<Answer>> + Send + 'static>(
+        &mut self,
+        name: &'static str,
+        method: impl Fn(&[jsonrpsee::types::Params]) -> F + Send + Sync + 'static,
+    ) {
+        self.insert(name, Kind::Grouped(Box::new(move |params| method(params).boxed())));
+    }
+
+    pub fn add_subscription<F>(
+        &mut self,
+        names: SubscriptionNames,
+        open: impl Fn(Params) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<Push, ErrorObjectOwned>> + Send + 'static,
+    {
+        let open = Box::new(move |params| open(params).boxed());
+        self.insert(names.subscribe, Kind::Subscribe(names, open));
+        self.insert(names.unsubscribe, Kind::Unsubscribe);
+    }
+
+    /// For a method whose reply cannot be had again: what to do if a limit withholds one.
+    pub fn if_withheld(&mut self, name: &str, amends: impl Fn(&Params) + Send + Sync + 'static) {
+        self.by_name.get_mut(name).expect("it was added").amends = Some(Box::new(amends));
+    }
+
+    fn insert(&mut self, name: &'static str, kind: Kind) {
+        let earlier = self.by_name.insert(name, Method { kind, budget: self.budget, amends: None });
+        assert!(earlier.is_none(), "{name} is added twice");
+    }
+}

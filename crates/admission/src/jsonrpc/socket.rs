@@ -1,0 +1,283 @@
+//! A WebSocket: its requests, its subscriptions, and what waits to be written to it.
+
+use std::{collections::HashMap, io, sync::Arc, time::Duration};
+
+use axum::{
+    extract::Request,
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use http::StatusCode;
+use hyper_util::rt::TokioIo;
+use jsonrpsee::types::{ErrorObjectOwned, error::reject_too_many_subscriptions};
+use parking_lot::Mutex;
+use serde_json::{json, value::to_raw_value};
+use soketto::base::OpCode;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    time::{Instant, interval_at, sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    Json, Push, Server, SubscriptionNames,
+    body::{Body, Unread},
+    frames::{self, Incoming, Reader},
+    wire,
+};
+use crate::{Caller, Permit};
+
+/// What a subscription may render in one [turn](Sink::turn).
+pub const PIECE_BYTES: usize = 128 << 10;
+/// A notification waits while this much of others is still to be written.
+const NOTIFICATION_BYTES: usize = 256 << 10;
+/// Well inside the 60 s after which common balancers close a silent connection.
+const PING_INTERVAL: Duration = Duration::from_secs(20);
+const LAST_WORDS_TIME: Duration = Duration::from_secs(1);
+/// RFC 6455's codes for a close frame, and the most that it may hold.
+const NORMAL: u16 = 1000;
+const PROTOCOL_ERROR: u16 = 1002;
+const TOO_BIG: u16 = 1009;
+const TRY_AGAIN_LATER: u16 = 1013;
+const CLOSE_BYTES: usize = 125;
+
+pub(super) struct Socket {
+    server: Arc<Server>,
+    caller: Caller,
+    /// Each frame holds one of the permits below, and those are its bound.
+    outbox: mpsc::UnboundedSender<Frame>,
+    requests: Arc<Semaphore>,
+    notification_bytes: Arc<Semaphore>,
+    rendering: tokio::sync::Mutex<()>,
+    subscriptions: Mutex<HashMap<String, CancellationToken>>,
+}
+
+struct Frame(OpCode, Bytes, Option<OwnedSemaphorePermit>);
+
+/// A subscription that has its ID, and has not started.
+pub struct Accepted {
+    id: String,
+    names: SubscriptionNames,
+    push: Push,
+    ended: CancellationToken,
+}
+
+/// One subscription's way into its WebSocket.
+pub struct Sink {
+    socket: Arc<Socket>,
+    /// A notification's text, up to its last key.
+    start: String,
+}
+
+pub fn upgrade(
+    server: Arc<Server>,
+    mut caller: Caller,
+    token: Option<[u8; 32]>,
+    request: Request,
+) -> Response {
+    let Ok(response) = soketto::handshake::http::Server::new().receive_request(&request) else {
+        return (StatusCode::BAD_REQUEST, "this is no WebSocket handshake\n").into_response();
+    };
+    let connection = caller.connection.clone();
+    let speak = async move {
+        let Ok(stream) = hyper::upgrade::on(request).await else { return };
+        let refusal = server.identify(&mut caller, token).await;
+        let ((outbox, frames), limits) = (mpsc::unbounded_channel(), server.service.limits);
+        let socket = Arc::new(Socket {
+            server,
+            caller: caller.clone(),
+            outbox,
+            requests: Arc::new(Semaphore::new(limits.socket_requests)),
+            notification_bytes: Arc::new(Semaphore::new(NOTIFICATION_BYTES)),
+            rendering: Default::default(),
+            subscriptions: Mutex::default(),
+        });
+        let (reading, writing) = tokio::io::split(TokioIo::new(stream));
+        let read = caller.clone().scope(socket.read(reading, token, refusal.is_some()));
+        tokio::select! {
+            () = read => {}
+            _ = socket.write(writing, frames) => {}
+            () = caller.connection.idled(socket.server.idle, socket.server.idle) => {
+                caller.connection.close("idle");
+            }
+        }
+    };
+    tokio::spawn(async move {
+        connection.closing.run_until_cancelled(speak).await;
+        connection.closing.cancel();
+    });
+    response.map(|()| axum::body::Body::empty())
+}
+
+impl Socket {
+    async fn read(
+        self: &Arc<Self>,
+        stream: impl AsyncRead + Unpin,
+        token: Option<[u8; 32]>,
+        is_refused: bool,
+    ) {
+        let mut reader = Reader::new(BufReader::new(stream));
+        let (code, reason) = loop {
+            let place = self.requests.clone().acquire_owned().await.ok();
+            match reader.next(&self.server, self.server.most_bytes(is_refused)).await {
+                Ok(Incoming::Message(body)) => self.spawn(self.clone().answer(body, token, place)),
+                Ok(Incoming::Ping(payload)) => {
+                    self.queue(Frame(OpCode::Pong, payload.into(), place))
+                }
+                Ok(Incoming::Pong) => {}
+                Ok(Incoming::Close) => break (NORMAL, String::new()),
+                Err(why @ Unread::TooLarge) => break (TOO_BIG, why.to_string()),
+                Err(why @ Unread::Broken) => break (PROTOCOL_ERROR, why.to_string()),
+                Err(why) => break (TRY_AGAIN_LATER, why.to_string()),
+            }
+            self.caller.connection.heard();
+        };
+        drop(reader);
+        self.close(code, &reason);
+        sleep(LAST_WORDS_TIME).await;
+    }
+
+    async fn answer(
+        self: Arc<Self>,
+        body: Body,
+        token: Option<[u8; 32]>,
+        place: Option<OwnedSemaphorePermit>,
+    ) {
+        // A token can be rotated while its socket is open.
+        let refusal = self.server.identify(&mut self.caller.clone(), token).await;
+        let reply = self.server.answer(&body.bytes, refusal, Some(&self)).await;
+        if let Some(text) = reply.text {
+            self.queue(Frame(OpCode::Text, text, place));
+        }
+        reply
+            .subscriptions
+            .into_iter()
+            .for_each(|accepted| self.spawn(self.clone().push(accepted)));
+    }
+
+    /// Returns after a close frame, or when the client has stopped reading.
+    async fn write(
+        &self,
+        stream: impl AsyncWrite + Unpin,
+        mut outbox: mpsc::UnboundedReceiver<Frame>,
+    ) -> io::Result<()> {
+        let (mut stream, period) =
+            (BufWriter::new(stream), PING_INTERVAL.min(self.server.idle / 3));
+        let mut pings = interval_at(Instant::now() + period, period);
+        loop {
+            let Frame(opcode, payload, _place) = tokio::select! {
+                Some(frame) = outbox.recv() => frame,
+                _ = pings.tick() => Frame(OpCode::Ping, Bytes::new(), None),
+            };
+            let is_last = outbox.is_empty() || opcode == OpCode::Close;
+            let write = async {
+                frames::write(&mut stream, opcode, &payload).await?;
+                if is_last { stream.flush().await } else { Ok(()) }
+            };
+            self.unless_stalled(write).await?;
+            if opcode == OpCode::Close {
+                return stream.shutdown().await;
+            }
+        }
+    }
+
+    async fn unless_stalled(&self, write: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+        let (mut write, stall) = (std::pin::pin!(write), self.server.stall);
+        loop {
+            match timeout(stall, &mut write).await {
+                Ok(written) => return written,
+                Err(_) if self.caller.connection.progressed_at().elapsed() < stall => {}
+                Err(elapsed) => {
+                    self.caller.connection.close("unread");
+                    return Err(elapsed.into());
+                }
+            }
+        }
+    }
+
+    pub fn accept(
+        &self,
+        names: SubscriptionNames,
+        push: Push,
+    ) -> Result<Accepted, ErrorObjectOwned> {
+        let most = self.server.service.limits.subscriptions_per_connection;
+        let mut subscriptions = self.subscriptions.lock();
+        if subscriptions.len() >= most {
+            return Err(reject_too_many_subscriptions(most as u32));
+        }
+        let (id, ended) = (format!("{:#034x}", rand::random::<u128>()), CancellationToken::new());
+        subscriptions.insert(id.clone(), ended.clone());
+        Ok(Accepted { id, names, push, ended })
+    }
+
+    pub fn unsubscribe(&self, id: &str) -> bool {
+        self.subscriptions.lock().remove(id).map(|ended| ended.cancel()).is_some()
+    }
+
+    async fn push(self: Arc<Self>, Accepted { id, names, push, ended }: Accepted) {
+        let _working = self.caller.connection.work();
+        let method = names.notification;
+        let start =
+            format!(r#"{{"jsonrpc":"2.0","method":"{method}","params":{{"subscription":"{id}","#);
+        let sink = || Sink { socket: self.clone(), start: start.clone() };
+        match ended.run_until_cancelled(push(sink())).await {
+            Some(Err(reason)) if names.can_notify_error => {
+                sink().notify("error", &json!(reason).to_string()).await;
+            }
+            Some(Err(reason)) => self.close(TRY_AGAIN_LATER, &reason),
+            _ => {}
+        }
+        self.unsubscribe(&id);
+    }
+
+    /// Runs `work` as this socket's caller, until the socket closes.
+    fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        let closing = self.caller.connection.closing.clone();
+        tokio::spawn(closing.run_until_cancelled_owned(self.caller.clone().scope(work)));
+    }
+
+    fn close(&self, code: u16, reason: &str) {
+        let reason = &reason.as_bytes()[..reason.floor_char_boundary(CLOSE_BYTES - 2)];
+        self.queue(Frame(OpCode::Close, [&code.to_be_bytes(), reason].concat().into(), None));
+    }
+
+    fn queue(&self, frame: Frame) {
+        // If the writer has gone, this task is about to be cancelled.
+        let _ = self.outbox.send(frame);
+    }
+}
+
+impl Accepted {
+    pub fn id(&self) -> Json {
+        to_raw_value(&self.id).expect("it is a string")
+    }
+}
+
+impl Sink {
+    /// Waits until the socket has room. A client that stops reading is disconnected, which ends
+    /// the subscription.
+    pub async fn send(&self, message: Json) {
+        self.notify("result", message.get()).await;
+    }
+
+    /// Leave to make large messages, until it is dropped. A socket's subscriptions take turns, and
+    /// [`PIECE_BYTES`] are budgeted first, so that messages never pile up before they are counted.
+    pub async fn turn(&self) -> (tokio::sync::MutexGuard<'_, ()>, Permit) {
+        let (turn, replies) = (self.socket.rendering.lock().await, &self.socket.server.replies);
+        let room = match replies.take_from_hoarders(PIECE_BYTES, false) {
+            Ok(room) => room,
+            Err(_) => replies.take_patiently(PIECE_BYTES).await,
+        };
+        (turn, room)
+    }
+
+    async fn notify(&self, key: &str, value: &str) {
+        let (socket, bytes) = (&self.socket, self.start.len() + value.len());
+        let counted = socket.server.replies.take_from_hoarders(bytes, true);
+        let room = socket.notification_bytes.clone();
+        let room = room.acquire_many_owned(bytes.min(NOTIFICATION_BYTES) as u32).await;
+        let text = [&self.start, "\"", key, "\":", value, "}}"].concat().into_bytes();
+        socket.queue(Frame(OpCode::Text, wire::counted(text, Vec::from_iter(counted)), room.ok()));
+    }
+}

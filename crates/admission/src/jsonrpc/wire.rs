@@ -1,0 +1,163 @@
+//! The text of requests and replies.
+
+use std::{borrow::Cow, fmt};
+
+use bytes::Bytes;
+use jsonrpsee::types::{ErrorCode, ErrorObject, ErrorObjectOwned, Params, TwoPointZero};
+use serde::{
+    Deserialize, Deserializer,
+    de::{IgnoredAny, SeqAccess, Visitor},
+};
+use serde_json::{json, value::RawValue};
+
+use super::Answer;
+use crate::Permit;
+
+/// EIP-1474's code for "limit exceeded".
+const LIMIT_EXCEEDED: i32 = -32005;
+/// Shorter than any call.
+const SHORTEST_ITEM_BYTES: usize = 16;
+/// The bytes of a reply beside its ID and its result.
+pub const ENVELOPE_BYTES: usize = r#"{"jsonrpc":"2.0","id":,"result":},"#.len();
+
+pub struct Request<'a> {
+    pub is_batch: bool,
+    /// Notifications are left out, since no method takes one.
+    pub calls: Vec<Call<'a>>,
+}
+
+pub struct Call<'a> {
+    pub id: &'a RawValue,
+    /// `None` if this is not a well-formed call.
+    pub method: Option<Cow<'a, str>>,
+    params: Option<&'a RawValue>,
+}
+
+#[derive(Deserialize)]
+struct Fields<'a> {
+    #[serde(rename = "jsonrpc")]
+    _version: TwoPointZero,
+    #[serde(borrow, default, deserialize_with = "even_if_null")]
+    id: Option<&'a RawValue>,
+    #[serde(borrow)]
+    method: Cow<'a, str>,
+    #[serde(borrow)]
+    params: Option<&'a RawValue>,
+}
+
+#[derive(Deserialize)]
+struct OnlyId<'a> {
+    #[serde(borrow)]
+    id: &'a RawValue,
+}
+
+fn even_if_null<'a, D: Deserializer<'a>>(value: D) -> Result<Option<&'a RawValue>, D::Error> {
+    Deserialize::deserialize(value).map(Some)
+}
+
+impl<'a> Request<'a> {
+    pub fn parse(body: &'a [u8], most_calls: usize) -> Result<Self, ErrorObjectOwned> {
+        let text = str::from_utf8(body).or(Err(ErrorCode::ParseError))?;
+        if !text.trim_start().starts_with('[') {
+            let item = serde_json::from_str(text).or(Err(ErrorCode::ParseError))?;
+            return Ok(Self { is_batch: false, calls: Vec::from_iter(Call::parse(item)) });
+        }
+        let mut json = serde_json::Deserializer::from_str(text);
+        let items = json.deserialize_seq(FirstItems(most_calls + 1));
+        let items = items.and_then(|items| json.end().map(|()| items));
+        let items = items.or(Err(ErrorCode::ParseError))?;
+        if items.len() > most_calls {
+            return Err(over_limit(format!("a batch may hold {most_calls} calls")));
+        }
+        // An error for each of thousands of digits would be forty times the request.
+        if items.is_empty() || items.len() > SHORTEST_ITEM_BYTES + text.len() / SHORTEST_ITEM_BYTES
+        {
+            return Err(ErrorCode::InvalidRequest.into());
+        }
+        Ok(Self { is_batch: true, calls: items.into_iter().filter_map(Call::parse).collect() })
+    }
+}
+
+impl<'a> Call<'a> {
+    fn parse(item: &'a RawValue) -> Option<Self> {
+        let is_id = |id: &&RawValue| !id.get().starts_with(['[', '{', 't', 'f']);
+        let object = Some(item.get()).filter(|text| text.starts_with('{')).unwrap_or_default();
+        match serde_json::from_str(object) {
+            Ok(Fields { id, method, params, .. }) if id.as_ref().is_none_or(is_id) => {
+                Some(Self { id: id?, method: Some(method), params })
+            }
+            _ => {
+                let id = serde_json::from_str(object).ok().map(|OnlyId { id }| id).filter(is_id);
+                Some(Self { id: id.unwrap_or(RawValue::NULL), method: None, params: None })
+            }
+        }
+    }
+
+    pub fn params(&self) -> Params<'a> {
+        Params::new(self.params.map(RawValue::get))
+    }
+}
+
+/// Keeps only so many items of a list, however long it is.
+struct FirstItems(usize);
+
+impl<'a> Visitor<'a> for FirstItems {
+    type Value = Vec<&'a RawValue>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a list")
+    }
+
+    fn visit_seq<A: SeqAccess<'a>>(self, mut list: A) -> Result<Self::Value, A::Error> {
+        let items = std::iter::from_fn(|| list.next_element().transpose());
+        let items = items.take(self.0).collect::<Result<Vec<_>, _>>()?;
+        while items.len() == self.0 && list.next_element::<IgnoredAny>()?.is_some() {}
+        Ok(items)
+    }
+}
+
+pub fn write_reply(text: &mut Vec<u8>, id: &RawValue, answer: &Answer) {
+    text.extend(br#"{"jsonrpc":"2.0","id":"#);
+    text.extend(id.get().as_bytes());
+    match answer {
+        Ok(result) => {
+            text.extend(br#","result":"#);
+            text.extend(result.get().as_bytes());
+        }
+        Err(error) => {
+            text.extend(br#","error":"#);
+            serde_json::to_writer(&mut *text, error).expect("an error is plain JSON");
+        }
+    }
+    text.push(b'}');
+}
+
+/// The reply to a request whose calls were never told apart.
+pub fn refusal(error: ErrorObjectOwned) -> Vec<u8> {
+    let mut text = Vec::new();
+    write_reply(&mut text, RawValue::NULL, &Err(error));
+    text
+}
+
+/// Ties permits to bytes, so that they end when the last copy is written or given up.
+pub fn counted(text: Vec<u8>, permits: Vec<Permit>) -> Bytes {
+    struct Counted {
+        text: Vec<u8>,
+        _permits: Vec<Permit>,
+    }
+    impl AsRef<[u8]> for Counted {
+        fn as_ref(&self) -> &[u8] {
+            &self.text
+        }
+    }
+    Bytes::from_owner(Counted { text, _permits: permits })
+}
+
+pub fn over_limit(limit: impl fmt::Display) -> ErrorObjectOwned {
+    ErrorObject::owned(LIMIT_EXCEEDED, format!("limit exceeded: {limit}"), None::<()>)
+}
+
+pub fn busy() -> ErrorObjectOwned {
+    let message = "busy: too many calls are waiting, and this one was not run; try again shortly";
+    ErrorObject::owned(LIMIT_EXCEEDED, message, Some(json!({ "reason": "busy" })))
+}
