@@ -99,3 +99,16 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.node }} cannot keep up with the log."
+
+      - alert: ArchiveFailing
+        expr: max(kestrel_log_archive_failing) == 1 or max(kestrel_log_archive_lag_seconds) > 600
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: The log is not being archived and dropped, so its disks grow. See `kestrel status`.
+
+      - alert: ArchiveUnreadable
+        expr: increase(kestrel_log_archive_read_failures_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} could not serve old records from the archive. Its log says why."

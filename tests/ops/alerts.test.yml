@@ -47,3 +47,25 @@ tests:
       - eval_time: 3m
         alertname: BuilderBarred
         exp_alerts: []
+
+  - name: an archive that fails, falls behind or cannot be read is reported
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_log_archive_failing{node="log-1"}', values: 1x4 0x15 }
+      - { series: 'kestrel_log_archive_lag_seconds{node="log-1"}', values: 0x9 700x10 }
+      - { series: 'kestrel_log_archive_read_failures_total{node="log-2"}', values: 0x4 1x15 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: ArchiveFailing
+        exp_alerts: &archive_failing
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: The log is not being archived and dropped, so its disks grow. See `kestrel status`.
+      - { eval_time: 8m, alertname: ArchiveFailing, exp_alerts: [] }
+      - { eval_time: 14m, alertname: ArchiveFailing, exp_alerts: *archive_failing }
+      - eval_time: 8m
+        alertname: ArchiveUnreadable
+        exp_alerts:
+          - exp_labels: { severity: ticket, node: log-2 }
+            exp_annotations:
+              summary: log-2 could not serve old records from the archive. Its log says why.

@@ -25,6 +25,7 @@ mod peer;
 mod play;
 pub mod report;
 mod run;
+mod samples;
 mod usage;
 pub mod workload;
 

@@ -2,7 +2,10 @@
 //!
 //! Nodes count from their own start, and faults restart them, so they are read all through a run.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use alloy_primitives::U64;
 use futures::StreamExt;
@@ -14,7 +17,10 @@ use nix::sys::{
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::client::Api;
+use crate::{
+    client::Api,
+    samples::{Sample, disk_mib_by_role},
+};
 
 /// The name under which this process is listed beside the roles.
 const GENERATOR: &str = "generator";
@@ -22,6 +28,7 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 const AT_ONCE: usize = 32;
 /// Rounds are spaced so that a large cluster sees no more requests than this.
 const NODES_PER_S: u32 = 100;
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default, Serialize)]
 #[serde(rename_all = "camelCase")]
@@ -31,6 +38,7 @@ pub struct Usage {
     pub cpu_seconds_by_role: BTreeMap<String, f64>,
     /// Summed over each role's processes, at the round when that sum was highest.
     pub peak_rss_mib_by_role: BTreeMap<String, f64>,
+    pub samples: Vec<Sample>,
     pub blocks_discarded: u64,
     pub proofs_started: u64,
 }
@@ -63,6 +71,9 @@ pub struct Meter {
     cpu: Vec<Growth>,
     own_cpu_before: f64,
     peak_rss_mib: BTreeMap<String, f64>,
+    /// When the first round was read, which is just before time 0.
+    started: Instant,
+    samples: Vec<Sample>,
     /// Blocks discarded and proofs started, as each rpc node counts them.
     work: Vec<[Growth; 2]>,
 }
@@ -71,7 +82,15 @@ impl Meter {
     pub fn new(api: Api) -> Self {
         let cpu = vec![Growth::default(); api.cluster.nodes.len()];
         let work = vec![Default::default(); api.rpc.count()];
-        Self { api, cpu, own_cpu_before: own_cpu_seconds(), peak_rss_mib: BTreeMap::new(), work }
+        Self {
+            api,
+            cpu,
+            own_cpu_before: own_cpu_seconds(),
+            peak_rss_mib: BTreeMap::new(),
+            started: Instant::now(),
+            samples: Vec::new(),
+            work,
+        }
     }
 
     /// Reads round after round, until it is dropped.
@@ -92,6 +111,12 @@ impl Meter {
             let Some((cpu_seconds, rss_bytes)) = scraped else { continue };
             cpu.observe(cpu_seconds);
             *rss_mib.entry(node.role.to_string()).or_default() += rss_bytes / f64::from(1 << 20);
+        }
+        let at = self.started.elapsed();
+        if at >= SAMPLE_INTERVAL * self.samples.len() as u32 {
+            let (nodes, rss_mib_by_role) = (nodes.clone(), rss_mib.clone());
+            let disk_mib_by_role = kestrel_net::blocking(move || disk_mib_by_role(&nodes)).await;
+            self.samples.push(Sample { at_s: at.as_secs_f64(), rss_mib_by_role, disk_mib_by_role });
         }
         for (role, now) in rss_mib {
             let peak = self.peak_rss_mib.entry(role).or_default();
@@ -129,6 +154,7 @@ impl Meter {
             proofs_started: most(1).unwrap_or(0),
             peak_rss_mib_by_role: self.peak_rss_mib,
             cpu_seconds_by_role,
+            samples: self.samples,
         }
     }
 }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::files::Pinned;
-use crate::{Error, FileId, Files, Pool, Store, Table, sync_folder};
+use crate::{Error, FileId, Files, Kind, Pool, Store, Table, segments, sync_folder};
 
 const CURRENT: &str = "current";
 const ROWS: &str = "tables";
@@ -42,7 +42,12 @@ impl Listing {
 }
 
 fn by_folder(files: &Pinned) -> impl Iterator<Item = (&'static str, &Vec<(u64, FileId)>)> {
-    [(ROWS, &files.rows)].into_iter().chain(files.blobs.iter().map(|blobs| (BLOBS, blobs)))
+    let folders = [
+        (ROWS, Some(&files.rows)),
+        (BLOBS, files.blobs.as_ref()),
+        (segments::FOLDER, files.segments.as_ref()),
+    ];
+    folders.into_iter().filter_map(|(name, files)| Some((name, files?)))
 }
 
 /// Which files a table consists of, in fjall's encoding.
@@ -98,8 +103,8 @@ impl Store {
         // No version from now on is deleted while this is held.
         let _versions = self.db.snapshot();
         let mut files = Files::default();
-        let mut list = |table: &Keyspace| loop {
-            let pinned = files.pin(table)?;
+        let mut list = |(index, table): (usize, &Keyspace)| loop {
+            let pinned = files.pin(self, index, table)?;
             let version = Version::read(table.path())?;
             // Otherwise a compaction has just ended. With no new batches, they soon run out.
             if version.number == pinned.version {
@@ -107,7 +112,7 @@ impl Store {
             }
             self.wait_for_workers()?;
         };
-        let listing = self.keyspaces().map(&mut list).collect::<Result<_, Error>>()?;
+        let listing = self.keyspaces().enumerate().map(&mut list).collect::<Result<_, Error>>()?;
         Ok(FileSnapshot { listing: Listing(listing), files })
     }
 
@@ -165,7 +170,11 @@ impl Blank {
         }
         // A table's files open only in a table of the kind that wrote them.
         let as_listed = |(table, (_, files)): (&Table, &(Version, Pinned))| Table {
-            is_append_only: files.blobs.is_some(),
+            kind: match (&files.blobs, &files.segments) {
+                (Some(_), _) => Kind::AppendOnly,
+                (_, Some(_)) => Kind::Segmented,
+                _ => Kind::Plain,
+            },
             ..*table
         };
         let listed: Vec<_> = self.tables.iter().zip(&listing.0).map(as_listed).collect();

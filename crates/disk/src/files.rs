@@ -1,21 +1,22 @@
-//! The files that hold a store's rows. None changes once it is written.
+//! The files that hold a store's rows. None changes once it is written, except that a segment may
+//! grow past the length by which it is named here.
 
 use std::any::Any;
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::Read;
+use std::io::{Read, Take};
 use std::path::{Path, PathBuf};
 
 use fjall::{AbstractTree, Keyspace};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::{Error, Store};
+use crate::{Error, Segments, Store};
 
 const PIECE_BYTES: u64 = 256 << 10;
 
 /// Names a file by its content.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId {
     /// Of the whole file, taken as it was written.
     pub(crate) checksum: u128,
@@ -29,6 +30,8 @@ pub(crate) struct Pinned {
     pub rows: Vec<(u64, FileId)>,
     /// `None` unless the table was made append-only.
     pub blobs: Option<Vec<(u64, FileId)>>,
+    /// `None` unless the table is segmented.
+    pub segments: Option<Vec<(u64, FileId)>>,
 }
 
 /// Files that stay on disk for as long as this lives, even if the store has done with them.
@@ -40,7 +43,14 @@ pub struct Files {
 
 impl Files {
     /// Adds a table's present files.
-    pub(crate) fn pin(&mut self, table: &Keyspace) -> Result<Pinned, Error> {
+    pub(crate) fn pin(
+        &mut self,
+        store: &Store,
+        index: usize,
+        table: &Keyspace,
+    ) -> Result<Pinned, Error> {
+        let segments = store.segments.get(&index).map(|table| self.pin_segments(store, table));
+        let segments = segments.transpose()?;
         let version = table.tree.current_version();
         let mut add = |number, path: &Path, checksum| {
             let id = FileId { checksum, bytes: path.metadata()?.len() };
@@ -53,9 +63,21 @@ impl Files {
         let blobs = version.blob_files.iter();
         let blobs = blobs.map(|file| add(file.id(), file.path(), file.checksum().into_u128()));
         let blobs = table.is_kv_separated().then(|| blobs.collect::<Result<_, Error>>());
-        let pinned = Pinned { version: version.id(), rows, blobs: blobs.transpose()? };
+        let pinned = Pinned { version: version.id(), rows, blobs: blobs.transpose()?, segments };
         self.pins.push(Box::new(version));
         Ok(pinned)
+    }
+
+    fn pin_segments(
+        &mut self,
+        store: &Store,
+        table: &Segments,
+    ) -> Result<Vec<(u64, FileId)>, Error> {
+        let at = store.snapshot();
+        let files = table.files(&at.rows)?;
+        self.paths.extend(files.iter().map(|(segment, id)| (*id, table.path(*segment))));
+        self.pins.push(Box::new(at.readers));
+        Ok(files)
     }
 
     pub fn ids(&self) -> impl Iterator<Item = FileId> {
@@ -76,14 +98,16 @@ impl Store {
     /// The files as they are now. They lack the latest batches, which a snapshot has too.
     pub fn files(&self) -> Result<Files, Error> {
         let mut files = Files::default();
-        self.keyspaces().try_for_each(|table| files.pin(table).map(drop))?;
+        for (index, table) in self.keyspaces().enumerate() {
+            files.pin(self, index, table)?;
+        }
         Ok(files)
     }
 }
 
 /// A file, piece by piece. It ends with an error if the file no longer matches its checksum.
 pub struct FileReader {
-    file: File,
+    file: Take<File>,
     path: PathBuf,
     id: FileId,
     hasher: Box<Xxh3Default>,
@@ -91,12 +115,13 @@ pub struct FileReader {
 
 impl FileReader {
     pub(crate) fn open(path: &Path, id: FileId) -> Result<Self, Error> {
-        Ok(Self { file: File::open(path)?, path: path.to_owned(), id, hasher: Box::default() })
+        let file = File::open(path)?.take(id.bytes);
+        Ok(Self { file, path: path.to_owned(), id, hasher: Box::default() })
     }
 
     pub fn next_piece(&mut self) -> Result<Option<Vec<u8>>, Error> {
         let mut piece = Vec::with_capacity(PIECE_BYTES as usize);
-        if (&self.file).take(PIECE_BYTES).read_to_end(&mut piece)? > 0 {
+        if (&mut self.file).take(PIECE_BYTES).read_to_end(&mut piece)? > 0 {
             self.hasher.update(&piece);
             return Ok(Some(piece));
         }

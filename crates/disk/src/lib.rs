@@ -22,12 +22,15 @@ mod file_snapshot;
 mod files;
 mod pool;
 mod reopen;
+mod segments;
 mod table;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::path::Path;
+use std::sync::Arc;
 
 use fjall::{Database, Keyspace, OwnedWriteBatch, PersistMode, Readable};
 use parking_lot::RwLock;
@@ -41,31 +44,40 @@ pub use files::{FileId, FileReader, Files};
 pub use fjall::Slice;
 pub use pool::{Arriving, Pool};
 pub use reopen::{rewrite, sync_folder};
-pub use table::Table;
+use segments::{Changes, Readers, Segments};
+pub use segments::{parse_segment, push_segment_row, segment_key};
+pub use table::{Kind, Table};
 
 /// Bounds what a start has to read back.
 const JOURNAL_BYTES: u64 = 128 << 20;
 /// fjall's first worker only flushes, and spins for as long as a compaction waits for another.
 const WORKERS: usize = 4;
+/// What one batch takes of the rows that are ingested into a segmented table.
+const INGESTED_BATCH_BYTES: usize = 16 << 20;
 
 /// Tables are named by their place in the list given to [`Store::open`]. A key must not start with
 /// 40 bytes of 0xff.
 pub struct Store {
     /// Taken between two batches. fjall lets a snapshot into the batch that it is applying if a
     /// flush or a compaction ends meanwhile.
-    latest: RwLock<fjall::Snapshot>,
+    latest: RwLock<Snapshot>,
     tables: Vec<Keyspace>,
+    segments: BTreeMap<usize, Segments>,
     batch_marks: BatchMarks,
     db: Database,
 }
 
 /// Every table as it was at one moment.
 #[derive(Clone)]
-pub struct Snapshot(fjall::Snapshot);
+pub struct Snapshot {
+    rows: fjall::Snapshot,
+    readers: Arc<Readers>,
+}
 
 pub struct Batch<'a> {
     store: &'a Store,
     writes: OwnedWriteBatch,
+    segments: BTreeMap<usize, Changes>,
     is_touched: Vec<bool>,
 }
 
@@ -92,10 +104,14 @@ impl Store {
             .worker_threads(WORKERS)
             .open()?;
         let open = |table: &Table| db.keyspace(table.name, || table.options());
+        let segmented = (0..tables.len()).filter(|index| tables[*index].kind == Kind::Segmented);
         let tables: Vec<_> = tables.iter().map(open).collect::<fjall::Result<_>>()?;
         let batch_marks = BatchMarks::check(open(&Table::plain(batch_marks::TABLE))?, &tables)?;
+        let latest = Snapshot { rows: db.snapshot(), readers: Arc::default() };
+        let open = |index: usize| Ok((index, Segments::open(tables[index].clone(), &latest.rows)?));
+        let segments = segmented.map(open).collect::<Result<_, Error>>()?;
         reopen::sync_new_folders(path)?;
-        Ok(Self { latest: RwLock::new(db.snapshot()), tables, batch_marks, db })
+        Ok(Self { latest: RwLock::new(latest), tables, segments, batch_marks, db })
     }
 
     /// The named tables, and the batch marks'.
@@ -104,15 +120,16 @@ impl Store {
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.tables.iter().map(Keyspace::disk_space).sum()
+        let segments = self.segments.values().map(Segments::size_bytes);
+        self.tables.iter().map(Keyspace::disk_space).chain(segments).sum()
     }
 
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot(self.latest.read().clone())
+        self.latest.read().clone()
     }
 
     pub fn get(&self, at: &Snapshot, table: usize, key: &[u8]) -> Result<Option<Slice>, Error> {
-        Ok(at.0.get(&self.tables[table], key)?)
+        Ok(at.rows.get(&self.tables[table], key)?)
     }
 
     pub fn range(
@@ -122,21 +139,52 @@ impl Store {
         (from, to): (Bound<&[u8]>, Bound<&[u8]>),
     ) -> impl DoubleEndedIterator<Item = Result<(Slice, Slice), Error>> + use<> {
         let to = if to == Bound::Unbounded { Bound::Excluded(KEYS_END.as_slice()) } else { to };
-        at.0.range::<&[u8], _>(&self.tables[table], (from, to)).map(|row| Ok(row.into_inner()?))
+        at.rows.range::<&[u8], _>(&self.tables[table], (from, to)).map(|row| Ok(row.into_inner()?))
+    }
+
+    /// As [`Store::range`], forwards only, for a table of any kind.
+    pub fn rows(
+        &self,
+        at: &Snapshot,
+        table: usize,
+        bounds: (Bound<&[u8]>, Bound<&[u8]>),
+    ) -> Box<dyn Iterator<Item = Result<(Slice, Slice), Error>> + '_> {
+        match self.segments.get(&table) {
+            Some(segments) => Box::new(segments.range(at, bounds)),
+            None => Box::new(self.range(at, table, bounds)),
+        }
+    }
+
+    /// Returns work that frees the room of a table's deleted rows. It can take minutes.
+    pub fn reclaim(&self, table: usize) -> impl FnOnce() -> Result<(), Error> + Send + use<> {
+        let table = self.tables[table].clone();
+        move || {
+            table.rotate_memtable_and_wait()?;
+            // The first finds which blob files are of no use, and the second drops them.
+            (0..2).try_for_each(|_| Ok(table.major_compact()?))
+        }
+    }
+
+    pub fn table_bytes(&self, table: usize) -> u64 {
+        self.tables[table].disk_space()
     }
 
     pub fn batch(&self) -> Batch<'_> {
         let writes = self.db.batch().durability(Some(PersistMode::SyncData));
-        Batch { store: self, writes, is_touched: vec![false; self.tables.len()] }
+        let is_touched = vec![false; self.tables.len()];
+        Batch { store: self, writes, segments: BTreeMap::new(), is_touched }
     }
 
     /// Writes to one table, whole or not at all, much faster than batches would. The rows come in
-    /// order of key, and `None` deletes one.
+    /// order of key, and `None` deletes one. A segmented table takes them in several batches.
     pub fn ingest(
         &self,
         table: usize,
         rows: impl Iterator<Item = (Slice, Option<Slice>)>,
     ) -> Result<(), Error> {
+        if self.segments.contains_key(&table) {
+            return self.ingest_in_batches(table, rows);
+        }
         let mut ingestion = self.tables[table].start_ingestion()?;
         rows.chain([self.batch_marks.ingestion_mark()]).try_for_each(
             |(key, value)| match value {
@@ -154,23 +202,55 @@ impl Store {
         marks.is_touched[table] = !self.batch_marks.has_marked(table);
         marks.commit()
     }
+
+    fn ingest_in_batches(
+        &self,
+        table: usize,
+        rows: impl Iterator<Item = (Slice, Option<Slice>)>,
+    ) -> Result<(), Error> {
+        let (mut batch, mut bytes) = (self.batch(), 0);
+        for (key, value) in rows {
+            bytes += value.as_ref().map_or(0, |value| value.len());
+            match value {
+                Some(value) => batch.insert(table, key, value),
+                None => batch.remove(table, key),
+            }
+            if bytes >= INGESTED_BATCH_BYTES {
+                std::mem::replace(&mut batch, self.batch()).commit()?;
+                bytes = 0;
+            }
+        }
+        batch.commit()
+    }
 }
 
 impl Batch<'_> {
     pub fn insert(&mut self, table: usize, key: Slice, value: Slice) {
         self.is_touched[table] = true;
-        self.writes.insert(&self.store.tables[table], key, value);
+        match self.store.segments.contains_key(&table) {
+            true => self.segments.entry(table).or_default().append(&key, value),
+            false => self.writes.insert(&self.store.tables[table], key, value),
+        }
     }
 
     pub fn remove(&mut self, table: usize, key: Slice) {
         self.is_touched[table] = true;
-        self.writes.remove(&self.store.tables[table], key);
+        match self.store.segments.contains_key(&table) {
+            true => self.segments.entry(table).or_default().drop_segment(&key),
+            false => self.writes.remove(&self.store.tables[table], key),
+        }
     }
 
-    pub fn commit(self) -> Result<(), Error> {
-        let Store { latest, tables, batch_marks, db } = self.store;
+    /// Batches that write to one segmented table must commit one after another.
+    pub fn commit(mut self) -> Result<(), Error> {
+        let Store { latest, tables, segments, batch_marks, db } = self.store;
+        let mut dropped = Vec::new();
+        for (table, changes) in self.segments {
+            dropped.extend(segments[&table].write(changes, &mut self.writes)?);
+        }
         let _paused = batch_marks.commit(self.writes, tables, &self.is_touched)?;
-        *latest.write() = db.snapshot();
+        let mut latest = latest.write();
+        *latest = Snapshot { rows: db.snapshot(), readers: latest.readers.after_dropping(dropped) };
         Ok(())
     }
 }

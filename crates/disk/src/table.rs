@@ -18,18 +18,31 @@ const APPEND_ONLY_FILE_BYTES: u64 = 32 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Table {
     pub name: &'static str,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Plain,
     /// Its large values go to *blob files*, which compaction never rewrites. One that is replaced
-    /// or deleted may take its room for good.
-    pub is_append_only: bool,
+    /// or deleted may take its room until [`Store::reclaim`](crate::Store::reclaim).
+    AppendOnly,
+    /// Its rows have [keys](crate::segment_key) that rise within each segment, and are read by
+    /// [`Store::rows`](crate::Store::rows). Removing a segment's number drops all its rows for good.
+    Segmented,
 }
 
 impl Table {
     pub const fn plain(name: &'static str) -> Self {
-        Self { name, is_append_only: false }
+        Self { name, kind: Kind::Plain }
     }
 
     pub const fn append_only(name: &'static str) -> Self {
-        Self { name, is_append_only: true }
+        Self { name, kind: Kind::AppendOnly }
+    }
+
+    pub const fn segmented(name: &'static str) -> Self {
+        Self { name, kind: Kind::Segmented }
     }
 
     pub(crate) fn options(&self) -> KeyspaceCreateOptions {
@@ -39,7 +52,7 @@ impl Table {
             .max_memtable_size(rand::random_range(MEMTABLE_BYTES))
             .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
             .index_block_partitioning_policy(PartitioningPolicy::new([false, true]));
-        if !self.is_append_only {
+        if self.kind != Kind::AppendOnly {
             return options;
         }
         let blobs = KvSeparationOptions::default()

@@ -1,5 +1,6 @@
 mod blobs;
 mod power_cuts;
+mod segments;
 
 use std::fs::{self, File};
 use std::ops::Bound::Unbounded;

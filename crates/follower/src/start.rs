@@ -9,7 +9,7 @@ use kestrel_chain::{Block, GenesisError, Mode, genesis_block};
 use kestrel_net::{SetupError, blocking};
 use kestrel_node::Node;
 use kestrel_protocol::genesis::BulkWallets;
-use kestrel_protocol::{BlockHash, Genesis, Position};
+use kestrel_protocol::{BlockHash, Genesis, Position, Role, log::GetLogStart};
 
 use super::snapshot::{self, GetSnapshot};
 use super::store::Store;
@@ -76,8 +76,17 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
     let mut watchdog = Watchdog::spawn(node, &head);
     let timeout = if head.header.number == 0 { Duration::MAX } else { HEAD_WAIT };
     let longest_replay = LONGEST_REPLAY.max(store.snapshot_bytes() / SNAPSHOT_BYTES_PER_RECORD);
-    let worth_it = Position(head.manifest.end().0 + longest_replay);
-    let committed = tokio::time::timeout(timeout, watchdog.ledger_head()).await;
+    let mut worth_it = Position(head.manifest.end().0 + longest_replay);
+    let log = node.net.group(Role::Log);
+    let (committed, log_start) = tokio::join!(
+        tokio::time::timeout(timeout, watchdog.ledger_head()),
+        log.call(&GetLogStart, HEAD_WAIT)
+    );
+    // However short the replay, it should not depend on the archive.
+    if let Some(log_start) = log_start.ok().filter(|start| *start > head.manifest.end()) {
+        let is_far = committed.as_ref().is_ok_and(|committed| committed.end >= worth_it);
+        worth_it = if is_far { worth_it.max(log_start) } else { log_start };
+    }
     let mut is_stored = true;
     if committed.is_ok_and(|committed| committed.end >= worth_it) {
         node.health.set("waitingFor", "a snapshot");

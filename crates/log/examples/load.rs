@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use alloy_primitives::{Address, Bytes, keccak256};
+use alloy_primitives::{Bytes, keccak256};
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use kestrel_net::Group;
@@ -16,6 +16,7 @@ use kestrel_node::{
 };
 use kestrel_protocol::{
     Position, Role,
+    batch::PackedTxs,
     log::{Append, AppendBy, Appended, GetLogEnd, SignedTx},
 };
 use tokio::time::{Instant, sleep_until};
@@ -69,18 +70,20 @@ async fn main() -> anyhow::Result<()> {
 /// Appends one batch when it is due, and returns the time from then to its answer.
 async fn send(log: &Group, first: u64, raw: &Bytes, due: Instant) -> anyhow::Result<Duration> {
     sleep_until(due).await;
-    let hashes = (first..first + BATCH).map(|id| keccak256(id.to_be_bytes()));
     let size = raw.len() / BATCH as usize;
-    let txs = hashes.zip(0..).map(|(hash, index)| SignedTx {
-        hash,
-        sender: Address::ZERO,
+    let txs = (0..BATCH as usize).map(|index| SignedTx {
+        hash: Default::default(),
+        sender: Default::default(),
         key: Default::default(),
         raw: raw.slice(index * size..(index + 1) * size),
         origin: Default::default(),
     });
     let settled = Position(first - first % 200_000);
-    let call = AppendBy { append: Append { txs: txs.collect(), settled }, by_ms: u64::MAX };
-    let answers = log.call(&call, LIMIT).await?.answers;
-    ensure!(answers.is_some_and(|answers| !answers.contains(&Appended::Busy)), "the log is busy");
+    let call = AppendBy {
+        append: Append { txs: PackedTxs::pack(&Vec::from_iter(txs)), settled },
+        by_ms: u64::MAX,
+    };
+    let answer = log.call(&call, LIMIT).await?.answer;
+    ensure!(matches!(answer, Some(Appended::At(_))), "the log is busy");
     Ok(due.elapsed())
 }

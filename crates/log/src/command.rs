@@ -3,6 +3,7 @@
 use kestrel_net::CallError;
 use kestrel_protocol::{
     NodeTag, Position, Role,
+    batch::PackedTxs,
     log::{AppendBy, ControlRecord, MAX_FORGED},
     v1::ControlRecord as V1ControlRecord,
 };
@@ -27,9 +28,15 @@ pub enum Command {
 /// Any request first writes the cut that is due.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    Append(AppendBy),
+    Append(NodeTag, AppendBy),
     Publish(Vec<ControlRecord>),
     Tick,
+    /// Each of these three names a segment by its first position.
+    Seal(Position),
+    Archived(Position),
+    Drop(Position),
+    /// Moves some of the chunks of release 0.1.0 into a segment.
+    Migrate,
 }
 
 impl Command {
@@ -37,10 +44,15 @@ impl Command {
     pub const TICK: Self = Self::V2(Request::Tick);
 
     /// Appends transactions, marked as coming from the node `caller`.
-    pub fn append(caller: &str, mut call: AppendBy) -> Self {
-        let origin = NodeTag::of(caller);
-        call.append.txs.iter_mut().for_each(|tx| tx.origin = origin);
-        Self::V2(Request::Append(call))
+    pub fn append(caller: &str, call: AppendBy) -> Result<Self, CallError> {
+        if !call.append.txs.is_within_limits() {
+            return Err(CallError::Invalid(format!(
+                "an append has 1 to {} transactions, of at most {} bytes, and is no larger packed",
+                PackedTxs::MAX_COUNT,
+                PackedTxs::MAX_RAW_BYTES
+            )));
+        }
+        Ok(Self::V2(Request::Append(NodeTag::of(caller), call)))
     }
 
     /// Appends control records, if they are all of a kind that the node `caller` may write.

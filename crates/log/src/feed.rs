@@ -11,14 +11,11 @@ use futures::{Stream, stream};
 use kestrel_protocol::{Position, Role};
 use kestrel_raft::Status;
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::watch,
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use crate::{
-    history::{Chunk, Frame},
-    tail::Tail,
-};
+use crate::{history::Frame, reader::Reader, tail::Tail};
 
 const HEARTBEAT: Duration = Duration::from_millis(100);
 
@@ -29,16 +26,12 @@ const RELAXED_GAP: Duration = Duration::from_millis(50);
 const PROMPT_GAP_PER_FOLLOWER: Duration = Duration::from_micros(250);
 const LONGEST_PROMPT_GAP: Duration = Duration::from_millis(20);
 
-/// Followers that catch up take turns, which leaves the disk and the cores to replication.
-const DISK_READERS: usize = 2;
-
-/// Reads one batch of stored chunks, from the one that holds a position. It may block.
-pub(crate) type ReadDisk = Arc<dyn Fn(Position) -> Vec<Chunk> + Send + Sync>;
+/// The tail can be a moment ahead of the tables, and the archive can be away.
+const READ_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 pub(crate) struct Feed {
     tail: Arc<Tail>,
-    read_disk: ReadDisk,
-    disk_readers: Arc<Semaphore>,
+    reader: Arc<Reader>,
     status: watch::Receiver<Status>,
     generation: u64,
     /// The position up to which each stream's followers have been told to read.
@@ -49,13 +42,12 @@ pub(crate) struct Feed {
 impl Feed {
     pub fn new(
         tail: Arc<Tail>,
-        read_disk: ReadDisk,
+        reader: Arc<Reader>,
         status: watch::Receiver<Status>,
         generation: u64,
     ) -> Self {
         let (prompt, relaxed) = Default::default();
-        let disk_readers = Arc::new(Semaphore::new(DISK_READERS));
-        Self { tail, read_disk, disk_readers, status, generation, prompt, relaxed }
+        Self { tail, reader, status, generation, prompt, relaxed }
     }
 
     pub fn in_touch(&self) -> bool {
@@ -115,15 +107,8 @@ impl Feed {
     }
 
     async fn frame_from_disk(&self, from: Position) -> Option<Frame> {
-        let turn = self.disk_readers.clone().acquire_owned().await.ok()?;
-        let (read_disk, end, generation) =
-            (self.read_disk.clone(), self.tail.end(), self.generation);
-        let read = tokio::task::spawn_blocking(move || {
-            let _turn = turn;
-            Frame::join(from, read_disk(from), end, generation)
-        });
-        metrics::counter!("kestrel_log_disk_batches_total").increment(1);
-        read.await.ok().filter(|frame| frame.next > from)
+        let batches = self.reader.batches(from).await.ok().filter(|batches| !batches.is_empty())?;
+        Some(Frame::join(from, &batches, self.tail.end(), self.generation))
     }
 }
 
@@ -148,8 +133,7 @@ impl Follower {
                     self.next = frame.next;
                     return frame.bytes;
                 }
-                // The tail can be a moment ahead of the tables.
-                None if next < *self.stream.borrow() => sleep(Duration::from_millis(5)).await,
+                None if next < *self.stream.borrow() => sleep(READ_AGAIN_AFTER).await,
                 None => {}
             }
         }
@@ -161,7 +145,7 @@ impl Follower {
         let end = self.feed.tail.end();
         if self.next >= end {
             let current = self.next == end && self.feed.in_touch();
-            return current.then(|| Frame::join(end, Vec::new(), end, self.feed.generation));
+            return current.then(|| Frame::join(end, &[], end, self.feed.generation));
         }
         match self.feed.tail.frame(self.next, self.feed.generation) {
             Some(frame) => Some(frame),

@@ -1,8 +1,9 @@
 //! A log in memory, and things to put in it.
 
-use alloy_primitives::{Address, keccak256};
+use alloy_primitives::{Address, B512, keccak256};
 use kestrel_protocol::{
     BlockHash, NodeTag, Params, Position, Role, SecretKey,
+    batch::PackedTxs,
     log::{Append, AppendBy, Appended, ControlRecord, Entry, Record, SignedTx},
 };
 use kestrel_raft::{Machine, MemoryTables, Table, Tables, decode, encode};
@@ -17,14 +18,12 @@ pub fn params() -> Params {
     Params::new(Address::ZERO, key, key)
 }
 
+/// Its bytes do not compress.
 pub fn tx(id: u64, bytes: usize) -> SignedTx {
-    SignedTx {
-        hash: keccak256(id.to_be_bytes()),
-        sender: Address::ZERO,
-        key: Default::default(),
-        raw: vec![7; bytes].into(),
-        origin: NodeTag::of(RPC),
-    }
+    let (mut raw, key) = (vec![0; bytes], B512::left_padding_from(&id.to_be_bytes()));
+    blake3::Hasher::new().update(key.as_slice()).finalize_xof().fill(&mut raw);
+    let (hash, sender) = (keccak256(&raw), Address::from_raw_public_key(key.as_slice()));
+    SignedTx { hash, sender, key, raw: raw.into(), origin: NodeTag::of(RPC) }
 }
 
 pub fn order() -> ControlRecord {
@@ -53,13 +52,14 @@ impl InMemory {
     }
 
     /// Applies a command as Raft would, from its encoding.
-    pub fn apply(&mut self, now_ms: u64, command: Command) -> Option<Vec<Appended>> {
+    pub fn apply(&mut self, now_ms: u64, command: Command) -> Option<Appended> {
         self.log.apply(now_ms, decode(&encode(&command)), &mut self.tables)
     }
 
-    pub fn append(&mut self, now_ms: u64, txs: Vec<SignedTx>, settled: u64) -> Vec<Appended> {
+    pub fn append(&mut self, now_ms: u64, txs: Vec<SignedTx>, settled: u64) -> Appended {
+        let txs = PackedTxs::pack(&txs);
         let call = AppendBy { append: Append { txs, settled: Position(settled) }, by_ms: now_ms };
-        self.apply(now_ms, Command::append(RPC, call)).unwrap()
+        self.apply(now_ms, Command::append(RPC, call).unwrap()).unwrap()
     }
 
     pub fn publish(&mut self, now_ms: u64, control: ControlRecord) {
@@ -74,11 +74,12 @@ impl InMemory {
     pub fn records(&self, from: u64) -> Vec<Record> {
         let mut records = Vec::new();
         loop {
-            let batch = self.log.read(Position(from + records.len() as u64), &self.tables);
+            let next = from + records.len() as u64;
+            let batch = self.log.read(Position(next), &self.tables);
             if batch.records.is_empty() {
                 return records;
             }
-            records.extend(batch.records);
+            records.extend(batch.records.into_iter().skip((next - batch.first.0) as usize));
         }
     }
 

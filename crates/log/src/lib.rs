@@ -2,17 +2,20 @@
 //!
 //! # Invariants
 //!
-//! - Positions start at 0 and have no gaps. A record never changes and is kept for ever.
+//! - Positions start at 0 and have no gaps. A record never changes, and leaves the replicas' disks
+//!   only once its segment has been read back from the archive.
 //! - Timestamps never go back.
 //! - A cut marks every multiple of the block interval that a command reaches, before any record
 //!   with that timestamp or a later one. After a stall there is one, at the latest multiple.
 //! - Nothing is looked up by hash. The log takes every copy, and execution skips the repeats.
+//! - The log never unpacks an append. It goes by the stated counts, and so do its readers.
 //! - A transaction's origin is the node that appended it, whatever that node claimed.
 //!
 //! # Layout
 //!
-//! [`Log`] is the deterministic state machine, and a [`Command`] is what it applies. It writes
-//! `history` in chunks, and hands each to the `tail`, from which `feed` serves followers. [`run`]
+//! [`Log`] is the deterministic state machine, and a [`Command`] is what it applies. It adds each
+//! batch of `history` to its `segments` and to the `tail`. `feed` serves followers from the tail, or
+//! from the `reader` of the disk and the archive. `retention` archives and drops segments. [`run`]
 //! puts it all on Raft and on the network. `v1` applies what the last release left unapplied.
 //!
 //! # Recovery
@@ -28,6 +31,9 @@ mod fixtures;
 mod history;
 mod machine;
 mod node;
+mod reader;
+mod retention;
+mod segments;
 mod tail;
 mod v1;
 

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Params, Position,
+    NodeTag, Params, Position,
+    batch::Batch,
     log::{Append, Appended, Entry, LogBatch, Record},
 };
 use kestrel_raft::{Machine, ReadTables, Table, Tables, decode, encode};
@@ -11,9 +12,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Command, Request,
-    history::{self, CHUNKS, Writer},
+    history::{self, Frame, StoredBatch},
+    segments::{SEGMENT_LIST, SEGMENTS, Segments},
     tail::{Progress, Tail},
-    v1::{self, HASHES},
+    v1::{
+        self, HASHES,
+        chunks::{self, CHUNKS, Writer},
+    },
 };
 
 /// A few small rows, which a replica can read at any time.
@@ -22,6 +27,8 @@ pub const STATE: Table = Table("state");
 const MARKS_KEY: &[u8] = b"state";
 /// The grid point at which the next cut is due. The row exists from version 2 on.
 const NEXT_CUT_KEY: &[u8] = b"next cut";
+/// The [`Segments`]. The row exists from version 2 on.
+const SEGMENTS_KEY: &[u8] = b"segments";
 
 pub struct Config {
     params: Params,
@@ -55,8 +62,9 @@ pub struct Log {
     params: Params,
     marks: Marks,
     v1_cuts: v1::Cuts,
-    /// `None` until the first command of version 2.
+    /// This and the next are `None` until the first command of version 2.
     next_cut_ms: Option<u64>,
+    pub(crate) segments: Option<Segments>,
     /// Records and bytes past the committed head, when an append last reported that head.
     backlog: (u64, u64),
     tail: Arc<Tail>,
@@ -65,14 +73,16 @@ pub struct Log {
 impl Machine for Log {
     type Config = Config;
     type Command = Command;
-    /// For an append that came in time, one answer for each transaction.
-    type Reply = Option<Vec<Appended>>;
+    /// Only an append that came in time has an answer.
+    type Reply = Option<Appended>;
 
     const FORMAT: u32 = 3;
     const OLDEST_FORMAT: u32 = 2;
-    const TABLES: &'static [Table] = &[CHUNKS, HASHES, STATE];
+    const TABLES: &'static [Table] = &[CHUNKS, HASHES, STATE, SEGMENTS, SEGMENT_LIST];
+    const ADDED_TABLES: usize = 2;
     const UNORDERED: &'static [Table] = &[HASHES];
     const APPEND_ONLY: &'static [Table] = &[CHUNKS];
+    const SEGMENTED: &'static [Table] = &[SEGMENTS];
 
     fn load(config: &Config, tables: &dyn ReadTables) -> Self {
         let (marks, v1_cuts) =
@@ -82,6 +92,7 @@ impl Machine for Log {
             marks,
             v1_cuts,
             next_cut_ms: tables.get(STATE, NEXT_CUT_KEY).map(|row| decode(&row)),
+            segments: tables.get(STATE, SEGMENTS_KEY).map(|row| decode(&row)),
             backlog: (0, 0),
             tail: config.tail.clone(),
         };
@@ -90,20 +101,16 @@ impl Machine for Log {
     }
 
     fn is_routine(command: &Command) -> bool {
-        matches!(command, Command::V2(Request::Append(_)))
+        matches!(command, Command::V2(Request::Append(..)))
     }
 
     fn apply(&mut self, now_ms: u64, command: Command, tables: &mut dyn Tables) -> Self::Reply {
-        let mut writer = Writer::new(self.marks.end.position, self.marks.end.tx_bytes);
-        let answers = match command {
-            Command::V2(request) => self.serve(now_ms, request, &mut writer, tables),
-            old => {
-                self.apply_v1(now_ms, old, &mut writer, tables);
-                None
-            }
+        let (written, answer) = match command {
+            Command::V2(request) => self.serve(now_ms, request, tables),
+            old => (self.apply_v1(now_ms, old, tables), None),
         };
-        self.write(writer, tables);
-        answers
+        self.tail.extend(written, self.progress());
+        answer
     }
 
     fn checkpoint(&mut self, tables: &mut dyn Tables) {
@@ -111,10 +118,17 @@ impl Machine for Log {
         if let Some(next_cut_ms) = self.next_cut_ms {
             tables.put(STATE, NEXT_CUT_KEY, encode(&next_cut_ms));
         }
+        if let Some(segments) = &self.segments {
+            tables.put(STATE, SEGMENTS_KEY, encode(segments));
+        }
     }
 
     fn retired(&self) -> &'static [Table] {
-        if self.next_cut_ms.is_some() { &[HASHES] } else { &[] }
+        match self.segments.map(|segments| segments.has_chunks()) {
+            None => &[],
+            Some(true) => &[HASHES],
+            Some(false) => &[HASHES, CHUNKS],
+        }
     }
 }
 
@@ -129,114 +143,134 @@ impl Log {
         self.next_cut_ms.unwrap_or(0)
     }
 
-    /// The batch that a follower at `from` is sent next, in generation 0.
+    /// What a follower at `from` is sent next from the tables, in generation 0.
     pub fn read(&self, from: Position, tables: &dyn ReadTables) -> LogBatch {
-        history::read(tables, from, self.end())
+        let batches = history::find(tables, from).one_frame().unwrap_or_default();
+        decode(&Frame::join(from, &batches, self.end(), 0).bytes)
     }
 
     fn serve(
         &mut self,
         now_ms: u64,
         request: Request,
-        writer: &mut Writer,
-        tables: &dyn ReadTables,
-    ) -> Option<Vec<Appended>> {
-        self.cut_if_due(now_ms, writer, tables);
-        match request {
-            Request::Append(call) if now_ms <= call.by_ms => {
-                return Some(self.append(now_ms, call.append, writer, tables));
-            }
-            Request::Append(_) | Request::Tick => {}
-            Request::Publish(records) => {
-                for record in records {
-                    let entry = Entry::Control(Box::new(record));
-                    writer.push(&Record { timestamp_ms: now_ms, entry });
-                }
-            }
+        tables: &mut dyn Tables,
+    ) -> (Vec<StoredBatch>, Option<Appended>) {
+        let mut segments = self.segments.unwrap_or_else(|| Segments::begin(self.end(), tables));
+        let mut written = Vec::new();
+        let mut write = |log: &mut Self, batch, tables: &mut dyn Tables| {
+            let stored = log.place(&batch);
+            segments.append(&stored, now_ms, tables);
+            written.push(stored);
+        };
+        if let Some(cut) = self.cut_if_due(now_ms, tables) {
+            write(self, Batch::Records(vec![cut]), tables);
         }
-        None
+        let mut answer = None;
+        match request {
+            Request::Append(origin, call) if now_ms <= call.by_ms => {
+                let batch = self.admit(now_ms, origin, call.append, tables);
+                answer =
+                    Some(if batch.is_some() { Appended::At(self.end()) } else { Appended::Busy });
+                batch.into_iter().for_each(|batch| write(self, batch, tables));
+                self.backlog = backlog(self.marks.settled, self.marks.end);
+            }
+            Request::Publish(records) if !records.is_empty() => {
+                let record =
+                    |it| Record { timestamp_ms: now_ms, entry: Entry::Control(Box::new(it)) };
+                write(self, Batch::Records(records.into_iter().map(record).collect()), tables);
+            }
+            Request::Append(..) | Request::Publish(_) | Request::Tick => {}
+            Request::Seal(first) => segments.seal(first, tables),
+            Request::Archived(first) => segments.archived(first, tables),
+            Request::Drop(first) => segments.drop_oldest(first, tables),
+            Request::Migrate => segments.migrate(tables),
+        }
+        self.segments = Some(segments);
+        (written, answer)
+    }
+
+    /// Gives a batch the next positions.
+    fn place(&mut self, batch: &Batch) -> StoredBatch {
+        let stored = StoredBatch::new(self.end(), self.marks.end.tx_bytes, batch);
+        self.marks.end.position = stored.end;
+        match batch {
+            Batch::Transactions { txs, .. } => self.marks.end.tx_bytes += u64::from(txs.raw_bytes),
+            Batch::Records(_) => self.marks.urgent_end = stored.end,
+        }
+        stored
     }
 
     /// Grid points that were missed in a stall get no cut.
-    fn cut_if_due(&mut self, now_ms: u64, writer: &mut Writer, tables: &dyn ReadTables) {
+    fn cut_if_due(&mut self, now_ms: u64, tables: &dyn ReadTables) -> Option<Record> {
         let due_ms = self.next_cut_ms.unwrap_or_else(|| self.first_cut_ms(tables));
         let (timestamp_ms, next_ms) = grid_around(now_ms, &self.params);
-        if due_ms <= now_ms {
-            writer.push(&Record { timestamp_ms, entry: Entry::Cut });
-        }
         self.next_cut_ms = Some(next_ms);
+        (due_ms <= now_ms).then_some(Record { timestamp_ms, entry: Entry::Cut })
     }
 
     /// Version 2 starts to cut at the first grid point after version 1's last record.
     fn first_cut_ms(&self, tables: &dyn ReadTables) -> u64 {
-        let last = history::record_before(tables, self.end());
-        last.map_or(0, |last| grid_around(last.timestamp_ms, &self.params).1)
+        let last = chunks::read(tables, Position(self.end().0.saturating_sub(1))).next();
+        last.map_or(0, |last| grid_around(last.timestamp_ms(), &self.params).1)
     }
 
-    fn append(
+    /// The batch to write, unless the backlog is at its limit.
+    fn admit(
         &mut self,
-        now_ms: u64,
+        timestamp_ms: u64,
+        origin: NodeTag,
         Append { txs, settled }: Append,
-        writer: &mut Writer,
         tables: &dyn ReadTables,
-    ) -> Vec<Appended> {
-        self.settle(settled, tables);
-        let add = |tx| match is_full(&self.params, self.marks.settled, writer) {
-            true => Appended::Busy,
-            false => Appended::At(
-                writer.push(&Record { timestamp_ms: now_ms, entry: Entry::Transaction(tx) }),
-            ),
-        };
-        let answers = txs.into_iter().map(add).collect();
-        self.backlog = backlog(self.marks.settled, writer);
-        answers
+    ) -> Option<Batch> {
+        if settled >= self.end() {
+            self.marks.settled = self.marks.end;
+        } else if settled > self.marks.settled.position
+            && let Some(batch) = history::find(tables, settled).first()
+        {
+            // The bytes of a batch count until the head has passed all of it.
+            self.marks.settled = Mark { position: settled, tx_bytes: batch.tx_bytes_before };
+        }
+        let has_room = !is_full(&self.params, self.marks.settled, self.marks.end);
+        has_room.then_some(Batch::Transactions { timestamp_ms, origin, txs })
     }
 
-    fn apply_v1(
-        &mut self,
-        now_ms: u64,
-        old: Command,
-        writer: &mut Writer,
-        tables: &mut dyn Tables,
-    ) {
+    fn apply_v1(&mut self, now_ms: u64, old: Command, tables: &mut dyn Tables) -> Vec<StoredBatch> {
         // No replica of this release follows a leader of that one, so none can come so late.
         if self.next_cut_ms.is_some() {
-            return;
+            return Vec::new();
         }
         if let Command::V1Append(call, _) = &old
             && now_ms <= call.by_ms
+            && call.settled > self.marks.settled.position
         {
-            self.settle(call.settled, tables);
-        }
-        let (params, settled) = (&self.params, self.marks.settled);
-        let applying = v1::Applying::begin(now_ms, params, &mut self.v1_cuts, writer);
-        match old {
-            Command::V1Append(call, _) if now_ms <= call.by_ms => {
-                applying.append(&call.txs, |writer| is_full(params, settled, writer), tables);
-            }
-            Command::V1Publish(records) => applying.publish(&records),
-            _ => {}
-        }
-    }
-
-    fn settle(&mut self, settled: Position, tables: &dyn ReadTables) {
-        if settled > self.marks.settled.position {
-            let chunk = history::chunks(tables, settled).next().map(|c| c.starting_at(settled));
+            let chunk =
+                chunks::read(tables, call.settled).next().map(|it| it.starting_at(call.settled));
             self.marks.settled = chunk.map_or(self.marks.end, |chunk| Mark {
                 position: chunk.first,
                 tx_bytes: chunk.tx_bytes_before,
             });
         }
-    }
-
-    fn write(&mut self, writer: Writer, tables: &mut dyn Tables) {
-        self.marks.end = Mark { position: writer.end, tx_bytes: writer.tx_bytes };
+        let mut writer = Writer::new(self.end(), self.marks.end.tx_bytes);
+        let end_of = |writer: &Writer| Mark { position: writer.end, tx_bytes: writer.tx_bytes };
+        let (params, settled) = (&self.params, self.marks.settled);
+        let applying = v1::Applying::begin(now_ms, params, &mut self.v1_cuts, &mut writer);
+        match old {
+            Command::V1Append(call, _) if now_ms <= call.by_ms => {
+                applying.append(
+                    &call.txs,
+                    |writer| is_full(params, settled, end_of(writer)),
+                    tables,
+                );
+            }
+            Command::V1Publish(records) => applying.publish(&records),
+            _ => {}
+        }
+        self.marks.end = end_of(&writer);
         if writer.urgent {
             self.marks.urgent_end = writer.end;
         }
-        let chunks = writer.finish();
-        chunks.iter().for_each(|chunk| chunk.store(tables));
-        self.tail.extend(chunks, self.progress());
+        let chunks = writer.finish().into_iter().inspect(|chunk| chunk.store(tables));
+        chunks.map(StoredBatch::from).collect()
     }
 
     fn progress(&self) -> Progress {
@@ -258,12 +292,12 @@ pub(crate) fn grid_around(time_ms: u64, params: &Params) -> (u64, u64) {
 }
 
 /// The records and the bytes of transactions past `settled`.
-fn backlog(settled: Mark, writer: &Writer) -> (u64, u64) {
-    (writer.end.0 - settled.position.0, writer.tx_bytes - settled.tx_bytes)
+fn backlog(settled: Mark, end: Mark) -> (u64, u64) {
+    (end.position.0 - settled.position.0, end.tx_bytes - settled.tx_bytes)
 }
 
-fn is_full(params: &Params, settled: Mark, writer: &Writer) -> bool {
-    let (records, bytes) = backlog(settled, writer);
+fn is_full(params: &Params, settled: Mark, end: Mark) -> bool {
+    let (records, bytes) = backlog(settled, end);
     records >= params.limits.backlog_records || bytes >= params.limits.backlog_bytes
 }
 

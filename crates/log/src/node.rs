@@ -4,17 +4,28 @@ use std::{future::ready, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use kestrel_net::{CallError, Caller, Encoded, Net, blocking};
+use kestrel_archive::{Archive, Settings};
+use kestrel_net::{CallError, Caller, Encoded, Net};
 use kestrel_node::Node;
 use kestrel_protocol::{
     Position,
-    log::{AppendReply, CheckLog, FollowLog, FollowSignedLog, GetLogEnd, LogChecked, Publish},
+    log::{
+        AppendReply, CheckLog, FollowLog, FollowSignedLog, GetLogEnd, GetLogStart, LogChecked,
+        Publish,
+    },
 };
 use kestrel_raft::Replica;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::{Command, Config, Log, allowance::Allowances, feed::Feed, history, tail::Tail};
+use crate::{
+    Command, Config, Log,
+    allowance::Allowances,
+    feed::Feed,
+    reader::{Reader, ViewTables},
+    retention::{Retention, migrate},
+    tail::Tail,
+};
 
 /// How long the leader waits for a tick to commit before it sends another.
 const TICK_TIMEOUT: Duration = Duration::from_millis(250);
@@ -24,27 +35,46 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 pub async fn run(node: Node) -> anyhow::Result<()> {
     let config = Config::new(node.genesis.params.clone());
     let tail = config.tail.clone();
+    let prefix = format!("{:x}/log", node.genesis.hash);
+    let open =
+        |it: &Settings| Archive::open(&it.url, &prefix).map(|archive| (archive, it.retain.0));
+    let archive = node.archive.as_ref().map(open).transpose()?;
     let replica = Replica::<Log>::start(&node, config).await?;
 
-    let disk = replica.clone();
-    let read_disk = move |from| history::one_batch(history::chunks(&disk.view(), from));
+    let log = replica.clone();
+    let tables: ViewTables = Arc::new(move || Box::new(log.view()));
+    let reader = Arc::new(Reader::new(tables, archive.clone().map(|(archive, _)| archive)));
     let generation = replica.identity().generation;
-    let feed = Arc::new(Feed::new(tail.clone(), Arc::new(read_disk), replica.status(), generation));
-    serve_calls(&node.net, &replica, &tail);
+    let feed = Arc::new(Feed::new(tail.clone(), reader.clone(), replica.status(), generation));
+    serve_calls(&node.net, &replica, &tail, &reader);
     serve_followers(&node.net, &replica, &feed);
+    let retain = async {
+        if let Some((archive, window)) = archive {
+            Retention { node, replica: replica.clone(), reader, archive, window }.run().await;
+        }
+    };
+    let work = async {
+        tokio::join!(
+            feed.pace(),
+            tick(&replica, &tail),
+            report(&feed, &tail),
+            migrate(&replica),
+            retain
+        )
+    };
     tokio::select! {
         fatal = replica.failed() => Err(fatal.into()),
-        _ = async { tokio::join!(feed.pace(), tick(&replica, &tail), report(&feed, &tail)) } => Ok(()),
+        _ = work => Ok(()),
     }
 }
 
-fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>) {
+fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>, reader: &Arc<Reader>) {
     let log = replica.clone();
     net.handle(move |caller: Caller, call| {
         let log = log.clone();
         async move {
-            let answers = log.propose(Command::append(&caller.name, call)).await?;
-            Ok(AppendReply { now_ms: log.now_ms(), answers })
+            let answer = log.propose(Command::append(&caller.name, call)?).await?;
+            Ok(AppendReply { now_ms: log.now_ms(), answer })
         }
     });
     let (log, tail) = (replica.clone(), tail.clone());
@@ -53,7 +83,11 @@ fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>) {
         async move { Ok(log.barrier().await.map(|()| tail.end())?) }
     });
     let log = replica.clone();
-    net.handle(move |_, CheckLog { before }| check(log.clone(), before));
+    net.handle(move |_, GetLogStart| {
+        ready(Ok(log.read(|log, _| log.segments.unwrap_or_default().kept_from)))
+    });
+    let (log, reader) = (replica.clone(), reader.clone());
+    net.handle(move |_, CheckLog { before }| check(log.clone(), reader.clone(), before));
     let (log, allowances) = (replica.clone(), Arc::<Mutex<Allowances>>::default());
     net.handle(move |Caller { name, role, .. }, Publish(records)| {
         let (log, allowances) = (log.clone(), allowances.clone());
@@ -64,11 +98,15 @@ fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>) {
     });
 }
 
-async fn check(log: Replica<Log>, before: Position) -> Result<LogChecked, CallError> {
+async fn check(
+    log: Replica<Log>,
+    reader: Arc<Reader>,
+    before: Position,
+) -> Result<LogChecked, CallError> {
     log.barrier().await?;
     let (end, generation) = (log.read(|log, _| log.end()), log.identity().generation);
-    let read = move || history::record_before(&log.view(), before);
-    Ok(LogChecked { end, generation, record: blocking(read).await.map(|record| record.digest()) })
+    let record = reader.record_before(before).await?.map(|record| record.digest());
+    Ok(LogChecked { end, generation, record })
 }
 
 fn serve_followers(net: &Net, replica: &Replica<Log>, feed: &Arc<Feed>) {

@@ -6,9 +6,9 @@ use kestrel_protocol::Position;
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
-use crate::history::{self, Chunk, Frame};
+use crate::history::{self, Frame, StoredBatch};
 
-/// About two seconds at 100,000 transactions a second. A follower further behind reads the disk.
+/// About three seconds at 100,000 transactions a second. A follower further behind reads the disk.
 const KEPT_BYTES: usize = 48 << 20;
 
 /// How far the log has come.
@@ -32,7 +32,7 @@ pub(crate) struct Tail {
 #[derive(Default)]
 struct Recent {
     /// Consecutive, and ending at `end`.
-    chunks: VecDeque<Chunk>,
+    batches: VecDeque<StoredBatch>,
     end: Position,
     bytes: usize,
 }
@@ -44,13 +44,13 @@ impl Tail {
         self.progress.send_replace(progress);
     }
 
-    pub fn extend(&self, chunks: Vec<Chunk>, progress: Progress) {
+    pub fn extend(&self, batches: Vec<StoredBatch>, progress: Progress) {
         let mut recent = self.recent.write();
-        recent.bytes += chunks.iter().map(footprint).sum::<usize>();
-        recent.chunks.extend(chunks);
+        recent.bytes += batches.iter().map(footprint).sum::<usize>();
+        recent.batches.extend(batches);
         recent.end = progress.end;
         while recent.bytes > KEPT_BYTES
-            && let Some(oldest) = recent.chunks.pop_front()
+            && let Some(oldest) = recent.batches.pop_front()
         {
             recent.bytes -= footprint(&oldest);
         }
@@ -66,17 +66,18 @@ impl Tail {
         self.recent.read().end
     }
 
-    /// The next batch for a follower at `from`, unless that record is not in memory.
+    /// The next message for a follower at `from`, unless that record is not in memory.
     pub fn frame(&self, from: Position, generation: u64) -> Option<Frame> {
         let recent = self.recent.read();
-        let start = recent.chunks.partition_point(|chunk| chunk.end <= from);
-        recent.chunks.get(start).filter(|chunk| chunk.first <= from)?;
-        let (chunks, end) = (history::one_batch(recent.chunks.range(start..).cloned()), recent.end);
+        let start = recent.batches.partition_point(|batch| batch.end <= from);
+        recent.batches.get(start).filter(|batch| batch.first <= from)?;
+        let (batches, end) =
+            (history::one_frame(recent.batches.range(start..).cloned()), recent.end);
         drop(recent);
-        Some(Frame::join(from, chunks, end, generation))
+        Some(Frame::join(from, &batches, end, generation))
     }
 }
 
-fn footprint(chunk: &Chunk) -> usize {
-    size_of::<Chunk>() + chunk.records.len()
+fn footprint(batch: &StoredBatch) -> usize {
+    size_of::<StoredBatch>() + batch.row.len()
 }

@@ -11,7 +11,9 @@ use kestrel_protocol::{
 use kestrel_raft::{Table, Tables, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::history::Writer;
+pub(crate) mod chunks;
+
+use chunks::Writer;
 
 /// Each hash's position, by its first [`KEY_BYTES`].
 pub(crate) const HASHES: Table = Table("hashes");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use alloy_primitives::{Address, B256};
+use alloy_primitives::{Address, B512, keccak256};
 use kestrel_faults::{Fault, Injector};
 use kestrel_net::CallError;
 use kestrel_node::{
@@ -11,6 +11,7 @@ use kestrel_node::{
 };
 use kestrel_protocol::{
     NodeTag, Position, Role,
+    batch::PackedTxs,
     log::{Append, AppendBy, Appended, Entry, FollowLog, GetLogEnd, SignedTx},
 };
 use tokio::runtime::{Builder, Runtime};
@@ -19,17 +20,14 @@ const LIMIT: Duration = Duration::from_secs(60);
 const LOGS: [&str; 3] = ["log-1", "log-2", "log-3"];
 
 fn tx(id: u8) -> SignedTx {
-    SignedTx {
-        hash: B256::repeat_byte(id),
-        sender: Address::ZERO,
-        key: Default::default(),
-        raw: vec![id; 100].into(),
-        origin: NodeTag::default(),
-    }
+    let (raw, key) = (vec![id; 100], B512::repeat_byte(id));
+    let (hash, sender) = (keccak256(&raw), Address::from_raw_public_key(key.as_slice()));
+    SignedTx { hash, sender, key, raw: raw.into(), origin: NodeTag::default() }
 }
 
 fn append(ids: &[u8]) -> AppendBy {
-    let append = Append { txs: ids.iter().copied().map(tx).collect(), settled: Position(0) };
+    let txs = PackedTxs::pack(&Vec::from_iter(ids.iter().copied().map(tx)));
+    let append = Append { txs, settled: Position(0) };
     AppendBy { append, by_ms: u64::MAX }
 }
 
@@ -66,8 +64,8 @@ async fn use_through_a_failover(cluster: &TestCluster, replicas: &mut Vec<(Node,
     let (log, mut feed) = (rpc.group(Role::Log), rpc.feed(FollowLog { from: Position(0) }));
     let first = log.call(&append(&[1, 2]), LIMIT).await.unwrap();
     let late = AppendBy { by_ms: first.now_ms - 1, ..append(&[4]) };
-    assert_eq!(log.call(&late, LIMIT).await.unwrap().answers, None);
-    let mut answers = first.answers.unwrap();
+    assert_eq!(log.call(&late, LIMIT).await.unwrap().answer, None);
+    let mut answers = vec![first.answer.unwrap()];
 
     while !replicas.iter().all(|(node, _)| node.health.is_ready()) {
         tokio::time::sleep(Duration::from_millis(10)).await;
@@ -75,7 +73,7 @@ async fn use_through_a_failover(cluster: &TestCluster, replicas: &mut Vec<(Node,
     let leader = log.leader().unwrap();
     let leader = replicas.iter().position(|(node, _)| node.name == leader).unwrap();
     replicas.remove(leader).1.shutdown_background();
-    answers.extend(log.call(&append(&[3, 1]), LIMIT).await.unwrap().answers.unwrap());
+    answers.push(log.call(&append(&[3, 1]), LIMIT).await.unwrap().answer.unwrap());
     let end = log.call(&GetLogEnd, LIMIT).await.unwrap().0 as usize;
 
     // Nothing more is appended, so only the new leader's ticks can bring these cuts.
@@ -85,10 +83,9 @@ async fn use_through_a_failover(cluster: &TestCluster, replicas: &mut Vec<(Node,
         entries.extend(batch.records.into_iter().map(|record| record.entry));
     }
     let marked = |id| Entry::Transaction(SignedTx { origin: NodeTag::of("rpc-1"), ..tx(id) });
-    assert_eq!(answers.len(), 4);
-    for (answer, id) in answers.into_iter().zip([1, 2, 3, 1]) {
+    for (answer, ids) in answers.into_iter().zip([[1, 2], [3, 1]]) {
         let Appended::At(Position(at)) = answer else { panic!("the backlog is short") };
-        assert_eq!(entries[..end][at as usize], marked(id));
+        assert_eq!(entries[..end][at as usize..][..2], ids.map(marked));
     }
     assert!(!entries.contains(&marked(4)));
 }

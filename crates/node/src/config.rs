@@ -8,6 +8,7 @@ use std::{
 
 use alloy_primitives::{B256, keccak256};
 use kestrel_admission::Settings;
+use kestrel_archive::Location;
 use kestrel_net::{
     SetupError, files,
     tls::{Identity, TlsFiles},
@@ -36,6 +37,8 @@ pub struct Config {
     /// A builder's: 2 (the default) proves each block twice while provers are spare; 1 never does.
     pub provers_per_block: Option<u8>,
     pub public: Option<PublicConfig>,
+    /// A log replica's. With none, it keeps everything.
+    pub archive: Option<kestrel_archive::Settings>,
 }
 
 /// The JSON-RPC endpoint of an rpc or ledger node.
@@ -58,9 +61,14 @@ impl Config {
 
         let folder = path.parent().unwrap_or(path);
         let tls = config.public.iter_mut().flat_map(|public| &mut public.tls);
+        let archive = config.archive.iter_mut().filter_map(|archive| match &mut archive.url {
+            Location::Folder(path) => Some(path),
+            Location::S3 { .. } => None,
+        });
         [&mut config.data_dir, &mut config.genesis, &mut config.topology, &mut config.keys]
             .into_iter()
             .chain(tls.flat_map(|tls| [&mut tls.certificate, &mut tls.key]))
+            .chain(archive)
             .for_each(|path| *path = folder.join(&path));
         Ok(config)
     }
@@ -70,6 +78,9 @@ impl Config {
             |public: &PublicConfig| public.tls.is_none() && !public.listen.ip().is_loopback();
         if !matches!(self.provers_per_block, None | Some(1 | 2)) {
             return Err("provers_per_block: must be 1 or 2");
+        }
+        if self.archive.is_some() && self.role != Role::Log {
+            return Err("archive: only log nodes have this section");
         }
         match (self.role, &self.public) {
             (Role::Operator, _) => Err("role: no node has the role `operator`"),

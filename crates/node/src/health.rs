@@ -99,6 +99,7 @@ impl Health {
     /// | `incompatible` | any | the nodes that share no protocol version with it, each with a message |
     /// | `falseSources` | any | the nodes that it has caught sending false data, each with what they did |
     /// | `olderLedger`, `olderLog` | builder, verifier, rpc | why it refuses that group, whose generation is lower |
+    /// | `archiveProblem` | log | why its leader can archive or drop no more |
     /// | `generation` | any | the generation of its data folder |
     /// | `identity` | log, ledger | its group and generation, once it has them |
     /// | `data` | log, ledger | `empty` or `restored`, until it has an identity |

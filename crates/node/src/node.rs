@@ -48,6 +48,7 @@ pub struct Node {
     pub secrets: Secrets,
     /// 1 or 2.
     pub provers_per_block: u8,
+    pub archive: Option<kestrel_archive::Settings>,
     pub net: Net,
     pub health: Health,
     /// For a log or a ledger, the one thread that serves the other replicas. Tasks that talk to them
@@ -124,6 +125,7 @@ impl Node {
             keys_dir: config.keys.parent().unwrap_or(Path::new("")).to_owned(),
             secrets: keys.secrets,
             provers_per_block: config.provers_per_block.unwrap_or(2),
+            archive: config.archive.clone(),
             net,
             health,
             group_thread,

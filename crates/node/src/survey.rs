@@ -95,8 +95,8 @@ pub async fn protocol_version(net: &Net, nodes: &[NodeReport]) -> Option<u32> {
     Some(head.protocol_version)
 }
 
-/// A sentence for each node that is of the last release, that another cannot work with, or that
-/// has been caught sending false data.
+/// A sentence for each node that is of the last release, that another cannot work with, that
+/// has been caught sending false data, or that cannot use the archive.
 pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
     let (mut by_peer, mut others) = (BTreeMap::new(), Vec::new());
     for node in nodes {
@@ -113,8 +113,8 @@ pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
             by_peer
                 .insert((peer, "false"), format!("{} says that {peer} {}", node.name, text(what)));
         }
-        let older = ["olderLedger", "olderLog"].into_iter().filter_map(|key| node.detail(key));
-        others.extend(older.map(str::to_owned));
+        let keys = ["olderLedger", "olderLog", "archiveProblem"].into_iter();
+        others.extend(keys.filter_map(|key| node.detail(key)).map(str::to_owned));
     }
     by_peer.into_values().chain(others).collect()
 }

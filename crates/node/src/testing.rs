@@ -58,6 +58,7 @@ impl TestCluster {
                     tls: None,
                     limits: Default::default(),
                 }),
+                archive: None,
             };
             topology.nodes.push(NodeInfo {
                 name: name.into(),

@@ -58,7 +58,7 @@ pub enum Rejection {
 /// Reads the head, linearizably.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetHead;
-call!(GetHead => Heartbeat, "/ledger/GetHead", Role::FOLLOWERS);
+call!(GetHead => Heartbeat, "/ledger/GetHead", &[Role::Builder, Role::Verifier, Role::Rpc, Role::Operator, Role::Log]);
 
 /// Reads the confirming participants, linearizably.
 #[derive(Clone, Debug, Serialize, Deserialize)]

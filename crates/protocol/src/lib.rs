@@ -13,6 +13,7 @@
 //! fields and variants are never reordered. What protocol version 1 stored is read through [`v1`].
 
 mod attest;
+pub mod batch;
 mod block;
 mod call;
 mod changes;

@@ -3,7 +3,11 @@
 use alloy_primitives::{Address, B256, B512, Bytes, keccak256};
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{BlockHash, NodeTag, Proof, Role, call, v1};
+use crate::{
+    BlockHash, NodeTag, Proof, Role,
+    batch::{EncodedLogBatch, PackedTxs},
+    call, v1,
+};
 
 pub type TxHash = B256;
 
@@ -31,7 +35,7 @@ pub struct SignedTx {
     pub hash: TxHash,
     pub sender: Address,
     /// The sender's public key, `x ‖ y`, so that verifiers can check signatures in batches.
-    /// A wrong one costs them time, and changes nothing else.
+    /// Readers of the log derive `sender` from it, so a wrong one makes the record void.
     pub key: B512,
     /// The EIP-2718 encoding.
     pub raw: Bytes,
@@ -119,7 +123,7 @@ impl Record {
 /// Transactions to append. The log takes any number of copies, and execution skips them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
-    pub txs: Vec<SignedTx>,
+    pub txs: PackedTxs,
     /// The end of the sender's committed head. The log measures its backlog from the highest it has heard.
     pub settled: Position,
 }
@@ -138,12 +142,13 @@ pub struct AppendReply {
     /// The log's clock, so that no deadline depends on how the sender's is set.
     pub now_ms: u64,
     /// `None` if the call came too late, and so took nothing.
-    pub answers: Option<Vec<Appended>>,
+    pub answer: Option<Appended>,
 }
 
-/// What became of one transaction of an [`Append`].
+/// What became of an [`Append`], which is taken whole or not at all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Appended {
+    /// The position of its first transaction.
     At(Position),
     /// The backlog is at its limit.
     Busy,
@@ -158,6 +163,11 @@ call!(Publish => (), "/log/Publish", &[Role::Prover, Role::Verifier]);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetLogEnd;
 call!(GetLogEnd => Position, "/log/GetEnd", Role::FOLLOWERS);
+
+/// Asks where the replicas' own disks start. Earlier records come from the archive.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLogStart;
+call!(GetLogStart => Position, "/log/GetStart", Role::FOLLOWERS);
 
 /// Asks, linearizably, whether the log still has what a follower read just before this position.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,15 +184,17 @@ pub struct LogChecked {
     pub record: Option<B256>,
 }
 
-/// Streams the log from a position. Served by any replica in touch with its leader.
+/// Streams the log from a position, or from the start of the stored batch that holds it. Served by
+/// any replica in touch with its leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FollowLog {
     pub from: Position,
 }
 call!(FollowLog => LogBatch, "/log/Follow", Role::FOLLOWERS);
 
-/// Consecutive records. A batch with none is a heartbeat.
+/// Consecutive records, which decoding unpacks. A batch with none is a heartbeat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedLogBatch", into = "EncodedLogBatch")]
 pub struct LogBatch {
     pub first: Position,
     pub records: Vec<Record>,

@@ -61,7 +61,7 @@ pub struct State<M> {
 impl<M: Machine> State<M> {
     fn load(config: &M::Config, disk: Disk) -> Self {
         let at = disk.checkpoint(&disk.snapshot());
-        let tables = LiveTables::new(Arc::new(disk), M::TABLES, M::UNORDERED);
+        let tables = LiveTables::new(Arc::new(disk), M::UNORDERED);
         Self { machine: M::load(config, &tables), tables, at }
     }
 }

@@ -10,6 +10,7 @@
 //! | `quorum`, `rejoin` | count the acknowledgements under the bad-disk rule |
 //! | `apply`, `store::view` | run the machine on tables in memory |
 //! | `store::disk`, `compact` | checkpoint the tables, then drop the old end of the log |
+//! | `scrub` | read the tables' files again, in the background |
 //!
 //! # Invariants
 //!
@@ -44,6 +45,7 @@ mod queue;
 mod quorum;
 mod rejoin;
 mod replica;
+mod scrub;
 mod start;
 mod status;
 mod store;
@@ -55,6 +57,7 @@ pub use apply::Applied;
 pub use bytes::Bytes;
 pub use error::{Error, Fatal};
 pub use identity::{BackupId, FolderState, Identity};
+pub use kestrel_disk::{parse_segment, push_segment_row, segment_key};
 pub use machine::Machine;
 pub use queue::MAX_COMMAND_BYTES;
 pub use replica::Replica;

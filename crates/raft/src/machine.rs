@@ -22,11 +22,16 @@ pub trait Machine: Sized + Send + Sync + 'static {
     const OLDEST_FORMAT: u32 = Self::FORMAT;
     /// Every table that the machine uses.
     const TABLES: &'static [Table];
+    /// How many at the end of that list were added after the machine's first release.
+    const ADDED_TABLES: usize = 0;
     /// Those of them that are read only by key, except at [`Machine::load`]. A write to one costs
     /// far less. But a range of it is slow, and a [`View`](crate::View) may show its later rows.
     const UNORDERED: &'static [Table] = &[];
     /// Those whose rows are never replaced or deleted. Their large values are written less often.
     const APPEND_ONLY: &'static [Table] = &[];
+    /// Those that are kept as segment files, and read only by range. Their [keys](crate::segment_key)
+    /// rise within each segment. Deleting a segment's number drops its file, some time later.
+    const SEGMENTED: &'static [Table] = &[];
 
     /// Rebuilds the machine from a checkpoint, at start and after a snapshot arrives. The tables
     /// are empty if nothing was ever applied.

@@ -107,15 +107,16 @@ impl World {
     pub fn play_forger(&mut self) {
         let wallet = self.rng.random_range(0..WALLETS);
         let (honest, victim) = (self.sign(wallet as usize), (wallet + 1) % WALLETS);
+        let key = Wallet::new(victim).pay(0, honest.sender, 1).key;
         let forged = match self.rng.random_range(0..3) {
             0 => SignedTx { hash: !honest.hash, ..honest.clone() },
-            1 => SignedTx { sender: Wallet::new(victim).address, ..honest.clone() },
-            // It has the true one's hash, and spends the victim's nonce.
+            1 => SignedTx { key, ..honest.clone() },
+            // It spends the victim's nonce.
             _ => {
                 let nonce = self.clients.next_nonce(victim as usize);
                 let theft =
                     Wallet::new(WALLETS).withdraw(nonce, honest.hash, B256::ZERO, BANKS[0], 1);
-                SignedTx { hash: honest.hash, sender: Wallet::new(victim).address, ..theft }
+                SignedTx { key, ..theft }
             }
         };
         let delay_ms = self.rng.random_range(0..60);

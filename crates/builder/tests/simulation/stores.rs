@@ -51,7 +51,7 @@ impl Store<Log> {
         Self::new(Config::new(genesis.params.clone()))
     }
 
-    pub fn apply(&mut self, command: Command) -> Option<Vec<Appended>> {
+    pub fn apply(&mut self, command: Command) -> Option<Appended> {
         self.machine.apply(self.clock.now_ms, command, &mut self.tables)
     }
 

@@ -12,7 +12,7 @@ use kestrel_node::{Node, Secrets};
 use kestrel_protocol::genesis::BulkWallets;
 use kestrel_protocol::holds::HoldUpdate;
 use kestrel_protocol::ledger::{FollowLedger, GetHead, Heartbeat, LedgerUpdate, SignedUpdate};
-use kestrel_protocol::log::{CheckLog, FollowLog, LogBatch, LogChecked};
+use kestrel_protocol::log::{CheckLog, FollowLog, GetLogStart, LogBatch, LogChecked};
 use kestrel_protocol::{Position, Role};
 use tempfile::TempDir;
 use tokio::sync::watch;
@@ -122,6 +122,7 @@ fn feed<R: Send, T>(
 }
 
 fn serve_log(net: &Net, held: watch::Receiver<Held>, is_checked: watch::Receiver<bool>) {
+    net.handle(|_, GetLogStart| ready(Ok(Position(0))));
     let checked = held.clone();
     net.handle(move |_, CheckLog { before }| {
         if !*is_checked.borrow() {

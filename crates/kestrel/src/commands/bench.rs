@@ -11,6 +11,7 @@ use std::{
 use anstream::{eprintln, print};
 use anyhow::Context;
 use clap::{builder::ArgGroup, value_parser};
+use kestrel_archive::{Location, Retention};
 use kestrel_bench::{Abuse, Flood, Options, Target, workload::Workload};
 use kestrel_protocol::genesis::LegPolicy;
 
@@ -93,6 +94,12 @@ struct Shape {
     /// hold reserves legs before proving; rebuild and budget are for comparison
     #[arg(long, value_name = "hold|rebuild|budget")]
     leg_policy: Option<LegPolicy>,
+    /// Where older history goes: file:///PATH or s3://BUCKET/PATH
+    #[arg(long, value_name = "URL")]
+    archive: Option<Location>,
+    /// How much history stays on the nodes' own disks; at least 30s
+    #[arg(long, value_name = "TIME")]
+    retain: Option<Retention>,
 }
 
 impl Shape {
@@ -109,7 +116,9 @@ impl Shape {
         ];
         let counts = counts.into_iter().filter_map(|(flag, n)| Some(format!("--{flag}={}", n?)));
         let policy = self.leg_policy.map(|policy| format!("--leg-policy={policy}"));
-        counts.chain(policy).map(OsString::from).collect()
+        let archive = self.archive.as_ref().map(|url| format!("--archive={url}"));
+        let retain = self.retain.map(|time| format!("--retain={time}"));
+        counts.chain(policy).chain(archive).chain(retain).map(OsString::from).collect()
     }
 }
 

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use kestrel_archive::Location;
 use kestrel_net::{NodeInfo, files};
 use kestrel_protocol::Role;
 use serde::Deserialize;
@@ -24,6 +25,7 @@ pub struct Description {
     #[serde(default)]
     pub chain: ChainSpec,
     provers_per_block: Option<u8>,
+    archive: Option<kestrel_archive::Settings>,
     #[serde(rename = "host")]
     hosts: Vec<Host>,
 }
@@ -127,6 +129,9 @@ impl Description {
             matches!(self.provers_per_block, None | Some(1 | 2)),
             "provers_per_block: must be 1 or 2"
         );
+        if let Some(Location::Folder(path)) = self.archive.as_ref().map(|archive| &archive.url) {
+            ensure!(path.is_absolute(), "[archive] url: a folder is written as file:///PATH");
+        }
         let mut names = HashSet::new();
         for (index, host) in self.hosts.iter().enumerate() {
             host.check().with_context(|| format!("[[host]] number {}", index + 1))?;
@@ -204,6 +209,7 @@ impl Description {
                 public_port: public.first().copied(),
                 threads: host.threads,
                 provers_per_block: self.provers_per_block.filter(|_| role == Role::Builder),
+                archive: self.archive.clone().filter(|_| role == Role::Log),
                 name,
                 role,
                 participant,

@@ -73,6 +73,7 @@ pub struct Placement {
     pub public_tls: bool,
     pub threads: Option<NonZeroUsize>,
     pub provers_per_block: Option<u8>,
+    pub archive: Option<kestrel_archive::Settings>,
 }
 
 impl Placement {
@@ -112,6 +113,7 @@ impl Placement {
                 tls,
                 limits: Default::default(),
             }),
+            archive: self.archive.clone(),
         }
     }
 }

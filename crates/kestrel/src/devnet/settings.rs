@@ -1,7 +1,8 @@
 //! A devnet's shape: its flags, and what its folder remembers of earlier ones.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::value_parser;
+use kestrel_archive::{Archive, Location, Retention};
 use kestrel_net::files::{self, Access};
 use kestrel_protocol::genesis::LegPolicy;
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,7 @@ use crate::deploy::{ChainSpec, Folder, Millis, MillisRange};
 
 pub(super) const FILE: &str = "devnet.json";
 const VERSION: u32 = 1;
+const ARCHIVE: &str = "archive";
 
 #[derive(clap::Args)]
 pub struct Flags {
@@ -38,6 +40,13 @@ pub struct Flags {
     /// With 2, each block is proved twice while provers are spare [default: 2]
     #[arg(long, value_name = "N", help_heading = "Nodes", value_parser = value_parser!(u8).range(1..=2))]
     provers_per_block: Option<u8>,
+
+    /// Where older history goes: file:///PATH or s3://BUCKET/PATH [default: DIR/archive]
+    #[arg(long, value_name = "URL", help_heading = "History")]
+    archive: Option<Location>,
+    /// How much history stays on the nodes' own disks; at least 30s [default: 1d]
+    #[arg(long, value_name = "TIME", help_heading = "History")]
+    retain: Option<Retention>,
 
     /// Participants that must confirm every block [default: 3]
     #[arg(long, value_name = "N", help_heading = GENESIS, value_parser = value_parser!(u16).range(1..))]
@@ -79,6 +88,9 @@ pub struct Settings {
     pub rpcs: u16,
     pub provers_per_block: u8,
     pub confirmers: u16,
+    archive: Option<Location>,
+    #[serde(default)]
+    retain: Retention,
 }
 
 impl Settings {
@@ -110,8 +122,23 @@ impl Settings {
         Ok(settings)
     }
 
+    /// Also makes the archive's folder, or checks that its bucket's keys are set.
     pub fn save(&self, folder: &Folder) -> anyhow::Result<()> {
+        match self.archive.clone().unwrap_or(Location::Folder(folder.path.join(ARCHIVE))) {
+            Location::Folder(path) => std::fs::create_dir_all(&path)
+                .with_context(|| format!("--archive: cannot make {}", path.display()))?,
+            bucket => drop(Archive::open(&bucket, "").context("--archive")?),
+        }
         Ok(files::write_json(&folder.path.join(FILE), self, Access::Everyone)?)
+    }
+
+    /// As a node's config has it. The default is relative, so that the devnet's folder can be moved.
+    pub fn archive(&self) -> kestrel_archive::Settings {
+        let usual = || Location::Folder(["../..", ARCHIVE].iter().collect());
+        kestrel_archive::Settings {
+            url: self.archive.clone().unwrap_or_else(usual),
+            retain: self.retain,
+        }
     }
 
     /// Enough to prove each block in flight twice, with two blocks' worth to spare.
@@ -133,6 +160,8 @@ impl Settings {
             rpcs: 2,
             provers_per_block: 2,
             confirmers: 3,
+            archive: None,
+            retain: Retention::default(),
         }
     }
 
@@ -157,6 +186,15 @@ impl Settings {
             rpcs: flags.rpcs.unwrap_or(self.rpcs),
             provers_per_block: flags.provers_per_block.unwrap_or(self.provers_per_block),
             confirmers: flags.confirmers.unwrap_or(self.confirmers),
+            archive: flags.archive.clone().map(absolute).or(self.archive),
+            retain: flags.retain.unwrap_or(self.retain),
         }
+    }
+}
+
+fn absolute(location: Location) -> Location {
+    match location {
+        Location::Folder(path) => Location::Folder(std::path::absolute(&path).unwrap_or(path)),
+        bucket => bucket,
     }
 }

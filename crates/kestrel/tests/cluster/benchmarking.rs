@@ -40,6 +40,9 @@ async fn the_smoke_workload_passes_while_an_rpc_node_is_killed() {
     let report = report_in(home.path());
     assert_eq!((&report["violations"], &report["open"]), (&json!([]), &json!(0)));
     assert_eq!(report["faults"][0]["action"], "kill");
+    for figure in ["rssMibByRole", "diskMibByRole"] {
+        assert!(report["samples"][0][figure]["log"].as_f64().unwrap() > 0.0);
+    }
     assert!(report["legsSettled"].as_u64().unwrap() > 0);
     let history = std::fs::read_to_string(home.path().join("history.jsonl")).unwrap();
     let rows = history.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());

@@ -11,6 +11,7 @@ use kestrel_chain::testing::Wallet;
 use kestrel_net::{Net, files};
 use kestrel_protocol::{
     Answer, Leg, LegKind, Position, Question, Role, TxLegs,
+    batch::PackedTxs,
     genesis::COIN,
     holds::ExtendHolds,
     ledger::FollowLedger,
@@ -24,10 +25,14 @@ const PAYEE: Address = Address::repeat_byte(0xaa);
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Puts records in the log without an rpc node's checks.
-pub async fn append(rpc: &Net, txs: Vec<SignedTx>) {
+pub async fn append(rpc: &Net, txs: &[SignedTx]) {
+    append_packed(rpc, PackedTxs::pack(txs)).await;
+}
+
+async fn append_packed(rpc: &Net, txs: PackedTxs) {
     let call = AppendBy { append: Append { txs, settled: Position(0) }, by_ms: u64::MAX };
     let log = rpc.group(Role::Log);
-    eventually("an append", async || log.call(&call, TIMEOUT).await.ok()?.answers).await;
+    eventually("an append", async || log.call(&call, TIMEOUT).await.ok()?.answer).await;
 }
 
 async fn bars(net: &Devnet) -> String {
@@ -38,17 +43,16 @@ async fn bars(net: &Devnet) -> String {
 }
 
 #[tokio::test]
-async fn forged_senders_and_hashes_are_void_and_the_true_copies_still_run() {
+async fn forged_senders_and_malformed_batches_are_void_and_the_true_copies_still_run() {
     let net = Devnet::start(&[]).await;
     let (client, [thief, victim, other]) = (&net.client, [0, 1, 2].map(Wallet::new));
     let allocation = client.live_allocation(0, 1, coins(5)).await.unwrap();
     let withdrawal = thief.withdraw(0, B256::ZERO, allocation, "bank-02", 5 * COIN);
     let payment = other.pay(0, PAYEE, COIN);
-    let forged = vec![
-        SignedTx { sender: victim.address, key: victim.pay(0, PAYEE, 1).key, ..withdrawal.clone() },
-        SignedTx { hash: payment.hash, ..thief.pay(0, PAYEE, 2 * COIN) },
-    ];
-    append(&net.acting_as("rpc-2"), forged).await;
+    let forged = SignedTx { key: victim.pay(0, PAYEE, 1).key, ..withdrawal.clone() };
+    append(&net.acting_as("rpc-2"), &[forged]).await;
+    let whole = PackedTxs::pack(&[payment.clone(), thief.pay(0, PAYEE, 2 * COIN)]);
+    append_packed(&net.acting_as("rpc-1"), PackedTxs { count: 300, ..whole }).await;
 
     for tx in [&withdrawal, &payment] {
         let sent: B256 = client.rpc("eth_sendRawTransaction", json!([tx.raw])).await.unwrap();
@@ -62,7 +66,10 @@ async fn forged_senders_and_hashes_are_void_and_the_true_copies_still_run() {
     assert_eq!(read("eth_getBalance", PAYEE).await, coins(1));
 
     let said = net.run(&["status"]).await.stdout;
-    assert!(said.contains("rpc-2 appended a transaction with a false hash or sender"), "{said}");
+    for liar in ["rpc-1", "rpc-2"] {
+        let named = format!("{liar} appended a transaction with a false hash or sender");
+        assert!(said.contains(&named), "{said}");
+    }
     assert!(!bars(&net).await.contains("builder-"), "the builders only trusted the log");
     net.run(&["audit"]).await.succeeded();
 }

@@ -51,7 +51,7 @@ async fn assert_goes_on(net: &Devnet) {
 
     let refused = refused_withdrawal(accepted_late);
     assert!(client.rpc::<B256>("eth_sendRawTransaction", json!([refused.raw])).await.is_err());
-    append(&net.acting_as("rpc-1"), vec![refused.clone()]).await;
+    append(&net.acting_as("rpc-1"), std::slice::from_ref(&refused)).await;
     pay(client, DEV_KEYS[0], Address::repeat_byte(9)).await;
     let nonce = json!([refused.sender, "latest"]);
     assert_eq!(client.rpc::<U64>("eth_getTransactionCount", nonce).await.unwrap(), U64::ZERO);

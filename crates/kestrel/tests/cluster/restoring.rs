@@ -32,7 +32,7 @@ async fn updates(client: &Client, token: &str, after: &Value) -> Result<Vec<Valu
 }
 
 /// Only the replicas lose their data. The other nodes must drop theirs by themselves.
-async fn restore(net: &mut Devnet) {
+pub async fn restore(net: &mut Devnet) {
     net.stop().await;
     let replicas = [Role::Ledger, Role::Log].map(|role| net.client.cluster.of_role(role));
     replicas.into_iter().flatten().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());

@@ -46,6 +46,12 @@ async fn ask(client: &Client, method: &str, params: &Value) -> Value {
         };
         results.push(eventually(&format!("{url} answer {method}"), answer).await);
     }
+    // An empty block can lengthen the statement between two replicas' answers.
+    if method == "harrowgate_getUpdates" {
+        let updates = |result: &Value| result["updates"].as_array().unwrap().clone();
+        let common = results.iter().map(|result| updates(result).len()).min().unwrap();
+        results.iter_mut().for_each(|it| *it = json!({ "updates": updates(it)[..common] }));
+    }
     results.dedup();
     assert_eq!(results.len(), 1, "{method}: {results:#?}");
     results.remove(0)

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::*;
 use crate::{
     fixtures::{InMemory, order, params, tx},
-    history,
+    reader::ViewTables,
 };
 
 type Batches = Pin<Box<dyn Stream<Item = LogBatch>>>;
@@ -26,9 +26,9 @@ impl Served {
         let log = Arc::new(Mutex::new(InMemory::before_the_first_cut(params())));
         let (status, watched) = watch::channel(Status { in_touch: true, ..Status::default() });
         let disk = log.clone();
-        let read_disk = move |from| history::one_batch(history::chunks(&disk.lock().tables, from));
-        let feed =
-            Arc::new(Feed::new(log.lock().config.tail.clone(), Arc::new(read_disk), watched, 0));
+        let tables: ViewTables = Arc::new(move || Box::new(disk.lock().tables.clone()));
+        let reader = Arc::new(Reader::new(tables, None));
+        let feed = Arc::new(Feed::new(log.lock().config.tail.clone(), reader, watched, 0));
         let paced = feed.clone();
         tokio::spawn(async move { paced.pace().await });
         Self { log, feed, status }
@@ -90,10 +90,10 @@ async fn a_stalled_follower_delays_nobody_and_then_catches_up_from_disk() {
     }
     assert!(served.feed.tail.frame(Position(3), 0).is_none());
     let mut records = Vec::new();
-    while records.len() < 509 {
+    while records.len() < 512 {
         let batch = stalled.next().await.unwrap();
-        assert_eq!((batch.first.0, batch.end.0), (3 + records.len() as u64, 512));
+        assert_eq!((batch.first.0, batch.end.0), (records.len() as u64, 512));
         records.extend(batch.records);
     }
-    assert!(records == served.log.lock().records(3));
+    assert!(records == served.log.lock().records(0));
 }

@@ -1,6 +1,9 @@
+use std::ops::Range;
+
 use kestrel_net::CallError;
 use kestrel_protocol::{
     BlockHash, NodeTag, Proof, Role,
+    batch::PackedTxs,
     log::{
         AppendBy,
         Appended::{At, Busy},
@@ -16,15 +19,42 @@ use crate::fixtures::{InMemory, RPC, order, params, tx};
 fn every_copy_is_taken_and_names_the_node_that_really_appended_it() {
     let mut log = InMemory::before_the_first_cut(params());
     let disguised = SignedTx { origin: NodeTag::of("another node"), ..tx(1, 9) };
-    assert_eq!(log.append(10, vec![tx(1, 9), disguised], 0), [0, 1].map(Position).map(At));
+    assert_eq!(log.append(10, vec![tx(1, 9), disguised], 0), At(Position(0)));
+    assert_eq!(log.log.end(), Position(2));
     assert!(log.records(0).iter().all(|record| record.entry == Entry::Transaction(tx(1, 9))));
 }
 
 #[test]
 fn a_late_append_takes_nothing() {
     let mut log = InMemory::before_the_first_cut(params());
-    let call = AppendBy { append: Append { txs: vec![tx(1, 9)], settled: Position(0) }, by_ms: 9 };
-    assert_eq!((log.apply(10, Command::append(RPC, call)), log.log.end()), (None, Position(0)));
+    let late = append_by(9, PackedTxs::pack(&[tx(1, 9)])).unwrap();
+    assert_eq!((log.apply(10, late), log.log.end()), (None, Position(0)));
+}
+
+fn append_by(by_ms: u64, txs: PackedTxs) -> Result<Command, CallError> {
+    Command::append(RPC, AppendBy { append: Append { txs, settled: Position(0) }, by_ms })
+}
+
+#[test]
+fn an_append_that_would_cost_more_than_it_says_is_refused() {
+    let honest = PackedTxs::pack(&[tx(1, 900)]);
+    for (count, raw_bytes) in [(0, 900), (4_097, 900), (1, 9), (1, u32::MAX)] {
+        let call = append_by(9, PackedTxs { count, raw_bytes, ..honest.clone() });
+        assert!(matches!(call, Err(CallError::Invalid(_))), "{count} of {raw_bytes}");
+    }
+}
+
+#[test]
+fn a_malformed_append_takes_its_positions_and_leaves_its_neighbours_whole() {
+    let mut log = InMemory::before_the_first_cut(params());
+    let malformed = PackedTxs { count: 3, raw_bytes: 300, bytes: vec![0xff; 200].into() };
+    log.append(1, vec![tx(1, 9)], 0);
+    log.apply(1, append_by(1, malformed).unwrap());
+    assert_eq!(log.append(1, vec![tx(2, 9)], 0), At(Position(4)));
+    let (hash, sender, key, raw) = Default::default();
+    let void = SignedTx { hash, sender, key, raw, origin: NodeTag::of(RPC) };
+    let expected = [tx(1, 9), void.clone(), void.clone(), void, tx(2, 9)].map(Entry::Transaction);
+    assert!(log.records(0).into_iter().map(|record| record.entry).eq(expected));
 }
 
 #[test]
@@ -42,7 +72,7 @@ fn an_idle_log_cuts_at_every_grid_point() {
 fn a_due_cut_comes_before_the_entry_that_brought_the_time() {
     let mut log = InMemory::before_the_first_cut(params());
     log.append(1_999, vec![tx(1, 9)], 0);
-    assert_eq!(log.append(2_000, vec![tx(2, 9)], 0), [At(Position(2))]);
+    assert_eq!(log.append(2_000, vec![tx(2, 9)], 0), At(Position(2)));
     assert_eq!(log.records(1)[0], Record { timestamp_ms: 2_000, entry: Entry::Cut });
 }
 
@@ -60,10 +90,10 @@ fn a_backlog_of_control_records_is_followed_by_a_cut_and_ends_when_the_head_pass
     params.limits.backlog_records = 10;
     let mut log = InMemory::before_the_first_cut(params);
     (0..50).for_each(|_| log.publish(1, order()));
-    assert_eq!((log.append(2, vec![tx(1, 9)], 0), log.log.end()), (vec![Busy], Position(50)));
+    assert_eq!((log.append(2, vec![tx(1, 9)], 0), log.log.end()), (Busy, Position(50)));
     log.apply(log.log.next_cut_ms(), Command::TICK);
     assert_eq!(log.records(50)[0].entry, Entry::Cut);
-    assert_eq!(log.append(2_001, vec![tx(1, 9)], 50), [At(Position(51))]);
+    assert_eq!(log.append(2_001, vec![tx(1, 9)], 50), At(Position(51)));
 }
 
 #[test]
@@ -85,9 +115,13 @@ fn each_role_publishes_only_its_own_kinds_of_record() {
 #[test]
 fn a_batch_is_bounded() {
     let mut log = InMemory::before_the_first_cut(params());
-    log.append(1, (0..5_000).map(|id| tx(id, 1_000)).collect(), 0);
+    // These compress to almost nothing, and a follower has to unpack them.
+    let zeros = |id| SignedTx { raw: vec![0; 1_000].into(), ..tx(id, 0) };
+    for _ in 0..50 {
+        log.append(1, (0..100).map(zeros).collect(), 0);
+    }
     let batch = log.log.read(Position(17), &log.tables);
-    assert_eq!((batch.first, batch.end), (Position(17), Position(5_000)));
+    assert_eq!((batch.first, batch.end), (Position(0), Position(5_000)));
     assert!((900..1_200).contains(&batch.records.len()));
 }
 
@@ -101,7 +135,7 @@ enum Step {
 }
 
 fn steps() -> impl Strategy<Value = Vec<(u64, Step)>> {
-    let append = (prop::collection::vec(0..150u64, 0..12), 0..120u64);
+    let append = (prop::collection::vec(0..150u64, 1..12), 0..120u64);
     let step = prop_oneof![
         6 => append.prop_map(|(ids, settled)| Step::Append(ids, settled)),
         1 => Just(Step::Control),
@@ -126,28 +160,23 @@ proptest! {
         let mut params = params();
         (params.limits.backlog_records, params.limits.backlog_bytes) = (20, 600_000);
         let mut log = InMemory::new(params);
-        let (mut now_ms, mut head) = (0, 0);
+        let (mut now_ms, mut head, mut appends) = (0, 0, Vec::new());
         for (wait_ms, step) in steps {
             now_ms += wait_ms;
             match step {
                 Step::Append(ids, settled) => {
-                    head = settled.min(log.log.end().0).max(head);
                     let txs: Vec<_> = ids.iter().map(|&id| tx(id, id as usize * 500)).collect();
-                    let answers = log.append(now_ms, txs.clone(), settled);
+                    let answer = log.append(now_ms, txs.clone(), settled);
                     let records = log.records(0);
-                    let full = |end: u64| {
-                        end - head >= 20 || tx_bytes(&records[head as usize..end as usize]) >= 600_000
-                    };
-                    prop_assert_eq!(answers.len(), txs.len());
-                    for (tx, answer) in txs.into_iter().zip(answers) {
-                        match answer {
-                            Busy => prop_assert!(full(log.log.end().0)),
-                            At(at) => {
-                                prop_assert!(!full(at.0));
-                                let record = Record { timestamp_ms: now_ms, entry: Entry::Transaction(tx) };
-                                prop_assert_eq!(&records[at.0 as usize], &record);
-                            }
-                        }
+                    let end = if let At(first) = answer { first.0 } else { log.log.end().0 };
+                    head = settled.min(end).max(head);
+                    let split = appends.iter().find(|append: &&Range<u64>| append.contains(&head));
+                    let unsettled = &records[split.map_or(head, |append| append.start) as usize..end as usize];
+                    prop_assert_eq!(answer == Busy, end - head >= 20 || tx_bytes(unsettled) >= 600_000);
+                    if answer != Busy {
+                        appends.push(end..end + txs.len() as u64);
+                        let record = |tx| Record { timestamp_ms: now_ms, entry: Entry::Transaction(tx) };
+                        prop_assert_eq!(&records[end as usize..], Vec::from_iter(txs.into_iter().map(record)));
                     }
                 }
                 Step::Control => log.publish(now_ms, order()),

@@ -8,8 +8,9 @@ use kestrel_raft::{Machine, ReadTables, decode};
 
 use super::*;
 use crate::{
-    Command, Log,
+    Command, Log, Request,
     fixtures::{InMemory, params, tx},
+    segments,
 };
 
 /// Each table's keys and values.
@@ -47,7 +48,8 @@ fn old_entries_give_the_old_releases_tables_byte_for_byte_wherever_it_stopped() 
             log.restart();
             assert_eq!(log.log.retired(), []);
         }
-        let rows = Log::TABLES.iter().map(|table| log.tables.range(*table, &[], None).collect());
+        let rows =
+            Log::TABLES[..3].iter().map(|table| log.tables.range(*table, &[], None).collect());
         assert!(rows.collect::<Rows>() == after_all, "from entry {applied}");
     }
 }
@@ -57,14 +59,35 @@ fn the_first_new_command_retires_the_index_and_keeps_every_old_record() {
     let mut log = open(&recorded().after_all);
     let (old, end) = (log.records(0), log.log.end());
     assert_eq!(old.len() as u64, end.0);
-    let is_in_log = |id: &u64| log.tables.get(HASHES, &tx(*id, 0).hash[..KEY_BYTES]).is_some();
-    let (repeat, last_ms) = ((0..).find(is_in_log).unwrap(), old.last().unwrap().timestamp_ms);
+    let (repeat, last_ms) = (tx(1, 9), old.last().unwrap().timestamp_ms);
+    log.tables.put(HASHES, &repeat.hash[..KEY_BYTES], encode(&0));
 
-    assert_eq!(log.append(last_ms, vec![tx(repeat, 9)], end.0), [Appended::At(end)]);
+    assert_eq!(log.append(last_ms, vec![repeat], end.0), Appended::At(end));
     log.restart();
     assert_eq!(log.log.retired(), [HASHES]);
     log.apply(last_ms + 2_000, Command::TICK);
     let records = log.records(0);
     assert_eq!((&records[..old.len()], records.len()), (&old[..], old.len() + 2));
     assert_eq!(records.last().unwrap().entry, Entry::Cut);
+}
+
+#[test]
+fn chunks_move_into_sealed_segments_while_every_record_stays_readable() {
+    let mut log = open(&recorded().after_all);
+    let (old, old_end) = (log.records(0), log.log.end());
+    let (now_ms, mut steps) = (old.last().unwrap().timestamp_ms, 0);
+    while !log.log.retired().contains(&chunks::CHUNKS) {
+        log.append(now_ms, vec![tx(steps, 9)], log.log.end().0);
+        log.apply(now_ms, Command::V2(Request::Migrate));
+        log.restart();
+        steps += 1;
+        let records = log.records(0);
+        assert_eq!((&records[..old.len()], records.len() as u64), (&old[..], old_end.0 + steps));
+    }
+    assert!(steps > 2 && log.tables.range(chunks::CHUNKS, &[], None).next().is_none());
+    let sealed: Vec<_> = segments::sealed(&log.tables, Position(0)).collect();
+    assert_eq!((sealed.last().unwrap().end, sealed.last().unwrap().last_ms), (old_end, now_ms));
+    assert!(
+        sealed.iter().all(|segment| segment.check(&segment.file(&log.tables).into()).is_some())
+    );
 }

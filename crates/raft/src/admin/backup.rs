@@ -99,7 +99,7 @@ impl Contents {
         let mut tables = MemoryTables::default();
         loop {
             match file.chunk().map_err(|error| AdminError::backup(path, error))? {
-                Chunk::Rows { table, rows } if M::TABLES.get(table) == Some(&wanted) => {
+                Chunk::Rows { table, rows } if table == Schema::of::<M>().place(wanted) => {
                     rows.into_iter().for_each(|(key, value)| tables.put(wanted, &key, value));
                 }
                 Chunk::Rows { .. } => {}

@@ -55,8 +55,7 @@ pub enum Chunk {
 
 pub struct Disk {
     store: Store,
-    /// How many tables the machine has. The checkpoint's comes after them, then the pages'.
-    tables: usize,
+    pub schema: Schema,
     sweep: Sweep,
     // Last, so that the files are closed before they are deleted.
     home: Home,
@@ -87,16 +86,19 @@ pub fn fatal(path: &Path, error: Error) -> Fatal {
 }
 
 fn layout(schema: Schema) -> Vec<Table> {
-    let machine = schema.tables.iter();
-    let machine = machine
-        .map(|table| Table { name: table.0, is_append_only: schema.append_only.contains(table) });
-    machine.chain([CHECKPOINT, PAGES].map(Table::plain)).collect()
+    let mut tables = Vec::from_iter(schema.tables.iter().map(|table| match table {
+        _ if schema.append_only.contains(table) => Table::append_only(table.0),
+        _ if schema.segmented.contains(table) => Table::segmented(table.0),
+        _ => Table::plain(table.0),
+    }));
+    tables.splice(schema.own_place()..schema.own_place(), [CHECKPOINT, PAGES].map(Table::plain));
+    tables
 }
 
 /// Tables that wait for another replica's files. They are deleted when dropped.
 pub struct BlankDisk {
     store: Blank,
-    tables: usize,
+    schema: Schema,
     home: Home,
 }
 
@@ -104,14 +106,14 @@ impl BlankDisk {
     pub fn create(path: PathBuf, schema: Schema) -> Result<Self, Error> {
         let home = Home { path, keep: false.into() };
         let store = Blank::create(&home.path, &layout(schema))?;
-        Ok(Self { store, tables: schema.tables.len(), home })
+        Ok(Self { store, schema, home })
     }
 
     pub fn fill(self, listing: &Listing, pool: &Pool) -> Result<Disk, Error> {
-        let Self { store, tables, home } = self;
+        let Self { store, schema, home } = self;
         Ok(Disk {
             store: store.fill(listing, pool, CACHE_BYTES)?,
-            tables,
+            schema,
             sweep: Sweep::default(),
             home,
         })
@@ -123,7 +125,7 @@ impl Disk {
         let store = Store::open(&path, &layout(schema), CACHE_BYTES);
         let store = store.map_err(|error| fatal(&path, error))?;
         let home = Home { path, keep: true.into() };
-        Ok(Self { store, tables: schema.tables.len(), sweep: Sweep::default(), home })
+        Ok(Self { store, schema, sweep: Sweep::default(), home })
     }
 
     pub fn path(&self) -> &Path {
@@ -166,16 +168,16 @@ impl Disk {
     }
 
     pub fn pages(&self) -> usize {
-        self.tables + 1
+        self.schema.own_place() + 1
     }
 
     /// The tables that a backup has rows of.
     fn backed_up(&self) -> impl Iterator<Item = usize> {
-        (0..self.tables).chain([self.pages()])
+        (0..self.schema.tables.len() + 2).filter(|place| *place != self.schema.own_place())
     }
 
     pub fn checkpoint(&self, at: &Snapshot) -> Checkpoint {
-        let row = |key: &str| self.get(at, self.tables, key.as_bytes());
+        let row = |key: &str| self.get(at, self.schema.own_place(), key.as_bytes());
         let authors = row(AUTHORS).map(|row| decode(&row)).unwrap_or_default();
         Checkpoint { authors, ..row(CHECKPOINT).map(|row| decode(&row)).unwrap_or_default() }
     }
@@ -190,7 +192,7 @@ impl Disk {
         table: usize,
         bounds: (Bound<&[u8]>, Bound<&[u8]>),
     ) -> impl Iterator<Item = (Slice, Slice)> + use<'_> {
-        self.store.range(at, table, bounds).map(|row| self.or_stop(row))
+        self.store.rows(at, table, bounds).map(|row| self.or_stop(row))
     }
 
     /// Writes and syncs a checkpoint, whole or not at all.
@@ -202,8 +204,9 @@ impl Disk {
                 None => batch.remove(table, key.clone()),
             }
         }
-        batch.insert(self.tables, CHECKPOINT.into(), Slice::new(&encode(checkpoint)));
-        batch.insert(self.tables, AUTHORS.into(), Slice::new(&encode(&checkpoint.authors)));
+        let own = self.schema.own_place();
+        batch.insert(own, CHECKPOINT.into(), Slice::new(&encode(checkpoint)));
+        batch.insert(own, AUTHORS.into(), Slice::new(&encode(&checkpoint.authors)));
         batch.commit().map_err(|error| fatal(self.path(), error))?;
         for (table, full) in &layer.full {
             let filed = self.store.ingest(*table, full.read().sorted());
@@ -221,7 +224,7 @@ impl Disk {
         let at = self.snapshot();
         for table in self.backed_up() {
             let (mut rows, mut bytes) = (Vec::new(), 0);
-            for row in self.store.range(&at, table, (Bound::Unbounded, Bound::Unbounded)) {
+            for row in self.store.rows(&at, table, (Bound::Unbounded, Bound::Unbounded)) {
                 let row = self.or_decline(row);
                 let row = row.inspect_err(|error| tracing::warn!(%error, "a backup breaks off"));
                 let Ok((key, value)) = row else { return Ok(()) };

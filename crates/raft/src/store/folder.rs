@@ -35,7 +35,9 @@ pub struct Schema {
     pub format: u32,
     pub oldest_format: u32,
     pub tables: &'static [Table],
+    pub added_tables: usize,
     pub append_only: &'static [Table],
+    pub segmented: &'static [Table],
 }
 
 impl Schema {
@@ -44,8 +46,22 @@ impl Schema {
             format: M::FORMAT,
             oldest_format: M::OLDEST_FORMAT,
             tables: M::TABLES,
+            added_tables: M::ADDED_TABLES,
             append_only: M::APPEND_ONLY,
+            segmented: M::SEGMENTED,
         }
+    }
+
+    /// Stores and backups know a table by its place. Replication's own two follow those that the
+    /// machine first had, so that adding a table moves none.
+    pub fn own_place(&self) -> usize {
+        self.tables.len() - self.added_tables
+    }
+
+    pub fn place(&self, table: Table) -> usize {
+        let index = self.tables.iter().position(|name| *name == table);
+        let index = index.unwrap_or_else(|| panic!("{table:?} is missing from Machine::TABLES"));
+        if index < self.own_place() { index } else { index + 2 }
     }
 
     /// Replication's format, and the machine's.

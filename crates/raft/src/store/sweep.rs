@@ -12,6 +12,8 @@ use super::staged::Staged;
 /// With four checkpoints a second, 100 million rows take about 25 minutes.
 const ROWS_PER_STEP: usize = if cfg!(test) { 8 } else { 16_384 };
 
+const WORTH_RECLAIMING_BYTES: u64 = 16 << 20;
+
 /// For each table, the key after which rows may be left, or `None` once there are none.
 #[derive(Default)]
 pub struct Sweep(Mutex<BTreeMap<usize, Option<Bound<Slice>>>>);
@@ -33,6 +35,15 @@ impl Sweep {
             *left = Some(Bound::Excluded(key.clone()));
             batch.remove(table, key);
         }
-        batch.commit()
+        batch.commit()?;
+        // Nothing is written to the table again, so no compaction would come by itself.
+        if left.is_none() && store.table_bytes(table) >= WORTH_RECLAIMING_BYTES {
+            let reclaim = store.reclaim(table);
+            std::thread::spawn(|| {
+                reclaim()
+                    .inspect_err(|error| tracing::warn!(%error, "a retired table keeps its room"))
+            });
+        }
+        Ok(())
     }
 }

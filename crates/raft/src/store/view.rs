@@ -73,7 +73,6 @@ fn overlay<'a>(
 /// Holding one keeps old rows on disk, so drop it soon.
 #[derive(Clone)]
 pub struct View {
-    names: &'static [Table],
     /// Written since the last checkpoint began.
     open: Layer,
     /// The checkpoint that is on its way to the disk.
@@ -86,8 +85,7 @@ pub struct View {
 
 impl View {
     fn index(&self, table: Table) -> usize {
-        let index = self.names.iter().position(|name| *name == table);
-        index.unwrap_or_else(|| panic!("{table:?} is missing from Machine::TABLES"))
+        self.disk.schema.place(table)
     }
 }
 
@@ -119,9 +117,9 @@ pub struct LiveTables {
 }
 
 impl LiveTables {
-    pub fn new(disk: Arc<Disk>, names: &'static [Table], unordered: &[Table]) -> Self {
+    pub fn new(disk: Arc<Disk>, unordered: &[Table]) -> Self {
         let (open, sealed, staged) = Default::default();
-        let mut view = View { names, open, sealed, staged, at: disk.snapshot(), disk };
+        let mut view = View { open, sealed, staged, at: disk.snapshot(), disk };
         for &table in unordered {
             let table = view.index(table);
             let [from, to] = Staged::page_keys(table);

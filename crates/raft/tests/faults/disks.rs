@@ -148,6 +148,11 @@ async fn a_flipped_bit_in_a_blob_file_is_found() {
     a_flipped_bit_in_a_copied_file_is_found("/blobs/").await;
 }
 
+#[tokio::test]
+async fn a_flipped_bit_in_a_segment_is_found() {
+    a_flipped_bit_in_a_copied_file_is_found("/segments/").await;
+}
+
 /// A limit on file size stands in for a full disk, since it needs no root.
 #[tokio::test]
 async fn a_full_disk_stops_the_replica_by_name_and_loses_nothing() {

@@ -8,7 +8,9 @@ use std::{
 use kestrel_faults::Control;
 use kestrel_node::{Node, config::Config};
 use kestrel_protocol::{Role, call};
-use kestrel_raft::{Bytes, Machine, ReadTables, Replica, Table, Tables, decode, encode};
+use kestrel_raft::{
+    Bytes, Machine, ReadTables, Replica, Table, Tables, decode, encode, segment_key,
+};
 use serde::{Deserialize, Serialize};
 
 /// Names the config of the replica that this process is to run.
@@ -21,6 +23,8 @@ pub const BALLAST_BYTES: usize = 1_000_000;
 const PLACES: Table = Table("places");
 const HISTORY: Table = Table("history");
 const BALLAST: Table = Table("ballast");
+/// The IDs again, so that every test is one of segment files too.
+const SEGMENTS: Table = Table("segments");
 pub const COUNTERS: Table = Table("counters");
 
 /// Gives `id` the next place, unless it has one.
@@ -65,7 +69,9 @@ impl Machine for Numbering {
     type Command = Put;
     type Reply = u64;
     const FORMAT: u32 = 1;
-    const TABLES: &[Table] = &[PLACES, HISTORY, COUNTERS, BALLAST];
+    const TABLES: &[Table] = &[PLACES, HISTORY, COUNTERS, BALLAST, SEGMENTS];
+    const ADDED_TABLES: usize = 1;
+    const SEGMENTED: &[Table] = &[SEGMENTS];
     const APPEND_ONLY: &[Table] = &[HISTORY];
 
     fn load(slow_marker: &PathBuf, tables: &dyn ReadTables) -> Self {
@@ -90,6 +96,7 @@ impl Machine for Numbering {
             }
         }
         tables.put(HISTORY, &self.next.to_be_bytes(), encode(&put));
+        tables.put(SEGMENTS, &segment_key(self.next / 128, self.next), encode(&put.id));
         self.next += 1;
         self.next - 1
     }
@@ -127,7 +134,11 @@ async fn run(path: &Path) -> Result<(), Box<dyn std::error::Error>> {
         async move {
             this.barrier().await?;
             let view = this.view();
-            Ok(view.range(HISTORY, &[], None).map(|(_, put)| decode::<Put>(&put).id).collect())
+            let ids = view.range(HISTORY, &[], None).map(|(_, put)| decode::<Put>(&put).id);
+            let ids: Vec<_> = ids.collect();
+            let again = view.range(SEGMENTS, &[], None).map(|(_, id)| decode::<u64>(&id));
+            assert_eq!(ids, Vec::from_iter(again));
+            Ok(ids)
         }
     });
     let status = replica.status();

@@ -78,7 +78,8 @@ async fn fail_syncs(group: &mut Group, member: usize, files: &str, cuts_power: b
 async fn a_lone_member_resumes_after_failed_syncs_and_power_cuts_in_either_order() {
     let mut group = Group::of(1).await;
     let client = group.client.clone();
-    for (files, cuts_power) in [(".wal", false), (".jnl", false), (".wal", true), (".jnl", true)] {
+    let kinds = |cuts_power| [".wal", ".jnl", "/segments"].map(|files| (files, cuts_power));
+    for (files, cuts_power) in [false, true].into_iter().flat_map(kinds) {
         tokio::join!(client.put(300, 3_000), fail_syncs(&mut group, 0, files, cuts_power));
         group.client.put(10, 100).await;
         cut_all_power_and_verify(&mut group).await;

@@ -8,6 +8,7 @@ use std::{
 use kestrel_net::{CallError, Group};
 use kestrel_protocol::{
     Position,
+    batch::PackedTxs,
     log::{Append, AppendBy, Appended, SignedTx},
 };
 use parking_lot::Mutex;
@@ -18,7 +19,6 @@ use crate::shared::Shared;
 pub const EXTRA_SLOTS: usize = 128;
 /// The most transaction bytes in one call, well under the log's limit for one entry.
 const CALL_BYTES: usize = 4 << 20;
-const CALL_TRANSACTIONS: usize = 4_096;
 /// Clocks drift apart, so an older reading of the log's is not used.
 const READING_LASTS: Duration = Duration::from_secs(60);
 
@@ -71,7 +71,7 @@ impl Appender {
         let mut requests = requests.into_iter().peekable();
         while let Some(first) = requests.next() {
             let (mut bytes, mut by, mut txs) = (first.tx.raw.len(), first.by, vec![first.tx]);
-            while txs.len() < CALL_TRANSACTIONS
+            while txs.len() < PackedTxs::MAX_COUNT
                 && let Some(next) = requests.next_if(|next| bytes + next.tx.raw.len() <= CALL_BYTES)
             {
                 bytes += next.tx.raw.len();
@@ -85,28 +85,24 @@ impl Appender {
 
     async fn append(&self, txs: Vec<SignedTx>, by: Instant) -> Vec<Answer> {
         let (count, started, progress) = (txs.len(), Instant::now(), &self.shared.progress);
-        let answers = self.call(Append { txs, settled: progress.heartbeat().end }, by).await;
+        let append = Append { txs: PackedTxs::pack(&txs), settled: progress.heartbeat().end };
+        let answer = self.call(append, by).await;
         let now = Instant::now();
         metrics::histogram!("kestrel_rpc_append_seconds").record(now - started);
-        let answers =
-            answers.inspect_err(|error| tracing::warn!(count, %error, "sends are in doubt"));
-        let Some((answers, was_retried)) = answers.ok().filter(|(it, _)| it.len() == count) else {
-            return vec![Answer::InDoubt(by); count];
-        };
-        let answer = |appended| match appended {
-            Appended::At(position) => Answer::Accepted(Accepted { position, was_retried }),
-            Appended::Busy if was_retried => Answer::InDoubt(by),
-            Appended::Busy => Answer::Busy,
-        };
-        let answers: Vec<_> = answers.into_iter().map(answer).collect();
-        if let Some(position) = answers.iter().rev().find_map(Answer::position) {
-            progress.heard_log(position.next(), now);
+        match answer.inspect_err(|error| tracing::warn!(count, %error, "sends are in doubt")) {
+            Ok((Appended::At(Position(first)), was_retried)) => {
+                let end = first + count as u64;
+                progress.heard_log(Position(end), now);
+                let accepted = |position| Answer::Accepted(Accepted { position, was_retried });
+                (first..end).map(Position).map(accepted).collect()
+            }
+            Ok((Appended::Busy, false)) => vec![Answer::Busy; count],
+            Ok((Appended::Busy, true)) | Err(_) => vec![Answer::InDoubt(by); count],
         }
-        answers
     }
 
     /// A call that is too late on the log's clock brings back a reading with which to try again.
-    async fn call(&self, append: Append, by: Instant) -> Result<(Vec<Appended>, bool), CallError> {
+    async fn call(&self, append: Append, by: Instant) -> Result<(Appended, bool), CallError> {
         let mut call = AppendBy { append, by_ms: 0 };
         let mut was_retried = false;
         loop {
@@ -116,8 +112,8 @@ impl Appender {
             // A call with no deadline yet only reads the clock.
             was_retried |= is_repeated && call.by_ms > 0;
             *self.reading.lock() = Some((reply.now_ms, Instant::now()));
-            if let Some(answers) = reply.answers {
-                return Ok((answers, was_retried));
+            if let Some(answer) = reply.answer {
+                return Ok((answer, was_retried));
             }
         }
     }

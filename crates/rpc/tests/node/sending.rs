@@ -286,6 +286,6 @@ async fn a_copy_that_was_in_doubt_cannot_land_after_a_resend_was_turned_away() {
     assert_eq!(rejection(&rpc, &payment).await, "busy");
     world.stores().backlog_is_full = false;
     assert!(!copies.is_empty());
-    copies.into_iter().for_each(|copy| drop(world.stores().take(copy)));
+    copies.into_iter().for_each(|copy| _ = world.stores().take(copy));
     assert!(!world.stores().has(payment.hash));
 }

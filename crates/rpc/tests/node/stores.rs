@@ -16,7 +16,7 @@ use kestrel_protocol::{
     ledger::{CheckLegs, FollowLedger, GetHead, Heartbeat, LedgerUpdate, SignedUpdate},
     log::{
         AppendBy, AppendReply, Appended, CheckLog, ControlRecord, Entry, FollowLog, GetLogEnd,
-        LogBatch, LogChecked, Record, SignedTx,
+        GetLogStart, LogBatch, LogChecked, Record, SignedTx,
     },
 };
 use parking_lot::Mutex;
@@ -156,15 +156,20 @@ impl Stores {
     pub fn take(&mut self, (caller, call): (NodeTag, AppendBy)) -> AppendReply {
         self.append_calls += 1;
         let now_ms = self.clock_ms();
-        let answers = call.append.txs.into_iter().map(|tx| match self.backlog_is_full {
-            true => Appended::Busy,
-            false => Appended::At(self.push(Entry::Transaction(SignedTx { origin: caller, ..tx }))),
+        let answer = (now_ms <= call.by_ms).then(|| {
+            if self.backlog_is_full {
+                return Appended::Busy;
+            }
+            let first = self.end();
+            for tx in call.append.txs.unpack(caller) {
+                self.push(Entry::Transaction(tx));
+            }
+            Appended::At(first)
         });
-        let answers = (now_ms <= call.by_ms).then(|| answers.collect());
-        if answers.is_some() && std::mem::take(&mut self.feed_resumes_on_append) {
+        if answer.is_some() && std::mem::take(&mut self.feed_resumes_on_append) {
             self.feed_stops_at = None;
         }
-        AppendReply { now_ms, answers }
+        AppendReply { now_ms, answer }
     }
 
     pub fn deny(&mut self, hash: TxHash, reason: Reason) {
@@ -313,6 +318,7 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
         let is_lost = std::mem::take(&mut stores.loses_one_reply) || stores.loses_replies;
         if is_lost { Err(CallError::InDoubt("lost".into())) } else { Ok(answers) }
     });
+    answer(net, stores, |_, (_, GetLogStart)| Ok(Position(0)));
     answer(net, stores, |stores, (_, GetLogEnd)| unless(stores.log_is_down).map(|()| stores.end()));
     answer(net, stores, |stores, (_, CheckLog { before })| {
         unless(stores.log_is_down)?;

@@ -1,4 +1,4 @@
-"""A flipped bit in a blob file, which no start reads, and then readers that need it."""
+"""A flipped bit in a blob or segment file, which no start reads, and then readers that need it."""
 
 import asyncio
 import os
@@ -9,12 +9,13 @@ from blackbox.faults.stage import Stage, kill, start
 from blackbox.load.books import reach
 from blackbox.recorder import PATIENCE_S, TRANSPORT_ERRORS, StallError, now, request
 
-# A smaller one may still be being written.
-WHOLE_BYTES = 20 * 2**20
+# For each role, its files and a size below which one may still be being written.
+WHOLE = {"rpc": ("blobs/*", 20 * 2**20), "log": ("segments/*[0-9]", 16 * 2**20)}
 
 
 def oldest_blob(node: Node) -> Path | None:
-    whole = (path for path in node.data.rglob("blobs/*") if path.stat().st_size > WHOLE_BYTES)
+    pattern, least = WHOLE[node.role]
+    whole = (path for path in node.data.rglob(pattern) if path.stat().st_size >= least)
     return min(whole, key=lambda path: int(path.name), default=None)
 
 
@@ -29,7 +30,7 @@ async def flip_a_blob(stage: Stage, node: Node) -> None:
     world.bulky_share = usual
     await stage.head_moves()
     await node.kill()
-    offset = stage.random.randrange(WHOLE_BYTES)
+    offset = stage.random.randrange(blob.stat().st_size)
     with blob.open("r+b") as file:
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
     node.damaged = True

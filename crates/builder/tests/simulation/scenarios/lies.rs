@@ -81,13 +81,13 @@ fn an_rpc_node_that_never_stops_forging_costs_little_time() {
 }
 
 #[test]
-fn a_forged_withdrawal_holds_nothing_bars_nobody_and_leaves_the_true_one_its_hash() {
+fn a_forged_withdrawal_holds_nothing_bars_nobody_and_leaves_the_true_one_its_nonce() {
     let mut world = with_builders(1, 14);
     let (id, victim) = (lasting_allocation(&mut world, 100), Wallet::new(0));
     world.run_idle(1_300);
     let honest = victim.withdraw(0, B256::ZERO, id, BANKS[0], 100);
     let theft = Wallet::new(1).withdraw(0, id, id, BANKS[0], 100);
-    let tx = SignedTx { hash: honest.hash, sender: victim.address, ..theft };
+    let tx = SignedTx { key: honest.key, ..theft };
     world.send_after(0, Message::Transaction { from: FORGER, tx });
     world.post(0, honest.clone());
     world.drain();

@@ -1,9 +1,11 @@
 //! The messages between nodes, and what each does when it arrives.
 
+use alloy_primitives::keccak256;
 use kestrel_builder::{Reply, Request};
 use kestrel_ledger::rules::read_settled_ids;
 use kestrel_log::Command;
 use kestrel_protocol::Role;
+use kestrel_protocol::batch::PackedTxs;
 use kestrel_protocol::holds::Object;
 use kestrel_protocol::judge::SourceBatch;
 use kestrel_protocol::ledger::LedgerUpdate;
@@ -166,10 +168,16 @@ impl World {
         let is_late = self.weather.strikes(self.now_ms, &mut self.rng);
         let by_ms = self.log.clock.now_ms - u64::from(is_late);
         let (hash, settled) = (tx.hash, self.ledger.machine.record().end);
-        let call = AppendBy { append: Append { txs: vec![tx], settled }, by_ms };
-        match self.log.apply(Command::append(from, call)).as_deref() {
-            Some([Appended::At(position)]) if from == FORGER => self.promises.on_forged(*position),
-            Some([Appended::At(_)]) => self.promises.on_accepted(hash),
+        let is_hash_false = keccak256(&tx.raw) != hash;
+        let mut txs = PackedTxs::pack(&[tx]);
+        // A batch has no place for a hash, so this lie becomes a malformed batch.
+        if is_hash_false {
+            txs.bytes = txs.bytes.slice(1..);
+        }
+        let call = AppendBy { append: Append { txs, settled }, by_ms };
+        match self.log.apply(Command::append(from, call).unwrap()) {
+            Some(Appended::At(position)) if from == FORGER => self.promises.on_forged(position),
+            Some(Appended::At(_)) => self.promises.on_accepted(hash),
             _ => {}
         }
     }

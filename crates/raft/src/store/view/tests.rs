@@ -17,10 +17,17 @@ const TABLES: &[Table] = &[Table("one"), Table("two")];
 fn open(path: &Path, unordered: &[Table]) -> LiveTables {
     let disk = Disk::open(
         path.into(),
-        Schema { format: 1, oldest_format: 1, tables: TABLES, append_only: &[] },
+        Schema {
+            format: 1,
+            oldest_format: 1,
+            tables: TABLES,
+            added_tables: 0,
+            append_only: &[],
+            segmented: &[],
+        },
     )
     .unwrap();
-    LiveTables::new(Arc::new(disk), TABLES, unordered)
+    LiveTables::new(Arc::new(disk), unordered)
 }
 
 /// Some keys are the start of others, and some agree for a long way.
@@ -133,7 +140,14 @@ fn copy(snapshot: &FileSnapshot, home: &Path) -> Disk {
     }
     let blank = BlankDisk::create(
         home.into(),
-        Schema { format: 1, oldest_format: 1, tables: TABLES, append_only: &[] },
+        Schema {
+            format: 1,
+            oldest_format: 1,
+            tables: TABLES,
+            added_tables: 0,
+            append_only: &[],
+            segmented: &[],
+        },
     )
     .unwrap();
     blank.fill(&snapshot.listing, &pool).unwrap()
@@ -158,7 +172,7 @@ fn rows_from_before_staging_and_copies_taken_during_filing_stay_right_through_re
         let disk = copy(&snapshot, &home);
         disk.keep(true);
         let rounds = disk.checkpoint(&disk.snapshot()).now_ms;
-        let mut copied = LiveTables::new(Arc::new(disk), TABLES, TABLES);
+        let mut copied = LiveTables::new(Arc::new(disk), TABLES);
         assert_played(&copied, rounds);
         play(&mut copied, rounds..rounds + 8);
         drop(copied);

@@ -1,0 +1,159 @@
+//! Immutable history in a directory or an S3 bucket.
+//!
+//! # Invariants
+//!
+//! - The archive is not trusted. Every read passes its caller's check, such as a hash that a group
+//!   has recorded, or is an error.
+//! - An object counts as stored only once it has been read back.
+//! - A name stands for one content, so storing an object again can only mend it.
+//! - An archive that hangs holds a few tasks and threads, however many calls are made.
+//! - Nothing is ever deleted.
+
+mod s3;
+mod settings;
+#[cfg(test)]
+mod tests;
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use object_store::{ObjectStore, ObjectStoreExt, local::LocalFileSystem, path::Path};
+pub use s3::S3Access;
+pub use settings::{Location, Retention, Settings};
+use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
+
+/// For one call, its wait for a turn included.
+const TIMEOUT: Duration = Duration::from_secs(60);
+const CALLS_AT_ONCE: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("{0}")]
+    Setup(String),
+    #[error("the archive has no {0}")]
+    Missing(String),
+    #[error("{0} in the archive is damaged")]
+    Damaged(String),
+    #[error("the archive cannot be used: {0}")]
+    Unavailable(String),
+}
+
+#[derive(Clone)]
+enum Backend {
+    Folder(PathBuf),
+    Bucket(Arc<dyn ObjectStore>),
+}
+
+/// Clones share their bound on calls.
+#[derive(Clone)]
+pub struct Archive {
+    backend: Backend,
+    prefix: String,
+    turns: Arc<Semaphore>,
+}
+
+impl Archive {
+    /// The part of `location` under `prefix`. It touches nothing yet, so the archive may be away.
+    /// A bucket's endpoint and keys come from the environment.
+    pub fn open(location: &Location, prefix: &str) -> Result<Self, Error> {
+        Self::open_with(location, prefix, || S3Access::read(|name| std::env::var(name).ok()))
+    }
+
+    pub fn open_with(
+        location: &Location,
+        prefix: &str,
+        access: impl FnOnce() -> Result<S3Access, Error>,
+    ) -> Result<Self, Error> {
+        let (backend, prefix) = match location {
+            Location::Folder(path) => (Backend::Folder(path.clone()), prefix.to_owned()),
+            Location::S3 { bucket, path } => {
+                (Backend::Bucket(access()?.connect(bucket)?), format!("{path}/{prefix}"))
+            }
+        };
+        Ok(Self { backend, prefix, turns: Arc::new(Semaphore::new(CALLS_AT_ONCE)) })
+    }
+
+    /// Stores an object durably, and reads it back.
+    pub async fn store(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        let payload = bytes.clone().into();
+        self.call(name, |store, path| async move { store.put(&path, payload).await }).await?;
+        metrics::counter!("kestrel_archive_stored_bytes_total").increment(bytes.len() as u64);
+        self.fetch(name, bytes.len() as u64, move |found| (found == bytes).then_some(())).await
+    }
+
+    /// Reads an object of this size, and returns what `check` makes of it. `check` may block.
+    pub async fn fetch<T: Send + 'static>(
+        &self,
+        name: &str,
+        size: u64,
+        check: impl FnOnce(Bytes) -> Option<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let read = self.call(name, move |store, path| async move {
+            let object = store.get(&path).await?;
+            match object.meta.size == size {
+                true => object.bytes().await.map(Some),
+                false => Ok(None),
+            }
+        });
+        let bytes = read.await?;
+        let checked = spawn_blocking(|| check(bytes?)).await.map_err(unavailable)?;
+        checked.ok_or_else(|| counted(Error::Damaged(self.path(name).to_string())))
+    }
+
+    /// The size of an object, which is not read.
+    pub async fn size(&self, name: &str) -> Result<u64, Error> {
+        Ok(self.call(name, |store, path| async move { store.head(&path).await }).await?.size)
+    }
+
+    fn path(&self, name: &str) -> Path {
+        Path::from(format!("{}/{name}", self.prefix))
+    }
+
+    /// The work keeps its turn until it really ends, since a call on a hung mount cannot be cancelled.
+    async fn call<T, Work>(
+        &self,
+        name: &str,
+        work: impl FnOnce(Arc<dyn ObjectStore>, Path) -> Work + Send + 'static,
+    ) -> Result<T, Error>
+    where
+        T: Send + 'static,
+        Work: Future<Output = object_store::Result<T>> + Send,
+    {
+        let (backend, path) = (self.backend.clone(), self.path(name));
+        let call = async {
+            let turn = self.turns.clone().acquire_owned().await.map_err(unavailable)?;
+            let task = tokio::spawn(async move {
+                let _turn = turn;
+                work(backend.open().await?, path.clone()).await.map_err(|error| match error {
+                    object_store::Error::NotFound { .. } => Error::Missing(path.to_string()),
+                    other => unavailable(other),
+                })
+            });
+            task.await.map_err(unavailable)?
+        };
+        let late = |_| Err(unavailable(format!("no answer in {} s", TIMEOUT.as_secs())));
+        timeout(TIMEOUT, call).await.unwrap_or_else(late).map_err(counted)
+    }
+}
+
+impl Backend {
+    /// A folder is never made here: one that is missing may be a volume that is not mounted.
+    async fn open(self) -> Result<Arc<dyn ObjectStore>, Error> {
+        match self {
+            Self::Bucket(store) => Ok(store),
+            Self::Folder(path) => {
+                let opened = spawn_blocking(|| LocalFileSystem::new_with_prefix(path)).await;
+                Ok(Arc::new(opened.map_err(unavailable)?.map_err(unavailable)?.with_fsync(true)))
+            }
+        }
+    }
+}
+
+fn unavailable(cause: impl ToString) -> Error {
+    Error::Unavailable(cause.to_string())
+}
+
+fn counted(error: Error) -> Error {
+    metrics::counter!("kestrel_archive_failures_total").increment(1);
+    error
+}

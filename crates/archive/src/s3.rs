@@ -1,0 +1,63 @@
+//! How a bucket is reached.
+
+use std::{sync::Arc, time::Duration};
+
+use object_store::{ObjectStore, RetryConfig, aws::AmazonS3Builder};
+use url::Url;
+
+use crate::Error;
+
+/// Callers try again by themselves, and report the failure meanwhile.
+const RETRIES: usize = 2;
+const RETRY_FOR: Duration = Duration::from_secs(10);
+
+/// The endpoint and the keys are always given, so that no cloud's metadata address is ever asked.
+pub struct S3Access {
+    endpoint: String,
+    key_id: String,
+    secret: String,
+    region: Option<String>,
+    token: Option<String>,
+}
+
+impl S3Access {
+    /// Reads them under the names of the usual environment variables.
+    pub fn read(variable: impl Fn(&str) -> Option<String>) -> Result<Self, Error> {
+        let optional = |name| variable(name).filter(|value| !value.is_empty());
+        let required = |name| {
+            let problem = || format!("an s3:// archive needs the environment variable {name}");
+            optional(name).ok_or_else(|| Error::Setup(problem()))
+        };
+        let endpoint = optional("AWS_ENDPOINT").map_or_else(|| required("AWS_ENDPOINT_URL"), Ok)?;
+        if !Url::parse(&endpoint).is_ok_and(|url| matches!(url.scheme(), "http" | "https")) {
+            return Err(Error::Setup(
+                "AWS_ENDPOINT_URL must start with https:// or http://".into(),
+            ));
+        }
+        Ok(Self {
+            endpoint,
+            key_id: required("AWS_ACCESS_KEY_ID")?,
+            secret: required("AWS_SECRET_ACCESS_KEY")?,
+            region: optional("AWS_REGION").or_else(|| optional("AWS_DEFAULT_REGION")),
+            token: optional("AWS_SESSION_TOKEN"),
+        })
+    }
+
+    #[allow(deprecated, reason = "it is the provider that the nodes use among themselves")]
+    pub(crate) fn connect(self, bucket: &str) -> Result<Arc<dyn ObjectStore>, Error> {
+        // It fails only if the process has a provider already.
+        tokio_rustls::rustls::crypto::ring::default_provider().install_default().ok();
+        let retry =
+            RetryConfig { max_retries: RETRIES, retry_timeout: RETRY_FOR, ..Default::default() };
+        let mut builder = AmazonS3Builder::new()
+            .with_bucket_name(bucket)
+            .with_allow_http(self.endpoint.starts_with("http://"))
+            .with_endpoint(self.endpoint)
+            .with_access_key_id(self.key_id)
+            .with_secret_access_key(self.secret)
+            .with_retry(retry);
+        builder = self.region.into_iter().fold(builder, AmazonS3Builder::with_region);
+        builder = self.token.into_iter().fold(builder, AmazonS3Builder::with_token);
+        Ok(Arc::new(builder.build().map_err(|error| Error::Setup(error.to_string()))?))
+    }
+}

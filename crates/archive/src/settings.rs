@@ -1,0 +1,122 @@
+//! Where the archive is, and how much history stays on the nodes, as people type them.
+
+use std::{fmt, path::PathBuf, str::FromStr, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use url::Url;
+
+/// The section `[archive]` of a node's config, and of a deployment's description.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    pub url: Location,
+    #[serde(default)]
+    pub retain: Retention,
+}
+
+/// `file:///PATH` or just a path, or `s3://BUCKET/PATH`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Location {
+    Folder(PathBuf),
+    S3 { bucket: String, path: String },
+}
+
+impl FromStr for Location {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        if !text.is_empty() && !text.contains(':') || text.starts_with(['/', '.']) {
+            return Ok(Self::Folder(text.into()));
+        }
+        let is_plain = |url: &Url| {
+            url.username().is_empty()
+                && (url.password(), url.port(), url.query(), url.fragment())
+                    == (None, None, None, None)
+        };
+        let location = Url::parse(text).ok().filter(is_plain).and_then(|url| match url.scheme() {
+            "file" => url.to_file_path().ok().map(Self::Folder),
+            "s3" => Some(Self::S3 {
+                bucket: url.host_str()?.into(),
+                path: url.path().trim_matches('/').into(),
+            }),
+            _ => None,
+        });
+        location.ok_or_else(|| {
+            "an archive is file:///PATH, with three slashes, or s3://BUCKET/PATH".into()
+        })
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Folder(path) => match Url::from_file_path(path) {
+                Ok(url) => url.fmt(f),
+                Err(()) => path.display().fmt(f),
+            },
+            Self::S3 { bucket, path } => write!(f, "s3://{bucket}/{path}"),
+        }
+    }
+}
+
+/// The least history that stays on the nodes' own disks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Retention(pub Duration);
+
+impl Retention {
+    const SHORTEST: Duration = Duration::from_secs(30);
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        Self(Duration::from_secs(24 * 3600))
+    }
+}
+
+impl FromStr for Retention {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match humantime::parse_duration(&text.trim().to_lowercase()) {
+            Ok(duration) if duration >= Self::SHORTEST => Ok(Self(duration)),
+            Ok(_) => Err(format!("{text:?} is shorter than {}", Self(Self::SHORTEST))),
+            Err(_) => Err(format!("{text:?} is not a duration such as 30s, 12h or 7d")),
+        }
+    }
+}
+
+impl fmt::Display for Retention {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        humantime::format_duration(self.0).fmt(f)
+    }
+}
+
+impl TryFrom<String> for Location {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<Location> for String {
+    fn from(location: Location) -> Self {
+        location.to_string()
+    }
+}
+
+impl TryFrom<String> for Retention {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<Retention> for String {
+    fn from(retention: Retention) -> Self {
+        retention.to_string()
+    }
+}

@@ -1,0 +1,85 @@
+use std::fs;
+
+use tokio::net::TcpListener;
+
+use super::*;
+
+const NAME: &str = "log/first";
+
+fn in_folder(path: &std::path::Path) -> Archive {
+    Archive::open(&Location::Folder(path.into()), "chain").unwrap()
+}
+
+async fn read(archive: &Archive, expected: &'static str) -> Result<(), Error> {
+    archive.fetch(NAME, expected.len() as u64, move |found| (found == expected).then_some(())).await
+}
+
+fn access(endpoint: String) -> Result<S3Access, Error> {
+    S3Access::read(|name| match name {
+        "AWS_ENDPOINT_URL" => Some(endpoint.clone()),
+        "AWS_ACCESS_KEY_ID" | "AWS_SECRET_ACCESS_KEY" => Some("test".into()),
+        _ => None,
+    })
+}
+
+#[tokio::test]
+async fn a_missing_or_changed_object_is_an_error_until_it_is_stored_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let archive = in_folder(dir.path());
+    assert!(matches!(read(&archive, "history").await, Err(Error::Missing(_))));
+    for damaged in ["histOry", "hist", "history and more", ""] {
+        archive.store(NAME, "history".into()).await.unwrap();
+        assert_eq!((read(&archive, "history").await, archive.size(NAME).await), (Ok(()), Ok(7)));
+        fs::write(dir.path().join("chain").join(NAME), damaged).unwrap();
+        assert!(matches!(read(&archive, "history").await, Err(Error::Damaged(_))));
+    }
+}
+
+#[tokio::test]
+async fn a_folder_that_is_away_is_not_made_anew() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("volume");
+    let archive = in_folder(&path);
+    assert!(matches!(archive.store(NAME, "history".into()).await, Err(Error::Unavailable(_))));
+    fs::create_dir(&path).unwrap();
+    archive.store(NAME, "history".into()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_never_answers_fails_every_call_in_time() {
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", silent.local_addr().unwrap());
+    let location = "s3://bucket".parse().unwrap();
+    let archive = Archive::open_with(&location, "chain", || access(endpoint)).unwrap();
+    let mut calls = tokio::task::JoinSet::new();
+    let started = tokio::time::Instant::now();
+    for archive in vec![archive; 5 * CALLS_AT_ONCE] {
+        calls.spawn(async move { archive.store(NAME, "history".into()).await });
+    }
+    assert!(calls.join_all().await.iter().all(|call| matches!(call, Err(Error::Unavailable(_)))));
+    assert!(started.elapsed() <= TIMEOUT + Duration::from_secs(1));
+}
+
+#[test]
+fn a_bucket_needs_its_endpoint_and_both_keys() {
+    for missing in ["AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"] {
+        let is_set = |name: &str| name != missing && name != "AWS_ENDPOINT";
+        let access = S3Access::read(|name| is_set(name).then(|| "http://127.0.0.1:1".into()));
+        assert!(matches!(access, Err(Error::Setup(problem)) if problem.contains(missing)));
+    }
+    assert!(access("localhost:9000".into()).is_err());
+}
+
+#[test]
+fn settings_are_read_as_they_are_written_and_mistakes_are_refused() {
+    for text in ["file:///mnt/my%20archive", "s3://bucket/a/b", "s3://bucket/", "../../archive"] {
+        assert_eq!(text.parse::<Location>().unwrap().to_string(), text);
+    }
+    assert_eq!("file:///a b".parse(), Ok(Location::Folder("/a b".into())));
+    for text in ["", "file://archive/x", "s3://", "s3:/bucket", "gs://bucket", "s3://id:key@bucket"]
+    {
+        assert!(text.parse::<Location>().is_err(), "{text}");
+    }
+    assert_eq!("1D".parse(), Ok(Retention::default()));
+    assert!(["29s", "30", "soon"].iter().all(|text| text.parse::<Retention>().is_err()));
+}

@@ -1,0 +1,169 @@
+//! The log keeps a window on its own disks, and serves what is older from the archive.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use alloy_primitives::Address;
+use kestrel::wallet::DEV_KEYS;
+use kestrel_protocol::{Role, log::GetLogStart};
+
+use crate::{
+    harness::{Devnet, eventually, kestrel, pay},
+    load::Load,
+};
+
+fn files_under(folder: &Path) -> Vec<PathBuf> {
+    let paths = folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+    let files = paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] });
+    let mut files: Vec<_> = files.collect();
+    files.sort();
+    files
+}
+
+/// A replica's segment files, each with its first position, the oldest first.
+fn segments(net: &Devnet, replica: &str) -> Vec<(u64, PathBuf)> {
+    let files = files_under(&net.node(replica).data_dir).into_iter();
+    let files = files.filter(|file| file.parent().unwrap().ends_with("segments"));
+    let numbered = files.filter_map(|file| Some((file.file_name()?.to_str()?.parse().ok()?, file)));
+    let mut segments: Vec<_> = numbered.collect();
+    segments.sort();
+    segments
+}
+
+fn flip_a_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+async fn log_start(net: &Devnet) -> u64 {
+    let log = net.acting_as("rpc-1").group(Role::Log);
+    log.call(&GetLogStart, Duration::from_secs(60)).await.unwrap().0
+}
+
+async fn until_dropped_everywhere(net: &Devnet) {
+    for replica in net.client.cluster.of_role(Role::Log) {
+        let is_dropped =
+            async || segments(net, &replica.name).first().filter(|it| it.0 > 0).map(drop);
+        eventually("the first segment go", is_dropped).await;
+    }
+}
+
+async fn until_status_says(net: &Devnet, words: &str) {
+    eventually(words, async || net.run(&["status"]).await.stdout.contains(words).then_some(()))
+        .await;
+}
+
+async fn until_logged(net: &Devnet, replicas: &[&str], words: &str) {
+    let has = |name: &&str| fs::read_to_string(net.node(name).log_file()).unwrap().contains(words);
+    eventually(words, async || replicas.iter().any(has).then_some(())).await;
+}
+
+async fn wipe(net: &mut Devnet, name: &str) {
+    net.kill(name).await;
+    fs::remove_dir_all(&net.node(name).data_dir).unwrap();
+    net.restart(name);
+    net.until_ready(name).await;
+}
+
+#[tokio::test]
+async fn history_outlasts_the_window_and_a_bad_archive_costs_only_disk() {
+    let mut net = Devnet::start(&["--retain", "30s"]).await;
+    let [archive, away] = [".kestrel/archive", "away"].map(|path| net.home().join(path));
+    let load = Load::start(&net.client).await;
+    load.verify(&net.client).await;
+    // This one's checkpoint will be older than the window.
+    net.kill("verifier-1").await;
+
+    // An object that is damaged while the replicas still have it is mended before they drop theirs.
+    let is_whole = |path: &PathBuf| !path.to_string_lossy().contains('#');
+    let first =
+        eventually("an upload", async || files_under(&archive).into_iter().filter(is_whole).nth(1))
+            .await;
+    let first = files_under(first.parent().unwrap()).remove(0);
+    let whole = fs::read(&first).unwrap();
+    assert!(whole == fs::read(&segments(&net, "log-2")[0].1).unwrap(), "it is the replicas' file");
+    flip_a_bit(&first);
+    until_dropped_everywhere(&net).await;
+    assert!(fs::read(&first).unwrap() == whole);
+
+    fs::rename(&archive, &away).unwrap();
+    until_status_says(&net, "the archive cannot be used").await;
+    let start = log_start(&net).await;
+    net.restart("verifier-1");
+    net.until_ready("verifier-1").await;
+    wipe(&mut net, "builder-1").await;
+    wipe(&mut net, "rpc-2").await;
+    pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
+    assert_eq!(log_start(&net).await, start);
+    assert!(!archive.exists());
+
+    flip_a_bit(&away.join(first.strip_prefix(&archive).unwrap()));
+    fs::rename(&away, &archive).unwrap();
+    let mend = async {
+        until_logged(&net, &["log-1", "log-2", "log-3"], "in the archive is damaged").await;
+        fs::write(&first, whole).unwrap();
+    };
+    tokio::join!(net.run(&["audit"]), mend).0.succeeded();
+    eventually("more to be dropped", async || (log_start(&net).await > start).then_some(())).await;
+
+    // A backup has the window, and the hashes of what is before it. The others copy that window.
+    net.run(&["backup", "monday"]).await.succeeded();
+    crate::restoring::restore(&mut net).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+    pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
+    assert!(["log-1", "log-2", "log-3"].iter().all(|name| segments(&net, name)[0].0 > start));
+    net.run(&["audit"]).await.succeeded();
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_a_segment_that_nobody_reads_stops_its_replica_which_is_then_refilled() {
+    let mut net = Devnet::start(&["--retain", "30s"]).await;
+    let load = Load::start(&net.client).await;
+    // With no archive to take it, the segment stays.
+    fs::remove_dir_all(net.home().join(".kestrel/archive")).unwrap();
+    let sealed = async || segments(&net, "log-2").into_iter().rev().nth(1);
+    let (_, sealed) = eventually("a sealed segment", sealed).await;
+    net.kill("log-2").await;
+    flip_a_bit(&sealed);
+    net.restart("log-2");
+    until_logged(&net, &["log-2"], "does not match its checksum").await;
+    wipe(&mut net, "log-2").await;
+    load.verify(&net.client).await;
+    net.run(&["audit"]).await.succeeded();
+}
+
+#[tokio::test]
+async fn a_bad_archive_or_window_is_refused_by_name() {
+    let home = tempfile::tempdir().unwrap();
+    let devnet = async |flag| kestrel(home.path(), &["devnet", "--base-port=0", flag]).await;
+    devnet("--retain=5s").await.failed_naming(&["--retain", "30s"]);
+    devnet("--archive=ftp://archive").await.failed_naming(&["--archive", "s3://"]);
+    fs::write(home.path().join("file"), "").unwrap();
+    devnet("--archive=file/archive").await.failed_naming(&["--archive", "cannot make"]);
+}
+
+#[tokio::test]
+#[ignore = "needs the S3 server that tests/s3/run starts"]
+async fn a_bucket_serves_what_the_replicas_have_dropped() {
+    let mut net = Devnet::start(&["--retain", "30s", "--archive", "s3://kestrel/devnet"]).await;
+    Load::start(&net.client).await.verify(&net.client).await;
+    until_dropped_everywhere(&net).await;
+    net.run(&["audit"]).await.succeeded();
+
+    let server =
+        std::env::var("S3_SERVER_PID").unwrap().parse().map(nix::unistd::Pid::from_raw).unwrap();
+    nix::sys::signal::kill(server, nix::sys::signal::Signal::SIGSTOP).unwrap();
+    until_status_says(&net, "the archive cannot be used").await;
+    let start = log_start(&net).await;
+    wipe(&mut net, "builder-1").await;
+    pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
+    assert_eq!(log_start(&net).await, start);
+    nix::sys::signal::kill(server, nix::sys::signal::Signal::SIGCONT).unwrap();
+    eventually("more to be dropped", async || (log_start(&net).await > start).then_some(())).await;
+    net.run(&["audit"]).await.succeeded();
+}

@@ -1,0 +1,101 @@
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_archive::{Archive, Location};
+use kestrel_net::CallError;
+
+use super::*;
+use crate::{
+    Command, Request,
+    fixtures::{InMemory, params, tx},
+    history::{self, Found},
+    reader::Reader,
+};
+
+/// Three sealed segments of 40 records each, and an open one.
+fn filled(restarts: bool) -> (InMemory, Vec<Segment>) {
+    let mut log = InMemory::before_the_first_cut(params());
+    for id in 0..65 {
+        log.append(id, vec![tx(id, 5_000), tx(id + 100, 5_000)], 0);
+        if restarts {
+            log.restart();
+        }
+    }
+    let sealed: Vec<_> = sealed(&log.tables, Position(0)).collect();
+    assert!(sealed.iter().map(|segment| segment.end.0).eq([40, 80, 120]));
+    (log, sealed)
+}
+
+fn ask(log: &mut InMemory, request: fn(Position) -> Request, first: u64) -> (u64, u64) {
+    log.apply(100, Command::V2(request(Position(first))));
+    log.restart();
+    let Segments { archived_end, kept_from, .. } = log.log.segments.unwrap();
+    (archived_end.0, kept_from.0)
+}
+
+#[test]
+fn segments_do_not_depend_on_restarts_and_their_hashes_are_chained() {
+    let [(log, sealed), (_, restarted)] = [false, true].map(filled);
+    assert_eq!(sealed, restarted);
+    assert!(sealed.windows(2).all(|pair| pair[1].hash_before == pair[0].hash));
+    assert!(sealed.iter().all(|segment| segment.file(&log.tables).len() as u64 == segment.bytes));
+}
+
+#[test]
+fn a_file_passes_only_as_its_own_segment_and_only_unchanged() {
+    let (log, sealed) = filled(false);
+    let file = sealed[1].file(&log.tables);
+    assert_eq!(sealed[1].check(&file.clone().into()).unwrap().len(), 20);
+    assert!(sealed[0].check(&file.clone().into()).is_none());
+    for place in (0..40).chain((40..file.len()).step_by(997)) {
+        let mut flipped = file.clone();
+        flipped[place] ^= 1;
+        assert!(sealed[1].check(&flipped.into()).is_none());
+        assert!(sealed[1].check(&Bytes::copy_from_slice(&file[..place])).is_none());
+    }
+}
+
+#[test]
+fn only_the_oldest_segment_is_dropped_and_only_after_it_was_archived() {
+    let (mut log, _) = filled(false);
+    assert_eq!(ask(&mut log, Request::Drop, 0), (0, 0));
+    assert_eq!(ask(&mut log, Request::Archived, 40), (0, 0));
+    for (first, archived_end) in [(0, 40), (0, 40), (41, 40), (40, 80), (80, 120), (120, 120)] {
+        assert_eq!(ask(&mut log, Request::Archived, first), (archived_end, 0));
+    }
+    for (first, kept_from) in [(40, 0), (0, 40), (0, 40), (40, 80), (80, 120), (120, 120)] {
+        assert_eq!(ask(&mut log, Request::Drop, first), (120, kept_from));
+    }
+    assert!(matches!(history::find(&log.tables, Position(119)), Found::Archived(_)));
+    assert_eq!(log.records(120).len(), 10);
+    // A stale rpc node reports a head that has been dropped.
+    log.append(100, vec![tx(1, 9)], 7);
+    for first in [120, 120, 131] {
+        ask(&mut log, Request::Seal, first);
+    }
+    assert!(sealed(&log.tables, Position(120)).map(|segment| segment.end.0).eq([131]));
+}
+
+#[tokio::test]
+async fn dropped_records_come_from_the_archive_or_not_at_all() {
+    let ((mut log, sealed), dir) = (filled(false), tempfile::tempdir().unwrap());
+    let archive = Archive::open(&Location::Folder(dir.path().into()), "log").unwrap();
+    let records = log.records(0);
+    let mut files = Vec::from_iter(sealed.iter().map(|segment| segment.file(&log.tables)));
+    files[1][9_000] ^= 1;
+    for (segment, file) in sealed.iter().zip(&files[..2]) {
+        archive.store(&segment.name(), file.clone().into()).await.unwrap();
+    }
+    for request in [Request::Archived, Request::Drop] {
+        sealed.iter().for_each(|segment| _ = ask(&mut log, request, segment.first.0));
+    }
+    let reader = Reader::new(Arc::new(move || Box::new(log.tables.clone())), Some(archive));
+    for at in (0..40).chain(120..131) {
+        let found = reader.record_before(Position(at + 1)).await;
+        assert_eq!(found, Ok(records.get(at as usize).cloned()));
+    }
+    for (at, problem) in [(50, "is damaged"), (90, "has no")] {
+        let found = reader.record_before(Position(at)).await;
+        assert!(matches!(found, Err(CallError::Unavailable(why)) if why.contains(problem)));
+    }
+}

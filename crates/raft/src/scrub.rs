@@ -1,0 +1,71 @@
+//! Reads the tables' files against their checksums, so that damage is found while other members
+//! still have good copies, and not when the rows are needed.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use kestrel_disk::{FileId, Files};
+use kestrel_net::{CallError, blocking};
+use tokio::time::sleep;
+
+use crate::{Machine, Replica, store::disk::Disk};
+
+const FIRST_PASS_AFTER: Duration = Duration::from_secs(10);
+const BETWEEN_PASSES: Duration = Duration::from_secs(6 * 3600);
+const BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+/// Listed files stay on disk even if the store has done with them, so the list is soon made anew.
+const LIST_LASTS: Duration = Duration::from_secs(60);
+const RETRY_AFTER: Duration = Duration::from_secs(10);
+
+/// Damage stops the process.
+pub async fn run<M: Machine>(replica: &Replica<M>) -> ! {
+    sleep(FIRST_PASS_AFTER).await;
+    let mut last = None;
+    loop {
+        match some_files(replica.0.applier.disk(), &mut last).await {
+            Ok(()) if last.is_some() => {}
+            Ok(()) => {
+                metrics::counter!("kestrel_raft_scrubs_total").increment(1);
+                sleep(BETWEEN_PASSES).await;
+            }
+            Err(error) => {
+                tracing::warn!(%error, "the scrub passes over a file that it cannot read");
+                metrics::counter!("kestrel_raft_scrub_failures_total").increment(1);
+                sleep(RETRY_AFTER).await;
+            }
+        }
+    }
+}
+
+/// Checks the files that follow `last` in the order of their IDs, and clears it at their end.
+async fn some_files(disk: Arc<Disk>, last: &mut Option<FileId>) -> Result<(), CallError> {
+    let (listed, of) = (Instant::now(), disk.clone());
+    let files = Arc::new(blocking(move || of.files()).await?);
+    let mut ids: Vec<_> = files.ids().filter(|id| Some(*id) > *last).collect();
+    ids.sort();
+    let checked = async {
+        for id in ids {
+            *last = Some(id);
+            let (disk, files) = (disk.clone(), files.clone());
+            blocking(move || check(&disk, &files, id)).await?;
+            sleep(Duration::from_secs_f64(id.bytes as f64 / BYTES_PER_SECOND)).await;
+            if listed.elapsed() >= LIST_LASTS {
+                return Ok(());
+            }
+        }
+        *last = None;
+        Ok(())
+    };
+    let checked = checked.await;
+    // Letting go of them can delete files.
+    blocking(move || drop((files, disk))).await;
+    checked
+}
+
+fn check(disk: &Disk, files: &Files, id: FileId) -> Result<(), CallError> {
+    let Some(mut file) = disk.or_decline(files.read(id))? else { return Ok(()) };
+    while disk.or_decline(file.next_piece())?.is_some() {}
+    Ok(())
+}
