@@ -14,16 +14,17 @@ from functools import partial
 from pathlib import Path
 
 from blackbox.checks import doctor, verdict
-from blackbox.faults import scenarios
+from blackbox.faults import forging, scenarios
 from blackbox.faults.devnet import Devnet
 from blackbox.faults.nemesis import Nemesis
 from blackbox.faults.stage import Stage
-from blackbox.load.books import read_head
 from blackbox.load.crowd import CROWD, FIRST
 from blackbox.load.session import BANKS, Session
 from blackbox.recorder import Recorder, StallError
 
 ROOT = Path(__file__).resolve().parents[3]
+# How far a group's time may be from this machine's: on a devnet of our own, and elsewhere.
+OWN_SKEW_MS, OUTSIDE_SKEW_MS = 250, 5000
 
 
 def devnet_flags(args: argparse.Namespace) -> list[str]:
@@ -31,12 +32,15 @@ def devnet_flags(args: argparse.Namespace) -> list[str]:
         f"--ledgers {args.replicas} --logs {args.replicas} --builders 2 --rpcs 2"
         f" --provers {args.provers}"
         f" --confirmers 2 --verifiers 2 --banks {BANKS + 2} --wallets {FIRST + CROWD}"
-        f" --block-time 400ms --proof-latency {args.proof} --hold-time {args.hold}s"
+        f" --faults --block-time {args.interval}ms"
+        f" --proof-latency {args.proof} --hold-time {args.hold}s"
     ).split()
 
 
 def session_for(args: argparse.Namespace, recorder: Recorder) -> Session:
-    session = Session(recorder, args.seed, args.hold)
+    skew_ms = OWN_SKEW_MS if args.command == "run" else OUTSIDE_SKEW_MS
+    times = {"holdMs": 1000 * args.hold, "intervalMs": args.interval, "skewMs": skew_ms}
+    session = Session(recorder, args.seed, times)
     if args.crowd:
         session.add_crowd(args.crowd)
     return session
@@ -59,12 +63,10 @@ async def play(args: argparse.Namespace, devnet: Devnet, recorder: Recorder) -> 
     async with asyncio.TaskGroup() as group:
         supervisor = group.create_task(nemesis.supervise())
         await session.prepare()
-        early_head = await read_head(session.world)
-        await scenarios.save_ledgers(stage)
-        block_with_legs = await session.first_withdrawals()
+        early_head, block_with_legs = await forging.save_ledgers(stage)
         await session.play(faults(), args.pace)
         await session.finish()
-        await scenarios.forge_on_early_ledgers(stage, early_head, block_with_legs)
+        await forging.forge_on_early_ledgers(stage, early_head, block_with_legs)
         supervisor.cancel()
 
 
@@ -89,7 +91,7 @@ async def record_cluster(args: argparse.Namespace) -> None:
     session = session_for(args, recorder)
     try:
         await session.prepare()
-        await session.first_withdrawals()
+        await session.wallets[0].finalize(session.first_withdrawals())
         print("The load has started.", flush=True)
         await session.play(asyncio.sleep(args.seconds), args.pace)
         await session.finish()
@@ -115,12 +117,13 @@ def arguments() -> argparse.Namespace:
     )
     record.add_argument("cluster", type=Path, help="its cluster.json")
     record.add_argument("record", type=Path, help="the file to write")
-    for command, hold_s in ((run, 8), (record, 60)):
+    for command, hold_s, interval_ms in ((run, 8, 400), (record, 60, 2000)):
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--seconds", type=float, default=60)
         command.add_argument("--pace", type=float, default=1, help="1 is about 500 calls a second")
         command.add_argument("--crowd", type=int, default=0, help="add bursts of this many tx/s")
         command.add_argument("--hold", type=int, default=hold_s, help="the hold time, in seconds")
+        command.add_argument("--interval", type=int, default=interval_ms, help="of blocks, in ms")
     check = commands.add_parser("check", help="check a record")
     check.add_argument("record", type=Path)
     check.add_argument("--doctor", action="store_true", help="also show that each check can fail")

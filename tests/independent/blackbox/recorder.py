@@ -35,8 +35,12 @@ def request(method: str, *params: Json) -> Json:
     return {"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
 
 
+def is_accepted(send: Json) -> bool:
+    return "result" in send or send.get("error", {}).get("message", "").startswith("already known")
+
+
 def is_definite(call: Json) -> bool:
-    return "result" in call or ("error" in call and call["error"]["code"] not in OPEN_CODES)
+    return is_accepted(call) or ("error" in call and call["error"]["code"] not in OPEN_CODES)
 
 
 class Recorder:
@@ -66,12 +70,18 @@ class Recorder:
         return list(self.cluster["ledger" if method.startswith("harrowgate_") else "rpc"])
 
     async def post(self, url: str, party: str | None, body: Json, limit_s: float) -> Json:
+        return (await self.exchange(url, party, body, limit_s))[0]
+
+    async def exchange(
+        self, url: str, party: str | None, body: Json, limit_s: float
+    ) -> tuple[Json, bool]:
+        """The reply, and whether it is marked stale."""
         timeout = aiohttp.ClientTimeout(total=limit_s)
         sent = self.session.post(url, json=body, headers=self.headers(party), timeout=timeout)
         async with sent as reply:
             if reply.content_type != "application/json":
                 raise aiohttp.ClientError(f"HTTP {reply.status}")
-            return await reply.json()
+            return await reply.json(), reply.headers.get("Kestrel-Stale") == "true"
 
     async def call(
         self, method: str, *params: Json, party: str | None = None, url: str = "", **tags: Json
@@ -80,7 +90,8 @@ class Recorder:
         url = url or self.random.choice(self.endpoints(method))
         call = {"t0": now(), "url": url, "party": party, "method": method, "params": params, **tags}
         try:
-            reply = await self.post(url, party, request(method, *params), ATTEMPT_S)
+            body = request(method, *params)
+            reply, call["stale"] = await self.exchange(url, party, body, ATTEMPT_S)
             call |= {key: reply[key] for key in ("result", "error") if key in reply}
         except aiohttp.ClientConnectorError:
             call["lost"] = "unsent"
@@ -105,7 +116,7 @@ class Recorder:
         ]
         answers, lost = {}, "no reply with its ID"
         try:
-            replies = await self.post(url, None, body, ATTEMPT_S)
+            replies, common["stale"] = await self.exchange(url, None, body, ATTEMPT_S)
             self.write("batch", url=url, asked=ids, answered=[reply["id"] for reply in replies])
             answers = {reply.pop("id"): reply for reply in replies}
         except aiohttp.ClientConnectorError:

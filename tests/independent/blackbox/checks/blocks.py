@@ -2,12 +2,11 @@
 
 import math
 from collections import defaultdict
-from itertools import pairwise
 
 from eth_abi.abi import encode
 from eth_utils.crypto import keccak
 
-from blackbox.checks.record import Findings, Record, num
+from blackbox.checks.record import BASE_FEE, Findings, Record, num
 from blackbox.recorder import Json
 
 WITHDRAWAL = keccak(b"Withdrawal(bytes32,address,bytes32,string,uint256)")
@@ -27,7 +26,7 @@ def blocks_are_well_formed(record: Record) -> Findings:
         wanted = {
             "hash": "0x" + keccak(hexstr=commit["submission"]["header"]).hex(),
             "parentHash": commit["parentHash"],
-            "baseFeePerGas": "0x0",
+            "baseFeePerGas": hex(BASE_FEE),
             "miner": record.opening["operator"],
             "gasUsed": hex(sum(num(receipt["gasUsed"]) for receipt in own)),
         }
@@ -35,9 +34,6 @@ def blocks_are_well_formed(record: Record) -> Findings:
             yield f"block {block['number']} should have {wanted}"
         if [num(receipt["transactionIndex"]) for receipt in own] != list(range(len(own))):
             yield f"block {block['number']} has receipts out of place"
-    for parent, child in pairwise(blocks):
-        if num(child["timestamp"]) < num(parent["timestamp"]):
-            yield f"time goes back in block {child['number']}"
     sizes = {block["number"]: len(block["transactions"]) for block in blocks}
     for receipt in filter(None, receipts.values()):
         inside = num(receipt["transactionIndex"]) < sizes[receipt["blockNumber"]]

@@ -2,12 +2,14 @@
 
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
-from blackbox.checks.record import Findings, Record, num
+from blackbox.checks.record import BASE_FEE, GWEI, Findings, Record, num, tip_of
 from blackbox.recorder import Json
 
 SUPPLY = 2**126
+# Where base fees wait for a withdrawal. It is no account.
+UNPAID = "unpaid fees"
 SET_ASIDE = ("created", "topped_up", "deposit_created")
 FINAL_STATES = ("revoked", "expired", "spent", "claimed", "cancelled")
 
@@ -22,8 +24,8 @@ def cash_of(banks: Iterable[Json]) -> int:
 
 def payments_of(record: Record, tx: Json) -> list[tuple[str, int]]:
     """Whom an included transaction's sender pays, and how much."""
-    fee = num(record.kestrel["receipts"][tx["hash"]]["gasUsed"]) * tx["price"]
-    payments = [(record.opening["operator"], fee)]
+    gas = num(record.kestrel["receipts"][tx["hash"]]["gasUsed"])
+    payments = [(record.opening["operator"], gas * tip_of(tx)), (UNPAID, gas * BASE_FEE)]
     if record.succeeded(tx) and tx["legs"]:
         payments.append((record.opening["gateway"], -net_deposits(tx["legs"])))
     elif record.succeeded(tx) and tx["to"]:
@@ -31,33 +33,54 @@ def payments_of(record: Record, tx: Json) -> list[tuple[str, int]]:
     return payments
 
 
+def steps(record: Record) -> Iterator[tuple[int, Json, list[tuple[str, int]]]]:
+    """Each block's transactions, then its withdrawal as `None`, with their changes to balances."""
+    for block in record.kestrel["blocks"]:
+        number = num(block["number"])
+        for tx in map(record.signed.__getitem__, block["transactions"]):
+            payments = payments_of(record, tx)
+            yield number, tx, [(tx["sender"], -sum(cash for _, cash in payments)), *payments]
+        if paid := sum(GWEI * num(withdrawal["amount"]) for withdrawal in block["withdrawals"]):
+            yield number, None, [(record.opening["operator"], paid)]
+
+
 def balance_history(record: Record) -> dict[str, list[tuple[int, int]]]:
     """Each account's balance after each change, with the block that made the change."""
     opening = record.opening["accounts"]
     history = defaultdict(lambda: [(0, 0)], {a: [(0, cash)] for a, (cash, _) in opening.items()})
-    for number, tx in record.included:
-        for payee, amount in payments_of(record, tx):
-            for account, change in ((payee, amount), (tx["sender"], -amount)):
-                history[account].append((number, history[account][-1][1] + change))
+    for number, _, changes in steps(record):
+        for account, change in changes:
+            history[account].append((number, history[account][-1][1] + change))
     return history
+
+
+def burnt_fees_reach_the_operator(record: Record) -> Findings:
+    """P8: a block pays out the whole gwei of burnt base fees, and its manifest has the rest."""
+    unpaid = num(record.opening["unpaidFees"])
+    for block, commit in zip(record.kestrel["blocks"], record.harrowgate["commits"], strict=True):
+        gwei, unpaid = divmod(unpaid + BASE_FEE * num(block["gasUsed"]), GWEI)
+        wanted = [(block["number"], record.opening["operator"], hex(gwei))] if gwei else []
+        paid = [(w["index"], w["address"], w["amount"]) for w in block["withdrawals"]]
+        left = num(commit["submission"]["manifest"]["unpaidFees"])
+        if (paid, left) != (wanted, unpaid):
+            yield f"block {block['number']} paid {paid} and left {left}, not {wanted} and {unpaid}"
 
 
 def only_the_poor_are_refused(record: Record) -> Findings:
     """What ran could be afforded at its turn, and what was refused for funds could not."""
     balances = Counter({a: cash for a, (cash, _) in record.opening["accounts"].items()})
-    for _, tx in record.included:
-        if tx["cost"] > balances[tx["sender"]]:
+    for _, tx, changes in steps(record):
+        if tx and tx["cost"] > balances[tx["sender"]]:
             yield f"{tx} ran on a balance of {balances[tx['sender']]}"
-        for payee, amount in payments_of(record, tx):
-            balances[payee] += amount
-            balances[tx["sender"]] -= amount
+        for account, change in changes:
+            balances[account] += change
     history = balance_history(record)
     for hash_, status in record.kestrel["statuses"].items():
         if status and status.get("reason") == "insufficient_funds":
             tx, number = record.signed[hash_], num(status["blockNumber"])
-            changes = history[tx["sender"]]
-            first, end = (bisect_left(changes, (block,)) for block in (number, number + 1))
-            if tx["cost"] <= min(cash for _, cash in changes[first - 1 : end]):
+            past = history[tx["sender"]]
+            first, end = (bisect_left(past, (block,)) for block in (number, number + 1))
+            if tx["cost"] <= min(cash for _, cash in past[first - 1 : end]):
                 yield f"{tx} could be afforded all through block {number}"
 
 
@@ -70,7 +93,10 @@ def wallets_reconcile(record: Record) -> Findings:
     accounts: dict[str, list[int]] = defaultdict(lambda: [0, 0])
     accounts.update({address: list(pair) for address, pair in opening["accounts"].items()})
     blocks = {num(block["number"]): block for block in record.kestrel["blocks"]}
-    for number, tx in record.included:
+    for number, tx, changes in steps(record):
+        if not tx:
+            accounts[opening["operator"]][0] += changes[0][1]
+            continue
         receipt, sender = record.kestrel["receipts"][tx["hash"]], accounts[tx["sender"]]
         if tx["nonce"] != sender[1]:
             yield f"{tx} ran at nonce {sender[1]}"
@@ -78,14 +104,13 @@ def wallets_reconcile(record: Record) -> Findings:
         if tx["watches"]:
             clock = number << 64 | num(blocks[number]["timestamp"])
             truth = accounts[tx["watches"]][0] if num(tx["watches"]) else clock
-            truth -= tx["gas"] * tx["price"] if tx["watches"] == tx["sender"] else 0
+            truth -= tx["gas"] * (tip_of(tx) + BASE_FEE) if tx["watches"] == tx["sender"] else 0
             if [num(data) for data in receipt["logs"]] != [truth]:
                 yield f"{tx} saw {receipt['logs']}, and should have seen {truth:#x}"
         if record.succeeded(tx) and not tx["to"]:
             accounts[receipt["contractAddress"].lower()][1] = 1
-        for payee, amount in payments_of(record, tx):
-            sender[0] -= amount
-            accounts[payee][0] += amount
+        for account, change in changes:
+            accounts[account][0] += change
     for address, found in record.kestrel["accounts"].items():
         if found != accounts[address]:
             yield f"{address} has balance and nonce {found}, and should have {accounts[address]}"
@@ -161,7 +186,7 @@ def legs_settle_only_on_live_cash(record: Record) -> Findings:
 
 def legs_keep_to_their_terms(record: Record) -> Findings:
     """P8: a leg pays its allocation's recipient, comes from its drawer, and avoids frozen banks."""
-    terms = {c["result"]["id"]: c["result"] for c in record.applied if "create" in c["method"]}
+    terms = record.terms
     for commit in record.harrowgate["commits"]:
         for leg in commit["legs"]:
             if leg["kind"] == "deposit":

@@ -1,7 +1,7 @@
 """The head, finality and the commit: P1, P2, P3 and P5."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from blackbox.checks.record import Findings, HighWater, Record, num
 from blackbox.recorder import Json, is_definite
@@ -43,15 +43,19 @@ def legs_settle_once(record: Record) -> Findings:
 
 
 def only_a_used_id_reverts(record: Record) -> Findings:
-    """P1: the gateway reverts on a used ID or an empty amount. A refusal uses up no ID."""
-    used: set[str] = set()
+    """P1: the gateway reverts on an ID that it remembers, or no amount. A refusal uses up no ID."""
+    slots: dict[str, str] = {}
     for _, tx in record.included:
-        ids = {leg["id"] for leg in tx["legs"]}
-        good = len(ids - used) == len(tx["legs"]) and all(num(g["amount"]) for g in tx["legs"])
+        written: dict[str, str] = {}
+        good = True
+        for leg in tx["legs"]:
+            slot = leg["id"][-4:]
+            good &= written.get(slot, slots.get(slot)) != leg["id"] and num(leg["amount"]) > 0
+            written[slot] = leg["id"]
         if good != record.succeeded(tx):
             yield f"{tx} should have {'succeeded' if good else 'reverted'}"
         if good:
-            used |= ids
+            slots |= written
 
 
 def head_advances_by_one(record: Record) -> Findings:
@@ -77,6 +81,10 @@ def finality_claims(record: Record) -> Iterator[tuple[Json, int, str]]:
     """Every reply or push in which Kestrel called a block final."""
     for call in record.answered("eth_getBlockByNumber"):
         yield call, num(call["result"]["number"]), call["result"]["hash"]
+    for call in record.answered("eth_blockNumber"):
+        # The books are closed on a chain that goes on making empty blocks.
+        if num(call["result"]) in record.hashes:
+            yield call, num(call["result"]), record.hashes[num(call["result"])]
     for call in record.answered("eth_getTransactionReceipt") + record.answered(
         "kestrel_getTransactionStatus"
     ):
@@ -128,25 +136,39 @@ def finalized_never_runs_ahead(record: Record) -> Findings:
             yield f"Kestrel had already finalized {claimed.before(call['t0'])}: {call}"
 
 
-def finalized_never_goes_back(record: Record) -> Findings:
-    """P3: at one node, across restarts, neither the head nor a final outcome is taken back."""
-    claimed = heads_claimed(record)
-    for call in record.answered("eth_getBlockByNumber"):
-        if num(call["result"]["number"]) < (before := claimed[call["url"]].before(call["t0"])):
-            yield f"this node had already finalized {before}: {call}"
+def reads_behind(record: Record, floor: Callable[[Json], int]) -> Findings:
+    """Reads of the head, a nonce or an outcome that lack a block at or below their floor."""
+    heads = [(c, c["result"]["number"]) for c in record.answered("eth_getBlockByNumber")]
+    for call, number in heads + [(c, c["result"]) for c in record.answered("eth_blockNumber")]:
+        if num(number) < floor(call):
+            yield f"block {floor(call)} was final already: {call}"
     runs_in = {(tx["sender"], tx["nonce"]): number for number, tx in record.included}
     for call in record.nonces(*COMMITTED):
         number = runs_in.get((call["params"][0], num(call["result"])))
-        if number and number <= claimed[call["url"]].before(call["t0"]):
-            yield f"this node had already finalized the nonce's block, {number}: {call}"
+        if number and number <= floor(call):
+            yield f"the nonce's block, {number}, was final already: {call}"
     for call in (
         record.calls["kestrel_getTransactionStatus"] + record.calls["eth_getTransactionReceipt"]
     ):
         final = record.kestrel["receipts"][call["params"][0]]
-        due = final and num(final["blockNumber"]) <= claimed[call["url"]].before(call["t0"])
+        due = final and num(final["blockNumber"]) <= floor(call)
         shown = (call.get("result") or {}).get("status") in ("0x0", "0x1", "finalized", "refused")
         if due and "result" in call and not shown:
-            yield f"this node had already finalized its block, {final['blockNumber']}: {call}"
+            yield f"its block, {final['blockNumber']}, was final already: {call}"
+
+
+def finalized_never_goes_back(record: Record) -> Findings:
+    """P3: at one node, across restarts, neither the head nor a final outcome is taken back."""
+    claimed = heads_claimed(record)
+    yield from reads_behind(record, lambda call: claimed[call["url"]].before(call["t0"]))
+
+
+def unmarked_reads_never_go_back(record: Record) -> Findings:
+    """P3: a reply that is not marked stale has every block that any node had called final."""
+    claimed = HighWater((call["t"], number) for call, number, _ in finality_claims(record))
+    yield from reads_behind(
+        record, lambda call: -1 if call.get("stale") else claimed.before(call["t0"])
+    )
 
 
 def forgeries_are_rejected(record: Record) -> Findings:

@@ -11,10 +11,13 @@ from blackbox.checks import (
     cash,
     chain,
     drafts,
+    holds,
     operator,
     pending,
     probes,
+    refusals,
     state,
+    times,
     transactions,
     verdict,
 )
@@ -59,7 +62,7 @@ def lies_about_the_chain(record: Record) -> Iterator[Lie]:
 def lies_about_blocks(record: Record) -> Iterator[Lie]:
     books = record.kestrel
     yield blocks.blocks_are_well_formed, books["blocks"][0], "gasUsed", "0x1"
-    yield blocks.blocks_are_well_formed, books["blocks"][-1], "timestamp", "0x1"
+    yield times.timestamps_keep_their_rules, books["blocks"][-1], "timestamp", "0x1"
     yield blocks.the_gateway_shows_the_settled_legs, books, "logs", books["logs"][1:]
     yield blocks.the_gateway_shows_the_settled_legs, books, "runningHash", OTHER
     heads = max(blocks.subscriptions(record, "newHeads"), key=len)
@@ -100,7 +103,7 @@ def lies_about_transactions(record: Record) -> Iterator[Lie]:
     yield transactions.outages_read_unknown, record.notes("outage noticed")[0], "t", 0
     for reason in ("allocation_revoked", "nonce_gap", "earlier_transaction_refused"):
         refusal = statuses[payment] | {"status": "refused", "reason": reason}
-        yield transactions.refusals_have_a_cause, statuses, payment, refusal
+        yield refusals.refusals_have_a_cause, statuses, payment, refusal
     yield transactions.order_is_arrival_order, record.sends[payment][0], "t0", math.inf
     yield transactions.the_door_names_each_flaw, record.signed[payment], "flaw", "underpriced"
     push = record.pushes["outcomes"][0]
@@ -109,6 +112,49 @@ def lies_about_transactions(record: Record) -> Iterator[Lie]:
     refusal = next(status for status in statuses.values() if status and "nextNonce" in status)
     yield transactions.refusals_give_the_next_nonce, refusal, "nextNonce", OTHER
     yield transactions.early_nonces_wait, record.lines["refusing"][0], "reason", "nonce_gap"
+
+
+def lies_about_holds(record: Record) -> Iterator[Lie]:
+    statuses, check = record.kestrel["statuses"], refusals.refusals_have_a_cause
+    # A leg that settled could settle, even if it took its allocation's last unit.
+    spent = {id_ for id_, story in record.stories.items() if len(story) <= 4}
+    spent &= {a["id"] for a in record.harrowgate["allocations"] if a["state"] == "spent"}
+    last = next(
+        tx
+        for _, tx in record.included
+        if tx["payout"] and record.succeeded(tx) and tx["legs"][0]["allocation"] in spent
+    )
+    leg = {"index": "0x0", "caller": last["to"]}
+    for reason in ("allocation_insufficient", "already_settled", "allocation_expired"):
+        denial = statuses[last["hash"]] | {"status": "refused", "reason": reason, "leg": leg}
+        yield check, statuses, last["hash"], denial
+    yield check, next(s["leg"] for _, s in record.refused if "leg" in s), "caller", OTHER
+    told = next(status for _, status, excused in holds.provisional(record) if not excused)
+    yield holds.refusing_changes_only_with_a_lost_block, told, "reason", "another reason"
+    read = record.answered("harrowgate_getAllocation")[0]["result"]
+    yield holds.every_hold_has_a_transaction, read, "held", OTHER
+    yield holds.every_hold_has_a_transaction, record.harrowgate["allocations"][0], "held", "0x1"
+    drawn = last["legs"][0]["allocation"]
+    yield holds.no_leg_is_held_too_late, record.terms[drawn], "expiresAt", "0x1"
+
+
+def lies_about_time_and_sends(record: Record) -> Iterator[Lie]:
+    head, payment = record.answered("harrowgate_getHead")[5], record.included[0][1]["hash"]
+    yield times.the_ledgers_time_never_leaps, head["result"], "time", OTHER
+    yield times.timestamps_keep_their_rules, record.sends[payment][0], "t0", head["t"] + 1000
+    block = record.kestrel["blocks"][0]
+    yield cash.burnt_fees_reach_the_operator, block, "gasUsed", hex(num(block["gasUsed"]) + 1)
+    read = next(c for c in reversed(record.answered("eth_blockNumber")) if not c["stale"])
+    yield chain.unmarked_reads_never_go_back, read, "result", "0x0"
+    sends = record.calls["eth_sendRawTransaction"]
+    low = next(c for c in sends if "error" in c and record.signed[c["hash"]]["flaw"])
+    yield transactions.a_nonce_too_low_is_final, low["error"], "data", {"reason": "nonce_too_low"}
+    quick = [
+        call
+        for call in sends
+        if "result" in call and call["t"] < record.first_sent[call["hash"]] + 0.4
+    ]
+    yield transactions.a_quick_repeat_is_no_success, quick[0], "hash", quick[1]["hash"]
 
 
 def lies_about_pending(record: Record) -> Iterator[Lie]:
@@ -233,6 +279,7 @@ def report(path: Path) -> bool:
     sources = [lies_about_the_chain, lies_about_blocks, lies_about_transactions]
     sources += [lies_about_cash, lies_about_banks, lies_about_the_operator]
     sources += [lies_about_batches, lies_about_drafts, lies_about_pending, lies_about_state]
+    sources += [lies_about_holds, lies_about_time_and_sends]
     lies = [lie for source in sources for lie in source(Record(lines))]
     missed = [check.__name__ for check in verdict.CHECKS if check not in {lie[0] for lie in lies}]
     for check, thing, key, value in lies:

@@ -18,6 +18,11 @@ def storage_is_written_in_order(record: Record) -> Findings:
                 yield f"{tx} counted {logs}, and should have counted {counts[tx['slot']]}"
 
 
+def identity(block: Json) -> tuple[str, ...]:
+    """A pending block shows no hash."""
+    return tuple(block[k] for k in ("parentHash", "extraData", "stateRoot", "transactionsRoot"))
+
+
 def lost_blocks(record: Record) -> list[tuple[Json, list[str]]]:
     """Each block that was read and never committed, with its untouched transactions.
 
@@ -25,10 +30,11 @@ def lost_blocks(record: Record) -> list[tuple[Json, list[str]]]:
     that the node then had. The block's parent may be lost too, and its heights filled differently.
     """
     heads, lost = heads_claimed(record), {}
+    committed = {identity(block) for block in record.kestrel["blocks"]}
     for call in record.proposals:
         block, head = call.get("result"), heads[call["url"]].before(call["t0"])
-        if block and record.hashes.get(num(block["number"])) != block["hash"]:
-            lost[block["hash"]] = block, head
+        if block and identity(block) not in committed:
+            lost[identity(block)] = block, head
     return [
         (block, [h for h in block["transactions"] if not is_touched(record, h, head)])
         for block, head in lost.values()
@@ -46,4 +52,4 @@ def lost_blocks_keep_their_order(record: Record) -> Findings:
     for block, untouched in lost_blocks(record):
         places = [place.get(hash_, -1) for hash_ in untouched]
         if -1 in places or places != sorted(places):
-            yield f"lost block {block['number']}, {block['hash']}, came back at {places}"
+            yield f"lost block {block['number']} came back at {places}"

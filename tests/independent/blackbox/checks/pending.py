@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from blackbox.checks.chain import heads_claimed
 from blackbox.checks.record import Findings, Record, num
-from blackbox.checks.transactions import SKEW_S, Excuses
+from blackbox.checks.refusals import Excuses
 from blackbox.recorder import Json
 
 
@@ -35,15 +35,14 @@ class Causes:
         self.doubtful: dict[str, float] = defaultdict(lambda: math.inf)
         seen = {x["hash"] for x in record.lines["refusing"] if x["reason"] != "nonce_used"}
         for hash_, tx in record.signed.items():
-            if tx["legs"] or hash_ in seen or hash_ not in record.ready:
+            if tx["legs"] or tx["payout"] or hash_ in seen or hash_ not in record.ready:
                 self.doubtful[tx["sender"]] = min(self.doubtful[tx["sender"]], tx["nonce"])
 
     def allow(self, hash_: str, reason: str) -> bool:
-        tx, sent_ms = self.record.signed[hash_], 1000 * (self.record.first_sent[hash_] - SKEW_S)
+        tx = self.record.signed[hash_]
         if reason == "earlier_transaction_refused":
             return bool(self.doubtful[tx["sender"]] < tx["nonce"])
-        denials = (self.excuses.of_leg(leg, sent_ms) for leg in tx["legs"])
-        return reason in self.UNTOLD or any(reason in reasons for reasons in denials)
+        return reason in self.UNTOLD or reason in self.excuses.in_lost_blocks(tx)
 
 
 def provisional_refusals(record: Record) -> dict[str, dict[str, list[Refusal]]]:

@@ -9,13 +9,20 @@ from functools import cached_property
 from itertools import accumulate
 from pathlib import Path
 
-from blackbox.recorder import Json
+from blackbox.checks import payouts
+from blackbox.recorder import Json, is_accepted
 
 Findings = Iterator[str]
+BASE_FEE, GWEI = 7, 10**9
 
 
 def num(quantity: str) -> int:
     return int(quantity, 16)
+
+
+def tip_of(tx: Json) -> int:
+    """What the operator gets for each gas. The load's fee caps never bind."""
+    return int(tx["price"]) - (BASE_FEE if tx["type"] < 2 else 0)
 
 
 def reason_of(call: Json) -> str | None:
@@ -65,6 +72,20 @@ class Record:
             self.pushes[push["topic"]].append(push)
         self.signed = {tx["hash"]: tx for tx in self.lines["signed"]}
         self.closing = {line["side"]: line["books"] for line in self.lines["closing"]}
+        # How many withdrawals the payout contract had made before each included transaction.
+        self.payout_counts: list[int] = []
+        if "rpc" in self.closing:
+            self.derive_payouts()
+
+    def derive_payouts(self) -> None:
+        """Gives each included call of the payout contract the leg that its turn calls for."""
+        count = self.opening["payouts"]
+        for number, tx in self.included:
+            self.payout_counts.append(count)
+            if tx["payout"]:
+                tx["legs"] = [payouts.leg(self.opening["chainId"], tx, count, number)]
+                count += self.succeeded(tx)
+        self.payout_counts.append(count)
 
     def answered(self, method: str) -> list[Json]:
         """Calls that got a result other than null, in the order of their replies."""
@@ -104,10 +125,8 @@ class Record:
     def refusals(self) -> dict[str, list[tuple[int, int]]]:
         """The nonce and the block of each sender's refused transactions."""
         refusals = defaultdict(list)
-        for hash_, status in self.kestrel["statuses"].items():
-            if status and status["status"] == "refused":
-                tx = self.signed[hash_]
-                refusals[tx["sender"]].append((tx["nonce"], num(status["blockNumber"])))
+        for tx, status in self.refused:
+            refusals[tx["sender"]].append((tx["nonce"], num(status["blockNumber"])))
         return refusals
 
     @cached_property
@@ -138,7 +157,35 @@ class Record:
     @cached_property
     def accepted(self) -> dict[str, float]:
         """When a wallet first heard that each hash was accepted."""
-        return {c["hash"]: c["t"] for c in reversed(self.answered("eth_sendRawTransaction"))}
+        sends = reversed(self.calls["eth_sendRawTransaction"])
+        return {call["hash"]: call["t"] for call in sends if is_accepted(call)}
+
+    @cached_property
+    def refused(self) -> list[tuple[Json, Json]]:
+        """Each refused transaction, with its status."""
+        statuses = self.kestrel["statuses"].items()
+        return [(self.signed[h], s) for h, s in statuses if s and s["status"] == "refused"]
+
+    @cached_property
+    def ledger_time(self) -> HighWater:
+        heads = self.answered("harrowgate_getHead")
+        return HighWater((call["t"], num(call["result"]["time"])) for call in heads)
+
+    @cached_property
+    def ledger_head(self) -> HighWater:
+        heads = self.answered("harrowgate_getHead")
+        return HighWater((call["t"], num(call["result"]["number"])) for call in heads)
+
+    @cached_property
+    def committed_at(self) -> dict[int, int]:
+        """The ledger's time at each commit."""
+        commits = (event for event in self.harrowgate["events"] if event["kind"] == "committed")
+        return {num(commit["blockNumber"]): num(commit["time"]) for commit in commits}
+
+    @cached_property
+    def terms(self) -> dict[str, Json]:
+        """Each allocation and deposit, as it was created."""
+        return {c["result"]["id"]: c["result"] for c in self.applied if "create" in c["method"]}
 
     @cached_property
     def ready(self) -> dict[str, float]:

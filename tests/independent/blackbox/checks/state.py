@@ -6,7 +6,7 @@ from collections import Counter
 from eth_utils.crypto import keccak
 
 from blackbox.checks.cash import balance_history
-from blackbox.checks.record import Findings, Record, num
+from blackbox.checks.record import BASE_FEE, Findings, Record, num, tip_of
 from blackbox.load.ethereum import ZERO, unrlp
 from blackbox.recorder import Json
 
@@ -88,5 +88,5 @@ def transactions_read_back_as_signed(record: Record) -> Findings:
     for _, tx in record.included:
         receipt = record.kestrel["receipts"][tx["hash"]]
         wanted = {"type": hex(tx["type"]), "from": tx["sender"]}
-        if receipt | wanted | {"effectiveGasPrice": hex(tx["price"])} != receipt:
+        if receipt | wanted | {"effectiveGasPrice": hex(tip_of(tx) + BASE_FEE)} != receipt:
             yield f"{tx} has the receipt {receipt}"

@@ -6,10 +6,12 @@ from collections import defaultdict
 from itertools import accumulate
 
 from blackbox.checks.record import Findings, Record, num, reason_of
-from blackbox.recorder import Json, is_definite
+from blackbox.recorder import is_accepted, is_definite
 
 # The ledger's clock and the recorder's may differ by this much.
 SKEW_S = 5
+# The 500 ms in which a resend is a repeat, less what the log's time may gain in them.
+REPEAT_S = 0.49
 CARRY_S, PARKED_BYTES, LEAST_PARKED_BYTES = 30, 32 * 2**20, 256
 
 
@@ -60,9 +62,8 @@ def sends_tell_the_truth(record: Record) -> Findings:
         refusals = [c["error"]["data"] for c in calls if reason_of(c) == "refused"]
         if any(data["refusalReason"] != (status or {}).get("reason") for data in refusals):
             yield f"{hash_} ended as {status}: {told}"
-        denials = [
-            c for c in calls if is_definite(c) and reason_of(c) != "refused" and "error" in c
-        ]
+        answers = filter(is_definite, calls)
+        denials = [c for c in answers if reason_of(c) != "refused" and not is_accepted(c)]
         if any(record.accepted.get(hash_, math.inf) < c["t0"] for c in denials):
             yield f"{hash_} was accepted, then turned away: {told}"
         in_doubt = any(
@@ -75,6 +76,26 @@ def sends_tell_the_truth(record: Record) -> Findings:
         ran = status and (not in_doubt or status["status"] == "finalized")
         if denials and hash_ not in record.accepted and not refusals and ran:
             yield f"{hash_} was turned away, yet ended as {status}: {told}"
+
+
+def a_quick_repeat_is_no_success(record: Record) -> Findings:
+    """Within 500 ms of the first copy, only one send gets the hash, at whichever nodes."""
+    for hash_, calls in record.sends.items():
+        end = record.first_sent[hash_] + REPEAT_S
+        if sum("result" in call and call["t"] < end for call in calls) > 1:
+            yield f"two equal payments both looked made: {calls}"
+
+
+def a_nonce_too_low_is_final(record: Record) -> Findings:
+    """`nonce_too_low` says that another transaction took the nonce, and was committed by then."""
+    took = {(tx["sender"], tx["nonce"]): (number, tx["hash"]) for number, tx in record.included}
+    for call in record.calls["eth_sendRawTransaction"]:
+        if reason_of(call) == "nonce_too_low":
+            tx = record.signed[call["hash"]]
+            number, winner = took.get((tx["sender"], tx["nonce"]), (0, tx["hash"]))
+            open_until = record.committed_at.get(number, 0) - record.opening["skewMs"]
+            if winner == tx["hash"] or 1000 * call["t"] < open_until:
+                yield f"the nonce went to {winner}, in block {number}: {call}"
 
 
 def the_door_names_each_flaw(record: Record) -> Findings:
@@ -95,74 +116,6 @@ def outages_read_unknown(record: Record) -> Findings:
             during = call["url"] == url and start["t"] < call["t0"] and call["t"] < end["t"]
             if during and call["result"]["status"] in ("accepted", "proposed"):
                 yield f"not unknown: {call}"
-
-
-class Excuses:
-    """Works out which reasons the record could justify for refusing a transaction."""
-
-    def __init__(self, record: Record) -> None:
-        self.record = record
-        creations = ("harrowgate_createAllocation", "harrowgate_createDeposit")
-        self.terms = {
-            c["result"]["id"]: c["result"] for c in record.applied if c["method"] in creations
-        }
-        self.took = {(tx["sender"], tx["nonce"]): number for number, tx in record.included}
-        self.refused = record.refusals
-        statements = record.harrowgate["updates"].items()
-        self.thaws = {b: [u for u in s if u["kind"] == "unfrozen"] for b, s in statements}
-
-    def of_nonce(self, tx: Json, number: int) -> set[str]:
-        sender, nonce = tx["sender"], tx["nonce"]
-        # `only_the_poor_are_refused` tests this reason.
-        found = {"insufficient_funds"}
-        if self.took.get((sender, nonce), math.inf) <= number:
-            found.add("nonce_used")
-        if nonce and self.took.get((sender, nonce - 1), math.inf) >= number:
-            found.add("nonce_gap")
-            if any(n < nonce and block <= number for n, block in self.refused[sender]):
-                found.add("earlier_transaction_refused")
-        if len(self.refused[sender]) >= 48:
-            found.add("drop_budget_spent")
-        return found
-
-    def of_leg(self, leg: Json, sent_ms: float) -> set[str]:
-        terms = self.terms.get(leg.get("allocation", leg["id"]))
-        if not terms:
-            return {"allocation_missing"}
-        story = self.record.stories[terms["id"]]
-        # Its states from the time of the send on.
-        since = story[max(0, sum(num(u["time"]) < sent_ms for u in story) - 1) :]
-        states = {update["state"] for update in since}
-        thaws = self.thaws[story[0]["owner"]] + self.thaws.get(terms.get("recipient"), [])
-        excuses = {"bank_frozen": any(num(thaw["time"]) > sent_ms for thaw in thaws)}
-        if leg["kind"] == "deposit":
-            excuses["deposit_missing"] = "cancelled" in states or "closing" in states
-            excuses["deposit_mismatch"] = leg["amount"] != terms["amount"]
-        else:
-            excuses |= {
-                "wrong_recipient": leg["recipient"] != terms["recipient"],
-                "wrong_drawer": terms["drawer"].lower() not in ("any", leg["sender"]),
-                "allocation_revoked": "revoked" in states,
-                "allocation_expired": "expiresAt" in terms
-                and bool(states & {"expired", "closing"}),
-                "allocation_not_accepted": bool(states & {"offered", "closing"}),
-                # Other legs' holds are hidden, so only a vast balance rules this out.
-                "allocation_insufficient": min(num(u["remaining"]) for u in since)
-                < 10**4 * num(leg["amount"]),
-            }
-        return {reason for reason, holds in excuses.items() if holds}
-
-
-def refusals_have_a_cause(record: Record) -> Findings:
-    """P6: only a transaction with a bad leg or nonce, or one behind it, is refused."""
-    excuses = Excuses(record)
-    for hash_, status in record.kestrel["statuses"].items():
-        if status and status["status"] == "refused":
-            tx, sent_ms = record.signed[hash_], 1000 * (record.first_sent[hash_] - SKEW_S)
-            found = excuses.of_nonce(tx, num(status["blockNumber"]))
-            found = found.union(*(excuses.of_leg(leg, sent_ms) for leg in tx["legs"]))
-            if status["reason"] not in found:
-                yield f"{tx} was refused with {status}; the record explains only {found}"
 
 
 def refusals_give_the_next_nonce(record: Record) -> Findings:

@@ -11,10 +11,13 @@ from blackbox.checks import (
     cash,
     chain,
     drafts,
+    holds,
     operator,
     pending,
     probes,
+    refusals,
     state,
+    times,
     transactions,
 )
 from blackbox.checks.record import Findings, Record, load
@@ -39,6 +42,7 @@ CHECKS: list[Check] = [
     chain.finalized_is_committed,
     chain.finalized_never_runs_ahead,
     chain.finalized_never_goes_back,
+    chain.unmarked_reads_never_go_back,
     chain.forgeries_are_rejected,
     chain.forged_next_blocks_are_rejected,
     chain.a_participant_stops_the_chain,
@@ -51,7 +55,14 @@ CHECKS: list[Check] = [
     transactions.sends_tell_the_truth,
     transactions.the_door_names_each_flaw,
     transactions.outages_read_unknown,
-    transactions.refusals_have_a_cause,
+    refusals.refusals_have_a_cause,
+    holds.refusing_changes_only_with_a_lost_block,
+    holds.every_hold_has_a_transaction,
+    holds.no_leg_is_held_too_late,
+    times.timestamps_keep_their_rules,
+    times.the_ledgers_time_never_leaps,
+    transactions.a_quick_repeat_is_no_success,
+    transactions.a_nonce_too_low_is_final,
     transactions.refusals_give_the_next_nonce,
     transactions.early_nonces_wait,
     transactions.order_is_arrival_order,
@@ -69,6 +80,7 @@ CHECKS: list[Check] = [
     drafts.storage_is_written_in_order,
     drafts.lost_blocks_keep_their_order,
     cash.wallets_reconcile,
+    cash.burnt_fees_reach_the_operator,
     cash.only_the_poor_are_refused,
     cash.backing_matches_the_coin,
     cash.statements_reconcile,
@@ -105,6 +117,13 @@ def describe(record: Record) -> None:
         f"{len(record.lines['revived'])} provisional refusals seen to end,"
         f" {len(pending.low_reads(record))} pending nonces that needed one,"
         f" {sum(nonce for nonce, _ in record.kestrel['delegates'].values())} delegations"
+    )
+    told = [excused for _, _, excused in holds.provisional(record)]
+    payouts = record.payout_counts[-1] - record.payout_counts[0]
+    print(
+        f"{told.count(False)} of {len(told)} `refusing` replies had to stand,"
+        f" {payouts} legs of the payout contract,"
+        f" {sum(bool(call.get('stale')) for call in record.lines['call'])} replies marked stale"
     )
     polled = record.answered("kestrel_getTransactionStatus")
     for title, words in (

@@ -30,6 +30,7 @@ class Node:
         self.name: str = entry["name"]
         self.role: str = entry["role"]
         self.data = Path(entry["dataDir"])
+        self.faults = Path(entry["config"]).with_name("faults")
         self.process = os.pidfd_open(entry["pid"])
         self.child: subprocess.Popen[bytes] | None = None
         self.should_run = True
@@ -60,6 +61,26 @@ class Node:
             self.child = subprocess.Popen(command, stdout=log, stderr=log)
         self.process = os.pidfd_open(self.child.pid)
         self.should_run = True
+
+    async def set_fault(self, fault: Json) -> None:
+        """Starts one of the injector's faults, or with `None` ends it."""
+        file = self.faults / "independent.json"
+        if fault:
+            file.write_text(json.dumps(fault))
+        else:
+            file.unlink()
+        try:
+            reader, writer = await asyncio.open_unix_connection(self.faults / "socket")
+            with contextlib.closing(writer):
+                answer = await reader.read()
+        except (ConnectionError, FileNotFoundError):
+            return  # A node that is down reads the folder when it starts.
+        if answer.startswith(b"error"):
+            raise StallError(f"{self.name} did not take {fault}: {answer!r}")
+
+    def cut_power(self) -> None:
+        """Its next start finds only what was synced, on a machine that has rebooted."""
+        (self.faults / "power-cut").touch()
 
     def wipe(self) -> None:
         shutil.rmtree(self.data, ignore_errors=True)

@@ -5,7 +5,7 @@ import signal
 
 from blackbox.faults.stage import Stage, kill, start
 from blackbox.load.watchers import TALLY_WAYS, read_tally_at
-from blackbox.recorder import StallError
+from blackbox.recorder import StallError, is_accepted
 
 SLOT = 0
 
@@ -15,7 +15,7 @@ async def accept_a_tally_call(stage: Stage, url: str) -> None:
     wallet, settle = stage.session.spare, stage.recorder.settle
     nonce = await settle("eth_getTransactionCount", wallet.address, "pending", url=url)
     hash_, raw = wallet.sign(wallet.tally_in(SLOT), int(nonce["result"], 16))
-    if "result" not in (call := await settle("eth_sendRawTransaction", raw, url=url, hash=hash_)):
+    if not is_accepted(call := await settle("eth_sendRawTransaction", raw, url=url, hash=hash_)):
         raise StallError(f"the call was not accepted, so this scenario tests nothing: {call}")
     wallet.world.accepted.append(hash_)
 

@@ -1,9 +1,8 @@
 """Seeded faults, within what the documents say is tolerated.
 
 Each role has its own lanes, which overlap freely. A lane strikes one node and waits until it is
-ready again, and a Raft group has a lane for each member of a minority. Only one of those leaves a
-disk old or damaged, as two old disks at once are not tolerated. A damaged replica counts as lost
-until it has been wiped, since it may find the damage at any time.
+ready again, and a Raft group has a lane for each member of a minority. A damaged replica counts as
+lost until it has been wiped, since it may find the damage at any time.
 """
 
 import asyncio
@@ -12,12 +11,26 @@ import signal
 from collections.abc import Callable
 
 from blackbox.faults.devnet import Devnet, Node
-from blackbox.recorder import now
+from blackbox.recorder import Json, now
 
 Weights = dict[str, int]
 MILD: Weights = {"kill": 6, "pause": 6, "wipe": 4}
 ANY: Weights = MILD | {"old disk": 4, "flip": 3, "truncate": 3}
+ANY |= {"cut off": 4, "power cut": 4, "failed sync": 3, "clock leap": 3}
+LEAPS_MS = [sign * ms for ms in (20_000, 8 * 3_600_000) for sign in (1, -1)]
 GROUPS = ("ledger", "log")
+
+
+async def fail_syncs(node: Node, only: Json, limit_s: float) -> bool:
+    """Fails its syncs until it stops, or for `limit_s`. Leaves it dead, and says if it stopped."""
+    node.should_run, deadline = False, now() + limit_s
+    await node.set_fault({"fault": "fail_sync", "only": only})
+    while node.is_alive() and now() < deadline:
+        await asyncio.sleep(0.05)
+    stopped = not node.is_alive()
+    await node.kill()
+    await node.set_fault(None)
+    return stopped
 
 
 class Nemesis:
@@ -63,9 +76,19 @@ class Nemesis:
             node.signal(signal.SIGSTOP)
             await asyncio.sleep(away_s + 0.3)
             node.signal(signal.SIGCONT)
+        elif action in ("cut off", "clock leap"):
+            peers = [peer.name for peer in self.devnet.nodes if peer is not node]
+            leap = {"fault": "clock", "offset_ms": rng.choice(LEAPS_MS)}
+            await node.set_fault({"fault": "cut", "peers": peers} if action == "cut off" else leap)
+            await asyncio.sleep(away_s + 0.3)
+            await node.set_fault(None)
         else:
+            if action == "failed sync":
+                await fail_syncs(node, {"path": "/", "after": rng.randrange(4)}, 2)
             await node.kill()
-            if action == "wipe":
+            if action == "power cut":
+                node.cut_power()
+            elif action == "wipe":
                 node.wipe()
             elif action == "old disk":
                 node.restore("old")
@@ -96,15 +119,19 @@ class Nemesis:
             await self.strike(role, actions, rng)
 
     async def kill_together(self, nodes: list[Node], rng: random.Random) -> None:
-        """One replica of each group may also come back on an empty or old disk."""
+        """A minority of each group may also come back on empty or old disks."""
         rng.shuffle(nodes)
-        unlucky = {node.role: node for node in nodes if node.role in GROUPS}.values()
+        groups = ([node for node in nodes if node.role == role] for role in GROUPS)
+        unlucky = [node for group in groups for node in group[: len(group) // 2]]
         disks = {node: rng.choice(["own", "empty", "old"]) for node in unlucky}
         await asyncio.gather(*(node.save("old") for node, disk in disks.items() if disk == "old"))
         await asyncio.sleep(rng.uniform(1, 3))
         named = {node.name: disks.get(node, "own") for node in nodes}
-        self.note(what="kill together", disks=named)
+        power_cut = rng.random() < 0.5
+        self.note(what="power cut together" if power_cut else "kill together", disks=named)
         await asyncio.gather(*(node.kill() for node in nodes))
+        for node in nodes if power_cut else []:
+            node.cut_power()
         for node, disk in disks.items():
             if disk == "empty":
                 node.wipe()
@@ -122,7 +149,7 @@ class Nemesis:
         roles = sorted({node.role for node in self.devnet.nodes})
         lanes = [(role, ANY) for role in roles]
         for role in GROUPS:
-            lanes += [(role, MILD)] * ((len(self.devnet.of_role(role)) - 3) // 2)
+            lanes += [(role, ANY)] * ((len(self.devnet.of_role(role)) - 3) // 2)
         end = now() + duration_s
         while now() < end:
             round_end = min(end, now() + rng.uniform(8, 25))

@@ -5,13 +5,12 @@ import os
 import signal
 from collections.abc import Awaitable, Callable
 
-from blackbox.faults import catching_up
+from blackbox.faults import catching_up, disks
 from blackbox.faults.blobs import damaged_blobs
 from blackbox.faults.missed_records import missed_records
-from blackbox.faults.nemesis import MILD
+from blackbox.faults.nemesis import GROUPS, LEAPS_MS, MILD
 from blackbox.faults.second_chance import second_chance
 from blackbox.faults.stage import Stage, kill, start
-from blackbox.load.forger import forgeries
 from blackbox.load.world import UNIT
 from blackbox.recorder import PATIENCE_S, Json, StallError, now
 
@@ -181,43 +180,36 @@ async def old_journal(stage: Stage) -> None:
     await stage.head_moves()
 
 
+async def contract_legs(stage: Stage) -> None:
+    """Every aimed case in turn, with no freeze to excuse a refusal that changes or a stray hold."""
+    stage.session.banks.freezing = False
+    await stage.head_moves()
+    await stage.session.aimed.each_case()
+    await stage.head_moves()
+    stage.session.banks.freezing = True
+
+
+async def clock_leaps(stage: Stage) -> None:
+    """Every wall clock leaps at once, each way in turn, and each group's leader restarts."""
+    for offset_ms in (max(LEAPS_MS), min(LEAPS_MS)):
+        for node in stage.devnet.nodes:
+            await node.set_fault({"fault": "clock", "offset_ms": offset_ms})
+        stage.note("every clock leaps")
+        leaders = [await stage.leader(role) for role in GROUPS]
+        await kill(leaders)
+        for node in leaders:
+            node.start()
+        # A leap that lasts for a minute is rightly followed, so this waits for nothing.
+        await asyncio.sleep(5)
+        for node in stage.devnet.nodes:
+            await node.set_fault(None)
+        await asyncio.gather(*(node.ready() for node in leaders))
+        await stage.head_moves()
+
+
 async def outages(stage: Stage) -> None:
     for scenario in (provers_down, harrowgate_away, participant_down):
         await scenario(stage)
-
-
-async def save_ledgers(stage: Stage) -> None:
-    for node in stage.devnet.of_role("ledger"):
-        await node.save("early")
-
-
-async def forge_on_early_ledgers(stage: Stage, first: int, number: int) -> None:
-    """Winds Harrowgate back, alone, so that a known submission is its next block.
-
-    No outsider can get a proof before its block commits, so only here can a forgery reach the
-    checks that come after the block's number. These calls are marked, as they are another history.
-    """
-    numbers = range(first + 1, number + 1)
-    ask, ledgers = stage.recorder.ask, stage.devnet.of_role("ledger")
-    commits = [
-        await ask("harrowgate_getCommit", {"number": hex(n)}, party="builder") for n in numbers
-    ]
-    await kill(stage.devnet.nodes)
-    stage.note("wound back")
-    for node in ledgers:
-        node.restore("early")
-    await start(ledgers)
-    for commit in commits:
-        attempts = forgeries(commit["submission"]) if commit is commits[-1] else []
-        for reason, submission in [*attempts, (None, commit["submission"])]:
-            await stage.recorder.settle(
-                "harrowgate_commit", submission, party="builder", expect=reason
-            )
-            head = int(commit["number"], 16) - (reason is not None)
-            if commit is commits[-1]:
-                await stage.recorder.settle(
-                    "harrowgate_getHead", {}, party="builder", expect=hex(head)
-                )
 
 
 SCENARIOS: dict[str, Callable[[Stage], Awaitable[None]]] = {
@@ -231,6 +223,10 @@ SCENARIOS: dict[str, Callable[[Stage], Awaitable[None]]] = {
     "freeze-in-flight": freeze_in_flight,
     "second-chance": second_chance,
     "missed-records": missed_records,
+    "contract-legs": contract_legs,
+    "bad-disks": disks.bad_disks,
+    "failed-syncs": disks.failed_syncs,
+    "clock-leaps": clock_leaps,
     "resends": resends,
     "old-journal": old_journal,
     "damaged-blobs": damaged_blobs,

@@ -26,6 +26,15 @@ class Stage:
     def verifiers_of(self, participant: str) -> list[Node]:
         return [n for n in self.devnet.nodes if n.entry.get("participant") == participant]
 
+    async def leader(self, role: str) -> Node:
+        deadline = now() + PATIENCE_S
+        while now() < deadline:
+            for node in self.devnet.of_role(role):
+                if (await node.status()).get("leader"):
+                    return node
+            await asyncio.sleep(0.1)
+        raise StallError(f"the {role} group has no leader")
+
     async def head(self) -> int:
         return int(
             (await self.recorder.ask("harrowgate_getHead", {}, party="operator"))["number"], 16

@@ -18,6 +18,8 @@ class Banks:
         self.counters = {party: itertools.count() for party in [*world.banks, "operator"]}
         # Half the banks are never frozen, so `bank_frozen` has no excuse there.
         self.freezable = world.banks[: len(world.banks) // 2]
+        # A freeze may cost blocks, so refusals and holds are judged most strictly without any.
+        self.freezing = True
         self.done: list[tuple[str, str, Json]] = []
 
     async def command(self, party: str, method: str, **params: Json) -> Json:
@@ -139,6 +141,8 @@ class Banks:
         await action()
 
     async def freeze(self) -> None:
+        if not self.freezing:
+            return
         bank = self.world.random.choice(self.freezable)
         await self.command("operator", "freezeBank", bank=bank)
         await asyncio.sleep(self.world.random.uniform(0.05, 2))

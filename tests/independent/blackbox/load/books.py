@@ -3,7 +3,7 @@
 import asyncio
 from functools import partial
 
-from blackbox.load import expiries
+from blackbox.load import ethereum, expiries
 from blackbox.load.world import World
 from blackbox.recorder import PATIENCE_S, Json, StallError, now
 
@@ -42,9 +42,17 @@ async def opening(world: World, addresses: list[str]) -> Json:
         page = await recorder.ask("harrowgate_getUpdates", {"limit": "0x1"}, party=bank)
         balance = await recorder.ask("harrowgate_getBalance", {}, party=bank)
         banks[bank] = balance | {"seq": int(page["last"], 16)}
+    [block] = await recorder.bulk(url, "eth_getBlockByNumber", [[hex(head), False]])
+    [count] = await recorder.bulk(url, "eth_getStorageAt", [[ethereum.PAYOUT, "0x0", hex(head)]])
+    commit = await recorder.ask("harrowgate_getCommit", {"number": hex(head)}, party="operator")
+    page = await recorder.ask("harrowgate_getUpdates", {"limit": "0x1"}, party="operator")
     return {
         "head": head,
-        "hash": (await recorder.ask("eth_getBlockByNumber", "latest", False))["hash"],
+        "hash": block["hash"],
+        "chainId": recorder.cluster["chainId"],
+        "payouts": int(count, 16),
+        "unpaidFees": commit["submission"]["manifest"]["unpaidFees"] if commit else "0x0",
+        "operatorSeq": int(page["last"], 16),
         "accounts": await balances(world, url, addresses, head),
         "banks": banks,
         "backing": (await recorder.ask("harrowgate_getBacking", {}, party="operator"))["balance"],
@@ -55,9 +63,21 @@ async def opening(world: World, addresses: list[str]) -> Json:
     }
 
 
-async def kestrel_books(world: World, url: str, first: Json, head: int) -> Json:
-    recorder = world.recorder
+async def kestrel_state(world: World, url: str, first: Json, head: int) -> Json:
     await reach(world, url, head)
+    delegates = await balances(world, url, list(world.delegates), head)
+    codes = await world.recorder.bulk(url, "eth_getCode", [[a, hex(head)] for a in delegates])
+    addresses = [*first["accounts"], world.forwarder, world.tally]
+    return {
+        "delegates": {a: [delegates[a][1], c] for a, c in zip(delegates, codes, strict=True)},
+        "accounts": await balances(world, url, addresses, head),
+        "runningHash": await running_hash(world, url, head),
+    }
+
+
+async def kestrel_books(world: World, url: str, first: Json, head: int) -> Json:
+    """Empty blocks go on, so the state is read first, while the node still has it."""
+    recorder, state = world.recorder, await kestrel_state(world, url, first, head)
     numbers = range(first["head"] + 1, head + 1)
     blocks = await recorder.bulk(url, "eth_getBlockByNumber", [[hex(n), False] for n in numbers])
     hashes = [tx["hash"] for tx in world.signed]
@@ -71,16 +91,10 @@ async def kestrel_books(world: World, url: str, first: Json, head: int) -> Json:
         [{"address": first["gateway"], "fromBlock": hex(n), "toBlock": hex(n)}] for n in numbers
     ]
     logs = await recorder.bulk(url, "eth_getLogs", searches)
-    delegates = await balances(world, url, list(world.delegates), head)
-    codes = await recorder.bulk(url, "eth_getCode", [[a, hex(head)] for a in delegates])
     return {
-        "delegates": {a: [delegates[a][1], c] for a, c in zip(delegates, codes, strict=True)},
-        "accounts": await balances(
-            world, url, [*first["accounts"], world.forwarder, world.tally], head
-        ),
+        **state,
         "blocks": blocks,
         "logs": [log for found in logs for log in found],
-        "runningHash": await running_hash(world, url, head),
         "statuses": dict(zip(hashes, statuses, strict=True)),
         "receipts": dict(zip(hashes, receipts, strict=True)),
     }
@@ -101,6 +115,18 @@ async def statements(world: World, url: str, first: Json) -> dict[str, list[Json
     return updates
 
 
+async def operator_events(world: World, url: str, first: Json, head: int) -> list[Json]:
+    """The operator's updates, up to the commit of `head`."""
+    events, after = [], hex(first["operatorSeq"])
+    while page := (await read_all(world, url, "getUpdates", [{"after": after}]))[0]["updates"]:
+        for update in page:
+            events.append(update)
+            if update["kind"] == "committed" and int(update["blockNumber"], 16) == head:
+                return events
+        after = page[-1]["seq"]
+    return events
+
+
 async def harrowgate_books(world: World, url: str, first: Json, head: int) -> Json:
     read = partial(read_all, world, url)
     updates = await statements(world, url, first)
@@ -111,11 +137,13 @@ async def harrowgate_books(world: World, url: str, first: Json, head: int) -> Js
             [listed] = await read("listAllocations", [query])
             allocations += listed["allocations"]
             query["cursor"] = listed["cursor"]
-    ids = sorted({g["id"] for tx in world.signed for g in tx["legs"] if g["kind"] == "withdrawal"})
-    withdrawals = await read("getWithdrawal", [{"id": id_} for id_ in ids])
     numbers = range(first["head"] + 1, head + 1)
     commits = await read("getCommit", [{"number": hex(n)} for n in numbers])
+    legs = [leg for holder in world.signed + commits for leg in holder["legs"]]
+    ids = sorted({leg["id"] for leg in legs if leg["kind"] == "withdrawal"})
+    withdrawals = await read("getWithdrawal", [{"id": id_} for id_ in ids])
     return {
+        "events": await operator_events(world, url, first, head),
         "allocations": allocations,
         "commits": commits,
         "updates": updates,
@@ -130,7 +158,7 @@ async def closing(world: World, first: Json) -> None:
     head = await read_head(world)
     for side, read in (("rpc", kestrel_books), ("ledger", harrowgate_books)):
         urls = world.recorder.cluster[side]
-        books = [await read(world, url, first, head) for url in urls]
+        books = await asyncio.gather(*(read(world, url, first, head) for url in urls))
         if side == "ledger":
             last = await statements(world, urls[0], first)
             for replica in books:

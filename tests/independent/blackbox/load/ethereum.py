@@ -7,6 +7,9 @@ from eth_utils.crypto import keccak
 from blackbox.recorder import Json
 
 ZERO = "0x" + "00" * 20
+PAYOUT = "0x" + "7021".zfill(40)
+# Where the payout contract takes a `ref` from.
+CALLER, COUNTER, BLOCK_NUMBER, CALLER_IF_EVEN = range(4)
 CURVE_ORDER = 2**256 - 0x14551231950B75FC4402DA1732FC9BEBF
 # Calls the gateway once for each 196 bytes of its input: a value, then a `withdraw` call.
 # It reverts if any of them does.
@@ -121,3 +124,16 @@ def withdraw_data(ref: bytes, allocation: str, recipient: str) -> bytes:
 def claim_data(deposit: str, amount: int) -> bytes:
     selector = keccak(b"claim(bytes32,uint256)")[:4]
     return selector + encode(["bytes32", "uint256"], [bytes.fromhex(deposit[2:]), amount])
+
+
+def payout_data(terms: Json) -> bytes:
+    types = ["uint8", "bytes32", "bytes32[]", "string", "uint256"]
+    allocations = [bytes.fromhex(id_[2:]) for id_ in terms["allocations"]]
+    values = [terms["from"], bytes.fromhex(terms["ref"]), allocations, terms["recipient"]]
+    selector = keccak(text=f"pay({','.join(types)})")[:4]
+    return selector + encode(types, [*values, terms["spread"]])
+
+
+def forwarded(value: int, call: bytes) -> bytes:
+    """One step of the forwarder's input."""
+    return value.to_bytes(32) + call.ljust(164, b"\0")

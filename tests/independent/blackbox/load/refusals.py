@@ -94,4 +94,5 @@ class Refusals:
             if status in (None, "refusing", "unknown") or heard > asked:
                 self.standing[hash_] = heard
             elif status != "refused":
-                self.world.recorder.write("revived", url=self.url, hash=hash_)
+                unbroken = (self.subscribed or asked) < heard
+                self.world.recorder.write("revived", url=self.url, hash=hash_, unbroken=unbroken)

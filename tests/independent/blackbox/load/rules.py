@@ -61,7 +61,7 @@ class Prober:
     def withdrawals(self, count: int) -> Json:
         steady, call = self.world.steady[-1], b""
         for _ in range(count):
-            ref = self.world.random.randbytes(24) + self.world.run.encode()
+            ref = self.world.new_ref()
             call += (1).to_bytes(32) + ethereum.withdraw_data(
                 ref, steady["id"], steady["recipient"]
             )
@@ -90,8 +90,9 @@ async def the_largest_transaction(wallet: Prober, _: Prober) -> Json:
 
 
 async def the_budget_for_drops(wallet: Prober, _: Prober) -> Json:
-    ends = await wallet.run(*(wallet.sign(0, to=None, data=BURN, value=n) for n in range(1, 201)))
-    return [ends.count("cash_burnt") >= 48, sorted(set(ends))], [
+    """Each burn takes under 60,000 of the 48,000,000 gas, which refills slower than they come."""
+    ends = await wallet.run(*(wallet.sign(0, to=None, data=BURN, value=n) for n in range(1, 2501)))
+    return [ends.count("cash_burnt") > 800, sorted(set(ends))], [
         True,
         ["cash_burnt", "drop_budget_spent"],
     ]

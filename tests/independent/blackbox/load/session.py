@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from blackbox.load import batches, books, delegates, ethereum, forger, limits, rules, watchers
+from blackbox.load.aimed import Aimed
 from blackbox.load.banks import Banks
 from blackbox.load.crowd import Crowd
 from blackbox.load.refusals import Refusals
@@ -24,7 +25,7 @@ Client = tuple[Callable[[], Awaitable[None]], float]
 
 
 class Session:
-    def __init__(self, recorder: Recorder, seed: int, hold_s: float) -> None:
+    def __init__(self, recorder: Recorder, seed: int, times: Json) -> None:
         names = [bank["name"] for bank in recorder.cluster["banks"][:BANKS]]
         self.world = World(recorder, random.Random(seed), names, secrets.token_hex(4))
         self.wallets = [Wallet(self.world, index) for index in range(WALLETS)]
@@ -33,7 +34,8 @@ class Session:
         self.spare = self.wallets.pop()
         self.spendthrifts = Spendthrifts(self.world)
         self.banks = Banks(self.world, self.addresses)
-        self.hold_s = hold_s
+        self.aimed = Aimed(self.world, self.banks)
+        self.times = times
         self.opening: Json = None
         self.stopped = asyncio.Event()
         self.crowd_addresses: list[str] = []
@@ -52,11 +54,12 @@ class Session:
     async def prepare(self) -> None:
         world, cluster = self.world, self.world.recorder.cluster
         accounts = [*self.addresses, *self.spendthrifts.addresses, *self.crowd_addresses]
+        accounts += [wallet.address for wallet in self.aimed.wallets]
         accounts += [cluster["gateway"], cluster["operator"]]
         self.opening = await books.opening(world, accounts)
         world.wallet_cash = self.opening["accounts"][self.addresses[0]][0]
         self.opening["watched"] = self.addresses[:WATCHED_WALLETS]
-        world.recorder.write("opening", holdMs=int(1000 * self.hold_s), **self.opening)
+        world.recorder.write("opening", **self.times, **self.opening)
         await self.banks.open_steady()
         world.forwarder = await self.deploy(ethereum.FORWARDER)
         world.witness = await self.deploy(ethereum.WITNESS)
@@ -67,16 +70,16 @@ class Session:
         receipt = await self.wallets[0].finalize(Intent(None, 0, ethereum.deployment(code)))
         return str(receipt["contractAddress"].lower())
 
-    async def first_withdrawals(self) -> int:
-        """Settles two legs in one transaction, and returns their block's number."""
+    def first_withdrawals(self) -> Intent:
+        """Two good legs in one transaction."""
         wallet, intent = self.wallets[0], Intent(self.world.forwarder, 0)
         for allocation in self.world.steady[:2]:
             leg, data = wallet.withdrawal(self.world.forwarder, allocation)
             wallet.refs.clear()
             intent.value += int(leg["amount"], 16)
-            intent.data += int(leg["amount"], 16).to_bytes(32, "big") + data
+            intent.data += ethereum.forwarded(int(leg["amount"], 16), data)
             intent.legs.append(leg)
-        return int((await wallet.finalize(intent))["blockNumber"], 16)
+        return intent
 
     async def client(self, step: Callable[[], Awaitable[None]], per_s: float) -> None:
         while not self.stopped.is_set():
@@ -104,6 +107,7 @@ class Session:
             *[(partial(watchers.read_committed_nonce, world), 2.0)] * 4,
             *[(wallet.send_invalid, 0.5) for wallet in self.wallets[:4]],
             (self.spendthrifts.race, 1.0),
+            (self.aimed.step, 2.0),
             (self.banks.freeze, 0.2),
             *self.more_clients,
         ]
@@ -139,7 +143,7 @@ class Session:
         for url in recorder.cluster["rpc"]:
             while now() < deadline:
                 pipeline = (await recorder.settle("kestrel_getPipeline", url=url))["result"]
-                if not int(pipeline["openTransactions"], 16) and not pipeline["blocks"]:
+                if not int(pipeline["openTransactions"], 16):
                     break
                 await asyncio.sleep(0.5)
         for bank in self.world.banks:

@@ -7,7 +7,7 @@ from eth_utils.crypto import keccak
 
 from blackbox.load import delegates, ethereum, watchers
 from blackbox.load.world import HOT_SLOTS, UNIT, World
-from blackbox.recorder import PATIENCE_S, Json, StallError, is_definite, now
+from blackbox.recorder import PATIENCE_S, Json, StallError, is_accepted, is_definite, now
 
 WALLETS = 64
 PRICE = 10**9
@@ -45,6 +45,8 @@ class Intent:
     watches: str = ""
     # The slot that the tally contract counts in.
     slot: int | None = None
+    # The arguments of a call of the payout contract, whose leg depends on its turn.
+    payout: Json = None
 
 
 async def send_together(world: World, signed: list[tuple[str, str]]) -> None:
@@ -53,7 +55,7 @@ async def send_together(world: World, signed: list[tuple[str, str]]) -> None:
     while True:
         requests = [{"params": [raw], "hash": hash_} for hash_, raw in signed]
         calls = await world.recorder.batch("eth_sendRawTransaction", requests)
-        world.accepted += [call["hash"] for call in calls if "result" in call]
+        world.accepted += [call["hash"] for call in calls if is_accepted(call)]
         signed = [tx for tx, call in zip(signed, calls, strict=True) if not is_definite(call)]
         if not signed:
             return
@@ -75,7 +77,9 @@ class Wallet:
         tx: Json = {
             "chainId": world.recorder.cluster["chainId"],
             "nonce": nonce,
-            "gas": 150_000 + 100_000 * len(intent.legs) + 40 * len(intent.data),
+            "gas": 150_000
+            + 100_000 * (len(intent.legs) + bool(intent.payout))
+            + 40 * len(intent.data),
             "value": intent.value,
             "data": intent.data,
             "to": intent.to,
@@ -93,7 +97,7 @@ class Wallet:
         line |= {"to": intent.to, "value": intent.value, "legs": intent.legs, "flaw": flaw}
         line |= {"watches": intent.watches, "slot": intent.slot, "gas": tx["gas"]}
         line["cost"] = intent.value + tx["gas"] * price * (1 if tx["type"] < 2 else 2)
-        line |= {"type": tx["type"], "size": len(raw)}
+        line |= {"type": tx["type"], "size": len(raw), "payout": intent.payout}
         line["authorizations"] = [terms for terms, _ in authorizations]
         world.recorder.write("signed", **line)
         world.signed.append(line)
@@ -105,9 +109,9 @@ class Wallet:
         hash_, raw = signed
         await asyncio.sleep(delay_s)
         call = await self.world.recorder.settle("eth_sendRawTransaction", raw, hash=hash_)
-        if "result" in call:
+        if is_accepted(call):
             self.world.accepted.append(hash_)
-        return "result" in call
+        return is_accepted(call)
 
     async def send_invalid(self) -> None:
         """The nonce is far ahead, so that it is never what is wrong."""
@@ -118,26 +122,31 @@ class Wallet:
         call = await self.world.recorder.settle("eth_getTransactionCount", self.address, "pending")
         self.nonce = int(call.get("result", hex(self.nonce)), 16)
 
-    async def finalize(self, intent: Intent) -> Json:
-        """Sends one transaction and waits for its receipt."""
+    async def submit(self, *intents: Intent) -> str:
+        """Sends these together, from the pending nonce on, and returns the first one's hash."""
         await self.read_nonce()
-        signed = self.sign(intent, self.nonce)
-        await self.send(signed)
-        deadline = now() + 180
-        while not (
-            receipt := await self.world.recorder.ask("eth_getTransactionReceipt", signed[0])
-        ):
+        signed = [self.sign(intent, nonce) for nonce, intent in enumerate(intents, self.nonce)]
+        await send_together(self.world, signed)
+        return signed[0][0]
+
+    async def finalize(self, intent: Intent) -> Json:
+        return await self.receipt(await self.submit(intent))
+
+    async def receipt(self, hash_: str) -> Json:
+        deadline = now() + PATIENCE_S
+        while not (receipt := await self.world.recorder.ask("eth_getTransactionReceipt", hash_)):
             if now() > deadline:
-                raise StallError(f"no receipt for {signed[0]}")
+                raise StallError(f"no receipt for {hash_}")
             await asyncio.sleep(0.1)
         return receipt
 
-    def withdrawal(self, sender: str, allocation: Json) -> tuple[Json, bytes]:
+    def withdrawal(
+        self, sender: str, allocation: Json, amount: int = 0, ref: bytes = b""
+    ) -> tuple[Json, bytes]:
+        """The amount and the `ref` are drawn unless they are given."""
         world = self.world
         reuse = bool(self.refs) and world.chance(0.06)
-        ref = (
-            world.recent(self.refs, 4) if reuse else world.random.randbytes(24) + world.run.encode()
-        )
+        ref = ref or (world.recent(self.refs, 4) if reuse else world.new_ref())
         self.refs.append(ref)
         leg = {
             "kind": "withdrawal",
@@ -145,7 +154,7 @@ class Wallet:
             "sender": sender,
             "allocation": allocation["id"],
             "recipient": allocation["recipient"],
-            "amount": hex(world.random.randint(UNIT, 3 * UNIT)),
+            "amount": hex(amount or world.random.randint(UNIT, 3 * UNIT)),
         }
         world.in_flight.append(allocation["id"])
         return leg, ethereum.withdraw_data(ref, allocation["id"], allocation["recipient"])
@@ -163,8 +172,8 @@ class Wallet:
         other_bank = {"recipient": world.random.choice(world.banks)}
         return allocation | world.random.choice([{}, missing, other_bank])
 
-    def withdraw(self, allocation: Json) -> Intent:
-        leg, data = self.withdrawal(self.address, allocation)
+    def withdraw(self, allocation: Json, amount: int = 0, ref: bytes = b"") -> Intent:
+        leg, data = self.withdrawal(self.address, allocation, amount, ref)
         return Intent(self.world.recorder.cluster["gateway"], int(leg["amount"], 16), data, [leg])
 
     def forward(self) -> Intent:
@@ -176,9 +185,18 @@ class Wallet:
                 leg["amount"] = "0x0"  # The gateway reverts, which must undo the earlier legs.
             amount = int(leg["amount"], 16)
             intent.value += amount
-            intent.data += amount.to_bytes(32, "big") + data
+            intent.data += ethereum.forwarded(amount, data)
             intent.legs.append(leg)
         return intent
+
+    def pay_out(
+        self, ref_from: int, allocations: list[Json], value: int, spread: int = 0, ref: bytes = b""
+    ) -> Intent:
+        ids, ref = [allocation["id"] for allocation in allocations], ref or self.world.new_ref()
+        terms = {"from": ref_from, "ref": ref.hex(), "allocations": ids, "spread": spread}
+        terms["recipient"] = allocations[0]["recipient"]
+        self.world.in_flight += ids
+        return Intent(ethereum.PAYOUT, value, ethereum.payout_data(terms), payout=terms)
 
     def claim(self, deposit: Json) -> Intent:
         amount = int(deposit["amount"], 16) + self.world.chance(0.05)
@@ -220,6 +238,8 @@ class Wallet:
             return self.withdraw(self.pick_allocation())
         if world.chance(0.12):
             return self.forward()
+        if world.chance(0.12):
+            return self.pay_out(world.random.randrange(4), [self.pick_allocation()], 2 * UNIT, 6)
         if world.chance(0.25):
             return self.witness()
         if world.chance(0.25):

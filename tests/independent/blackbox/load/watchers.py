@@ -15,6 +15,7 @@ async def read_heads(world: World) -> None:
     recorder = world.recorder
     tag = world.random.choice(["finalized", "latest", "safe"])
     await recorder.call("eth_getBlockByNumber", tag, False)
+    await recorder.call("eth_blockNumber")
     call = await recorder.call("harrowgate_getHead", {}, party="operator")
     if "result" in call:
         world.head = int(call["result"]["number"], 16)

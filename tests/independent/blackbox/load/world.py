@@ -38,6 +38,9 @@ class World:
     wallet_cash: int = 0
     head: int = 0
 
+    def new_ref(self) -> bytes:
+        return self.random.randbytes(24) + self.run.encode()
+
     def chance(self, share: float) -> bool:
         return self.random.random() < share
 

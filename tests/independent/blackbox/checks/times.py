@@ -1,0 +1,36 @@
+"""The two groups' times, against the recorder's clock, which never leaps."""
+
+from itertools import pairwise
+
+from blackbox.checks.record import Findings, Record, num
+
+# Harrowgate takes no block whose end is further ahead of its own time.
+LOG_AHEAD_MS = 5000
+
+
+def timestamps_keep_their_rules(record: Record) -> Findings:
+    """A timestamp is an interval before its block's end, and so at most that before a send."""
+    interval_ms, blocks = record.opening["intervalMs"], record.kestrel["blocks"]
+    for block, commit in zip(blocks, record.harrowgate["commits"], strict=True):
+        number, time_ms = num(block["number"]), 1000 * num(block["timestamp"])
+        end_ms = num(commit["submission"]["manifest"]["endMs"])
+        if not 0 <= time_ms - (end_ms - interval_ms) < 1000:
+            yield f"block {number} ends at {end_ms}, and has the time {time_ms}"
+        if end_ms > record.committed_at[number] + LOG_AHEAD_MS:
+            yield f"block {number} ends at {end_ms}, and committed at {record.committed_at[number]}"
+        sent_ms = 1000 * max((record.first_sent[h] for h in block["transactions"]), default=0)
+        if end_ms < sent_ms - record.opening["skewMs"]:
+            yield f"block {number} ends at {end_ms}, and has a transaction sent at {sent_ms}"
+    least_step_s = 1 if interval_ms >= 1000 else 0
+    for parent, child in pairwise(blocks):
+        if num(child["timestamp"]) < num(parent["timestamp"]) + least_step_s:
+            yield f"block {child['number']} is too early for its parent"
+
+
+def the_ledgers_time_never_leaps(record: Record) -> Findings:
+    """Harrowgate's time never goes back, and is the true time of the call that reads it."""
+    skew_ms = record.opening["skewMs"]
+    for call in record.answered("harrowgate_getHead"):
+        least = max(record.ledger_time.before(call["t0"]), 1000 * call["t0"] - skew_ms)
+        if not least <= num(call["result"]["time"]) <= 1000 * call["t"] + skew_ms:
+            yield f"the time {num(call['result']['time'])} is not that of the call: {call}"
