@@ -164,7 +164,7 @@ class Tallies:
 
 
 def pending_state_has_what_is_accepted(record: Record) -> Findings:
-    """At any node, `pending` has every accepted call that it is not refusing, and none unsent."""
+    """Unless marked stale, `pending` has every accepted call that the node is not refusing."""
     sent, ready = tally_times(record, record.first_sent), tally_times(record, record.ready)
     tallies = Tallies(record)
     # The balance counts the calls for every slot, and `eth_call` counts itself.
@@ -173,7 +173,9 @@ def pending_state_has_what_is_accepted(record: Record) -> Findings:
             count = num(call["result"]) - own
             least = bisect_left(ready[call["tally"]], call["t0"])
             most = bisect_left(sent[call["tally"]], call["t"])
-            if count < least:
+            if call["stale"]:
+                least = 0
+            elif count < least:
                 least -= tallies.held_back(call)
             if not least <= count <= most:
                 yield f"from {least} to {most} calls had been accepted: {call}"

@@ -98,13 +98,29 @@ def a_nonce_too_low_is_final(record: Record) -> Findings:
                 yield f"the nonce went to {winner}, in block {number}: {call}"
 
 
+def others_were_open(record: Record, hash_: str) -> bool:
+    """Only while accepted transactions wait for Harrowgate may execution judge a send's funds."""
+    head = record.ledger_head.before(record.first_sent[hash_] - SKEW_S)
+    return any(
+        status and num(status["blockNumber"]) > head and record.first_sent[other] < call["t"]
+        for call in record.sends[hash_][-1:]
+        for other, status in record.kestrel["statuses"].items()
+        if other != hash_
+    )
+
+
 def the_door_names_each_flaw(record: Record) -> Findings:
     """An invalid transaction is turned away by name, and the log never has it."""
     for hash_, calls in record.sends.items():
         if flaw := record.signed[hash_]["flaw"]:
             reasons = {reason_of(call) for call in calls if is_definite(call)}
-            if reasons != {flaw} or record.kestrel["statuses"][hash_]:
-                yield f"{hash_} is {flaw}, and has {record.kestrel['statuses'][hash_]}: {calls}"
+            status = record.kestrel["statuses"][hash_]
+            if flaw == "insufficient_funds" and status and others_were_open(record, hash_):
+                good = status["status"] == "refused"
+            else:
+                good = reasons == {flaw} and not status
+            if not good:
+                yield f"{hash_} is {flaw}, and has {status}: {calls}"
 
 
 def outages_read_unknown(record: Record) -> Findings:

@@ -77,6 +77,16 @@ async def provers_down(stage: Stage) -> None:
     await stage.head_moves()
 
 
+async def builders_down(stage: Stage) -> None:
+    """The hold list stands still while both groups answer, so `pending` reads cannot be whole."""
+    builders = stage.devnet.of_role("builder")
+    await kill(builders)
+    stage.note("builders down")
+    await asyncio.sleep(4)
+    await start(builders)
+    await stage.head_moves()
+
+
 async def participant_down(stage: Stage) -> None:
     """One participant is wholly down for longer than a hold, until the operator removes it."""
     participant = stage.recorder.cluster["confirmers"][-1]
@@ -208,7 +218,7 @@ async def clock_leaps(stage: Stage) -> None:
 
 
 async def outages(stage: Stage) -> None:
-    for scenario in (provers_down, harrowgate_away, participant_down):
+    for scenario in (builders_down, provers_down, harrowgate_away, participant_down):
         await scenario(stage)
 
 
@@ -217,6 +227,7 @@ SCENARIOS: dict[str, Callable[[Stage], Awaitable[None]]] = {
     "random": random_faults,
     "one-by-one": one_by_one,
     "harrowgate-away": harrowgate_away,
+    "builders-down": builders_down,
     "provers-down": provers_down,
     "participant-down": participant_down,
     "outages": outages,

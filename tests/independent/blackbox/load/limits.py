@@ -60,6 +60,11 @@ def of_kestrel(world: World) -> Iterator[Probe]:
     yield "an unknown block's logs", None, search, {"code": -32001}
     bad = request("eth_getBalance", "0x12", "latest")
     yield "a short address", None, bad, BAD_PARAMETER | {"field": "address"}
+    terms = {"chainId": world.recorder.cluster["chainId"], "nonce": 10**6, "type": 2, "to": rich}
+    terms |= {"value": 2**126, "data": b"", "gas": 21_000, "price": 10**9}
+    raw = "0x" + ethereum.sign(ethereum.dev_wallet(0)[0], terms).hex()
+    poor = {"code": -32003, "reason": "insufficient_funds"}
+    yield "a send beyond its sender's means", None, request("eth_sendRawTransaction", raw), poor
     payment = {"from": rich, "to": gateway, "value": "0x1"}
     yield "paying the gateway", None, request("eth_call", payment), {"code": 3}
     for recipient, wanted in (("b" * 64, SERVED), ("b" * 65, {"code": 3}), ("b\n", {"code": 3})):
