@@ -25,6 +25,7 @@ from blackbox.checks.record import Record, load, num
 from blackbox.recorder import Json
 
 # The check that must notice, the thing to change, its key and its new value.
+# With no key, the value has several.
 Lie = tuple[verdict.Check, Json, Json, Json]
 OTHER = "0x" + "ab" * 32
 
@@ -116,26 +117,34 @@ def lies_about_transactions(record: Record) -> Iterator[Lie]:
 
 def lies_about_holds(record: Record) -> Iterator[Lie]:
     statuses, check = record.kestrel["statuses"], refusals.refusals_have_a_cause
-    # A leg that settled could settle, even if it took its allocation's last unit.
-    spent = {id_ for id_, story in record.stories.items() if len(story) <= 4}
-    spent &= {a["id"] for a in record.harrowgate["allocations"] if a["state"] == "spent"}
-    last = next(
-        tx
+    # A leg that found no room was really sent just before the one that took it all.
+    takers = {
+        tx["legs"][0]["allocation"]: tx
         for _, tx in record.included
-        if tx["payout"] and record.succeeded(tx) and tx["legs"][0]["allocation"] in spent
-    )
-    leg = {"index": "0x0", "caller": last["to"]}
-    for reason in ("allocation_insufficient", "already_settled", "allocation_expired"):
-        denial = statuses[last["hash"]] | {"status": "refused", "reason": reason, "leg": leg}
-        yield check, statuses, last["hash"], denial
+        if tx["payout"] and record.succeeded(tx)
+        if record.terms[tx["legs"][0]["allocation"]]["amount"] == hex(tx["value"])
+    }
+    races = [
+        (takers[tx["legs"][0]["allocation"]]["hash"], tx["hash"])
+        for tx, status in record.refused
+        if status["reason"] == "allocation_insufficient" and len(record.sends[tx["hash"]]) == 1
+        if tx["legs"] and tx["legs"][0].get("allocation") in takers
+    ]
+    first, second = min(races, key=lambda race: len({statuses[h]["blockHash"] for h in race}))
+    just_before = record.first_sent[first] - 1e-4
+    yield check, record.sends[second][0], None, {"t0": just_before, "t": just_before}
+    for reason in ("already_settled", "allocation_expired", "bank_frozen"):
+        yield check, statuses[second], "reason", reason
     yield check, next(s["leg"] for _, s in record.refused if "leg" in s), "caller", OTHER
     told = next(status for _, status, excused in holds.provisional(record) if not excused)
     yield holds.refusing_changes_only_with_a_lost_block, told, "reason", "another reason"
     read = record.answered("harrowgate_getAllocation")[0]["result"]
     yield holds.every_hold_has_a_transaction, read, "held", OTHER
     yield holds.every_hold_has_a_transaction, record.harrowgate["allocations"][0], "held", "0x1"
-    drawn = last["legs"][0]["allocation"]
-    yield holds.no_leg_is_held_too_late, record.terms[drawn], "expiresAt", "0x1"
+    legs = (leg for commit in record.harrowgate["commits"] for leg in commit["legs"])
+    drawn = (record.terms[leg["allocation"]] for leg in legs if "allocation" in leg)
+    expiring = next(terms for terms in drawn if "expiresAt" in terms)
+    yield holds.no_leg_is_held_too_late, expiring, "expiresAt", "0x1"
 
 
 def lies_about_time_and_sends(record: Record) -> Iterator[Lie]:
@@ -149,12 +158,15 @@ def lies_about_time_and_sends(record: Record) -> Iterator[Lie]:
     sends = record.calls["eth_sendRawTransaction"]
     low = next(c for c in sends if "error" in c and record.signed[c["hash"]]["flaw"])
     yield transactions.a_nonce_too_low_is_final, low["error"], "data", {"reason": "nonce_too_low"}
-    quick = [
-        call
-        for call in sends
-        if "result" in call and call["t"] < record.first_sent[call["hash"]] + 0.4
-    ]
-    yield transactions.a_quick_repeat_is_no_success, quick[0], "hash", quick[1]["hash"]
+    answers = record.answered("eth_sendRawTransaction")
+    sent = next(c for c in answers if c["t"] < record.first_sent[c["hash"]] + 0.4)
+    copy = next(c for c in answers if c["hash"] != sent["hash"])
+    yield (
+        transactions.a_quick_repeat_is_no_success,
+        copy,
+        None,
+        {k: sent[k] for k in ("hash", "t0", "t")},
+    )
 
 
 def lies_about_pending(record: Record) -> Iterator[Lie]:
@@ -273,8 +285,13 @@ def lies_about_banks(record: Record) -> Iterator[Lie]:
     yield banks.a_banks_wait_is_bounded, record.opening, "holdMs", 0
 
 
+def write(thing: Json, changes: Json) -> None:
+    for key, value in changes.items():
+        thing[key] = value
+
+
 def report(path: Path) -> bool:
-    """Needs a record of `second-chance`, `freeze-in-flight` and `outages`, for every check."""
+    """Needs a record of `second-chance`, `freeze-in-flight`, `contract-legs` and `outages`."""
     lines = load(path)
     sources = [lies_about_the_chain, lies_about_blocks, lies_about_transactions]
     sources += [lies_about_cash, lies_about_banks, lies_about_the_operator]
@@ -283,9 +300,11 @@ def report(path: Path) -> bool:
     lies = [lie for source in sources for lie in source(Record(lines))]
     missed = [check.__name__ for check in verdict.CHECKS if check not in {lie[0] for lie in lies}]
     for check, thing, key, value in lies:
-        truth, thing[key] = thing[key], value
+        changes = value if key is None else {key: value}
+        truth = {name: thing[name] for name in changes}
+        write(thing, changes)
         if next(check(Record(lines)), None) is None:
             missed.append(f"{check.__name__} ({key})")
-        thing[key] = truth
+        write(thing, truth)
     print(f"MISSED: {missed}" if missed else f"All {len(lies)} doctored records are caught.")
     return not missed

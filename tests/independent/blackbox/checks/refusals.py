@@ -80,7 +80,10 @@ class Excuses:
         start = record.ledger_time.before(record.first_sent[tx["hash"]])
         end, story = record.committed_at[number], record.stories[terms["id"]]
         first = max(0, sum(num(update["time"]) < start for update in story) - 1)
-        window = range(first, sum(num(update["time"]) <= end for update in story))
+        # What the block's own commit did came after the denial.
+        own = (i for i, u in enumerate(story) if num(u.get("blockNumber", "0x0")) >= number)
+        until_end = sum(num(update["time"]) <= end for update in story)
+        window = range(first, min(until_end, next(own, until_end)))
         states = {story[index]["state"] for index in window}
         spells = self.frozen[story[0]["owner"]] + self.frozen[terms.get("recipient", "")]
         if turn is None:
