@@ -150,6 +150,7 @@ def lies_about_holds(record: Record) -> Iterator[Lie]:
 def lies_about_time_and_sends(record: Record) -> Iterator[Lie]:
     head, payment = record.answered("harrowgate_getHead")[5], record.included[0][1]["hash"]
     yield times.the_ledgers_time_never_leaps, head["result"], "time", OTHER
+    yield times.the_ledgers_time_never_leaps, head["result"], "time", "0x1"
     yield times.timestamps_keep_their_rules, record.sends[payment][0], "t0", head["t"] + 1000
     block = record.kestrel["blocks"][0]
     yield cash.burnt_fees_reach_the_operator, block, "gasUsed", hex(num(block["gasUsed"]) + 1)

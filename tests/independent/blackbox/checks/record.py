@@ -180,7 +180,8 @@ class Record:
     def committed_at(self) -> dict[int, int]:
         """The ledger's time at each commit."""
         commits = (event for event in self.harrowgate["events"] if event["kind"] == "committed")
-        return {num(commit["blockNumber"]): num(commit["time"]) for commit in commits}
+        times = {num(commit["blockNumber"]): num(commit["time"]) for commit in commits}
+        return {number: time for number, time in times.items() if number > self.opening["head"]}
 
     @cached_property
     def terms(self) -> dict[str, Json]:

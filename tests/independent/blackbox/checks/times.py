@@ -2,7 +2,7 @@
 
 from itertools import pairwise
 
-from blackbox.checks.record import Findings, Record, num
+from blackbox.checks.record import Findings, HighWater, Record, num
 
 # Harrowgate takes no block whose end is further ahead of its own time.
 LOG_AHEAD_MS = 5000
@@ -28,9 +28,15 @@ def timestamps_keep_their_rules(record: Record) -> Findings:
 
 
 def the_ledgers_time_never_leaps(record: Record) -> Findings:
-    """Harrowgate's time never goes back, and is the true time of the call that reads it."""
-    skew_ms = record.opening["skewMs"]
-    for call in record.answered("harrowgate_getHead"):
-        least = max(record.ledger_time.before(call["t0"]), 1000 * call["t0"] - skew_ms)
-        if not least <= num(call["result"]["time"]) <= 1000 * call["t"] + skew_ms:
-            yield f"the time {num(call['result']['time'])} is not that of the call: {call}"
+    """Harrowgate's time never goes back, and each value was the true time when it was set.
+
+    It stands still during an election or an outage. But it was set after the start of every read
+    that gave an earlier time, and before the end of every read that gave it.
+    """
+    skew_ms, reads = record.opening["skewMs"], record.answered("harrowgate_getHead")
+    starts = HighWater((num(call["result"]["time"]), int(1000 * call["t0"])) for call in reads)
+    for call in reads:
+        time = num(call["result"]["time"])
+        least = max(record.ledger_time.before(call["t0"]), starts.before(time) - skew_ms)
+        if not least <= time <= 1000 * call["t"] + skew_ms:
+            yield f"the time is {time}, and should be from {least} to the end of the call: {call}"

@@ -34,6 +34,8 @@ async def read_head(world: World) -> int:
 
 async def opening(world: World, addresses: list[str]) -> Json:
     recorder = world.recorder
+    # Read before the head, so that no later commit is missed.
+    events = await recorder.ask("harrowgate_getUpdates", {"limit": "0x1"}, party="operator")
     head = await read_head(world)
     url = recorder.cluster["rpc"][0]
     await reach(world, url, head)
@@ -45,14 +47,13 @@ async def opening(world: World, addresses: list[str]) -> Json:
     [block] = await recorder.bulk(url, "eth_getBlockByNumber", [[hex(head), False]])
     [count] = await recorder.bulk(url, "eth_getStorageAt", [[ethereum.PAYOUT, "0x0", hex(head)]])
     commit = await recorder.ask("harrowgate_getCommit", {"number": hex(head)}, party="operator")
-    page = await recorder.ask("harrowgate_getUpdates", {"limit": "0x1"}, party="operator")
     return {
         "head": head,
         "hash": block["hash"],
         "chainId": recorder.cluster["chainId"],
         "payouts": int(count, 16),
         "unpaidFees": commit["submission"]["manifest"]["unpaidFees"] if commit else "0x0",
-        "operatorSeq": int(page["last"], 16),
+        "operatorSeq": int(events["last"], 16),
         "accounts": await balances(world, url, addresses, head),
         "banks": banks,
         "backing": (await recorder.ask("harrowgate_getBacking", {}, party="operator"))["balance"],
