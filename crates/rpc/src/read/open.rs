@@ -41,6 +41,8 @@ pub struct OpenTx {
     pub calls_gateway: bool,
     /// Whether execution has ever queued it.
     pub was_queued: bool,
+    /// Whether a send at this node has been answered as the one that made it.
+    pub has_succeeded: bool,
     pub refusing: Option<Arc<Refusal>>,
     /// The block that ends it, and its index among that block's outcomes.
     pub place: Option<(Arc<LiveBlock>, u32)>,
@@ -145,7 +147,7 @@ impl OpenTxs {
             cost_bits: sender.cost_bits.max(cost_bits),
         };
         drop(sender);
-        let (was_queued, refusing, place) = Default::default();
+        let (was_queued, has_succeeded, refusing, place) = Default::default();
         let entry = OpenTx {
             tx: tx.clone(),
             read_at,
@@ -153,6 +155,7 @@ impl OpenTxs {
             novelty,
             calls_gateway,
             was_queued,
+            has_succeeded,
             refusing,
             place,
         };
@@ -170,6 +173,13 @@ impl OpenTxs {
             edit(&mut entry);
             entry.novelty != Novelty::Doubted
         })
+    }
+
+    /// Whether a send is the one that made this transaction, or `None` if that is not open. After a
+    /// retry, `is_own_copy` can hold for several equal sends, and only the first of them is.
+    pub fn claim(&self, hash: TxHash, is_own_copy: impl FnOnce(&OpenTx) -> bool) -> Option<bool> {
+        let mut entry = self.txs.get_mut(&hash)?;
+        Some(is_own_copy(&entry) && !std::mem::replace(&mut entry.has_succeeded, true))
     }
 
     /// Also tells `live` which of its outcomes are those of later copies.

@@ -49,18 +49,22 @@ impl Known {
     }
 
     /// A copy that lies before the one which a send has just appended, unless that send may have
-    /// appended both.
+    /// appended both and no equal send has succeeded.
     pub fn before(
         shared: &Shared,
         hash: TxHash,
         Accepted { position, was_retried }: Accepted,
         sent_at: Instant,
     ) -> Option<Self> {
-        let if_earlier = |open: &OpenTx| (open.tx.position < position).then(|| open.clone());
+        let may_be_own = |open: &OpenTx| {
+            open.tx.position >= position || (was_retried && open.is_own && open.read_at > sent_at)
+        };
         let head_number = shared.head_number();
-        let earlier = shared.open.read(hash, if_earlier)??;
-        let may_be_own = was_retried && earlier.is_own && earlier.read_at > sent_at;
-        let is_copy = !may_be_own && (earlier.is_own || earlier.tx.is_authentic());
+        if shared.open.claim(hash, may_be_own)? {
+            return None;
+        }
+        let earlier = shared.open.read(hash, OpenTx::clone)?;
+        let is_copy = earlier.is_own || earlier.tx.is_authentic();
         let status = match earlier.novelty {
             Novelty::Doubted => Status::Accepted,
             Novelty::Certain | Novelty::Presumed => earlier.status(head_number),

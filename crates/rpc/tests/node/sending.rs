@@ -75,6 +75,19 @@ async fn equal_sends_in_one_batch_succeed_once_and_a_retry_inside_the_node_is_no
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn equal_sends_succeed_once_although_the_node_appends_them_all_twice() {
+    let (world, rpc) = World::start().await;
+    rpc.send(&alice().pay(0, PAYEE, 1)).await;
+    world.stores().loses_one_reply = true;
+    let payment = alice().pay(1, PAYEE, 1);
+    let calls = (0..3).map(|id| request(id, "eth_sendRawTransaction", json!([payment.raw])));
+    let replies = rpc.post(Value::from_iter(calls).to_string()).await;
+    assert_eq!(world.stores().copies(payment.hash), 6);
+    assert_eq!(replies[0]["result"], json!(payment.hash));
+    (1..3).for_each(|id| assert_already_known(&replies[id]["error"], &payment));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_repeat_is_known_even_at_a_node_that_had_not_read_the_first_copy() {
     let (world, rpc) = World::start().await;
     let payment = alice().pay(0, PAYEE, 1);
