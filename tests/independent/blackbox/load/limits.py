@@ -67,12 +67,14 @@ def of_kestrel(world: World) -> Iterator[Probe]:
     yield "a send beyond its sender's means", None, request("eth_sendRawTransaction", raw), poor
     payment = {"from": rich, "to": gateway, "value": "0x1"}
     yield "paying the gateway", None, request("eth_call", payment), {"code": 3}
-    for recipient, wanted in (("b" * 64, SERVED), ("b" * 65, {"code": 3}), ("b\n", {"code": 3})):
+    # A recipient that the gateway takes gets as far as the leg, whose allocation is missing.
+    taken, reverted = {"code": -32000, "reason": "allocation_missing"}, {"code": 3}
+    for recipient, wanted in (("b" * 64, taken), ("b" * 65, reverted), ("b\n", reverted)):
         data = "0x" + ethereum.withdraw_data(bytes(32), UNKNOWN, recipient).hex()
         yield (
             f"recipient {recipient!r}",
             None,
-            request("eth_call", payment | {"data": data}),
+            request("eth_estimateGas", payment | {"data": data}),
             wanted,
         )
     for allocation, reason in ((UNKNOWN, "allocation_missing"), (None, "wrong_recipient")):
