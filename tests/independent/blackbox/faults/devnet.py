@@ -142,7 +142,7 @@ class Node:
     async def ready(self) -> None:
         deadline = now() + PATIENCE_S
         while not (status := await self.status()).get("ready"):
-            if now() > deadline:
+            if now() > deadline or status.get("alarm"):
                 raise StallError(f"{self.name} never became ready: {status}")
             await asyncio.sleep(0.1)
 

@@ -1,12 +1,15 @@
 """Disks that forget, at the moments when that is most likely to lose something: P9."""
 
 import asyncio
+import contextlib
 import signal
 
 from blackbox.faults.devnet import Node
 from blackbox.faults.nemesis import GROUPS, fail_syncs
 from blackbox.faults.stage import Stage, kill, start
 from blackbox.recorder import PATIENCE_S, StallError
+
+SLOW_SYNCS = {"fault": "slow_sync", "delay_ms": 400, "only": {"path": "/wal/"}}
 
 
 async def lose_disks(stage: Stage, bad: list[Node], disks: list[str]) -> None:
@@ -42,15 +45,19 @@ async def outvote_the_keeper(stage: Stage, role: str, keeper_leads: bool) -> Non
     for node in paused:
         node.signal(signal.SIGSTOP)
     await kill(dead)
-    await stage.head_moves()
+    await stage.head_moves(keeper.entry["url"] if role == "ledger" else "")
     stage.note(f"{' and '.join(disks)} disks in the {role}, with {len(lagging)} lagging")
     cut = {"fault": "cut", "peers": [node.name for node in lagging + bad]}
-    if not keeper_leads:
+    if keeper_leads:
+        # The refill would otherwise be over before the cut.
+        await asyncio.gather(*(node.set_fault(SLOW_SYNCS) for node in bad))
+    else:
         await keeper.set_fault(cut)
     await lose_disks(stage, bad, disks)
     if keeper_leads:
         await refill_begins(bad[0])
         await keeper.set_fault(cut)
+        await asyncio.gather(*(node.set_fault(None) for node in bad))
     for node in paused:
         node.signal(signal.SIGCONT)
     for node in dead:
@@ -62,15 +69,23 @@ async def outvote_the_keeper(stage: Stage, role: str, keeper_leads: bool) -> Non
 
 
 async def refill_begins(node: Node) -> None:
-    """Waits until its Raft log has something, or for 5 s: a group may be too few to refill it."""
+    """Waits until its Raft log has a header, a vote and some entries, or for about 5 s."""
+    sizes = {0}
     for _ in range(500):
-        if any(file.stat().st_size > 4096 for file in node.data.glob("raft/wal/*")):
+        with contextlib.suppress(FileNotFoundError):
+            sizes.add(sum(file.stat().st_size for file in node.data.glob("raft/wal/*.wal")))
+        if len(sizes) > 3:
             return
         await asyncio.sleep(0.01)
 
 
 async def bad_disks(stage: Stage) -> None:
     """As many bad disks as are tolerated, in both ways and both groups."""
+    # A short Raft log is refilled by one message, and so is never half there.
+    world = stage.session.world
+    usual, world.bulky_share = world.bulky_share, 1
+    await asyncio.gather(stage.head_moves(), *(stage.fill_ledger() for _ in range(3)))
+    world.bulky_share = usual
     for role in GROUPS:
         for keeper_leads in (True, False):
             await outvote_the_keeper(stage, role, keeper_leads)

@@ -35,14 +35,14 @@ class Stage:
             await asyncio.sleep(0.1)
         raise StallError(f"the {role} group has no leader")
 
-    async def head(self) -> int:
-        return int(
-            (await self.recorder.ask("harrowgate_getHead", {}, party="operator"))["number"], 16
-        )
+    async def head(self, url: str = "") -> int:
+        call = await self.recorder.settle("harrowgate_getHead", {}, party="operator", url=url)
+        return int(call["result"]["number"], 16)
 
-    async def head_moves(self) -> None:
-        start, deadline = await self.head(), now() + PATIENCE_S
-        while await self.head() < start + 3:
+    async def head_moves(self, url: str = "") -> None:
+        """`url` names a ledger to ask, since one that is paused would cost a timeout."""
+        start, deadline = await self.head(url), now() + PATIENCE_S
+        while await self.head(url) < start + 3:
             if now() > deadline:
                 raise StallError(f"the head stayed near {start}")
             await asyncio.sleep(0.2)
