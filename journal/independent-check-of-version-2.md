@@ -50,4 +50,6 @@ and in both runs since, the half-refilled disks lost blocks.
   and nothing promises otherwise. The rule is now that each value was the true time when it was set, which needs no stopwatch.
 - **"A send that its sender cannot afford was accepted."** Admission leaves that to execution while transactions wait for Harrowgate, as
   documented. Under load such a send must now end refused, and on the quiet cluster it must still be turned away by name.
+- **"Blocks were lost with no freeze or lapse."** After an outage of the log, every hold ended when an edit had waited 6.1 s of 8. A lapse had just been
+  allowed up to one finality time early, and the check now allows exactly that. Harrowgate's manual had named only outages of the provers.
 - **"The ledger has no commit of block 1."** Empty blocks never stop, so one committed between two reads of the opening books.

@@ -38,8 +38,10 @@ def devnet_flags(args: argparse.Namespace) -> list[str]:
 
 
 def session_for(args: argparse.Namespace, recorder: Recorder) -> Session:
-    skew_ms = OWN_SKEW_MS if args.command == "run" else OUTSIDE_SKEW_MS
-    times = {"holdMs": 1000 * args.hold, "intervalMs": args.interval, "skewMs": skew_ms}
+    longest = args.proof.split("..")[-1]
+    proof_ms = float(longest.rstrip("ms")) * (1 if longest.endswith("ms") else 1000)
+    times = {"holdMs": 1000 * args.hold, "intervalMs": args.interval, "skewMs": args.skew_ms}
+    times["finalityMs"] = proof_ms + args.interval
     session = Session(recorder, args.seed, times)
     if args.crowd:
         session.add_crowd(args.crowd)
@@ -109,12 +111,15 @@ def arguments() -> argparse.Namespace:
     run.add_argument("--replicas", type=int, default=3, help="of the ledger and of the log")
     run.add_argument("--provers", type=int, default=4)
     run.add_argument("--proof", default="300ms..1s", help="how long a proof takes")
+    run.set_defaults(skew_ms=OWN_SKEW_MS)
     run.add_argument("--bulky", type=float, default=0, help="share of payments with 100 kB of data")
     run.add_argument("--dir", type=Path, help="a new folder to keep (default: kept on failure)")
     run.add_argument("--doctor", action="store_true", help="also show that each check can fail")
     record = commands.add_parser(
         "record", help="record a running cluster, with no faults, and check"
     )
+    record.add_argument("--proof", default="5s..20s", help="how long its proofs take")
+    record.set_defaults(skew_ms=OUTSIDE_SKEW_MS)
     record.add_argument("cluster", type=Path, help="its cluster.json")
     record.add_argument("record", type=Path, help="the file to write")
     for command, hold_s, interval_ms in ((run, 8, 400), (record, 60, 2000)):

@@ -11,7 +11,11 @@ from blackbox.recorder import Json
 
 
 def lapses(record: Record) -> Iterator[tuple[int, int]]:
-    """The ledger's times between which an edit had waited for the whole hold time."""
+    """The ledger's times between which an edit had waited long enough to end every hold.
+
+    That is the hold time, or up to one finality time less if a proof starts too late to beat it.
+    """
+    wait_ms = record.opening["holdMs"] - record.opening["finalityMs"]
     for story in record.stories.values():
         due = math.inf
         for update in story:
@@ -19,7 +23,7 @@ def lapses(record: Record) -> Iterator[tuple[int, int]]:
             if due <= time:
                 yield int(due), time
             closing = update["state"] == "closing"
-            due = min(due, time + record.opening["holdMs"]) if closing else math.inf
+            due = min(due, time + wait_ms) if closing else math.inf
 
 
 class Losses:

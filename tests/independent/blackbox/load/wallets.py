@@ -91,12 +91,13 @@ class Wallet:
         count = world.random.randint(1, 2) if tx["type"] == 4 else 0
         authorizations = [delegates.authorize(world) for _ in range(count)]
         tx["authorizations"] = [signed for _, signed in authorizations]
-        raw = ethereum.sign(self.key, tx | FLAWS.get(flaw, {}))
+        tx |= FLAWS.get(flaw, {})
+        raw = ethereum.sign(self.key, tx)
         hash_ = "0x" + keccak(raw).hex()
         line = {"hash": hash_, "sender": self.address, "nonce": nonce, "price": price}
-        line |= {"to": intent.to, "value": intent.value, "legs": intent.legs, "flaw": flaw}
+        line |= {"to": intent.to, "value": tx["value"], "legs": intent.legs, "flaw": flaw}
         line |= {"watches": intent.watches, "slot": intent.slot, "gas": tx["gas"]}
-        line["cost"] = intent.value + tx["gas"] * price * (1 if tx["type"] < 2 else 2)
+        line["cost"] = tx["value"] + tx["gas"] * price * (1 if tx["type"] < 2 else 2)
         line |= {"type": tx["type"], "size": len(raw), "payout": intent.payout}
         line["authorizations"] = [terms for terms, _ in authorizations]
         world.recorder.write("signed", **line)
