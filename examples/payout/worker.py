@@ -26,8 +26,6 @@ MAX_SUGGESTED_PRICE = 100 * 10**9
 BEHIND_ANOTHER = {"earlier_transaction_refused", "nonce_gap"}
 PASSING = BEHIND_ANOTHER | {
     "nonce_used",
-    "drop_budget_spent",
-    "gas_budget_spent",
     "deferred_too_long",
     "price_floor",
     "underpriced",

@@ -127,17 +127,3 @@ test("a stranger learns neither an allocation's balance nor a freeze, unless its
   const shown = { to: gateway, data: withdrawal(id), value: parseEther("2") };
   await assert.rejects(client.estimateGas(shown), /allocation_insufficient/);
 });
-
-test("a sender whose budget is spent hears so from its estimate", async () => {
-  const wallet = viem();
-  // It loops until little gas is left, and then burns cash, so it is refused and pays nothing.
-  const data = "0x5b6180005a1160005730ff";
-  const tx = { data, value: 1n, gas: 16_000_000n, nonce: 0 } as const;
-  const estimate = () => wallet.estimateGas({ to: PAYEE }).then(String, String);
-  // The budget is forgiven by the millisecond, so a slow machine may need many.
-  for (let sent = 0; !(await estimate()).includes("drop_budget_spent"); sent++) {
-    assert.ok(sent < 100, "no estimate named the budget");
-    const maxPriorityFeePerGas = 2_000_000_000n + BigInt(sent);
-    await wallet.sendTransaction({ ...tx, maxPriorityFeePerGas }).catch(String);
-  }
-});

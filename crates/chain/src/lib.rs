@@ -31,10 +31,11 @@ pub use derive::{DeriveError, derive};
 pub use genesis::{GenesisError, genesis_block, token_balance_slot};
 pub use kestrel_executor::{PendingState, STEPS_AHEAD};
 pub use kestrel_rules::legs::{asked_for as leg_asked_for, from_logs as legs_from_logs};
+pub use kestrel_rules::meter;
 pub use kestrel_rules::validate::{ValidationError, max_cost};
 pub use kestrel_rules::{
     AccountView, Answers, BlockEnv, PriceFloor, Receipt, Refusal, StateView, Step, Stop, Tx,
-    block_timestamp, next_cut_ms,
+    block_timestamp, block_work, next_cut_ms,
 };
 pub use pending::PendingBlock;
 pub use seal::{receipts_root, transactions_root};

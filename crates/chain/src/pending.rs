@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use alloy_primitives::Address;
 use kestrel_executor::{Fast, PendingState};
-use kestrel_protocol::{Answer, Denial, Params, Position, Question, Reason, TxLegs};
+use kestrel_protocol::{Answer, Denial, Params, Position, Question, TxLegs};
+use kestrel_rules::meter::Work;
 use kestrel_rules::{
     AccountView, Answers, BlockEnv, Execution, Executor, PriceFloor, Refusal, Step, Stop, Tx,
 };
@@ -32,8 +33,18 @@ impl PendingBlock {
     /// # Panics
     /// If the parent needs the upgrade.
     pub fn run(&mut self, steps: &[&Step], most: usize, answers: &mut Answers) -> Stop {
+        self.run_for(Work::MAX, steps, most, answers)
+    }
+
+    pub fn run_for(
+        &mut self,
+        work: Work,
+        steps: &[&Step],
+        most: usize,
+        answers: &mut Answers,
+    ) -> Stop {
         assert!(!self.parent.needs_upgrade(), "version 2 cannot run before the upgrade");
-        self.execution.run(steps, most, answers)
+        self.execution.run_for(work, steps, most, answers)
     }
 
     pub fn correct_denial(&mut self, index: u64, denial: Denial) {
@@ -123,8 +134,16 @@ impl PendingBlock {
         self.execution.cross_block().price_floor(sender)
     }
 
-    pub fn check_budgets(&self, sender: Address) -> Result<(), Reason> {
-        self.execution.check_budgets(sender)
+    pub fn is_deferred(&self, sender: Address) -> bool {
+        self.execution.cross_block().is_deferred(sender)
+    }
+
+    pub fn first_free_nonce(&self, sender: Address) -> u64 {
+        self.execution.first_free_nonce(sender)
+    }
+
+    pub fn work(&self) -> Work {
+        self.execution.work()
     }
 
     pub fn account(&self, address: Address) -> AccountView {

@@ -1,5 +1,6 @@
 //! Wallets, a small genesis and a log in memory, for tests and simulations.
 
+mod heavy;
 mod traffic;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use kestrel_protocol::{
 };
 use kestrel_rules::{Execution, Serial};
 
+pub use heavy::Then;
 pub use traffic::Traffic;
 
 use crate::{Answers, Block, PendingBlock, Step, Stop, Tx, genesis_block, next_cut_ms, seal};

@@ -41,11 +41,14 @@ pub enum Reason {
     NonceUsed,
     InsufficientFunds,
     TooManyLegs,
+    /// Only blocks of protocol version 1 have this.
     DropBudgetSpent,
     InvalidTransaction,
     CashBurnt,
+    /// Only blocks of protocol version 1 have this.
     GasBudgetSpent,
     PriceFloor,
+    DeferredTooLong,
 }
 
 impl Reason {
@@ -86,6 +89,9 @@ impl Reason {
             }
             Self::PriceFloor => {
                 "Too many of this sender's transactions were refused; sign again at a higher price."
+            }
+            Self::DeferredTooLong => {
+                "The transaction was deferred as heavy, and its turn did not come in time; sign again."
             }
             Self::CashBurnt => "A SELFDESTRUCT would burn cash, or force it on the gateway.",
         }

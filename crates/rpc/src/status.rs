@@ -75,6 +75,8 @@ pub enum Status {
     Queued {
         next_nonce: u64,
     },
+    /// Accepted, and heavy or behind a heavy one of its sender's, so it runs after a later cut.
+    Deferred,
     Proposed(BlockRef),
     Refusing(Cause),
     Unknown,
@@ -90,7 +92,7 @@ impl Status {
 
     pub fn stage(&self) -> Stage {
         match self {
-            Self::Accepted | Self::Queued { .. } => Stage::Accepted,
+            Self::Accepted | Self::Queued { .. } | Self::Deferred => Stage::Accepted,
             Self::Proposed(_) => Stage::Proposed,
             Self::Refusing(_) => Stage::Refusing,
             Self::Unknown => Stage::Unknown,
@@ -108,14 +110,15 @@ impl Status {
     /// The JSON form. Subscriptions name the hash; a reply to a query does not.
     pub fn reply(&self, hash: Option<TxHash>) -> StatusReply {
         let (block, cause) = match *self {
-            Self::Accepted | Self::Queued { .. } | Self::Unknown => (None, None),
+            Self::Accepted | Self::Queued { .. } | Self::Deferred | Self::Unknown => (None, None),
             Self::Proposed(block) | Self::Finalized(block) => (Some(block), None),
             Self::Refusing(cause) => (None, Some(cause)),
             Self::Refused(block, cause) => (Some(block), Some(cause)),
         };
-        let missing = match *self {
-            Self::Queued { next_nonce } => Some(U64::from(next_nonce)),
-            _ => None,
+        let (waiting_for, missing) = match *self {
+            Self::Queued { next_nonce } => (Some("nonce"), Some(U64::from(next_nonce))),
+            Self::Deferred => (Some("capacity"), None),
+            _ => (None, None),
         };
         StatusReply {
             hash,
@@ -125,7 +128,7 @@ impl Status {
             reason: cause.map(|cause| cause.reason),
             message: cause.map(|cause| cause.reason.message()),
             leg: cause.and_then(|cause| cause.leg),
-            waiting_for: missing.map(|_| "nonce"),
+            waiting_for,
             next_nonce: cause.map(|cause| cause.next_nonce).or(missing),
         }
     }

@@ -1,8 +1,9 @@
 //! What passes from block to block besides the state: queued transactions, tombstones, blocked
-//! senders and their budgets.
+//! and deferred senders, and the budgets for work.
 
 mod queue;
 mod tombstones;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,11 +13,13 @@ use alloy_primitives::{Address, B256, Keccak256, keccak256, map::AddressMap};
 use kestrel_protocol::{Params, Position, TxHash};
 use serde::{Deserialize, Serialize};
 
+use crate::budgets::Budgets;
 use crate::sender_limits::SenderLimit;
 use crate::{BlockEnv, Tx};
 use queue::Queue;
 pub use tombstones::PriceFloor;
 use tombstones::{Tombstone, Tombstones};
+use turns::Turns;
 
 /// The most senders with a [`SenderLimit`]. Past it, the oldest is forgotten.
 const MAX_SENDER_LIMITS: usize = 65_536;
@@ -33,6 +36,8 @@ pub(crate) enum Edit {
     AddTombstone(Tombstone),
     RemoveTombstone(Tombstone),
     PriceFloor(Address, Option<PriceFloor>),
+    Turn(Address, Option<u64>),
+    Budgets(Budgets),
 }
 
 /// It is serialized as the edits that build it.
@@ -43,6 +48,9 @@ pub struct CrossBlockState {
     pub(crate) tombstones: Tombstones,
     /// The senders that have been refused at their next nonce since the last cut, with that nonce.
     pub(crate) blocked: BTreeMap<Address, u64>,
+    pub(crate) turns: Turns,
+    pub(crate) budgets: Budgets,
+    /// Only version 1 adds any.
     sender_limits: AddressMap<SenderLimit>,
     sender_limits_by_age: BTreeSet<(u64, Address)>,
 }
@@ -61,6 +69,11 @@ impl CrossBlockState {
     /// Whether the transaction accepted at `position` is queued.
     pub fn is_queued(&self, position: Position) -> bool {
         self.queue.at(position).is_some()
+    }
+
+    /// Whether `sender`'s next transaction is deferred, and with it all its queued ones.
+    pub fn is_deferred(&self, sender: Address) -> bool {
+        self.turns.has(sender)
     }
 
     /// Whether this transaction was refused, and its nonce is still unspent.
@@ -105,6 +118,8 @@ impl CrossBlockState {
             Edit::PriceFloor(sender, new) => {
                 Edit::PriceFloor(sender, self.tombstones.set_floor(sender, new))
             }
+            Edit::Turn(sender, ticket) => Edit::Turn(sender, self.turns.set(sender, ticket)),
+            Edit::Budgets(new) => Edit::Budgets(std::mem::replace(&mut self.budgets, new)),
         }
     }
 
@@ -190,7 +205,8 @@ impl CrossBlockState {
             hasher.update(self.sender_limits[sender].words().map(u64::to_be_bytes).as_flattened());
         }
         if !env.is_v1() {
-            let rest = (self.tombstones.digest(), &self.blocked, &env.params);
+            let deferral = (&self.turns.by_ticket, self.budgets);
+            let rest = (self.tombstones.digest(), &self.blocked, deferral, &env.params);
             hasher.update(postcard::to_stdvec(&rest).expect("all of it can be encoded"));
         }
         hasher.finalize()
@@ -212,7 +228,10 @@ impl From<CrossBlockState> for Edits {
         let floors = tombstones.floors().into_iter();
         let floors = floors.map(|(sender, floor)| Edit::PriceFloor(sender, Some(floor)));
         let tombstones = tombstones.iter().map(Edit::AddTombstone);
-        Self(queued.chain(limits).chain(blocked).chain(floors).chain(tombstones).collect())
+        let turns = state.turns.by_ticket.iter().map(|(&ticket, &at)| Edit::Turn(at, Some(ticket)));
+        let budgets = (state.budgets != Budgets::default()).then_some(Edit::Budgets(state.budgets));
+        let edits = queued.chain(limits).chain(blocked).chain(floors).chain(tombstones);
+        Self(edits.chain(turns).chain(budgets).collect())
     }
 }
 
@@ -229,7 +248,13 @@ impl TryFrom<Edits> for CrossBlockState {
                 }
                 Edit::AddTombstone(new) => !state.is_tombstoned(new.sender, new.nonce, new.hash),
                 Edit::Dequeue(_) | Edit::RemoveTombstone(_) => false,
-                Edit::SenderLimit(..) | Edit::Blocked(..) | Edit::PriceFloor(..) => true,
+                Edit::Turn(_, ticket) => {
+                    ticket.is_some_and(|it| !state.turns.by_ticket.contains_key(&it))
+                }
+                Edit::SenderLimit(..)
+                | Edit::Blocked(..)
+                | Edit::PriceFloor(..)
+                | Edit::Budgets(_) => true,
             };
             is_sound.then(|| state.apply(edit)).ok_or("the cross-block state is damaged")?;
         }

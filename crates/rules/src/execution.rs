@@ -2,6 +2,7 @@
 
 mod rewind;
 mod transactions;
+mod waiting;
 
 use alloy_eips::eip4895::{GWEI_TO_WEI, Withdrawal};
 use alloy_primitives::{Address, B256};
@@ -9,7 +10,9 @@ use kestrel_protocol::{
     Amendment, Answer, BlockHash, HoldPoint, Manifest, Position, Question, VERSION,
 };
 
+use crate::budgets::{Budgets, block_work};
 use crate::cross_block::Edit;
+use crate::meter::Work;
 use crate::{
     BlockEnv, Body, CrossBlockState, Executor, Outcome, Step, Tx, block_timestamp, next_cut_ms,
 };
@@ -23,6 +26,8 @@ pub type Answers<'a> = dyn FnMut(u64, &Question) -> Option<Answer> + 'a;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
     OutOfSteps,
+    /// It has done the work that the caller allowed, and may be in the middle of a step.
+    Paused,
     /// The transaction that asked has left no write, and the next run asks again.
     Unanswered,
     /// The block is full, or the next record lies past its end.
@@ -52,6 +57,8 @@ pub struct Execution<E: Executor> {
     progress: Progress,
     /// The transaction that has run, and whose question has no answer yet.
     unanswered: Option<Ran>,
+    /// The block's work at which the present run starts no further transaction.
+    pause_at: Work,
     /// One for each step begun.
     step_marks: Vec<Mark<E::Savepoint>>,
     /// One for each of the body's entries.
@@ -81,6 +88,9 @@ struct Progress {
     gas: u64,
     bytes: u64,
     legs: u32,
+    work: Work,
+    /// The cross-block state gets these back when the block ends.
+    budgets: Budgets,
 }
 
 /// How far the step at [`Progress::end`] has come.
@@ -88,9 +98,11 @@ struct Progress {
 enum Phase {
     #[default]
     NotBegun,
-    /// The clock has moved. Leftovers, expiries and the step's own transaction come next.
+    /// What a full parent left waiting runs first, as it would have in the parent.
+    Leftovers,
+    /// The clock has moved, and the step's own transaction comes next.
     Arriving,
-    /// Only the queued transactions that it released are left.
+    /// Only the waiting transactions that it lets run are left.
     Releasing,
     /// The step lies past the block's named end.
     PastEnd,
@@ -118,7 +130,13 @@ impl<E: Executor> Execution<E> {
                 records: Vec::with_capacity(expected),
                 ..Body::default()
             },
-            progress: Progress { end: position, end_ms, ..Progress::default() },
+            progress: Progress {
+                end: position,
+                end_ms,
+                budgets: parent.cross_block.budgets,
+                ..Progress::default()
+            },
+            pause_at: Work::MAX,
             unanswered: None,
             step_marks: Vec::with_capacity(expected),
             asked: Vec::new(),
@@ -129,6 +147,18 @@ impl<E: Executor> Execution<E> {
     /// Executes at most `most` of `steps`, which start at [`Execution::end`]. The rest are only
     /// hints. How the log is split among calls changes nothing.
     pub fn run(&mut self, steps: &[&Step], most: usize, answers: &mut Answers) -> Stop {
+        self.run_for(Work::MAX, steps, most, answers)
+    }
+
+    /// The same, but it starts no further transaction once it has done `work`, which is not zero.
+    pub fn run_for(
+        &mut self,
+        work: Work,
+        steps: &[&Step],
+        most: usize,
+        answers: &mut Answers,
+    ) -> Stop {
+        self.pause_at = self.progress.work.saturating_add(work);
         match self.run_steps(steps, most.min(steps.len()), answers) {
             Err(stop) => stop,
             Ok(()) if self.has_ended() => Stop::Ended,
@@ -157,6 +187,7 @@ impl<E: Executor> Execution<E> {
             if self.has_ended() {
                 break;
             }
+            self.pause_if_due()?;
             self.executor.hint(self.progress.end, &steps[index..own]);
             self.step(steps[index], answers)?;
         }
@@ -187,28 +218,30 @@ impl<E: Executor> Execution<E> {
         if self.progress.phase == Phase::NotBegun {
             self.begin(step);
         }
+        if self.progress.phase == Phase::Leftovers {
+            self.run_waiting(answers)?;
+            self.move_clock(step);
+            self.progress.phase = Phase::Arriving;
+        }
         if self.progress.phase == Phase::Arriving {
-            // What a full parent left over comes first.
-            self.run_ready(answers)?;
-            self.expire();
             if let Step::Tx(tx) = step {
                 self.arrive(tx, answers)?;
             }
             self.progress.phase = Phase::Releasing;
         }
-        self.run_ready(answers)?;
+        self.run_waiting(answers)?;
         self.complete(step);
         Ok(())
     }
 
     fn begin(&mut self, step: &Step) {
+        assert!(step.tx().is_none_or(|tx| tx.position == self.end()), "steps come in log order");
         self.step_marks.push(self.mark());
-        (self.progress.phase, self.progress.now_ms) = (Phase::Arriving, step.timestamp_ms());
-        match step {
-            Step::Tx(tx) => assert_eq!(tx.position, self.end(), "steps come in log order"),
-            Step::Cut { .. } => self.unblock_all(),
-            Step::Void { .. } | Step::Control { .. } => {}
-        }
+        (self.progress.phase, self.progress.now_ms) = (Phase::Leftovers, step.timestamp_ms());
+    }
+
+    fn pause_if_due(&self) -> Result<(), Stop> {
+        if self.progress.work >= self.pause_at { Err(Stop::Paused) } else { Ok(()) }
     }
 
     fn complete(&mut self, step: &Step) {
@@ -256,6 +289,7 @@ impl<E: Executor> Execution<E> {
         if let Some(withdrawal) = withdrawal {
             self.executor.credit(withdrawal.address, withdrawal.amount_wei());
         }
+        self.cross_block.budgets = self.progress.budgets;
         let outcome = Outcome {
             env: self.env,
             start: self.start.position,
@@ -270,19 +304,21 @@ impl<E: Executor> Execution<E> {
         (outcome, self.executor)
     }
 
-    /// Whether the largest transaction allowed might not fit. It does not depend on what comes next
+    /// Whether the largest transaction allowed might not fit, or the block has done its work.
+    /// It does not depend on what comes next
     /// in the log, so a block can be checked from its own range.
     pub fn is_full(&self) -> bool {
         let (used, limits) = (&self.progress, &self.env.params.limits);
         used.gas + limits.tx_gas > limits.block_gas
             || used.bytes + u64::from(limits.tx_bytes) > limits.block_bytes
             || used.legs + limits.tx_legs > limits.block_legs
+            || (used.work >= block_work(&self.env.params) && !self.env.is_v1())
     }
 
     pub fn has_ended(&self) -> bool {
         match self.progress.phase {
             Phase::NotBegun => self.is_full() && self.end() > self.start.position,
-            Phase::Arriving | Phase::Releasing => false,
+            Phase::Leftovers | Phase::Arriving | Phase::Releasing => false,
             Phase::PastEnd => true,
         }
     }
@@ -331,14 +367,12 @@ impl<E: Executor> Execution<E> {
 
     /// The nonce that must be used before the queued `tx` can run, unless it waits only for its turn.
     pub fn missing_nonce(&self, tx: &Tx) -> Option<u64> {
-        let mut missing = self.nonce(tx.sender);
-        for queued in self.cross_block.queue.of_sender(tx.sender, missing) {
-            if queued.nonce > missing || missing >= tx.nonce {
-                break;
-            }
-            missing = queued.nonce + 1;
-        }
-        (missing < tx.nonce).then_some(missing)
+        Some(self.first_free_nonce(tx.sender)).filter(|free| *free < tx.nonce)
+    }
+
+    /// The work of all that has been executed, refused and queued.
+    pub fn work(&self) -> Work {
+        self.progress.work
     }
 
     /// The index in the hold list of the next question.

@@ -10,6 +10,8 @@
 //! - A block is a function of its parent, its range of the log and the answers to its questions.
 //! - Each transaction is included, refused or queued, unless it is a copy of one that is queued or
 //!   has a tombstone. A queued one ends by the first step timestamped `carry_ms` after it.
+//! - Every operation is [metered](meter). What is too heavy to run at once is deferred until after a
+//!   cut, so the work between a payment and the end of its block is bounded.
 //! - A hash that has been refused is never included.
 //! - A refused transaction leaves no trace in the state or the receipts, so the included ones alone
 //!   are a valid Ethereum block.
@@ -17,6 +19,7 @@
 //!   only by legs.
 //! - A rewound execution is the execution that never went further.
 
+mod budgets;
 mod cross_block;
 mod env;
 pub mod evm;
@@ -32,6 +35,7 @@ pub mod upgrade;
 pub mod validate;
 mod view;
 
+pub use budgets::block_work;
 pub use cross_block::{CrossBlockState, PriceFloor};
 pub use env::{Ancestors, BlockEnv, block_timestamp, next_cut_ms};
 pub use execution::{Answers, Execution, Parent, Stop};

@@ -36,7 +36,7 @@ pub type Work = u64;
 
 /// What each transaction brings with it. It covers a payment, a token transfer, and a direct
 /// withdrawal or claim, so none of those is ever deferred for its own work.
-pub const SMALL: Work = 20_000;
+pub const SMALL: Work = 35_000;
 /// The most that a transaction may use without being deferred.
 pub const LARGE: Work = 200_000;
 
@@ -54,7 +54,8 @@ pub fn run<DB: Database<Error = Infallible>>(
     tip: Tip,
 ) -> Result<Executed, NotExecuted> {
     let (left, accounts, code) = (Cell::new(limit), Cell::new(1), RefCell::default());
-    let mut meter = Meter { left, accounts, code, tip, database: std::marker::PhantomData };
+    let (instructions, database) = Default::default();
+    let mut meter = Meter { left, instructions, accounts, code, tip, database };
     match meter.run(evm) {
         Ok(result) => Ok(Executed::new(result, limit - meter.left.get())),
         Err(EVMError::Custom(message)) if message.is_empty() => Err(NotExecuted::OverLimit),
@@ -76,6 +77,7 @@ const OVER_LIMIT: Error = EVMError::Custom(String::new());
 /// Its fields are cells because revm lends a handler out immutably.
 struct Meter<DB> {
     left: Cell<Work>,
+    instructions: Cell<u64>,
     /// How many of the journal's accounts have been charged. The sender's is part of every transaction.
     accounts: Cell<usize>,
     /// The hashes of the code that has been loaded, and its total length.
@@ -190,32 +192,38 @@ impl<DB: Database<Error = Infallible>> Meter<DB> {
         let (frame, context) = (evm.frame_stack.get(), &mut evm.ctx);
         let (table, gas_table) = (evm.instruction.instruction_table(), evm.instruction.gas_table());
         let interpreter = &mut frame.interpreter;
-        let mut left = self.left.get();
+        let (mut left, mut count) = (self.left.get(), self.instructions.get());
         let end: InstructionResult = loop {
             let opcode = interpreter.bytecode.opcode();
             let (work, operands) = weights::OPCODES[opcode as usize];
-            let work = Work::from(work) + operands.work(interpreter);
-            let Some(rest) = left.checked_sub(work) else { return Err(OVER_LIMIT) };
+            count += 1;
+            let surcharge =
+                Work::from(count > weights::PREDICTED_INSTRUCTIONS) * weights::MISPREDICTION;
+            let Some(rest) = left.checked_sub(Work::from(work) + surcharge) else {
+                return Err(OVER_LIMIT);
+            };
             left = rest;
-            let stepped = if let Operands::State | Operands::ExternalCode = operands {
+            let stepped = if let Operands::Fixed = operands {
+                interpreter.step(table, gas_table, context)
+            } else {
+                self.left.set(left);
+                self.charge(operands.work(interpreter).unwrap_or(0))?;
                 let (gas, top) = (interpreter.gas.remaining(), interpreter.stack.peek(0));
                 let stepped = interpreter.step(table, gas_table, context);
-                let gas = gas.saturating_sub(interpreter.gas.remaining());
-                let address = Address::from_word(top.unwrap_or_default().into());
-                self.left.set(left);
-                if stepped.is_ok() {
+                if stepped.is_ok() && matches!(operands, Operands::State | Operands::ExternalCode) {
+                    let address = Address::from_word(top.unwrap_or_default().into());
+                    let gas = gas - interpreter.gas.remaining();
                     self.charge_reads(opcode, gas, address, &context.journaled_state.inner.state)?;
                 }
                 left = self.left.get();
                 stepped
-            } else {
-                interpreter.step(table, gas_table, context)
             };
             if let Err(end) = stepped {
                 break end;
             }
         };
         self.left.set(left);
+        self.instructions.set(count);
         if interpreter.bytecode.action().is_none() {
             interpreter.halt(end);
         }

@@ -1,4 +1,4 @@
-//! What the chain holds against a sender, so that one wallet cannot stall the rest.
+//! What protocol version 1 held against a sender. Only its committed blocks need this.
 
 use alloy_primitives::Log;
 use kestrel_protocol::{Reason, gateway};
@@ -10,10 +10,10 @@ struct Budget {
     forgiven_gas_per_ms: u64,
 }
 
-/// For gas that is executed and then dropped, which pays no fee: about 800 withdrawals, then 170 a second.
+/// For gas that is executed and then dropped, which pays no fee.
 const DROPPED: Budget = Budget { gas: 48_000_000, forgiven_gas_per_ms: 10_000 };
 /// The least that a drop counted for in version 1, where it cost a round trip and a rewind.
-const V1_MIN_DROP_GAS: u64 = 1_000_000;
+const MIN_DROP_GAS: u64 = 1_000_000;
 
 /// For the [`heavy_gas`] of included transactions. A block's gas limit is sized for payments, which
 /// run far faster for their gas than computation does.
@@ -78,13 +78,9 @@ impl SenderLimit {
         }
     }
 
-    pub fn after_drop(self, wasted_gas: u64) -> Self {
-        Self { dropped_gas: self.dropped_gas + wasted_gas, ..self }
-    }
-
-    pub fn after_refusal_in_v1(self, nonce: u64, wasted_gas: u64) -> Self {
-        let cost = if wasted_gas == 0 { 0 } else { wasted_gas.max(V1_MIN_DROP_GAS) };
-        Self { refused_nonce: Some(nonce), ..self.after_drop(cost) }
+    pub fn after_refusal(self, nonce: u64, wasted_gas: u64) -> Self {
+        let cost = if wasted_gas == 0 { 0 } else { wasted_gas.max(MIN_DROP_GAS) };
+        Self { refused_nonce: Some(nonce), dropped_gas: self.dropped_gas + cost, ..self }
     }
 
     pub fn after_heavy(self, gas: u64) -> Self {

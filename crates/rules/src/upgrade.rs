@@ -33,7 +33,7 @@ impl CrossBlockState {
     /// This state without what version 1 lacks, and its manifests do not vouch for.
     pub fn as_in_v1(&self) -> Self {
         let mut state = self.clone();
-        (state.tombstones, state.blocked) = Default::default();
+        (state.tombstones, state.blocked, state.turns, state.budgets) = Default::default();
         state
     }
 

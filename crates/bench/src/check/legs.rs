@@ -81,6 +81,7 @@ fn blames_a_leg(reason: Reason) -> bool {
             | InsufficientFunds
             | DropBudgetSpent
             | GasBudgetSpent
+            | DeferredTooLong
             | PriceFloor
             | InvalidTransaction
     )

@@ -127,9 +127,7 @@ impl Evidence<'_> {
             }
             (Reason::PriceFloor, _) => (Class::Behind, self.may_have_a_floor(tx)),
             (Reason::NonceUsed, _) => (Class::Behind, self.shares_nonce(tx)),
-            (_, Payment::Leg { bad: Some(why), .. }) => {
-                (Class::Bad, reason == reason_for(why) || reason == Reason::DropBudgetSpent)
-            }
+            (_, Payment::Leg { bad: Some(why), .. }) => (Class::Bad, reason == reason_for(why)),
             (_, Payment::Leg { allocation, bad: None, .. }) => {
                 (Class::Overtaken, self.was_overtaken(allocation, reason, tx.scheduled, at))
             }

@@ -1,8 +1,9 @@
 //! Wallets and banks.
 
+use alloy_consensus::{Transaction, TxEip1559};
 use alloy_primitives::{Address, B256, U256};
-use kestrel_chain::Event;
-use kestrel_chain::testing::Wallet;
+use kestrel_chain::testing::{Then, Wallet, unsigned};
+use kestrel_chain::{Event, Tx};
 use kestrel_ledger::rules::{Action, BankId, Done, Edit, Expiry, Party};
 use kestrel_protocol::log::SignedTx;
 use rand::Rng;
@@ -15,6 +16,14 @@ const TX_PER_S: u32 = 5;
 const EDITS_PER_S: u32 = 5;
 /// Legs and edits pick among this many of the newest allocations, so that they often meet.
 const RECENT_ALLOCATIONS: usize = 8;
+
+/// It is charged for all the gas of a bad call, which spends a cut's budget and takes no time.
+const FAILING_PRECOMPILE: Address = Address::with_last_byte(0x0a);
+
+/// Whether it is one of [`World::sign_heavy`]'s, which alone may be deferred for their own work.
+pub fn is_heavy(tx: &Tx) -> bool {
+    tx.envelope().is_some_and(|tx| tx.to().is_none_or(|to| to == FAILING_PRECOMPILE))
+}
 
 pub struct Clients {
     /// Each with its next nonce.
@@ -83,6 +92,9 @@ impl World {
         self.clients.wallets[index].1 += 1;
         let (serial, to) =
             (self.clients.next_serial(), Address::with_last_byte(self.rng.random_range(20..30)));
+        if self.is_chaotic && self.rng.random_bool(0.04) {
+            return self.sign_heavy(wallet, nonce, serial);
+        }
         match (self.rng.random_range(0..12), self.recent_allocation()) {
             (kind @ 0..6, Some((allocation, _, bank))) => {
                 let recipient = BANKS.into_iter().find(|name| self.bank(name) == bank).unwrap();
@@ -111,6 +123,19 @@ impl World {
             }
             (7..9, _) => wallet.pay_token(nonce, to, serial.into()),
             _ => wallet.pay(nonce, to, serial.into()),
+        }
+    }
+
+    fn sign_heavy(&mut self, wallet: Wallet, nonce: u64, serial: u64) -> SignedTx {
+        let rounds = 30_000 + serial as u32;
+        match (self.rng.random_range(0..4), self.recent_allocation()) {
+            (0, Some((allocation, ..))) => wallet.heavy(nonce, rounds, Then::Withdraw(allocation)),
+            (1, _) => wallet.heavy_in_odd_blocks(nonce, rounds),
+            (2, _) => wallet.heavy(nonce, rounds, Then::Stop),
+            _ => {
+                let tx = unsigned(nonce, FAILING_PRECOMPILE.into(), 0, serial.to_be_bytes().into());
+                wallet.sign(TxEip1559 { gas_limit: self.params.limits.tx_gas, ..tx })
+            }
         }
     }
 

@@ -45,6 +45,8 @@ pub struct Promises {
     /// The position at which each sender's, and anyone's, last included transaction could first run.
     ready_at: BTreeMap<Address, Position>,
     last_ready_at: Position,
+    /// What a sender sent before this position may have waited behind a heavy transaction of its own.
+    deferred_until: BTreeMap<Address, Position>,
     /// The wait that holds banks' writes, and when the first of them came.
     write_wait: Option<(u64, u64)>,
     cash: Amount,
@@ -83,6 +85,7 @@ impl Promises {
             forged: BTreeSet::new(),
             ready_at: BTreeMap::new(),
             last_ready_at: Position(0),
+            deferred_until: BTreeMap::new(),
             write_wait: None,
             cash: cash(ledger),
         }

@@ -193,6 +193,32 @@ fn a_freeze_under_five_blocks_keeps_untouched_transactions_in_their_first_order(
 }
 
 #[test]
+fn a_freeze_keeps_the_order_of_transactions_that_are_heavy_only_in_some_blocks() {
+    let order = |freezes: bool| {
+        let mut world = idle(14);
+        let doomed = allocation(&mut world, BANKS[1], 100, Expiry::Never);
+        world.post(0, Wallet::new(4).withdraw(0, B256::ZERO, doomed, BANKS[1], 1));
+        for index in 0..40 {
+            let (wallet, nonce) = (Wallet::new(index % 4), index / 4);
+            let tx = match index % 3 {
+                0 => wallet.heavy_in_odd_blocks(nonce, 30_000),
+                _ => wallet.pay(nonce, wallet.address, 0),
+            };
+            world.post(100 * index, tx);
+        }
+        world.run_idle(5_200);
+        world.set_frozen(world.bank(BANKS[1]), freezes);
+        world.drain();
+        assert_eq!(world.promises.count(Discarded), if freezes { 5 } else { 0 });
+        assert!(world.promises.count(IncludedAfterDeferral) > 0);
+        let included = world.promises.committed.iter().flat_map(|block| &block.txs);
+        Vec::from_iter(included.filter(|tx| tx.sender != Wallet::new(4).address).map(|tx| tx.hash))
+    };
+    let undisturbed = order(false);
+    assert_eq!((undisturbed.len(), order(true)), (40, undisturbed));
+}
+
+#[test]
 fn a_participant_that_is_wholly_down_stops_the_chain_until_it_is_removed() {
     let mut world = running(14);
     kill(&mut world, "verifier-birch-1");

@@ -4,13 +4,16 @@ use std::sync::Arc;
 
 use kestrel_protocol::holds::Object;
 use kestrel_protocol::{Answer, Position, Question};
+use kestrel_rules::meter::Work;
 
 use super::hold_list::HoldList;
 use super::{Chain, Diverged, Event, MAX_DEPTH, UncommittedBlock};
 use crate::{DeriveError, PendingBlock, STEPS_AHEAD, Stop};
 
-/// The most steps that one [`Chain::advance`] executes, so that a commit or an answer never waits
-/// long behind a backlog.
+/// One [`Chain::advance`] starts no further transaction after this much work, so that a commit or an
+/// answer waits for no more than that and one transaction.
+const WORK_PER_ADVANCE: Work = 20_000_000;
+/// It also stops after this many steps, since some do no work.
 const STEPS_PER_ADVANCE: usize = 2048;
 
 /// Guesses Harrowgate's answers, so that a builder need not wait for each of them.
@@ -111,14 +114,16 @@ impl Chain {
         };
         let steps = self.window.steps_from(self.pending.end());
         let steps: Vec<_> = steps.take(STEPS_PER_ADVANCE + STEPS_AHEAD).collect();
-        let stop = self.pending.run(&steps, steps.len().min(STEPS_PER_ADVANCE), &mut answers);
+        let most = steps.len().min(STEPS_PER_ADVANCE);
+        let stop = self.pending.run_for(WORK_PER_ADVANCE, &steps, most, &mut answers);
         if let Stop::UnknownVersion(version) = stop {
             let number = self.tip().header.number + 1;
             return Err(Diverged { number, cause: DeriveError::UnknownVersion(version) });
         }
         self.question = unanswered;
         self.answered = self.answered.max(self.next_index().min(self.list.end().len));
-        self.is_waiting = !matches!(stop, Stop::OutOfSteps) || self.pending.end() == self.log_end();
+        let can_go_on = matches!(stop, Stop::OutOfSteps | Stop::Paused);
+        self.is_waiting = !can_go_on || self.pending.end() == self.log_end();
         self.refusals.raise_pending(self.pending.refusals(), &mut self.events);
         self.refusals.settle_before(self.pending.end(), &mut self.events);
         Ok(())

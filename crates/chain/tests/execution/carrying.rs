@@ -1,10 +1,10 @@
 //! Nonces, timers and full blocks.
 
-use alloy_primitives::{Address, B256, Bytes, TxKind, keccak256};
+use alloy_primitives::{Bytes, keccak256};
 use kestrel_chain::Stop;
-use kestrel_chain::testing::{self, BALANCE, unsigned};
+use kestrel_chain::testing::{BALANCE, unsigned};
+use kestrel_protocol::Reason;
 use kestrel_protocol::log::SignedTx;
-use kestrel_protocol::{Reason, gateway};
 
 use crate::harness::*;
 use crate::probe;
@@ -128,57 +128,7 @@ fn a_flood_of_early_nonces_pushes_out_only_itself() {
 }
 
 #[test]
-fn a_flood_of_maximum_gas_transactions_spends_its_senders_budget_for_a_while() {
-    let (mut chain, (alice, mallory)) = (Harness::new(), alice_and_bob());
-    let burn_all_gas = |nonce, salt| {
-        let mut tx = unsigned(nonce, TxKind::Create, 0, vec![0xfe, salt]);
-        tx.gas_limit = 1 << 24;
-        mallory.sign(tx)
-    };
-    let flood: Vec<_> = (0..100).map(|nonce| chain.send(burn_all_gas(nonce, 0)).hash).collect();
-    let honest = chain.send(alice.pay(0, mallory.address, 1));
-    let block = chain.block();
-    assert_eq!(included(&block), [&flood[..6], &[honest.hash]].concat());
-    assert_eq!(refused(&block)[0], (flood[6], Reason::GasBudgetSpent));
-
-    let later = chain.send(burn_all_gas(6, 1));
-    assert_eq!(included(&chain.block()), [later.hash]);
-}
-
-#[test]
-fn so_does_a_flood_of_small_transactions_that_only_compute() {
-    let (mut chain, (_, mallory)) = (Harness::new(), alice_and_bob());
-    // Blake2's compression function, at one gas a round.
-    let rounds = [&70_000u32.to_be_bytes()[..], &[0; 209]].concat();
-    for nonce in 0..2000 {
-        let mut tx = unsigned(nonce, Address::with_last_byte(9).into(), 0, rounds.clone());
-        tx.gas_limit = 99_000;
-        chain.send(mallory.sign(tx));
-    }
-    let block = chain.block();
-    assert!(block.receipts.iter().all(|receipt| receipt.success));
-    assert_eq!(refused(&block).first().map(|(_, reason)| *reason), Some(Reason::GasBudgetSpent));
-}
-
-#[test]
-fn no_payment_transfer_withdrawal_or_claim_counts_towards_a_budget() {
-    let (mut chain, (alice, _)) = (Harness::new(), alice_and_bob());
-    let (id, stranger) = (B256::repeat_byte(0x11), Address::repeat_byte(0x11));
-    chain.send(alice.pay(0, stranger, 1));
-    chain.send(alice.pay_token(1, stranger, 1));
-    chain.send(alice.pay_token(2, stranger, 1));
-    chain.send(alice.withdraw(3, id, LIVE, &"x".repeat(64), 100));
-    chain.send(alice.claim(4, id, 100));
-    let input = withdraw_for_input("bank-02", &"r".repeat(35), &"b".repeat(35));
-    chain.send(alice.sign(unsigned(5, gateway::ADDRESS.into(), 1, input)));
-    let block = chain.block();
-    assert_eq!(block.receipts.iter().filter(|receipt| receipt.success).count(), 6);
-    let without_cross_block = testing::without_cross_block_state(&block).checkpoint();
-    assert_eq!(format!("{:?}", block.checkpoint()), format!("{without_cross_block:?}"));
-}
-
-#[test]
-fn thousands_of_ordinary_transactions_at_one_instant_spend_no_budget() {
+fn thousands_of_ordinary_transactions_at_one_instant_are_not_deferred() {
     let (mut chain, (alice, _)) = (Harness::new(), alice_and_bob());
     for nonce in (0..6000).step_by(2) {
         chain.send(withdraw(alice, nonce, LIVE));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use alloy_primitives::U256;
-use kestrel_chain::testing::{self, BALANCE};
+use kestrel_chain::testing::{self, BALANCE, Then};
 use kestrel_chain::{
     Block, CheckpointError, GenesisError, StateView, genesis_block, token_balance_slot,
 };
@@ -36,10 +36,12 @@ fn no_flipped_bit_in_a_checkpoint_changes_the_child() {
     let mut chain = Harness::with(|params| params.limits.sender_open = 1);
     let (genesis, (alice, bob)) = (chain.head.clone(), alice_and_bob());
     chain.send(alice.pay(1, bob.address, 1));
-    // These leave Bob blocked, with a budget in use, a tombstone and a price floor.
+    // These leave Bob blocked, with a tombstone and a price floor.
     chain.send(withdraw(bob, 0, REVOKED));
     chain.send(withdraw(bob, 1, LIVE));
     chain.send(withdraw(WALLETS[2], 0, LIVE));
+    // And these leave a debt, and two senders waiting for their turns.
+    WALLETS[3..5].iter().for_each(|it| drop(chain.send(it.heavy(0, 100_000, Then::Stop))));
     let head = chain.block();
     chain.send(alice.pay(0, bob.address, 1));
     chain.cut();

@@ -150,25 +150,7 @@ fn a_self_destruct_may_move_cash_but_not_burn_it_or_force_it_on_the_gateway() {
 }
 
 #[test]
-fn a_flood_of_bad_legs_spends_its_senders_budget_for_a_while() {
-    let (mut chain, (mallory, bob)) = (Harness::new(), alice_and_bob());
-    for attempt in 0..1000 {
-        chain.send(mallory.withdraw(0, U256::from(attempt).into(), REVOKED, "bank-02", 1));
-    }
-    let honest = chain.send(withdraw(bob, 0, LIVE));
-    let block = chain.block();
-    assert_eq!(included(&block), [honest.hash]);
-    assert!((800..950).contains(&denials(&block)), "{} denials", denials(&block));
-    assert!(
-        block.refusals[denials(&block)..].iter().all(|it| it.reason == Reason::DropBudgetSpent)
-    );
-
-    let reformed = chain.send(withdraw(mallory, 0, LIVE));
-    assert_eq!(included(&chain.block()), [reformed.hash]);
-}
-
-#[test]
-fn a_hundred_denials_a_second_never_spend_the_budget() {
+fn a_hundred_denials_a_second_cost_their_sender_nothing_else() {
     let (mut chain, (alice, _)) = (Harness::new(), alice_and_bob());
     chain.cut();
     for nonce in 0..2000 {

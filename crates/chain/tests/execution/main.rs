@@ -3,6 +3,7 @@
 mod calls;
 mod carrying;
 mod checkpoints;
+mod deferring;
 mod fees;
 mod fuzzing;
 mod gateway;

@@ -61,9 +61,11 @@ fn a_block_with_drops_equals_a_fresh_execution_of_what_it_includes() {
         drops += denials(block);
         let manifest = block.manifest.v2().unwrap();
         let (end_ms, timestamp_ms) = (manifest.end_ms, manifest.end_ms - 1);
-        let txs = (block.start.0..).map(Position).zip(&block.txs);
+        // A cut after each lets a heavy one run before the next arrives.
+        let cut = Step::Cut { timestamp_ms };
+        let txs = (block.start.0..).step_by(2).map(Position).zip(&block.txs);
         let txs = txs.map(|(position, tx)| Tx { position, timestamp_ms, ..(**tx).clone() });
-        let steps = txs.map(|tx| Step::Tx(tx.into())).chain([Step::Cut { timestamp_ms }]);
+        let steps = txs.flat_map(|tx| [Step::Tx(tx.into()), cut.clone()]).chain([cut.clone()]);
         let parent = without_cross_block_state(&chain.head);
         let fresh =
             serial_child(&parent, &Vec::from_iter(steps), &mut |_, question| match question {
@@ -133,15 +135,17 @@ fn assert_same_so_far(a: &PendingBlock, b: &PendingBlock) {
 }
 
 #[test]
-fn any_split_of_the_log_and_any_wait_for_an_answer_give_the_same_block() {
+fn any_split_of_the_log_any_pause_and_any_wait_for_an_answer_give_the_same_block() {
     for_each_block(|chain, Traffic { rng, .. }, block| {
         let (mut pending, mut stop) = (chain.pending(), Stop::OutOfSteps);
         while stop != Stop::Ended {
             let steps =
                 Vec::from_iter(chain.log.from(pending.end()).iter().take(rng.random_range(0..6)));
             let most = rng.random_range(0..6);
-            stop = pending
-                .run(&steps, most, &mut |_, it| rng.random_bool(0.4).then(|| chain.answer(it)));
+            let work = rng.random_range(1..50_000);
+            stop = pending.run_for(work, &steps, most, &mut |_, it| {
+                rng.random_bool(0.4).then(|| chain.answer(it))
+            });
         }
         assert_same(&pending.seal(), block);
     });

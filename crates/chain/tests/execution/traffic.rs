@@ -4,7 +4,7 @@ use alloy_consensus::{TxEip1559, TxEip2930, TxLegacy};
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, B256, U256};
 use alloy_sol_types::SolCall;
-use kestrel_chain::testing::{BALANCE, OPERATOR, Wallet, unsigned};
+use kestrel_chain::testing::{BALANCE, OPERATOR, Then, Wallet, unsigned};
 use kestrel_chain::{PendingBlock, Step, next_cut_ms};
 use kestrel_protocol::log::SignedTx;
 use kestrel_protocol::payout::{self, RefFrom};
@@ -81,7 +81,7 @@ impl Traffic {
         let amount = *[0, 1, 999, 54_321, 7_000_000, BALANCE * 2].choose(&mut self.rng).unwrap();
         let id = B256::with_last_byte(self.rng.random_range(0..32));
         let allocation = self.allocation();
-        match self.rng.random_range(0..20) {
+        match self.rng.random_range(0..22) {
             0..3 => wallet.pay(nonce, to, amount),
             3 | 4 => wallet.pay_token(nonce, to, amount),
             5..8 => wallet.withdraw(nonce, id, allocation, "bank-02", amount),
@@ -128,6 +128,14 @@ impl Traffic {
                 let call =
                     gateway::claimForCall { deposit: id, amount: U256::from(amount), wallet: to };
                 wallet.sign(unsigned(nonce, gateway::ADDRESS.into(), 0, call.abi_encode()))
+            }
+            20 | 21 => {
+                let rounds = *[500, 9_000, 20_000, 300_000].choose(&mut self.rng).unwrap();
+                let then = [Then::Stop, Then::Withdraw(allocation), Then::Pay(1, STRANGER)];
+                match then.get(self.rng.random_range(0..4)) {
+                    Some(then) => wallet.heavy(nonce, rounds, *then),
+                    None => wallet.heavy_in_odd_blocks(nonce, rounds),
+                }
             }
             _ => {
                 let calls = (0..self.rng.random_range(1..4)).map(|_| {

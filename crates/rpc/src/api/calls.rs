@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, U64, U256};
 use alloy_rpc_types_eth::{AccessListResult, TransactionRequest};
-use kestrel_chain::{Accessed, CallError, CallRequest};
+use kestrel_chain::{Accessed, CallRequest};
 use kestrel_protocol::{Leg, genesis::BASE_FEE, ledger::CheckLegs};
 use serde::de::IgnoredAny;
 use serde_json::Value;
@@ -67,7 +67,7 @@ impl Api {
         if let Some(floor) = sender.price_floor.filter(|it| tip > 0 && it.covers(nonce, tip)) {
             return Err(Error::under(floor));
         }
-        sender.spent_budget.map_or(Ok(()), |reason| Err(CallError::Refused(reason).into()))
+        Ok(())
     }
 
     /// Asks Harrowgate whether `legs` could settle now, which says nothing about a past block.

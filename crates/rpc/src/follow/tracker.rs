@@ -66,7 +66,7 @@ impl Tracker {
                 Event::Finalized(block) => finalized.push(self.finalize(block)),
             }
         }
-        turn.queued.iter().rev().for_each(|(tx, next_nonce)| self.queue(tx, *next_nonce));
+        turn.queued.iter().rev().for_each(|(tx, status)| self.queue(tx, *status));
         finalized
     }
 
@@ -77,11 +77,11 @@ impl Tracker {
         }
     }
 
-    fn queue(&self, tx: &Arc<Tx>, next_nonce: u64) {
+    fn queue(&self, tx: &Arc<Tx>, status: Status) {
         let mut was_queued = false;
         let mark = |open: &mut OpenTx| was_queued = std::mem::replace(&mut open.was_queued, true);
         if self.shared.open.edit(tx, mark) && !was_queued {
-            self.announce(Status::Queued { next_nonce }, [tx].into_iter());
+            self.announce(status, [tx].into_iter());
         }
     }
 

@@ -2,18 +2,18 @@
 
 use std::sync::Arc;
 
-use alloy_primitives::map::B256Map;
-use kestrel_chain::{Block, Chain, Event, Step, Tx};
+use alloy_primitives::map::{AddressMap, B256Map};
+use kestrel_chain::{Block, Chain, Event, PendingBlock, Step, Tx};
 use kestrel_protocol::Position;
 
-use crate::health::Reading;
+use crate::{health::Reading, status::Status};
 
 pub struct Turn {
     pub events: Vec<Event>,
     /// For each block that the events propose.
     pub proposals: B256Map<Proposed>,
-    /// Transactions that have just been queued, each with the nonce that it waits for.
-    pub queued: Vec<(Arc<Tx>, u64)>,
+    /// Transactions that have just been queued, each with a status that says what it waits for.
+    pub queued: Vec<(Arc<Tx>, Status)>,
     /// Every record before this has had its events, or waits for the hold list.
     pub applied: Position,
     pub executed_to: Position,
@@ -55,17 +55,37 @@ impl Turns {
         let pending = chain.pending();
         let from = std::mem::replace(&mut self.queued_to, pending.end());
         let queued = pending.queued().rev().take_while(|tx| tx.position >= from);
-        let queued = queued.map(|tx| (tx.clone(), pending.nonce(tx.sender)));
         Turn {
             events,
             proposals,
-            queued: queued.filter(|(tx, next_nonce)| tx.nonce > *next_nonce).collect(),
+            queued: waits(pending, queued),
             applied: if chain.has_work() { chain.executed_to() } else { chain.log_end() },
             executed_to: chain.executed_to(),
             reading: read_pending_block(chain),
             has_caught_up,
         }
     }
+}
+
+/// Leaves out those that wait only for room in a block.
+fn waits<'a>(
+    pending: &PendingBlock,
+    queued: impl Iterator<Item = &'a Arc<Tx>>,
+) -> Vec<(Arc<Tx>, Status)> {
+    let mut free_nonces = AddressMap::default();
+    let wait = |tx: &Arc<Tx>| {
+        let (sender, is_deferred) = (tx.sender, pending.is_deferred(tx.sender));
+        let next_nonce = match is_deferred {
+            true => *free_nonces.entry(sender).or_insert_with(|| pending.first_free_nonce(sender)),
+            false => pending.nonce(sender),
+        };
+        let status = match tx.nonce > next_nonce {
+            true => Some(Status::Queued { next_nonce }),
+            false => is_deferred.then_some(Status::Deferred),
+        };
+        status.map(|status| (tx.clone(), status))
+    };
+    queued.filter_map(wait).collect()
 }
 
 fn read_pending_block(chain: &Chain) -> Reading {

@@ -134,11 +134,12 @@ impl Locator {
 
     /// False for nearly every transaction, so that few polls cost the driver anything.
     fn may_be_queued(&self, OpenTx { tx, was_queued, .. }: &OpenTx) -> bool {
-        (*was_queued || tx.position >= self.shared.progress.executed())
-            && tx.nonce > self.shared.view().tip().block.account(tx.sender).nonce
+        *was_queued
+            || (tx.position >= self.shared.progress.executed()
+                && tx.nonce > self.shared.view().tip().block.account(tx.sender).nonce)
     }
 
-    /// Names the nonce that an accepted transaction waits for, if this node can tell in time.
+    /// Names what an accepted transaction waits for, if this node can tell in time.
     async fn accepted_status(&self, OpenTx { tx, .. }: &OpenTx) -> Status {
         let reading = self.pending_account(tx.sender, tx.position.next());
         let pending = tokio::time::timeout(MISSING_NONCE_TIME, reading).await;
@@ -147,6 +148,11 @@ impl Locator {
         match (self.shared.open.read(tx.hash, |open| open.status(head_number)), pending) {
             (Some(Status::Accepted), Ok(Ok(pending))) if pending.account.nonce < tx.nonce => {
                 Status::Queued { next_nonce: pending.account.nonce }
+            }
+            (Some(Status::Accepted), Ok(Ok(pending)))
+                if pending.deferred_from.is_some_and(|first| first <= tx.nonce) =>
+            {
+                Status::Deferred
             }
             (status, _) => status.unwrap_or(Status::Accepted),
         }

@@ -17,7 +17,7 @@ use alloy_primitives::{
     map::{HashMap, HashSet},
 };
 use kestrel_chain::{AccountView, Chain, PriceFloor, Step};
-use kestrel_protocol::{Leg, Position, Reason, TxHash};
+use kestrel_protocol::{Leg, Position, TxHash};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -60,8 +60,8 @@ pub struct PendingAccount {
     pub account: AccountView,
     /// Whether any accepted transaction waits so, in which case the balance may yet change.
     pub is_partial: bool,
-    /// Why its next transaction would be refused without running.
-    pub spent_budget: Option<Reason>,
+    /// The nonce from which its transactions are deferred.
+    pub deferred_from: Option<u64>,
     pub price_floor: Option<PriceFloor>,
 }
 
@@ -259,15 +259,15 @@ fn read_accounts(chain: &Chain, addresses: &[Address], reach: Reach) -> Vec<Pend
     }
     let account = |address: &Address| {
         let mut account = pending.account(*address);
-        // Queued transactions count too, once those before them fill the gap.
+        let deferred_from = pending.is_deferred(*address).then_some(account.nonce);
+        // Queued and deferred transactions count too, once those before them fill the gap.
         let mut queued = pending.queued_by(*address).map(|tx| tx.nonce).peekable();
         loop {
             while queued.next_if(|nonce| *nonce < account.nonce).is_some() {}
             let is_unjudged = nonces.get(address).is_some_and(|it| it.contains(&account.nonce));
             if !is_unjudged && queued.peek() != Some(&account.nonce) {
-                let spent_budget = pending.check_budgets(*address).err();
                 let price_floor = pending.price_floor(*address);
-                return PendingAccount { account, is_partial, spent_budget, price_floor };
+                return PendingAccount { account, is_partial, deferred_from, price_floor };
             }
             account.nonce += 1;
         }

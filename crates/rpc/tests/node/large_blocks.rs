@@ -31,19 +31,21 @@ async fn a_block_too_large_for_a_reply_gets_advice_that_works_and_no_filter_skip
     for tx in (0..5).flat_map(|nonce| [many_logs(alice(), nonce + 1), many_logs(bob(), nonce)]) {
         world.stores().append(tx);
     }
+    // They are heavy, so they run in the block after the next cut.
+    world.finalize(&rpc).await;
     world.finalize(&rpc).await;
 
-    let error = rpc.error("eth_getBlockReceipts", json!(["0x2"])).await;
+    let error = rpc.error("eth_getBlockReceipts", json!(["0x3"])).await;
     assert_advises(error, "eth_getTransactionReceipt");
-    let block = rpc.call("eth_getBlockByNumber", json!(["0x2", false])).await;
+    let block = rpc.call("eth_getBlockByNumber", json!(["0x3", false])).await;
     let receipt = rpc.call("eth_getTransactionReceipt", json!([block["transactions"][9]])).await;
     assert!(receipt["logs"].as_array().unwrap().len() > 40_000);
 
-    assert_advises(rpc.error("eth_getLogs", json!([{ "fromBlock": "0x1" }])).await, "[0x1, 0x1]");
+    assert_advises(rpc.error("eth_getLogs", json!([{ "fromBlock": "0x1" }])).await, "[0x1, 0x2]");
     let changes = rpc.call("eth_getFilterChanges", filter.clone()).await;
     assert_eq!(changes.as_array().unwrap().len(), 1);
     for _ in 0..2 {
-        assert_advises(rpc.error("eth_getFilterChanges", filter.clone()).await, "block 0x2");
+        assert_advises(rpc.error("eth_getFilterChanges", filter.clone()).await, "block 0x3");
     }
 }
 
@@ -59,6 +61,7 @@ async fn a_filter_whose_changes_were_withheld_ends_rather_than_skips_them() {
     let mut tx = testing::unsigned(0, TxKind::Create, 0, hex!("62100000 5f a0").to_vec());
     tx.gas_limit = testing::params().limits.tx_gas;
     world.stores().append(alice().sign(tx));
+    world.finalize(&rpc).await;
     world.finalize(&rpc).await;
 
     let replies = rpc.post(json!(polls).to_string()).await;

@@ -186,6 +186,24 @@ async fn a_transaction_past_a_gap_names_the_missing_nonce_at_once() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deferred_transaction_waits_for_capacity_and_counts_in_the_pending_nonce() {
+    let (world, rpc) = World::start().await;
+    let heavy = alice().heavy(0, 100_000, kestrel_chain::testing::Then::Stop);
+    let txs = [heavy, alice().pay(1, PAYEE, 1), alice().pay(3, PAYEE, 1)];
+    let filter = json!(["transactionStatus", { "senders": [alice().address] }]);
+    let mut pushes = rpc.subscribe("kestrel", filter).await;
+    for (tx, wait) in txs.iter().zip(["capacity", "capacity", "nonce"]) {
+        rpc.send(tx).await;
+        expect(&mut pushes, tx, "accepted").await;
+        assert_eq!(expect(&mut pushes, tx, "accepted").await["waitingFor"], wait);
+        assert_eq!(rpc.status(tx).await["waitingFor"], wait);
+    }
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(2));
+    (0..2).for_each(|_| drop(world.stores().propose()));
+    rpc.wait_for_status(&txs[1], "proposed").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nothing_that_is_only_pending_looks_mined() {
     let (world, rpc) = World::start().await;
     let payment = alice().pay(0, PAYEE, 1);

@@ -1,4 +1,4 @@
-//! Transactions that wait for an earlier nonce, or for room in a block.
+//! Transactions that wait for an earlier nonce, for room in a block, or for their sender's turn.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,7 +25,7 @@ struct SenderQueue {
 pub(crate) struct Queue {
     /// In log order, which is also the order of expiry.
     txs: BTreeMap<Position, Arc<Tx>>,
-    /// Those whose turn has come. Only a full block leaves any.
+    /// Those that run next, without waiting for a cut. Only a full block leaves any.
     ready: BTreeSet<Position>,
     hashes: HashSet<(Address, TxHash)>,
     senders: AddressMap<SenderQueue>,

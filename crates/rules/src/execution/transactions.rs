@@ -1,13 +1,15 @@
-//! What becomes of one transaction: it is included, refused, queued or skipped.
+//! What becomes of one transaction: it is included, refused, queued, deferred or skipped.
 
 use std::sync::Arc;
 
 use alloy_consensus::Transaction;
 use alloy_primitives::Address;
-use kestrel_protocol::{Answer, Leg, Position, Question, Reason, TxLegs};
+use kestrel_protocol::{Answer, Leg, Question, Reason, TxLegs};
 
 use super::{Answers, Execution, Stop};
+use crate::budgets::Funding;
 use crate::cross_block::Edit;
+use crate::meter::{Work, weights};
 use crate::sender_limits::{SenderLimit, heavy_gas};
 use crate::{Executed, Executor, NotExecuted, Receipt, Refusal, Tx, legs};
 
@@ -18,10 +20,14 @@ pub(super) struct Ran {
 }
 
 /// Reaching a verdict changes nothing but the hold list, so execution can stop between any two.
-enum Verdict {
+pub(super) enum Verdict {
     Include(Executed, Option<TxLegs>),
     Queue {
         ready: bool,
+    },
+    /// It is too heavy to run now, or its sender is deferred already.
+    Defer {
+        wasted_work: Work,
     },
     Refuse(Reason),
     /// A refusal at the sender's next nonce, which takes its later transactions with it.
@@ -29,7 +35,18 @@ enum Verdict {
     Drop {
         reason: Reason,
         wasted_gas: u64,
+        wasted_work: Work,
     },
+}
+
+impl Verdict {
+    fn unrun(reason: Reason) -> Self {
+        Self::Drop { reason, wasted_gas: 0, wasted_work: 0 }
+    }
+
+    fn wasting(reason: Reason, executed: &Executed) -> Self {
+        Self::Drop { reason, wasted_gas: executed.gas_used, wasted_work: executed.work }
+    }
 }
 
 impl<E: Executor> Execution<E> {
@@ -44,46 +61,28 @@ impl<E: Executor> Execution<E> {
             }
             // It may be a copy, which anybody can send, so it must not disturb the sender's others.
             if self.is_under_price_floor(tx) {
-                self.record_refusal(tx, Reason::PriceFloor);
+                self.funded_by(Funding::Own, |this| {
+                    this.progress.work += weights::transaction(tx.raw.len());
+                    this.record_refusal(tx, Reason::PriceFloor);
+                });
                 return Ok(());
             }
         }
-        let verdict = self.judge(tx, answers)?;
-        self.carry_out(tx, verdict);
+        let verdict = self.judge(tx, Funding::Own, answers)?;
+        self.carry_out(tx, Funding::Own, verdict);
         Ok(())
     }
 
-    pub(super) fn run_ready(&mut self, answers: &mut Answers) -> Result<(), Stop> {
-        while let Some(tx) = self.cross_block.queue.first_ready().filter(|_| !self.is_full()) {
-            let tx = tx.clone();
-            let verdict = self.judge(&tx, answers)?;
-            self.dequeue(tx.position);
-            self.carry_out(&tx, verdict);
-        }
-        Ok(())
-    }
-
-    pub(super) fn expire(&mut self) {
-        let (now_ms, carry_ms) = (self.progress.now_ms, self.env.params.carry_ms);
-        while let Some(position) = self.cross_block.queue.first_expired(now_ms, carry_ms) {
-            self.refuse_queued(position, Reason::NonceGap);
-        }
-        while let Some(sender) = self.cross_block.first_forgiven(now_ms, carry_ms) {
-            self.edit(Edit::SenderLimit(sender, None));
-        }
-    }
-
-    pub(super) fn unblock_all(&mut self) {
-        while let Some((&sender, _)) = self.cross_block.blocked.first_key_value() {
-            self.edit(Edit::Blocked(sender, None));
-        }
-    }
-
-    fn judge(&mut self, tx: &Tx, answers: &mut Answers) -> Result<Verdict, Stop> {
+    pub(super) fn judge(
+        &mut self,
+        tx: &Tx,
+        funding: Funding,
+        answers: &mut Answers,
+    ) -> Result<Verdict, Stop> {
         if let Some(ran) = self.unanswered.take() {
             return self.ask(ran, answers);
         }
-        if let Some(verdict) = self.judge_without_running(tx) {
+        if let Some(verdict) = self.judge_without_running(tx, funding) {
             let is_valid = tx.validated(&self.env).is_ok();
             return Ok(if is_valid {
                 verdict
@@ -91,17 +90,21 @@ impl<E: Executor> Execution<E> {
                 Verdict::Refuse(Reason::InvalidTransaction)
             });
         }
-        let drop = |reason, wasted_gas| Ok(Verdict::Drop { reason, wasted_gas });
-        let executed = match self.executor.execute(tx, u64::MAX) {
+        let limit = self.limit(funding).saturating_sub(weights::transaction(tx.raw.len()));
+        let mut executed = match self.executor.execute(tx, limit) {
             Ok(executed) => executed,
             Err(NotExecuted::Malformed) => return Ok(Verdict::Refuse(Reason::InvalidTransaction)),
-            Err(NotExecuted::OverLimit) => unreachable!("it had no limit"),
-            Err(NotExecuted::Unfunded) => return drop(Reason::InsufficientFunds, 0),
-            Err(NotExecuted::Rejected) => return drop(Reason::InvalidTransaction, 0),
+            Err(NotExecuted::Unfunded) => return Ok(Verdict::unrun(Reason::InsufficientFunds)),
+            Err(NotExecuted::Rejected) => return Ok(Verdict::unrun(Reason::InvalidTransaction)),
+            Err(NotExecuted::OverLimit) => return Ok(Verdict::Defer { wasted_work: limit }),
         };
+        if executed.work > limit {
+            return Ok(Verdict::Defer { wasted_work: limit });
+        }
         let legs = legs::from_logs(&executed.logs);
+        executed.work += legs.len() as Work * weights::LEG;
         if let Err(reason) = executed.check(&self.env.params, self.env.base_fee(), &legs) {
-            drop(reason, executed.gas_used)
+            Ok(Verdict::wasting(reason, &executed))
         } else if legs.is_empty() {
             Ok(Verdict::Include(executed, None))
         } else {
@@ -109,24 +112,29 @@ impl<E: Executor> Execution<E> {
         }
     }
 
+    fn limit(&self, funding: Funding) -> Work {
+        let Self { env, progress, .. } = self;
+        if env.is_v1() { Work::MAX } else { progress.budgets.limit(&env.params, funding) }
+    }
+
     /// The verdict on a valid transaction that cannot run now.
-    fn judge_without_running(&self, tx: &Tx) -> Option<Verdict> {
+    fn judge_without_running(&self, tx: &Tx, funding: Funding) -> Option<Verdict> {
         let next_nonce = self.nonce(tx.sender);
         if tx.nonce < next_nonce {
             Some(Verdict::Refuse(Reason::NonceUsed))
         } else if tx.nonce > next_nonce && self.is_blocked(tx, next_nonce) {
             Some(Verdict::Refuse(Reason::EarlierTransactionRefused))
-        } else if tx.nonce > next_nonce || self.is_full() {
-            Some(Verdict::Queue { ready: tx.nonce == next_nonce })
+        } else if tx.nonce > next_nonce {
+            Some(Verdict::Queue { ready: false })
+        } else if funding != Funding::Deferred && self.cross_block.turns.has(tx.sender) {
+            Some(Verdict::Defer { wasted_work: 0 })
+        } else if self.is_full() {
+            Some(Verdict::Queue { ready: true })
+        } else if self.env.is_v1() {
+            self.sender_limit(tx).check_budgets().err().map(Verdict::unrun)
         } else {
-            let reason = self.check_budgets(tx.sender).err()?;
-            Some(Verdict::Drop { reason, wasted_gas: 0 })
+            None
         }
-    }
-
-    /// Fails if `sender`'s next transaction would now be refused without running.
-    pub fn check_budgets(&self, sender: Address) -> Result<(), Reason> {
-        self.cross_block.sender_limit(sender, self.progress.now_ms).check_budgets()
     }
 
     fn question(&self, tx: &Tx, legs: Vec<Leg>) -> Question {
@@ -146,9 +154,7 @@ impl<E: Executor> Execution<E> {
         let count = legs.legs.len() as u32;
         let (verdict, callers) = match answer {
             Answer::Denied(denial) => {
-                let verdict =
-                    Verdict::Drop { reason: denial.reason, wasted_gas: executed.gas_used };
-                (verdict, legs::callers(&executed.logs))
+                (Verdict::wasting(denial.reason, &executed), legs::callers(&executed.logs))
             }
             _ => (Verdict::Include(executed, Some(legs.clone())), Vec::new()),
         };
@@ -157,22 +163,36 @@ impl<E: Executor> Execution<E> {
         Ok(verdict)
     }
 
-    fn carry_out(&mut self, tx: &Arc<Tx>, verdict: Verdict) {
-        match verdict {
-            Verdict::Include(executed, legs) => self.include(tx, executed, legs),
-            Verdict::Queue { ready } => self.enqueue(tx, ready),
-            Verdict::Refuse(reason) => self.refuse(tx, reason),
-            Verdict::Drop { reason, wasted_gas } => self.drop_with_later(tx, reason, wasted_gas),
-        }
+    pub(super) fn carry_out(&mut self, tx: &Arc<Tx>, funding: Funding, verdict: Verdict) {
+        self.funded_by(funding, |this| {
+            this.progress.work += weights::transaction(tx.raw.len());
+            match verdict {
+                Verdict::Include(executed, legs) => this.include(tx, executed, legs),
+                Verdict::Queue { ready } => this.enqueue(tx, ready),
+                Verdict::Defer { wasted_work } => {
+                    this.progress.work += wasted_work;
+                    this.defer(tx);
+                }
+                Verdict::Refuse(reason) => this.refuse(tx, reason),
+                Verdict::Drop { reason, wasted_gas, wasted_work } => {
+                    this.progress.work += wasted_work;
+                    this.drop_with_later(tx, reason, wasted_gas);
+                }
+            }
+        });
+        self.end_turn_if_done(tx.sender);
     }
 
     fn include(&mut self, tx: &Arc<Tx>, executed: Executed, legs: Option<TxLegs>) {
         let Executed { success, gas_used, storage_gas, logs, authorities, work, .. } = executed;
         self.executor.commit();
-        let heavy = heavy_gas(gas_used, storage_gas, &logs);
-        if heavy > 0 {
+        if self.env.is_v1()
+            && let heavy @ 1.. = heavy_gas(gas_used, storage_gas, &logs)
+        {
             self.edit(Edit::SenderLimit(tx.sender, Some(self.sender_limit(tx).after_heavy(heavy))));
         }
+        self.progress.work += work;
+        let work = work + weights::transaction(tx.raw.len());
         let cumulative_gas_used = self.body.gas_used() + gas_used;
         self.body.receipts.push(Receipt { success, gas_used, cumulative_gas_used, logs, work });
         self.body.txs.push(tx.clone());
@@ -191,65 +211,41 @@ impl<E: Executor> Execution<E> {
         if self.cross_block.tombstones.has_any(sender) {
             self.cross_block.drop_spent(sender, self.nonce(sender), &mut self.cross_block_undo);
         }
-        let due = self.cross_block.queue.of_sender(sender, old_nonce + 1);
-        let due = due.take_while(|tx| tx.nonce <= self.nonce(sender)).map(|tx| tx.position);
-        for position in due.collect::<Vec<_>>() {
-            let tx = self.dequeue(position);
-            self.edit(Edit::Enqueue { tx, ready: true });
-        }
+        self.release(sender, old_nonce);
     }
 
-    fn drop_with_later(&mut self, tx: &Arc<Tx>, reason: Reason, wasted_gas: u64) {
+    pub(super) fn drop_with_later(&mut self, tx: &Arc<Tx>, reason: Reason, wasted_gas: u64) {
         self.progress.gas += wasted_gas;
         self.refuse(tx, reason);
-        let limit = self.sender_limit(tx);
         if self.env.is_v1() {
-            let limit = limit.after_refusal_in_v1(tx.nonce, wasted_gas);
+            let limit = self.sender_limit(tx).after_refusal(tx.nonce, wasted_gas);
             self.edit(Edit::SenderLimit(tx.sender, Some(limit)));
         } else {
             self.edit(Edit::Blocked(tx.sender, Some(tx.nonce)));
-            if wasted_gas > 0 {
-                self.edit(Edit::SenderLimit(tx.sender, Some(limit.after_drop(wasted_gas))));
-            }
         }
         let later = self.cross_block.queue.of_sender(tx.sender, tx.nonce + 1);
         for position in Vec::from_iter(later.map(|tx| tx.position)) {
-            self.refuse_queued(position, Reason::EarlierTransactionRefused);
+            let later = self.dequeue(position);
+            self.refuse(&later, Reason::EarlierTransactionRefused);
         }
     }
 
-    fn refuse(&mut self, tx: &Arc<Tx>, reason: Reason) {
+    pub(super) fn refuse(&mut self, tx: &Arc<Tx>, reason: Reason) {
         let next_nonce = self.record_refusal(tx, reason);
         if tx.nonce >= next_nonce && !self.env.is_v1() {
+            self.progress.work += weights::TOMBSTONE;
             self.cross_block.add_tombstone(&self.env.params, tx, &mut self.cross_block_undo);
         }
     }
 
     /// Returns the sender's next nonce.
     fn record_refusal(&mut self, tx: &Arc<Tx>, reason: Reason) -> u64 {
+        self.progress.work += weights::REFUSAL;
         self.progress.bytes += tx.raw.len() as u64;
         let (next_nonce, position, denied) =
             (self.nonce(tx.sender), self.end(), self.just_denied());
         self.body.refusals.push(Refusal { tx: tx.clone(), reason, next_nonce, position, denied });
         next_nonce
-    }
-
-    fn refuse_queued(&mut self, position: Position, reason: Reason) {
-        let tx = self.dequeue(position);
-        self.refuse(&tx, reason);
-    }
-
-    fn enqueue(&mut self, tx: &Arc<Tx>, ready: bool) {
-        self.edit(Edit::Enqueue { tx: tx.clone(), ready });
-        while let Some(position) = self.cross_block.queue.first_excess() {
-            self.refuse_queued(position, Reason::NonceGap);
-        }
-    }
-
-    fn dequeue(&mut self, position: Position) -> Arc<Tx> {
-        let tx = self.cross_block.queue.at(position).expect("it is queued").clone();
-        self.edit(Edit::Dequeue(position));
-        tx
     }
 
     /// Whether the sender was refused at `next_nonce`, and nothing has taken that nonce since.
@@ -270,7 +266,7 @@ impl<E: Executor> Execution<E> {
         self.cross_block.sender_limit(tx.sender, self.progress.now_ms)
     }
 
-    fn edit(&mut self, edit: Edit) {
+    pub(super) fn edit(&mut self, edit: Edit) {
         self.cross_block_undo.push(self.cross_block.apply(edit));
     }
 }

@@ -1,7 +1,8 @@
 //! The work of each operation. These are rules of the protocol, since they decide what is deferred.
 //!
-//! Each is the slowest case that `cargo bench -p kestrel-chain --bench weights` has found, rounded
-//! up. That benchmark fails when an operation has become slower than its weight.
+//! Each is the slowest case that `cargo bench -p kestrel-chain --bench weights` has found on a
+//! machine with every hardware thread busy, which is about 1.5 times slower than an idle one.
+//! That benchmark fails when an operation has become slower than its weight.
 
 use alloy_primitives::Address;
 use revm::bytecode::opcode::*;
@@ -13,22 +14,22 @@ use super::Work;
 const TRANSACTION: Work = 1_500;
 const TRANSACTION_BYTE: Work = 4;
 /// Putting a transaction in the queue, and taking it out again.
-pub const QUEUEING: Work = 1_000;
-pub const REFUSAL: Work = 1_000;
-pub const TOMBSTONE: Work = 3_000;
+pub(crate) const QUEUEING: Work = 1_000;
+pub(crate) const REFUSAL: Work = 1_000;
+pub(crate) const TOMBSTONE: Work = 3_000;
 /// Reading a leg from its event, judging it and adding it to the hold list.
-pub const LEG: Work = 1_000;
+pub(crate) const LEG: Work = 1_000;
 
-pub(super) const ACCOUNT_READ: Work = 600;
-pub(super) const SLOT_READ: Work = 600;
-pub(super) const ACCOUNT_WRITE: Work = 800;
-pub(super) const SLOT_WRITE: Work = 800;
+pub(super) const ACCOUNT_READ: Work = 1_100;
+pub(super) const SLOT_READ: Work = 1_100;
+pub(super) const ACCOUNT_WRITE: Work = 1_500;
+pub(super) const SLOT_WRITE: Work = 2_000;
 /// On top of the write, for an account or a slot that did not exist.
-pub(super) const NEW_STATE: Work = 800;
+pub(super) const NEW_STATE: Work = 300;
 
 /// Entering a call or a creation, and returning from it.
 pub(super) const FRAME: Work = 200;
-pub(super) const CREATION: Work = 2_000;
+pub(super) const CREATION: Work = 1_500;
 pub(super) const AUTHORIZATION: Work = 50_000;
 /// Hashing creation code for `CREATE2`, and finding its jump destinations.
 pub(super) const INIT_CODE_BYTE: Work = 8;
@@ -39,17 +40,22 @@ pub(super) const CODE_BYTE_READ: Work = 4;
 /// heavy. An executor analyses a contract once for all of a block's transactions.
 pub(super) const FREE_CODE_BYTES: u64 = 32 << 10;
 
+/// An instruction takes three times as long when the processor cannot predict it. Real contracts are
+/// predictable, so this surcharge starts only after more instructions than any payment takes.
+pub(super) const MISPREDICTION: Work = 12;
+pub(super) const PREDICTED_INSTRUCTIONS: u64 = 2_000;
+
 /// A 32-byte word of new memory, which may fault in a page.
-const MEMORY_WORD: Work = 16;
+const MEMORY_WORD: Work = 8;
 const COPIED_WORD: Work = 2;
 /// One permutation, which takes up to 136 bytes.
-const KECCAK_BLOCK: Work = 400;
+const KECCAK_BLOCK: Work = 500;
 const EXPONENT_BYTE: Work = 150;
 /// A log's data is copied, encoded, and hashed into the receipts' root.
 const LOG_BYTE: Work = 4;
 
 /// What every transaction of this many bytes costs, whatever becomes of it.
-pub fn transaction(bytes: usize) -> Work {
+pub(crate) fn transaction(bytes: usize) -> Work {
     TRANSACTION + bytes as Work * TRANSACTION_BYTE
 }
 
@@ -58,24 +64,24 @@ pub fn precompile(address: Address) -> Option<Work> {
     let (high, low) = address.split_last_chunk::<2>().expect("an address has 20 bytes");
     let number = (high == [0; 18]).then_some(u16::from_be_bytes(*low))?;
     Some(match number {
-        0x01 => 15,  // ecrecover
-        0x02 => 3,   // SHA-256
-        0x03 => 1,   // RIPEMD-160
-        0x04 => 1,   // identity
-        0x05 => 30,  // modexp
-        0x06 => 30,  // BN254 addition
-        0x07 => 20,  // BN254 multiplication
-        0x08 => 20,  // BN254 pairing
-        0x09 => 15,  // BLAKE2 compression
-        0x0a => 25,  // KZG point evaluation
-        0x0b => 15,  // BLS12-381 G1 addition
-        0x0c => 15,  // BLS12-381 G1 multi-scalar multiplication
-        0x0d => 15,  // BLS12-381 G2 addition
-        0x0e => 15,  // BLS12-381 G2 multi-scalar multiplication
-        0x0f => 15,  // BLS12-381 pairing
-        0x10 => 15,  // BLS12-381 map to G1
-        0x11 => 15,  // BLS12-381 map to G2
-        0x100 => 10, // P-256 verification
+        0x01 => 19, // ecrecover
+        0x02 => 3,  // SHA-256
+        0x03 => 2,  // RIPEMD-160
+        0x04 => 2,  // identity
+        0x05 => 12, // modexp
+        0x06 => 30, // BN254 addition
+        0x07 => 20, // BN254 multiplication
+        0x08 => 15, // BN254 pairing
+        0x09 => 17, // BLAKE2 compression
+        0x0a => 30, // KZG point evaluation
+        0x0b => 12, // BLS12-381 G1 addition
+        0x0c => 16, // BLS12-381 G1 multi-scalar multiplication
+        0x0d => 15, // BLS12-381 G2 addition
+        0x0e => 19, // BLS12-381 G2 multi-scalar multiplication
+        0x0f => 14, // BLS12-381 pairing
+        0x10 => 10, // BLS12-381 map to G1
+        0x11 => 8,  // BLS12-381 map to G2
+        0x100 => 9, // P-256 verification
         _ => return None,
     })
 }
@@ -121,14 +127,14 @@ const fn weigh(opcode: u8) -> (u16, Operands) {
         MUL | SIGNEXTEND | SHL | SHR | SAR | JUMP | JUMPI => (8, Fixed),
         DIV | MOD | SDIV | SMOD => (50, Fixed),
         ADDMOD => (60, Fixed),
-        MULMOD => (100, Fixed),
+        MULMOD => (110, Fixed),
         EXP => (20, Exponent),
         KECCAK256 => (20, Hash),
         CALLDATALOAD | BLOCKHASH => (15, Fixed),
         SELFBALANCE => (30, Fixed),
         TLOAD => (60, Fixed),
         TSTORE => (150, Fixed),
-        MLOAD | MSTORE | MSTORE8 => (10, Word),
+        MLOAD | MSTORE | MSTORE8 => (15, Word),
         CALLDATACOPY | CODECOPY | RETURNDATACOPY => (20, Copy { offset: 0, len: 2 }),
         MCOPY => (20, MemoryCopy),
         RETURN | REVERT => (30, Copy { offset: 0, len: 1 }),
@@ -141,22 +147,14 @@ const fn weigh(opcode: u8) -> (u16, Operands) {
         SELFDESTRUCT => (200, Fixed),
         // Its address and each topic are hashed into the bloom filter.
         LOG0..=LOG4 => (300 + 150 * (opcode - LOG0) as u16, Log),
-        _ => (4, Fixed),
+        _ => (5, Fixed),
     }
 }
 
 impl Operands {
-    /// The work of the next instruction beyond its fixed part.
-    #[inline(always)]
-    pub(super) fn work(self, interpreter: &Interpreter) -> Work {
-        match self {
-            Self::Fixed | Self::State => 0,
-            _ => self.variable_work(interpreter).unwrap_or(0),
-        }
-    }
-
-    /// `None` if the instruction will fail for lack of operands or gas, and so do nothing.
-    fn variable_work(self, interpreter: &Interpreter) -> Option<Work> {
+    /// The work of the next instruction beyond its fixed part. `None` if it has none, or will fail
+    /// for lack of operands or gas, and so do nothing.
+    pub(super) fn work(self, interpreter: &Interpreter) -> Option<Work> {
         let word = |depth: u8| interpreter.stack.peek(depth.into()).ok();
         let number = |depth: u8| Some(u64::from(u32::try_from(word(depth)?).ok()?));
         // The end and the length of a range of memory. An empty one may have any offset.

@@ -27,7 +27,7 @@ class Causes:
     """The node's word is not enough: a refusal that is taken back must have had a cause too."""
 
     # Lost drafts can bring these about. `early_nonces_wait` tests `nonce_gap`.
-    UNTOLD = ("nonce_used", "nonce_gap", "insufficient_funds", "drop_budget_spent")
+    UNTOLD = ("nonce_used", "nonce_gap", "insufficient_funds")
 
     def __init__(self, record: Record) -> None:
         self.record, self.excuses = record, Excuses(record)

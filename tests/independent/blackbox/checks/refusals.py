@@ -9,8 +9,6 @@ from blackbox.checks import payouts
 from blackbox.checks.record import Findings, Record, num
 from blackbox.recorder import Json
 
-DROPPED_GAS = 48_000_000
-
 
 class Excuses:
     """Works out which reasons the record could justify for refusing a transaction."""
@@ -18,9 +16,6 @@ class Excuses:
     def __init__(self, record: Record) -> None:
         self.record = record
         self.took = {(tx["sender"], tx["nonce"]): (number, tx) for number, tx in record.included}
-        self.refused_gas: Counter[str] = Counter()
-        for tx, _ in record.refused:
-            self.refused_gas[tx["sender"]] += tx["gas"]
         # Each settled ID's place in the chain, which is that of its transaction.
         self.places = {
             leg["id"]: place
@@ -64,8 +59,6 @@ class Excuses:
             # A sender is blocked until the next cut, which may be the next block's first record.
             if any(n < nonce and 0 <= number - b <= 1 for n, b in self.record.refusals[sender]):
                 found.add("earlier_transaction_refused")
-        if self.refused_gas[sender] >= DROPPED_GAS:
-            found.add("drop_budget_spent")
         return found
 
     def of_leg(self, tx: Json, legs: list[Json], number: int, turn: int | None) -> set[str]:

@@ -18,7 +18,7 @@ from blackbox.recorder import PATIENCE_S, Json, StallError, is_definite, now, re
 TX_GAS, TX_LEGS, TX_BYTES = 2**24, 64, 128 * 1024
 # Creation code that ends in `SELFDESTRUCT` to itself, or to the gateway.
 BURN, FORCE = bytes.fromhex("30ff"), bytes.fromhex("617447ff")
-WASTE_ALL_GAS = bytes.fromhex("fe")
+LOOP_FOR_EVER = bytes.fromhex("5b5f56")
 
 
 class Prober:
@@ -89,24 +89,10 @@ async def the_largest_transaction(wallet: Prober, _: Prober) -> Json:
     return await wallet.run(next(raw for raw in sizes if len(raw) <= TX_BYTES)), ["ran"]
 
 
-async def the_budget_for_drops(wallet: Prober, _: Prober) -> Json:
-    """Each burn takes under 60,000 of the 48,000,000 gas, which refills slower than they come."""
-    ends = await wallet.run(*(wallet.sign(0, to=None, data=BURN, value=n) for n in range(1, 2501)))
-    return [ends.count("cash_burnt") > 800, sorted(set(ends))], [
-        True,
-        ["cash_burnt", "drop_budget_spent"],
-    ]
-
-
-async def the_budget_for_heavy_gas(wallet: Prober, _: Prober) -> Json:
-    waste = {"to": None, "data": WASTE_ALL_GAS, "gas": TX_GAS}
-    ends = await wallet.run(*(wallet.sign(nonce, **waste) for nonce in range(40)))
-    ran = max(ends.count("reverted"), 100_000_000 // TX_GAS)
-    return ends, [
-        *["reverted"] * ran,
-        "gas_budget_spent",
-        *["earlier_transaction_refused"] * (39 - ran),
-    ]
+async def heavy_transactions_all_run(wallet: Prober, _: Prober) -> Json:
+    """Each is deferred, and the payment behind them waits with them."""
+    heavy = (wallet.sign(n, to=None, data=LOOP_FOR_EVER, gas=1_000_000) for n in range(10))
+    return await wallet.run(*heavy, wallet.sign(10)), [*["reverted"] * 10, "ran"]
 
 
 async def parked_behind_its_own_authorization(wallet: Prober, _: Prober) -> Json:
@@ -127,8 +113,7 @@ CASES: list[Callable[[Prober, Prober], Awaitable[Json]]] = [
     burning_cash,
     legs_in_one_transaction,
     the_largest_transaction,
-    the_budget_for_drops,
-    the_budget_for_heavy_gas,
+    heavy_transactions_all_run,
     parked_behind_its_own_authorization,
     parked_behind_a_sponsored_authorization,
 ]

@@ -10,6 +10,7 @@ use kestrel_protocol::{Answer, LegKind, Position, Proposal, Question, Reason, Su
 use kestrel_raft::MemoryTables;
 
 use super::{Cause, Count, Promises};
+use crate::clients::is_heavy;
 use crate::stores::Store;
 
 impl Promises {
@@ -112,6 +113,13 @@ impl Promises {
         for (tx, reason) in outcomes {
             assert!(!self.forged.contains(&tx.position), "P4: a forged record has an outcome");
             assert!(self.accepted.contains(&tx.hash), "P4: an outcome nobody asked for");
+            let until = self.deferred_until.entry(tx.sender).or_default();
+            if is_heavy(tx) || tx.position < *until {
+                *until = manifest.end;
+            }
+            let is_late = reason == Some(Reason::DeferredTooLong);
+            assert!(!is_late || tx.position < *until, "P11: a light sender was deferred");
+            self.counts.add(Count::DeferredTooLong, is_late.into());
             if !self.decided.insert(tx.hash) {
                 assert_eq!(reason, Some(Reason::NonceUsed), "P4: a second outcome for one hash");
                 self.counts.add(Count::RepeatedOutcomes, 1);
@@ -121,8 +129,14 @@ impl Promises {
             let ready_at = self.ready_at.entry(tx.sender).or_default();
             self.counts.add(Count::IncludedAfterQueueing, usize::from(*ready_at > tx.position));
             *ready_at = tx.position.max(*ready_at);
-            assert!(*ready_at >= self.last_ready_at, "P7: transactions were reordered");
-            self.last_ready_at = *ready_at;
+            let is_overtaken = *ready_at < self.last_ready_at;
+            let may_be_deferred = *ready_at < self.deferred_until[&tx.sender];
+            assert!(!is_overtaken || may_be_deferred, "P7: transactions were reordered");
+            self.counts.add(Count::IncludedAfterDeferral, is_overtaken.into());
+            // One that was deferred runs after a cut, ahead of all that was queued behind it.
+            if !may_be_deferred {
+                self.last_ready_at = *ready_at;
+            }
         }
         self.counts.add(Count::Included, block.txs.len());
         self.counts.add(Count::Refused, block.refusals.len());

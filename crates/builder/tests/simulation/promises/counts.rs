@@ -11,6 +11,8 @@ pub enum Count {
     LongBlocks,
     Included,
     IncludedAfterQueueing,
+    IncludedAfterDeferral,
+    DeferredTooLong,
     Refused,
     RepeatedOutcomes,
     Legs,

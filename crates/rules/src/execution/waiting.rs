@@ -1,0 +1,164 @@
+//! Transactions that wait: for an earlier nonce, for room in a block, or because they are heavy.
+//!
+//! A sender has a turn exactly while a deferred transaction has its next nonce. Its later ones wait
+//! in the same queue, and run in that turn.
+
+use std::sync::Arc;
+
+use alloy_primitives::Address;
+use kestrel_protocol::{Position, Reason};
+
+use super::{Answers, Execution, Stop};
+use crate::budgets::{Funding, longest_wait_ms};
+use crate::cross_block::Edit;
+use crate::meter::weights;
+use crate::{Executor, Step, Tx};
+
+impl<E: Executor> Execution<E> {
+    /// Runs the queued transactions whose nonce has been reached, and what a cut allows of the
+    /// deferred ones.
+    pub(super) fn run_waiting(&mut self, answers: &mut Answers) -> Result<(), Stop> {
+        while let Some((tx, funding)) = self.next_waiting() {
+            if self.is_full() {
+                return Ok(());
+            }
+            self.pause_if_due()?;
+            let verdict = self.judge(&tx, funding, answers)?;
+            self.progress.budgets.is_turn_begun |= funding == Funding::Deferred;
+            self.dequeue(tx.position);
+            self.carry_out(&tx, funding, verdict);
+        }
+        // What is deferred from here on waits for the next cut.
+        self.progress.budgets.deferred = 0;
+        Ok(())
+    }
+
+    fn next_waiting(&self) -> Option<(Arc<Tx>, Funding)> {
+        let budgets = &self.progress.budgets;
+        if let Some(tx) = self.cross_block.queue.first_ready() {
+            let waited_ms = budgets.clock_ms.saturating_sub(tx.timestamp_ms);
+            return Some((tx.clone(), Funding::after_waiting(waited_ms)));
+        }
+        let sender = (budgets.deferred > 0).then(|| self.cross_block.turns.first())??;
+        Some((self.queued_at_next_nonce(sender)?.clone(), Funding::Deferred))
+    }
+
+    fn queued_at_next_nonce(&self, sender: Address) -> Option<&Arc<Tx>> {
+        let nonce = self.nonce(sender);
+        self.cross_block.queue.of_sender(sender, nonce).next().filter(|tx| tx.nonce == nonce)
+    }
+
+    /// Does what the time of `step` brings.
+    pub(super) fn move_clock(&mut self, step: &Step) {
+        if !self.env.is_v1() {
+            self.progress.budgets.drain_until(step.timestamp_ms());
+        }
+        let is_cut = matches!(step, Step::Cut { .. }) && !self.env.is_v1();
+        while is_cut && let Some((&sender, _)) = self.cross_block.blocked.first_key_value() {
+            self.edit(Edit::Blocked(sender, None));
+        }
+        self.funded_by(Funding::Debt, Self::expire);
+        if is_cut {
+            self.progress.budgets.refill_at_cut(&self.env.params);
+            // The sender that the last budget ended on goes to the back.
+            if std::mem::take(&mut self.progress.budgets.is_turn_begun) {
+                self.cross_block.turns.first().into_iter().for_each(|it| self.send_to_back(it));
+            }
+        }
+    }
+
+    fn expire(&mut self) {
+        let (now_ms, carry_ms) = (self.progress.now_ms, self.env.params.carry_ms);
+        let wait_ms = if self.env.is_v1() { carry_ms } else { longest_wait_ms(&self.env.params) };
+        while let Some(position) = self.cross_block.queue.first_expired(now_ms, wait_ms) {
+            self.give_up(position);
+        }
+        while let Some(sender) = self.cross_block.first_forgiven(now_ms, carry_ms) {
+            self.edit(Edit::SenderLimit(sender, None));
+        }
+    }
+
+    /// Refuses a transaction that has waited too long, or for which the queue has no room.
+    fn give_up(&mut self, position: Position) {
+        let tx = self.dequeue(position);
+        if self.cross_block.turns.has(tx.sender) && tx.nonce == self.nonce(tx.sender) {
+            self.drop_with_later(&tx, Reason::DeferredTooLong, 0);
+            self.end_turn_if_done(tx.sender);
+        } else {
+            self.refuse(&tx, Reason::NonceGap);
+        }
+    }
+
+    /// Readies the queued transactions that `sender`'s nonce has reached since it was `old_nonce`.
+    /// A deferred sender's next one waits for its turn instead.
+    pub(super) fn release(&mut self, sender: Address, old_nonce: u64) {
+        let Self { cross_block, executor, .. } = &*self;
+        let (queue, turns) = (&cross_block.queue, &cross_block.turns);
+        let is_reached = |tx: &&Arc<Tx>| {
+            let next_nonce = executor.account(sender).nonce;
+            tx.nonce < next_nonce || (tx.nonce == next_nonce && !turns.has(sender))
+        };
+        let due = queue.of_sender(sender, old_nonce).take_while(is_reached);
+        let due = due.map(|tx| tx.position).filter(|position| !queue.is_ready(*position));
+        for position in Vec::from_iter(due) {
+            let tx = self.dequeue(position);
+            self.edit(Edit::Enqueue { tx, ready: true });
+        }
+        self.end_turn_if_done(sender);
+    }
+
+    pub(super) fn defer(&mut self, tx: &Arc<Tx>) {
+        if !self.cross_block.turns.has(tx.sender) {
+            self.send_to_back(tx.sender);
+        }
+        self.enqueue(tx, false);
+    }
+
+    fn send_to_back(&mut self, sender: Address) {
+        self.edit(Edit::Turn(sender, Some(self.cross_block.turns.next_ticket())));
+    }
+
+    pub(super) fn end_turn_if_done(&mut self, sender: Address) {
+        let turns = &self.cross_block.turns;
+        if turns.has(sender) && self.queued_at_next_nonce(sender).is_none() {
+            self.progress.budgets.is_turn_begun &= turns.first() != Some(sender);
+            self.edit(Edit::Turn(sender, None));
+        }
+    }
+
+    pub(super) fn enqueue(&mut self, tx: &Arc<Tx>, ready: bool) {
+        self.progress.work += weights::QUEUEING;
+        self.edit(Edit::Enqueue { tx: tx.clone(), ready });
+        while let Some(position) = self.cross_block.queue.first_excess() {
+            self.give_up(position);
+        }
+    }
+
+    pub(super) fn dequeue(&mut self, position: Position) -> Arc<Tx> {
+        let tx = self.cross_block.queue.at(position).expect("it is queued").clone();
+        self.edit(Edit::Dequeue(position));
+        tx
+    }
+
+    /// Charges `funding` for all the work that `act` does.
+    pub(super) fn funded_by(&mut self, funding: Funding, act: impl FnOnce(&mut Self)) {
+        let before = self.progress.work;
+        act(self);
+        let work = self.progress.work - before;
+        if work > 0 && !self.env.is_v1() {
+            self.progress.budgets.spend(&self.env.params, funding, work);
+        }
+    }
+
+    /// The first nonce of `sender` that no transaction has used, or waits to use without a gap.
+    pub fn first_free_nonce(&self, sender: Address) -> u64 {
+        let mut free = self.nonce(sender);
+        for queued in self.cross_block.queue.of_sender(sender, free) {
+            if queued.nonce > free {
+                break;
+            }
+            free = queued.nonce + 1;
+        }
+        free
+    }
+}
