@@ -26,3 +26,8 @@ An rpc node took 15 to 17 s to restart at 50,000 a second, and a builder 5 to 8.
 A profile then showed that thread a quarter busy, and the change was dropped. The time is 3 s to read back the history's journal, 1.4 s for the state, and then
 executing about twelve blocks and all that arrives meanwhile. A builder calls itself ready before that last part, and an rpc node only after it. The journal is now half as large.
 Opening it beside the state would save 1.4 s more, and still miss 10 s; [deriving the blocks in flight together](checkpoints.md) is what would meet it.
+
+## Since then
+
+A replica now [compares itself with its peers](slow-leaders.md), and no longer with its own past. Under an overload every replica was later than it had been, and each
+sent its followers to the rest. Against the median, only a minority can be late.

@@ -74,6 +74,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} on {{ $labels.host }} is down or not ready."
 
+      - alert: NodeSlow
+        expr: kestrel_slow == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} on {{ $labels.host }} is slow or stuck. `kestrel status` says how."
+
       - alert: FrequentElections
         expr: max by (role) (delta(kestrel_raft_term[10m])) > 5
         labels: { severity: ticket }

@@ -33,6 +33,18 @@ tests:
           - exp_labels: { severity: page, role: log }
             exp_annotations: { summary: The log group stops if it loses or reboots one more replica. }
 
+  - name: a slow node is named
+    interval: 10s
+    input_series:
+      - { series: 'kestrel_slow{node="log-1",host="a"}', values: 0x12 }
+      - { series: 'kestrel_slow{node="log-2",host="b"}', values: 1x12 }
+    alert_rule_test:
+      - eval_time: 90s
+        alertname: NodeSlow
+        exp_alerts:
+          - exp_labels: { severity: ticket, node: log-2, host: b }
+            exp_annotations: { summary: "log-2 on b is slow or stuck. `kestrel status` says how." }
+
   - name: a barred builder is named until its bar is lifted
     interval: 10s
     input_series:

@@ -13,7 +13,7 @@
 //!
 //! # Invariants
 //!
-//! - A process with no injector is not affected. Its syncs pass straight to the C library.
+//! - A process with no injector is not affected. Its syncs are only timed.
 //! - A simulated power cut leaves a state that a real one could have left.
 
 mod control;
@@ -27,4 +27,4 @@ pub use control::{Control, clock_offset_ms, simulated_boot};
 pub use fault::{Fault, Syncs};
 pub use injector::{Injected, Injector};
 pub use link::{Remote, wrap};
-pub use syncs::Caught;
+pub use syncs::{Caught, longest_open_sync};

@@ -8,14 +8,24 @@ use std::{
     fs, io,
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
+    time::{Duration, Instant},
 };
 
 use nix::errno::Errno;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::{Injector, durable::Durable};
 
 static CATCHERS: RwLock<Vec<Arc<Catcher>>> = RwLock::new(Vec::new());
+
+/// When each sync that has yet to return began, oldest first.
+static UNDER_WAY: Mutex<Vec<Instant>> = Mutex::new(Vec::new());
+
+/// How long the oldest sync that has yet to return has taken. It needs no injector, and is how a
+/// node notices that its disk is stuck, whichever file or library is waiting.
+pub fn longest_open_sync() -> Duration {
+    UNDER_WAY.lock().first().map_or(Duration::ZERO, Instant::elapsed)
+}
 
 struct Catcher {
     under: PathBuf,
@@ -81,13 +91,22 @@ fn next(name: &CStr) -> SyncCall {
 }
 
 fn sync(descriptor: c_int, next: SyncCall) -> c_int {
-    match before_sync(descriptor) {
-        Ok(()) => next(descriptor),
-        Err(error) => {
-            Errno::set_raw(error.raw_os_error().unwrap_or(libc::EIO));
-            -1
-        }
+    let began = {
+        let (mut under_way, now) = (UNDER_WAY.lock(), Instant::now());
+        under_way.push(now);
+        now
+    };
+    let (result, errno) = match before_sync(descriptor) {
+        Ok(()) => (next(descriptor), Errno::last_raw()),
+        Err(error) => (-1, error.raw_os_error().unwrap_or(libc::EIO)),
+    };
+    {
+        let mut under_way = UNDER_WAY.lock();
+        let place = under_way.iter().position(|at| *at == began);
+        place.map(|place| under_way.remove(place));
     }
+    Errno::set_raw(errno);
+    result
 }
 
 // SAFETY: it keeps the signature and the meaning of the function that it replaces.

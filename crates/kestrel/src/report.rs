@@ -140,6 +140,8 @@ impl fmt::Display for Report {
         writeln!(f, "{verdict}, waiting for {}", self.waiting_for)?;
         self.strays.iter().try_for_each(|stray| writeln!(f, "{stray}"))?;
         self.refusals.iter().take(SHOWN).try_for_each(|refusal| writeln!(f, "{refusal}"))?;
+        let slow = self.nodes.iter().filter_map(|node| Some((&node.name, node.slow?.describe())));
+        slow.take(SHOWN).try_for_each(|(name, how)| writeln!(f, "{name} {how}"))?;
         let protocol = self.protocol_version.map_or("unknown".into(), |known| known.to_string());
         writeln!(f, "Kestrel {}, protocol version {protocol}", self.version)?;
         if let Some(generation @ 1..) = self.generation {
@@ -173,6 +175,7 @@ impl fmt::Display for Report {
             write_names(f, "leader", &nodes, NodeReport::leads)?;
             write_names(f, "barred", &nodes, |node| is_barred(node, &self.nodes))?;
             write_names(f, "not ready", &nodes, |node| node.state == State::NotReady)?;
+            write_names(f, "slow", &nodes, |node| node.slow.is_some())?;
             write_names(f, "alarm", &nodes, |node| node.alarm.is_some())?;
             write_names(f, "down", &nodes, |node| node.state == State::Down)?;
             writeln!(f)?;

@@ -22,13 +22,19 @@ use crate::{CallError, Net, Replies, codec, fanout::Sources};
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A source that is silent this long is left. After a round in which every source was, the limit
-/// doubles, so that a slow link or a busy machine still makes progress.
+/// doubles, so that a slow link or a busy machine still makes progress. So it does when two sources in
+/// a row fall silent within [`STEADY`], since moving on again would only add to an overload.
 const SILENCE: Duration = Duration::from_millis(500);
 const LONGEST_SILENCE: Duration = Duration::from_secs(4);
+/// After this long on one source, the limit is as it began.
+const STEADY: Duration = Duration::from_secs(5);
+/// How long a follower stays on a replica before it looks for one that comes earlier in its list.
+/// The lists spread followers evenly, so they do not all end on the last replica left standing.
+const REPLICA_STAY: Duration = Duration::from_secs(10);
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
 /// How long a follower stays on a source that it took as a last resort.
 const LAST_RESORT_STAY: Duration = Duration::from_secs(5);
-/// How often a follower looks for a relay that it would rather read from.
+/// How often a follower looks for a source that it would rather read from.
 const REVIEW: Duration = Duration::from_secs(4);
 /// Batches read ahead of the consumer. When they are full the source waits.
 const READ_AHEAD: usize = 8;
@@ -95,28 +101,35 @@ type Reply<C> = Either<<C as Call>::Reply, <<C as Followed>::Relayed as Call>::R
 enum Left {
     /// A last resort's stay is over, or the topology no longer lists the source for this node.
     Done,
-    /// This relay comes earlier in the node's list, and serves.
+    /// This source comes earlier in the node's list, and serves.
     For(String),
 }
 
 impl<C: Followed> Reader<C> {
     async fn run(mut self) {
-        let mut last_resort = false;
+        let (mut last_resort, mut was_silent) = (false, false);
         loop {
             let sources = self.sources();
             let mut untried: VecDeque<_> = sources.all().cloned().collect();
             let (mut served, mut all_silent) = (false, true);
             while let Some(source) = untried.pop_front() {
-                let mut batches = 0;
+                let (mut batches, started) = (0, Instant::now());
                 let is_replica = sources.replicas.contains(&source);
                 let insist = is_replica && (last_resort || sources.replicas.len() == 1);
                 let ended = self.read(&source, is_replica, insist, &mut batches).await;
                 all_silent &= !is_replica || ended.as_ref().is_err_and(CallError::may_have_applied);
                 if batches > 0 {
                     (served, last_resort) = (true, false);
+                    let is_silent = ended.as_ref().is_err_and(CallError::may_have_applied);
+                    if std::mem::replace(&mut was_silent, is_silent)
+                        && is_silent
+                        && started.elapsed() < STEADY
+                    {
+                        self.silence = LONGEST_SILENCE.min(self.silence * 2);
+                    }
                 }
                 match ended {
-                    Ok(Left::For(relay)) => untried = [relay].into(),
+                    Ok(Left::For(better)) => untried = [better].into(),
                     Err(error) if batches > 0 => {
                         tracing::info!(feed = C::PATH, source, %error, "changing source");
                         metrics::counter!("kestrel_feed_changes_total", "feed" => C::PATH)
@@ -203,7 +216,7 @@ impl<C: Followed> Reader<C> {
                 .map_err(|_| CallError::InDoubt("the source is silent".into()))?
                 .ok_or_else(|| CallError::Unavailable("the source ended the stream".into()))??;
             let batch = self.check(source, reply, asked.elapsed())?;
-            if asked.elapsed() < SILENCE / 2 {
+            if asked.elapsed() < SILENCE / 2 && start.elapsed() >= STEADY {
                 self.silence = SILENCE;
             }
             *batches += 1;
@@ -213,8 +226,9 @@ impl<C: Followed> Reader<C> {
             if self.lag.is_too_long() {
                 return Err(CallError::Unavailable("the relay has fallen behind".into()));
             }
-            if let Some(Ok(Some(relay))) = probes.try_join_next() {
-                return Ok(Left::For(relay));
+            let mut found = std::iter::from_fn(|| probes.try_join_next());
+            if let Some(better) = found.find_map(|probe| probe.ok().flatten()) {
+                return Ok(Left::For(better));
             }
             if asked >= review_at {
                 review_at = asked + REVIEW;
@@ -222,22 +236,27 @@ impl<C: Followed> Reader<C> {
                 if !sources.all().any(|listed| listed == source) {
                     break;
                 }
-                let better = sources.relays.into_iter().take_while(|relay| relay != source);
+                let before = |list: Vec<String>| list.into_iter().take_while(|it| it != source);
+                let relays = before(sources.relays).collect();
                 let request = C::Relayed::from(self.request.clone());
-                probes.spawn(first_serving(self.net.clone(), better.collect(), request));
+                probes.spawn(first_serving(self.net.clone(), relays, request));
+                if is_replica && start.elapsed() >= REPLICA_STAY {
+                    let replicas = before(sources.replicas).collect();
+                    probes.spawn(first_serving(self.net.clone(), replicas, self.request.clone()));
+                }
             }
         }
         Ok(Left::Done)
     }
 }
 
-/// Tries relays beside the stream in use, so that a dead one costs the follower no time.
-async fn first_serving<C: Call>(net: Net, relays: Vec<String>, request: C) -> Option<String> {
-    for relay in relays {
+/// Tries sources beside the stream in use, so that a dead one costs the follower no time.
+async fn first_serving<C: Call>(net: Net, sources: Vec<String>, request: C) -> Option<String> {
+    for source in sources {
         let first_batch =
-            async { net.peer(&relay).stream(&request, SILENCE).await.ok()?.next().await?.ok() };
+            async { net.peer(&source).stream(&request, SILENCE).await.ok()?.next().await?.ok() };
         if let Ok(Some(_)) = timeout(SILENCE, first_batch).await {
-            return Some(relay);
+            return Some(source);
         }
     }
     None

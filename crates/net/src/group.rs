@@ -3,7 +3,10 @@
 //! A slow leader and a paused one look alike. So an attempt that has had no answer is left open,
 //! while the other replicas are tried beside it. They answer `NotLeader` until one of them wins an
 //! election, and then that one takes the call: a failover costs the election and one probe, and a
-//! leader that is merely slow is not sent the call again.
+//! leader that is merely slow is not sent the call again. But a ledger's followers pass calls on to
+//! their leader, so `hedging` bounds how often that is done in vain.
+
+mod hedging;
 
 use std::{
     collections::{HashMap, HashSet},
@@ -16,10 +19,9 @@ use kestrel_protocol::{Call, Role};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use self::hedging::{Hedging, LEAST_DELAY, LONGEST_TIMEOUT};
 use crate::{CallError, Net, codec};
 
-/// How long an attempt is alone before another replica is tried beside it.
-const PROBE_AFTER: Duration = Duration::from_millis(100);
 /// A large request takes longer to answer and more to copy, so it is repeated more slowly.
 const PROBE_BYTES_PER_MS: usize = 4096;
 /// The pause after a replica that could not help.
@@ -27,22 +29,29 @@ const RETRY_AFTER: Duration = Duration::from_millis(25);
 /// Probes beside an open attempt slow down as the call ages, to a pause of this share of its age.
 /// Many calls can be waiting for lost replies at once.
 const AGE_PER_PAUSE: u32 = 20;
-/// How long an attempt stays open before its reply is taken for lost. It doubles each time.
-const FIRST_ATTEMPT: Duration = Duration::from_secs(1);
-const LONGEST_ATTEMPT: Duration = Duration::from_secs(8);
+/// The most that a request's size adds to a pause.
+const LONGEST_FOR_SIZE: Duration = Duration::from_secs(1);
+
+/// What a node remembers from its calls to the groups.
+#[derive(Debug, Default)]
+pub(crate) struct Experience {
+    leaders: HashMap<Role, String>,
+    /// By the call's path.
+    hedging: HashMap<&'static str, Hedging>,
+}
 
 /// The log or the ledger, as one callee.
 #[derive(Clone, Debug)]
 pub struct Group {
     pub(crate) net: Net,
     pub(crate) role: Role,
-    pub(crate) leaders: Arc<Mutex<HashMap<Role, String>>>,
+    pub(crate) experience: Arc<Mutex<Experience>>,
 }
 
 impl Group {
     /// The replica that last answered.
     pub fn leader(&self) -> Option<String> {
-        self.leaders.lock().get(&self.role).cloned()
+        self.experience.lock().leaders.get(&self.role).cloned()
     }
 
     /// Tries until a leader answers or `limit` passes. The call may be applied more than once.
@@ -60,25 +69,31 @@ impl Group {
     ) -> Result<(C::Reply, bool), CallError> {
         let request = codec::encode(request)?;
         let deadline = Instant::now() + limit;
-        let mut search = Search::new(self, request.len());
-        let mut attempts = FuturesUnordered::new();
+        let hedging = self.experience.lock().hedging.get(C::PATH).copied().unwrap_or_default();
+        let mut search = Search::new(self, request.len(), hedging.timeout());
+        let (mut attempts, mut launched) = (FuturesUnordered::new(), 0);
         loop {
             let now = Instant::now();
             if now < deadline && search.launch_at.is_none_or(|at| at <= now) {
-                search.launch_at = Some(now + PROBE_AFTER + search.for_size);
+                search.launch_at = Some(now + hedging.delay() + search.for_size);
                 if let Some(name) = search.pick() {
                     let (peer, request) = (self.net.peer(&name), request.clone());
                     let until = deadline.min(now + search.timeout);
-                    attempts
-                        .push(async move { (name, peer.call_encoded::<C>(request, until).await) });
+                    launched += 1;
+                    attempts.push(async move {
+                        (name, launched, now, peer.call_encoded::<C>(request, until).await)
+                    });
                 }
             }
             // Every attempt ends by the deadline, and says for itself whether it was sent.
             let wake = search.launch_at.unwrap_or(now).min(deadline);
             tokio::select! {
-                Some((name, result)) = attempts.next() => match result {
+                Some((name, number, sent, result)) = attempts.next() => match result {
                     Ok(reply) => {
-                        self.leaders.lock().insert(self.role, name);
+                        let mut experience = self.experience.lock();
+                        experience.leaders.insert(self.role, name);
+                        let hedging = experience.hedging.entry(C::PATH).or_default();
+                        hedging.answered(sent.elapsed(), launched - number);
                         return Ok((reply, search.in_doubt || !attempts.is_empty()));
                     }
                     Err(error @ (CallError::Denied(_) | CallError::Invalid(_))) => {
@@ -106,6 +121,7 @@ struct Search {
     /// Hints are followed at once only the first time, so stale ones cannot make a busy loop.
     tried: HashSet<String>,
     launch_at: Option<Instant>,
+    /// How long an attempt stays open. It doubles each time that a reply is lost.
     timeout: Duration,
     /// Added to each pause while an attempt is open.
     for_size: Duration,
@@ -114,7 +130,7 @@ struct Search {
 }
 
 impl Search {
-    fn new(group: &Group, request_bytes: usize) -> Self {
+    fn new(group: &Group, request_bytes: usize, timeout: Duration) -> Self {
         Self {
             topology: group.net.topology(),
             role: group.role,
@@ -124,9 +140,9 @@ impl Search {
             open: HashSet::new(),
             tried: HashSet::new(),
             launch_at: None,
-            timeout: FIRST_ATTEMPT,
+            timeout,
             for_size: Duration::from_millis((request_bytes / PROBE_BYTES_PER_MS) as u64)
-                .min(FIRST_ATTEMPT),
+                .min(LONGEST_FOR_SIZE),
             in_doubt: false,
             last_error: None,
         }
@@ -148,7 +164,7 @@ impl Search {
 
     fn failed(&mut self, name: String, error: CallError) {
         self.open.remove(&name);
-        let for_age = (self.started.elapsed() / AGE_PER_PAUSE).clamp(RETRY_AFTER, 2 * PROBE_AFTER);
+        let for_age = (self.started.elapsed() / AGE_PER_PAUSE).clamp(RETRY_AFTER, 2 * LEAST_DELAY);
         let pause = if self.open.is_empty() { RETRY_AFTER } else { for_age + self.for_size };
         self.launch_at = Some(Instant::now() + pause);
         match &error {
@@ -160,7 +176,7 @@ impl Search {
             }
             CallError::InDoubt(_) => {
                 self.in_doubt = true;
-                self.timeout = LONGEST_ATTEMPT.min(self.timeout * 2);
+                self.timeout = LONGEST_TIMEOUT.min(self.timeout * 2);
             }
             _ => {}
         }

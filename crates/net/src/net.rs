@@ -31,7 +31,7 @@ pub struct Net {
     pub(crate) link: Arc<Link>,
     pub(crate) routes: Routes,
     peers: Arc<Mutex<HashMap<String, Peer>>>,
-    leaders: Arc<Mutex<HashMap<Role, String>>>,
+    experience: Arc<Mutex<crate::group::Experience>>,
 }
 
 /// What both ends of every connection need.
@@ -85,7 +85,12 @@ impl Net {
             generation: OnceLock::new(),
             group: OnceLock::new(),
         });
-        Ok(Self { link, routes: Routes::default(), peers: Arc::default(), leaders: Arc::default() })
+        Ok(Self {
+            link,
+            routes: Routes::default(),
+            peers: Arc::default(),
+            experience: Arc::default(),
+        })
     }
 
     /// Serves calls on `listener`. Those from nodes of `group`'s role run on its thread.
@@ -187,7 +192,7 @@ impl Net {
 
     /// The leader of the log or the ledger, whichever replica that is.
     pub fn group(&self, role: Role) -> Group {
-        Group { net: self.clone(), role, leaders: self.leaders.clone() }
+        Group { net: self.clone(), role, experience: self.experience.clone() }
     }
 
     /// Makes every feed refuse any other generation of the chain. Only the first call counts.

@@ -198,6 +198,31 @@ async fn a_lost_reply_is_asked_for_again() {
 }
 
 #[tokio::test]
+async fn a_group_that_is_slow_for_everybody_is_not_sent_each_call_several_times() {
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Forwarded;
+    call!(Forwarded => (), "/test/Forwarded", &[Role::Rpc]);
+    const CALLS: usize = 200;
+
+    let rig = Rig::start().await;
+    for (node, _) in &rig.logs {
+        let applied = rig.applied.clone();
+        node.net.handle(move |_, Forwarded| {
+            applied.fetch_add(1, SeqCst);
+            async {
+                sleep(SHORT).await;
+                Ok(())
+            }
+        });
+    }
+    let group = rig.rpc.group(Role::Log);
+    let call = async |_| group.call(&Forwarded, LONG).await.unwrap();
+    stream::iter(0..CALLS).for_each_concurrent(20, call).await;
+    let applied = rig.applied.load(SeqCst);
+    assert!(applied < 2 * CALLS, "{applied} attempts");
+}
+
+#[tokio::test]
 async fn doubt_is_told_apart_from_not_applied() {
     let rig = Rig::start().await;
     let group = rig.rpc.group(Role::Log);
@@ -250,6 +275,11 @@ async fn a_feed_has_no_gap_or_repeat_as_its_sources_fail() {
     };
     read_until(&|source| source != 0).await;
     let first = serving.load(SeqCst);
+    let cut = rig.cut_off(first);
+    read_until(&|source| source == 3 - first).await;
+    // It goes back to its first choice, so that followers stay spread over the replicas.
+    drop(cut);
+    read_until(&|source| source == first).await;
     let _cut = rig.cut_off(first);
     read_until(&|source| source == 3 - first).await;
     rig.logs[3 - first].0.net.close();

@@ -1,6 +1,6 @@
 //! What a node says about itself at `/ready` and `/status`.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use kestrel_net::SetupError;
 use kestrel_protocol::Role;
@@ -9,6 +9,31 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::Alarm;
+
+/// A disk is stuck while any sync has taken this long.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
+
+/// Why a node is slow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Slowness {
+    Link,
+    Disk,
+    StuckDisk,
+    Behind,
+}
+
+impl Slowness {
+    /// What follows the node's name in a sentence.
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::Link => "answers much later than its peers: its link is slow, or it lacks CPU",
+            Self::Disk => "syncs much more slowly than its peers",
+            Self::StuckDisk => "has a stuck disk: a sync has not returned for seconds",
+            Self::Behind => "is behind its peers",
+        }
+    }
+}
 
 /// The body of `/status`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,6 +44,8 @@ pub struct Status {
     pub ready: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub alarm: Option<Alarm>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slow: Option<Slowness>,
     /// Whatever the role has [set](Health::set).
     #[serde(flatten)]
     pub details: serde_json::Map<String, serde_json::Value>,
@@ -37,7 +64,7 @@ pub struct Health {
 impl Health {
     pub fn new(name: &str, role: Role) -> Self {
         let (name, pid, details) = (name.to_owned(), std::process::id(), Default::default());
-        let status = Status { name, role, pid, ready: false, alarm: None, details };
+        let status = Status { name, role, pid, ready: false, alarm: None, slow: None, details };
         let (status, raised) = (Arc::new(status.into()), watch::Sender::new(None));
         let health = Self { status, raised, data_dir: None };
         health.set("version", crate::RELEASE);
@@ -58,6 +85,15 @@ impl Health {
         if std::mem::replace(&mut status.ready, ready) != ready {
             tracing::info!(ready, "readiness changed");
         }
+    }
+
+    /// Says how the node compares with its peers. A stuck disk is noticed without this.
+    pub fn set_slow(&self, slow: Option<Slowness>) {
+        self.status.lock().slow = slow;
+    }
+
+    pub fn is_disk_stuck(&self) -> bool {
+        kestrel_faults::longest_open_sync() >= STUCK_AFTER
     }
 
     /// Stops the node for good, because it holds evidence that history has been lost. The first
@@ -119,11 +155,15 @@ impl Health {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.status.lock().ready
+        self.status.lock().ready && !self.is_disk_stuck()
     }
 
     pub fn status(&self) -> Status {
-        self.status.lock().clone()
+        let status = self.status.lock().clone();
+        match self.is_disk_stuck() {
+            true => Status { ready: false, slow: Some(Slowness::StuckDisk), ..status },
+            false => status,
+        }
     }
 }
 

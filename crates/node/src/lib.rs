@@ -40,7 +40,7 @@ pub mod testing;
 
 pub use alarm::Alarm;
 pub use config::{Participant, Secrets};
-pub use health::{Health, Status};
+pub use health::{Health, Slowness, Status};
 pub use node::Node;
 
 /// This release, as `kestrel --version` gives it.

@@ -69,6 +69,8 @@ async fn render(State(health): State<Health>) -> String {
     metrics::gauge!("kestrel_ready").set(u8::from(health.is_ready()));
     metrics::gauge!("kestrel_build_info", "version" => RELEASE).set(1);
     metrics::gauge!("kestrel_protocol_version").set(kestrel_protocol::VERSION);
+    metrics::gauge!("kestrel_slow").set(u8::from(health.status().slow.is_some()));
+    metrics::gauge!("kestrel_longest_open_sync_seconds").set(kestrel_faults::longest_open_sync());
     let alarm = health.alarm();
     metrics::gauge!("kestrel_alarm").set(u8::from(alarm.is_some()));
     if let Some(alarm) = alarm {

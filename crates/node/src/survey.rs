@@ -10,7 +10,7 @@ use kestrel_protocol::{
 use serde::Serialize;
 use serde_json::{Map, Value};
 
-use crate::{Alarm, Status};
+use crate::{Alarm, Slowness, Status};
 
 /// A node that takes longer than this to answer counts as down.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -27,6 +27,8 @@ pub struct NodeReport {
     pub pid: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub alarm: Option<Alarm>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub slow: Option<Slowness>,
     pub details: Map<String, Value>,
 }
 
@@ -49,12 +51,18 @@ impl NodeReport {
                 .map_or(State::Down, |s| if s.ready { State::Ready } else { State::NotReady }),
             pid: status.as_ref().map(|status| status.pid),
             alarm: status.as_ref().and_then(|status| status.alarm.clone()),
+            slow: status.as_ref().and_then(|status| status.slow),
             details: status.map(|status| status.details).unwrap_or_default(),
         }
     }
 
     pub fn is_ready(&self) -> bool {
         self.state == State::Ready
+    }
+
+    /// A builder, prover or verifier needs no disk to do its work.
+    fn works(&self) -> bool {
+        self.is_ready() || self.slow == Some(Slowness::StuckDisk)
     }
 
     fn detail(&self, key: &str) -> Option<&str> {
@@ -177,7 +185,7 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
         missing.push(review.into());
     }
     for role in [Role::Builder, Role::Prover] {
-        if !of(role).any(NodeReport::is_ready) {
+        if !of(role).any(NodeReport::works) {
             missing.push(format!("a {role} (none is ready)"));
         }
     }
@@ -188,7 +196,7 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
         missing.push(format!("the operator to lift the bar on {}", names.join(" or ")));
     }
     for name in confirmers {
-        if !nodes.iter().any(|node| node.participant.as_ref() == Some(name) && node.is_ready()) {
+        if !nodes.iter().any(|node| node.participant.as_ref() == Some(name) && node.works()) {
             let own = nodes.iter().filter(|node| node.participant.as_ref() == Some(name));
             let why = own.filter_map(|node| node.detail("wrongKey")).next();
             missing.push(format!("a verifier of {name} ({})", why.unwrap_or("none is ready")));

@@ -166,7 +166,10 @@ impl<M: Machine> Applier<M> {
     }
 
     fn checkpoint_if_due(&self) {
-        let mut writer = self.writer.lock();
+        let is_full = self.state.read().tables.open_bytes() >= MAX_OPEN_BYTES;
+        // A backup or a copy holds the lock while it waits for the disk.
+        let writer = if is_full { Some(self.writer.lock()) } else { self.writer.try_lock() };
+        let Some(mut writer) = writer else { return };
         // Until this is on disk, a restart would take the group for one still being bootstrapped.
         if is_bootstrapping(writer.applied) {
             self.checkpoint(&mut writer);
@@ -176,7 +179,7 @@ impl<M: Machine> Applier<M> {
         let state = self.state.read();
         let intervals = if state.machine.would_checkpoint_slowly() { 2 } else { 1 };
         let due = idle && writer.started.elapsed() >= writer.interval * intervals;
-        if !due && state.tables.open_bytes() < MAX_OPEN_BYTES {
+        if !due && !is_full {
             return;
         }
         drop(state);

@@ -12,6 +12,8 @@
 //! | `store::disk`, `compact` | checkpoint the tables, then drop the old end of the log |
 //! | `scrub` | read the tables' files again, in the background |
 //!
+//! Beside them, `elect` measures the members and decides when one stands for election.
+//!
 //! # Invariants
 //!
 //! - A command is answered only once a quorum has synced it.
@@ -35,10 +37,10 @@ mod clock;
 mod compact;
 mod copy;
 mod descriptors;
+mod elect;
 mod error;
 mod evidence;
 mod identity;
-mod lateness;
 mod machine;
 mod propose;
 mod queue;

@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kestrel_net::Net;
-use openraft::errors::{ClientWriteError, RaftError};
+use openraft::{
+    async_runtime::WatchReceiver,
+    errors::{ClientWriteError, RaftError},
+};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -17,7 +20,7 @@ use crate::{
     queue::{Done, Priority, Queue},
     quorum::QuorumTracker,
     replica::Raft,
-    status::TICK,
+    status::{TICK, has_applied_own_term},
     types::Batch,
     wire::calls::Forward,
 };
@@ -102,13 +105,20 @@ impl<M: Machine> Proposer<M> {
         loop {
             applied.mark_unchanged();
             sleep(TICK / 2).await;
-            if raft.is_leader() && !applied.has_changed().unwrap_or(false) {
+            if has_taken_office(raft) && !applied.has_changed().unwrap_or(false) {
                 // A tick that fails shows in the status, and the next one tries again.
                 self.to_raft.push(Vec::new(), Priority::Urgent).await.ok();
                 sleep(TICK / 2).await;
             }
         }
     }
+}
+
+/// Until a leader's first entry is applied, a tick would only make the first commands wait for its sync.
+fn has_taken_office<M: Machine>(raft: &Raft<M>) -> bool {
+    let metrics = raft.metrics();
+    let now = metrics.borrow_watched();
+    now.state.is_leader() && has_applied_own_term(&now)
 }
 
 async fn replicate<M: Machine>(

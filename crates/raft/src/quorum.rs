@@ -108,6 +108,10 @@ impl QuorumTracker {
         self.0.borrow().own.position().ballot
     }
 
+    pub fn last_synced(&self) -> Option<LogId> {
+        self.0.borrow().own.position().last
+    }
+
     pub fn last_applied(&self) -> Option<LogId> {
         self.0.borrow().applied
     }

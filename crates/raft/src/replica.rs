@@ -8,6 +8,7 @@ use tokio::{sync::watch, task::spawn_blocking, time::timeout};
 use crate::{
     Applied, Error, Fatal, Identity, Machine, ReadTables, Status, View,
     apply::{Applier, StateMachine},
+    elect::Elections,
     encode,
     propose::{PATIENCE, Proposer},
     queue::{Done, MAX_COMMAND_BYTES, Priority},
@@ -27,6 +28,7 @@ pub struct Parts<M: Machine> {
     pub applier: Arc<Applier<M>>,
     pub proposer: Proposer<M>,
     pub quorum: QuorumTracker,
+    pub elections: Elections,
     pub status: watch::Receiver<Status>,
     pub failure: watch::Receiver<Option<Fatal>>,
 }

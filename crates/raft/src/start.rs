@@ -12,7 +12,9 @@ use crate::{
     apply::{Applier, StateMachine},
     bootstrap, clock, compact,
     copy::Copies,
-    descriptors, evidence, identity,
+    descriptors,
+    elect::{self, Elections},
+    evidence, identity,
     propose::Proposer,
     quorum::{
         QuorumTracker,
@@ -31,14 +33,15 @@ use crate::{
 const MIN_KEPT_LOG_BYTES: u64 = 64 << 20;
 const MARK_REFRESH: Duration = Duration::from_secs(60);
 
-/// A follower that hears nothing stays loyal for `election_timeout_max` and campaigns after a
-/// further election timeout: 400 to 500 ms in all, or eight heartbeats.
 fn raft_config() -> openraft::Config {
     openraft::Config {
         heartbeat_interval: 50,
-        election_timeout_min: 150,
-        election_timeout_max: 250,
-        enable_pre_vote: Some(true),
+        // `elect` decides when.
+        enable_elect: false,
+        // What is left to these is the lease: a leader takes no write once a majority's last answers
+        // are this old. So they must outlast any round trip.
+        election_timeout_min: 5_000,
+        election_timeout_max: 10_000,
         // A former leader that restarts waits its turn, like any other.
         enable_leader_restore: Some(false),
         // The bad-disk rule is what makes this safe.
@@ -82,7 +85,9 @@ impl<M: Machine> Replica<M> {
         }
         consult_mark(node, identity, log.clone(), &applier, &quorum).await?;
 
-        let network = Network { net: node.net.clone(), quorum: quorum.clone() };
+        let elections = Elections::new(id);
+        let network =
+            Network { net: node.net.clone(), quorum: quorum.clone(), elections: elections.clone() };
         let machine = StateMachine(applier.clone());
         let thread = node.group_thread.as_ref().expect("a replica is a log or a ledger");
         // Raft's tasks, and the connections that they make, stay where they are started.
@@ -100,18 +105,28 @@ impl<M: Machine> Replica<M> {
             let _inside = thread.enter();
             Proposer::start(raft.clone(), applier.clone(), quorum.clone(), net, status.clone())
         };
-        let replica =
-            Self(Arc::new(Parts { identity, raft, applier, proposer, quorum, status, failure }));
+        let replica = Self(Arc::new(Parts {
+            identity,
+            raft,
+            applier,
+            proposer,
+            quorum,
+            elections,
+            status,
+            failure,
+        }));
         let copies = Copies::new(node, &replica);
         server::serve(replica.clone(), node, copies.clone());
 
         let (this, health) = (replica.clone(), node.health.clone());
         let clocks = thread.spawn(clock::follow(replica.clone(), node.net.clone(), node.role));
+        let electing = thread.spawn(elect::run(replica.clone(), node.net.clone(), health.clone()));
         tokio::spawn(async move {
             let stopped = tokio::select! {
                 stopped = status::run(&this, &set_status, &health) => stopped,
                 stopped = compact::run(&this, &log, &copies.catch_ups, min_kept_log_bytes) => stopped,
                 stopped = AbortOnDropHandle::new(roll_calls) => stopped.map_err(Fatal::raft).flatten(),
+                stopped = AbortOnDropHandle::new(electing) => stopped.map_err(Fatal::raft).flatten(),
                 alarm = health.alarmed() => Err(Fatal::Alarm(alarm)),
                 never = refresh_mark(&this.0.quorum) => never,
                 ended = AbortOnDropHandle::new(clocks) => ended.map_err(Fatal::raft),

@@ -5,20 +5,23 @@
 
 use std::time::{Duration, Instant};
 
-use kestrel_node::Health;
+use kestrel_node::{Health, Slowness};
 use openraft::{RaftMetrics, async_runtime::WatchReceiver};
 use tokio::sync::watch;
 
-use crate::{Fatal, Machine, Replica, lateness::Lateness, rejoin::Sender, types::Types};
+use crate::{Fatal, Machine, Replica, rejoin::Sender, types::Types};
 
 pub const TICK: Duration = Duration::from_millis(100);
-/// Longer than an election, so that a change of leader does not put every replica out of touch.
+/// Longer than an election, so that a change of leader does not put every replica out of touch. The
+/// time that a majority takes to sync is added three times.
 const IN_TOUCH_FOR: Duration = Duration::from_millis(900);
 /// About a second's worth at the highest rate of batches.
 const MAX_LAG_ENTRIES: u64 = 1024;
-/// A leader serves nobody until it has applied its whole log, so a replica with more than this left
-/// to apply does not stand. It needs no leader to get through them, so one always comes to stand.
-const MAX_BACKLOG_TO_STAND: u64 = 128;
+/// A replica that has applied this much less than the median voter is not ready.
+const MAX_BEHIND: Duration = Duration::from_secs(2);
+/// A replica is called slow once it has been so for the first time, until it has not for the second.
+const SLOW_AFTER: Duration = Duration::from_millis(300);
+const SLOW_UNTIL: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(10);
 
 /// What a replica may do right now.
@@ -34,8 +37,8 @@ pub struct Status {
     pub lost_data: bool,
     /// It has rejoined, is nearly up to date, and has just applied an entry.
     pub in_touch: bool,
-    /// Entries reach it much later than they did.
-    pub late: bool,
+    /// The way in which it is much slower than most of its peers.
+    pub slow: Option<Slowness>,
     /// The name of the node that seems to lead.
     pub leader: Option<String>,
     /// It rises with each election that this replica starts or hears of.
@@ -50,7 +53,7 @@ impl Default for Status {
             vouches: false,
             lost_data: false,
             in_touch: false,
-            late: false,
+            slow: None,
             leader: None,
             term: 0,
         }
@@ -63,7 +66,7 @@ impl Status {
         match self {
             // It keeps its time for replication.
             Self { leading: true, .. } => Some("the leader serves followers only as a last resort"),
-            Self { late: true, .. } => {
+            Self { slow: Some(_), .. } => {
                 Some("this replica is late, and serves only as a last resort")
             }
             _ => None,
@@ -75,40 +78,39 @@ impl Status {
         own: Sender,
         has_time: bool,
         moving: bool,
-        late: bool,
+        slow: Option<Slowness>,
     ) -> Self {
         let recovering = !own.has_rejoined() || !has_time;
         let [applied, committed] =
             [raft.last_applied, raft.cluster_committed].map(|id| id.map_or(0, |id| id.index));
         let in_touch = !recovering && moving && applied + MAX_LAG_ENTRIES >= committed;
-        let own_term = raft.last_applied.is_some_and(|id| id.leader_id == raft.vote.leader_id);
         let leader = raft.current_leader.and_then(|id| raft.membership_config.get_node(&id));
         Self {
-            leading: in_touch && own_term && raft.state.is_leader(),
+            leading: in_touch && has_applied_own_term(raft) && raft.state.is_leader(),
             recovering,
             vouches: own.vouches(),
             lost_data: own.lost_data,
             in_touch,
-            late,
+            slow,
             leader: leader.map(|member| member.name.clone()),
             term: raft.current_term,
         }
     }
 
     fn report(&self, health: &Health) {
-        let Self { leading, recovering, vouches, lost_data, in_touch, late, leader, term } = self;
+        let Self { leading, recovering, vouches, lost_data, in_touch, slow, leader, term } = self;
         tracing::info!(
             leading,
             recovering,
             vouches,
             lost_data,
             in_touch,
-            late,
+            ?slow,
             leader,
             term,
             "replica status changed"
         );
-        health.set_ready(*in_touch);
+        health.set_slow(*slow);
         health.set("leader", leading);
         health.set("recovering", recovering);
         health.set("vouches", vouches);
@@ -117,7 +119,29 @@ impl Status {
         metrics::gauge!("kestrel_raft_leading").set(u8::from(*leading));
         metrics::gauge!("kestrel_raft_recovering").set(u8::from(*recovering));
         metrics::gauge!("kestrel_raft_in_touch").set(u8::from(*in_touch));
-        metrics::gauge!("kestrel_raft_late").set(u8::from(*late));
+    }
+}
+
+pub fn has_applied_own_term(raft: &RaftMetrics<Types>) -> bool {
+    raft.last_applied.is_some_and(|id| id.leader_id == raft.vote.leader_id)
+}
+
+/// A verdict that changes only once the readings have differed from it for a while.
+#[derive(Default)]
+struct Settled {
+    verdict: Option<Slowness>,
+    differs_since: Option<Instant>,
+}
+
+impl Settled {
+    fn observe(&mut self, reading: Option<Slowness>) -> Option<Slowness> {
+        let wait = if self.verdict.is_some() { SLOW_UNTIL } else { SLOW_AFTER };
+        if reading == self.verdict
+            || self.differs_since.get_or_insert(Instant::now()).elapsed() > wait
+        {
+            (self.verdict, self.differs_since) = (reading, None);
+        }
+        self.verdict
     }
 }
 
@@ -128,28 +152,25 @@ pub async fn run<M: Machine>(
     health: &Health,
 ) -> Result<(), Fatal> {
     let (all, mut roles) = (replica.0.raft.metrics(), replica.0.raft.server_metrics());
-    let (mut applied, mut moved, mut stands) = (None, Instant::now(), true);
-    let mut lateness = Lateness::default();
+    let (mut applied, mut moved, mut slow) = (None, Instant::now(), Settled::default());
+    let mut in_touch_for = IN_TOUCH_FOR;
     status.borrow().report(health);
     loop {
+        let peers = replica.0.elections.compare();
         {
             let raft = all.borrow_watched();
             raft.running_state.as_ref().map_err(Fatal::raft)?;
             if std::mem::replace(&mut applied, raft.last_applied) != applied {
-                moved = Instant::now();
-                lateness.observe(raft.current_term, replica.applied().borrow().now_ms, moved);
+                // Fixed now, since to a replica that is cut off the others seem ever slower.
+                (moved, in_touch_for) = (Instant::now(), IN_TOUCH_FOR + 3 * peers.quorum_sync);
                 metrics::gauge!("kestrel_raft_applied_index")
                     .set(applied.map_or(0, |id| id.index) as f64);
                 metrics::gauge!("kestrel_raft_term").set(raft.current_term as f64);
             }
-            let [done, due] = [applied, raft.local_committed].map(|id| id.map_or(0, |id| id.index));
-            if stands != (due <= done + MAX_BACKLOG_TO_STAND) {
-                stands = !stands;
-                replica.0.raft.runtime_config().elect(stands);
-            }
-            let moving = moved.elapsed() < IN_TOUCH_FOR;
+            let moving = moved.elapsed() < in_touch_for;
             let (own, has_time) = (replica.0.quorum.sender(), replica.0.applier.clock.is_set());
-            let now = Status::judge(&raft, own, has_time, moving, lateness.is_late());
+            let now = Status::judge(&raft, own, has_time, moving, slow.observe(peers.slowness));
+            health.set_ready(now.in_touch && peers.behind < MAX_BEHIND);
             if *status.borrow() != now {
                 now.report(health);
                 status.send_replace(now);

@@ -33,6 +33,7 @@ use tower_http::cors::CorsLayer;
 use self::{filters::Filters, memo::HeadMemo, params::Args};
 use crate::{
     error::{Error, Result},
+    follow::syncing,
     limits, page,
     read::{head_check::HeadCheck, locator::Locator},
     send::Admission,
@@ -120,7 +121,7 @@ impl Methods {
         methods.add_plain("net_listening", |_| true);
         methods
             .add_plain("web3_clientVersion", |_| concat!("kestrel/v", env!("CARGO_PKG_VERSION")));
-        methods.add_plain("eth_syncing", |_| false);
+        methods.add_plain("eth_syncing", syncing::report);
         methods.add_plain("eth_coinbase", |shared| shared.params.operator);
         methods.add_plain("eth_accounts", |_| Vec::<Address>::new());
         blocks::register(&mut methods);

@@ -4,5 +4,6 @@ pub mod arrivals;
 pub mod driver;
 pub mod progress;
 pub mod publisher;
+pub mod syncing;
 pub mod tracker;
 pub mod turn;

@@ -26,6 +26,7 @@ use crate::{
         arrivals::Arrivals,
         driver::Driver,
         publisher::{Publisher, QUEUED_TURNS},
+        syncing,
     },
     history::{History, backfill, writer},
     read::pending,
@@ -59,7 +60,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         // If the driver stops first, its own error is the one to report.
         if ready.await.is_ok() {
             node.serve_public(api::router(shared.clone(), &node.net, &node.limits))?;
-            node.health.set_ready(true);
+            syncing::watch(&shared, &node.health).await;
         }
         Ok(())
     };

@@ -138,7 +138,7 @@ impl Admission {
         let has_read = self.locator.read_log().map(|end| end.is_ok()).boxed().shared();
         // Only the log before a copy shows whether it is the first.
         let last = reached.iter().filter_map(Reached::position).max();
-        self.shared.progress.read_to(last.unwrap_or_default(), REPEAT_CHECK_TIME).await;
+        self.shared.progress.read_unless_stalled(last.unwrap_or_default(), REPEAT_CHECK_TIME).await;
 
         let sends = raws.iter().map(|raw| Sending { raw, hash: keccak256(raw), arrived_at: now });
         let mut answers: Vec<_> = raws.iter().map(|_| Ok(TxHash::ZERO)).collect();
@@ -212,7 +212,7 @@ impl Admission {
         };
         match appended {
             Answer::Accepted(copy) => {
-                self.shared.progress.read_to(copy.position, REPEAT_CHECK_TIME).await;
+                self.shared.progress.read_unless_stalled(copy.position, REPEAT_CHECK_TIME).await;
                 self.accepted(send, copy)
             }
             Answer::Busy => {

@@ -1,6 +1,12 @@
 //! What the publisher writes and request handlers read.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Instant,
+};
 
 use kestrel_chain::Block;
 use kestrel_protocol::Params;
@@ -33,6 +39,8 @@ pub struct Shared {
     pub progress: Progress,
     pub watchers: Arc<Watchers>,
     pub health: Mutex<PipelineHealth>,
+    pub is_syncing: AtomicBool,
+    pub is_disk_stuck: AtomicBool,
 }
 
 impl Shared {
@@ -57,6 +65,8 @@ impl Shared {
             progress: Progress::new(head.manifest.end()),
             watchers: Arc::default(),
             health: Mutex::default(),
+            is_syncing: false.into(),
+            is_disk_stuck: false.into(),
             params,
             open,
             history,
@@ -79,6 +89,10 @@ impl Shared {
 
     /// Why admission should answer `busy` to a send with this much `shed_draw`, if it should.
     pub fn overload(&self, now: Instant, shed_draw: f64) -> Option<&'static str> {
+        // Then its lag and its last reading say nothing about the load.
+        if self.is_disk_stuck.load(Ordering::Relaxed) {
+            return None;
+        }
         let reading = self.health.lock().reading;
         reading.overload(
             &self.params,

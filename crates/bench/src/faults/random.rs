@@ -10,8 +10,7 @@ use crate::workload::{Action, Fault, Pick};
 const ROLES: [Role; 6] =
     [Role::Ledger, Role::Log, Role::Builder, Role::Prover, Role::Verifier, Role::Rpc];
 
-/// Slow and stuck machines are not among them, since nothing replaces such a leader.
-const ACTIONS: [Action; 10] = [
+const ACTIONS: [Action; 14] = [
     Action::Kill,
     Action::Pause,
     Action::CutOff,
@@ -19,6 +18,10 @@ const ACTIONS: [Action; 10] = [
     Action::RestartOld,
     Action::DropReplies,
     Action::Compete,
+    Action::SlowLink,
+    Action::SlowDisk,
+    Action::SlowCpu,
+    Action::StuckSync,
     Action::FailSync,
     Action::ClockLeap,
     Action::Reboot,
@@ -109,6 +112,9 @@ fn draw(rng: &mut StdRng, role: Role, now: Duration, may_take_leader: bool) -> F
         picked_before,
         drop_share: if rng.random() { 1.0 } else { 0.3 },
         leap_ms: if rng.random() { *leap_ms } else { -leap_ms },
+        delay: Duration::from_millis(
+            *[20, 60, 150, 400, 1_000].choose(rng).expect("there are five"),
+        ),
         ..Fault::new(action, role)
     }
 }

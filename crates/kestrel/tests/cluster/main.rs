@@ -18,6 +18,7 @@ mod initializing;
 mod injecting;
 mod keeping_time;
 mod leaving_version_1;
+mod limping;
 mod load;
 mod losing_disks;
 mod losing_history;

@@ -12,7 +12,7 @@ use crate::{
     bootstrap::is_bootstrapping,
     replica::Raft,
     types::{Membership, Vote},
-    wire::{calls::RollCall, client::ANSWER_LIMIT},
+    wire::{calls::RollCall, client::CALL_LIMIT},
 };
 
 /// Runs until Raft stops. It sleeps while every replica that answers vouches.
@@ -53,7 +53,7 @@ pub async fn run<M: Machine>(quorum: QuorumTracker, raft: Raft<M>, net: Net) -> 
 async fn all_confirm(net: &Net, members: &Membership, roll: Roll, vote: Vote) -> bool {
     let confirms = async |(id, boot)| {
         let Some(member) = members.get_node(&id) else { return false };
-        let presence = net.peer(&member.name).call(&RollCall, ANSWER_LIMIT).await;
+        let presence = net.peer(&member.name).call(&RollCall, CALL_LIMIT).await;
         presence.is_ok_and(|presence| presence.confirms(boot, &vote))
     };
     join_all(roll.into_iter().map(confirms)).await.into_iter().all(|confirmed| confirmed)

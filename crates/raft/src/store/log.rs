@@ -267,6 +267,11 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        if self.quorum.ballot() == Some(vote.leader_id) {
+            // Only the news that the ballot has won. That promises nothing, so it needs no sync.
+            self.or_stop(self.files.write().save_vote(Field(*vote)));
+            return Ok(());
+        }
         self.write_and_wait(|files| files.save_vote(Field(*vote))).await?;
         self.quorum.voted(vote.leader_id);
         Ok(())

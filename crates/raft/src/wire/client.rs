@@ -22,6 +22,7 @@ use super::{
 };
 use crate::{
     apply::Arrived,
+    elect::Elections,
     quorum::{
         QuorumTracker,
         round::{Phase, RoundId},
@@ -29,10 +30,12 @@ use crate::{
     types::{LeaderId, Member, MemberId, Types, Vote},
 };
 
-/// For a vote, a heartbeat or a roll call, and for the quorum that an answer is held back for.
-pub const ANSWER_LIMIT: Duration = Duration::from_secs(1);
-/// A leader appends ten times a second, so a stream that is silent for this long is broken.
-const STREAM_SILENCE: Duration = Duration::from_secs(5);
+/// For a heartbeat, a probe or a roll call. No election waits for this or for the next limit.
+pub const CALL_LIMIT: Duration = Duration::from_secs(4);
+/// For a vote or an append, whose answer follows a sync.
+const SYNC_LIMIT: Duration = Duration::from_secs(10);
+/// An answer is held back for its quorum for this much longer than an election may take.
+const HOLD_MARGIN: Duration = Duration::from_millis(750);
 /// The follower gives up much sooner on a copy that has stopped moving.
 const COPY_LIMIT: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -54,27 +57,18 @@ pub fn unless_silent<T: Send + 'static>(replies: Replies<T>, limit: Duration) ->
         .boxed()
 }
 
-async fn until_counted(counted: impl Future<Output = bool>) -> Sent<()> {
-    match timeout(ANSWER_LIMIT, counted).await {
-        Ok(true) => Ok(()),
-        _ => {
-            metrics::counter!("kestrel_raft_answers_without_quorum_total").increment(1);
-            Err(gave_up("a quorum"))
-        }
-    }
-}
-
 pub struct Network {
     pub net: Net,
     pub quorum: QuorumTracker,
+    pub elections: Elections,
 }
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
     async fn new_client(&mut self, id: MemberId, member: &Member) -> Link {
-        let quorum = self.quorum.clone();
-        Link { id, peer: self.net.peer(&member.name), quorum, heartbeats: false }
+        let (quorum, elections) = (self.quorum.clone(), self.elections.clone());
+        Link { id, peer: self.net.peer(&member.name), quorum, elections, heartbeats: false }
     }
 
     async fn new_heartbeat_client(&mut self, id: MemberId, member: &Member) -> Link {
@@ -87,10 +81,21 @@ pub struct Link {
     id: MemberId,
     peer: Peer,
     quorum: QuorumTracker,
+    elections: Elections,
     heartbeats: bool,
 }
 
 impl Link {
+    async fn until_counted(&self, counted: impl Future<Output = bool>) -> Sent<()> {
+        match timeout(HOLD_MARGIN + self.elections.election_time(), counted).await {
+            Ok(true) => Ok(()),
+            _ => {
+                metrics::counter!("kestrel_raft_answers_without_quorum_total").increment(1);
+                Err(gave_up("a quorum"))
+            }
+        }
+    }
+
     async fn ask(&self, request: VoteRequest<Types>, pre_vote: bool) -> Sent<VoteResponse<Types>> {
         let phase = if pre_vote { Phase::PreVote } else { Phase::Election };
         let round = RoundId { phase, ballot: request.vote.leader_id };
@@ -101,16 +106,17 @@ impl Link {
         metrics::counter!("kestrel_raft_vote_requests_total").increment(1);
         let asked = AskVote { request, pre_vote };
         let Answer { sender, reply } =
-            self.peer.call(&asked, ANSWER_LIMIT).await.map_err(unreachable)?;
+            self.peer.call(&asked, SYNC_LIMIT).await.map_err(unreachable)?;
         if reply.vote_granted {
-            until_counted(self.quorum.granted(round, self.id, sender)).await?;
+            self.until_counted(self.quorum.granted(round, self.id, sender)).await?;
         }
         Ok(reply)
     }
 
     async fn count(&self, leader: LeaderId, answer: Answer<Appended>) -> Sent<AppendResult<Types>> {
         if let Appended::Synced(Some(last)) = answer.reply {
-            until_counted(self.quorum.acknowledged(leader, self.id, answer.sender, last)).await?;
+            self.until_counted(self.quorum.acknowledged(leader, self.id, answer.sender, last))
+                .await?;
         }
         Ok(answer.reply.into())
     }
@@ -125,8 +131,8 @@ impl Link {
             first.get_or_init(|| request.vote.leader_id);
             Append(request)
         });
-        let answers = self.peer.duplex(appends, ANSWER_LIMIT).await.map_err(unreachable)?;
-        let counted = unless_silent(answers, STREAM_SILENCE).then(move |answer| {
+        let answers = self.peer.duplex(appends, CALL_LIMIT).await.map_err(unreachable)?;
+        let counted = unless_silent(answers, SYNC_LIMIT).then(move |answer| {
             let leader = leader.get().copied();
             async move {
                 let answer = answer.map_err(unreachable)?;
@@ -152,7 +158,7 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Sent<AppendResult<Types>> {
         assert!(self.heartbeats, "entries must pass the quorum tracker");
-        Ok(self.peer.call(&Heartbeat(request), ANSWER_LIMIT).await.map_err(unreachable)?.into())
+        Ok(self.peer.call(&Heartbeat(request), CALL_LIMIT).await.map_err(unreachable)?.into())
     }
 
     fn stream_append<'s, S>(

@@ -20,7 +20,7 @@ use crate::{
     apply,
     clock::ReadClock,
     copy::{Copies, pins},
-    encode,
+    elect, encode,
     evidence::HistoryCheck,
     identity::Gate,
     rejoin::{Presence, is_new_ballot},
@@ -50,11 +50,17 @@ pub fn serve<M: Machine>(replica: Replica<M>, node: &Node, copies: Copies) {
     let server =
         Arc::new(Server { replica, net: net.clone(), role, gate, copies, history, voting });
     server.handle(|server, _, asked: AskVote| async move { server.vote(asked).await });
+    server.handle(|server, caller, probe| async move {
+        Ok(server.replica.0.elections.answer(&caller.name, probe))
+    });
     server.handle(|server, _, RollCall| async move {
         let boot = server.replica.0.quorum.sender().boot;
         Ok(Presence { boot, vote: server.current_vote().await? })
     });
     server.handle(|server, _, Heartbeat(request)| async move {
+        if !server.replica.0.elections.listens_to(request.vote.leader_id) {
+            return Err(stopped("a majority finds this leader slow"));
+        }
         server.history.append(&request)?;
         Ok(server.replica.0.raft.append_entries(request).await.map_err(stopped)?.into())
     });
@@ -136,13 +142,26 @@ impl<M: Machine> Server<M> {
         let (raft, sender) = (&self.replica.0.raft, self.replica.0.quorum.sender());
         let AskVote { request, pre_vote } = asked;
         let current = self.current_vote().await?;
-        let reply = if !is_new_ballot(&current.leader_id, &request.vote.leader_id) && !pre_vote {
-            VoteResponse::new(current, None, false)
-        } else if pre_vote {
-            raft.pre_vote(request).await.map_err(stopped)?
-        } else {
-            raft.vote(request).await.map_err(stopped)?
-        };
+        let (elections, ballot) = (&self.replica.0.elections, request.vote.leader_id);
+        let is_refused = elections.with(|policy, now_ms| {
+            policy.saw(current.leader_id, now_ms);
+            if pre_vote {
+                policy.is_loyal(now_ms)
+            } else {
+                !is_new_ballot(&current.leader_id, &ballot)
+            }
+        });
+        if is_refused {
+            return Ok(Answer { sender, reply: VoteResponse::new(current, None, false) });
+        }
+        elect::release(raft, current).await.map_err(stopped)?;
+        let reply = if pre_vote { raft.pre_vote(request).await } else { raft.vote(request).await };
+        let reply = reply.map_err(stopped)?;
+        elections.with(|policy, now_ms| match (reply.vote_granted, pre_vote) {
+            (true, true) => policy.granted_pre_vote(now_ms),
+            (true, false) => policy.saw(ballot, now_ms),
+            (false, _) => {}
+        });
         Ok(Answer { sender, reply })
     }
 
@@ -155,9 +174,10 @@ impl<M: Machine> Server<M> {
     {
         // Raft answers each request once and in order, and takes only a bounded number ahead.
         let (before, senders) = mpsc::unbounded_channel();
-        let history = self.history.clone();
+        let (history, elections) = (self.history.clone(), self.replica.0.elections.clone());
         let requests = tokio_stream::StreamExt::map_while(appends, move |append| {
             let Append(request) = append.ok()?;
+            elections.listens_to(request.vote.leader_id).then_some(())?;
             history.append(&request).ok()?;
             before.send(history.quorum.sender()).ok()?;
             Some(request)

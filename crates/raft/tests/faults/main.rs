@@ -11,3 +11,4 @@ mod operations;
 mod power;
 mod quorums;
 mod returning;
+mod slowness;

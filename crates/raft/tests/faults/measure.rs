@@ -111,3 +111,18 @@ async fn from_an_empty_disk_to_voting() {
         group.verify().await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "a measurement"]
+async fn losing_the_leader_with_slow_disks() {
+    let mut group = Group::of(5).await;
+    let slow = kestrel_faults::Fault::SlowSync { delay_ms: 500, only: Default::default() };
+    (0..5).for_each(|member| group.inject(member, slow.clone()));
+    for _ in 0..2 {
+        group.client.put(5, 100).await;
+        group.kill(group.leader().await);
+        let killed = std::time::Instant::now();
+        group.client.put(1, 100).await;
+        println!("from the kill to the next write's answer: {:.1?}", killed.elapsed());
+    }
+}

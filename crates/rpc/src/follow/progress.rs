@@ -39,6 +39,8 @@ pub struct Progress {
     applied: watch::Sender<Position>,
     /// Every transaction before this has a status, whether or not it has been executed.
     read: watch::Sender<Position>,
+    /// Where reading stood when a send last gave up waiting for it.
+    stalled_at: Mutex<Option<Position>>,
     /// How far the published view has been executed. It goes back when a block is lost.
     executed: AtomicU64,
     heard: Mutex<Heard>,
@@ -63,7 +65,7 @@ impl Progress {
     pub fn new(applied: Position) -> Self {
         let executed = applied.0.into();
         let [applied, read] = [applied; 2].map(watch::Sender::new);
-        Self { applied, read, executed, heard: Mutex::default() }
+        Self { applied, read, stalled_at: Mutex::default(), executed, heard: Mutex::default() }
     }
 
     pub fn applied(&self) -> Position {
@@ -97,6 +99,14 @@ impl Progress {
     /// As [`Self::reach`], for records that are only read.
     pub async fn read_to(&self, end: Position, time: Duration) -> bool {
         reach(&self.read, end, time).await
+    }
+
+    /// As [`Self::read_to`], but it does not wait if nothing has been read since a wait was in vain.
+    pub async fn read_unless_stalled(&self, end: Position, time: Duration) {
+        let is_stalled = *self.stalled_at.lock() == Some(*self.read.borrow());
+        if !is_stalled && !self.read_to(end, time).await {
+            *self.stalled_at.lock() = Some(*self.read.borrow());
+        }
     }
 
     /// The log has records up to `end` at least.
@@ -212,6 +222,19 @@ mod tests {
             progress.heard_log(end, start + seconds * SECOND);
             assert!(progress.is_lag_light(end), "after {seconds} s");
         }
+    }
+
+    #[tokio::test]
+    async fn sends_stop_waiting_for_a_feed_that_has_stalled_until_it_moves() {
+        use futures::FutureExt;
+        let progress = Progress::new(Position(0));
+        let waits =
+            || progress.read_unless_stalled(Position(9), 60 * SECOND).now_or_never().is_none();
+        assert!(waits());
+        progress.read_unless_stalled(Position(9), Duration::ZERO).await;
+        assert!(!waits());
+        progress.set_read(Position(1));
+        assert!(waits());
     }
 
     #[test]

@@ -55,8 +55,8 @@ impl RollCall {
         let confirmers = survey::confirmers(&self.net, &nodes).await.unwrap_or_default();
         // This goes out on the public port, so it has no addresses, process IDs or other details.
         let shown = |node: &NodeReport| {
-            let NodeReport { name, role, state, .. } = node;
-            json!({ "name": name, "role": role, "state": state, "leader": node.leads() })
+            let NodeReport { name, role, state, slow, .. } = node;
+            json!({ "name": name, "role": role, "state": state, "leader": node.leads(), "slow": slow })
         };
         json!({
             "nodes": nodes.iter().map(shown).collect::<Vec<_>>(),

@@ -11,7 +11,7 @@
  *   now: number, inFlight: Row[], finalized: Row[], discarded: Row[],
  *   refusals: Record<string, { count: number, message: string, latest: string }>,
  * }} Timeline
- * @typedef {{ name: string, role: string, state: string, leader: boolean }} NodeHealth
+ * @typedef {{ name: string, role: string, state: string, leader: boolean, slow: string | null }} NodeHealth
  * @typedef {{
  *   node: string, chainId: number, floorMs: number, timeline: Timeline,
  *   health: { nodes: NodeHealth[], missing: string[] } | null,

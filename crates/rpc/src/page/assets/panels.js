@@ -83,10 +83,11 @@ export function nodes({ health }) {
 
 /** @param {string} title @param {NodeHealth[]} group */
 function roleRow(title, group) {
-  const unwell = group.filter((node) => node.state !== "ready");
+  const unwell = group.filter((node) => node.state !== "ready" || node.slow);
   const leader = group.find((node) => node.leader);
   /** @param {NodeHealth} node */
-  const describe = (node) => `${node.name} ${node.state.replace("_", " ")}`;
+  const describe = (node) =>
+    `${node.name} ${node.slow ? `slow (${node.slow})` : node.state}`.replaceAll("_", " ");
   const chips = group.map((node) =>
     html("span", { class: `chip ${node.state}`, title: describe(node) }),
   );

@@ -1,0 +1,115 @@
+//! Nodes that are slow, stuck or cut off for good, while the rest carry on.
+
+use std::time::Duration;
+
+use alloy_consensus::TxEip1559;
+use alloy_primitives::{Address, U128};
+use kestrel::wallet::{self, DEV_KEYS};
+use kestrel_faults::{Control, Fault, Syncs};
+use kestrel_protocol::Role;
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{Devnet, eventually, outcome},
+    load::Load,
+};
+
+async fn set_fault(devnet: &Devnet, name: &str, fault: Option<Fault>) {
+    let control = Control::beside(&devnet.node(name).config);
+    match fault {
+        Some(fault) => control.add("test", &fault).unwrap(),
+        None => control.remove("test").unwrap(),
+    }
+    assert!(control.apply().await.unwrap());
+}
+
+/// Waits until `kestrel status` shows this of a node.
+async fn until_shown(devnet: &Devnet, name: &str, key: &str, value: &str) {
+    let is_shown = async || {
+        let status = devnet.status().await;
+        let mut nodes = status["nodes"].as_array()?.iter();
+        nodes.any(|node| node["name"] == name && node[key] == value).then_some(())
+    };
+    eventually(&format!("the {key} of {name} to be {value}"), is_shown).await;
+}
+
+async fn ask_first_rpc(devnet: &Devnet, method: &str, params: Value) -> Value {
+    let request = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
+    let reply = reqwest::Client::new().post(&devnet.client.cluster.rpc[0]).json(&request).send();
+    reply.await.unwrap().json::<Value>().await.unwrap()["result"].take()
+}
+
+#[tokio::test]
+async fn payments_become_final_while_both_former_leaders_limp() {
+    let devnet = Devnet::start(&["--faults"]).await;
+    let load = Load::start(&devnet.client).await;
+    let (log, ledger) = (devnet.leader(Role::Log).await, devnet.leader(Role::Ledger).await);
+    set_fault(&devnet, &log, Some(Fault::SlowLink { delay_ms: 140, except: [].into() })).await;
+    set_fault(&devnet, &ledger, Some(Fault::StuckSync { only: Syncs::default() })).await;
+    for (role, former) in [(Role::Log, &log), (Role::Ledger, &ledger)] {
+        let has_moved = async || (devnet.leader(role).await != *former).then_some(());
+        eventually("another leader", has_moved).await;
+    }
+    load.progress().await;
+    until_shown(&devnet, &log, "slow", "link").await;
+    until_shown(&devnet, &ledger, "slow", "stuck_disk").await;
+    until_shown(&devnet, &ledger, "state", "not_ready").await;
+    set_fault(&devnet, &ledger, None).await;
+    load.verify(&devnet.client).await;
+}
+
+#[tokio::test]
+async fn an_rpc_node_that_is_cut_off_is_not_ready_but_one_without_harrowgate_is() {
+    let devnet = Devnet::start(&["--faults"]).await;
+    let cluster = &devnet.client.cluster;
+    set_fault(&devnet, "rpc-1", Some(Fault::cut(cluster.nodes.iter().map(|it| &it.name)))).await;
+    until_shown(&devnet, "rpc-1", "state", "not_ready").await;
+    assert!(ask_first_rpc(&devnet, "eth_syncing", json!([])).await["currentBlock"].is_string());
+
+    let ledgers = cluster.of_role(Role::Ledger).map(|node| &node.name);
+    set_fault(&devnet, "rpc-1", Some(Fault::cut(ledgers))).await;
+    until_shown(&devnet, "rpc-1", "state", "ready").await;
+    let is_following =
+        async || (ask_first_rpc(&devnet, "eth_syncing", json!([])).await == false).then_some(());
+    eventually("it to stop syncing", is_following).await;
+}
+
+#[tokio::test]
+async fn an_rpc_node_whose_disk_is_stuck_is_not_ready_and_still_takes_sends() {
+    let devnet = Devnet::start(&["--faults"]).await;
+    let client = &devnet.client;
+    set_fault(&devnet, "rpc-1", Some(Fault::StuckSync { only: Syncs::default() })).await;
+    until_shown(&devnet, "rpc-1", "slow", "stuck_disk").await;
+    until_shown(&devnet, "rpc-1", "state", "not_ready").await;
+    // Its queue for the disk fills, and it stops following.
+    let has_stopped = async || {
+        let own = ask_first_rpc(&devnet, "eth_syncing", json!([])).await["currentBlock"].take();
+        let own = u64::from_str_radix(own.as_str()?.trim_start_matches("0x"), 16).ok()?;
+        let status = devnet.status().await;
+        let mut heads = status["nodes"].as_array()?.iter().map(|node| &node["details"]["head"]);
+        heads.any(|head| head.as_u64() > Some(own + 5)).then_some(())
+    };
+    eventually("it to fall behind", has_stopped).await;
+    let price = client.rpc::<U128>("eth_gasPrice", json!([])).await.unwrap().to();
+    let tx = TxEip1559 {
+        chain_id: client.cluster.chain_id,
+        gas_limit: 21_000,
+        max_fee_per_gas: price,
+        max_priority_fee_per_gas: price,
+        to: Address::repeat_byte(0x10).into(),
+        ..TxEip1559::default()
+    };
+    let mut hashes = Vec::new();
+    for nonce in 0..40 {
+        let raw = wallet::sign(DEV_KEYS[0], TxEip1559 { nonce, ..tx.clone() }).unwrap();
+        let hash = ask_first_rpc(&devnet, "eth_sendRawTransaction", json!([raw])).await;
+        hashes.push(serde_json::from_value(hash).expect("the send is accepted"));
+        // The node's lag grows meanwhile, to where one that is overloaded turns sends away.
+        tokio::time::sleep(Duration::from_millis(150)).await;
+    }
+    set_fault(&devnet, "rpc-1", None).await;
+    until_shown(&devnet, "rpc-1", "state", "ready").await;
+    for hash in hashes {
+        assert_eq!(outcome(client, hash).await.status, "finalized");
+    }
+}

@@ -1,0 +1,212 @@
+//! Decides who leads: the voters measure each other, and replace a leader that is dead or slow.
+//!
+//! openraft's timeouts are fixed, so its own election timer is off and `policy` runs one instead.
+//!
+//! There is no transfer of leadership, which a leader with a stuck disk or a slow link could not be
+//! relied on to make. Once a majority of the voters oppose their leader, they ignore its messages,
+//! and hold an ordinary election. To Raft and to the bad-disk rule that is only a cut link, so
+//! nothing here can affect safety.
+
+mod backlog;
+mod peers;
+mod policy;
+#[cfg(test)]
+mod simulation;
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use kestrel_net::Net;
+use kestrel_node::{Health, Slowness};
+use kestrel_protocol::{Role, call};
+use openraft::{async_runtime::WatchReceiver, raft::TransferLeaderRequest};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+
+use crate::{
+    Fatal, Machine, Replica,
+    replica::Raft,
+    types::{LeaderId, LogId, MemberId, Vote, member_id},
+    wire::client::CALL_LIMIT,
+};
+use backlog::Backlog;
+use peers::{PROBE_INTERVAL_MS, Peers, Report};
+use policy::Policy;
+
+const STEP: Duration = Duration::from_millis(10);
+/// A leader serves nobody until it has applied its whole log, so a replica with more than this left
+/// to apply does not stand. It needs no leader to get through them, so one always comes to stand.
+const MAX_BACKLOG_TO_STAND: u64 = 128;
+/// Members' IDs have 32 bits.
+const NOBODY: MemberId = MemberId::MAX;
+
+/// Measures a round trip, and swaps reports.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Probe(Report);
+call!(Probe => Report, "/raft/Probe", &[Role::Log, Role::Ledger]);
+
+/// How this replica compares with the others.
+pub struct Comparison {
+    pub slowness: Option<Slowness>,
+    pub behind: Duration,
+    /// How long a majority takes to sync an entry.
+    pub quorum_sync: Duration,
+}
+
+/// The policy, on this process's clock. Clones share it.
+#[derive(Clone)]
+pub struct Elections {
+    policy: Arc<Mutex<Policy>>,
+    started: Instant,
+}
+
+impl Elections {
+    pub fn new(me: MemberId) -> Self {
+        let policy = Policy::new(Peers::new(me), rand::random());
+        Self { policy: Arc::new(policy.into()), started: Instant::now() }
+    }
+
+    pub fn with<T>(&self, act: impl FnOnce(&mut Policy, u64) -> T) -> T {
+        let mut policy = self.policy.lock();
+        act(&mut policy, self.started.elapsed().as_millis() as u64)
+    }
+
+    /// Notes a message from `leader`, and says whether Raft may see it.
+    pub fn listens_to(&self, leader: LeaderId) -> bool {
+        self.with(|policy, now_ms| policy.listens_to(leader, now_ms))
+    }
+
+    pub fn answer(&self, caller: &str, Probe(report): Probe) -> Report {
+        self.with(|policy, now_ms| {
+            policy.peers.hear(member_id(caller), report, None, now_ms);
+            policy.peers.own.clone()
+        })
+    }
+
+    pub fn election_time(&self) -> Duration {
+        Duration::from_millis(self.policy.lock().election_ms())
+    }
+
+    pub fn compare(&self) -> Comparison {
+        let policy = self.policy.lock();
+        Comparison {
+            slowness: policy.peers.slowness(),
+            behind: Duration::from_millis(policy.peers.behind_ms()),
+            quorum_sync: Duration::from_millis(policy.sync_ms()),
+        }
+    }
+
+    async fn probe(&self, net: &Net, member: String) {
+        let (own, asked_ms) = self.with(|policy, now_ms| (policy.peers.own.clone(), now_ms));
+        if let Ok(report) = net.peer(&member).call(&Probe(own), CALL_LIMIT).await {
+            let from = member_id(&member);
+            self.with(|policy, now_ms| policy.peers.hear(from, report, Some(asked_ms), now_ms));
+        }
+    }
+}
+
+/// Ends openraft's own loyalty to the leader of `vote`, which would outlast the policy's. A
+/// transfer to nobody does only that.
+pub async fn release<M: Machine>(raft: &Raft<M>, vote: Vote) -> Result<(), Fatal> {
+    let transfer = TransferLeaderRequest::new(vote, NOBODY, None);
+    raft.handle_transfer_leader(transfer).await.map(drop).map_err(Fatal::raft)
+}
+
+/// Runs until Raft stops. It makes connections, so it runs on the group's thread.
+pub async fn run<M: Machine>(replica: Replica<M>, net: Net, health: Health) -> Result<(), Fatal> {
+    tokio::select! {
+        stopped = stand_when_due(&replica) => stopped,
+        never = measure(&replica, &net, &health) => never,
+    }
+}
+
+async fn stand_when_due<M: Machine>(replica: &Replica<M>) -> Result<(), Fatal> {
+    let (raft, elections) = (&replica.0.raft, &replica.0.elections);
+    loop {
+        sleep(STEP).await;
+        if !elections.with(|policy, now_ms| policy.should_stand(now_ms)) {
+            continue;
+        }
+        let [applied, committed] = {
+            let metrics = raft.metrics();
+            let metrics = metrics.borrow_watched();
+            [metrics.last_applied, metrics.local_committed].map(index)
+        };
+        // This waits while Raft syncs a vote, which may be this replica's own from the last attempt.
+        let vote = raft.with_raft_state(|state| *state.vote_ref()).await.map_err(Fatal::raft)?;
+        let stands = elections.with(|policy, now_ms| {
+            policy.saw(vote.leader_id, now_ms);
+            let stands = policy.should_stand(now_ms) && committed <= applied + MAX_BACKLOG_TO_STAND;
+            stands.then(|| policy.stood(rand::random(), now_ms))
+        });
+        if stands.is_some() {
+            release(raft, vote).await?;
+            raft.trigger().elect(true).await.map_err(Fatal::raft)?;
+        }
+    }
+}
+
+/// It never waits for Raft, which a stuck disk can block.
+async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health) -> ! {
+    let (elections, mut meter) = (&replica.0.elections, Meter::default());
+    let (mut steps, mut probes, mut probed_ms) = (interval(STEP), FuturesUnordered::new(), 0);
+    steps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            Some(()) = probes.next() => continue,
+            _ = steps.tick() => {}
+        }
+        let is_stuck = health.is_disk_stuck();
+        let is_due = elections.with(|policy, now_ms| {
+            let opposed = policy.peers.own.opposes;
+            meter.read(replica, policy, now_ms);
+            policy.peers.own.is_stuck = is_stuck;
+            if policy.step(now_ms) {
+                tracing::warn!("a majority finds the leader slow, so this replica now ignores it");
+                metrics::counter!("kestrel_raft_leaders_deserted_total").increment(1);
+            }
+            let is_news = policy.peers.own.opposes != opposed;
+            (is_news || now_ms / PROBE_INTERVAL_MS > probed_ms / PROBE_INTERVAL_MS).then(|| {
+                probed_ms = now_ms;
+                let commit_ms = policy.peers.commit_ms(policy.peers.me);
+                metrics::gauge!("kestrel_raft_expected_commit_seconds").set(commit_ms as f64 / 1e3);
+            })
+        });
+        if is_due.is_some() {
+            let members =
+                replica.0.raft.server_metrics().borrow_watched().membership_config.clone();
+            let voters = members.voter_ids().filter_map(|id| members.get_node(&id));
+            let others = voters.filter(|member| member.name != net.name());
+            probes.extend(others.map(|member| elections.probe(net, member.name.clone())));
+        }
+    }
+}
+
+/// Tells the policy what this replica's own Raft and disk are doing.
+#[derive(Default)]
+struct Meter {
+    syncing: Backlog,
+    applying: Backlog,
+}
+
+impl Meter {
+    fn read<M: Machine>(&mut self, replica: &Replica<M>, policy: &mut Policy, now_ms: u64) {
+        let (quorum, applied) = (&replica.0.quorum, *replica.0.applier.applied.borrow());
+        let metrics = replica.0.raft.metrics();
+        let raft = metrics.borrow_watched();
+        policy.peers.set_voters(&raft.membership_config.voter_ids().collect::<Vec<_>>(), now_ms);
+        if raft.state.is_leader() {
+            policy.listens_to(raft.vote.leader_id, now_ms);
+        }
+        quorum.ballot().inspect(|ballot| policy.saw(*ballot, now_ms));
+        let (own, written) = (&mut policy.peers.own, raft.last_log_index.unwrap_or(0));
+        own.sync_ms = self.syncing.observe(written, index(quorum.last_synced()), now_ms);
+        own.apply_ms = self.applying.observe(index(raft.local_committed), applied.index, now_ms);
+        (own.applied_ms, own.vouches) = (applied.now_ms, quorum.sender().vouches());
+    }
+}
+
+fn index(entry: Option<LogId>) -> u64 {
+    entry.map_or(0, |entry| entry.index)
+}

@@ -1,0 +1,182 @@
+//! What the voters have measured, and what follows from it: how soon each would commit as the
+//! leader, and whether this one is slower than the rest.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kestrel_node::Slowness;
+use serde::{Deserialize, Serialize};
+
+use crate::types::{LeaderId, MemberId};
+
+/// Each voter probes each other one this often, without waiting for replies.
+pub const PROBE_INTERVAL_MS: u64 = 100;
+/// A round trip is the median of this many, so that one or two late replies change nothing.
+const SAMPLES: usize = 5;
+/// Timeouts stop growing with a round trip or a sync that is longer than this.
+pub const LONGEST_MS: u64 = 5_000;
+/// A leader commits without its own sync, which only matters once a follower is away.
+const OWN_SYNC_DISCOUNT: u64 = 4;
+/// An opinion is ignored once its holder has been silent for this long.
+const FRESH_MS: u64 = 500;
+/// By how much a replica must exceed twice the group's median to be called slow.
+const SLOW_LINK_MS: u64 = 100;
+const SLOW_DISK_MS: u64 = 250;
+/// How far behind the group's median a replica must have applied to be called behind.
+const BEHIND_MS: u64 = 500;
+
+/// What a replica says about itself in each probe and each reply.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub sync_ms: u64,
+    pub apply_ms: u64,
+    /// The sync of some file, not necessarily the Raft log, has not returned for seconds.
+    pub is_stuck: bool,
+    /// The group's time at the last entry that it applied.
+    pub applied_ms: u64,
+    pub vouches: bool,
+    pub round_trips_ms: BTreeMap<MemberId, u64>,
+    /// The leader that it wants replaced.
+    pub opposes: Option<LeaderId>,
+}
+
+#[derive(Default)]
+struct Peer {
+    report: Report,
+    reported_ms: Option<u64>,
+    samples_ms: VecDeque<u64>,
+    /// When the newest probe that has been answered was sent.
+    answered_ms: u64,
+}
+
+impl Peer {
+    /// It grows from the moment that a reply is overdue, so a dead peer is merely very far away.
+    fn round_trip_ms(&self, now_ms: u64) -> u64 {
+        let overdue_ms = now_ms.saturating_sub(self.answered_ms + PROBE_INTERVAL_MS);
+        median(self.samples_ms.iter().copied()).max(overdue_ms)
+    }
+}
+
+/// The voters, as one of them sees them.
+pub struct Peers {
+    pub me: MemberId,
+    pub own: Report,
+    is_voter: bool,
+    others: BTreeMap<MemberId, Peer>,
+}
+
+impl Peers {
+    pub fn new(me: MemberId) -> Self {
+        Self { me, own: Report::default(), is_voter: false, others: BTreeMap::new() }
+    }
+
+    pub fn set_voters(&mut self, voters: &[MemberId], now_ms: u64) {
+        self.is_voter = voters.contains(&self.me);
+        self.others.retain(|id, _| voters.contains(id));
+        for id in voters.iter().filter(|id| **id != self.me) {
+            self.others.entry(*id).or_insert(Peer { answered_ms: now_ms, ..Peer::default() });
+        }
+    }
+
+    /// Takes a report, which came with a reply if `asked_ms` says when its probe was sent.
+    pub fn hear(&mut self, from: MemberId, report: Report, asked_ms: Option<u64>, now_ms: u64) {
+        let Some(peer) = self.others.get_mut(&from) else { return };
+        (peer.report, peer.reported_ms) = (report, Some(now_ms));
+        if let Some(asked_ms) = asked_ms {
+            peer.answered_ms = peer.answered_ms.max(asked_ms);
+            peer.samples_ms.truncate(SAMPLES - 1);
+            peer.samples_ms.push_front(now_ms - asked_ms);
+        }
+    }
+
+    /// Brings this replica's own round trips up to date.
+    pub fn measure(&mut self, now_ms: u64) {
+        let round_trips = self.others.iter().map(|(id, peer)| (*id, peer.round_trip_ms(now_ms)));
+        self.own.round_trips_ms = round_trips.collect();
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.is_voter
+    }
+
+    pub fn is_only_voter(&self) -> bool {
+        self.is_voter && self.others.is_empty()
+    }
+
+    fn reports(&self) -> impl Iterator<Item = (MemberId, &Report)> {
+        let others = self.others.iter().map(|(id, peer)| (*id, &peer.report));
+        others.chain(self.is_voter.then_some((self.me, &self.own)))
+    }
+
+    fn report(&self, id: MemberId) -> &Report {
+        self.others.get(&id).map_or(&self.own, |peer| &peer.report)
+    }
+
+    /// The worse of the two ends' measurements, since a slow end's own arrives late.
+    fn round_trip_ms(&self, a: MemberId, b: MemberId) -> u64 {
+        let measured = |from, to| self.report(from).round_trips_ms.get(&to).copied().unwrap_or(0);
+        measured(a, b).max(measured(b, a))
+    }
+
+    /// The round trip from `id` within which a majority answers.
+    pub fn quorum_round_trip_ms(&self, id: MemberId) -> u64 {
+        median(self.reports().map(|(other, _)| self.round_trip_ms(id, other)))
+    }
+
+    /// How long a majority takes to sync what `id` sends, and to say so.
+    pub fn quorum_sync_ms(&self, id: MemberId) -> u64 {
+        median(self.reports().map(|(other, report)| self.round_trip_ms(id, other) + report.sync_ms))
+    }
+
+    /// How long a command would take if `id` led.
+    pub fn commit_ms(&self, id: MemberId) -> u64 {
+        let Report { sync_ms, apply_ms, is_stuck, .. } = *self.report(id);
+        let own_sync_ms = if is_stuck { sync_ms.max(LONGEST_MS) } else { sync_ms };
+        self.quorum_sync_ms(id).max(own_sync_ms / OWN_SYNC_DISCOUNT) + apply_ms
+    }
+
+    /// [`Peers::commit_ms`] of each voter but `except` whose vote counts in full.
+    pub fn rivals_ms(&self, except: MemberId) -> impl Iterator<Item = u64> {
+        let rivals = self.reports().filter(move |(id, report)| *id != except && report.vouches);
+        rivals.map(|(id, _)| self.commit_ms(id))
+    }
+
+    /// Whether those that oppose `leader` could elect another by themselves.
+    pub fn majority_opposes(&self, leader: LeaderId, now_ms: u64) -> bool {
+        let is_fresh = |id| {
+            let peer = self.others.get(&id);
+            peer.is_none_or(|peer| peer.reported_ms.is_some_and(|at_ms| now_ms < at_ms + FRESH_MS))
+        };
+        let opponents = self.reports().filter(|(id, report)| {
+            report.opposes == Some(leader) && report.vouches && !report.is_stuck && is_fresh(*id)
+        });
+        opponents.count() > self.reports().count() / 2
+    }
+
+    /// How far this replica has applied behind the median voter, so never for more than a minority.
+    pub fn behind_ms(&self) -> u64 {
+        let applied = self.reports().map(|(_, report)| report.applied_ms);
+        median(applied).saturating_sub(self.own.applied_ms)
+    }
+
+    /// In what way this replica is much slower than the median voter.
+    pub fn slowness(&self) -> Option<Slowness> {
+        let usual_link_ms = median(self.reports().map(|(id, _)| self.quorum_round_trip_ms(id)));
+        let usual_sync_ms = median(self.reports().map(|(_, report)| report.sync_ms));
+        // A replica at a distant site is not slow while it has a neighbour there.
+        let nearest_ms = self.own.round_trips_ms.values().copied().min()?;
+        if nearest_ms > 2 * usual_link_ms + SLOW_LINK_MS {
+            Some(Slowness::Link)
+        } else if self.own.sync_ms > 2 * usual_sync_ms + SLOW_DISK_MS {
+            Some(Slowness::Disk)
+        } else {
+            (self.behind_ms() > BEHIND_MS).then_some(Slowness::Behind)
+        }
+    }
+}
+
+/// The least value that a majority of them do not exceed.
+fn median(values: impl Iterator<Item = u64>) -> u64 {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.get(values.len() / 2).copied().unwrap_or(0)
+}

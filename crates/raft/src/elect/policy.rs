@@ -1,0 +1,207 @@
+//! When a replica stands for election, and when it stops listening to a slow leader. It is a pure
+//! state machine: time, measurements and chance are its inputs.
+
+use super::peers::{LONGEST_MS, Peers};
+use crate::types::LeaderId;
+
+/// A follower refuses pre-votes for this long after it last heard its leader, plus two round trips.
+const LOYALTY_MS: u64 = 250;
+/// It stands between one and two of these later, plus up to a round trip.
+const PAUSE_MS: u64 = 100;
+/// The wait for an election doubles with each ballot that gives no leader, up to this many times.
+const MOST_DOUBLINGS: u32 = 3;
+/// A leader is slow by as much as it exceeds twice its best rival's time, plus this.
+const MARGIN_MS: u64 = 40;
+/// It is opposed once that excess, summed over time, comes to this: 100 ms for 0.8 s, for example.
+const TOLERANCE_MS2: u64 = 80_000;
+/// Without an excess the sum fades at this pace, so one late reply from a rival does not clear it.
+const FORGOTTEN_IN_MS: u64 = 250;
+/// Each replacement multiplies the tolerance, since a successor that is slow too shows that the
+/// load is to blame. It halves for each [`CALM_MS`] with a leader that is not slow.
+const TOLERANCE_GROWTH: u64 = 4;
+const MOST_TOLERANCE: u64 = 1_024;
+const CALM_MS: u64 = 5_000;
+/// A longer gap between steps means that this process stalled, and its measurements with it.
+const LONGEST_STEP_MS: u64 = 50;
+
+/// What this replica knows of the highest ballot that it has seen.
+#[derive(Default)]
+struct Ballot {
+    id: Option<LeaderId>,
+    /// When it last heard from the ballot's leader, or else when it learnt of the ballot.
+    heard_ms: u64,
+    has_leader: bool,
+    stood_ms: Option<u64>,
+    /// When it first granted a pre-vote in this silence.
+    deferred_ms: Option<u64>,
+    /// The leader's excess, summed over the time for which it has been slow.
+    excess_ms2: u64,
+    /// Since when it has ignored the leader.
+    deserted_ms: Option<u64>,
+}
+
+pub struct Policy {
+    pub peers: Peers,
+    ballot: Ballot,
+    /// Ballots in a row that gave no leader.
+    failed: u32,
+    has_stood: bool,
+    /// From 0 to 1, drawn afresh for each attempt.
+    chance: f64,
+    tolerance: u64,
+    calm_ms: u64,
+    stepped_ms: u64,
+}
+
+/// What the leader and other candidates say.
+impl Policy {
+    pub fn new(peers: Peers, chance: f64) -> Self {
+        let ballot = Ballot::default();
+        Self {
+            peers,
+            ballot,
+            failed: 0,
+            has_stood: false,
+            chance,
+            tolerance: 1,
+            calm_ms: 0,
+            stepped_ms: 0,
+        }
+    }
+
+    /// Notes a ballot that this replica has voted for or heard of.
+    pub fn saw(&mut self, ballot: LeaderId, now_ms: u64) {
+        if Some(ballot) > self.ballot.id {
+            self.failed += u32::from(self.ballot.id.is_some() && !self.ballot.has_leader);
+            self.ballot = Ballot { id: Some(ballot), heard_ms: now_ms, ..Ballot::default() };
+            self.peers.own.opposes = None;
+        }
+    }
+
+    /// Notes a message from `leader`, and says whether Raft may see it.
+    pub fn listens_to(&mut self, leader: LeaderId, now_ms: u64) -> bool {
+        self.saw(leader, now_ms);
+        let ballot = &mut self.ballot;
+        if ballot.id != Some(leader) {
+            // Raft's refusal tells it that it has been deposed.
+            return true;
+        }
+        if ballot.deserted_ms.is_none() {
+            (ballot.heard_ms, ballot.has_leader, self.failed) = (now_ms, true, 0);
+            (ballot.stood_ms, ballot.deferred_ms) = (None, None);
+        }
+        ballot.deserted_ms.is_none()
+    }
+
+    /// Whether it refuses pre-votes, for the sake of a leader or of an election that is under way.
+    pub fn is_loyal(&self, now_ms: u64) -> bool {
+        // Raft decides for a leader, which knows whether a majority still answers it.
+        self.leader() != Some(self.peers.me)
+            && self.ballot.deserted_ms.is_none()
+            && now_ms < self.loyal_until_ms()
+    }
+
+    /// Gives the candidate time to sync its own vote, which nobody else sees. That is done once,
+    /// so that a candidate which cannot win holds nobody up for good.
+    pub fn granted_pre_vote(&mut self, now_ms: u64) {
+        self.ballot.deferred_ms.get_or_insert(now_ms);
+    }
+
+    fn leader(&self) -> Option<u64> {
+        self.ballot.id.filter(|_| self.ballot.has_leader).map(|ballot| ballot.node_id)
+    }
+}
+
+/// Timeouts. They follow the time to a majority, so a slow minority does not lengthen them.
+impl Policy {
+    fn round_trip_ms(&self) -> u64 {
+        self.peers.quorum_round_trip_ms(self.peers.me).min(LONGEST_MS)
+    }
+
+    /// How long a majority takes to sync an entry or a vote.
+    pub fn sync_ms(&self) -> u64 {
+        self.peers.quorum_sync_ms(self.peers.me).min(LONGEST_MS)
+    }
+
+    /// How long a candidate is given to win.
+    pub fn election_ms(&self) -> u64 {
+        (LOYALTY_MS + 2 * self.sync_ms()) << self.failed.min(MOST_DOUBLINGS)
+    }
+
+    fn loyal_until_ms(&self) -> u64 {
+        let silence_ms = LOYALTY_MS + 2 * self.round_trip_ms();
+        self.ballot.heard_ms + if self.ballot.has_leader { silence_ms } else { self.election_ms() }
+    }
+
+    /// Whether it is time to ask for pre-votes.
+    pub fn should_stand(&self, now_ms: u64) -> bool {
+        let (Ballot { stood_ms, deferred_ms, deserted_ms, .. }, peers) =
+            (&self.ballot, &self.peers);
+        if peers.is_only_voter() && !self.has_stood {
+            return true;
+        }
+        let turn_ms = PAUSE_MS + self.round_trip_ms();
+        let own_ms = peers.commit_ms(peers.me);
+        let quicker = peers.rivals_ms(peers.me).filter(|rival_ms| excess_ms(own_ms, *rival_ms) > 0);
+        let first_ms = (self.loyal_until_ms() + PAUSE_MS).min(deserted_ms.unwrap_or(u64::MAX))
+            + 2 * turn_ms * quicker.count() as u64;
+        let due_ms = first_ms
+            .max(stood_ms.map_or(0, |at_ms| at_ms + turn_ms))
+            .max(deferred_ms.map_or(0, |at_ms| at_ms + PAUSE_MS + 2 * self.sync_ms()));
+        peers.is_voter() && now_ms >= due_ms + (turn_ms as f64 * self.chance) as u64
+    }
+
+    pub fn stood(&mut self, chance: f64, now_ms: u64) {
+        (self.ballot.stood_ms, self.has_stood, self.chance) = (Some(now_ms), true, chance);
+    }
+}
+
+/// Judging the leader.
+impl Policy {
+    /// Moves time on. True if this replica has just deserted its leader.
+    pub fn step(&mut self, now_ms: u64) -> bool {
+        let step_ms = now_ms - std::mem::replace(&mut self.stepped_ms, now_ms);
+        self.peers.measure(now_ms);
+        let Some(leader) = self.ballot.id.filter(|_| self.ballot.has_leader) else { return false };
+        if let Some(deserted_ms) = self.ballot.deserted_ms {
+            // No successor has come of it, and a slow leader is better than none.
+            if now_ms > deserted_ms + 4 * self.election_ms() {
+                (self.ballot.deserted_ms, self.ballot.excess_ms2) = (None, 0);
+                self.peers.own.opposes = None;
+            }
+            return false;
+        }
+        self.judge(leader, step_ms.min(LONGEST_STEP_MS));
+        let deserts = self.peers.majority_opposes(leader, now_ms);
+        if deserts {
+            self.tolerance = MOST_TOLERANCE.min(self.tolerance * TOLERANCE_GROWTH);
+            if leader.node_id != self.peers.me {
+                self.peers.own.opposes = Some(leader);
+            }
+            self.ballot.deserted_ms = Some(now_ms);
+        }
+        deserts && leader.node_id != self.peers.me
+    }
+
+    fn judge(&mut self, leader: LeaderId, step_ms: u64) {
+        let is_own = leader.node_id == self.peers.me;
+        let leader_ms = self.peers.commit_ms(leader.node_id);
+        let best_ms = self.peers.rivals_ms(leader.node_id).min();
+        let excess_ms = best_ms.map_or(0, |best_ms| excess_ms(leader_ms, best_ms));
+        if excess_ms > 0 {
+            self.ballot.excess_ms2 += excess_ms * step_ms;
+        } else {
+            self.ballot.excess_ms2 -= self.ballot.excess_ms2 * step_ms / FORGOTTEN_IN_MS;
+            self.calm_ms += step_ms;
+            if self.calm_ms >= CALM_MS {
+                (self.tolerance, self.calm_ms) = (self.tolerance.div_ceil(2), 0);
+            }
+        }
+        let is_too_slow = excess_ms > 0 && self.ballot.excess_ms2 >= TOLERANCE_MS2 * self.tolerance;
+        self.peers.own.opposes = (is_too_slow && !is_own).then_some(leader);
+    }
+}
+
+fn excess_ms(time_ms: u64, rival_ms: u64) -> u64 {
+    time_ms.saturating_sub(2 * rival_ms + MARGIN_MS)
+}

@@ -1,0 +1,288 @@
+//! The policy under seeded faults, with a sketch of Raft's elections around it: pre-votes, votes
+//! that wait for a sync, and heartbeats. Logs are left out, so any replica can win.
+
+use std::collections::BTreeMap;
+
+use kestrel_node::Slowness;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::{
+    peers::{PROBE_INTERVAL_MS, Peers, Report},
+    policy::Policy,
+};
+use crate::types::LeaderId;
+
+const STEP_MS: u64 = 10;
+const SEEDS: u64 = 10;
+
+#[derive(Clone)]
+enum Message {
+    Probe(Report, u64),
+    Reply(Report, u64),
+    Heartbeat(LeaderId),
+    Ask { ballot: LeaderId, pre_vote: bool },
+    Grant { ballot: LeaderId, pre_vote: bool },
+}
+
+#[derive(Clone, Copy, Default)]
+struct Machine {
+    /// Added to each message that it sends or gets.
+    link_ms: u64,
+    sync_ms: u64,
+    apply_ms: u64,
+    /// Added to `apply_ms` while it leads.
+    load_ms: u64,
+    is_dead: bool,
+}
+
+struct Replica {
+    policy: Policy,
+    machine: Machine,
+    vote: LeaderId,
+    synced_ms: u64,
+    /// The ballot that it asks for, whether as a pre-vote, and how many have granted it.
+    asking: Option<(LeaderId, bool, usize)>,
+    leads: bool,
+}
+
+struct World {
+    replicas: Vec<Replica>,
+    /// By time of arrival, with their senders and receivers.
+    messages: BTreeMap<u64, Vec<(usize, usize, Message)>>,
+    /// The time and the winner of each election.
+    wins: Vec<(u64, usize)>,
+    now_ms: u64,
+    random: StdRng,
+}
+
+impl World {
+    /// A group of three or five, by the seed, that has settled on a leader.
+    fn new(seed: u64, machine: Machine) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let voters: Vec<_> = (0..3 + seed % 2 * 2).collect();
+        let replicas = voters.iter().map(|id| {
+            let (mut peers, vote) = (Peers::new(*id), LeaderId { term: 0, node_id: 0 });
+            peers.set_voters(&voters, 0);
+            let policy = Policy::new(peers, random.random());
+            Replica { policy, machine, vote, synced_ms: 0, asking: None, leads: false }
+        });
+        let (replicas, messages) = (replicas.collect(), BTreeMap::new());
+        let mut world = Self { replicas, messages, wins: Vec::new(), now_ms: 0, random };
+        world.run(20_000);
+        world
+    }
+
+    fn leader(&self) -> usize {
+        self.wins.last().expect("a leader has been elected").1
+    }
+
+    /// The elections that are won in the next `time_ms`, timed from now.
+    fn run(&mut self, time_ms: u64) -> Vec<(u64, usize)> {
+        let (start_ms, before) = (self.now_ms, self.wins.len());
+        while self.now_ms < start_ms + time_ms {
+            self.now_ms += STEP_MS;
+            while let Some(due) =
+                self.messages.first_entry().filter(|due| *due.key() <= self.now_ms)
+            {
+                due.remove().into_iter().for_each(|(from, to, sent)| self.deliver(from, to, sent));
+            }
+            (0..self.replicas.len()).for_each(|id| self.step(id));
+        }
+        self.wins[before..].iter().map(|(at_ms, winner)| (at_ms - start_ms, *winner)).collect()
+    }
+
+    /// One message in fifty is up to 150 ms late, as on a busy machine.
+    fn send(&mut self, from: usize, to: usize, message: Message) {
+        let most_ms = if self.random.random_ratio(1, 50) { 150 } else { 3 };
+        let (sender, receiver) = (&self.replicas[from], &self.replicas[to]);
+        let is_probe = matches!(message, Message::Probe(..) | Message::Reply(..));
+        let sent_ms = if is_probe { self.now_ms } else { self.now_ms.max(sender.synced_ms) };
+        let link_ms = sender.machine.link_ms + receiver.machine.link_ms;
+        if !sender.machine.is_dead && !receiver.machine.is_dead {
+            let due_ms = sent_ms + link_ms + self.random.random_range(0..most_ms);
+            self.messages.entry(due_ms).or_default().push((from, to, message));
+        }
+    }
+
+    fn broadcast(&mut self, from: usize, message: &Message) {
+        for to in (0..self.replicas.len()).filter(|to| *to != from) {
+            self.send(from, to, message.clone());
+        }
+    }
+
+    fn step(&mut self, id: usize) {
+        let (now_ms, replica) = (self.now_ms, &mut self.replicas[id]);
+        let Replica { policy, machine, vote, synced_ms, asking, leads } = replica;
+        let (opposed, own) = (policy.peers.own.opposes, &mut policy.peers.own);
+        own.sync_ms = machine.sync_ms / 2 + self.random.random_range(0..=machine.sync_ms);
+        (own.apply_ms, own.vouches) = (machine.apply_ms, true);
+        if *leads {
+            policy.peers.own.apply_ms += machine.load_ms;
+            policy.listens_to(*vote, now_ms);
+        }
+        let (mut sent, is_synced) = (Vec::new(), *synced_ms <= now_ms);
+        is_synced.then(|| policy.saw(*vote, now_ms));
+        policy.step(now_ms);
+        if now_ms.is_multiple_of(PROBE_INTERVAL_MS) || policy.peers.own.opposes != opposed {
+            sent.push(Message::Probe(policy.peers.own.clone(), now_ms));
+        }
+        if *leads {
+            sent.extend(now_ms.is_multiple_of(50).then_some(Message::Heartbeat(*vote)));
+        } else if is_synced && policy.should_stand(now_ms) {
+            policy.stood(self.random.random(), now_ms);
+            let ballot = LeaderId { term: vote.term + 1, node_id: id as u64 };
+            *asking = Some((ballot, true, 1));
+            sent.push(Message::Ask { ballot, pre_vote: true });
+        }
+        sent.iter().for_each(|message| self.broadcast(id, message));
+    }
+
+    fn deliver(&mut self, from: usize, to: usize, message: Message) {
+        let (now_ms, majority) = (self.now_ms, self.replicas.len() / 2 + 1);
+        let replica = &mut self.replicas[to];
+        let is_probe = matches!(message, Message::Probe(..) | Message::Reply(..));
+        if !is_probe && replica.synced_ms > now_ms {
+            // Raft does nothing else while it syncs a vote.
+            return self.messages.entry(replica.synced_ms).or_default().push((from, to, message));
+        }
+        (!is_probe).then(|| replica.policy.saw(replica.vote, now_ms));
+        match message {
+            Message::Probe(report, asked_ms) => {
+                replica.policy.peers.hear(from as u64, report, None, now_ms);
+                let own = replica.policy.peers.own.clone();
+                self.send(to, from, Message::Reply(own, asked_ms));
+            }
+            Message::Reply(report, asked_ms) => {
+                replica.policy.peers.hear(from as u64, report, Some(asked_ms), now_ms);
+            }
+            Message::Heartbeat(ballot) => {
+                if replica.policy.listens_to(ballot, now_ms) && ballot >= replica.vote {
+                    replica.take(ballot, now_ms);
+                }
+            }
+            Message::Ask { ballot, pre_vote } => {
+                if ballot > replica.vote
+                    && !(pre_vote && (replica.leads || replica.policy.is_loyal(now_ms)))
+                {
+                    match pre_vote {
+                        true => replica.policy.granted_pre_vote(now_ms),
+                        false => replica.take(ballot, now_ms),
+                    }
+                    self.send(to, from, Message::Grant { ballot, pre_vote });
+                }
+            }
+            Message::Grant { ballot, pre_vote } => {
+                let asking =
+                    replica.asking.as_mut().filter(|it| (it.0, it.1) == (ballot, pre_vote));
+                let Some((_, _, grants)) = asking else { return };
+                *grants += 1;
+                if *grants == majority && pre_vote {
+                    replica.take(ballot, now_ms);
+                    replica.asking = Some((ballot, false, 1));
+                    self.broadcast(to, &Message::Ask { ballot, pre_vote: false });
+                } else if *grants == majority {
+                    replica.leads = true;
+                    self.wins.push((now_ms, to));
+                }
+            }
+        }
+    }
+}
+
+impl Replica {
+    fn take(&mut self, ballot: LeaderId, now_ms: u64) {
+        self.asking = None;
+        if ballot > self.vote {
+            (self.vote, self.leads, self.synced_ms) =
+                (ballot, false, now_ms + self.machine.sync_ms);
+        }
+    }
+}
+
+fn healthy() -> Machine {
+    Machine { sync_ms: 2, ..Machine::default() }
+}
+
+#[test]
+fn a_slow_or_dead_leader_is_replaced_once() {
+    let link = |link_ms| Machine { link_ms, ..healthy() };
+    let faults = [
+        (Machine { is_dead: true, ..healthy() }, 750),
+        (link(75), 2_500),
+        (link(150), 1_200),
+        (link(300), 900),
+        (link(1_000), 750),
+        (Machine { sync_ms: 2_000, ..healthy() }, 750),
+        (Machine { apply_ms: 500, ..healthy() }, 750),
+    ];
+    for (seed, (case, (fault, within_ms))) in itertools::iproduct!(0..SEEDS, (0..).zip(faults)) {
+        let mut world = World::new(seed, healthy());
+        let slow = world.leader();
+        world.replicas[slow].machine = fault;
+        let wins = world.run(15_000);
+        let is_replaced = matches!(wins[..], [(at_ms, next)] if at_ms <= within_ms && next != slow);
+        assert!(is_replaced, "seed {seed}, case {case}: {wins:?}");
+    }
+}
+
+#[test]
+fn a_slow_follower_causes_no_election_and_is_the_only_one_named() {
+    let faults = [
+        (Machine { link_ms: 150, ..healthy() }, Slowness::Link),
+        (Machine { link_ms: 1_000, ..healthy() }, Slowness::Link),
+        (Machine { sync_ms: 2_000, ..healthy() }, Slowness::Disk),
+    ];
+    for (seed, (fault, slowness)) in itertools::iproduct!(0..SEEDS, faults) {
+        let mut world = World::new(seed, healthy());
+        let slow = (world.leader() + 1) % world.replicas.len();
+        world.replicas[slow].machine = fault;
+        assert_eq!(world.run(15_000), [], "seed {seed}");
+        for (id, replica) in world.replicas.iter().enumerate() {
+            assert_eq!(replica.policy.peers.slowness(), (id == slow).then_some(slowness));
+        }
+    }
+}
+
+#[test]
+fn equally_slow_replicas_keep_their_leader_and_replace_it_when_it_dies() {
+    let machines = [
+        (healthy(), 750),
+        (Machine { link_ms: 75, ..healthy() }, 3_000),
+        (Machine { sync_ms: 500, ..healthy() }, 2_100),
+        (Machine { sync_ms: 2_000, ..healthy() }, 7_000),
+        (Machine { apply_ms: 300, ..healthy() }, 1_500),
+    ];
+    for (seed, (case, (machine, within_ms))) in itertools::iproduct!(0..SEEDS, (0..).zip(machines))
+    {
+        let mut world = World::new(seed, machine);
+        assert_eq!(world.run(30_000), [], "seed {seed}, case {case}");
+        let leader = world.leader();
+        world.replicas[leader].machine.is_dead = true;
+        let wins = world.run(15_000);
+        let last_ms = wins.last().map(|(at_ms, _)| *at_ms);
+        assert!(last_ms.is_some_and(|at_ms| at_ms <= within_ms), "{seed}, {case}: {wins:?}");
+    }
+}
+
+#[test]
+fn a_slow_leader_is_kept_while_no_majority_could_replace_it() {
+    for seed in 0..SEEDS {
+        let mut world = World::new(seed, healthy());
+        let (leader, count) = (world.leader(), world.replicas.len());
+        (1..=count / 2).for_each(|n| world.replicas[(leader + n) % count].machine.is_dead = true);
+        world.replicas[leader].machine.apply_ms = 1_000;
+        assert_eq!(world.run(15_000), [], "seed {seed}");
+        let (vote, now_ms) = (world.replicas[leader].vote, world.now_ms);
+        assert!(world.replicas.iter_mut().all(|replica| replica.policy.listens_to(vote, now_ms)));
+    }
+}
+
+#[test]
+fn a_load_that_slows_every_leader_soon_stops_causing_elections() {
+    for seed in 0..SEEDS {
+        let mut world = World::new(seed, healthy());
+        world.replicas.iter_mut().for_each(|replica| replica.machine.load_ms = 300);
+        let counts = [world.run(60_000).len(), world.run(120_000).len()];
+        assert!(counts[0] <= 6 && counts[1] <= 1, "seed {seed}: {counts:?}");
+    }
+}

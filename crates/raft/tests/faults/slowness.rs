@@ -1,0 +1,105 @@
+//! Members that are slow or stuck. Each fault stays on for good, so a test that ends has shown
+//! that the group works around it.
+
+use kestrel_faults::{Fault, Syncs};
+use kestrel_protocol::Role;
+use kestrel_raft::admin::{self, Origin};
+
+use crate::{
+    group::{Group, eventually, name},
+    member::Numbering,
+};
+
+fn slow_link(delay_ms: u64) -> Fault {
+    Fault::SlowLink { delay_ms, except: ["test".to_owned()].into() }
+}
+
+fn slow_syncs(delay_ms: u64) -> Fault {
+    Fault::SlowSync { delay_ms, only: Syncs::default() }
+}
+
+impl Group {
+    async fn until_another_leads(&self, than: usize) {
+        let another = async || {
+            for member in self.running().into_iter().filter(|member| *member != than) {
+                if self.client.look(member).await.is_some_and(|seen| seen.leading) {
+                    return Some(());
+                }
+            }
+            None
+        };
+        eventually("another leader", another).await;
+    }
+
+    /// Waits until a member's `/status` has this value.
+    async fn until_status(&self, member: usize, key: &str, value: serde_json::Value) {
+        let url = format!("{}/status", self.cluster.topology.nodes[member].ops);
+        let has_it = async || {
+            let status: serde_json::Value = reqwest::get(&url).await.ok()?.json().await.ok()?;
+            (status[key] == value).then_some(())
+        };
+        eventually(&format!("{key} of {} to be {value}", name(member)), has_it).await;
+    }
+}
+
+#[tokio::test]
+async fn a_leader_on_a_slow_link_is_replaced_and_named() {
+    let group = Group::of(3).await;
+    let leader = group.leader().await;
+    // Too little for any follower to find it silent.
+    group.inject(leader, slow_link(140));
+    group.until_another_leads(leader).await;
+    group.client.put(20, 100).await;
+    group.until_status(leader, "slow", "link".into()).await;
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn a_leader_whose_syncs_are_stuck_is_replaced_during_a_backup() {
+    let group = Group::of(3).await;
+    let leader = group.leader().await;
+    group.inject(leader, Fault::StuckSync { only: Syncs::default() });
+    let origin = Origin { role: Role::Log, genesis: Default::default() };
+    let file = group.file("backup");
+    let backup = admin::backup::<Numbering>(&group.client.net, origin, Default::default(), &file);
+    let (backup, ()) = tokio::join!(backup, group.until_another_leads(leader));
+    backup.unwrap();
+    group.client.put(20, 100).await;
+    group.heal(leader);
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn a_follower_whose_tables_cannot_sync_is_not_ready() {
+    let group = Group::of(3).await;
+    let follower = group.roles().await.1[0];
+    group.inject(follower, Fault::StuckSync { only: Syncs::of("/tables") });
+    group.client.put(20, 100).await;
+    group.until_status(follower, "slow", "stuck_disk".into()).await;
+    group.until_status(follower, "ready", false.into()).await;
+    group.heal(follower);
+    group.until_status(follower, "ready", true.into()).await;
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn a_leader_is_elected_although_a_needed_voter_takes_over_a_second_to_sync() {
+    let mut group = Group::of(3).await;
+    let (leader, followers) = group.roles().await;
+    // On both, so that neither can win with a vote that is quick.
+    followers.iter().for_each(|member| group.inject(*member, slow_syncs(1_200)));
+    group.kill(leader);
+    group.until_another_leads(leader).await;
+    group.client.put(5, 100).await;
+}
+
+#[tokio::test]
+async fn members_that_are_all_300_ms_apart_elect_a_leader_and_commit() {
+    let mut group = Group::of(3).await;
+    (0..3).for_each(|member| group.inject(member, slow_link(75)));
+    group.client.put(20, 100).await;
+    let leader = group.leader().await;
+    group.kill(leader);
+    group.client.put(20, 100).await;
+    group.verify().await;
+}
