@@ -134,10 +134,10 @@ impl Peers {
         self.quorum_sync_ms(id).max(own_sync_ms / OWN_SYNC_DISCOUNT) + apply_ms
     }
 
-    /// [`Peers::commit_ms`] of each voter but `except` whose vote counts in full.
-    pub fn rivals_ms(&self, except: MemberId) -> impl Iterator<Item = u64> {
+    /// Each voter but `except` whose vote counts in full, with its [`Peers::commit_ms`].
+    pub fn rivals(&self, except: MemberId) -> impl Iterator<Item = (MemberId, u64)> {
         let rivals = self.reports().filter(move |(id, report)| *id != except && report.vouches);
-        rivals.map(|(id, _)| self.commit_ms(id))
+        rivals.map(|(id, _)| (id, self.commit_ms(id)))
     }
 
     /// Whether those that oppose `leader` could elect another by themselves.

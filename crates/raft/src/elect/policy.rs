@@ -6,8 +6,12 @@ use crate::types::LeaderId;
 
 /// A follower refuses pre-votes for this long after it last heard its leader, plus two round trips.
 const LOYALTY_MS: u64 = 250;
-/// It stands between one and two of these later, plus up to a round trip.
+/// The first stands this much later. One that fails pauses for one or two of these and round trips.
 const PAUSE_MS: u64 = 100;
+/// Each further replica stands this much later, plus a round trip.
+const TURN_MS: u64 = 40;
+/// A much quicker replica gets time to try again.
+const TURNS_FOR_QUICKER: u64 = 5;
 /// The wait for an election doubles with each ballot that gives no leader, up to this many times.
 const MOST_DOUBLINGS: u32 = 3;
 /// A leader is slow by as much as it exceeds twice its best rival's time, plus this.
@@ -140,15 +144,26 @@ impl Policy {
         if peers.is_only_voter() && !self.has_stood {
             return true;
         }
-        let turn_ms = PAUSE_MS + self.round_trip_ms();
-        let own_ms = peers.commit_ms(peers.me);
-        let quicker = peers.rivals_ms(peers.me).filter(|rival_ms| excess_ms(own_ms, *rival_ms) > 0);
-        let first_ms = (self.loyal_until_ms() + PAUSE_MS).min(deserted_ms.unwrap_or(u64::MAX))
-            + 2 * turn_ms * quicker.count() as u64;
-        let due_ms = first_ms
-            .max(stood_ms.map_or(0, |at_ms| at_ms + turn_ms))
-            .max(deferred_ms.map_or(0, |at_ms| at_ms + PAUSE_MS + 2 * self.sync_ms()));
-        peers.is_voter() && now_ms >= due_ms + (turn_ms as f64 * self.chance) as u64
+        let first_ms = (self.loyal_until_ms() + PAUSE_MS).min(deserted_ms.unwrap_or(u64::MAX));
+        let pause_ms = (PAUSE_MS + self.round_trip_ms()) as f64 * (1.0 + self.chance);
+        let after_ms = [
+            stood_ms.map(|at_ms| at_ms + pause_ms as u64),
+            deferred_ms.map(|at_ms| at_ms + pause_ms as u64 + 2 * self.sync_ms()),
+        ];
+        let turn_ms = first_ms + (TURN_MS + self.round_trip_ms()) * self.turns_ahead();
+        peers.is_voter() && after_ms.into_iter().flatten().fold(turn_ms, u64::max) <= now_ms
+    }
+
+    /// Those that would commit much sooner go first, and equals in the order of their IDs. Two that
+    /// stand at once cost the voters a second sync.
+    fn turns_ahead(&self) -> u64 {
+        let (me, own_ms) = (self.peers.me, self.peers.commit_ms(self.peers.me));
+        let rivals = self.peers.rivals(me).filter(|(id, _)| Some(*id) != self.leader());
+        let turns = rivals.map(|(id, rival_ms)| match excess_ms(own_ms, rival_ms) {
+            0 => u64::from(id < me && excess_ms(rival_ms, own_ms) == 0),
+            _ => TURNS_FOR_QUICKER,
+        });
+        turns.sum()
     }
 
     pub fn stood(&mut self, chance: f64, now_ms: u64) {
@@ -186,7 +201,7 @@ impl Policy {
     fn judge(&mut self, leader: LeaderId, step_ms: u64) {
         let is_own = leader.node_id == self.peers.me;
         let leader_ms = self.peers.commit_ms(leader.node_id);
-        let best_ms = self.peers.rivals_ms(leader.node_id).min();
+        let best_ms = self.peers.rivals(leader.node_id).map(|(_, rival_ms)| rival_ms).min();
         let excess_ms = best_ms.map_or(0, |best_ms| excess_ms(leader_ms, best_ms));
         if excess_ms > 0 {
             self.ballot.excess_ms2 += excess_ms * step_ms;
