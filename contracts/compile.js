@@ -4,7 +4,7 @@
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import solc from "solc";
 
-const contracts = ["Gateway", "GatewayV1", "DevToken", "DevPayout", "Probe"];
+const contracts = ["Gateway", "GatewayV1", "DevToken", "DevPayout", "DevApps", "Probe"];
 /** @param {string} path */
 const here = (path) => new URL(path, import.meta.url);
 

@@ -67,6 +67,7 @@ fn transfers_only(workload: &Workload) -> anyhow::Result<Workload> {
         for (key, value) in [
             ("leg_share", load.leg_share),
             ("erc20_share", load.erc20_share),
+            ("contract_share", load.contract_share),
             ("edits_per_s", load.edits_per_s),
             ("polls_per_s", load.polls_per_s),
         ] {

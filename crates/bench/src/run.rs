@@ -14,7 +14,7 @@ use std::{
 use alloy_primitives::{Bytes, U64};
 use anyhow::{Context, ensure};
 use kestrel_node::cluster::Cluster;
-use kestrel_protocol::payout;
+use kestrel_protocol::{apps, payout};
 use serde_json::json;
 use tokio::{
     runtime::Runtime,
@@ -182,10 +182,11 @@ async fn prepare_faults(
 
 async fn open_books(api: &Api, workload: &Workload) -> anyhow::Result<History> {
     let wallets = dev_addresses(workload.wallets());
-    if workload.needs_payout_contract() {
-        let at = json!([payout::ADDRESS, "latest"]);
-        let code: Bytes = api.rpc.read(None, "eth_getCode", at).await?;
-        ensure!(!code.is_empty(), "the cluster has no development payout contract");
+    let payout = workload.needs_payout_contract().then_some((payout::ADDRESS, "payout contract"));
+    let apps = workload.needs_apps().then_some((apps::NFT, "applications"));
+    for (address, name) in payout.into_iter().chain(apps) {
+        let code: Bytes = api.rpc.read(None, "eth_getCode", json!([address, "latest"])).await?;
+        ensure!(!code.is_empty(), "the cluster has no development {name}");
     }
     let (mut opening, current, reports) = api.books(&wallets).await?;
     api.pin_to_statements(&mut opening.banks).await?;

@@ -9,7 +9,7 @@ use alloy_eips::eip7251::CONSOLIDATION_REQUEST_PREDEPLOY_ADDRESS;
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use kestrel_protocol::genesis::{BulkWallets, GenesisAccount, Limits, TOTAL_SUPPLY};
 use kestrel_protocol::{
-    Genesis, Manifest, ManifestV2, Params, Position, Proposal, VERSION, gateway, payout, v1,
+    Genesis, Manifest, ManifestV2, Params, Position, Proposal, VERSION, apps, gateway, payout, v1,
 };
 use kestrel_rules::upgrade::gateway_code;
 use kestrel_rules::{Ancestors, BlockEnv, CrossBlockState, refusals_root};
@@ -20,6 +20,7 @@ use revm::primitives::eip7825::TX_GAS_LIMIT_CAP;
 use crate::Block;
 use crate::block::blank_header;
 
+const APPS_CODE: &str = include_str!("../../../contracts/compiled/DevApps.hex");
 const PAYOUT_CODE: &str = include_str!("../../../contracts/compiled/DevPayout.hex");
 const TOKEN_CODE: &str = include_str!("../../../contracts/compiled/DevToken.hex");
 const TOKEN_SUPPLY_SLOT: U256 = U256::ONE;
@@ -111,6 +112,11 @@ fn opening_state(genesis: &Genesis, wallets: &[Address]) -> Result<State, Genesi
         add_token(&mut changes, bulk, wallets)?;
         if genesis.version > 1 {
             add(&mut changes, payout::ADDRESS, U256::ZERO, compiled(PAYOUT_CODE), Vec::new());
+            for address in
+                apps::POOLS.into_iter().chain([apps::NFT, apps::BULK_PAYER, apps::PASSKEY])
+            {
+                add(&mut changes, address, U256::ZERO, compiled(APPS_CODE), Vec::new());
+            }
         }
     }
 

@@ -12,6 +12,7 @@
 //! Every type round-trips through postcard, which carries it between nodes and onto disks, so
 //! fields and variants are never reordered. What protocol version 1 stored is read through [`v1`].
 
+pub mod apps;
 mod attest;
 pub mod batch;
 mod block;

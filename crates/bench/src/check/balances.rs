@@ -3,7 +3,7 @@
 use kestrel_protocol::{Amount, genesis::TOTAL_SUPPLY};
 
 use super::{Promise::P8, findings::Findings};
-use crate::history::{Fate, History, Payment};
+use crate::history::{AppCall, Fate, History, PAYEES, Payment};
 
 const TRANSFER_GAS: u32 = 21_000;
 
@@ -50,7 +50,14 @@ pub fn of_wallets(history: &History, _: &[Fate], found: &mut Findings) {
             Payment::Leg { bad, .. } => {
                 transfer(&mut from.native, &mut gateway, Payment::leg_amount(bad));
             }
-            Payment::Burst { .. } => {}
+            Payment::Call(AppCall::Swap { .. }) => transfer(&mut from.native, &mut moving, amount),
+            Payment::Call(AppCall::Payout { first }) => {
+                transfer(&mut from.native, &mut moving, amount * Amount::from(PAYEES));
+                for payee in history.payees(first) {
+                    transfer(&mut moving, &mut wallets[payee].native, amount);
+                }
+            }
+            Payment::Call(AppCall::Mint | AppCall::Signature) | Payment::Burst { .. } => {}
         }
     }
 

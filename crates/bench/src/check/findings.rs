@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::{allocations, balances, bursts, heads, legs, order, outcomes};
+use super::{allocations, apps, balances, bursts, heads, legs, order, outcomes};
 use crate::history::{Fate, History};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -90,6 +90,7 @@ pub fn check(history: &History) -> Vec<Violation> {
             legs::fold_to_the_running_hash,
             balances::of_wallets,
             balances::of_banks,
+            apps::give_the_right_results,
             allocations::add_up,
         ]);
     }

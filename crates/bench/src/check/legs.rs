@@ -60,7 +60,7 @@ pub fn sink_nothing_else(history: &History, fates: &[Fate], found: &mut Findings
                 found.require(!finalized, P6, rule, || format!("{} ({why:?})", tx.hash));
             }
             (
-                Payment::Native { .. } | Payment::Token { .. },
+                Payment::Native { .. } | Payment::Token { .. } | Payment::Call(_),
                 Fate::Refused { reason: Some(reason), .. },
             ) => {
                 let rule = "a transaction with no leg is not refused for a leg";

@@ -1,6 +1,7 @@
 //! The promises, each as a pure function of the [`History`](crate::history::History).
 
 mod allocations;
+mod apps;
 mod balances;
 mod bursts;
 mod findings;

@@ -179,6 +179,7 @@ fn add_books(history: &mut History) {
         operator: 4 * 42_000,
         running_hash: Leg::fold_all(B256::ZERO, &history.commits[0].legs),
         payouts: 1,
+        apps: Default::default(),
         backing: 2 * FUNDS - 2 * UNIT,
         banks: vec![(5, bank(FUNDS)), (2, bank(FUNDS + 2 * UNIT))],
     };
@@ -271,6 +272,28 @@ fn p7_a_reordering_or_a_skipped_nonce() {
     caught(P7, "overtaken", |h| h.blocks[0].included.swap(0, 1));
     caught(P7, "nonces", |h| h.blocks[0].included.swap(0, 2));
     caught(P7, "nonces", |h| h.nonces[1] = 6);
+}
+
+#[test]
+fn p7_only_a_call_and_what_follows_it_may_be_deferred() {
+    let order_with_a_call_at = |call: TxId| {
+        let mut history = honest();
+        history.txs[call as usize].payment = Payment::Call(AppCall::Signature);
+        // Wallet 0's two transactions fall behind both of wallet 1's.
+        history.blocks[0].included.swap(2, 3);
+        history.blocks[0].included[..3].rotate_left(1);
+        check(&history).iter().filter(|it| it.promise == P7).map(|it| it.count).sum::<u64>()
+    };
+    assert_eq!([NATIVE, FIRST_LEG, TOKEN].map(order_with_a_call_at), [0, 1, 2]);
+}
+
+#[test]
+fn p8_a_swap_a_mint_or_a_payout_that_left_no_trace() {
+    let becomes =
+        |call| move |h: &mut History| h.txs[NATIVE as usize].payment = Payment::Call(call);
+    caught(P8, "swap and mint", becomes(AppCall::Swap { pool: 3 }));
+    caught(P8, "swap and mint", becomes(AppCall::Mint));
+    caught(P8, "wallet", becomes(AppCall::Payout { first: 0 }));
 }
 
 #[test]

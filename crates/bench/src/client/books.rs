@@ -8,7 +8,7 @@ use futures::{
     future::{join_all, try_join_all},
 };
 use kestrel_node::cluster::{Bank, Cluster};
-use kestrel_protocol::{BlockHash, Submission, TxHash, gateway, payout};
+use kestrel_protocol::{BlockHash, Submission, TxHash, apps, gateway, payout};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tokio_rustls::rustls::{
@@ -20,7 +20,7 @@ use super::{
     CallError, Endpoints, balances,
     harrowgate::{AllocationPage, AllocationReply, Head, UpdatePage},
 };
-use crate::history::{BankBalance, BlockReport, Books, Clock, Commit, Receipt};
+use crate::history::{AppState, BankBalance, BlockReport, Books, Clock, Commit, Receipt};
 
 const BATCHES_AT_ONCE: usize = 8;
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -102,10 +102,24 @@ impl Api {
             operator: balance(self.cluster.operator).await? + self.unpaid_fees(number).await?,
             running_hash: rpc.read::<B256>(None, "eth_getStorageAt", slot).await?,
             payouts: rpc.read::<U256>(None, "eth_getStorageAt", counter).await?.saturating_to(),
+            apps: current.apps().await?,
             backing: backing.to(),
             banks: try_join_all(self.cluster.banks.iter().map(|bank| self.balance(bank))).await?,
         };
         Ok((books, current, reports))
+    }
+
+    async fn apps(&self) -> Read<[AppState; 5]> {
+        let mut states = [AppState::default(); 5];
+        for (state, address) in states.iter_mut().zip(apps::POOLS.into_iter().chain([apps::NFT])) {
+            let slot = |slot: &'static str| {
+                self.rpc.read::<U256>(None, "eth_getStorageAt", json!([address, slot, "latest"]))
+            };
+            let (results, total_supply, coin_in) =
+                tokio::try_join!(slot("0x0"), slot("0x1"), slot("0x2"))?;
+            *state = AppState { results: results.into(), total_supply, coin_in };
+        }
+        Ok(states)
     }
 
     /// The burnt base fees that block `number` had yet to pay to the operator.

@@ -4,7 +4,7 @@ use alloy_primitives::B256;
 use kestrel_protocol::{Amount, BlockHash, Reason, TxHash};
 use serde::{Deserialize, Serialize};
 
-use super::{AllocationId, Time, UNIT};
+use super::{AllocationId, AppCall, Time, UNIT};
 use crate::workload::{BadLeg, BurstKind};
 
 /// An index into [`History::txs`](super::History::txs).
@@ -26,6 +26,7 @@ pub enum Payment {
         bad: Option<BadLeg>,
         route: Route,
     },
+    Call(AppCall),
     /// One of this element of [`History::bursts`](super::History::bursts).
     Burst {
         burst: u32,

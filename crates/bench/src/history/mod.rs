@@ -2,12 +2,14 @@
 //!
 //! Records name each other by index, which keeps a transaction to about a hundred bytes.
 
+mod apps;
 mod harrowgate;
 mod kestrel;
 mod legs;
 mod record;
 mod time;
 
+pub use apps::{AppCall, AppState, Excuse, Overtaken, PAYEES};
 pub use harrowgate::{
     Allocation, AllocationId, AllocationState, BankBalance, BankId, Commit, Edit, EditAnswer,
     EditId, HeadRead, Listed, Update, UpdateKind,

@@ -59,6 +59,8 @@ pub struct Books {
     pub running_hash: B256,
     /// The payout contract's counter.
     pub payouts: u64,
+    /// The four pools, and then the NFT contract.
+    pub apps: [AppState; 5],
     #[serde(with = "alloy_serde::quantity")]
     pub backing: Amount,
     /// Each bank's balance, at or after the line of its statement with this number.

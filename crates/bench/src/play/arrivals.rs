@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kestrel_protocol::apps::POOLS;
 use rand::{
     Rng, SeedableRng,
     rngs::SmallRng,
@@ -10,8 +11,8 @@ use rand::{
 use rand_distr::{Distribution, Exp1, Zipf};
 
 use crate::{
-    history::{Route, WalletId},
-    workload::{BadLeg, EditKind, Load, Phase, SHUFFLE_SPREAD, Weights},
+    history::{AppCall, Route, WalletId},
+    workload::{BadLeg, CallKind, EditKind, Load, Phase, SHUFFLE_SPREAD, Weights},
 };
 
 /// A prime above any number of wallets, so multiplying by it permutes them.
@@ -31,6 +32,7 @@ pub enum Intent {
         route: Route,
     },
     BadLeg(BadLeg, Route),
+    Call(AppCall),
 }
 
 /// One transaction. Those of a batch come together, in nonce order.
@@ -179,8 +181,15 @@ impl<'a> Arrivals<'a> {
         let rank = u64::from(rng.sample(zipf(self.wallets, load.receiver_zipf)));
         let to = ((rank + 1) * SCRAMBLE % u64::from(self.wallets)) as WalletId;
         let kind: f64 = rng.random();
-        if kind >= load.leg_share + load.erc20_share {
+        if kind >= load.leg_share + load.erc20_share + load.contract_share {
             Intent::Native { to }
+        } else if kind >= load.leg_share + load.erc20_share {
+            Intent::Call(match weighted(&load.contract_mix, rng) {
+                CallKind::Swap => AppCall::Swap { pool: rng.random_range(0..POOLS.len() as u8) },
+                CallKind::Mint => AppCall::Mint,
+                CallKind::Payout => AppCall::Payout { first: rng.random_range(0..self.wallets) },
+                CallKind::Signature => AppCall::Signature,
+            })
         } else if kind >= load.leg_share {
             Intent::Token { to }
         } else if rng.random_bool(load.bad_leg_share) {

@@ -1,17 +1,20 @@
 //! A wallet's calls as JSON, and what their replies mean.
 
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{Address, B256, Bytes, U64, U256, hex};
+use alloy_primitives::{Address, B256, Bytes, U64, U256, b256, hex};
 use alloy_sol_types::SolCall;
 use kestrel_protocol::{
-    Amount, Reason, gateway,
+    Amount, Reason, apps, gateway,
     payout::{self, RefFrom},
 };
 use serde::Deserialize;
 
 use crate::{
     client::RpcError,
-    history::{AdmissionRefusal, Answer, Burst, History, Payment, Route, Status, TxId, UNIT},
+    history::{
+        AdmissionRefusal, Answer, AppCall, Burst, History, PAYEES, Payment, Route, Status, TxId,
+        UNIT,
+    },
     workload::BurstKind,
 };
 
@@ -19,6 +22,16 @@ alloy_sol_types::sol! { function transfer(address to, uint256 amount); }
 
 const GATEWAY_GAS: u64 = 100_000;
 const PAYOUT_GAS: u64 = 150_000;
+const APP_GAS: u64 = 150_000;
+const PAYEE_GAS: u64 = 11_000;
+/// A hash, its signature and the public key. A node takes as long to check it the next time.
+const P256_SIGNED: [B256; 5] = [
+    b256!("0x07f15cde5b181425db8524becd96263d600c9652c7de5b89fe1a644f8fd0724b"),
+    b256!("0x7640617e32ab1669d633b7c1edb758002f6966a33e0bd13f6556b739204d2129"),
+    b256!("0x7386b3b9a37c065cc70fe2399e5ca8b2a172c701a3055db8f84f0e7f21062057"),
+    b256!("0x26abe153a1c57db42a9c2fe307216c832a4bdede50fe230b7917a22f4fb66d74"),
+    b256!("0xfad850bbf9e99fa1a0e395432e1116b9ed7979e7448d03ba28d2c7d5e79db29b"),
+];
 
 /// A transaction's receiver, value, gas limit and input.
 type Call = (Address, Amount, u64, Bytes);
@@ -97,6 +110,7 @@ pub fn unsigned(history: &History, id: TxId) -> TxEip1559 {
             let terms = history.allocation_terms(allocation, id);
             leg_call(route, setting.reference(id), terms, Payment::leg_amount(bad))
         }
+        Payment::Call(call) => app_call(history, call, id),
         Payment::Burst { burst } => burst_call(history, &history.bursts[burst as usize], id),
     };
     TxEip1559 {
@@ -129,6 +143,27 @@ fn leg_call(
     let (allocations, spread) = (vec![allocation], U256::ZERO);
     let call = payout::payCall { from, reference_, allocations, recipient, spread };
     (payout::ADDRESS, amount, PAYOUT_GAS, call.abi_encode().into())
+}
+
+fn app_call(history: &History, call: AppCall, id: TxId) -> Call {
+    let (amount, reference_) = (history.setting.transfer_amount(id), history.setting.reference(id));
+    let (to, value, gas_limit, input) = match call {
+        AppCall::Swap { pool } => {
+            (apps::POOLS[usize::from(pool)], amount, APP_GAS, apps::swapCall.abi_encode())
+        }
+        AppCall::Mint => (apps::NFT, 0, APP_GAS, apps::mintCall { reference_ }.abi_encode()),
+        AppCall::Payout { first } => {
+            let payees = history.payees(first).map(|payee| history.wallets[payee]).collect();
+            let (value, gas) =
+                (amount * Amount::from(PAYEES), APP_GAS + u64::from(PAYEES) * PAYEE_GAS);
+            (apps::BULK_PAYER, value, gas, apps::payAllCall { payees }.abi_encode())
+        }
+        AppCall::Signature => {
+            let call = apps::authorizeCall { operation: reference_, signed: P256_SIGNED };
+            (apps::PASSKEY, 0, APP_GAS, call.abi_encode())
+        }
+    };
+    (to, value, gas_limit, input.into())
 }
 
 fn burst_call(history: &History, burst: &Burst, id: TxId) -> Call {

@@ -246,6 +246,7 @@ impl Player {
         let payment = match planned.intent {
             Intent::Native { to } => Payment::Native { to },
             Intent::Token { to } => Payment::Token { to },
+            Intent::Call(call) => Payment::Call(call),
             Intent::BadLeg(why, route) => {
                 let allocation = *self.bad[why as usize].choose(rng).expect("set-up made some");
                 Payment::Leg { allocation, bad: Some(why), route }

@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+use alloy_primitives::map::HashSet;
+use kestrel_protocol::TxHash;
 use rayon::prelude::*;
 use serde::Serialize;
 use strum::VariantArray;
@@ -18,7 +20,7 @@ use super::{
 use crate::{
     check::Violation,
     faults::Event,
-    history::{Fate, History, Payment, Time, Tx},
+    history::{Excuse, Fate, History, Payment, Time, Tx},
     usage::Usage,
     workload::Workload,
 };
@@ -110,6 +112,11 @@ pub struct Figures {
     pub edit_answer_p99_s: f64,
     pub revoke_p99_s: f64,
     pub legs: Spread,
+    /// Neither contract calls, nor deferred behind one.
+    pub payments: Spread,
+    pub calls: Spread,
+    /// The calls that were deferred, and their wallets' later transactions that waited with them.
+    pub deferred: Spread,
     pub accept: Spread,
     pub refusing: Spread,
     pub refusals: BTreeMap<Class, RefusalFigures>,
@@ -130,6 +137,7 @@ struct Facts<'a> {
     fates: Vec<Fate>,
     completions: Vec<Option<Time>>,
     refusals: Vec<Refusal>,
+    deferred: HashSet<TxHash>,
 }
 
 impl Report {
@@ -141,7 +149,9 @@ impl Report {
     ) -> Self {
         let (fates, completions) = (history.fates(), edits::completions(history));
         let refusals = refusals::classify(history, &fates, &completions);
-        let facts = Facts { history, workload, fates, completions, refusals };
+        let deferred = history.overtaken().into_iter().filter(|it| it.excuse == Some(Excuse::Call));
+        let deferred = deferred.map(|it| history.tx(it.tx).hash).collect();
+        let facts = Facts { history, workload, fates, completions, refusals, deferred };
 
         // A shuffled batch may run just past the last phase, and counts in it.
         let mut spans = vec![(zero..Time::MAX, workload.duration())];
@@ -212,8 +222,12 @@ impl Facts<'_> {
         }
         let (worst_window_start_s, worst_window_p99_s) = worst_window(&by_second);
         let all: Spread = by_second.into_iter().flatten().collect();
-        let legs = waits().filter(|(tx, _)| matches!(tx.payment, Payment::Leg { .. }));
-        let legs: Spread = legs.map(|(_, wait)| wait).collect();
+        let spread = |is_wanted: &dyn Fn(&Tx) -> bool| -> Spread {
+            waits().filter(|(tx, _)| is_wanted(tx)).map(|(_, wait)| wait).collect()
+        };
+        let is_call = |tx: &Tx| matches!(tx.payment, Payment::Call(_));
+        let is_deferred = |tx: &Tx| self.deferred.contains(&tx.hash);
+        let legs = spread(&|tx| matches!(tx.payment, Payment::Leg { .. }));
         let accepted = txs().filter_map(|(tx, _)| Some((tx.accepted_at()?, tx.scheduled)));
         let accept: Spread =
             accepted.filter(|(at, _)| *at < Time::MAX).map(|(at, from)| at - from).collect();
@@ -250,6 +264,9 @@ impl Facts<'_> {
             worst_window_p99_s,
             worst_window_start_s,
             legs,
+            payments: spread(&|tx| !is_call(tx) && !is_deferred(tx)),
+            calls: spread(&is_call),
+            deferred: spread(&is_deferred),
             accept,
             refusing,
             refusals,

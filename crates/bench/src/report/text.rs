@@ -35,6 +35,11 @@ impl Report {
         row(f, "to accepted", &self.run.accept)?;
         row(f, "to final", &Spread { count: finalized, p50_s, p99_s, max_s, mean_s: 0.0 })?;
         row(f, "to final, legs only", &self.run.legs)?;
+        if self.run.calls.count > 0 {
+            row(f, "to final, payments only", &self.run.payments)?;
+            row(f, "to final, contract calls", &self.run.calls)?;
+            row(f, "to final, deferred", &self.run.deferred)?;
+        }
         row(f, "to `refusing`, bad legs", &self.run.refusing)?;
         if self.wait_breakdown.iter().any(|stage| stage.time.count > 0) {
             heading(f, "Where the wait goes")?;

@@ -40,6 +40,16 @@ pub enum EditKind {
     Revoke,
 }
 
+/// Which application a transaction calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum CallKind {
+    Swap,
+    Mint,
+    Payout,
+    Signature,
+}
+
 /// What is wrong with every leg of a burst.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display, EnumString, VariantArray,
@@ -98,6 +108,8 @@ pub struct Load {
     pub leg_share: f64,
     pub contract_leg_share: f64,
     pub erc20_share: f64,
+    pub contract_share: f64,
+    pub contract_mix: Weights<CallKind>,
     pub sender_zipf: f64,
     pub receiver_zipf: f64,
     pub allocation_zipf: f64,
@@ -121,6 +133,8 @@ impl Default for Load {
             leg_share: 0.08,
             contract_leg_share: 0.0,
             erc20_share: 0.46,
+            contract_share: 0.0,
+            contract_mix: Weights::new(&[1.0; 4]),
             sender_zipf: 0.6,
             receiver_zipf: 0.8,
             allocation_zipf: 0.6,
@@ -149,6 +163,8 @@ impl Load {
             leg_share: keys.get("leg_share", SHARE, self.leg_share)?,
             contract_leg_share: keys.get("contract_leg_share", SHARE, self.contract_leg_share)?,
             erc20_share: keys.get("erc20_share", SHARE, self.erc20_share)?,
+            contract_share: keys.get("contract_share", SHARE, self.contract_share)?,
+            contract_mix: Weights::read(keys, "contract_mix", &self.contract_mix)?,
             sender_zipf: keys.get("sender_zipf", ZIPF, self.sender_zipf)?,
             receiver_zipf: keys.get("receiver_zipf", ZIPF, self.receiver_zipf)?,
             allocation_zipf: keys.get("allocation_zipf", ZIPF, self.allocation_zipf)?,
@@ -168,6 +184,11 @@ impl Load {
         if legs + erc20 > 1.0 + 1e-9 {
             let problem = format!("makes leg_share ({legs}) plus erc20_share ({erc20}) exceed 1");
             return Err(keys.error(blamed, problem));
+        }
+        if legs + erc20 + load.contract_share > 1.0 + 1e-9 {
+            let problem =
+                format!("is more than leg_share ({legs}) and erc20_share ({erc20}) leave");
+            return Err(keys.error("contract_share", problem));
         }
         Ok(load)
     }

@@ -8,5 +8,5 @@ mod section;
 mod tests;
 
 pub use fault::{Action, Fault, Pick};
-pub use load::{BadLeg, BurstKind, EditKind, Load, SHUFFLE_SPREAD, Weights};
+pub use load::{BadLeg, BurstKind, CallKind, EditKind, Load, SHUFFLE_SPREAD, Weights};
 pub use plan::{Phase, Population, System, Workload, WorkloadError};

@@ -103,6 +103,10 @@ impl Workload {
         self.phases.iter().any(|it| it.load.contract_leg_share > 0.0 || it.bad_burst.is_some())
     }
 
+    pub fn needs_apps(&self) -> bool {
+        self.phases.iter().any(|phase| phase.load.contract_share > 0.0)
+    }
+
     /// The length of all phases.
     pub fn duration(&self) -> Duration {
         self.phases.iter().map(|phase| phase.duration).sum()

@@ -22,6 +22,8 @@ tx_per_s = 50
 edits_per_s = 20
 leg_share = 0.3
 bad_leg_share = 0.2
+erc20_share = 0.2
+contract_share = 0.3
 ";
 
 fn report_in(dir: &Path) -> Value {
@@ -58,7 +60,9 @@ async fn a_running_cluster_reconciles_run_after_run_and_fails_when_it_stalls() {
     for (seed, flags) in [(1, &[][..]), (2, &["--flood", "--flood-per-s=10"])] {
         std::fs::write(home.join("w.toml"), format!("seed = {seed}\n{SMALL}")).unwrap();
         kestrel(&home, &[&args, flags].concat()).await.succeeded();
-        assert!(report_in(&home)["finalized"].as_u64().unwrap() > 0);
+        for kind in ["payments", "calls", "deferred"] {
+            assert!(report_in(&home)[kind]["count"].as_u64().unwrap() > 0, "no {kind}");
+        }
     }
     assert!(report_in(&home)["notes"]["flood of unfunded: insufficient_funds"].is_u64());
 
