@@ -65,7 +65,9 @@ What is left:
 Converting at a start would keep a large log down for as long as it takes to rewrite it. And replicas stop at different entries, whose old commands must still
 write chunks. So a replicated command moves 2 MiB at a time, and every replica makes the same segments. The hash chain starts anew at the
 first record of version 2, since the old records' hash is not known until they have all moved. Deleted blobs are freed only by a
-compaction, which a table with no more writes never gets, so one is asked for.
+compaction, which a table with no more writes never gets, so one is asked for. That passed a test of the table's reported size, and freed nothing of the 123 MB that the real
+0.1.0 had written: fjall notices that old snapshots have ended only when a memtable is rotated, and deletes replaced files at a later rotation still. So it now takes
+several rounds, and the test counts files.
 
 ## Measured
 

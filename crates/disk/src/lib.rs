@@ -21,6 +21,7 @@ mod error;
 mod file_snapshot;
 mod files;
 mod pool;
+mod reclaim;
 mod reopen;
 mod segments;
 mod table;
@@ -153,20 +154,6 @@ impl Store {
             Some(segments) => Box::new(segments.range(at, bounds)),
             None => Box::new(self.range(at, table, bounds)),
         }
-    }
-
-    /// Returns work that frees the room of a table's deleted rows. It can take minutes.
-    pub fn reclaim(&self, table: usize) -> impl FnOnce() -> Result<(), Error> + Send + use<> {
-        let table = self.tables[table].clone();
-        move || {
-            table.rotate_memtable_and_wait()?;
-            // The first finds which blob files are of no use, and the second drops them.
-            (0..2).try_for_each(|_| Ok(table.major_compact()?))
-        }
-    }
-
-    pub fn table_bytes(&self, table: usize) -> u64 {
-        self.tables[table].disk_space()
     }
 
     pub fn batch(&self) -> Batch<'_> {

@@ -3,18 +3,21 @@
 //! It only proposes commands, each of which names its segment and does nothing a second time. So a
 //! new leader goes on from the group's state, and nothing else waits for any of it.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, FuturesUnordered},
+};
 use kestrel_archive::{Archive, Error};
-use kestrel_net::{CallError, blocking};
+use kestrel_net::blocking;
 use kestrel_node::Node;
 use kestrel_protocol::{Position, Role, call, ledger::GetHead};
 use kestrel_raft::Replica;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::{runtime::Handle, time::sleep};
 
 use crate::{
     Command, Log, Request,
@@ -33,10 +36,10 @@ const SEGMENTS_PER_ROUND: usize = 32;
 /// A follower's checkpoint can be about 25 blocks behind the head, and a restart replays from there.
 const KEPT_BLOCKS: u64 = 30;
 
-/// Asks a replica for the size of an object in its own archive.
+/// Asks a replica for the size of an object in its own archive, if it finds one.
 #[derive(Clone, Serialize, Deserialize)]
 struct FindArchived(String);
-call!(FindArchived => u64, "/log/FindArchived", &[Role::Log]);
+call!(FindArchived => Option<u64>, "/log/FindArchived", &[Role::Log]);
 
 /// While this replica leads, has the group move the chunks of release 0.1.0 into segments.
 pub(crate) async fn migrate(replica: &Replica<Log>) {
@@ -65,12 +68,12 @@ impl Retention {
     pub async fn run(&self) {
         // An alert sees a counter rise only from a value that it has seen before.
         metrics::counter!("kestrel_log_archive_read_failures_total").increment(0);
-        let archive = self.archive.clone();
+        // Calls from replicas come on the group's thread, where no connection to the archive may live.
+        let (archive, runtime) = (self.archive.clone(), Handle::current());
         self.node.net.handle(move |_, FindArchived(name)| {
             let archive = archive.clone();
-            async move {
-                archive.size(&name).await.map_err(|error| CallError::Unavailable(error.to_string()))
-            }
+            let size = runtime.spawn(async move { archive.size(&name).await.ok() });
+            async { Ok(size.await.ok().flatten()) }
         });
         tokio::join!(self.work(), self.report());
     }
@@ -182,10 +185,12 @@ impl Retention {
         let topology = net.topology();
         let others = topology.of_role(Role::Log).filter(|other| other.name != self.node.name);
         let others: Vec<_> = others.map(|other| net.peer(&other.name)).collect();
-        let asks: Vec<_> = others.iter().map(|other| other.call(&find, CALL_LIMIT)).collect();
-        let sizes = join_all(asks).await;
-        let seen = 1 + sizes.iter().filter(|size| **size == Ok(segment.bytes)).count();
-        let replicas = 1 + others.len();
+        let asks =
+            FuturesUnordered::from_iter(others.iter().map(|other| other.call(&find, CALL_LIMIT)));
+        let (replicas, size) = (1 + others.len(), Ok(Some(segment.bytes)));
+        // A replica that is silent must not slow this down.
+        let seen =
+            1 + asks.filter(move |found| ready(*found == size)).take(replicas / 2).count().await;
         ensure!(
             seen > replicas / 2,
             "only {seen} of {replicas} replicas find {} in their archive",

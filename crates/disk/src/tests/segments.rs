@@ -242,25 +242,34 @@ fn a_copy_outlasts_a_power_cut() {
 }
 
 #[test]
-fn the_blob_files_of_rows_that_have_moved_to_segments_can_be_freed() {
+fn the_blob_files_of_an_emptied_table_are_deleted_once_its_last_reader_has_gone() {
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(folder.path(), &APPEND_ONLY, 1 << 20).unwrap();
     write(&store, 0..40, 100_000);
     store.tables[BULK].rotate_memtable_and_wait().unwrap();
-    assert!(store.table_bytes(BULK) > 4_000_000);
-    let mut batch = store.batch();
+    let blob_files = || store.tables[BULK].path().join("blobs").read_dir().unwrap().count();
+    let (reader, mut batch) = (store.snapshot(), store.batch());
     (0..40_u32).for_each(|number| batch.remove(BULK, number.to_be_bytes().into()));
     batch.commit().unwrap();
-    write_small(&store);
-    store.reclaim(BULK)().unwrap();
-    assert!(store.table_bytes(BULK) < 100_000, "{} bytes are left", store.table_bytes(BULK));
+    let reclaim = std::thread::spawn(store.reclaim(BULK).unwrap());
+    let checkpoint = || {
+        let mut batch = store.batch();
+        batch.insert(SMALL, "later".into(), Slice::empty());
+        batch.commit().unwrap();
+    };
+    let version = || fjall::AbstractTree::current_version(&store.tables[BULK].tree).id();
+    let before = version();
+    until("a flush and two compactions", || version() >= before + 3);
+    assert_eq!(
+        (store.range(&reader, BULK, (Unbounded, Unbounded)).flatten().count(), blob_files()),
+        (40, 1)
+    );
+    drop(reader);
+    until("the work end", || {
+        checkpoint();
+        reclaim.is_finished()
+    });
+    assert!(reclaim.join().unwrap().is_ok() && blob_files() == 0);
     drop(store);
     assert_eq!(rows(&Store::open(folder.path(), &APPEND_ONLY, 1 << 20).unwrap())[BULK], 0);
-}
-
-/// As a later checkpoint does.
-fn write_small(store: &Store) {
-    let mut batch = store.batch();
-    batch.insert(SMALL, "later".into(), Slice::empty());
-    batch.commit().unwrap();
 }

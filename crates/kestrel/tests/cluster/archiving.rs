@@ -8,10 +8,17 @@ use std::{
 
 use alloy_primitives::Address;
 use kestrel::wallet::DEV_KEYS;
+use kestrel_archive::{Location, Settings};
+use kestrel_node::config::Config;
 use kestrel_protocol::{Role, log::GetLogStart};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
 
 use crate::{
     harness::{Devnet, eventually, kestrel, pay},
+    hosts::{Hosts, REPLICAS, WORKERS},
     load::Load,
 };
 
@@ -138,6 +145,39 @@ async fn a_flipped_bit_in_a_segment_that_nobody_reads_stops_its_replica_which_is
 }
 
 #[tokio::test]
+async fn nothing_is_dropped_until_most_replicas_share_the_archive() {
+    // The window is short only once a replica has its own folder.
+    let mut net = Devnet::start(&[]).await;
+    let replicas = ["log-1", "log-2", "log-3"];
+    let use_folder = async |net: &mut Devnet, replica, folder: &str| {
+        let (path, folder) = (net.node(replica).config.clone(), net.home().join(folder));
+        fs::create_dir_all(&folder).unwrap();
+        let mut config = Config::read(&path).unwrap();
+        config.archive =
+            Some(Settings { url: Location::Folder(folder), retain: "30s".parse().unwrap() });
+        fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+        net.kill(replica).await;
+        net.restart(replica);
+        net.until_ready(replica).await;
+    };
+    for replica in replicas {
+        use_folder(&mut net, replica, replica).await;
+    }
+    until_status_says(&net, "only 1 of 3 replicas find").await;
+    assert_eq!(log_start(&net).await, 0);
+
+    // An empty folder is filled from the replicas' disks, and one replica may be silent.
+    for replica in replicas {
+        use_folder(&mut net, replica, "shared").await;
+    }
+    net.signal("log-3", Signal::SIGSTOP);
+    let is_dropped = async || segments(&net, "log-1").first().filter(|it| it.0 > 0).map(drop);
+    eventually("the first segment go", is_dropped).await;
+    net.signal("log-3", Signal::SIGCONT);
+    net.run(&["audit"]).await.succeeded();
+}
+
+#[tokio::test]
 async fn a_bad_archive_or_window_is_refused_by_name() {
     let home = tempfile::tempdir().unwrap();
     let devnet = async |flag| kestrel(home.path(), &["devnet", "--base-port=0", flag]).await;
@@ -155,15 +195,27 @@ async fn a_bucket_serves_what_the_replicas_have_dropped() {
     until_dropped_everywhere(&net).await;
     net.run(&["audit"]).await.succeeded();
 
-    let server =
-        std::env::var("S3_SERVER_PID").unwrap().parse().map(nix::unistd::Pid::from_raw).unwrap();
-    nix::sys::signal::kill(server, nix::sys::signal::Signal::SIGSTOP).unwrap();
+    let server = std::env::var("S3_SERVER_PID").unwrap().parse().map(Pid::from_raw).unwrap();
+    kill(server, Signal::SIGSTOP).unwrap();
     until_status_says(&net, "the archive cannot be used").await;
     let start = log_start(&net).await;
     wipe(&mut net, "builder-1").await;
     pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
     assert_eq!(log_start(&net).await, start);
-    nix::sys::signal::kill(server, nix::sys::signal::Signal::SIGCONT).unwrap();
+    kill(server, Signal::SIGCONT).unwrap();
     eventually("more to be dropped", async || (log_start(&net).await > start).then_some(())).await;
     net.run(&["audit"]).await.succeeded();
+}
+
+#[tokio::test]
+async fn init_gives_the_archive_to_the_log_replicas_and_takes_no_relative_folder() {
+    let hosts = Hosts::new().await;
+    let with = |url| format!("{REPLICAS}\n{WORKERS}\n[archive]\nurl = '{url}'\nretain = '12h'");
+    hosts.try_init(&[("only", &with("archive"))], &[]).await.failed_naming(&["[archive] url"]);
+    let url = "s3://bucket/kestrel";
+    let wanted = Settings { url: url.parse().unwrap(), retain: "12h".parse().unwrap() };
+    for node in hosts.init(&[("only", &with(url))]).await.nodes {
+        let archive = Config::read(&node.config).unwrap().archive;
+        assert_eq!(archive, (node.role == Role::Log).then(|| wanted.clone()));
+    }
 }

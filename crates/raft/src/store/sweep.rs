@@ -12,8 +12,6 @@ use super::staged::Staged;
 /// With four checkpoints a second, 100 million rows take about 25 minutes.
 const ROWS_PER_STEP: usize = if cfg!(test) { 8 } else { 16_384 };
 
-const WORTH_RECLAIMING_BYTES: u64 = 16 << 20;
-
 /// For each table, the key after which rows may be left, or `None` once there are none.
 #[derive(Default)]
 pub struct Sweep(Mutex<BTreeMap<usize, Option<Bound<Slice>>>>);
@@ -36,9 +34,7 @@ impl Sweep {
             batch.remove(table, key);
         }
         batch.commit()?;
-        // Nothing is written to the table again, so no compaction would come by itself.
-        if left.is_none() && store.table_bytes(table) >= WORTH_RECLAIMING_BYTES {
-            let reclaim = store.reclaim(table);
+        if let Some(reclaim) = store.reclaim(table).filter(|_| left.is_none()) {
             std::thread::spawn(|| {
                 reclaim()
                     .inspect_err(|error| tracing::warn!(%error, "a retired table keeps its room"))
