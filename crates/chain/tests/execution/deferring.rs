@@ -72,7 +72,7 @@ fn ten_thousand_wallets_get_only_the_work_that_they_bring_and_are_refused_for_fr
     let payment = chain.send(alice.pay_token(0, PAYEES, 1));
     let (block, work) = block_with_work(&mut chain);
     assert_eq!((included(&block), block.queued().count()), (vec![payment.hash], 10_000));
-    assert!(work < 50 * MS + LARGE + 10_001 * (SMALL + 1_000), "{work} ns");
+    assert!(work < 50 * MS + LARGE + 10_001 * (SMALL + 4_000), "{work} ns");
 
     chain.log.cut(28_000);
     let block = chain.commit(chain.build().seal());
@@ -194,6 +194,18 @@ fn no_payment_transfer_withdrawal_or_claim_is_deferred_under_a_flood() {
     let works = Vec::from_iter(own.map(|(_, it)| it.success.then_some(it.work)));
     assert!(works.iter().flatten().count() == txs.len(), "{works:?}");
     println!("{works:?}");
+}
+
+#[test]
+fn large_payments_run_at_once_and_their_bytes_add_to_the_debt() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    for nonce in 0..150 {
+        let tx = unsigned(nonce, PAYEES.into(), 1, vec![0; 100_000]);
+        chain.send(alice.sign(TxEip1559 { gas_limit: 2_000_000, ..tx }));
+    }
+    let call = chain.send(bob.heavy(0, 10_000, Then::Stop));
+    let block = chain.block();
+    assert_eq!((block.txs.len(), Vec::from_iter(block.queued())), (150, vec![&call]));
 }
 
 #[test]

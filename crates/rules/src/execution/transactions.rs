@@ -90,7 +90,8 @@ impl<E: Executor> Execution<E> {
                 Verdict::Refuse(Reason::InvalidTransaction)
             });
         }
-        let limit = self.limit(funding).saturating_sub(weights::transaction(tx.raw.len()));
+        // Its bytes do not count against the limit, since deferring it would only read them twice.
+        let limit = self.limit(funding);
         let mut executed = match self.executor.execute(tx, limit) {
             Ok(executed) => executed,
             Err(NotExecuted::Malformed) => return Ok(Verdict::Refuse(Reason::InvalidTransaction)),

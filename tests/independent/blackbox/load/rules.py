@@ -6,6 +6,7 @@ are recorded.
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from itertools import groupby
 
 from coincurve import PrivateKey
 from eth_utils.crypto import keccak
@@ -18,6 +19,7 @@ from blackbox.recorder import PATIENCE_S, Json, StallError, is_definite, now, re
 TX_GAS, TX_LEGS, TX_BYTES = 2**24, 64, 128 * 1024
 # Creation code that ends in `SELFDESTRUCT` to itself, or to the gateway.
 BURN, FORCE = bytes.fromhex("30ff"), bytes.fromhex("617447ff")
+KZG_PRECOMPILE = "0x" + "0a".zfill(40)
 LOOP_FOR_EVER = bytes.fromhex("5b5f56")
 
 
@@ -95,6 +97,25 @@ async def heavy_transactions_all_run(wallet: Prober, _: Prober) -> Json:
     return await wallet.run(*heavy, wallet.sign(10)), [*["reverted"] * 10, "ran"]
 
 
+async def more_heavy_work_than_thirty_seconds_allow(wallet: Prober, _: Prober) -> Json:
+    """A precompile that fails counts for all its gas, so each of these takes a whole cut's turn."""
+    count = 40_000 // wallet.world.recorder.cluster["blockIntervalMs"]
+    failing = {"to": KZG_PRECOMPILE, "gas": TX_GAS}
+    hashes = await wallet.send(*(wallet.sign(nonce, **failing) for nonce in range(count)))
+    status: Json = {"status": "accepted"}
+    while status["status"] == "accepted" and status.get("waitingFor") != "capacity":
+        [status] = await wallet.world.recorder.bulk(
+            wallet.url, "kestrel_getTransactionStatus", [hashes[-1:]]
+        )
+    ends = [end for end, _ in groupby(await wallet.outcomes(hashes))]
+    return [status.get("waitingFor"), *ends], [
+        "capacity",
+        "reverted",
+        "deferred_too_long",
+        "earlier_transaction_refused",
+    ]
+
+
 async def parked_behind_its_own_authorization(wallet: Prober, _: Prober) -> Json:
     """The transaction uses nonce 0, and its authorization nonce 1."""
     parked = await wallet.send(wallet.sign(1), wallet.sign(2))
@@ -114,6 +135,7 @@ CASES: list[Callable[[Prober, Prober], Awaitable[Json]]] = [
     legs_in_one_transaction,
     the_largest_transaction,
     heavy_transactions_all_run,
+    more_heavy_work_than_thirty_seconds_allow,
     parked_behind_its_own_authorization,
     parked_behind_a_sponsored_authorization,
 ]
