@@ -42,26 +42,33 @@ fn slowest(wallet: Wallet, is_paid: bool) -> SignedTx {
     wallet.heavy(0, 16_300_000, if is_paid { Then::Stop } else { Then::Withdraw(REVOKED) })
 }
 
-#[test]
-fn a_hundred_of_the_largest_transactions_paid_or_not_hold_up_no_payment() {
-    for is_paid in [false, true] {
-        let mut chain = among(101, 2_000);
-        let (alice, flooders) = (chain.wallets[0], chain.wallets[1..].to_vec());
-        let flood = Vec::from_iter(flooders.iter().map(|it| chain.send(slowest(*it, is_paid))));
-        let payment = chain.send(alice.pay(0, PAYEES, 1));
-        let (block, work) = block_with_work(&mut chain);
-        assert_eq!((included(&block), refused(&block)), (vec![payment.hash], vec![]));
-        assert!(work < 25 * MS, "{work} ns came before the payment");
+fn assert_a_hundred_hold_up_no_payment(is_paid: bool) {
+    let mut chain = among(101, 2_000);
+    let (alice, flooders) = (chain.wallets[0], chain.wallets[1..].to_vec());
+    let flood = Vec::from_iter(flooders.iter().map(|it| chain.send(slowest(*it, is_paid))));
+    let payment = chain.send(alice.pay(0, PAYEES, 1));
+    let (block, work) = block_with_work(&mut chain);
+    assert_eq!((included(&block), refused(&block)), (vec![payment.hash], vec![]));
+    assert!(work < 25 * MS, "{work} ns came before the payment");
 
-        let payment = chain.send(alice.pay(1, PAYEES, 1));
-        let (block, work) = block_with_work(&mut chain);
-        let ended = [included(&block), hashes(block.refusals.iter().map(|it| &it.tx))].concat();
-        let ran = ended.len() - 1;
-        assert!((1..4).contains(&ran) && (250 * MS..600 * MS).contains(&work), "{ran}, {work} ns");
-        assert_eq!(block.txs.last(), Some(&payment));
-        assert!(flood[..ran].iter().all(|tx| ended.contains(&tx.hash)));
-        assert_eq!(block.refusals.len(), if is_paid { 0 } else { ran });
-    }
+    let payment = chain.send(alice.pay(1, PAYEES, 1));
+    let (block, work) = block_with_work(&mut chain);
+    let ended = [included(&block), hashes(block.refusals.iter().map(|it| &it.tx))].concat();
+    let ran = ended.len() - 1;
+    assert!((1..4).contains(&ran) && (250 * MS..600 * MS).contains(&work), "{ran}, {work} ns");
+    assert_eq!(block.txs.last(), Some(&payment));
+    assert!(flood[..ran].iter().all(|tx| ended.contains(&tx.hash)));
+    assert_eq!(block.refusals.len(), if is_paid { 0 } else { ran });
+}
+
+#[test]
+fn a_hundred_of_the_largest_transactions_that_pay_nothing_hold_up_no_payment() {
+    assert_a_hundred_hold_up_no_payment(false);
+}
+
+#[test]
+fn a_hundred_of_the_largest_transactions_that_pay_hold_up_no_payment() {
+    assert_a_hundred_hold_up_no_payment(true);
 }
 
 #[test]
