@@ -32,6 +32,15 @@ pub const SENDS: Shape = Shape {
 pub const SEND_UNIT_BYTES: usize = 4_096;
 /// Towards its sender's quota, a transaction counts once for each this many bytes.
 pub const QUOTA_UNIT_BYTES: usize = 512;
+/// Each transaction that a sender pays for earns it this many of those units of refusals. At 21,000
+/// gas, that is about what the same bytes cost as calldata.
+pub const PAID_UNITS: f64 = 8.0;
+/// The refused units that time clears, for all senders together: 33 MB a day.
+pub const FORGIVEN_UNITS_PER_S: f64 = 0.75;
+/// While more than this is refused, or is large and open, senders must earn their allowance.
+pub const CROWDED_UNITS: f64 = 262_144.0;
+/// What a sender that has never paid may then have open or refused.
+pub const LEAST_ALLOWANCE: f64 = 64.0;
 /// How long a send may wait for its signature check. Past this admission is `busy`.
 pub const CHECK_QUEUE_TIME: Duration = Duration::from_secs(1);
 /// How long the node keeps trying a send before it answers "in doubt".

@@ -8,10 +8,15 @@
 //! accepted goes on alone.
 
 mod append;
+pub mod backoff;
 mod check;
 mod known;
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    ops::ControlFlow::{self, Break, Continue},
+    sync::Arc,
+    time::Instant,
+};
 
 use alloy_primitives::{Bytes, keccak256};
 use futures::{FutureExt, StreamExt, future::join_all, stream};
@@ -24,6 +29,7 @@ use kestrel_protocol::{Position, TxHash};
 
 use self::{
     append::{Accepted, Answer, Appender},
+    backoff::LetIn,
     check::{Check, Checked, Verdict},
     known::Known,
 };
@@ -103,8 +109,8 @@ impl Admission {
     pub async fn send_all(&self, raws: Vec<Bytes>) -> Vec<Result<TxHash>> {
         let now = Instant::now();
         // The groups ask for their turns one at a time, which keeps them in order.
-        let let_in = stream::iter(raws.chunks(GROUP)).then(|raws| self.let_in(raws, now));
-        let groups = let_in.map(|(raws, permits)| self.send_group(raws, permits, now));
+        let in_turn = stream::iter(raws.chunks(GROUP)).then(|raws| self.wait_for_room(raws, now));
+        let groups = in_turn.map(|(raws, permits)| self.send_group(raws, permits, now));
         let answers: Vec<_> = groups.buffered(QUEUED_GROUPS).boxed().concat().await;
         count_failures(&answers);
         answers
@@ -112,7 +118,7 @@ impl Admission {
 
     /// Waits until there is room for these sends and for their checks, or says why there is none.
     /// Shedding comes before the signature check, which is most of what a send costs.
-    async fn let_in<'a>(&self, raws: &'a [Bytes], since: Instant) -> (&'a [Bytes], Permits) {
+    async fn wait_for_room<'a>(&self, raws: &'a [Bytes], since: Instant) -> (&'a [Bytes], Permits) {
         let permits = async {
             self.shared.overload(Instant::now(), rand::random()).map_or(Ok(()), Err)?;
             let units = raws.iter().map(|raw| raw.len().div_ceil(SEND_UNIT_BYTES).max(1)).sum();
@@ -128,9 +134,10 @@ impl Admission {
         permits: Permits,
         now: Instant,
     ) -> Vec<Result<TxHash>> {
+        let mut let_in = Vec::new();
         let (_sending, reached) = match permits {
             Ok((sending, checking)) => {
-                (Some(sending), self.check_and_append(raws, checking, now).await)
+                (Some(sending), self.check_and_append(raws, checking, &mut let_in, now).await)
             }
             Err(why) => (None, raws.iter().map(|_| Reached::Closed(why)).collect()),
         };
@@ -139,6 +146,7 @@ impl Admission {
         // Only the log before a copy shows whether it is the first.
         let last = reached.iter().filter_map(Reached::position).max();
         self.shared.progress.read_unless_stalled(last.unwrap_or_default(), REPEAT_CHECK_TIME).await;
+        drop(let_in);
 
         let sends = raws.iter().map(|raw| Sending { raw, hash: keccak256(raw), arrived_at: now });
         let mut answers: Vec<_> = raws.iter().map(|_| Ok(TxHash::ZERO)).collect();
@@ -158,10 +166,11 @@ impl Admission {
     }
 
     /// Says how far each send got. One that finds a queue full is left closed.
-    async fn check_and_append(
-        &self,
+    async fn check_and_append<'a>(
+        &'a self,
         raws: &[Bytes],
         checking: Permit,
+        let_in: &mut Vec<LetIn<'a>>,
         now: Instant,
     ) -> Vec<Reached> {
         let mut reached: Vec<_> = raws.iter().map(|_| Reached::Closed(CROWDED)).collect();
@@ -174,11 +183,14 @@ impl Admission {
                 Err(rejection) => *place = Reached::Answer(Err(rejection)),
                 Ok(checked) => match checked.verdict {
                     Verdict::Known(known) => *place = Reached::Answer(known.answer(now)),
-                    Verdict::Suspect => *place = Reached::Suspect(checked.into()),
-                    Verdict::Clear | Verdict::Doubtful => {
+                    Verdict::Clear | Verdict::Doubtful
+                        if let Ok(counted) = checked.let_in(&self.shared, false) =>
+                    {
+                        let_in.push(counted);
                         appending.push(place);
                         requests.push(append::Request { tx: checked.tx, by: now + SEND_TIME });
                     }
+                    _ => *place = Reached::Suspect(checked.into()),
                 },
             }
         }
@@ -195,14 +207,16 @@ impl Admission {
         reached: Reached,
         has_read: impl Future<Output = bool>,
     ) -> Result<TxHash> {
+        let _let_in;
         let appended = match reached {
             Reached::Answer(answer) => return answer,
             Reached::Closed(why) => return Box::pin(self.turn_away(send, why, has_read)).await,
             Reached::Log(appended) => appended,
             Reached::Suspect(checked) => {
-                if let Some(known) = Box::pin(self.check_afresh(&checked)).await? {
-                    return known.answer(send.arrived_at);
-                }
+                _let_in = match Box::pin(self.check_afresh(&checked)).await? {
+                    Continue(counted) => counted,
+                    Break(known) => return known.answer(send.arrived_at),
+                };
                 let request = append::Request { tx: checked.tx, by: send.arrived_at + SEND_TIME };
                 match self.appends.submit(vec![request]).await {
                     Ok(mut answers) => answers.remove(0),
@@ -232,17 +246,21 @@ impl Admission {
         earlier.map_or(Ok(send.hash), |known| known.answer(send.arrived_at))
     }
 
-    /// Checks a transaction against everything accepted so far. `None` if it may be appended.
-    async fn check_afresh(&self, checked: &Checked) -> Result<Option<Known>> {
+    /// Checks a transaction against everything accepted so far. It continues if it may be appended.
+    async fn check_afresh(&self, checked: &Checked) -> Result<ControlFlow<Known, LetIn<'_>>> {
         let in_doubt = |_| Error::InDoubt(checked.tx.hash);
         let end = self.locator.read_log().await.map_err(in_doubt)?;
         if let Some(known) = checked.known(&self.shared).map_err(in_doubt)? {
-            return Ok(Some(known));
+            return Ok(Break(known));
         }
         let account = self.locator.pending_account(checked.tx.sender, end).await?;
-        let Err(rejection) = checked.against(&self.shared, &account) else { return Ok(None) };
+        let passed = checked.against(&self.shared, &account);
+        let rejection = match passed.and_then(|()| checked.let_in(&self.shared, true)) {
+            Ok(counted) => return Ok(Continue(counted)),
+            Err(rejection) => rejection,
+        };
         // A copy may have come in by another rpc node meanwhile, and be what took the nonce.
-        checked.known(&self.shared).map_err(in_doubt)?.map(Some).ok_or(rejection)
+        checked.known(&self.shared).map_err(in_doubt)?.map(Break).ok_or(rejection)
     }
 
     /// Says `busy`, once it is sure that the log does not have the transaction.

@@ -23,6 +23,7 @@ use crate::{
         pending::Pending,
         view::View,
     },
+    send::backoff::Backoff,
     watchers::Watchers,
 };
 
@@ -34,6 +35,7 @@ pub struct Shared {
     pub generation: u64,
     pub views: watch::Sender<Arc<View>>,
     pub open: OpenTxs,
+    pub backoff: Backoff,
     pub history: History,
     pub pending: Pending,
     pub progress: Progress,
@@ -67,6 +69,7 @@ impl Shared {
             health: Mutex::default(),
             is_syncing: false.into(),
             is_disk_stuck: false.into(),
+            backoff: Backoff::new(Instant::now()),
             params,
             open,
             history,

@@ -14,7 +14,7 @@ use crate::{
     history::HistoryError,
     read::{
         first::{accounts_in, may_have_ended},
-        open::Novelty,
+        open::{Novelty, weight},
     },
     shared::Shared,
     status::Status,
@@ -73,7 +73,10 @@ impl Arrivals {
             (input.records.iter().filter_map(Decoded::tx), shared.view().head().clone());
         let senders = accounts_in(&head.block, txs.clone().map(|(tx, _)| tx.sender));
         for ((tx, origin), sender) in txs.zip(senders) {
+            // The log stores every copy, and only one can pay.
+            let charge_copy = || shared.backoff.charge(tx.sender, weight(tx), tx.nonce);
             if self.is_followed(tx) {
+                charge_copy();
                 continue;
             }
             // An entry is closed only after the head has passed it, so the head is checked second.
@@ -86,7 +89,10 @@ impl Arrivals {
                 true => self.novelty_in_history(tx)?,
                 false => Some(if is_own { Novelty::Certain } else { Novelty::Presumed }),
             };
-            let Some(novelty) = novelty else { continue };
+            let Some(novelty) = novelty else {
+                charge_copy();
+                continue;
+            };
             shared.open.accept(tx, novelty, is_own, now);
             new.extend((novelty != Novelty::Doubted).then_some(tx));
         }

@@ -172,6 +172,9 @@ impl Tracker {
             log_reachable: progress.log_reachable(now),
             ..of_pending_block
         };
+        let refusing: usize =
+            self.view.in_flight.iter().map(|live| live.block.refusals.len()).sum();
+        self.shared.backoff.watch(refusing as u64 + self.shared.open.extra_weight());
         let is_idle = self.shared.open.is_empty() && !reading.is_stalled(&self.shared.params);
         let reading = Reading { is_idle, ..reading };
         self.shared.health.lock().reading = reading;

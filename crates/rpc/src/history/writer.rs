@@ -1,15 +1,21 @@
 //! Writes finalized blocks to the history on a thread of its own, and frees old ones there too.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
-    mpsc,
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+        mpsc,
+    },
+    time::Instant,
 };
 
 use kestrel_follower::Checkpoints;
 
 use super::{History, HistoryError};
-use crate::{read::live_block::LiveBlock, shared::Shared};
+use crate::{
+    read::{live_block::LiveBlock, open::weight},
+    shared::Shared,
+};
 
 /// Blocks that may wait for the disk. Past this the node lags, and admission closes.
 const QUEUED_BLOCKS: usize = 16;
@@ -65,6 +71,8 @@ impl Writing {
                 if store(&self.shared.history, &job.block)? {
                     count(&job.block);
                 }
+                // A refusal becomes a debt before it stops being open, so it always counts as one.
+                settle_debts(&self.shared, &job.block);
                 self.shared.open.close(&job.block.block);
                 self.written_below.store(job.block.id().number + 1, Ordering::Release);
                 newest = job.block.block.clone();
@@ -83,6 +91,13 @@ pub fn store(history: &History, live: &LiveBlock) -> Result<bool, HistoryError> 
         history.put(&summary, (0..summary.outcomes()).map(|index| live.outcome(index)))?;
     }
     Ok(is_new)
+}
+
+fn settle_debts(shared: &Shared, live: &LiveBlock) {
+    let paid = live.block.txs.iter().map(|tx| tx.sender);
+    // A later copy became a debt when it arrived.
+    let refused = live.first_refusals().map(|it| (it.tx.sender, weight(&it.tx), it.next_nonce));
+    shared.backoff.settle(paid, refused, Instant::now());
 }
 
 fn count(live: &LiveBlock) {

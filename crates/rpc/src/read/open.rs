@@ -6,7 +6,14 @@
 //! An entry names the sealed block that ends it. The entry is final once the head reaches that
 //! block, so finalizing 100,000 transactions changes nothing here.
 
-use std::{collections::VecDeque, sync::Arc, time::Instant};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Instant,
+};
 
 use alloy_consensus::Transaction;
 use alloy_primitives::{
@@ -28,6 +35,8 @@ pub struct OpenTxs {
     senders: DashMap<Address, Sender, DefaultHashBuilder>,
     /// Every entry's transaction in log order, and some that have been removed.
     in_order: Mutex<VecDeque<Arc<Tx>>>,
+    /// What all entries weigh beyond one each.
+    extra_weight: AtomicU64,
 }
 
 #[derive(Clone)]
@@ -110,11 +119,16 @@ impl OpenTxs {
             txs: DashMap::with_hasher_and_shard_amount(Default::default(), SHARDS),
             senders: DashMap::with_hasher_and_shard_amount(Default::default(), SHARDS),
             in_order: Mutex::default(),
+            extra_weight: 0.into(),
         }
     }
 
     pub fn count(&self) -> usize {
         self.txs.len()
+    }
+
+    pub fn extra_weight(&self) -> u64 {
+        self.extra_weight.load(Relaxed)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -147,6 +161,9 @@ impl OpenTxs {
             cost_bits: sender.cost_bits.max(cost_bits),
         };
         drop(sender);
+        if let extra @ 1.. = weight(tx) - 1 {
+            self.extra_weight.fetch_add(extra.into(), Relaxed);
+        }
         let (was_queued, has_succeeded, refusing, place) = Default::default();
         let entry = OpenTx {
             tx: tx.clone(),
@@ -227,6 +244,9 @@ impl OpenTxs {
     }
 
     fn discount(&self, tx: &Tx) {
+        if let extra @ 1.. = weight(tx) - 1 {
+            self.extra_weight.fetch_sub(extra.into(), Relaxed);
+        }
         self.senders.remove_if_mut(&tx.sender, |_, sender| {
             sender.open -= weight(tx);
             sender.open == 0
@@ -236,6 +256,6 @@ impl OpenTxs {
 
 /// Refused transactions are free, and the log's backlog is also limited in bytes. If each counted
 /// once, a single wallet could fill it.
-fn weight(tx: &Tx) -> u32 {
+pub fn weight(tx: &Tx) -> u32 {
     tx.raw.len().div_ceil(QUOTA_UNIT_BYTES).max(1) as u32
 }

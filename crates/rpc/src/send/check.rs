@@ -8,12 +8,15 @@ use alloy_primitives::{Bytes, U256};
 use kestrel_chain::{AccountView, Admitted, Block, StateView, Tx, ValidationError, admit_all};
 use kestrel_protocol::{Position, log::SignedTx};
 
-use super::known::Known;
+use super::{
+    backoff::{Applicant, LetIn},
+    known::Known,
+};
 use crate::{
     error::{Error, Result},
     read::{
         first::{accounts_in, floor_over, may_have_ended},
-        open::Sender,
+        open::{Sender, weight},
         pending::PendingAccount,
     },
     shared::Shared,
@@ -23,6 +26,9 @@ use crate::{
 /// What it lets through wrongly is then refused by execution, with the same reason.
 const PENDING_TIMEOUT: Duration = Duration::from_millis(5);
 
+/// With no more gas than this, a transaction can run no code.
+const TRANSFER_GAS: u64 = 21_000;
+
 pub type Check = Result<Checked>;
 
 /// A transaction that passed the stateless checks.
@@ -31,6 +37,9 @@ pub struct Checked {
     /// As execution will see it, but for its place in the log.
     record: Tx,
     max_cost: U256,
+    gas_limit: u64,
+    /// Its sender's nonce at the tip.
+    sealed_nonce: u64,
     pub verdict: Verdict,
 }
 
@@ -50,6 +59,24 @@ impl Checked {
         self.against_sender(shared, pending, shared.open.sender(self.tx.sender))?;
         let floor = floor_over(&shared.view().tip().block, &self.record);
         floor.map_or(Ok(()), |floor| Err(Error::under(floor)))
+    }
+
+    /// Counts it against its sender's allowance. `is_fresh` if it has just passed [`Self::against`]
+    /// with everything accepted so far.
+    pub fn let_in<'a>(&self, shared: &'a Shared, is_fresh: bool) -> Result<LetIn<'a>> {
+        let Self { record, gas_limit, sealed_nonce, .. } = self;
+        let must_pay = is_fresh && *gas_limit == TRANSFER_GAS && record.nonce == *sealed_nonce;
+        let (sender, units) = (record.sender, weight(record));
+        let applicant = Applicant { sender, units, sealed_nonce: *sealed_nonce, must_pay };
+        let open = || shared.open.sender(sender).map_or(0, |sender| sender.open);
+        shared.backoff.let_in(&applicant, shared.params.limits.sender_open, open).ok_or_else(|| {
+            let message = format!(
+                "this sender has too much refused or open for what it has paid; wait for its \
+                 transactions to be final, or send a plain transfer with {TRANSFER_GAS} gas at its \
+                 next nonce, which is always taken and earns room for more"
+            );
+            Error::Rejected { reason: "sender_backoff", message }
+        })
     }
 
     /// What this node knows of an earlier copy. It fails if a block that it lacks may have ended one.
@@ -136,8 +163,10 @@ pub fn check_all(shared: &Shared, raws: Vec<Bytes>) -> Vec<Check> {
         })?;
         let (hash, sender, nonce, raw) = (tx.hash, tx.sender, envelope.nonce(), tx.raw.clone());
         let record = Tx { hash, sender, nonce, position: Position(0), timestamp_ms: 0, raw };
-        let checked = Checked { tx, record, max_cost, verdict: Verdict::Clear };
         let account = accounts.next().expect("each admitted transaction has an account");
+        let (gas_limit, sealed_nonce) = (envelope.gas_limit(), account.nonce);
+        let checked =
+            Checked { tx, record, max_cost, gas_limit, sealed_nonce, verdict: Verdict::Clear };
         Ok(Checked { verdict: checked.judge(shared, &tip, account)?, ..checked })
     };
     admitted.into_iter().map(judge).collect()

@@ -2,6 +2,7 @@
 //! scripts. That puts a node in states, such as "behind", which a cluster passes through by chance.
 
 mod backfill;
+mod backing_off;
 mod bad_input;
 mod batches;
 mod copies;
