@@ -28,6 +28,8 @@ pub struct Settings {
     pub replies_mib: NonZeroUsize,
     /// The terms of subscriptions and filters.
     pub subscriptions_mib: NonZeroUsize,
+    /// Harrowgate's open allocations and deposits. A bank may take as much as it leaves free.
+    pub live_state_mib: NonZeroUsize,
 }
 
 impl Default for Settings {
@@ -44,6 +46,7 @@ impl Default for Settings {
             requests_mib: size(128),
             replies_mib: size(512),
             subscriptions_mib: size(512),
+            live_state_mib: size(768),
         }
     }
 }
@@ -51,6 +54,10 @@ impl Default for Settings {
 impl Settings {
     pub fn is_default(&self) -> bool {
         *self == Self::default()
+    }
+
+    pub fn live_state_bytes(&self) -> usize {
+        mebibytes(self.live_state_mib)
     }
 
     pub(crate) fn trusts(&self, address: IpAddr) -> bool {

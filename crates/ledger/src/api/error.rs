@@ -22,6 +22,11 @@ pub enum Error {
     Undone { field: &'static str, undone: Undone },
     #[error("this replica has too much waiting; nothing was applied, so try again")]
     Busy,
+    #[error(
+        "this bank's open allocations and deposits take as much of Harrowgate's memory as is left \
+         for all other banks; nothing was applied, so end some and send it again"
+    )]
+    OverShare,
     #[error("{0}; a write may or may not have applied, so send it again unchanged, to any replica")]
     Unavailable(kestrel_raft::Error),
 }
@@ -60,6 +65,7 @@ impl From<Error> for ErrorObjectOwned {
                 (code, refusal.into(), field)
             }
             Error::Busy => (-32005, "busy", None),
+            Error::OverShare => (-32005, "over_share", None),
             Error::Unavailable(_) => (-32010, "unavailable", None),
         };
         let mut data = json!({ "reason": reason });

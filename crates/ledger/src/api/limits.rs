@@ -23,6 +23,9 @@ pub const ALLOCATIONS_PER_DEFAULT_PAGE: usize = 100;
 /// A filtered listing returns early, with a cursor, after looking at this many.
 pub const ALLOCATIONS_SCANNED_PER_PAGE: usize = 10_000;
 
+/// What an open allocation or deposit takes of a replica's memory, with its indexes and their slack.
+pub const ALLOCATION_BYTES: usize = 512;
+
 /// Writes waiting to be replicated, on one replica. Beyond it the answer is `busy`.
 pub const QUEUED_WRITES: usize = 131_072;
 /// Writes in one Raft entry, which keeps each entry to a few milliseconds of applying.

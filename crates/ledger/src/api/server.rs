@@ -23,7 +23,7 @@ use strum::VariantArray;
 use super::{
     error::Error,
     fields::Fields,
-    limits::{CALLS, HISTORY_READERS, SUBSCRIPTIONS, TRANSPORT, WRITES},
+    limits::{ALLOCATION_BYTES, CALLS, HISTORY_READERS, SUBSCRIPTIONS, TRANSPORT, WRITES},
     methods::{COMMIT, Change, Read, UPDATES},
     subscription,
     writer::Writer,
@@ -58,7 +58,7 @@ pub fn router(
     let api = Arc::new(Api {
         replica: replica.clone(),
         genesis_config: genesis_config.clone(),
-        writer: Writer::spawn(net, replica),
+        writer: Writer::spawn(net, replica, settings.live_state_bytes() / ALLOCATION_BYTES),
         recent_tokens: Mutex::default(),
         subscriptions: Budget::new(SUBSCRIPTIONS),
         history_readers: Budget::new(HISTORY_READERS),

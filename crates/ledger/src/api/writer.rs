@@ -13,7 +13,7 @@ use super::{
     error::Error,
     limits::{ENTRIES_IN_FLIGHT, EXTRA_ENTRIES_IN_FLIGHT, QUEUED_WRITES, WRITES_PER_ENTRY},
 };
-use crate::rules::{Command, Done, Ledger, Write, Written};
+use crate::rules::{Action, Command, Done, Ledger, Party, Write, Written};
 
 /// A queued write applies within a second, unless the group has lost its quorum.
 const QUEUED_TIMEOUT: Duration = Duration::from_secs(4);
@@ -25,12 +25,13 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn spawn(net: &Net, replica: &Replica<Ledger>) -> Self {
+    /// All banks together may have `most_open` allocations and deposits.
+    pub fn spawn(net: &Net, replica: &Replica<Ledger>, most_open: usize) -> Self {
         let shape =
             Shape { queue: QUEUED_WRITES, batch: WRITES_PER_ENTRY, slots: ENTRIES_IN_FLIGHT };
         let answering = replica.clone();
         let batcher = Batcher::spawn_overtaking(shape, EXTRA_ENTRIES_IN_FLIGHT, move |writes| {
-            answer(answering.clone(), writes)
+            answer(answering.clone(), writes, most_open)
         });
         let (ended, edit_waits_ended) = watch::channel(0);
         net.spawn(count_edit_waits(replica.clone(), ended));
@@ -61,20 +62,46 @@ async fn count_edit_waits(replica: Replica<Ledger>, count: watch::Sender<u64>) {
 }
 
 /// Replicates the writes that are new. A resend of one that has applied costs one read.
-async fn answer(replica: Replica<Ledger>, mut writes: Vec<Write>) -> Vec<Result<Written, Error>> {
+async fn answer(
+    replica: Replica<Ledger>,
+    mut writes: Vec<Write>,
+    most_open: usize,
+) -> Vec<Result<Written, Error>> {
     // A replica that is cut off cannot tell whether a token still stands.
     if !replica.status().borrow().in_touch {
         return replicate(replica, writes).await;
     }
-    let view = replica.view();
-    let known: Vec<_> = writes.iter().map(|write| write.first_outcome(&view)).collect();
+    let (over_share, view) = (over_share(&replica, &writes, most_open), replica.view());
+    let at_once = |(write, is_over): (&Write, bool)| match write.first_outcome(&view) {
+        Some(first) => Some(Ok(Written::Applied(first))),
+        None => is_over.then_some(Err(Error::OverShare)),
+    };
+    let known: Vec<_> = writes.iter().zip(over_share).map(at_once).collect();
     drop(view);
     let mut outcomes = known.iter();
     writes.retain(|_| outcomes.next().is_some_and(Option::is_none));
     let mut rest =
         if writes.is_empty() { Vec::new() } else { replicate(replica, writes).await }.into_iter();
-    let answer = |known: Option<_>| known.map(Written::Applied).map(Ok).or_else(|| rest.next());
-    known.into_iter().filter_map(answer).collect()
+    known.into_iter().filter_map(|known| known.or_else(|| rest.next())).collect()
+}
+
+/// Which writes would add to the live state of a bank that already has as much as is free. So one
+/// bank can take half, and any number of them leave room for a bank that has less than each.
+fn over_share(replica: &Replica<Ledger>, writes: &[Write], most_open: usize) -> Vec<bool> {
+    let creator = |write: &Write| match (write.party, &write.action) {
+        (Party::Bank(bank), Action::CreateAllocation { .. } | Action::CreateDeposit { .. }) => {
+            Some(bank)
+        }
+        _ => None,
+    };
+    if !writes.iter().any(|write| creator(write).is_some()) {
+        return vec![false; writes.len()];
+    }
+    replica.read(|ledger, _| {
+        let free = most_open.saturating_sub(ledger.open_count());
+        let is_over = |write| creator(write).is_some_and(|bank| ledger.open_count_of(bank) >= free);
+        writes.iter().map(is_over).collect()
+    })
 }
 
 async fn replicate(replica: Replica<Ledger>, writes: Vec<Write>) -> Vec<Result<Written, Error>> {

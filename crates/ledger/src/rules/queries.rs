@@ -51,6 +51,10 @@ impl Ledger {
         self.book.len()
     }
 
+    pub fn open_count_of(&self, bank: BankId) -> usize {
+        self.book.owned_by(bank) as usize
+    }
+
     pub fn held_count(&self) -> usize {
         self.v1.as_ref().map_or(self.list.held_legs(), |holds| holds.len())
     }

@@ -7,6 +7,7 @@ use std::{
 
 use alloy_primitives::B256;
 use jsonrpsee::ws_client::{HeaderMap, WsClient, WsClientBuilder};
+use kestrel_admission::Settings;
 use kestrel_faults::{Fault, Injected, Injector};
 use kestrel_ledger::rules::token_hash;
 use kestrel_net::Net;
@@ -42,6 +43,10 @@ impl Group {
 
     /// Each party's token is its name.
     pub async fn start() -> Self {
+        Self::with(Settings::default()).await
+    }
+
+    pub async fn with(limits: Settings) -> Self {
         let dir = TempDir::new().unwrap();
         let others =
             [("builder-1", Role::Builder), ("rpc-1", Role::Rpc), ("verifier-1", Role::Verifier)];
@@ -54,7 +59,8 @@ impl Group {
             Secrets { ledger_key: Some(key("ledger")), token_hashes, ..Default::default() };
         let (mut nodes, injector) = (Vec::new(), Injector::default());
         for name in LEDGERS {
-            let node = cluster.open(name, secrets.clone(), Some(injector.clone())).await;
+            let mut node = cluster.open(name, secrets.clone(), Some(injector.clone())).await;
+            node.limits = limits.clone();
             tokio::spawn(kestrel_ledger::run(node.clone()));
             nodes.push(node);
         }

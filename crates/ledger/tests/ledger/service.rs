@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::{
+    blocks::WALLET,
     feeds::FROM_GENESIS,
     group::{Group, TIMEOUT, offer, request, until},
 };
@@ -116,4 +117,38 @@ async fn resends_among_new_writes_get_their_own_first_answers() {
     assert_eq!(amounts.len(), 100);
     assert_eq!(top_ups(vec![0], "0x2").await[0]["error"]["data"]["reason"], "command_id_reused");
     assert_eq!(group.read("alder", "getAllocation", json!({ "id": id })).await["amount"], "0xc8");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bank_gets_as_much_live_state_as_it_leaves_for_the_others() {
+    const FIT: usize = 2_048;
+    const BATCH: usize = 128;
+    let group = Group::with(serde_json::from_value(json!({ "live_state_mib": 1 })).unwrap()).await;
+    let create = |serial: usize| {
+        let mut params = offer();
+        (params["commandId"], params["amount"]) = (json!(format!("fill-{serial}")), json!("0x1"));
+        json!([params])
+    };
+    // Any replica may be asked, and one that lags lets a few more in.
+    let fill = async |bank| {
+        let mut ids = Vec::new();
+        loop {
+            let serials = ids.len()..ids.len() + BATCH;
+            let sends = serials.map(|at| group.send(Some(bank), "createAllocation", create(at)));
+            for answer in join_all(sends).await {
+                match answer {
+                    Ok(mut made) => ids.push(made["id"].take()),
+                    Err(error) if error["reason"] == "over_share" => return ids,
+                    Err(error) => panic!("{error}"),
+                }
+            }
+        }
+    };
+    let (first, second) = (fill("alder").await, fill("cedar").await);
+    assert!((FIT / 2 - BATCH..FIT * 3 / 4).contains(&first.len()), "{}", first.len());
+    assert!((1..first.len()).contains(&second.len()), "{}", second.len());
+    let resent = group.send(Some("alder"), "createAllocation", create(0)).await;
+    assert_eq!(resent.unwrap()["id"], first[0]);
+    group.write("alder", "revokeAllocation", json!({ "id": first[0] })).await;
+    group.write("birch", "createDeposit", json!({ "wallet": WALLET, "amount": "0x1" })).await;
 }
