@@ -15,7 +15,7 @@ use nix::{
     unistd::Pid,
 };
 
-use crate::{play::Interrupted, workload::Workload};
+use crate::{Flood, play::Interrupted, workload::Workload};
 
 /// A devnet always funds at least its usual banks.
 const USUAL_BANKS: u32 = 40;
@@ -34,7 +34,7 @@ impl Devnet {
         dir: &Path,
         flags: &[OsString],
         workload: &Workload,
-        extra_wallets: u32,
+        flood: &Flood,
         interrupted: &AtomicBool,
     ) -> anyhow::Result<Self> {
         let Workload { system, population, .. } = workload;
@@ -48,8 +48,8 @@ impl Devnet {
             .arg(dir)
             .args(flags)
             .arg(format!("--confirmers={}", system.confirmers))
-            .arg(format!("--wallets={}", workload.wallets() + extra_wallets))
-            .arg(format!("--banks={}", population.banks.max(USUAL_BANKS)))
+            .arg(format!("--wallets={}", workload.wallets() + flood.wallets()))
+            .arg(format!("--banks={}", (population.banks + flood.banks()).max(USUAL_BANKS)))
             .arg(format!("--block-time={}ms", system.block_interval.as_millis()))
             .arg(format!("--proof-latency={fastest}ms..{slowest}ms"))
             .stdin(Stdio::piped())

@@ -2,21 +2,29 @@
 //!
 //! They use wallets outside the population and pay nobody in it, so its books still reconcile.
 
+mod allocations;
+mod ports;
+mod reads;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, B256, TxKind, U64, U256, hex};
 use alloy_sol_types::SolCall;
-use futures::future::join_all;
+use anyhow::{Context, ensure};
 use jsonrpsee::{client_transport::ws::WsTransportClientBuilder, core::client::TransportSenderT};
+use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{gateway, genesis::Limits};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::time::{MissedTickBehavior, sleep};
+use tokio::{
+    task::JoinSet,
+    time::{MissedTickBehavior, sleep},
+};
 
 use crate::{
-    client::Api,
-    history::Setting,
+    client::{Api, Reply},
+    history::{Clock, Setting},
     play::{Signer, dev_address},
 };
 
@@ -24,10 +32,23 @@ const BATCHES_PER_S: u32 = 50;
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// The stalled subscriber comes back this often, in case it was dropped.
 const STALL: Duration = Duration::from_secs(20);
+const EMITTERS_PER_MINUTE: u32 = 15;
+/// Code that jumps to itself.
+const ENDLESS_LOOP: [u8; 3] = hex!("5b5f56");
 /// No cluster funds the development wallets from this one on.
 const FIRST_UNFUNDED: u64 = 1 << 40;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, clap::ValueEnum)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    strum::Display,
+    strum::EnumString,
+    strum::VariantArray,
+    clap::ValueEnum,
+)]
 #[strum(serialize_all = "kebab-case")]
 pub enum Abuse {
     /// Withdrawals from allocations that do not exist, all at the wallet's next nonce
@@ -40,6 +61,31 @@ pub enum Abuse {
     Unfunded,
     /// Subscriptions to everything, on connections that are never read
     StalledSubscriber,
+    /// Bad legs of 128 KiB from one wallet
+    RefusedBytes,
+    /// Bad legs of 16 KiB from many wallets
+    RefusedCrowd,
+    /// Many subscriptions to logs on one connection, and transactions that emit thousands
+    LogSubscriptions,
+    /// Large bodies that stop one byte short, and many small ones
+    StalledBodies,
+    /// Connections that send nothing
+    IdleConnections,
+    /// Large batches of sends that have no funds
+    LargeBatches,
+    /// Batches of calls that burn the most gas allowed
+    HeavyCalls,
+    /// HTTP/2 requests for large replies, which are cancelled
+    CancelledReplies,
+    /// One bank's allocations, created as fast as it can
+    ManyAllocations,
+}
+
+impl Abuse {
+    /// How many funded wallets it needs.
+    fn wallets(self, per_s: u32) -> u32 {
+        if self == Self::RefusedCrowd { 10 * per_s } else { 1 }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -55,24 +101,51 @@ pub type Counts = Arc<Mutex<BTreeMap<String, u64>>>;
 impl Flood {
     /// How many funded wallets it needs after the population's.
     pub fn wallets(&self) -> u32 {
-        self.abuses.len() as u32
+        self.abuses.iter().map(|abuse| abuse.wallets(self.per_s)).sum()
+    }
+
+    /// How many banks it needs after the population's.
+    pub fn banks(&self) -> u32 {
+        if self.abuses.contains(&Abuse::ManyAllocations) { 2 } else { 0 }
+    }
+
+    /// A flood that takes a port's connections, memory or threads is only for this machine's nodes.
+    pub(crate) fn check(&self, cluster: &Cluster) -> anyhow::Result<()> {
+        use Abuse::{BadLegs, MaxGas, NonceGaps, StalledSubscriber, Unfunded};
+        let is_mild =
+            |it: &&Abuse| matches!(it, BadLegs | MaxGas | NonceGaps | Unfunded | StalledSubscriber);
+        if let Some(abuse) = self.abuses.iter().find(|abuse| !is_mild(abuse)) {
+            let is_local =
+                cluster.rpc.iter().chain(&cluster.ledger).all(|it| ports::loopback(it).is_some());
+            ensure!(is_local, "the flood {abuse} is only for a cluster at http://127.0.0.1");
+        }
+        Ok(())
+    }
+
+    /// Floods a cluster with no load beside it, from its last development wallets, until it is dropped.
+    pub async fn play_alone(self, cluster: Cluster, counts: Counts) -> anyhow::Result<()> {
+        self.check(&cluster)?;
+        let first_wallet = cluster.wallets.checked_sub(self.wallets().into());
+        let first_wallet = first_wallet.context("the cluster funds too few wallets")?;
+        let api = Api::new(cluster, Clock::start())?;
+        let setting = api.setting().await?;
+        self.play(api, setting, first_wallet.try_into()?, counts).await;
+        Ok(())
     }
 
     /// Floods until it is dropped.
     pub async fn play(self, api: Api, setting: Setting, first_wallet: u32, counts: Counts) {
-        let signer = Signer::default();
-        let floods = (u64::from(first_wallet)..).zip(self.abuses).map(|(wallet, abuse)| {
-            Flooder {
-                api: &api,
-                setting: &setting,
-                signer: &signer,
-                counts: &counts,
-                abuse,
-                wallet,
-            }
-            .play(self.per_s)
-        });
-        join_all(floods).await;
+        let (shared, per_s) = (Arc::new((api, setting, Signer::default(), counts)), self.per_s);
+        let (mut floods, mut next_wallet) = (JoinSet::new(), u64::from(first_wallet));
+        for abuse in self.abuses {
+            let (shared, wallet) = (shared.clone(), next_wallet);
+            next_wallet += u64::from(abuse.wallets(per_s));
+            floods.spawn(async move {
+                let (api, setting, signer, counts) = &*shared;
+                Flooder { api, setting, signer, counts, abuse, wallet, per_s }.play().await;
+            });
+        }
+        floods.join_all().await;
     }
 }
 
@@ -82,7 +155,9 @@ struct Flooder<'a> {
     signer: &'a Signer,
     counts: &'a Counts,
     abuse: Abuse,
+    /// The first of its wallets.
     wallet: u64,
+    per_s: u32,
 }
 
 impl Flooder<'_> {
@@ -90,10 +165,30 @@ impl Flooder<'_> {
         *self.counts.lock().entry(format!("flood of {}: {answer}", self.abuse)).or_default() += 1;
     }
 
-    async fn play(self, per_s: u32) {
-        if self.abuse == Abuse::StalledSubscriber {
-            return self.stall().await;
+    fn count_reply<T>(&self, reply: &Reply<T>) {
+        self.count(reply.error.as_ref().map_or("accepted", |e| e.reason().unwrap_or("an error")));
+    }
+
+    async fn play(self) {
+        match self.abuse {
+            Abuse::StalledSubscriber => self.stall().await,
+            Abuse::LogSubscriptions => {
+                tokio::join!(self.stall(), self.send_at(EMITTERS_PER_MINUTE));
+            }
+            Abuse::StalledBodies => self.stall_bodies().await,
+            Abuse::IdleConnections => self.hold_connections().await,
+            Abuse::LargeBatches => self.post_large_batches().await,
+            Abuse::HeavyCalls => self.post_heavy_calls().await,
+            Abuse::CancelledReplies => self.cancel_replies().await,
+            Abuse::ManyAllocations => self.create_allocations().await,
+            // These are up to a thousand times the size of the others.
+            Abuse::RefusedBytes => self.send_at(3 * self.per_s).await,
+            Abuse::RefusedCrowd => self.send_at(24 * self.per_s).await,
+            _ => self.send_at(60 * self.per_s).await,
         }
+    }
+
+    async fn send_at(&self, per_minute: u32) {
         let whose = json!([dev_address(self.wallet), "pending"]);
         let Ok(nonce) = self.api.rpc.read::<U64>(None, "eth_getTransactionCount", whose).await
         else {
@@ -104,11 +199,12 @@ impl Flooder<'_> {
         beat.set_missed_tick_behavior(MissedTickBehavior::Burst);
         for turn in 1.. {
             beat.tick().await;
-            let size = turn * u64::from(per_s) / u64::from(BATCHES_PER_S) - serial;
+            let size =
+                (turn * u64::from(per_minute)).div_ceil(60 * u64::from(BATCHES_PER_S)) - serial;
             let batch = (0..size).map(|index| self.call(index, serial + index, nonce));
             let accepted = self.send(turn as usize, batch.collect()).await;
             serial += size;
-            if self.abuse == Abuse::MaxGas {
+            if matches!(self.abuse, Abuse::MaxGas | Abuse::LogSubscriptions) {
                 nonce += accepted;
             }
         }
@@ -128,20 +224,30 @@ impl Flooder<'_> {
             ..Default::default()
         };
         match self.abuse {
-            Abuse::BadLegs => {
+            Abuse::BadLegs | Abuse::RefusedBytes | Abuse::RefusedCrowd => {
                 let recipient = self.setting.banks[0].clone();
                 let call =
                     gateway::withdrawCall { reference_: unique, allocation: unique, recipient };
-                (tx.to, tx.value, tx.input) =
-                    (gateway::ADDRESS.into(), U256::ONE, call.abi_encode().into());
+                let mut input = call.abi_encode();
+                if self.abuse != Abuse::BadLegs {
+                    let is_one = self.abuse == Abuse::RefusedBytes;
+                    input.resize(if is_one { 127 << 10 } else { 16 << 10 }, 0);
+                    tx.gas_limit = 2_000_000;
+                    wallet += serial % u64::from(self.abuse.wallets(self.per_s));
+                }
+                (tx.to, tx.value, tx.input) = (gateway::ADDRESS.into(), U256::ONE, input.into());
+            }
+            Abuse::LogSubscriptions => {
+                // Emits empty logs until the gas runs low: about 19,000 of them.
+                (tx.to, tx.input) = (TxKind::Create, hex!("5b5f5fa05a611000105f5700").into());
+                (tx.gas_limit, tx.nonce) = (7_700_000, nonce + index);
             }
             Abuse::MaxGas => {
-                let jump_to_itself = hex!("5b5f56");
-                (tx.to, tx.input) = (TxKind::Create, jump_to_itself.into());
+                (tx.to, tx.input) = (TxKind::Create, ENDLESS_LOOP.into());
                 (tx.gas_limit, tx.nonce) = (Limits::default().tx_gas, nonce + index);
             }
             Abuse::NonceGaps => tx.nonce += 1 + serial,
-            Abuse::Unfunded | Abuse::StalledSubscriber => wallet = FIRST_UNFUNDED + serial,
+            _ => wallet = FIRST_UNFUNDED + serial,
         }
         let mut raw = Vec::new();
         self.signer.sign(wallet, &tx, &mut raw);
@@ -161,11 +267,7 @@ impl Flooder<'_> {
             self.count("a batch got no answer");
             return 0;
         };
-        for reply in &replies {
-            self.count(
-                reply.error.as_ref().map_or("accepted", |e| e.reason().unwrap_or("an error")),
-            );
-        }
+        replies.iter().for_each(|reply| self.count_reply(reply));
         let refused = replies.iter().filter(|reply| reply.error.is_some());
         refused.map(|reply| reply.id.into()).min().unwrap_or(calls as u64)
     }
@@ -188,8 +290,12 @@ impl Flooder<'_> {
             WsTransportClientBuilder::default().with_custom_cert_store(self.api.tls.clone());
         let (mut sender, receiver) = transport.build(self.api.rpc.ws_url(node).parse()?).await?;
         let everything = [json!(["outcomes", {}]), json!(["transactionStatus", {}])];
-        for (id, params) in everything.iter().cycle().take(8).enumerate() {
-            let call = json!({"jsonrpc": "2.0", "id": id, "method": "kestrel_subscribe", "params": params});
+        let (method, kinds, count) = match self.abuse {
+            Abuse::LogSubscriptions => ("eth_subscribe", &[json!(["logs", {}])][..], 1_024),
+            _ => ("kestrel_subscribe", &everything[..], 8),
+        };
+        for (id, params) in kinds.iter().cycle().take(count).enumerate() {
+            let call = json!({"jsonrpc": "2.0", "id": id, "method": method, "params": params});
             sender.send(call.to_string()).await?;
         }
         Ok((sender, receiver))

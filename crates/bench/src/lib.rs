@@ -29,5 +29,5 @@ mod samples;
 mod usage;
 pub mod workload;
 
-pub use flood::{Abuse, Flood};
+pub use flood::{Abuse, Counts, Flood};
 pub use run::{Options, Target, run};

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use alloy_primitives::{Bytes, U64};
+use alloy_primitives::Bytes;
 use anyhow::{Context, ensure};
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{apps, payout};
@@ -29,7 +29,7 @@ use crate::{
     devnet::Devnet,
     faults::{self, RandomFaults, Runner},
     flood::{Counts, Flood},
-    history::{Clock, History, Listed, Setting, Time, TxId},
+    history::{Clock, History, Listed, Time, TxId},
     peer,
     play::{Banks, Player, dev_addresses},
     report::{Conditions, Report},
@@ -39,6 +39,7 @@ use crate::{
 
 /// The generator's threads for signing and the network. One more plays the load.
 const NETWORK_THREADS: usize = 4;
+const FLOOD_THREADS: usize = 2;
 /// How long a delayed copy of a send gets to arrive, after the last fault is undone.
 const SETTLING_TIME: Duration = Duration::from_secs(2);
 /// How long the feeds get to reach the closing books.
@@ -90,8 +91,11 @@ fn run_on(
     cluster_file: &Path,
     interrupted: Arc<AtomicBool>,
 ) -> anyhow::Result<(Report, History)> {
-    let cluster = Cluster::read(cluster_file)?;
+    let mut cluster = Cluster::read(cluster_file)?;
     let workload = &fit(options, &cluster)?;
+    // The flood has connections of its own, and banks that are in none of the books.
+    let flooding = Api::new(cluster.clone(), Clock::start())?;
+    cluster.banks.truncate(cluster.banks.len() - options.flood.banks() as usize);
     let api = Api::new(cluster, Clock::start())?;
     let runner = Arc::new(runtime.block_on(prepare_faults(options, workload, cluster_file))?);
 
@@ -102,7 +106,7 @@ fn run_on(
     let banks = Banks::new(&api.ledger, &api.cluster.banks, api.clock, workload);
     let mut player =
         Player::new((&api.rpc, api.clock), banks, workload, history, heard, interrupted);
-    let played = play(runtime, &api, &mut player, workload, &runner, options);
+    let played = play(runtime, (&api, flooding), &mut player, workload, &runner, options);
     drop(listeners);
     let mut history = player.history;
     if played.is_ok() {
@@ -143,15 +147,16 @@ fn start_devnet(
     }
     anstream::eprintln!("Starting a cluster in {}", dir.display());
     let Options { kestrel_exe, workload, flood, .. } = options;
-    Devnet::start(kestrel_exe, dir, &flags, workload, flood.wallets(), interrupted)
+    Devnet::start(kestrel_exe, dir, &flags, workload, flood, interrupted)
 }
 
 /// The workload with the `[system]` that the cluster really has, if it has the population.
 fn fit(options: &Options, cluster: &Cluster) -> anyhow::Result<Workload> {
     let workload = &options.workload;
+    options.flood.check(cluster)?;
     for (key, wanted, funded) in [
         ("wallets", workload.wallets() + options.flood.wallets(), cluster.wallets),
-        ("banks", workload.population.banks, cluster.banks.len() as u64),
+        ("banks", workload.population.banks + options.flood.banks(), cluster.banks.len() as u64),
     ] {
         let fits = u64::from(wanted) <= funded;
         ensure!(fits, "the run needs {wanted} {key}, but the cluster funds only {funded}");
@@ -197,13 +202,7 @@ async fn open_books(api: &Api, workload: &Workload) -> anyhow::Result<History> {
         } else {
             current.rpc.nonces(&wallets).await?
         };
-    let setting = Setting {
-        chain_id: api.cluster.chain_id,
-        run_id: api.clock.now().ms(),
-        gas_price: current.rpc.read::<U64>(None, "eth_gasPrice", json!([])).await?.to(),
-        token: api.cluster.token.context("the cluster has no development token")?,
-        banks: api.cluster.banks.iter().map(|bank| bank.name.clone()).collect(),
-    };
+    let setting = current.setting().await?;
     Ok(History { setting, wallets: wallets.into(), nonces, opening, reports, ..History::default() })
 }
 
@@ -229,7 +228,7 @@ impl<T: Send + 'static> Beside<T> {
 
 fn play(
     runtime: &Runtime,
-    api: &Api,
+    (api, flooding): (&Api, Api),
     player: &mut Player,
     workload: &Workload,
     runner: &Arc<Runner>,
@@ -246,9 +245,9 @@ fn play(
 
     anstream::eprintln!("Playing for {:?}", workload.duration());
     let (counts, setting) = (Counts::default(), player.history.setting.clone());
-    let flood =
-        options.flood.clone().play(api.clone(), setting, workload.wallets(), counts.clone());
-    let flood = tokio::spawn(flood);
+    let flood = options.flood.clone().play(flooding, setting, workload.wallets(), counts.clone());
+    // On the load's own threads, a flood would delay the payments before any node could.
+    let flood = kestrel_net::threads::pool("flood", FLOOD_THREADS)?.spawn(flood);
     player.play(workload, zero)?;
     flood.abort();
     player.history.notes.append(&mut counts.lock());

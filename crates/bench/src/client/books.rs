@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::{Address, B256, U64, U128, U256};
+use anyhow::Context;
 use futures::{
     StreamExt, TryStreamExt,
     future::{join_all, try_join_all},
@@ -20,7 +21,7 @@ use super::{
     CallError, Endpoints, balances,
     harrowgate::{AllocationPage, AllocationReply, Head, UpdatePage},
 };
-use crate::history::{AppState, BankBalance, BlockReport, Books, Clock, Commit, Receipt};
+use crate::history::{AppState, BankBalance, BlockReport, Books, Clock, Commit, Receipt, Setting};
 
 const BATCHES_AT_ONCE: usize = 8;
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -65,6 +66,17 @@ impl Api {
         let rpc = Arc::new(Endpoints::new(http.clone(), &cluster.rpc)?);
         let ledger = Arc::new(Endpoints::new(http.clone(), &cluster.ledger)?);
         Ok(Self { cluster: Arc::new(cluster), http, tls, rpc, ledger, clock })
+    }
+
+    /// What a run that starts now signs with.
+    pub async fn setting(&self) -> anyhow::Result<Setting> {
+        Ok(Setting {
+            chain_id: self.cluster.chain_id,
+            run_id: self.clock.now().ms(),
+            gas_price: self.rpc.read::<U64>(None, "eth_gasPrice", json!([])).await?.to(),
+            token: self.cluster.token.context("the cluster has no development token")?,
+            banks: self.cluster.banks.iter().map(|bank| bank.name.clone()).collect(),
+        })
     }
 
     async fn as_operator<T: DeserializeOwned>(

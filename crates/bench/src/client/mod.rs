@@ -8,6 +8,6 @@ mod harrowgate;
 mod outbox;
 
 pub use books::{Api, sample};
-pub use endpoints::{CallError, Endpoints, RpcError};
+pub use endpoints::{CallError, Endpoints, Reply, RpcError};
 pub use harrowgate::{AllocationReply, UpdateReply};
 pub use outbox::{CallPolicy, Heard, Outbox};

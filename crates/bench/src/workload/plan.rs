@@ -11,9 +11,11 @@ use toml::Value;
 use super::{
     BurstKind, Fault, Load,
     section::{
-        ANY_TIME, Flag, Integer, KeyError, Kind, Name, Parsed, Range, SOME_TIME, Section, ZIPF,
+        ANY_TIME, Flag, Integer, KeyError, Kind, List, Name, Parsed, Range, SOME_TIME, Section,
+        ZIPF,
     },
 };
+use crate::Abuse;
 
 /// The history is held in memory, at some 200 bytes for each transaction or edit.
 const MAX_ARRIVALS: usize = 250_000_000;
@@ -38,6 +40,8 @@ pub struct Workload {
     /// At least one.
     pub phases: Vec<Phase>,
     pub faults: Vec<Fault>,
+    /// Ill-behaved clients beside the load.
+    pub floods: Vec<Abuse>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -142,6 +146,7 @@ impl Workload {
             system: System::read(keys.table("system")?)?,
             phases: phases.collect::<Parsed<_>>()?,
             faults: keys.tables("fault")?.into_iter().map(Fault::read).collect::<Parsed<_>>()?,
+            floods: keys.get("floods", List(Name::ANY), Vec::new())?,
             population,
         };
         let (txs, edits) = workload.most_arrivals();

@@ -30,6 +30,8 @@ pub struct Seconds(pub RangeInclusive<f64>);
 pub struct Flag;
 /// `[low, high]`.
 pub struct Range<K>(pub K);
+/// Any number of values.
+pub struct List<K>(pub K);
 /// One of these variants, by name.
 pub struct Name<T: 'static>(pub &'static [T]);
 
@@ -97,6 +99,18 @@ impl<K: Kind<Value: PartialOrd>> Kind for Range<K> {
 
     fn expected(&self) -> String {
         format!("[low, high] with low at most high, each {}", self.0.expected())
+    }
+}
+
+impl<K: Kind> Kind for List<K> {
+    type Value = Vec<K::Value>;
+
+    fn read(&self, value: &Value) -> Option<Self::Value> {
+        value.as_array()?.iter().map(|item| self.0.read(item)).collect()
+    }
+
+    fn expected(&self) -> String {
+        format!("a list, each item {}", self.0.expected())
     }
 }
 

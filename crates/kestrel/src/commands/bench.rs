@@ -48,12 +48,12 @@ pub struct Args {
     /// Also play random, overlapping faults, drawn from this seed
     #[arg(long, value_name = "SEED")]
     random_faults: Option<u64>,
-    /// Also play ill-behaved clients: all kinds, or those listed as in --flood=bad-legs,max-gas
+    /// Also play ill-behaved clients: five cheap kinds, or those listed as in --flood=bad-legs,max-gas
     #[arg(long, value_name = "KINDS", num_args = 0.., require_equals = true, value_delimiter = ',',
           default_missing_value = "bad-legs,max-gas,nonce-gaps,unfunded,stalled-subscriber")]
     flood: Vec<Abuse>,
-    /// Transactions a second in each kind of flood
-    #[arg(long, value_name = "N", default_value_t = 1000, requires = "flood",
+    /// Transactions a second in each kind of flood; the floods of connections grow with it too
+    #[arg(long, value_name = "N", default_value_t = 1000,
           value_parser = value_parser!(u32).range(1..=100_000))]
     flood_per_s: u32,
     #[command(flatten)]
@@ -165,12 +165,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             Target::Devnet { dir: dir.path().to_owned(), flags: args.shape.flags() }
         }
     };
+    let mut abuses = workload.floods.clone();
+    abuses.extend(args.flood.iter().filter(|abuse| !workload.floods.contains(abuse)));
     let (report, history) = kestrel_bench::run(&Options {
         workload,
         target,
         kestrel_exe: std::env::current_exe()?,
         random_faults: args.random_faults,
-        flood: Flood { abuses: args.flood, per_s: args.flood_per_s },
+        flood: Flood { abuses, per_s: args.flood_per_s },
     })?;
 
     if let Some(json) = json {

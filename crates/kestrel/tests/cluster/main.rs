@@ -10,6 +10,7 @@ mod contract_legs;
 mod crowd;
 mod deploying;
 mod failing;
+mod flooding;
 mod following;
 mod forging;
 mod harness;
