@@ -23,4 +23,20 @@ goes on without its caller and the next segment is fetched ahead.
 
 `object_store`'s `aws` feature brings a second TLS library, aws-lc. `aws-base` with `ring` avoids that. Its folder backend does not sync unless asked to.
 
+## Measured
+
+`workloads/retention.toml` ran for 420 s with `--retain 30s` and three log replicas, in a development build at a load average of about 230. The rpc nodes could not carry the rate there and
+turned nearly half the sends away, so the run says nothing about latency. About 2.2 million records went through, and the archive ended at 349 MiB.
+
+| Seconds | 91 | 181 | 301 | 421 |
+| --- | --- | --- | --- | --- |
+| Disk of the three log replicas together, MiB | 253 | 262 | 286 | 320 |
+| Disk of the two rpc nodes, MiB | 358 | 677 | 1,250 | 1,732 |
+| Memory of the three log replicas, MiB | 1,341 | 1,542 | 1,780 | 1,874 |
+
+The log's disk moved between 253 and 378 MiB with the rate, and fell to 191 once the load ended, which is about three Raft logs at their least size. Its memory is
+not shown to be flat: the run is shorter than the ten minutes for which a node keeps freed memory.
+
+A log of 123 MB of blobs that release 0.1.0 had written became 144 MB of segments, was archived and dropped within 45 s of the upgrade, and passed an audit from the archive.
+
 Not done: the ledger's and the rpc nodes' history, a restore from the archive alone, and rereading objects after they are dropped.
