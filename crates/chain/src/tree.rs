@@ -69,6 +69,8 @@ pub struct Chain {
     control_records: VecDeque<(Position, ControlRecord)>,
     /// The proofs in the log past the head. A node that is behind reads them before it seals.
     logged_proofs: VecDeque<(Position, BlockHash, Proof)>,
+    /// Where a prover last announced its work.
+    last_order: Option<Position>,
     /// Commits not yet applied, from the head's child on.
     commits: VecDeque<Proposal>,
     /// The latest committed block in which this node saw a void record.
@@ -90,6 +92,7 @@ impl Chain {
             list: HoldList::new(head.holds()),
             control_records: VecDeque::new(),
             logged_proofs: VecDeque::new(),
+            last_order: None,
             commits: VecDeque::new(),
             last_void_block: None,
             ledger: Heartbeat::default(),

@@ -14,6 +14,10 @@ pub struct Predictions<'a> {
 }
 
 impl Predictor for Predictions<'_> {
+    fn leads(&self) -> bool {
+        self.judges_legs
+    }
+
     fn predict(&mut self, index: u64, question: &Question) -> Option<Answer> {
         match question {
             Question::Open { timestamp_ms, .. } => {

@@ -8,7 +8,7 @@ use kestrel_rules::meter::Work;
 
 use super::hold_list::HoldList;
 use super::{Chain, Diverged, Event, MAX_DEPTH, UncommittedBlock};
-use crate::{DeriveError, PendingBlock, STEPS_AHEAD, Stop};
+use crate::{DeriveError, PendingBlock, STEPS_AHEAD, Step, Stop};
 
 /// One [`Chain::advance`] starts no further transaction after this much work, so that a commit or an
 /// answer waits for no more than that and one transaction.
@@ -16,8 +16,18 @@ const WORK_PER_ADVANCE: Work = 20_000_000;
 /// It also stops after this many steps, since some do no work.
 const STEPS_PER_ADVANCE: usize = 2048;
 
+/// A smaller block is sealed in a few milliseconds.
+const LARGE_BLOCK_TXS: usize = 20_000;
+/// The longest that a node waits for the lead builder to order a large block's proof, in log time.
+const LEAD_SEALS_MS: u64 = 500;
+
 /// Guesses Harrowgate's answers, so that a builder need not wait for each of them.
 pub trait Predictor {
+    /// Whether this node is the one that will order the pending block's proof.
+    fn leads(&self) -> bool {
+        false
+    }
+
     /// Answers a question past the end of the hold list, or with `None` makes execution wait.
     fn predict(&mut self, index: u64, question: &Question) -> Option<Answer>;
 
@@ -96,10 +106,21 @@ impl Chain {
         if !self.pending.has_ended() {
             self.run(predictor)?;
         }
-        if self.pending.has_ended() && self.answered == self.next_index() {
+        let is_whole = self.pending.has_ended() && self.answered == self.next_index();
+        if is_whole && (predictor.leads() || !self.leaves_cores_to_lead()) {
             self.seal();
         }
         Ok(())
+    }
+
+    /// Sealing a large block takes every core, and only the lead builder's copy holds up the proof.
+    /// So a node that may share its machine lets it go first. One that is behind never waits.
+    fn leaves_cores_to_lead(&self) -> bool {
+        let end = self.pending.end();
+        let ended_ms = self.steps_from(end).next().map(Step::timestamp_ms);
+        self.pending.txs().len() >= LARGE_BLOCK_TXS
+            && self.last_order < Some(end)
+            && ended_ms.is_some_and(|ended_ms| self.log_time_ms() < ended_ms + LEAD_SEALS_MS)
     }
 
     fn run(&mut self, predictor: &mut dyn Predictor) -> Result<(), Diverged> {
