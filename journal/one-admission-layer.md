@@ -44,8 +44,26 @@ The old count rose when a reply was made and fell as the socket took bytes, so a
 ends however they do. A reply exists before its size is known, so it cannot wait for room: it closes connections that have stopped reading, or is withheld.
 Subscriptions can wait, so they take a permit before they render, and render 128 KiB at a time, one subscription to a socket.
 
+## What the floods showed
+
+`cargo test --workspace --test cluster flooding -- --nocapture`, once on a development build and once with `KESTREL_RELEASE` naming 0.1.0:
+
+| Flood | 0.1.0 | Now |
+| --- | --- | --- |
+| 1,024 subscriptions to logs | The rpc node grew by 8,734 MiB | 75 MiB |
+| 20 large stalled bodies and 1,660 small ones | 572 MiB | 162 MiB |
+| 2,210 idle connections, with 2,048 descriptors | A wallet's read timed out | Served |
+| Batches of 10,000 sends on 100 connections | A wallet got `busy` | Served, and the node grew by 827 MiB |
+| 300 cancelled HTTP/2 requests | Another's large reply got -32005 | Served |
+| Batches of 2,000 heavy calls | Served, later | Served |
+
+All the floods at once ran beside 1,000 payments a second for 45 s, on a shared 32-core machine that was far too busy to give figures. At a load average of 200, nothing was turned away
+and the worst window was 1.65 s over the floor. At 350 to 490, with the floods on threads of their own, it was 28 s over, 91 of 45,019 sends were turned away, and 47 refusals were unexplained; another such run did not finish.
+No run had a quiet machine or a control without floods, so how much of that is the floods' doing is open.
+
 ## Not done
 
+- The budget counts a send's 300 bytes of JSON, and not the futures and errors that it becomes. That probably explains the 827 MiB above.
 - A flood that opens a new connection for every heavy call, from the same address as its victims, looks like many light users.
 - One client can take all 256 subscriptions to every transaction.
 - A running call is never interrupted, so a light one that misses the reserve waits for one heavy call to end.
