@@ -1,6 +1,10 @@
 //! What a node says about itself at `/ready` and `/status`.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use kestrel_net::SetupError;
 use kestrel_protocol::Role;
@@ -8,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::Alarm;
+use crate::{Alarm, behind::Awaited};
 
 /// A disk is stuck while any sync has taken this long.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
@@ -55,6 +59,7 @@ pub struct Status {
 #[derive(Clone, Debug)]
 pub struct Health {
     status: Arc<Mutex<Status>>,
+    awaited: Arc<Mutex<Awaited>>,
     /// Set once the alarm is stored, or storing it has failed.
     raised: watch::Sender<Option<Alarm>>,
     /// Where an alarm is stored. Without it, one lasts only as long as the process.
@@ -66,7 +71,7 @@ impl Health {
         let (name, pid, details) = (name.to_owned(), std::process::id(), Default::default());
         let status = Status { name, role, pid, ready: false, alarm: None, slow: None, details };
         let (status, raised) = (Arc::new(status.into()), watch::Sender::new(None));
-        let health = Self { status, raised, data_dir: None };
+        let health = Self { status, awaited: Arc::default(), raised, data_dir: None };
         health.set("version", crate::RELEASE);
         health.set("protocolVersion", kestrel_protocol::VERSION);
         health
@@ -90,6 +95,13 @@ impl Health {
     /// Says how the node compares with its peers. A stuck disk is noticed without this.
     pub fn set_slow(&self, slow: Option<Slowness>) {
         self.status.lock().slow = slow;
+    }
+
+    /// Notes a follower's head and Harrowgate's. True if it is behind, which also marks it slow.
+    pub fn note_heads(&self, own: u64, committed: u64) -> bool {
+        let is_behind = self.awaited.lock().is_overdue(own, committed, Instant::now());
+        self.set_slow(is_behind.then_some(Slowness::Behind));
+        is_behind
     }
 
     pub fn is_disk_stuck(&self) -> bool {

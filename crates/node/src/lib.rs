@@ -27,6 +27,7 @@
 //! This crate stores the data folder's identity file and its alarm. Each is written in one step.
 
 mod alarm;
+mod behind;
 pub mod cluster;
 pub mod config;
 pub mod data_dir;

@@ -71,6 +71,9 @@ async fn render(State(health): State<Health>) -> String {
     metrics::gauge!("kestrel_protocol_version").set(kestrel_protocol::VERSION);
     metrics::gauge!("kestrel_slow").set(u8::from(health.status().slow.is_some()));
     metrics::gauge!("kestrel_longest_open_sync_seconds").set(kestrel_faults::longest_open_sync());
+    // An alert on a counter that is absent until it counts would miss the first increase.
+    metrics::counter!("kestrel_false_data_total").increment(0);
+    metrics::counter!("kestrel_version_refusals_total").increment(0);
     let alarm = health.alarm();
     metrics::gauge!("kestrel_alarm").set(u8::from(alarm.is_some()));
     if let Some(alarm) = alarm {

@@ -61,7 +61,9 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
                 }
             }
             verifier.write().learn(&chain);
-            node.health.set_ready(inputs.has_caught_up(&chain) && *has_key.borrow());
+            let keeps_up = inputs.has_caught_up(&chain)
+                && !node.health.note_heads(chain.head().header.number, chain.ledger().number);
+            node.health.set_ready(keeps_up && *has_key.borrow());
         }
     })
     .await

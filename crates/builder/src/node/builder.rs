@@ -158,7 +158,9 @@ impl Driver {
         health.set("waitingFor", waiting_for.to_string());
         health.set("barred", is_barred.then_some(true));
         health.set("rank", self.builder.rank());
-        health.set_ready(self.inputs.has_caught_up(chain) && self.builder.can_lead());
+        let keeps_up = self.inputs.has_caught_up(chain)
+            && !health.note_heads(chain.head().header.number, chain.ledger().number);
+        health.set_ready(keeps_up && self.builder.can_lead());
         metrics::gauge!("kestrel_builder_barred").set(u8::from(is_barred));
         metrics::gauge!("kestrel_blocks_in_flight").set(chain.branch().len() as f64);
     }

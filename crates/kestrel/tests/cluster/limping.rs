@@ -75,6 +75,22 @@ async fn an_rpc_node_that_is_cut_off_is_not_ready_but_one_without_harrowgate_is(
 }
 
 #[tokio::test]
+async fn a_builder_and_a_verifier_that_lose_the_log_are_named_and_not_ready_until_they_catch_up() {
+    let devnet = Devnet::start(&["--faults"]).await;
+    let logs = Fault::cut(devnet.client.cluster.of_role(Role::Log).map(|node| &node.name));
+    let names = ["builder-1", "verifier-1"];
+    for name in names {
+        set_fault(&devnet, name, Some(logs.clone())).await;
+    }
+    for name in names {
+        until_shown(&devnet, name, "slow", "behind").await;
+        until_shown(&devnet, name, "state", "not_ready").await;
+        set_fault(&devnet, name, None).await;
+        until_shown(&devnet, name, "state", "ready").await;
+    }
+}
+
+#[tokio::test]
 async fn an_rpc_node_whose_disk_is_stuck_is_not_ready_and_still_takes_sends() {
     let devnet = Devnet::start(&["--faults"]).await;
     let client = &devnet.client;
