@@ -87,6 +87,8 @@ fn report_bars(
     before: &BTreeSet<String>,
 ) -> BTreeSet<String> {
     let barred: BTreeSet<_> = replica.read(|ledger, _| ledger.bars().keys().cloned().collect());
+    // The name exists before any builder has been barred, so that an alert on it can be checked.
+    gauge!("kestrel_ledger_builder_barred").set(0);
     for builder in barred.symmetric_difference(before) {
         let is_barred = barred.contains(builder);
         tracing::warn!(builder, is_barred, "a builder's bar has changed");

@@ -169,7 +169,9 @@ pub async fn run<M: Machine>(
             }
             let moving = moved.elapsed() < in_touch_for;
             let (own, has_time) = (replica.0.quorum.sender(), replica.0.applier.clock.is_set());
-            let now = Status::judge(&raft, own, has_time, moving, slow.observe(peers.slowness));
+            // To a replica that is alone, or still starting, the others' silence looks like a slow link.
+            let slow = slow.observe(peers.slowness.filter(|_| moving && own.has_rejoined()));
+            let now = Status::judge(&raft, own, has_time, moving, slow);
             health.set_ready(now.in_touch && peers.behind < MAX_BEHIND);
             if *status.borrow() != now {
                 now.report(health);
