@@ -52,3 +52,13 @@ two replicas drew nearly the same random timeout. So equals now stand in a fixed
 - At first any moment without an excess cleared its sum. In the simulation one late reply from the rival did that often enough to keep a leader on a 150 ms round trip for 3.2 s. The sum now fades.
 
 The simulation leaves out logs, so it does not show a candidate being refused for a short one. The process tests do.
+
+## The sweep
+
+Each sweep was played twice, on a machine with a load average of 150 to 320 on 32 cores. No promise was broken and nobody was turned away. The times are no figures, since the phase with no fault
+had a p99 of 2.4 s in one run and 11.4 s in the next, over a floor of 2 s. They still have to be taken on a quiet machine.
+
+The logs of the first pair do show the policy. A leader stayed with a link of 20 ms or syncs of 150 ms, and went with a link of 60 ms or more, syncs of 500 ms or more, stuck syncs, or a tenth of a CPU.
+The four groups had no other election, except eight in the minute when the load average neared 290.
+
+Probing and timing cost an idle replica about 2% of a core: 4.4% became 6.6% for the log, and 6.2% became 8.0% for the ledger, in two devnets side by side.
