@@ -17,7 +17,8 @@ The 500 ms run from when the answering node read the first copy, on its own cloc
 
 **Across nodes.** The second node may not have read the first copy yet. It appends, learns its position, and waits until it has read everything
 before that. Of any number of equal sends, only the one at the lowest position gets the hash. On a quiet log there is nothing to wait for. The wait
-ends after 1 s with the hash, which is still true: the alternative was to put every send in doubt whenever a feed stalls.
+ends after 1 s with the hash, which is still true: the alternative was to put every send in doubt whenever a feed stalls. A node that knew its feed to be stalled at
+first answered at once, and the independent check then saw two successes within 500 ms. It now waits that long. A repeat at a stalled node still gets its hash, late.
 
 **What the wait costs.** A send's reply now follows the node's feed of the log, and the transaction itself is not delayed. `kestrel bench` ran the
 reference mix at 15,000 transactions a second for 20 s, with one replica of each store and two rpc nodes, alternately with 0.1.0. The 32-core machine

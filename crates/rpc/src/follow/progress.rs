@@ -101,10 +101,11 @@ impl Progress {
         reach(&self.read, end, time).await
     }
 
-    /// As [`Self::read_to`], but it does not wait if nothing has been read since a wait was in vain.
+    /// As [`Self::read_to`], but if nothing has been read since a wait was in vain, it waits only as
+    /// long as a send counts as a repeat. So no client gets two successes within that time.
     pub async fn read_unless_stalled(&self, end: Position, time: Duration) {
         let is_stalled = *self.stalled_at.lock() == Some(*self.read.borrow());
-        if !is_stalled && !self.read_to(end, time).await {
+        if !self.read_to(end, if is_stalled { crate::limits::REPEAT_TIME } else { time }).await {
             *self.stalled_at.lock() = Some(*self.read.borrow());
         }
     }
