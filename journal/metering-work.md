@@ -18,6 +18,9 @@ independent of the limit. So a speculation that ran under one limit can be used 
 
 Cold reads are charged just after they happen. Telling beforehand would double the journal's lookups, and the overrun is one read.
 
+The meter's cost is within the noise for the reference mix. `cargo bench -p kestrel-chain --bench execution -- 2000 10000` on one thread took 2.81, 2.63 and 3.04 s of user time before it,
+and 2.83, 2.71 and 2.97 s with the meter and deferral, in alternated runs at a load average over 300. That time includes sealing and making the transactions.
+
 ## Back ends
 
 blst and AWS-LC build with a C compiler alone. revm's `c-kzg` feature was a wrong turn: its first call loads tables for 2.65 s of CPU time and keeps 100 MiB, on the execution
@@ -38,6 +41,8 @@ loop varied by 1.5 times between runs. The weights therefore describe a machine 
 | 20 µs covers every direct call to the gateway | `withdrawFor` with the longest texts is 34 µs, and a leg through the payout contract 30 µs | Each transaction brings 35 µs |
 
 The last row mattered. While a payout call was over the allowance, only 8,785 of 10,000 such legs were judged before the debt deferred the rest.
+
+The final weights have yet to be checked on an idle machine. At a load average of 480 the reference mix, which had measured 1.03 of its work, measured 1.34.
 
 ## What is not charged in full
 

@@ -3,6 +3,7 @@
 //! They use wallets outside the population and pay nobody in it, so its books still reconcile.
 
 mod allocations;
+mod heavy;
 mod ports;
 mod reads;
 
@@ -26,6 +27,7 @@ use crate::{
     client::{Api, Reply},
     history::{Clock, Setting},
     play::{Signer, dev_address},
+    workload::HeavyFlood,
 };
 
 const BATCHES_PER_S: u32 = 50;
@@ -79,12 +81,22 @@ pub enum Abuse {
     CancelledReplies,
     /// One bank's allocations, created as fast as it can
     ManyAllocations,
+    /// The slowest operation for its gas, in transactions that are then refused
+    HeavyUnpaid,
+    /// The same, in transactions that pay
+    HeavyPaid,
+    /// One honest bank's 50 calls, each of which pays 400 new wallets
+    Payouts,
 }
 
 impl Abuse {
     /// How many funded wallets it needs.
-    fn wallets(self, per_s: u32) -> u32 {
-        if self == Self::RefusedCrowd { 10 * per_s } else { 1 }
+    fn wallets(self, per_s: u32, heavy: HeavyFlood) -> u32 {
+        match self {
+            Self::RefusedCrowd => 10 * per_s,
+            Self::HeavyUnpaid | Self::HeavyPaid => heavy.wallets,
+            _ => 1,
+        }
     }
 }
 
@@ -93,6 +105,7 @@ pub struct Flood {
     pub abuses: Vec<Abuse>,
     /// Transactions a second, for each abuse.
     pub per_s: u32,
+    pub heavy: HeavyFlood,
 }
 
 /// How often each answer came.
@@ -101,7 +114,13 @@ pub type Counts = Arc<Mutex<BTreeMap<String, u64>>>;
 impl Flood {
     /// How many funded wallets it needs after the population's.
     pub fn wallets(&self) -> u32 {
-        self.abuses.iter().map(|abuse| abuse.wallets(self.per_s)).sum()
+        self.abuses.iter().map(|abuse| abuse.wallets(self.per_s, self.heavy)).sum()
+    }
+
+    /// Whether it may be dropped. Only the payouts have an end to wait for.
+    pub(crate) fn may_stop(&self, counts: &Counts) -> bool {
+        !self.abuses.contains(&Abuse::Payouts)
+            || counts.lock().contains_key("flood of payouts: ended")
     }
 
     /// How many banks it needs after the population's.
@@ -137,12 +156,13 @@ impl Flood {
     pub async fn play(self, api: Api, setting: Setting, first_wallet: u32, counts: Counts) {
         let (shared, per_s) = (Arc::new((api, setting, Signer::default(), counts)), self.per_s);
         let (mut floods, mut next_wallet) = (JoinSet::new(), u64::from(first_wallet));
+        let heavy = self.heavy;
         for abuse in self.abuses {
             let (shared, wallet) = (shared.clone(), next_wallet);
-            next_wallet += u64::from(abuse.wallets(per_s));
+            next_wallet += u64::from(abuse.wallets(per_s, heavy));
             floods.spawn(async move {
                 let (api, setting, signer, counts) = &*shared;
-                Flooder { api, setting, signer, counts, abuse, wallet, per_s }.play().await;
+                Flooder { api, setting, signer, counts, abuse, wallet, per_s, heavy }.play().await;
             });
         }
         floods.join_all().await;
@@ -158,6 +178,7 @@ struct Flooder<'a> {
     /// The first of its wallets.
     wallet: u64,
     per_s: u32,
+    heavy: HeavyFlood,
 }
 
 impl Flooder<'_> {
@@ -181,6 +202,12 @@ impl Flooder<'_> {
             Abuse::HeavyCalls => self.post_heavy_calls().await,
             Abuse::CancelledReplies => self.cancel_replies().await,
             Abuse::ManyAllocations => self.create_allocations().await,
+            Abuse::HeavyUnpaid => self.send_heavy(false).await,
+            Abuse::HeavyPaid => self.send_heavy(true).await,
+            Abuse::Payouts => {
+                self.pay_out().await.unwrap_or_else(|_| self.count("a read failed"));
+                self.count("ended");
+            }
             // These are up to a thousand times the size of the others.
             Abuse::RefusedBytes => self.send_at(3 * self.per_s).await,
             Abuse::RefusedCrowd => self.send_at(24 * self.per_s).await,
@@ -211,18 +238,8 @@ impl Flooder<'_> {
     }
 
     fn call(&self, index: u64, serial: u64, nonce: u64) -> Value {
-        let unique = B256::from(U256::from(self.setting.run_id) << 128 | U256::from(serial));
-        let mut wallet = self.wallet;
-        let mut tx = TxEip1559 {
-            chain_id: self.setting.chain_id,
-            nonce,
-            gas_limit: 100_000,
-            max_fee_per_gas: self.setting.gas_price.into(),
-            max_priority_fee_per_gas: self.setting.gas_price.into(),
-            to: Address::repeat_byte(0xde).into(),
-            input: unique.into(),
-            ..Default::default()
-        };
+        let (unique, mut wallet) = (self.unique(serial), self.wallet);
+        let mut tx = TxEip1559 { input: unique.into(), ..self.blank(nonce) };
         match self.abuse {
             Abuse::BadLegs | Abuse::RefusedBytes | Abuse::RefusedCrowd => {
                 let recipient = self.setting.banks[0].clone();
@@ -233,7 +250,7 @@ impl Flooder<'_> {
                     let is_one = self.abuse == Abuse::RefusedBytes;
                     input.resize(if is_one { 127 << 10 } else { 16 << 10 }, 0);
                     tx.gas_limit = 2_000_000;
-                    wallet += serial % u64::from(self.abuse.wallets(self.per_s));
+                    wallet += serial % u64::from(self.abuse.wallets(self.per_s, self.heavy));
                 }
                 (tx.to, tx.value, tx.input) = (gateway::ADDRESS.into(), U256::ONE, input.into());
             }
@@ -249,8 +266,30 @@ impl Flooder<'_> {
             Abuse::NonceGaps => tx.nonce += 1 + serial,
             _ => wallet = FIRST_UNFUNDED + serial,
         }
+        self.signed(index, wallet, &tx)
+    }
+
+    /// A word that no other transaction of any run has.
+    fn unique(&self, serial: u64) -> B256 {
+        B256::from(U256::from(self.setting.run_id) << 128 | U256::from(serial))
+    }
+
+    fn blank(&self, nonce: u64) -> TxEip1559 {
+        TxEip1559 {
+            chain_id: self.setting.chain_id,
+            nonce,
+            gas_limit: 100_000,
+            max_fee_per_gas: self.setting.gas_price.into(),
+            max_priority_fee_per_gas: self.setting.gas_price.into(),
+            to: Address::repeat_byte(0xde).into(),
+            ..Default::default()
+        }
+    }
+
+    /// The call that sends `tx`, as the element `index` of a batch.
+    fn signed(&self, index: u64, wallet: u64, tx: &TxEip1559) -> Value {
         let mut raw = Vec::new();
-        self.signer.sign(wallet, &tx, &mut raw);
+        self.signer.sign(wallet, tx, &mut raw);
         let params = [hex::encode_prefixed(raw)];
         json!({"jsonrpc": "2.0", "id": index, "method": "eth_sendRawTransaction", "params": params})
     }

@@ -249,9 +249,10 @@ fn play(
     // On the load's own threads, a flood would delay the payments before any node could.
     let flood = kestrel_net::threads::pool("flood", FLOOD_THREADS)?.spawn(flood);
     player.play(workload, zero)?;
+    let deadline = zero + workload.duration() + workload.drain;
+    player.wait(deadline, |_| options.flood.may_stop(&counts))?;
     flood.abort();
     player.history.notes.append(&mut counts.lock());
-    let deadline = zero + workload.duration() + workload.drain;
     player.drain(deadline)?;
     if options.random_faults.is_some() || !workload.faults.is_empty() {
         let undone = |fault: &Fault| zero + fault.at + fault.lasts.unwrap_or_default();

@@ -9,4 +9,4 @@ mod tests;
 
 pub use fault::{Action, Fault, Pick};
 pub use load::{BadLeg, BurstKind, CallKind, EditKind, Load, SHUFFLE_SPREAD, Weights};
-pub use plan::{Phase, Population, System, Workload, WorkloadError};
+pub use plan::{HeavyFlood, Phase, Population, System, Workload, WorkloadError};

@@ -42,6 +42,32 @@ pub struct Workload {
     pub faults: Vec<Fault>,
     /// Ill-behaved clients beside the load.
     pub floods: Vec<Abuse>,
+    pub heavy_flood: HeavyFlood,
+}
+
+/// The shape of the floods `heavy-paid` and `heavy-unpaid`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct HeavyFlood {
+    pub wallets: u32,
+    /// Of each transaction.
+    pub gas: u32,
+}
+
+impl Default for HeavyFlood {
+    fn default() -> Self {
+        Self { wallets: 100, gas: 1 << 24 }
+    }
+}
+
+impl HeavyFlood {
+    fn read(mut keys: Section) -> Parsed<Self> {
+        let Self { wallets, gas } = Self::default();
+        let flood = Self {
+            wallets: keys.get("wallets", Integer(1..=1_000_000), wallets)?,
+            gas: keys.get("gas", Integer(120_000..=gas), gas)?,
+        };
+        keys.finish(flood)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -147,6 +173,7 @@ impl Workload {
             phases: phases.collect::<Parsed<_>>()?,
             faults: keys.tables("fault")?.into_iter().map(Fault::read).collect::<Parsed<_>>()?,
             floods: keys.get("floods", List(Name::ANY), Vec::new())?,
+            heavy_flood: HeavyFlood::read(keys.table("heavy_flood")?)?,
             population,
         };
         let (txs, edits) = workload.most_arrivals();

@@ -165,14 +165,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             Target::Devnet { dir: dir.path().to_owned(), flags: args.shape.flags() }
         }
     };
-    let mut abuses = workload.floods.clone();
+    let (mut abuses, heavy) = (workload.floods.clone(), workload.heavy_flood);
     abuses.extend(args.flood.iter().filter(|abuse| !workload.floods.contains(abuse)));
     let (report, history) = kestrel_bench::run(&Options {
         workload,
         target,
         kestrel_exe: std::env::current_exe()?,
         random_faults: args.random_faults,
-        flood: Flood { abuses, per_s: args.flood_per_s },
+        flood: Flood { abuses, per_s: args.flood_per_s, heavy },
     })?;
 
     if let Some(json) = json {

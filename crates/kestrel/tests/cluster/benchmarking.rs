@@ -76,6 +76,24 @@ async fn a_running_cluster_reconciles_run_after_run_and_fails_when_it_stalls() {
 }
 
 #[tokio::test]
+async fn payments_go_on_beside_heavy_floods_and_every_payout_is_paid() {
+    let (_permit, home) = (permit().await, tempfile::tempdir().unwrap());
+    let floods = "floods = ['heavy-unpaid', 'heavy-paid', 'payouts']
+        heavy_flood = { wallets = 1, gas = 300_000 }
+        system = { block_interval_s = 1, proof_s = [0.2, 0.2], confirmers = 2 }";
+    std::fs::write(home.path().join("w.toml"), format!("{floods}\n{SMALL}")).unwrap();
+    let args = "bench w.toml --base-port 0 --ledgers 1 --logs 1 --verifiers 1 --flood-per-s 5 \
+                --json report.json";
+    kestrel(home.path(), &args.split_whitespace().collect::<Vec<_>>()).await.succeeded();
+
+    let notes = &report_in(home.path())["notes"];
+    assert!(notes["flood of heavy-unpaid: accepted"].is_u64(), "{notes}");
+    assert!(notes["flood of heavy-paid: accepted"].is_u64(), "{notes}");
+    assert_eq!(notes["flood of payouts: paid"], 50, "{notes}");
+    assert_eq!(notes["flood of payouts: a payee has its coin"], 20_000, "{notes}");
+}
+
+#[tokio::test]
 async fn a_mistake_in_the_workload_names_the_file_and_the_key() {
     let home = tempfile::tempdir().unwrap();
     std::fs::write(home.path().join("w.toml"), "[load]\nleg_share = 8").unwrap();

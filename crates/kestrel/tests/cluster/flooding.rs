@@ -48,7 +48,8 @@ impl Flooded {
         cluster.ledger.truncate(1);
         let (mut flood, counts) = (JoinSet::new(), Counts::default());
         flood.spawn(
-            Flood { abuses: vec![abuse], per_s }.play_alone(cluster.clone(), counts.clone()),
+            Flood { abuses: vec![abuse], per_s, ..Flood::default() }
+                .play_alone(cluster.clone(), counts.clone()),
         );
         let client = Client::new(cluster).unwrap();
         Self { flood, abuse, counts, client, nodes, _devnet: devnet }
