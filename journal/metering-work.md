@@ -42,7 +42,8 @@ loop varied by 1.5 times between runs. The weights therefore describe a machine 
 
 The last row mattered. While a payout call was over the allowance, only 8,785 of 10,000 such legs were judged before the debt deferred the rest.
 
-The final weights have yet to be checked on an idle machine. At a load average of 480 the reference mix, which had measured 1.03 of its work, measured 1.34.
+The final weights have yet to be checked on an idle machine. At a load average of 400 the benchmark failed: the reference mix, which had measured 1.03 of its work, measured 1.34,
+cold reads and writes of state up to 1.93, and one BLS map 1.30. Every other operation was within the tolerance of 1.25.
 
 ## What is not charged in full
 

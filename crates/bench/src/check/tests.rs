@@ -288,6 +288,18 @@ fn p7_only_a_call_and_what_follows_it_may_be_deferred() {
 }
 
 #[test]
+fn the_report_gives_a_deferred_call_and_its_wallets_next_transaction_apart() {
+    let mut history = honest();
+    history.txs[NATIVE as usize].payment = Payment::Call(AppCall::Signature);
+    history.blocks[0].included.swap(2, 3);
+    history.blocks[0].included[..3].rotate_left(1);
+    let workload = crate::workload::Workload::parse("", "w.toml".as_ref()).unwrap();
+    let conditions = crate::report::Conditions::at(at(0));
+    let run = crate::report::Report::new(&workload, &history, None, conditions).run;
+    assert_eq!([run.payments.count, run.calls.count, run.deferred.count], [2, 1, 2]);
+}
+
+#[test]
 fn p8_a_swap_a_mint_or_a_payout_that_left_no_trace() {
     let becomes =
         |call| move |h: &mut History| h.txs[NATIVE as usize].payment = Payment::Call(call);

@@ -60,7 +60,7 @@ async fn a_running_cluster_reconciles_run_after_run_and_fails_when_it_stalls() {
     for (seed, flags) in [(1, &[][..]), (2, &["--flood", "--flood-per-s=10"])] {
         std::fs::write(home.join("w.toml"), format!("seed = {seed}\n{SMALL}")).unwrap();
         kestrel(&home, &[&args, flags].concat()).await.succeeded();
-        for kind in ["payments", "calls", "deferred"] {
+        for kind in ["payments", "calls"] {
             assert!(report_in(&home)[kind]["count"].as_u64().unwrap() > 0, "no {kind}");
         }
     }
