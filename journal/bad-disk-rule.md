@@ -44,6 +44,7 @@ The model loses an entry under each of seven careless marks. Building it turned 
 - A follower can apply the entry on which it rejoins before it has synced that entry. A mark of only what was synced would then let a disk without that entry vouch. So the mark includes it.
 - The first version named the file after the data folder alone. Pointing a config at a new folder and back would then have found the old folder's mark, matching its old disk. The name now begins with the
   group and the member, and a start deletes that member's other marks. Across hosts nothing can do that, so marks expire after an hour and the manual has a rule. That is the weakest point.
+  The hour is of uptime. It was first the age of the file, so a leap of the wall clock lost the mark, and could halt a group with a site down.
 - A mark that the disk fails is worth keeping, voided. It tells the replica that it has lost data and how much, which the halt above and the operator's command both use. The replica also takes its vote back from it.
 
 Vouching and serving are separate. A marked replica counts at once, but answers clients only after it has applied an entry with its boot ID, as before.

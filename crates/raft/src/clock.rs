@@ -39,7 +39,7 @@ pub struct ReadClock;
 call!(ReadClock => Reading, "/raft/ReadClock", &[Role::Log, Role::Ledger]);
 
 /// The time since this machine's boot, in any process. It counts the time spent suspended.
-fn uptime_ms() -> u64 {
+pub fn uptime_ms() -> u64 {
     let uptime = clock_gettime(ClockId::CLOCK_BOOTTIME).expect("Linux has this clock");
     Duration::from(uptime).as_millis() as u64
 }
