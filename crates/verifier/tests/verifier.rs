@@ -120,15 +120,22 @@ fn confirms_an_honest_block_whether_its_leg_is_held_or_denied() {
 #[test]
 fn refuses_a_block_that_skips_reorders_or_drops_what_harrowgate_held() {
     let honest = Scene::new();
-    let chain = honest.verified(honest.build().0).0;
+    let (list, block) = honest.build();
+    let mut verifier = Verifier::new("alder".into(), keccak256("alder").into());
+    verifier.learn(&honest.verified(list).0);
+    assert!(verifier.confirm(&call(&block)).is_ok(), "it knows the true block at this height");
     let lies: [fn(&mut Scene); 3] = [
         |scene| scene.log[1] = Entry::Control(Box::new(ControlRecord::Retired)),
         |scene| scene.log.swap(0, 1),
         |scene| scene.answer = DENIED,
     ];
     for lie in lies {
-        let block = Scene::new().with(lie).build().1;
-        assert_eq!(ask(&chain, &call(&block)), Err(Unconfirmed::Unknown));
+        let scene = Scene::new().with(lie);
+        let (list, false_block) = scene.build();
+        assert_eq!(false_block.header.parent_hash, block.header.parent_hash);
+        assert_eq!(verifier.confirm(&call(&false_block)), Err(Unconfirmed::Unknown));
+        // The block and its proof are sound in themselves, so only the lie is held against them.
+        assert!(ask(&scene.verified(list).0, &call(&false_block)).is_ok());
     }
 }
 
@@ -141,6 +148,7 @@ fn refuses_a_wrong_state_root_and_another_blocks_proof() {
     header.state_root = scene.genesis.header.state_root;
     let mut doctored = (*block).clone();
     doctored.header = header.into();
+    assert!(ask(&chain, &call(&block)).is_ok());
     assert_eq!(ask(&chain, &call(&doctored)), Err(Unconfirmed::Unknown));
     let borrowed = Confirm { proof: call(&doctored).proof, ..call(&block) };
     assert_eq!(ask(&chain, &borrowed), Err(Unconfirmed::BadProof));

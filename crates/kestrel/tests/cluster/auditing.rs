@@ -13,16 +13,20 @@ use crate::harness::{Devnet, coins, outcome, pay};
 /// Changes the result of one method.
 type Lie = fn(&mut Value);
 
-/// A payment, a withdrawal, a refused withdrawal and a deposit, each in its own block.
-pub async fn chain_with_history(flags: &[&str]) -> Devnet {
+/// A payment, a withdrawal, a refused withdrawal and a deposit, each in its own block. Also
+/// returns the refused hash.
+pub async fn chain_with_history(flags: &[&str]) -> (Devnet, B256) {
     let net = Devnet::start(flags).await;
     let (client, key) = (&net.client, DEV_KEYS[0]);
     pay(client, key, Address::repeat_byte(9)).await;
     let allocation = client.live_allocation(0, 1, coins(5)).await.unwrap();
-    for (amount, status) in [(2, "finalized"), (4, "refused")] {
+    let withdraw = async |amount, status| {
         let (hash, _) = client.withdraw(key, allocation, "bank-02", coins(amount)).await.unwrap();
         assert_eq!(outcome(client, hash).await.status, status);
-    }
+        hash
+    };
+    withdraw(2, "finalized").await;
+    let refused = withdraw(4, "refused").await;
     let terms = json!({ "wallet": address_of(key).unwrap(), "amount": coins(3) });
     let bank = &client.cluster.banks[2].token;
     let deposit: Value = client.command(bank, "harrowgate_createDeposit", terms).await.unwrap();
@@ -30,7 +34,7 @@ pub async fn chain_with_history(flags: &[&str]) -> Devnet {
     let claim = Bytes::from(gateway::claimCall::new((id, coins(3))).abi_encode());
     let hash = client.send(key, gateway::ADDRESS, U256::ZERO, claim).await.unwrap();
     assert_eq!(outcome(client, hash).await.status, "finalized");
-    net
+    (net, refused)
 }
 
 /// Serves what `upstream` does, but passes the results of `method` through `lie`.
@@ -106,7 +110,7 @@ const LIES: &[(&str, &str, Lie)] = &[
 
 #[tokio::test]
 async fn an_audit_passes_and_catches_each_falsified_record() {
-    let mut net = chain_with_history(&[]).await;
+    let (mut net, _) = chain_with_history(&[]).await;
     let report: Value =
         serde_json::from_str(&net.run(&["audit", "--json"]).await.succeeded()).unwrap();
     let counts = ["included", "refused", "legs"].map(|key| report[key].as_u64().unwrap());

@@ -95,9 +95,15 @@ impl Ran {
     }
 }
 
-/// `KESTREL_RELEASE` may name an earlier release, to write a fixture or to see a test fail on it.
+/// `KESTREL_RELEASE` may name an earlier release, but only for a run that writes one fixture.
 fn program() -> String {
-    std::env::var("KESTREL_RELEASE").unwrap_or(KESTREL.into())
+    let Ok(release) = std::env::var("KESTREL_RELEASE") else { return KESTREL.into() };
+    let test = std::thread::current().name().unwrap_or_default().to_owned();
+    assert!(
+        test == "leaving_version_1::write_the_fixture",
+        "KESTREL_RELEASE is set, so {test} would test {release} and not this build; unset it"
+    );
+    release
 }
 
 /// Runs `kestrel ARGS` to its end, in `dir`.

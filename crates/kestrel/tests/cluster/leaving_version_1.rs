@@ -103,7 +103,7 @@ async fn send_without_provers(net: &Devnet) -> Vec<(B256, String, Option<String>
 #[tokio::test]
 #[ignore = "writes the fixture; KESTREL_RELEASE must name a binary of protocol version 1"]
 async fn write_the_fixture() {
-    let mut net = chain_with_history(&[ONE_OF_EACH, &["--provers", "8"]].concat()).await;
+    let (mut net, refused) = chain_with_history(&[ONE_OF_EACH, &["--provers", "8"]].concat()).await;
     let client = &net.client.clone();
     let terms = json!({ "recipient": "bank-02", "amount": coins(5), "drawer": "any" });
     let id = command(client, 0, "harrowgate_createAllocation", terms).await["id"].take();
@@ -116,7 +116,7 @@ async fn write_the_fixture() {
 
     // What is in flight will change balances.
     let will_change = ["harrowgate_listBanks", "harrowgate_listAllocations", "eth_getProof"];
-    save_answers(&net, |method| !will_change.contains(&method)).await;
+    save_answers(&net, &[refused, hash], |method| !will_change.contains(&method)).await;
     let in_flight = InFlight { accepted_late, open: send_without_provers(&net).await };
     fs::write(net.home().join("open.json"), json!(in_flight).to_string()).unwrap();
     let release = std::env::var("KESTREL_RELEASE").unwrap();

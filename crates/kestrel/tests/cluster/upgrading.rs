@@ -4,7 +4,7 @@
 
 use std::{fs, path::Path};
 
-use alloy_primitives::{Address, U256};
+use alloy_primitives::{Address, B256, U256};
 use kestrel::{
     client::{Client, ClientError, JsonRpc},
     wallet::DEV_KEYS,
@@ -81,10 +81,12 @@ pub async fn assert_answers_as_before(net: &Devnet) {
     }
 }
 
-/// Records this release's answers to the `wanted` methods.
-pub async fn save_answers(net: &Devnet, wanted: impl Fn(&str) -> bool) {
+/// Records this release's answers to the `wanted` methods. `refused` is every denied transaction.
+pub async fn save_answers(net: &Devnet, refused: &[B256], wanted: impl Fn(&str) -> bool) {
     let mut answers = Vec::new();
-    for (method, params) in questions(&net.client).await.into_iter().filter(|(m, _)| wanted(m)) {
+    for (method, params) in
+        questions(&net.client, refused).await.into_iter().filter(|(m, _)| wanted(m))
+    {
         let result = ask(&net.client, method, &params).await;
         answers.push(Answer { method: method.into(), params, result });
     }
@@ -151,9 +153,9 @@ async fn the_folders_and_backups_of_release_0_1_open_whole() {
 #[tokio::test]
 #[ignore = "writes this release's fixture; run it once, at the release"]
 async fn write_the_fixture() {
-    let mut net = chain_with_history(ONE_OF_EACH).await;
+    let (mut net, refused) = chain_with_history(ONE_OF_EACH).await;
     pay_until_saved(&net, &mut 0).await;
-    save_answers(&net, |_| true).await;
+    save_answers(&net, &[refused], |_| true).await;
     net.run(&["backup", "backup"]).await.succeeded();
     net.stop().await;
 
@@ -165,7 +167,7 @@ async fn write_the_fixture() {
 }
 
 /// Calls that between them read every table.
-async fn questions(client: &Client) -> Vec<(&'static str, Value)> {
+async fn questions(client: &Client, refused: &[B256]) -> Vec<(&'static str, Value)> {
     let mut questions = vec![
         ("harrowgate_listBanks", json!([])),
         ("harrowgate_getUpdates", json!([])),
@@ -175,6 +177,9 @@ async fn questions(client: &Client) -> Vec<(&'static str, Value)> {
         questions.push(("harrowgate_getUpdates", json!([{ "bank": bank.name }])));
         questions.push(("harrowgate_listAllocations", json!([{ "bank": bank.name }])));
     }
+    // Only version 1's manifests name a denied transaction, but both versions count them.
+    questions.extend(refused.iter().map(|hash| ("kestrel_getTransactionStatus", json!([hash]))));
+    let mut denials = 0;
     let head: U256 = client.rpc("eth_blockNumber", json!([])).await.unwrap();
     for number in (1..=head.to()).map(|number: u64| format!("{number:#x}")) {
         let commit = json!([{ "number": number }]);
@@ -185,13 +190,11 @@ async fn questions(client: &Client) -> Vec<(&'static str, Value)> {
                 if is_claim { "harrowgate_getDeposit" } else { "harrowgate_getWithdrawal" };
             questions.push((method, json!([{ "id": leg["id"] }])));
         }
-        let denials = committed["submission"]["manifest"]["denials"].as_array().unwrap();
-        for hash in denials.iter().filter_map(|denial| denial.get("tx")) {
-            questions.push(("kestrel_getTransactionStatus", json!([hash])));
-        }
+        denials += committed["submission"]["manifest"]["denials"].as_array().unwrap().len();
         questions.push(("harrowgate_getCommit", commit));
         questions.push(("eth_getBlockByHash", json!([committed["hash"], true])));
         questions.push(("eth_getBlockReceipts", json!([number])));
     }
+    assert_eq!(denials, refused.len(), "every refusal must be asked about");
     questions
 }

@@ -108,14 +108,28 @@ async fn a_group_that_lost_two_disks_of_three_waits_to_be_forced() {
 }
 
 #[tokio::test]
-async fn after_forced_recovery_members_that_were_further_on_take_the_survivors_history() {
+async fn after_forced_recovery_killed_members_that_were_further_on_take_the_survivors_history() {
+    // Their marks survive, so they vouch at once, and are a majority.
+    members_that_were_further_on_take_the_survivors_history(Group::kill).await;
+}
+
+#[tokio::test]
+async fn after_forced_recovery_members_that_lost_power_further_on_take_the_survivors_history() {
+    members_that_were_further_on_take_the_survivors_history(|group, member| {
+        group.cut_power(member);
+        admin::erase_mark(&group.data(member)).unwrap();
+    })
+    .await;
+}
+
+async fn members_that_were_further_on_take_the_survivors_history(stop: fn(&mut Group, usize)) {
     let mut group = Group::of(3).await;
     group.client.put(50, 100).await;
     group.verify().await;
     group.kill(0);
     let kept = group.client.acknowledged.lock().clone();
     group.client.put(50, 100).await;
-    (1..3).for_each(|member| group.cut_power(member));
+    (1..3).for_each(|member| stop(&mut group, member));
     let holding = |member| admin::holding::<Numbering>(&group.data(member)).unwrap();
     assert!(holding(0) < holding(1).max(holding(2)));
 

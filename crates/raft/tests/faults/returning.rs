@@ -1,51 +1,87 @@
 //! A follower that was away comes back, and must not cost the group its leader.
 
+use std::time::Duration;
+
 use crate::{
     group::{Group, eventually, name},
     member::slow_marker,
 };
 
-/// A follower can depose a leader only by standing for election, which raises its term. A busy
-/// machine may make any follower stand that is up to date, but one that has missed a commit never may.
-async fn it_never_stands(leave: fn(&mut Group, usize), come_back: fn(&mut Group, usize)) {
-    let mut group = Group::of(3).await;
-    let away = group.roles().await.1[0];
-    group.cut_off(away);
-    let left_at = group.last_index(away).await;
-    leave(&mut group, away);
-    group.client.put(20, 100).await;
-    let said_before = group.output(away).len();
-    come_back(&mut group, away);
+/// Several times the silence after which a follower tries for an election.
+const AWAY: Duration = Duration::from_millis(1_500);
+/// A busy machine causes elections too, but a follower that deposes its leader does so every time.
+const RETURNS: usize = 5;
 
-    // It tries for an election twice while it hears nothing, and is still trying when the cut heals.
+async fn term(group: &Group, member: usize) -> u64 {
+    eventually("a member to answer", async || group.client.look(member).await).await.term
+}
+
+/// Where a member's log ended, each time that it stood for election in this part of its output.
+fn candidacies(output: &str) -> Vec<u64> {
+    let lines = output.lines().filter(|line| line.contains("standing for election"));
+    lines.map(|line| line.split_once(" last_index=").expect(line).1.parse().expect(line)).collect()
+}
+
+/// A busy machine may make any follower stand that is up to date, but one that has missed a commit
+/// never may. And some return must leave the term as it was.
+async fn the_leader_stays(
+    leave: fn(&mut Group, usize),
+    come_back: impl AsyncFn(&mut Group, usize),
+) {
+    let mut group = Group::of(3).await;
+    for _ in 0..RETURNS {
+        let (leader, followers) = group.roles().await;
+        assert!(!candidacies(&group.output(leader)).is_empty(), "a candidacy must be noticed");
+        let (away, before) = (followers[0], term(&group, leader).await);
+        let left_at = group.last_index(away).await;
+        leave(&mut group, away);
+        tokio::join!(group.client.put(20, 100), tokio::time::sleep(AWAY));
+        let said_before = group.output(away).len();
+        come_back(&mut group, away).await;
+        group.verify().await;
+        let stood_at = candidacies(&group.output(away)[said_before..]);
+        assert!(stood_at.iter().all(|index| *index > left_at), "{stood_at:?}, left at {left_at}");
+        if term(&group, away).await == before {
+            return;
+        }
+    }
+    panic!("each of {RETURNS} returns brought an election");
+}
+
+/// It tries for an election twice while it hears nothing, and is still trying when the cut heals.
+async fn heal_while_it_asks(group: &mut Group, away: usize) {
+    let before = term(group, away).await;
     let asked = async || group.counter(away, "kestrel_raft_vote_requests_total").await;
     let enough = asked().await + 4;
     eventually("it to ask for votes", async || (asked().await >= enough).then_some(())).await;
+    assert_eq!(term(group, away).await, before, "asking must not raise its term");
     group.heal(away);
-    group.verify().await;
-    for line in group.output(away)[said_before..].lines() {
-        if let Some((_, index)) =
-            line.split_once(" last_index=").filter(|_| line.contains("standing"))
-        {
-            assert!(index.parse::<u64>().unwrap() > left_at, "{line}");
-        }
-    }
 }
 
 #[tokio::test]
 async fn a_follower_that_was_cut_off_does_not_depose_the_leader() {
-    it_never_stands(|_, _| (), |_, _| ()).await;
+    the_leader_stays(|group, at| group.cut_off(at), heal_while_it_asks).await;
 }
 
 #[tokio::test]
 async fn a_follower_that_was_frozen_does_not_depose_the_leader() {
-    it_never_stands(|group, at| group.signal(at, "STOP"), |group, at| group.signal(at, "CONT"))
-        .await;
+    let wake = async |group: &mut Group, at| group.signal(at, "CONT");
+    the_leader_stays(|group, at| group.signal(at, "STOP"), wake).await;
 }
 
 #[tokio::test]
 async fn a_follower_that_restarts_does_not_depose_the_leader() {
-    it_never_stands(Group::kill, Group::start).await;
+    the_leader_stays(Group::kill, async |group: &mut Group, at| group.start(at)).await;
+}
+
+#[tokio::test]
+async fn a_follower_that_restarts_while_cut_off_does_not_depose_the_leader() {
+    let restart = async |group: &mut Group, at| {
+        group.cut_off(at);
+        group.start(at);
+        heal_while_it_asks(group, at).await;
+    };
+    the_leader_stays(Group::kill, restart).await;
 }
 
 #[tokio::test]

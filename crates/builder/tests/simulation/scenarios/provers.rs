@@ -114,13 +114,23 @@ fn three_rivals_cost_no_time_and_no_block() {
 
 #[test]
 fn a_block_that_every_prover_once_spoiled_is_proved_when_they_are_mended() {
-    let mut world = with_builders(1, 1);
-    world.node("prover-0").until.garbage_ms = u64::MAX;
+    let mut world = with_builders(1, 2);
+    names(0..2).for_each(|name| world.node(&name).until.garbage_ms = u64::MAX);
     // With no leg, no lapsed hold can put another block in its place.
     world.post(0, Wallet::new(0).pay(0, Wallet::new(1).address, 1));
-    world.run_idle(4 * PROOF_MS);
+    world.run_idle(PROOF_MS / 2);
     let first = world.promises.truth().branch()[0].hash();
-    assert_eq!((world.promises.proofs[&first], world.promises.count(Blocks)), (1, 0));
+    let spoiler = provers_of(&world, first).remove(0);
+    world.run_idle(2 * PROOF_MS);
+    // It would be given the block again. Paused, it keeps whatever it remembers.
+    world.node(&spoiler).until.paused_ms = u64::MAX;
+    let mut spoilers = std::collections::BTreeSet::from([spoiler]);
+    for _ in 0..28 {
+        spoilers.extend(provers_of(&world, first));
+        world.run_idle(PROOF_MS / 2);
+    }
+    assert!(spoilers.iter().cloned().eq(names(0..2)), "{spoilers:?}");
+    assert_eq!((world.promises.proofs[&first], world.promises.count(Blocks)), (2, 0));
     world.heal();
     world.drain();
 }
