@@ -12,9 +12,9 @@ recovery: stop every survivor, compare them by hand on their own hosts, edit the
 
 The waiver names processes, not members. So it ends if one restarts, and once all have rejoined they are a majority that vouches, and it allows nothing more. It needs no expiry and nothing on disk.
 
-The command also moves the term far ahead. An absent replica may have won terms that nobody present knows of, and if one were used again, its different entries would have the same IDs and no alarm could tell them apart. The new term is
-yesterday's Unix time in seconds, so that a forced recovery, which takes today's, still overrides it.
+The command also moves the term far ahead. An absent replica may have won terms that nobody present knows of, and if one were used again, its different entries would have the same IDs and no alarm could tell them apart. The new term comes from
+the time, and [its leap tells the ledger](recoveries-that-show.md) of the recovery.
 
 Raft cannot elect without a majority, so the operator must start one, on empty folders if need be. Forced recovery stays for a group whose names cannot be brought back, and for taking the history of a replica that has raised an alarm.
 
-Neither raises the generation. If data was lost, followers notice and stop, but a bank learns of it only from the operator.
+Neither raises the generation. If data was lost, followers notice and stop, and banks [see a restore](recoveries-that-show.md).

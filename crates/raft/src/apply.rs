@@ -21,6 +21,7 @@ use crate::{
     Fatal, Machine,
     bootstrap::is_bootstrapping,
     clock::Clock,
+    forced,
     quorum::QuorumTracker,
     store::{
         disk::{Checkpoint, Disk},
@@ -138,7 +139,10 @@ impl<M: Machine> Applier<M> {
         };
         let mut state = self.state.write();
         let State { machine, tables, at } = &mut *state;
-        at.applied = Some(entry.log_id);
+        let before = at.applied.replace(entry.log_id);
+        if before.is_some_and(|before| forced::lies_between(before, entry.log_id)) {
+            machine.go_on_by_force(None, forced::unix_s(entry.log_id.leader_id.term), tables);
+        }
         at.authors.applied(entry.log_id);
         let mut boot_ids = Vec::new();
         match entry.payload {
@@ -206,10 +210,10 @@ impl<M: Machine> Applier<M> {
         *writer = Writer::new(applied, Some(thread));
     }
 
-    /// Tells the machine the generation in which its tables go on. The next checkpoint stores that.
-    pub fn begin_generation(&self, generation: u64) {
+    /// Tells the machine that its tables go on in this forced `term`. The next checkpoint stores that.
+    pub fn go_on_by_force(&self, generation: u64, term: u64) {
         let State { machine, tables, .. } = &mut *self.state.write();
-        machine.begin_generation(generation, tables);
+        machine.go_on_by_force(Some(generation), forced::unix_s(term), tables);
     }
 
     /// Gives the present state another place in the log and other members, durably.

@@ -8,6 +8,7 @@ use openraft::{EntryPayload, RaftLogReader, storage::RaftLogStorage};
 use crate::{
     Fatal, Machine,
     apply::Applier,
+    forced,
     store::log::Log,
     types::{
         Entry, LeaderId, LogId, Member, MemberId, Membership, StoredMembership, Vote, member_id,
@@ -62,18 +63,18 @@ pub async fn by_force<M: Machine>(
         let entries = log.try_get_log_entries(start..start + REPLAY_ENTRIES).await;
         entries.map_err(Fatal::raft)?.into_iter().for_each(|entry| drop(applier.apply(entry)));
     }
-    applier.begin_generation(node.data.generation());
     // The lost members may have been further on, by an unknown amount. No group has had an
-    // election every second or an entry every microsecond, so the time is beyond them.
+    // entry every microsecond, so the time is beyond them.
     let now = SystemTime::UNIX_EPOCH.elapsed().map_err(Fatal::raft)?;
     let vote = log.read_vote().await.map_err(Fatal::raft)?.map(|vote| vote.leader_id);
     let known = vote.max(applier.durable().applied.map(|id| id.leader_id));
-    let term = now.as_secs().max(known.map_or(0, |leader| leader.term + 1));
+    let term = forced::term(known.map_or(0, |leader| leader.term));
     let index = (now.as_micros() as u64).max(end).max(from);
 
     let (node_id, members) = first_members(node)?;
     let log_id = LogId::new(LeaderId { term, node_id }, index);
     log.save_vote(&Vote::new(term, node_id)).await.map_err(Fatal::raft)?;
+    applier.go_on_by_force(node.data.generation(), term);
     applier.jump(log_id, StoredMembership::new(Some(log_id), members));
     applier.folder.set_forced(false)?;
     tracing::warn!(term, index, "bootstrapped the group anew from this replica's data");

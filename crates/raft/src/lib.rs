@@ -40,6 +40,7 @@ mod descriptors;
 mod elect;
 mod error;
 mod evidence;
+mod forced;
 mod identity;
 mod machine;
 mod propose;

@@ -50,9 +50,11 @@ pub trait Machine: Sized + Send + Sync + 'static {
         tables: &mut dyn Tables,
     ) -> Self::Reply;
 
-    /// Runs on the one replica that starts a group from tables that it already has, before the others
-    /// copy them. `generation` is higher than the tables' own only after a restore.
-    fn begin_generation(&mut self, _generation: u64, _tables: &mut dyn Tables) {}
+    /// Runs when an operator has made the group go on, at the Unix time `unix_s`, from a state that
+    /// may lack acknowledged commands. It precedes every later command and linearizable read, and must
+    /// be deterministic. A `generation` that is higher than the tables' own means a restore.
+    fn go_on_by_force(&mut self, _generation: Option<u64>, _unix_s: u64, _tables: &mut dyn Tables) {
+    }
 
     /// Writes whatever lives only in memory, so that [`Machine::load`] would rebuild this state.
     /// Each replica calls it a few times a second at moments of its own, so it must not change

@@ -5,7 +5,6 @@ use std::{collections::BTreeMap, time::Duration};
 use alloy_primitives::{B256, U64, U256};
 use anyhow::Context;
 use futures::{Stream, StreamExt, stream};
-use kestrel_ledger::rules::NUMBERS_PER_GENERATION;
 use kestrel_net::Net;
 use kestrel_protocol::{Position, PublicKey, Role, Submission, log::GetLogEnd};
 use serde::{Deserialize, de::DeserializeOwned};
@@ -68,6 +67,8 @@ pub struct Update {
 pub struct UpdatePage {
     pub updates: Vec<Update>,
     pub last: U64,
+    #[serde(default)]
+    base: U64,
 }
 
 /// The block that an rpc node calls final.
@@ -121,9 +122,9 @@ impl Records {
         &self,
         bank: &str,
     ) -> anyhow::Result<impl Stream<Item = anyhow::Result<UpdatePage>>> {
-        let last = self.updates(bank, u64::MAX).await?.last.to::<u64>();
-        let base = last - last % NUMBERS_PER_GENERATION;
-        // Where an earlier generation's numbers end is not known, so its pages come one by one.
+        let UpdatePage { last, base, .. } = self.updates(bank, u64::MAX).await?;
+        let (last, base) = (last.to::<u64>(), base.to::<u64>());
+        // Where the numbers before a jump end is not known, so their pages come one by one.
         let earlier = stream::try_unfold(0, move |after| async move {
             if after >= base {
                 return Ok(None);

@@ -15,6 +15,8 @@ use crate::client::Client;
 
 /// How long the command watches a group that it has told to go on.
 const RESUME_LIMIT: Duration = Duration::from_secs(120);
+const REVIEW: &str = "After a forced recovery, Harrowgate is closed to banks and legs. Redo any token rotation, \
+    freeze or change of confirmers that was lost, and then run `kestrel operator reopen`.";
 const POLL: Duration = Duration::from_millis(200);
 
 /// Shows what every reachable node knows, and with `force` lets each halted group go on.
@@ -37,6 +39,9 @@ pub async fn running_replicas(cluster: Cluster, force: bool) -> anyhow::Result<(
         println!("\nThe {role} group has halted.");
         print_replicas(group, &statuses);
         println!("{}", risk(group).join("\n"));
+        if *role == Role::Ledger {
+            println!("{REVIEW}");
+        }
     }
     if let Some((role, _)) = halted.iter().find(|(_, group)| !group.can_go_on()) {
         bail!(
@@ -155,6 +160,9 @@ pub fn stopped_replica(config: &Config, force: bool) -> anyhow::Result<()> {
              WARNING: --force gives up for good whatever only other replicas held, even if a wallet \
              or a bank was told that it was final. If a majority's disks can be brought back, do that."
         );
+    }
+    if *role == Role::Ledger {
+        println!("{REVIEW}");
     }
     Ok(())
 }

@@ -4,14 +4,16 @@ use std::fs;
 
 use alloy_primitives::{Address, U256};
 use kestrel::{client::Client, wallet::DEV_KEYS};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{
-    harness::{Devnet, coins, kestrel, pay},
+    harness::{Devnet, coins, eventually, kestrel, outcome, pay},
     hosts::{Hosts, REPLICAS, WORKERS},
+    restoring::{ask, updates},
 };
 
 const PAYEE: Address = Address::repeat_byte(0xaa);
+const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
 
 async fn paid(client: &Client) -> U256 {
     client.rpc("eth_getBalance", json!([PAYEE, "latest"])).await.unwrap()
@@ -52,8 +54,7 @@ async fn the_ledger_is_forced_back_from_its_one_surviving_disk() {
     let recover = ["replica", "recover", "--config", &survivor_config, "--force"];
     net.run(&recover).await.failed_naming(&["a running node is using it"]);
 
-    let ledgers = ["ledger-1", "ledger-2", "ledger-3"];
-    for name in ledgers {
+    for name in LEDGERS {
         net.kill(name).await;
         if name != survivor {
             fs::remove_dir_all(&net.node(name).data_dir).unwrap();
@@ -61,9 +62,95 @@ async fn the_ledger_is_forced_back_from_its_one_surviving_disk() {
     }
     assert!(net.run(&recover[..4]).await.succeeded().contains("Nothing was changed"));
     net.run(&recover).await.succeeded();
-    ledgers.into_iter().for_each(|name| net.restart(name));
+    LEDGERS.into_iter().for_each(|name| net.restart(name));
     pay(&net.client, DEV_KEYS[0], PAYEE).await;
     assert_eq!(paid(&net.client).await, coins(2));
+}
+
+/// Every ledger replica gives this same answer to `token`.
+async fn on_every_replica(client: &Client, token: &str, method: &str) -> Result<Value, Value> {
+    let mut answers = Vec::new();
+    for url in &client.cluster.ledger {
+        let mut cluster = kestrel_node::cluster::Cluster::clone(&client.cluster);
+        cluster.ledger = vec![url.clone()];
+        answers.push(ask(&Client::new(cluster).unwrap(), token, method, json!({})).await);
+    }
+    answers.dedup();
+    assert_eq!(answers.len(), 1, "{answers:#?}");
+    answers.remove(0)
+}
+
+/// Leaves only a disk that lacks an allocation and a token's rotation. `force` starts the group from it.
+async fn banks_can_tell_what_was_lost(force: impl AsyncFnOnce(&mut Devnet)) {
+    let mut net = Devnet::start(&[]).await;
+    let client = net.client.clone();
+    let [leaked, payee] = [0, 1].map(|bank| client.cluster.banks[bank].token.clone());
+    let allocation = client.live_allocation(0, 1, coins(10)).await.unwrap();
+    on_every_replica(&client, &payee, "harrowgate_getBalance").await.unwrap();
+    let kept = updates(&client, &payee, &json!("0x0")).await.unwrap();
+    // With no builder there is no block to lose, and so no follower raises an alarm.
+    let builders: Vec<_> = client.cluster.of_role(kestrel_protocol::Role::Builder).collect();
+    for builder in &builders {
+        net.kill(&builder.name).await;
+    }
+    on_every_replica(&client, &payee, "harrowgate_getBalance").await.unwrap();
+    net.kill(LEDGERS[0]).await;
+    let lost = client.live_allocation(0, 1, coins(1)).await.unwrap();
+    let rotate = ["operator", "rotate-token", "bank-01", "--new-token-file", "token"];
+    net.run(&rotate).await.succeeded();
+    let seen = updates(&client, &payee, &json!("0x0")).await.unwrap();
+    for name in &LEDGERS[1..] {
+        net.kill(name).await;
+        fs::remove_dir_all(&net.node(name).data_dir).unwrap();
+    }
+
+    // The first answer that the leaked token gets, however early it asks.
+    let first = ask(&client, &leaked, "harrowgate_getBalance", json!({}));
+    let (first, ()) = tokio::join!(first, force(&mut net));
+    assert_eq!(first.unwrap_err()["reason"], "closed_for_review");
+    let later = on_every_replica(&client, &leaked, "harrowgate_getBalance").await;
+    assert_eq!(later.unwrap_err()["reason"], "closed_for_review");
+    let says_so = async || net.run(&["status"]).await.stdout.contains("reopen").then_some(());
+    eventually("the status to ask for a review", says_so).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+
+    assert_ne!(client.live_allocation(0, 1, coins(1)).await.unwrap(), lost);
+    let undone = updates(&client, &payee, &seen.last().unwrap()["seq"]).await.unwrap_err();
+    assert_eq!(undone["reason"], "history_restored");
+    assert_eq!(undone["resumeAfter"], kept.last().unwrap()["seq"]);
+    let whole = on_every_replica(&client, &payee, "harrowgate_getUpdates").await.unwrap();
+    let (before, since) = whole["updates"].as_array().unwrap().split_at(kept.len());
+    assert_eq!((before, &since[0]["kind"]), (&kept[..], &json!("restored")));
+    assert!(since.iter().all(|new| seen.iter().all(|old| old["seq"] != new["seq"])));
+
+    builders.iter().for_each(|builder| net.restart(&builder.name));
+    let (leg, _) = client.withdraw(DEV_KEYS[0], allocation, "bank-02", coins(3)).await.unwrap();
+    assert_eq!(outcome(&client, leg).await.status, "finalized");
+    net.run(&["audit"]).await.succeeded();
+}
+
+#[tokio::test]
+async fn banks_can_tell_what_forcing_a_stopped_replica_lost() {
+    banks_can_tell_what_was_lost(async |net| {
+        let config = config(net, LEDGERS[0]);
+        net.run(&["replica", "recover", "--config", &config, "--force"]).await.succeeded();
+        LEDGERS.into_iter().for_each(|name| net.restart(name));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn banks_can_tell_what_forcing_the_running_replicas_lost() {
+    banks_can_tell_what_was_lost(async |net| {
+        LEDGERS.into_iter().for_each(|name| net.restart(name));
+        let all_answer = async || {
+            let shown = net.run(&["replica", "recover"]).await;
+            (shown.code == Some(0) && !shown.stdout.contains("no answer")).then_some(())
+        };
+        eventually("every replica to answer", all_answer).await;
+        net.run(&["replica", "recover", "--force"]).await.succeeded();
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -17,7 +17,12 @@ use crate::{
 };
 
 /// The result, or the `data` of the error.
-async fn ask(client: &Client, token: &str, method: &str, params: Value) -> Result<Value, Value> {
+pub async fn ask(
+    client: &Client,
+    token: &str,
+    method: &str,
+    params: Value,
+) -> Result<Value, Value> {
     let answer = async || match client.ledger(token, method, params.clone()).await {
         Ok(result) => Some(Ok(result)),
         Err(ClientError::Refused(error)) => Some(Err(error.data)),
@@ -26,7 +31,7 @@ async fn ask(client: &Client, token: &str, method: &str, params: Value) -> Resul
     eventually(method, answer).await
 }
 
-async fn updates(client: &Client, token: &str, after: &Value) -> Result<Vec<Value>, Value> {
+pub async fn updates(client: &Client, token: &str, after: &Value) -> Result<Vec<Value>, Value> {
     let page = ask(client, token, "harrowgate_getUpdates", json!({ "after": after })).await?;
     Ok(page["updates"].as_array().unwrap().clone())
 }

@@ -15,7 +15,7 @@ pub enum Error {
     #[error(transparent)]
     Refused(#[from] CommandError),
     #[error(
-        "{field}: Harrowgate has been restored from a backup, which undid that update. Discard \
+        "{field}: Harrowgate has been restored or recovered, which undid that update. Discard \
          everything past number {0}, and resume with {field} = {0:#x}",
         undone.resume_after
     )]

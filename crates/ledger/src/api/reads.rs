@@ -143,6 +143,7 @@ impl Api {
             let last = numbering.number(recent.last).into();
             let updates = recent.read(limit, view);
             render(&views::UpdatePage {
+                base: Some(numbering.base()).filter(|base| *base > 0).map(Into::into),
                 updates: views::updates(party, &numbering, after, &updates, genesis_config),
                 last,
             })

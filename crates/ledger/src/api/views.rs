@@ -215,6 +215,9 @@ pub fn commit(submission: &Submission) -> CommitView<'_> {
 pub struct UpdatePage<'a> {
     pub updates: Vec<UpdateView<'a>>,
     pub last: Quantity,
+    /// Once the numbers have jumped: the one after which they have no gaps.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub base: Option<Quantity>,
 }
 
 #[serde_with::skip_serializing_none]

@@ -167,8 +167,8 @@ impl Machine for Ledger {
         }
     }
 
-    fn begin_generation(&mut self, generation: u64, tables: &mut dyn Tables) {
-        self.go_on_in(generation, tables);
+    fn go_on_by_force(&mut self, generation: Option<u64>, unix_s: u64, tables: &mut dyn Tables) {
+        self.go_on_in(generation.unwrap_or(self.v2.generation), unix_s, tables);
     }
 
     fn would_checkpoint_slowly(&self) -> bool {

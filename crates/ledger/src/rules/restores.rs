@@ -1,39 +1,53 @@
-//! What the ledger does once it has been restored from a backup.
+//! What the ledger does once it has been restored from a backup, or recovered by force.
 //!
-//! Clients may have seen anything that came after the backup, and nobody knows how much that was. So
-//! every number that they are given jumps to a range that belongs to the new generation. And since
-//! tokens and freezes are back to what they were, nothing that needs a bank's consent can happen until
-//! the operator has reviewed them and reopened the ledger.
+//! Clients may have seen anything that came after the state that it goes on from, and nobody knows how
+//! much that was. So every number that they are given jumps: after a restore to the new generation's
+//! range, and after a recovery to where the present second begins in that range. And since tokens and
+//! freezes may be back to what they were, nothing that needs a bank's consent can happen until the
+//! operator has reviewed them and reopened the ledger.
 
 use kestrel_raft::Tables;
 use serde::{Deserialize, Serialize};
 
 use super::{About, Kind, Ledger, Party, sources::Changes};
 
-/// Generation `g` numbers a party's updates from `g` times this, plus one. It lasts 49 years at 64,000
-/// updates a second, and the first nine generations fit a spreadsheet's 15 digits.
+/// Generation `g` numbers a party's updates from `g` times this, plus one. It lasts 49 years at
+/// [`NUMBERS_PER_SECOND`], and the first nine generations fit a spreadsheet's 15 digits.
 pub const NUMBERS_PER_GENERATION: u64 = 100_000_000_000_000;
-/// More cuts of the hold list, and more changes to the sources, than lost replicas can have made.
-const FEED_STEP: u64 = 1 << 40;
-/// Leaves each generation room for 256 such steps.
-const FEED_STEPS_PER_GENERATION: u64 = FEED_STEP << 8;
+/// More updates of one party, and more allocations, than a chain keeps up for each second of its life.
+const NUMBERS_PER_SECOND: u64 = 64_000;
+/// Leaves a generation room for 200 jumps that the clock cannot be trusted for.
+const LAST_SECOND: u64 = 1_500_000_000;
+const BLIND_JUMP: u64 = 20_000_000_000;
+/// How far the clock of a recovery may be ahead of the ledger's, and still be trusted afterwards.
+const CLOCK_SLACK_S: u64 = 60;
+/// The hold list's epoch and the sources' version jump this many times as far as the numbers.
+const FEED_STEPS_PER_NUMBER: u64 = 8;
 
-/// The restores that this history has been through.
+/// The restores and forced recoveries that this history has been through.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Restores {
-    /// Each one's generation, and how many updates it kept of each party, by [`Party::index`].
-    kept: Vec<(u64, Vec<u64>)>,
+    /// Each one, and how many updates it kept of each party, by [`Party::index`].
+    kept: Vec<(Jump, Vec<u64>)>,
     is_closed: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Jump {
+    /// The updates that follow are numbered from this, plus one.
+    base: u64,
+    /// Numbers between this and `base` may come from another jump, which was itself undone.
+    foreign_after: u64,
 }
 
 /// Maps a party's updates, which are stored at places 1, 2, 3, …, to the numbers that clients see.
 #[derive(Clone, Debug)]
 pub struct Numbering {
-    /// Each generation, from 0, and how many updates came before its first.
-    starts: Vec<(u64, u64)>,
+    /// The chain's start and then each jump, with how many updates came before it.
+    starts: Vec<(Jump, u64)>,
 }
 
-/// A client has seen an update that a restore undid.
+/// A client has seen an update that a restore or a recovery undid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Undone {
     /// The last number up to which the client's updates are known to stand.
@@ -44,40 +58,39 @@ pub struct Undone {
 impl Numbering {
     pub fn number(&self, place: u64) -> u64 {
         let start = self.starts.iter().rfind(|(_, before)| *before < place);
-        start.map_or(0, |(generation, before)| first_number(*generation) + (place - before))
+        start.map_or(0, |(jump, before)| jump.base + (place - before))
+    }
+
+    /// The numbers after this one have no gaps.
+    pub fn base(&self) -> u64 {
+        self.starts.last().map_or(0, |(jump, _)| jump.base)
     }
 
     /// The place of the update with this number, which may be yet to come.
     pub fn place(&self, number: u64) -> Result<u64, Undone> {
-        let (generation, _) = *self.starts.last().expect("generation 0 is always there");
-        let theirs = (number / NUMBERS_PER_GENERATION).min(generation);
-        // A generation that this history does not descend from may have left it at any point.
-        let index = self.starts.iter().position(|(generation, _)| *generation == theirs);
-        let index = index.ok_or(Undone { resume_after: 0, generation })?;
-        let place = self.starts[index].1.saturating_add(number - first_number(theirs));
+        let index = self.starts.iter().rposition(|(jump, _)| jump.base <= number).unwrap_or(0);
+        let (jump, before) = self.starts[index];
+        let place = before.saturating_add(number - jump.base);
         match self.starts.get(index + 1) {
-            Some(&(_, kept)) if place > kept => {
-                Err(Undone { resume_after: self.number(kept), generation })
-            }
+            Some(&(next, kept)) if place > kept => Err(Undone {
+                // A history that this one does not descend from may have left it at any point.
+                resume_after: if number > next.foreign_after { 0 } else { self.number(kept) },
+                generation: self.base() / NUMBERS_PER_GENERATION,
+            }),
             _ => Ok(place),
         }
     }
 }
 
-fn first_number(generation: u64) -> u64 {
-    generation.saturating_mul(NUMBERS_PER_GENERATION)
-}
-
 impl Ledger {
     pub fn numbering(&self, party: Party) -> Numbering {
-        let restores =
-            self.v2.restores.kept.iter().map(|(generation, kept)| {
-                (*generation, kept.get(party.index()).copied().unwrap_or(0))
-            });
-        Numbering { starts: [(0, 0)].into_iter().chain(restores).collect() }
+        let jumps = self.v2.restores.kept.iter();
+        let jumps =
+            jumps.map(|(jump, kept)| (*jump, kept.get(party.index()).copied().unwrap_or(0)));
+        Numbering { starts: [Default::default()].into_iter().chain(jumps).collect() }
     }
 
-    /// Whether banks' tokens and legs wait for the operator's review of a restore.
+    /// Whether banks' tokens and legs wait for the operator's review of a restore or a recovery.
     pub fn is_closed(&self) -> bool {
         self.v2.restores.is_closed
     }
@@ -93,29 +106,52 @@ impl Ledger {
 
     /// Goes on from tables that may lack the end of what followers and clients have seen. That is
     /// after a restore if the generation is new, and otherwise after a forced recovery.
-    pub(super) fn go_on_in(&mut self, generation: u64, tables: &mut dyn Tables) {
-        if generation > self.v2.generation {
-            self.restore(generation, tables);
-        }
+    pub(super) fn go_on_in(&mut self, generation: u64, unix_s: u64, tables: &mut dyn Tables) {
+        let base = match generation > self.v2.generation {
+            true => generation.saturating_mul(NUMBERS_PER_GENERATION),
+            false => self.base_after_recovery(unix_s),
+        };
+        let jump = Jump { base, foreign_after: self.base_at(self.root.now_ms / 1000) };
+        self.v2.generation = self.v2.generation.max(generation);
+        self.close_for_review(jump, tables);
         // Followers ignore a list of a lower epoch, and builders resume their copy by its version.
-        let floor = generation.saturating_mul(FEED_STEPS_PER_GENERATION);
-        let beyond = |count: u64| count.max(floor).saturating_add(FEED_STEP);
+        let beyond = |count: u64| (count + 1).max(base.saturating_mul(FEED_STEPS_PER_NUMBER));
         self.list.root.epoch = beyond(self.list.root.epoch);
         self.book.changes = Changes::starting_at(beyond(self.book.changes.version()));
     }
 
-    fn restore(&mut self, generation: u64, tables: &mut dyn Tables) {
-        // This comes first, so that whatever else the restore causes has the new numbers.
+    /// A number that no history of this generation had reached by the end of that second.
+    fn base_at(&self, unix_s: u64) -> u64 {
+        let age_s = unix_s.saturating_sub(self.genesis_config.params.created_ms / 1000) + 1;
+        let start = self.v2.generation.saturating_mul(NUMBERS_PER_GENERATION);
+        start.saturating_add(age_s.min(LAST_SECOND) * NUMBERS_PER_SECOND)
+    }
+
+    /// Only the time is beyond what was lost, since that may include other recoveries.
+    fn base_after_recovery(&self, unix_s: u64) -> u64 {
+        let last = |party: Party| self.numbering(party).number(self.feeds[party.index()].last());
+        let used =
+            self.genesis_config.parties().map(last).fold(self.root.allocations_made, u64::max);
+        let own_s = self.root.now_ms / 1000;
+        let base = self.base_at(unix_s.max(own_s));
+        // Otherwise an earlier recovery's clock was ahead, and the time has yet to catch up.
+        let is_beyond = used < base.min(self.base_at(own_s + CLOCK_SLACK_S));
+        if is_beyond { base } else { base.max(used.saturating_add(BLIND_JUMP)) }
+    }
+
+    fn close_for_review(&mut self, jump: Jump, tables: &mut dyn Tables) {
+        // This comes first, so that whatever else the jump causes has the new numbers.
         let parties: Vec<_> = self.genesis_config.parties().collect();
         let kept: Vec<_> = self.feeds.iter().map(|feed| feed.last()).collect();
+        let (generation, block) = (self.v2.generation, self.root.record.number);
         for party in parties {
             let previous = self.numbering(party).number(kept[party.index()]);
-            let about = About::Restore { generation, previous, block: self.root.record.number };
+            let about = About::Restore { generation, previous, block };
             self.tell(party, Kind::Restored, 0, about, tables);
         }
-        self.v2.restores.kept.push((generation, kept));
-        (self.v2.generation, self.v2.restores.is_closed) = (generation, true);
-        self.root.allocations_made = self.root.allocations_made.max(first_number(generation));
+        self.v2.restores.kept.push((jump, kept));
+        self.v2.restores.is_closed = true;
+        self.root.allocations_made = self.root.allocations_made.max(jump.base);
 
         if self.v1.is_some() {
             self.leave_v1(tables);
@@ -132,7 +168,9 @@ mod tests {
 
     /// Generation 2 kept five updates, and generation 3 kept three more.
     fn twice_restored() -> Numbering {
-        Numbering { starts: vec![(0, 0), (2, 5), (3, 8)] }
+        let jump = |base, foreign_after| Jump { base, foreign_after };
+        let restores = [(jump(2 * STEP, 900), 5), (jump(3 * STEP, 2 * STEP + 900), 8)];
+        Numbering { starts: [Default::default()].into_iter().chain(restores).collect() }
     }
 
     #[test]
@@ -146,7 +184,7 @@ mod tests {
 
     #[test]
     fn a_number_that_was_undone_says_how_far_back_the_client_must_go() {
-        let undone = [(6, 5), (STEP - 1, 5), (STEP + 1, 0), (2 * STEP + 4, 2 * STEP + 3)];
+        let undone = [(6, 5), (900, 5), (901, 0), (STEP + 1, 0), (2 * STEP + 4, 2 * STEP + 3)];
         for (number, resume_after) in undone {
             assert_eq!(twice_restored().place(number), Err(Undone { resume_after, generation: 3 }));
         }

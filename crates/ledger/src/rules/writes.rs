@@ -130,7 +130,7 @@ pub enum CommandError {
     #[error("no builder of this name is barred")]
     NotBarred,
     #[error(
-        "Harrowgate has been restored from a backup, and is closed until its operator has reviewed it"
+        "Harrowgate has been restored or recovered, and is closed until its operator has reviewed it"
     )]
     ClosedForReview,
 }

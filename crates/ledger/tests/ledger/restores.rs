@@ -1,4 +1,4 @@
-//! A ledger that is restored from a backup, in memory.
+//! A ledger that is restored from a backup or recovered by force, in memory.
 
 use kestrel_ledger::rules::{
     Command, CommandError, Edit, Kind, NUMBERS_PER_GENERATION, Party, State,
@@ -12,7 +12,7 @@ use crate::{
 };
 
 fn begin(world: &mut World, generation: u64) {
-    world.ledger.begin_generation(generation, &mut world.tables);
+    world.ledger.go_on_by_force(Some(generation), 0, &mut world.tables);
     world.reload();
     world.execute(Command::Tick);
 }
@@ -69,14 +69,49 @@ fn no_number_or_id_from_after_the_backup_is_given_out_again() {
     assert!(ids[0] != ids[1] && ids[1] != ids[2] && ids[0] != ids[2]);
 }
 
-#[test]
-fn a_forced_recovery_keeps_the_holds_and_stays_open_but_outruns_the_lost_replicas() {
-    let mut world = World::new();
-    let id = world.live(100, None);
-    world.hold(&[leg(1, id, 10)]).unwrap();
-    let (epoch, tip) = world.ledger.holds_tip();
-    world.ledger.begin_generation(0, &mut world.tables);
+/// Recovers `world` so many seconds from now. Returns the first new number, the hold list's epoch, the
+/// sources' version, and the ID of the next allocation.
+fn recover(world: &mut World, after_s: u64) -> (u64, u64, u64, alloy_primitives::B256) {
+    let unix_s = world.ledger.heartbeat().time_ms / 1000 + after_s;
+    world.ledger.go_on_by_force(None, unix_s, &mut world.tables);
     world.reload();
-    assert!(world.ledger.holds_tip().0 > epoch + 1_000_000 && !world.ledger.is_closed());
-    assert_eq!(world.ledger.holds_tip().1, tip);
+    assert!(world.ledger.is_closed() && world.ledger.held_count() == 0);
+    let (epoch, version) = (world.ledger.holds_tip().0, world.ledger.sources_version());
+    world.execute(Command::Reopen { generation: 0 });
+    let offer = world.offer(5, None);
+    let id = made(world.write(BANKS[0], offer).unwrap()).0;
+    (world.ledger.numbering(Party::Operator).base() + 1, epoch, version, id)
+}
+
+#[test]
+fn a_forced_recovery_outruns_what_was_lost_even_if_that_was_a_recovery() {
+    let mut disk = World::new();
+    let id = disk.live(100, None);
+    disk.hold(&[leg(1, id, 10)]).unwrap();
+    let mut world = disk.clone();
+    let (lost, kept) = (recover(&mut disk.clone(), 10), recover(&mut world, 20));
+    assert!(lost.0 > 500_000 && lost.1 > 500_000 && lost.2 > 500_000);
+    assert!(kept.0 > lost.0 + 500_000 && kept.1 > lost.1 + 500_000 && kept.2 > lost.2 + 500_000);
+    assert_ne!(kept.3, lost.3);
+
+    let owner = Party::Bank(disk.bank(BANKS[0]));
+    let last = disk.updates(owner, 0).len() as u64;
+    let resume = |number| world.ledger.numbering(owner).place(number).map_err(|e| e.resume_after);
+    assert_eq!(
+        [last, last + 1, lost.0, kept.0].map(resume),
+        [Ok(last), Err(last), Err(0), Ok(last + 1)]
+    );
+}
+
+#[test]
+fn numbers_still_jump_within_their_generation_after_a_recovery_whose_clock_was_far_ahead() {
+    for ahead_s in [86_400, 1 << 40] {
+        let mut world = World::new();
+        let id = world.live(100, None);
+        let [first, second] = [ahead_s, ahead_s + 1].map(|after_s| {
+            world.hold(&[leg(1, id, 10)]).unwrap();
+            recover(&mut world, after_s).0
+        });
+        assert!(first + 1_000_000_000 < second && second < NUMBERS_PER_GENERATION);
+    }
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Holding;
 use crate::{
-    Machine, Replica,
+    Machine, Replica, forced,
     quorum::round::Roll,
     rejoin::BootId,
     types::{LogId, Vote, member_id},
@@ -21,7 +21,6 @@ use crate::{
 };
 
 const LIMIT: Duration = Duration::from_secs(3);
-const DAY_S: u64 = 24 * 60 * 60;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Inspect;
@@ -141,9 +140,7 @@ impl GroupSurvey {
     /// Gives up whatever the replicas that answered do not hold. It can be repeated.
     pub async fn go_on(&self, net: &Net) -> Result<(), CallError> {
         // The absent may have won terms that nobody here knows of, and no log ID may be used twice.
-        // No group has had an election every second. A forced recovery takes today's time, and wins.
-        let yesterday = (kestrel_net::unix_ms() / 1000).saturating_sub(DAY_S);
-        let term = self.present().map(|(_, replica)| replica.term + 1).fold(yesterday, u64::max);
+        let term = forced::term(self.present().map(|(_, replica)| replica.term).fold(0, u64::max));
         let present = self.present().map(|(name, replica)| (member_id(name), replica.boot));
         let order = GoOn { present: present.collect(), term };
         let tell = async |(name, _)| net.peer(name).call(&order, LIMIT).await;

@@ -74,7 +74,7 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         new_token_file: PathBuf,
     },
-    /// After a restore, let banks and legs in again. First redo every token rotation, freeze and
+    /// After a restore or a forced recovery, let banks and legs in again. First redo every token rotation, freeze and
     /// change of confirmers that came after the backup. It needs --cluster, for the operator's certificate
     Reopen,
     /// Print commits and the operator's own changes, in order and without gaps
