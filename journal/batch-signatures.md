@@ -61,7 +61,7 @@ lower rate. Signatures also left that pool, where a thread waiting in a seal cou
 
 ## Are our own buckets worth keeping?
 
-A reviewer asked for the library's sum in their place, and the bar was that it cost under 10% more. The same benchmark, built both ways and
+We would have used the library's sum in their place if it cost under 10% more. The same benchmark, built both ways and
 run side by side twice, at a load of 6 to 10. Measured, in µs a transaction for the whole check:
 
 | Batch | 512 | 2,048 | 16,384 |

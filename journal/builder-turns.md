@@ -6,7 +6,7 @@ Since protocol version 2, the lead is the builder that wrote the end of [the hol
 
 With fixed ranks, a dead first builder costs a stagger on every block for as long as it is dead, and,
 worse, nobody asks for holds between cuts, so `refusing` takes up to 2 s. An election would fix that
-and bring back the lease that the design avoids.
+and bring back the lease that builders do without.
 
 Instead rank is the distance round the ring from whoever proposed the tip, which every builder reads
 from the log. The builder that steps in is first from then on. Being wrong about it costs only

@@ -1,0 +1,156 @@
+# The journal
+
+Each entry records one design decision: the problem, the options, what was measured and what failed. An entry describes the product as it was
+when the entry was written, sometimes in older words. [The manual](../README.md#documentation) describes it as it is.
+
+The last column names the later entry that overturned a decision. Where only a part was overturned, it says which.
+
+| In older entries | Now |
+| --- | --- |
+| The door | Admission, and the validation of a transaction |
+| A draft | The pending block |
+| Parked | Queued |
+| Rehearsal | Speculative execution |
+| The tap | The fault injector |
+
+## Legs and the hold list
+
+| Entry | Decision | Overturned by |
+| --- | --- | --- |
+| [first-decisions](first-decisions.md) | The log stamps and cuts, builders have no leader, legs are held before the proof, and a hash has one outcome. | Signed denials: [hold-list](hold-list.md). The gateway's check of every ID: [gateway-table](gateway-table.md). The rule for restarts: [bad-disk-rule](bad-disk-rule.md) |
+| [leg-policies](leg-policies.md) | Hold each leg, instead of rebuilding blocks or capping the legs in flight. | |
+| [holds-and-edits](holds-and-edits.md) | An edit that waits is three fields of its allocation, not a queue. | How holds are keyed and when they end: [hold-list](hold-list.md) |
+| [denials-in-the-log](denials-in-the-log.md) | Execute as if every leg were held, and rewind when a denial arrives in the log. | [hold-list](hold-list.md) |
+| [pacing-the-draft](pacing-the-draft.md) | Under load, delay execution so that denials arrive before their transactions. | [hold-list](hold-list.md) |
+| [cheap-rewinds](cheap-rewinds.md) | Keep rewound transactions as speculations, so that running them again is cheap. | [hold-list](hold-list.md), [executor-interface](executor-interface.md) |
+| [hold-list](hold-list.md) | Harrowgate judges legs in the order of execution, on one hash-chained list that every node follows. | |
+| [the-builders-copy](the-builders-copy.md) | A builder predicts Harrowgate's answers from its own copy of the book. | |
+| [waiting-for-the-builder](waiting-for-the-builder.md) | After a wrong prediction, banks' edits queue briefly until the builder has caught up. | |
+| [feeds-from-harrowgate](feeds-from-harrowgate.md) | Harrowgate streams the hold list to every follower, and its open allocations to builders. | |
+| [ledger-commit-stall](ledger-commit-stall.md) | Keep the work of a large commit out of the way of banks' edits. | |
+| [gateway-table](gateway-table.md) | The gateway remembers 65,536 IDs, and Harrowgate denies any older repeat. | |
+| [what-an-estimate-reveals](what-an-estimate-reveals.md) | An estimate shows neither a balance nor a freeze, unless the owner opts in. | |
+
+## The chain's rules
+
+| Entry | Decision | Overturned by |
+| --- | --- | --- |
+| [block-rules](block-rules.md) | A block is full by its own state, early nonces queue under one bound, and burning cash is refused. | Timestamps and empty blocks: [block-timestamps](block-timestamps.md). Senders' gas budgets: [deferring-heavy-work](deferring-heavy-work.md) |
+| [block-timestamps](block-timestamps.md) | A block's time comes from its end, and every interval has a block. | |
+| [base-fee](base-fee.md) | The base fee is 7 wei, and what it burns goes to the operator. | |
+| [tombstones](tombstones.md) | A refusal leaves a tombstone until its nonce is spent, so that no copy can run. | |
+| [metering-work](metering-work.md) | Count work in measured time, since gas does not measure it. | |
+| [deferring-heavy-work](deferring-heavy-work.md) | Heavy transactions wait for the start of the next block, so payments do not wait for them. | |
+
+## Builders and provers
+
+| Entry | Decision | Overturned by |
+| --- | --- | --- |
+| [builder-turns](builder-turns.md) | Builders take turns with no election, and provers announce their own work. | Who leads: [hold-list](hold-list.md). When to seal: [naming-ends](naming-ends.md) |
+| [naming-ends](naming-ends.md) | A builder names a block's end when it opens, by when it expects a free prover. | |
+| [sealing-first](sealing-first.md) | Other nodes let the lead builder seal a large block first. | |
+| [provers-per-block](provers-per-block.md) | Prove each block twice while provers are spare. | |
+| [keeping-track-of-provers](keeping-track-of-provers.md) | Give a block its second prover as soon as one is spare, and ask silent provers what they are doing. | |
+
+## Execution and state
+
+| Entry | Decision | Overturned by |
+| --- | --- | --- |
+| [executor-interface](executor-interface.md) | The rules run over one interface, with a serial executor as the reference. | |
+| [execution-speed](execution-speed.md) | Where execution's time goes, and why reading ahead was first left out. | Reading ahead: [rate-on-dedicated-machines](rate-on-dedicated-machines.md) |
+| [rehearsing-transactions](rehearsing-transactions.md) | Other threads execute transactions speculatively for the one that executes the chain. | Its structure: [executor-interface](executor-interface.md) |
+| [state-trie](state-trie.md) | State is a copy-on-write trie, whose versions share nodes. | |
+| [batch-signatures](batch-signatures.md) | Verifiers check signatures in batches, against the keys in the log. | |
+| [sender-recovery](sender-recovery.md) | An rpc node recovers eight senders at once, and falls back to the library. | |
+| [fresh-memory](fresh-memory.md) | Keep memory touched and ready, since fresh pages slowed a run's first blocks. | |
+
+## Replication
+
+| Entry | Decision | Overturned by |
+| --- | --- | --- |
+| [replication-layer](replication-layer.md) | Both groups share one replication layer, with their state in checkpointed tables. | Copies: [copying-a-replica](copying-a-replica.md). Elections: [slow-leaders](slow-leaders.md) |
+| [old-disk-rule](old-disk-rule.md) | A restarted replica counts only after it has rejoined, which survives one bad disk. | [bad-disk-rule](bad-disk-rule.md) |
+| [bad-disk-rule](bad-disk-rule.md) | A quorum is a majority that vouches for its disks, or else every voter. | |
+| [going-on-after-a-halt](going-on-after-a-halt.md) | One command lets a halted group go on with its running replicas. | |
+| [bootstrapping-once](bootstrapping-once.md) | Only an operator starts a chain from genesis, and only once. | |
+| [restores-that-show](restores-that-show.md) | A restore raises a generation, never reuses a number, and stays closed for review. | |
+| [copying-a-replica](copying-a-replica.md) | A replica that is far behind copies files, not rows. | |
+| [failed-syncs-and-copies](failed-syncs-and-copies.md) | A start trusts nothing in the page cache, and serving a copy never stops its source. | |
+| [holes-in-the-tables](holes-in-the-tables.md) | Marks in the tables reveal writes that a damaged journal has lost. | |
+| [what-the-stores-assume](what-the-stores-assume.md) | What replication assumed of its libraries, and what they really do. | Half-written records: [failed-syncs-and-copies](failed-syncs-and-copies.md) |
+| [group-clock](group-clock.md) | A group's time runs on monotonic clocks, and slews towards a majority's wall clocks. | |
+| [slow-leaders](slow-leaders.md) | Replicas compare each other, and a majority deserts a slow leader. | |
+| [a-late-replica](a-late-replica.md) | A replica that is later than its own best serves feeds only as a last resort. | It now compares itself with its peers: [slow-leaders](slow-leaders.md) |
+| [finding-the-leader](finding-the-leader.md) | A caller tries other replicas beside a silent leader, and knows whether its call was sent. | A budget for those calls: [health-and-hedges](health-and-hedges.md) |
+| [cost-of-an-entry](cost-of-an-entry.md) | What a Raft entry costs, and how that cost and the tail of an answer were cut. | |
+| [tail-of-an-answer](tail-of-an-answer.md) | The tail of an answer came from threads waking together, not from the disk. | |
+| [rows-with-random-keys](rows-with-random-keys.md) | Rows with random keys gather in a buffer before they are sorted into a table. | For the log: [log-without-an-index](log-without-an-index.md) |
+| [bytes-written](bytes-written.md) | Write fewer bytes, since Raft's syncs queue behind them. | For the log: [segment-files](segment-files.md) |
+| [ledger-leaving-version-1](ledger-leaving-version-1.md) | The ledger applies old entries exactly as 0.1.0 did, until an upgrade entry. | |
+
+## The log and its followers
+
+| Entry | Decision | Overturned by |
+| --- | --- | --- |
+| [log-cuts](log-cuts.md) | The log cuts only while it owes a block, so an idle chain makes none. | [log-without-an-index](log-without-an-index.md), [block-timestamps](block-timestamps.md). Its clock: [group-clock](group-clock.md) |
+| [log-hash-index](log-hash-index.md) | The log takes each hash once, and only its leader reads the index. | [log-without-an-index](log-without-an-index.md), [tombstones](tombstones.md) |
+| [log-without-an-index](log-without-an-index.md) | The log takes any number of copies and cuts for ever; old entries keep their old rules. | |
+| [segment-files](segment-files.md) | Records lie in compressed batches, in segment files that are written when entries apply. | |
+| [retention](retention.md) | A segment is dropped only when the archive is known to hold it. | |
+| [fan-out](fan-out.md) | In a large cluster, one level of rpc nodes relays the feeds. | Trust in relays: [signed-feeds](signed-feeds.md) |
+| [signed-feeds](signed-feeds.md) | A follower takes nothing from a relay that its source did not sign. | |
+| [checkpoints](checkpoints.md) | Followers restart from their own checkpoints, and join from a peer's snapshot. | |
+| [followers-and-lost-history](followers-and-lost-history.md) | A follower keeps checking that both groups still have what it has read. | |
+| [execute-or-receive](execute-or-receive.md) | An rpc node executes the chain itself, instead of receiving results. | |
+| [health-and-hedges](health-and-hedges.md) | A node that is behind or stuck is not ready, and hedged calls have a budget. | |
+
+## Wallets and the public ports
+
+| Entry | Decision | Overturned by |
+| --- | --- | --- |
+| [what-a-send-promises](what-a-send-promises.md) | Every error of a send but "in doubt" means "not accepted". | How a node knows: [first-outcomes](first-outcomes.md). Two answers: [repeated-sends](repeated-sends.md) |
+| [first-outcomes](first-outcomes.md) | An rpc node reports only a hash's first outcome, with no index in the log. | |
+| [repeated-sends](repeated-sends.md) | A quick repeat of a send gets `already known`, not its hash. | |
+| [paying-once](paying-once.md) | A payment keeps its nonce until every copy is finally refused. | |
+| [reads-that-never-go-back](reads-that-never-go-back.md) | A read waits for a shared check of Harrowgate's head, or is marked stale. | |
+| [estimates-that-hold](estimates-that-hold.md) | An estimate applies the chain's own rules, and covers inner calls and the next block. | |
+| [suggested-prices](suggested-prices.md) | Suggested prices change with time, so a payment that is signed again has a new hash. | |
+| [rpc-reads-and-the-driver](rpc-reads-and-the-driver.md) | Reads are served without holding up the thread that executes. | Hashes in a gap of the history: [first-outcomes](first-outcomes.md) |
+| [rpc-cost](rpc-cost.md) | Where an rpc node's time goes, and which savings were kept. | |
+| [closing-the-door](closing-the-door.md) | Under overload, admission turns away a growing share of sends. | Resting after a rewind: [hold-list](hold-list.md) |
+| [turned-away-under-faults](turned-away-under-faults.md) | Why wallets were turned away or refused after faults, and which of that was right. | |
+| [backlog-of-resends](backlog-of-resends.md) | Banks take turns, and the newest request goes first once the line is stale. | Now part of [one-admission-layer](one-admission-layer.md) |
+| [one-party-against-the-rest](one-party-against-the-rest.md) | What one wallet or bank could take from the others for free. | Holds: [hold-list](hold-list.md). Gas budgets: [metering-work](metering-work.md). Replies and floods: [one-admission-layer](one-admission-layer.md), [refusals-as-debts](refusals-as-debts.md) |
+| [one-admission-layer](one-admission-layer.md) | One layer shares every public port between its clients. | |
+| [refusals-as-debts](refusals-as-debts.md) | A sender owes for its refused bytes, and backs off before the log stores more. | |
+
+## Operating
+
+| Entry | Decision | Overturned by |
+| --- | --- | --- |
+| [devnet-processes](devnet-processes.md) | How a devnet runs a thousand processes on one machine, on ports that stay free. | |
+| [audit-and-page](audit-and-page.md) | The audit counts for itself and reconciles two records, and the page stays cheap. | |
+| [slow-commands](slow-commands.md) | Which commands are slowest, and why the audit keeps its own check of signatures. | |
+
+## Testing
+
+| Entry | Decision | Overturned by |
+| --- | --- | --- |
+| [simulation](simulation.md) | One seeded simulation drives the real state machines. | Its wallets and checks: [simulating-the-hold-list](simulating-the-hold-list.md) |
+| [simulating-the-hold-list](simulating-the-hold-list.md) | The simulation plays contract-made legs, liars and forgers. | |
+| [faults-on-processes](faults-on-processes.md) | Links are cut inside the node, with no need for root. | [fault-injector](fault-injector.md) |
+| [fault-injector](fault-injector.md) | One injector makes bad links, bad syncs, wrong clocks and power cuts. | |
+| [independent-check](independent-check.md) | A check that knows only the documents and the public interfaces, and what it found. | |
+| [independent-check-of-version-2](independent-check-of-version-2.md) | What that check needed for protocol version 2, and found there. | |
+| [load-generator](load-generator.md) | The generator is cheap enough to share a machine with the cluster. | |
+| [checking-contract-legs](checking-contract-legs.md) | The bench plays and checks legs whose terms depend on execution. | |
+
+## Measurements
+
+| Entry | Decision | Overturned by |
+| --- | --- | --- |
+| [baseline](baseline.md) | The first complete version, against which later ones are timed. | |
+| [figures-over-time](figures-over-time.md) | Earlier figures, commit by commit. | |
+| [fifty-thousand-on-one-machine](fifty-thousand-on-one-machine.md) | Why 50,000 transactions a second were first missed on one machine. | The design that it proposed: [hold-list](hold-list.md) |
+| [rate-on-dedicated-machines](rate-on-dedicated-machines.md) | With a machine for each node, one executing thread limits the rate. | |
+| [many-machines](many-machines.md) | What only separate machines showed, such as both of a block's proofs at one site. | |
