@@ -72,6 +72,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [old-disk-rule](old-disk-rule.md) | A restarted replica counts only after it has rejoined, which survives one bad disk. | [bad-disk-rule](bad-disk-rule.md) |
 | [bad-disk-rule](bad-disk-rule.md) | A quorum is a majority that vouches for its disks, or else every voter. | |
 | [going-on-after-a-halt](going-on-after-a-halt.md) | One command lets a halted group go on with its running replicas. | |
+| [recoveries-that-show](recoveries-that-show.md) | Banks see a forced recovery of the ledger as they see a restore. | |
 | [bootstrapping-once](bootstrapping-once.md) | Only an operator starts a chain from genesis, and only once. | |
 | [restores-that-show](restores-that-show.md) | A restore raises a generation, never reuses a number, and stays closed for review. | |
 | [copying-a-replica](copying-a-replica.md) | A replica that is far behind copies files, not rows. | |
