@@ -35,10 +35,9 @@ fn steps(input: &Value) -> Vec<(Bytes, Option<Bytes>)> {
 }
 
 #[test]
+#[ignore = "needs the public vectors, whose folder KESTREL_VECTORS names"]
 fn trie_tests_pass() {
-    let Some(folder) = std::env::var_os("KESTREL_VECTORS") else {
-        return eprintln!("skipped: KESTREL_VECTORS is not set");
-    };
+    let folder = std::env::var_os("KESTREL_VECTORS").expect("KESTREL_VECTORS is set");
     for file in FILES {
         let json = std::fs::read(Path::new(&folder).join("TrieTests").join(file)).unwrap();
         let cases: BTreeMap<String, Value> = serde_json::from_slice(&json).unwrap();
