@@ -1,4 +1,4 @@
-//! `kestrel devnet --demo`: the main job, told step by step, through the public APIs.
+//! `kestrel devnet --demo`: a withdrawal and a refusal, told step by step, through the public APIs.
 
 use std::time::{Duration, Instant};
 

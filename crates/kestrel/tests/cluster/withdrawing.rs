@@ -1,4 +1,4 @@
-//! The main job: a wallet sends a transaction and waits until it is final or refused.
+//! A wallet sends a transaction and waits until it is final or refused.
 
 use alloy_primitives::{Address, B256, U256};
 use kestrel::wallet::{DEV_KEYS, address_of};
