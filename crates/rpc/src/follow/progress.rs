@@ -13,6 +13,8 @@ use kestrel_protocol::{Position, ledger::Heartbeat};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::limits::REPEAT_TIME;
+
 /// A feed that has been silent for this long counts as unreachable. It outlasts an election, so
 /// that losing one replica shows no wallet an `unknown`.
 pub const SILENCE: Duration = Duration::from_secs(3);
@@ -105,7 +107,7 @@ impl Progress {
     /// long as a send counts as a repeat. So no client gets two successes within that time.
     pub async fn read_unless_stalled(&self, end: Position, time: Duration) {
         let is_stalled = *self.stalled_at.lock() == Some(*self.read.borrow());
-        if !self.read_to(end, if is_stalled { crate::limits::REPEAT_TIME } else { time }).await {
+        if !self.read_to(end, if is_stalled { REPEAT_TIME } else { time }).await {
             *self.stalled_at.lock() = Some(*self.read.borrow());
         }
     }
@@ -226,16 +228,19 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn sends_stop_waiting_for_a_feed_that_has_stalled_until_it_moves() {
-        use futures::FutureExt;
-        let progress = Progress::new(Position(0));
-        let waits =
-            || progress.read_unless_stalled(Position(9), 60 * SECOND).now_or_never().is_none();
-        assert!(waits());
+    async fn sends_wait_only_the_repeat_time_for_a_feed_that_has_stalled_until_it_moves() {
+        let (progress, hour) = (Progress::new(Position(0)), 3_600 * SECOND);
+        let ends_within = async |limit| {
+            let wait = progress.read_unless_stalled(Position(9), hour);
+            tokio::time::timeout(limit, wait).await.is_ok()
+        };
+        assert!(!ends_within(2 * REPEAT_TIME).await);
         progress.read_unless_stalled(Position(9), Duration::ZERO).await;
-        assert!(!waits());
+        let start = Instant::now();
+        assert!(ends_within(hour / 2).await);
+        assert!(start.elapsed() >= REPEAT_TIME);
         progress.set_read(Position(1));
-        assert!(waits());
+        assert!(!ends_within(2 * REPEAT_TIME).await);
     }
 
     #[test]
