@@ -8,7 +8,7 @@ use alloy_primitives::{Address, B256, Bytes, TxKind, U256};
 use kestrel_chain::testing::unsigned;
 use kestrel_chain::{Block, StateView, token_balance_slot};
 use kestrel_protocol::genesis::BulkWallets;
-use kestrel_protocol::{gateway, payout};
+use kestrel_protocol::{apps, gateway, payout};
 use serde_json::{Value, json};
 
 use crate::harness::{Harness, WALLETS, denials};
@@ -69,6 +69,9 @@ fn accounts(genesis: &Block) -> BTreeMap<Address, Value> {
         gateway::ADDRESS,
         BulkWallets::TOKEN,
         payout::ADDRESS,
+        apps::NFT,
+        apps::BULK_PAYER,
+        apps::PASSKEY,
         WITHDRAWAL_REQUEST_PREDEPLOY_ADDRESS,
         CONSOLIDATION_REQUEST_PREDEPLOY_ADDRESS,
     ];
@@ -82,5 +85,5 @@ fn accounts(genesis: &Block) -> BTreeMap<Address, Value> {
             json!({ "nonce": account.nonce, "balance": account.balance, "code": code, "storage": storage }),
         )
     };
-    wallets.into_iter().chain(contracts).map(describe).collect()
+    wallets.into_iter().chain(contracts).chain(apps::POOLS).map(describe).collect()
 }
