@@ -47,3 +47,7 @@ A rejection would be false, since a lost block can still let it run. It gets -32
 
 **A pending nonce** used to be `nonce too low`, on which a sender moves the payment to the next nonce. It is now `replacement transaction
 underpriced`, the one error that stock clients know for a nonce that is taken and not mined. The rest of the message says that no price will do.
+
+**A send reads its own copy too.** It first waited only for the records before its copy. The independent check then saw two equal sends at one healthy node
+both succeed, 6 ms apart. Reading the code gave one way: the first is answered before the node has read its copy, and so claims nothing, and the second,
+if its call to the log was retried, takes that copy for its own. We did not confirm the retry from the record.

@@ -143,9 +143,10 @@ impl Admission {
         };
         // Those that are turned away share one reading of the log, which starts when one needs it.
         let has_read = self.locator.read_log().map(|end| end.is_ok()).boxed().shared();
-        // Only the log before a copy shows whether it is the first.
-        let last = reached.iter().filter_map(Reached::position).max();
-        self.shared.progress.read_unless_stalled(last.unwrap_or_default(), REPEAT_CHECK_TIME).await;
+        // Only the log before a copy shows whether it is the first. The copy itself must be read
+        // too, or its send could not claim the one success before an equal send that was retried.
+        let end = reached.iter().filter_map(Reached::position).max().map(Position::next);
+        self.shared.progress.read_unless_stalled(end.unwrap_or_default(), REPEAT_CHECK_TIME).await;
         drop(let_in);
 
         let sends = raws.iter().map(|raw| Sending { raw, hash: keccak256(raw), arrived_at: now });
@@ -226,7 +227,10 @@ impl Admission {
         };
         match appended {
             Answer::Accepted(copy) => {
-                self.shared.progress.read_unless_stalled(copy.position, REPEAT_CHECK_TIME).await;
+                self.shared
+                    .progress
+                    .read_unless_stalled(copy.position.next(), REPEAT_CHECK_TIME)
+                    .await;
                 self.accepted(send, copy)
             }
             Answer::Busy => {
