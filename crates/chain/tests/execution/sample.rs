@@ -23,6 +23,8 @@ fn write() {
     });
     let genesis = chain.head.clone();
     let mut traffic = Traffic::new(7, &mut chain);
+    // The specification runs in Python, which would take many minutes over the usual loops.
+    traffic.rounds = &[20, 50, 500, 9_000];
     let mut blocks = Vec::new();
     // The block of 600 takes the transaction trie past its one-byte keys.
     for count in [40; 30].into_iter().chain([0, 0, 600, 1, 40]) {

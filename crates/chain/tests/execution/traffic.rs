@@ -20,6 +20,8 @@ const SHA256_PRECOMPILE: Address = Address::with_last_byte(2);
 
 pub struct Traffic {
     pub rng: StdRng,
+    /// How many rounds a looping transaction may make.
+    pub rounds: &'static [u32],
     probe: Address,
     wallets: Vec<Wallet>,
     sent: Vec<SignedTx>,
@@ -31,6 +33,7 @@ impl Traffic {
         chain.send(WALLETS[0].sign(probe::deploy(0)));
         Self {
             rng: StdRng::seed_from_u64(seed),
+            rounds: &[500, 9_000, 20_000, 300_000],
             probe: WALLETS[0].address.create(0),
             wallets: chain.wallets.clone(),
             sent: Vec::new(),
@@ -130,7 +133,7 @@ impl Traffic {
                 wallet.sign(unsigned(nonce, gateway::ADDRESS.into(), 0, call.abi_encode()))
             }
             20 | 21 => {
-                let rounds = *[500, 9_000, 20_000, 300_000].choose(&mut self.rng).unwrap();
+                let rounds = *self.rounds.choose(&mut self.rng).unwrap();
                 let then = [Then::Stop, Then::Withdraw(allocation), Then::Pay(1, STRANGER)];
                 match then.get(self.rng.random_range(0..4)) {
                     Some(then) => wallet.heavy(nonce, rounds, *then),
