@@ -155,3 +155,4 @@ The last column names the later entry that overturned a decision. Where only a p
 | [fifty-thousand-on-one-machine](fifty-thousand-on-one-machine.md) | Why 50,000 transactions a second were first missed on one machine. | The design that it proposed: [hold-list](hold-list.md) |
 | [rate-on-dedicated-machines](rate-on-dedicated-machines.md) | With a machine for each node, one executing thread limits the rate. | |
 | [many-machines](many-machines.md) | What only separate machines showed, such as both of a block's proofs at one site. | |
+| [floods-and-faults-on-eight-cores](floods-and-faults-on-eight-cores.md) | The first timings of floods and machine faults under version 2, and what they missed. | |

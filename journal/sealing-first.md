@@ -29,3 +29,6 @@ The two quiet runs with the change are 0.2 s better than the two quiet runs in t
 
 **Cost.** Above 10,000 transactions a second, rpc nodes start each block about 0.2 s later. A standby whose lead dies just at a cut starts to seal up to
 0.5 s late. Both are paid on separate machines too, where the wait gains nothing.
+
+**Still open.** In three later alternated runs at the reference load, on a contended host, the p99 until a send is accepted and until an edit is answered was about
+four times that of release 0.1.0, and the ledger used 37 to 70% more CPU. This change does not touch blocks that small, and the cause has not been found.
