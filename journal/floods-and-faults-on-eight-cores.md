@@ -27,3 +27,5 @@ cores to spare before anything can be concluded about the budgets.
 
 **What failed.** These machines hand out ephemeral ports from 16,384, inside the pool that `--base-port 0` draws from. Four clusters did not start, and a half-hour
 run of random faults became invalid after 381 s, when a restarted builder found its port taken. Use a fixed base port on such a machine.
+That run had no violation, but an rpc node had failed to restart in the same way, 9,370 sends were turned away, and the window from 269 s waited 70 s. We did not find out
+whether the lost nodes explain that wait.
