@@ -1,57 +1,196 @@
-//! Times executing and sealing blocks of the reference mix, with no network and no signatures.
-//! Each block is executed as a builder does, with every answer at hand, and as a follower does at
-//! worst, stopping at every leg.
+//! Drives a [`Chain`] with the reference mix, with no network and no signatures.
 //!
-//!     cargo bench -p kestrel-chain --bench execution -- WALLETS TRANSACTIONS_PER_BLOCK
+//!     cargo bench -p kestrel-chain --bench execution -- ROLE WALLETS TX_PER_S SECONDS [paced]
+//!
+//! A `builder` predicts every answer, and hears Harrowgate's a little later. A `follower` executes
+//! as far as the hold list answers, and `reference` is a follower on the reference executor. Each
+//! keeps eight blocks in flight. The log's clock runs at `TX_PER_S`. Records arrive as fast as they
+//! are taken, or with `paced`, on that clock, which shows how long after its cut a block is sealed.
 
-use std::time::Instant;
+use std::collections::VecDeque;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
-use kestrel_chain::testing::{self, Log, Traffic, hold_all};
-use kestrel_chain::{PendingBlock, Stop};
+use cpu_time::{ProcessTime, ThreadTime};
+use kestrel_chain::testing::{self, CREATED_MS, Traffic, hold_all};
+use kestrel_chain::{Block, Chain, ChainOptions, Decoded, Event, ExecutorKind, Mode, Predictor};
+use kestrel_protocol::batch::{Batch, PackedTxs};
+use kestrel_protocol::holds::{HoldEntry, HoldUpdate};
+use kestrel_protocol::ledger::LedgerUpdate;
+use kestrel_protocol::log::{Entry, Record};
+use kestrel_protocol::{Answer, NodeTag, Params, Position, Question};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const BLOCKS: usize = 8;
+const BATCH_MS: u64 = 2;
+const IN_FLIGHT: usize = 8;
+/// Batches that are decoded and not yet executed.
+const BACKLOG: usize = 32;
+const DECODERS: usize = 2;
 
-/// With `stops`, each question is answered only when it is asked again.
-fn execute(pending: &mut PendingBlock, log: &Log, stops: bool) {
-    let (start, params) = (pending.end(), pending.params().clone());
-    let (steps, mut is_answered) = (Vec::from_iter(log.from(start)), true);
-    let mut answers = |_, question: &_| {
-        is_answered = !(stops && is_answered);
-        is_answered.then(|| hold_all(&params, question))
-    };
-    loop {
-        let rest = &steps[(pending.end().0 - start.0) as usize..];
-        if pending.run(rest, rest.len(), &mut answers) != Stop::Unanswered {
-            return;
+/// The log as its feed carries it: each batch with its first position and its time from the start.
+type Feed = Vec<(Position, u64, Batch)>;
+
+fn feed(traffic: &mut Traffic, params: &Params, tx_per_s: u64, seconds: u64) -> Feed {
+    let (mut feed, mut position) = (Vec::new(), 0);
+    for at_ms in (0..=seconds * 1000).step_by(BATCH_MS as usize) {
+        let timestamp_ms = CREATED_MS + at_ms;
+        if at_ms.is_multiple_of(params.block_interval_ms) {
+            let cut = Record { timestamp_ms, entry: Entry::Cut };
+            feed.push((Position(position), at_ms, Batch::Records(vec![cut])));
+            position += 1;
         }
+        let txs = Vec::from_iter((0..tx_per_s * BATCH_MS / 1000).map(|_| traffic.next_tx()));
+        let (origin, packed) = (NodeTag::default(), PackedTxs::pack(&txs));
+        let batch = Batch::Transactions { timestamp_ms, origin, txs: packed };
+        feed.push((Position(position), at_ms, batch));
+        position += txs.len() as u64;
+    }
+    feed
+}
+
+/// Unpacks and decodes on other threads, as a node does.
+fn decode(
+    feed: Feed,
+    paced_from: Option<Instant>,
+) -> impl FnMut(bool) -> Option<(Position, Vec<Decoded>)> {
+    let mut shares = vec![Feed::new(); DECODERS];
+    feed.into_iter().enumerate().for_each(|(at, batch)| shares[at % DECODERS].push(batch));
+    let start = |share: Feed| {
+        let (decoded, taken) = mpsc::sync_channel(BACKLOG);
+        std::thread::spawn(move || {
+            for (first, at_ms, batch) in share {
+                let due = paced_from.map(|start| start + Duration::from_millis(at_ms));
+                std::thread::sleep(due.map_or(Duration::ZERO, |due| due - Instant::now()));
+                let _ = decoded
+                    .send((first, Decoded::batch(first, batch.into_records(), Mode::Speculate)));
+            }
+        });
+        taken
+    };
+    let mut queues = VecDeque::from_iter(shares.into_iter().map(start));
+    move |waits| {
+        let wait = Duration::from_millis(waits.into());
+        let batch = queues[0].recv_timeout(wait).ok()?;
+        queues.rotate_left(1);
+        Some(batch)
     }
 }
 
-fn time_ms<T>(work: impl FnOnce() -> T) -> (T, f64) {
-    let started = Instant::now();
-    (work(), started.elapsed().as_secs_f64() * 1e3)
+/// Predicts if it has the chain's parameters.
+struct HoldsAll(Option<Arc<Params>>);
+
+impl Predictor for HoldsAll {
+    fn leads(&self) -> bool {
+        self.0.is_some()
+    }
+
+    fn predict(&mut self, _: u64, question: &Question) -> Option<Answer> {
+        self.0.as_ref().map(|params| hold_all(params, question))
+    }
+
+    fn on_answer(&mut self, _: u64, _: &Question, _: &Answer) {}
+}
+
+/// Runs the whole feed, and returns the hold list. With `listed`, that is known from the start.
+fn run(
+    mut chain: Chain,
+    feed: Feed,
+    listed: Option<Vec<HoldEntry>>,
+    is_paced: bool,
+) -> Vec<HoldEntry> {
+    let (params, last_ms) = (chain.params().clone(), feed[feed.len() - 1].1);
+    let mut predictor = HoldsAll(listed.is_none().then(|| params.clone()));
+    let mut list = listed.unwrap_or_default();
+    chain.on_holds(HoldUpdate { epoch: 0, after: chain.holds().1, entries: list.clone() });
+    let (mut report, mut sealed_ms) = (Report::new(), 0);
+    let mut next = decode(feed, is_paced.then_some(report.started));
+    while sealed_ms + params.block_interval_ms <= last_ms {
+        while chain.log_end().0 < chain.executed_to().0 + 20_000
+            && let Some((first, records)) = next(!chain.has_work())
+        {
+            chain.on_log(first, records);
+        }
+        let answered =
+            chain.predictions().iter().map(|(asked, it)| HoldEntry::new(asked, it.clone()));
+        let update = HoldUpdate { epoch: 0, after: chain.holds().1, entries: answered.collect() };
+        list.extend_from_slice(&update.entries);
+        for event in chain.advance_with(&mut predictor).expect("the chain is its own") {
+            if let Event::Proposed(block) = event {
+                sealed_ms = block.manifest.v2().expect("a new chain").end_ms - CREATED_MS;
+                report.print(&block, is_paced.then_some(sealed_ms));
+            }
+        }
+        chain.on_holds(update);
+        if chain.branch().len() > IN_FLIGHT {
+            let commits = vec![chain.branch()[0].block.proposal()];
+            let holds = HoldUpdate { after: chain.holds().1, ..HoldUpdate::default() };
+            chain.on_ledger(LedgerUpdate { commits, holds, heartbeat: *chain.ledger() });
+        }
+    }
+    list
+}
+
+/// The time since the last block.
+struct Report {
+    started: Instant,
+    last: (Instant, ThreadTime, ProcessTime),
+}
+
+impl Report {
+    fn new() -> Self {
+        println!(
+            "block      txs  tx_per_s  wall_us  thread_us  process_us  after_cut_ms  resident_mib"
+        );
+        Self { started: Instant::now(), last: Self::now() }
+    }
+
+    fn now() -> (Instant, ThreadTime, ProcessTime) {
+        (Instant::now(), ThreadTime::now(), ProcessTime::now())
+    }
+
+    fn print(&mut self, block: &Block, cut_ms: Option<u64>) {
+        let (wall, thread, process) = std::mem::replace(&mut self.last, Self::now());
+        let (number, txs) = (block.header.number, block.txs.len());
+        let [wall, thread, process] = [wall.elapsed(), thread.elapsed(), process.elapsed()]
+            .map(|time| time.as_secs_f64() * 1e6 / txs as f64);
+        let late = cut_ms.map_or(0, |ms| self.started.elapsed().as_millis() as i64 - ms as i64);
+        let (rate, mib) = (1e6 / wall, resident_mib().unwrap_or(0));
+        println!(
+            "{number:5} {txs:8} {rate:9.0} {wall:8.2} {thread:10.2} {process:11.2} {late:13} {mib:13}"
+        );
+    }
+}
+
+fn resident_mib() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kib = status.split_once("VmRSS:")?.1.split_whitespace().next()?;
+    Some(kib.parse::<u64>().ok()? / 1024)
 }
 
 fn main() {
-    let mut numbers = std::env::args().filter_map(|argument| argument.parse::<usize>().ok());
-    let (count, per_block) = (numbers.next().unwrap_or(400_000), numbers.next().unwrap_or(3000));
-    println!("block  role      execute_ms  seal_ms  tx_per_s");
-    for (role, stops) in [("builder", false), ("follower", true)] {
-        let (mut traffic, mut log) = (Traffic::among(count), Log::default());
-        let (_, mut head) = testing::genesis(testing::params(), &traffic.addresses);
-        for number in 1..=BLOCKS {
-            (0..per_block).for_each(|_| drop(log.append(traffic.next_tx())));
-            log.cut(2000);
-            let mut pending = PendingBlock::new(head);
-            let ((), execute_ms) = time_ms(|| execute(&mut pending, &log, stops));
-            let (block, seal_ms) = time_ms(|| pending.seal());
-            assert_eq!(block.receipts.iter().filter(|receipt| receipt.success).count(), per_block);
-            head = block.into();
-            let rate = per_block as f64 / execute_ms * 1e3;
-            println!("{number:5}  {role:8}  {execute_ms:10.1}  {seal_ms:7.1}  {rate:8.0}");
-        }
+    let arguments = Vec::from_iter(std::env::args());
+    let has = |word: &str| arguments.iter().any(|argument| argument == word);
+    let mut numbers = arguments.iter().filter_map(|argument| argument.parse::<u64>().ok());
+    let [wallets, tx_per_s, seconds] =
+        [400_000, 50_000, 20].map(|default| numbers.next().unwrap_or(default));
+    let mut params = testing::params();
+    let limits = &mut params.limits;
+    (limits.block_gas, limits.block_bytes, limits.block_legs) = (40_000_000_000, 1 << 30, 1 << 20);
+    let mut traffic = Traffic::among(wallets as usize);
+    let (_, genesis) = testing::genesis(params, &traffic.addresses);
+    let feed = feed(&mut traffic, &genesis.params, tx_per_s, seconds);
+    let chain = |executor, keeps_receipts| {
+        Chain::with(genesis.clone(), ChainOptions { executor, keeps_receipts })
+    };
+    let is_builder = !has("follower") && !has("reference");
+    println!("builder");
+    let list =
+        run(chain(ExecutorKind::Fast, false), feed.clone(), None, is_builder && has("paced"));
+    if !is_builder {
+        println!("follower");
+        let kind = if has("reference") { ExecutorKind::Reference } else { ExecutorKind::Fast };
+        run(chain(kind, true), feed, Some(list), has("paced"));
     }
 }

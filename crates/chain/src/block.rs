@@ -6,7 +6,7 @@ use alloy_consensus::{EMPTY_ROOT_HASH, Header};
 use alloy_eips::eip4895::Withdrawal;
 use alloy_eips::eip7685::EMPTY_REQUESTS_HASH;
 use alloy_primitives::{Address, B256, Bytes, U256};
-use kestrel_executor::{Fast, account_in};
+use kestrel_executor::account_in;
 use kestrel_protocol::{
     BlockHash, BlockHeader, GatewayProof, HoldPoint, Manifest, Params, Position, Proposal, TxLegs,
     gateway,
@@ -17,7 +17,9 @@ use kestrel_rules::{
 };
 use kestrel_state::State;
 
-/// A block and the state after it. It never changes, and does not keep its parent alive.
+use crate::executors::{AnyExecutor, ExecutorKind};
+
+/// A block and the state after it. It never changes, and keeps only its parent's state alive.
 #[derive(Clone, Debug)]
 pub struct Block {
     pub header: BlockHeader,
@@ -35,6 +37,7 @@ pub struct Block {
     /// The EIP-4895 withdrawal that pays the operator what the base fee has burnt.
     pub withdrawal: Option<Withdrawal>,
     pub state: State,
+    pub(crate) parent_state: State,
     pub(crate) env: BlockEnv,
     pub(crate) cross_block: CrossBlockState,
     pub(crate) needs_upgrade: bool,
@@ -60,6 +63,7 @@ impl Block {
             legs,
             refusals,
             withdrawal,
+            parent_state: state.clone(),
             state,
             env,
             cross_block,
@@ -88,6 +92,14 @@ impl Block {
 
     pub fn proposal(&self) -> Proposal {
         Proposal { header: self.header.clone(), manifest: self.manifest.clone() }
+    }
+
+    /// What [`State::read_delta`] needs to turn the parent's state into this one. The work is in
+    /// proportion to what changed. A block from a checkpoint has lost its parent, and changes nothing.
+    pub fn state_diff(&self) -> Bytes {
+        let mut diff = Vec::new();
+        self.state.write_delta(&self.parent_state, &mut diff).expect("memory takes every write");
+        diff.into()
     }
 
     /// Ties the gateway's running hash to the header's state root.
@@ -120,10 +132,15 @@ impl Block {
     }
 
     /// Starts a child under `version`, and returns the state in which it starts too.
-    pub(crate) fn begin_child(&self, version: u32) -> (State, Execution<Fast>) {
+    pub(crate) fn begin_child(
+        &self,
+        version: u32,
+        kind: ExecutorKind,
+    ) -> (State, Execution<AnyExecutor>) {
         let (state, parent) = (self.state_for_child(version), self.as_parent());
         let txs = parent.expected_txs;
-        let execution = Execution::new(version, parent, |env| Fast::new(state.clone(), env, txs));
+        let executor = |env| AnyExecutor::new(kind, state.clone(), env, txs);
+        let execution = Execution::new(version, parent, executor);
         (state, execution)
     }
 
@@ -146,6 +163,30 @@ impl Block {
 
 /// A call on a block runs after its last transaction, with its number and time.
 impl StateView for Block {
+    fn account(&self, address: Address) -> AccountView {
+        account_in(&self.state, address)
+    }
+
+    fn storage(&self, address: Address, slot: U256) -> U256 {
+        self.state.storage(&address, &slot)
+    }
+
+    fn code_by_hash(&self, hash: B256) -> Bytes {
+        self.state.code(&hash).expect("a state has the code of each of its accounts")
+    }
+
+    fn env(&self) -> &BlockEnv {
+        &self.env
+    }
+}
+
+/// A state, as seen in one block.
+pub(crate) struct StateIn {
+    pub state: State,
+    pub env: BlockEnv,
+}
+
+impl StateView for StateIn {
     fn account(&self, address: Address) -> AccountView {
         account_in(&self.state, address)
     }

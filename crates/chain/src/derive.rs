@@ -9,7 +9,7 @@ use kestrel_protocol::{
 };
 use kestrel_rules::{Step, Stop};
 
-use crate::{Block, PendingBlock, v1};
+use crate::{Block, ExecutorKind, PendingBlock, v1};
 
 /// Why a proposal names no valid child of a block. The first three are the caller's to mend.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -51,6 +51,16 @@ pub fn derive<'a>(
     steps: impl IntoIterator<Item = &'a Step>,
     proposal: &Proposal,
 ) -> Result<Block, DeriveError> {
+    derive_with(ExecutorKind::Fast, parent, steps, proposal)
+}
+
+/// [`derive`] on a chosen executor.
+pub fn derive_with<'a>(
+    kind: ExecutorKind,
+    parent: Arc<Block>,
+    steps: impl IntoIterator<Item = &'a Step>,
+    proposal: &Proposal,
+) -> Result<Block, DeriveError> {
     let (start, mut rest) = (parent.end(), steps.into_iter());
     let count = proposal.manifest.end().0.saturating_sub(start.0) as usize;
     let steps = Vec::from_iter(rest.by_ref().take(count));
@@ -61,8 +71,8 @@ pub fn derive<'a>(
     }
     let block = match &proposal.manifest {
         Manifest::V1(_) if !parent.env.is_v1() => return Err(DeriveError::RetiredVersion),
-        Manifest::V1(manifest) => v1::derive(&parent, &steps, manifest)?,
-        Manifest::V2(manifest) => derive_v2(parent, &steps, rest.next(), manifest)?,
+        Manifest::V1(manifest) => v1::derive(kind, &parent, &steps, manifest)?,
+        Manifest::V2(manifest) => derive_v2(kind, parent, &steps, rest.next(), manifest)?,
     };
     if block.manifest != proposal.manifest {
         return Err(DeriveError::WrongManifest);
@@ -74,6 +84,7 @@ pub fn derive<'a>(
 
 /// `steps` are the manifest's range, and `next` is the one after it, if that is known.
 fn derive_v2(
+    kind: ExecutorKind,
     parent: Arc<Block>,
     steps: &[&Step],
     next: Option<&Step>,
@@ -88,7 +99,7 @@ fn derive_v2(
     let steps = Vec::from_iter(steps.iter().map(Cow::as_ref));
     let denials = HashMap::<_, _>::from_iter(manifest.denials.iter().copied());
     let (end_ms, amendment) = (manifest.end_ms, &manifest.amendment);
-    let mut pending = PendingBlock::new(parent);
+    let mut pending = PendingBlock::on(kind, parent);
     let stop = pending.run(&steps, steps.len(), &mut |index, question| match question {
         Question::Open { .. } => Some(Answer::End { end_ms, amendment: amendment.clone() }),
         Question::Legs { .. } => {

@@ -15,6 +15,7 @@ mod block;
 mod call;
 mod checkpoint;
 mod derive;
+mod executors;
 mod genesis;
 mod pending;
 mod seal;
@@ -27,9 +28,10 @@ pub use admit::{Admitted, admit, admit_all};
 pub use block::Block;
 pub use call::{Accessed, CallError, CallOutput, CallRequest, access_list, call, estimate_gas};
 pub use checkpoint::{Checkpoint, CheckpointError, CheckpointV1};
-pub use derive::{DeriveError, derive};
+pub use derive::{DeriveError, derive, derive_with};
+pub use executors::{ExecutorKind, PendingState};
 pub use genesis::{GenesisError, genesis_block, token_balance_slot};
-pub use kestrel_executor::{PendingState, STEPS_AHEAD};
+pub use kestrel_executor::STEPS_AHEAD;
 pub use kestrel_rules::legs::{asked_for as leg_asked_for, from_logs as legs_from_logs};
 pub use kestrel_rules::meter;
 pub use kestrel_rules::validate::{ValidationError, max_cost};
@@ -39,5 +41,7 @@ pub use kestrel_rules::{
 };
 pub use pending::PendingBlock;
 pub use seal::{receipts_root, transactions_root};
-pub use tree::{Chain, Decoded, Diverged, Event, MAX_DEPTH, Mode, Predictor, UncommittedBlock};
+pub use tree::{
+    Chain, ChainOptions, Decoded, Diverged, Event, MAX_DEPTH, Mode, Predictor, UncommittedBlock,
+};
 pub use v1::Upgrade;

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use alloy_primitives::Address;
-use kestrel_executor::{Fast, PendingState};
 use kestrel_protocol::{Answer, Denial, Params, Position, Question, TxLegs};
 use kestrel_rules::meter::Work;
 use kestrel_rules::{
@@ -11,22 +10,27 @@ use kestrel_rules::{
 };
 use kestrel_state::State;
 
-use crate::{Block, seal};
+use crate::executors::AnyExecutor;
+use crate::{Block, ExecutorKind, PendingState, seal};
 
 /// The child of one block, executed up to [`PendingBlock::end`]. This is [`Execution`], which
-/// describes each method, on the fast executor.
+/// describes each method, on either executor.
 pub struct PendingBlock {
     parent: Arc<Block>,
     /// The state in which the block starts.
     state: State,
-    execution: Execution<Fast>,
+    execution: Execution<AnyExecutor>,
 }
 
 impl PendingBlock {
     /// While `parent` [needs the upgrade](Block::needs_upgrade), its child can be read but not run.
     pub fn new(parent: Arc<Block>) -> Self {
+        Self::on(ExecutorKind::Fast, parent)
+    }
+
+    pub fn on(kind: ExecutorKind, parent: Arc<Block>) -> Self {
         let version = if parent.needs_upgrade() { 1 } else { parent.env.version.max(2) };
-        let (state, execution) = parent.begin_child(version);
+        let (state, execution) = parent.begin_child(version, kind);
         Self { parent, state, execution }
     }
 

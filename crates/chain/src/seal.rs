@@ -7,34 +7,31 @@ use alloy_consensus::{Eip658Value, Header, RlpEncodableReceipt};
 use alloy_primitives::{B256, Bloom};
 use kestrel_crypto::keccak_each;
 use kestrel_protocol::{Manifest, Proposal};
-use kestrel_rules::{Body, Execution, Executor, Outcome, Receipt, Tx};
+use kestrel_rules::{Body, Execution, Outcome, Receipt, Tx};
 use kestrel_state::{State, ordered_root};
 use rayon::prelude::*;
 
 use crate::Block;
 use crate::block::blank_header;
+use crate::executors::AnyExecutor;
 
 const RECEIPTS_AT_ONCE: usize = 256;
 
 /// `state` is the one in which `execution` started.
-pub(crate) fn seal(
-    parent: &Block,
-    state: &State,
-    execution: Execution<impl Executor + Send>,
-) -> Block {
+pub(crate) fn seal(parent: &Block, state: &State, execution: Execution<AnyExecutor>) -> Block {
     seal_with(parent, state, execution, |outcome| Manifest::V2(outcome.manifest()))
 }
 
 pub(crate) fn seal_with(
     parent: &Block,
     state: &State,
-    execution: Execution<impl Executor + Send>,
+    execution: Execution<AnyExecutor>,
     manifest: impl FnOnce(&Outcome) -> Manifest + Send,
 ) -> Block {
     let (outcome, executor) = execution.finish();
     let Body { txs, receipts, .. } = &outcome.body;
     let ((state, manifest), (transactions_root, (receipts_root, logs_bloom))) = rayon::join(
-        || rayon::join(|| state.apply(&executor.finish()), || manifest(&outcome)),
+        || rayon::join(|| state.apply(&executor.into_changes()), || manifest(&outcome)),
         || rayon::join(|| transactions_root(txs), || receipts_root(txs, receipts)),
     );
     let Outcome { env, start, body, withdrawal, cross_block, .. } = outcome;
@@ -52,7 +49,7 @@ pub(crate) fn seal_with(
     receipts.shrink_to_fit();
     let proposal = Proposal { header: header.into(), manifest };
     let block = Block::without_body(proposal, env, start, state, cross_block);
-    Block { txs, receipts, legs, refusals, withdrawal, ..block }
+    Block { txs, receipts, legs, refusals, withdrawal, parent_state: parent.state.clone(), ..block }
 }
 
 pub fn transactions_root(txs: &[Arc<Tx>]) -> B256 {

@@ -14,15 +14,14 @@ use alloy_sol_types::{SolCall, sol};
 use kestrel_protocol::genesis::{BulkWallets, COIN, FORMAT_VERSION};
 use kestrel_protocol::log::SignedTx;
 use kestrel_protocol::payout::{self, RefFrom};
-use kestrel_protocol::{
-    Amount, Answer, Genesis, Params, Position, Question, SecretKey, VERSION, gateway,
-};
-use kestrel_rules::{Execution, Serial};
+use kestrel_protocol::{Amount, Answer, Genesis, Params, Position, Question, SecretKey, gateway};
 
 pub use heavy::Then;
 pub use traffic::Traffic;
 
-use crate::{Answers, Block, PendingBlock, Step, Stop, Tx, genesis_block, next_cut_ms, seal};
+use crate::{
+    Answers, Block, ExecutorKind, PendingBlock, Step, Stop, Tx, genesis_block, next_cut_ms,
+};
 pub use crate::{receipts_root, transactions_root};
 
 /// Each wallet's opening balance, in coin and in the development token.
@@ -108,16 +107,15 @@ pub fn child_with(parent: Arc<Block>, steps: &[Step]) -> Block {
 pub fn v1_child_with(parent: &Block, steps: &[Step]) -> Block {
     let end = Position(parent.end().0 + steps.len() as u64);
     let manifest = kestrel_protocol::v1::Manifest { end, ..Default::default() };
-    crate::v1::derive(parent, &Vec::from_iter(steps), &manifest).expect("the steps fit")
+    crate::v1::derive(ExecutorKind::Fast, parent, &Vec::from_iter(steps), &manifest)
+        .expect("the steps fit")
 }
 
 /// The child of `parent` that the reference executor makes of `steps`.
 pub fn serial_child(parent: &Block, steps: &[Step], answers: &mut Answers) -> Block {
-    let state = parent.state_for_child(VERSION);
-    let start = Arc::new(Block { state: state.clone(), ..parent.clone() });
-    let mut execution = Execution::new(VERSION, parent.as_parent(), |env| Serial::new(start, env));
-    assert_ne!(execution.run(&Vec::from_iter(steps), usize::MAX, answers), Stop::Unanswered);
-    seal::seal(parent, &state, execution)
+    let mut pending = PendingBlock::on(ExecutorKind::Reference, Arc::new(parent.clone()));
+    assert_ne!(pending.run(&Vec::from_iter(steps), usize::MAX, answers), Stop::Unanswered);
+    pending.seal()
 }
 
 /// Signs for the chain of [`params`], at its minimum price.

@@ -29,7 +29,7 @@ pub use event::{Diverged, Event};
 pub use pending::Predictor;
 pub use window::{Decoded, Mode};
 
-use crate::{Block, PendingBlock, Step};
+use crate::{Block, ExecutorKind, PendingBlock, Step};
 use hold_list::HoldList;
 use refusals::Refusals;
 use window::Window;
@@ -51,7 +51,22 @@ impl UncommittedBlock {
     }
 }
 
+/// How one node runs its chain. None of it changes a block's hash.
+#[derive(Clone, Copy, Debug)]
+pub struct ChainOptions {
+    pub executor: ExecutorKind,
+    /// Without them, a block in flight takes about a third less memory.
+    pub keeps_receipts: bool,
+}
+
+impl Default for ChainOptions {
+    fn default() -> Self {
+        Self { executor: ExecutorKind::Fast, keeps_receipts: true }
+    }
+}
+
 pub struct Chain {
+    options: ChainOptions,
     head: Arc<Block>,
     /// From the head's child to the tip.
     branch: Vec<UncommittedBlock>,
@@ -82,9 +97,14 @@ pub struct Chain {
 
 impl Chain {
     pub fn new(head: Arc<Block>) -> Self {
+        Self::with(head, ChainOptions::default())
+    }
+
+    pub fn with(head: Arc<Block>, options: ChainOptions) -> Self {
         let mut chain = Self {
+            options,
             branch: Vec::new(),
-            pending: PendingBlock::new(head.clone()),
+            pending: PendingBlock::on(options.executor, head.clone()),
             answered: head.holds().len,
             question: None,
             is_waiting: false,

@@ -7,10 +7,11 @@ use kestrel_protocol::{Answer, Denial, Manifest, Position, Question, v1};
 use kestrel_rules::{CrossBlockState, Step};
 use rayon::prelude::*;
 
-use crate::{Block, DeriveError, seal};
+use crate::{Block, DeriveError, ExecutorKind, seal};
 
 /// Executes `steps`, which end where `manifest` does. Its denials stand in for the hold list.
 pub(crate) fn derive(
+    kind: ExecutorKind,
     parent: &Block,
     steps: &[&Step],
     manifest: &v1::Manifest,
@@ -22,7 +23,7 @@ pub(crate) fn derive(
     }
     let by_legs = manifest.denials.iter().map(|denial| ((denial.tx, denial.legs), denial));
     let (by_legs, mut used) = (HashMap::<_, _>::from_iter(by_legs), Vec::new());
-    let (state, mut execution) = parent.begin_child(1);
+    let (state, mut execution) = parent.begin_child(1, kind);
     execution.run_v1(steps, &mut |_, question| {
         let Question::Legs { legs, .. } = question else { return None };
         let Some(&denial) = by_legs.get(&(legs.tx, legs.digest())) else {

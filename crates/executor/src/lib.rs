@@ -20,10 +20,10 @@ use kestrel_rules::meter::Work;
 use kestrel_rules::{AccountView, BlockEnv, Executed, Executor, NotExecuted, StateView, Step, Tx};
 use kestrel_state::State;
 
-pub use overlay::{Savepoint, account_in};
+pub use overlay::account_in;
 pub use read_ahead::STEPS_AHEAD;
 
-use overlay::Overlay;
+use overlay::{Overlay, Savepoint};
 use read_ahead::ReadAhead;
 use run::Ran;
 use speculation::Speculations;
@@ -35,14 +35,20 @@ pub struct Fast {
     speculations: Speculations,
     /// What the transaction that was executed last pays the operator.
     tip: U256,
+    /// The moment before each commit and credit.
+    savepoints: Vec<Savepoint>,
 }
 
 impl Fast {
     /// An executor over `parent`, with room for about `expected_txs` transactions.
     pub fn new(parent: State, env: BlockEnv, expected_txs: usize) -> Self {
         let state = Overlay::new(parent, env.ancestors.clone(), expected_txs);
-        let (ahead, speculations, tip) = Default::default();
-        Self { env, state, ahead, speculations, tip }
+        let (ahead, speculations, tip, savepoints) = Default::default();
+        Self { env, state, ahead, speculations, tip, savepoints }
+    }
+
+    pub fn into_changes(self) -> Changes {
+        self.state.into_changes()
     }
 
     /// A copy of the state so far, for calls in `env`. It costs a `memcpy` of what has been touched.
@@ -52,8 +58,6 @@ impl Fast {
 }
 
 impl Executor for Fast {
-    type Savepoint = Savepoint;
-
     fn enter(&mut self, env: &BlockEnv) {
         if *env != self.env {
             (self.ahead, self.speculations) = Default::default();
@@ -85,24 +89,24 @@ impl Executor for Fast {
     }
 
     fn commit(&mut self) {
+        self.savepoints.push(self.state.savepoint());
         self.state.commit();
         self.state.credit(self.env.params.operator, self.tip);
     }
 
     fn credit(&mut self, address: Address, amount: U256) {
+        self.savepoints.push(self.state.savepoint());
         self.state.credit(address, amount);
     }
 
-    fn savepoint(&self) -> Savepoint {
-        self.state.savepoint()
+    fn savepoint(&self) -> usize {
+        self.savepoints.len()
     }
 
-    fn rollback(&mut self, to: Savepoint) {
-        self.state.rollback(to);
-    }
-
-    fn finish(self) -> Changes {
-        self.state.into_changes()
+    fn rollback(&mut self, to: usize) {
+        if let Some(savepoint) = self.savepoints.drain(to..).next() {
+            self.state.rollback(savepoint);
+        }
     }
 }
 

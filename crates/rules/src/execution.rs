@@ -60,9 +60,9 @@ pub struct Execution<E: Executor> {
     /// The block's work at which the present run starts no further transaction.
     pause_at: Work,
     /// One for each step begun.
-    step_marks: Vec<Mark<E::Savepoint>>,
+    step_marks: Vec<Mark>,
     /// One for each of the body's entries.
-    asked: Vec<Asked<E::Savepoint>>,
+    asked: Vec<Asked>,
 }
 
 /// What the block takes over from its parent.

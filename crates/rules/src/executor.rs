@@ -2,7 +2,7 @@
 
 use alloy_consensus::TxEnvelope;
 use alloy_primitives::{Address, Log, U256};
-use kestrel_protocol::{Changes, Leg, LegKind, Params, Position, Reason, gateway};
+use kestrel_protocol::{Leg, LegKind, Params, Position, Reason, gateway};
 use revm::context::result::ExecutionResult;
 use revm::state::Account;
 
@@ -12,8 +12,6 @@ use crate::{AccountView, BlockEnv, Step, Tx, validate};
 /// One block's state, on which transactions run as Ethereum would run them. It decides no rule of
 /// this chain, and any two executors give the same results.
 pub trait Executor {
-    type Savepoint: Copy;
-
     /// Sets the block that later transactions see. No write stands when this is called.
     fn enter(&mut self, env: &BlockEnv);
 
@@ -34,12 +32,10 @@ pub trait Executor {
     /// Raises a balance, as an EIP-4895 withdrawal does.
     fn credit(&mut self, address: Address, amount: U256);
 
-    fn savepoint(&self) -> Self::Savepoint;
+    /// Names this moment for [`Executor::rollback`].
+    fn savepoint(&self) -> usize;
 
-    fn rollback(&mut self, to: Self::Savepoint);
-
-    /// Every write that stands. Computing the root is the caller's job, on any thread.
-    fn finish(self) -> Changes;
+    fn rollback(&mut self, to: usize);
 }
 
 /// Why a transaction did not run.

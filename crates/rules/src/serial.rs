@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, Bytes, U256};
-use imbl::OrdMap;
 use kestrel_protocol::Changes;
 use revm::ExecuteEvm;
 
@@ -13,44 +12,77 @@ use crate::meter::{self, Tip, Work};
 use crate::{AccountView, BlockEnv, Executed, Executor, NotExecuted, StateView, Tx};
 
 /// It is written to be obviously right, and faster executors are tested against it.
+#[derive(Clone)]
 pub struct Serial {
     parent: Arc<dyn StateView + Send + Sync>,
     env: BlockEnv,
-    /// The writes so far after each commit, oldest first. The maps share their structure.
-    versions: Vec<Writes>,
-    uncommitted: Option<Writes>,
+    accounts: BTreeMap<Address, AccountView>,
+    slots: BTreeMap<(Address, U256), U256>,
+    code: BTreeMap<B256, Bytes>,
+    /// What takes back each write that stands, oldest first.
+    undo: Vec<Write>,
+    uncommitted: Vec<Write>,
 }
 
-#[derive(Clone, Default)]
-struct Writes {
-    accounts: OrdMap<Address, AccountView>,
-    slots: OrdMap<(Address, U256), U256>,
-    code: OrdMap<B256, Bytes>,
+/// `None` removes the entry, so that the parent's value shows again.
+#[derive(Clone)]
+enum Write {
+    Account(Address, Option<AccountView>),
+    Slot((Address, U256), Option<U256>),
+    Code(B256, Option<Bytes>),
 }
 
 impl Serial {
     pub fn new(parent: Arc<dyn StateView + Send + Sync>, env: BlockEnv) -> Self {
-        Self { parent, env, versions: vec![Writes::default()], uncommitted: None }
+        let (accounts, slots, code, undo, uncommitted) = Default::default();
+        Self { parent, env, accounts, slots, code, undo, uncommitted }
     }
 
-    fn writes(&self) -> &Writes {
-        self.versions.last().expect("the first version is never rolled back")
+    /// Returns the write that takes this one back.
+    fn apply(&mut self, write: Write) -> Write {
+        fn set<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) -> Option<V> {
+            match value {
+                Some(value) => map.insert(key, value),
+                None => map.remove(&key),
+            }
+        }
+        match write {
+            Write::Account(key, value) => Write::Account(key, set(&mut self.accounts, key, value)),
+            Write::Slot(key, value) => Write::Slot(key, set(&mut self.slots, key, value)),
+            Write::Code(key, value) => Write::Code(key, set(&mut self.code, key, value)),
+        }
+    }
+
+    fn write(&mut self, write: Write) {
+        let undo = self.apply(write);
+        self.undo.push(undo);
+    }
+
+    /// Every write that stands.
+    pub fn changes(&self) -> Changes {
+        let mut storage = BTreeMap::<Address, Vec<_>>::new();
+        for (&(address, slot), &value) in &self.slots {
+            storage.entry(address).or_default().push((slot, value));
+        }
+        let accounts = self.accounts.iter().map(|(&address, account)| {
+            (address, account.as_change(storage.remove(&address).unwrap_or_default()))
+        });
+        Changes { accounts: accounts.collect(), code: self.code.values().cloned().collect() }
     }
 }
 
 impl StateView for Serial {
     fn account(&self, address: Address) -> AccountView {
-        let written = self.writes().accounts.get(&address);
-        written.copied().unwrap_or_else(|| self.parent.account(address))
+        self.accounts.get(&address).copied().unwrap_or_else(|| self.parent.account(address))
     }
 
     fn storage(&self, address: Address, slot: U256) -> U256 {
-        let written = self.writes().slots.get(&(address, slot));
+        let written = self.slots.get(&(address, slot));
         written.copied().unwrap_or_else(|| self.parent.storage(address, slot))
     }
 
     fn code_by_hash(&self, hash: B256) -> Bytes {
-        self.writes().code.get(&hash).cloned().unwrap_or_else(|| self.parent.code_by_hash(hash))
+        self.code.get(&hash).cloned().unwrap_or_else(|| self.parent.code_by_hash(hash))
     }
 
     fn env(&self) -> &BlockEnv {
@@ -59,8 +91,6 @@ impl StateView for Serial {
 }
 
 impl Executor for Serial {
-    type Savepoint = usize;
-
     fn enter(&mut self, env: &BlockEnv) {
         self.env = env.clone();
     }
@@ -78,55 +108,44 @@ impl Executor for Serial {
             evm.ctx.tx = evm::tx_env(tx.sender, &envelope);
             (meter::run(&mut evm, limit, Tip::PaidByEvm)?, evm.finalize())
         };
-        let mut writes = self.writes().clone();
+        let mut writes = Vec::new();
         for (&address, account) in state.iter().filter(|(_, account)| account.is_touched()) {
             let before = StateView::account(self, address);
             let after = executed.record(tx.sender, address, before, account);
-            writes.accounts.insert(address, after);
+            writes.push(Write::Account(address, Some(after)));
             // Only an account made in the same transaction can be destroyed, so none has storage.
             if account.is_selfdestructed() {
                 continue;
             }
             for (&slot, value) in account.changed_storage_slots() {
-                writes.slots.insert((address, slot), value.present_value);
+                writes.push(Write::Slot((address, slot), Some(value.present_value)));
             }
             if after.code_hash != before.code_hash && after.has_code() {
                 let code = account.info.code.as_ref().expect("revm returns the code that it made");
-                writes.code.insert(after.code_hash, code.original_bytes());
+                writes.push(Write::Code(after.code_hash, Some(code.original_bytes())));
             }
         }
-        self.uncommitted = Some(writes);
+        self.uncommitted = writes;
         Ok(executed)
     }
 
     fn commit(&mut self) {
-        self.versions.push(self.uncommitted.take().expect("a transaction was executed"));
+        std::mem::take(&mut self.uncommitted).into_iter().for_each(|write| self.write(write));
     }
 
     fn credit(&mut self, address: Address, amount: U256) {
-        let (mut account, mut writes) = (StateView::account(self, address), self.writes().clone());
+        let mut account = StateView::account(self, address);
         account.balance += amount;
-        writes.accounts.insert(address, account);
-        self.versions.push(writes);
+        self.write(Write::Account(address, Some(account)));
     }
 
     fn savepoint(&self) -> usize {
-        self.versions.len()
+        self.undo.len()
     }
 
     fn rollback(&mut self, to: usize) {
-        self.versions.truncate(to);
-    }
-
-    fn finish(self) -> Changes {
-        let Writes { accounts, slots, code } = self.writes();
-        let mut storage = BTreeMap::<Address, Vec<_>>::new();
-        for (&(address, slot), &value) in slots {
-            storage.entry(address).or_default().push((slot, value));
+        for undo in self.undo.split_off(to).into_iter().rev() {
+            self.apply(undo);
         }
-        let accounts = accounts.iter().map(|(&address, account)| {
-            (address, account.as_change(storage.remove(&address).unwrap_or_default()))
-        });
-        Changes { accounts: accounts.collect(), code: code.values().cloned().collect() }
     }
 }

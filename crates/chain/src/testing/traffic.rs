@@ -2,7 +2,7 @@
 
 use alloy_consensus::{SignableTransaction, TxEnvelope};
 use alloy_eips::Encodable2718;
-use alloy_primitives::{Address, B256, Bytes, Signature, U256, keccak256};
+use alloy_primitives::{Address, B256, B512, Bytes, Signature, U256, keccak256};
 use alloy_sol_types::SolCall;
 use kestrel_protocol::genesis::BulkWallets;
 use kestrel_protocol::{gateway, log::SignedTx};
@@ -19,7 +19,7 @@ pub struct Traffic {
 
 impl Traffic {
     pub fn among(wallets: usize) -> Self {
-        let addresses = (0..wallets).map(|i| Address::from_word(keccak256(i.to_be_bytes())));
+        let addresses = (0..wallets).map(|i| Address::from_raw_public_key(key(i).as_slice()));
         Self {
             addresses: addresses.collect(),
             nonces: vec![0; wallets],
@@ -57,9 +57,14 @@ impl Traffic {
         SignedTx {
             hash: keccak256(&raw),
             sender: self.addresses[from],
-            key: Default::default(),
+            key: key(from),
             raw,
             origin: Default::default(),
         }
     }
+}
+
+/// No point of the curve, but it hashes to the wallet's address.
+fn key(wallet: usize) -> B512 {
+    B512::left_padding_from(&wallet.to_be_bytes())
 }

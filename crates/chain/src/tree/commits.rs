@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kestrel_protocol::Proposal;
 
 use super::{Chain, Diverged, Event};
-use crate::{Block, derive};
+use crate::{Block, derive_with};
 
 impl Chain {
     /// Whether the head is the last block of protocol version 1, so that nothing goes on until
@@ -61,8 +61,8 @@ impl Chain {
     fn derive(&mut self, commit: &Proposal) -> Result<Arc<Block>, Diverged> {
         let number = commit.header.number;
         let steps = self.window.steps_from(self.head.manifest.end());
-        let block =
-            derive(self.head.clone(), steps, commit).map_err(|cause| Diverged { number, cause })?;
+        let block = derive_with(self.options.executor, self.head.clone(), steps, commit)
+            .map_err(|cause| Diverged { number, cause })?;
         let block = Arc::new(block);
         self.drop_blocks_from(0);
         for position in commit.manifest.v2().iter().flat_map(|manifest| &manifest.voids) {

@@ -151,8 +151,12 @@ impl Chain {
     }
 
     fn seal(&mut self) {
-        let placeholder = PendingBlock::new(self.tip().clone());
-        let block = Arc::new(std::mem::replace(&mut self.pending, placeholder).seal());
+        let placeholder = PendingBlock::on(self.options.executor, self.tip().clone());
+        let mut block = std::mem::replace(&mut self.pending, placeholder).seal();
+        if !self.options.keeps_receipts {
+            block.receipts = Vec::new();
+        }
+        let block = Arc::new(block);
         self.refusals.seal_pending();
         self.events.push(Event::Proposed(block.clone()));
         self.branch.push(UncommittedBlock { block, proof: None });
@@ -218,7 +222,7 @@ impl Chain {
 
     pub(super) fn restart_pending(&mut self) {
         self.refusals.rewind_pending(0);
-        self.pending = PendingBlock::new(self.tip().clone());
+        self.pending = PendingBlock::on(self.options.executor, self.tip().clone());
         self.answered = self.tip().holds().len;
         (self.question, self.is_waiting) = (None, false);
     }

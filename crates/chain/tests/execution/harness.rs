@@ -123,6 +123,9 @@ impl Harness {
         let derived = derive(self.head.clone(), self.log.from(block.start), &block.proposal());
         assert_same(&derived.unwrap(), &block);
 
+        let patched = self.head.state.read_delta(&block.state_diff()[..]).unwrap();
+        assert_eq!(patched.root(), block.header.state_root);
+
         let legs = block.legs.iter().flat_map(|tx| &tx.legs);
         assert_eq!(Leg::fold_all(running_hash(&self.head), legs), running_hash(&block));
         assert!(block.legs.iter().all(|tx| (block.start..block.end()).contains(&tx.position)));

@@ -11,9 +11,9 @@ use crate::Executor;
 
 /// An execution as it was between two transactions.
 #[derive(Clone, Copy)]
-pub(super) struct Mark<Savepoint> {
+pub(super) struct Mark {
     progress: Progress,
-    state: Savepoint,
+    state: usize,
     cross_block_undo: usize,
     steps: usize,
     txs: usize,
@@ -23,14 +23,14 @@ pub(super) struct Mark<Savepoint> {
 }
 
 /// Where a question was asked. If its legs were denied, their refusal is the first after `mark`.
-pub(super) struct Asked<Savepoint> {
-    mark: Mark<Savepoint>,
+pub(super) struct Asked {
+    mark: Mark,
     /// Who called the gateway for each leg, if they were denied.
     callers: Vec<Address>,
 }
 
 impl<E: Executor> Execution<E> {
-    pub(super) fn mark(&self) -> Mark<E::Savepoint> {
+    pub(super) fn mark(&self) -> Mark {
         Mark {
             progress: self.progress,
             state: self.executor.savepoint(),
@@ -96,7 +96,7 @@ impl<E: Executor> Execution<E> {
         }
     }
 
-    fn restore(&mut self, mark: Mark<E::Savepoint>) {
+    fn restore(&mut self, mark: Mark) {
         (self.progress, self.unanswered) = (mark.progress, None);
         self.executor.rollback(mark.state);
         for edit in self.cross_block_undo.drain(mark.cross_block_undo..).rev() {
