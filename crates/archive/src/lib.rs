@@ -14,7 +14,7 @@ mod settings;
 #[cfg(test)]
 mod tests;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use object_store::{ObjectStore, ObjectStoreExt, local::LocalFileSystem, path::Path};
@@ -95,9 +95,43 @@ impl Archive {
                 false => Ok(None),
             }
         });
-        let bytes = read.await?;
+        self.checked(name, read.await?, check).await
+    }
+
+    /// As [`Archive::fetch`], for one part of an object.
+    pub async fn fetch_range<T: Send + 'static>(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        check: impl FnOnce(Bytes) -> Option<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let read =
+            self.call(name, |store, path| async move { store.get_range(&path, range).await });
+        self.checked(name, Some(read.await?), check).await
+    }
+
+    async fn checked<T: Send + 'static>(
+        &self,
+        name: &str,
+        bytes: Option<Bytes>,
+        check: impl FnOnce(Bytes) -> Option<T> + Send + 'static,
+    ) -> Result<T, Error> {
         let checked = spawn_blocking(|| check(bytes?)).await.map_err(unavailable)?;
         checked.ok_or_else(|| counted(Error::Damaged(self.path(name).to_string())))
+    }
+
+    /// What lies directly in `folder`, in order of name: each object with its size, and each folder.
+    pub async fn list(&self, folder: &str) -> Result<Vec<(String, Option<u64>)>, Error> {
+        let list = |store: Arc<dyn ObjectStore>, path| async move {
+            store.list_with_delimiter(Some(&path)).await
+        };
+        let found = self.call(folder, list).await?;
+        let objects = found.objects.into_iter().map(|object| (object.location, Some(object.size)));
+        let all = objects.chain(found.common_prefixes.into_iter().map(|path| (path, None)));
+        let mut all: Vec<_> =
+            all.filter_map(|(path, size)| Some((path.filename()?.to_owned(), size))).collect();
+        all.sort();
+        Ok(all)
     }
 
     /// The size of an object, which is not read.

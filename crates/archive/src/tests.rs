@@ -83,3 +83,19 @@ fn settings_are_read_as_they_are_written_and_mistakes_are_refused() {
     assert_eq!("1D".parse(), Ok(Retention::default()));
     assert!(["29s", "30", "soon"].iter().all(|text| text.parse::<Retention>().is_err()));
 }
+
+#[tokio::test]
+async fn a_folder_is_listed_in_order_and_part_of_an_object_is_read() {
+    let dir = tempfile::tempdir().unwrap();
+    let archive = in_folder(dir.path());
+    assert_eq!(archive.list("log").await, Ok(Vec::new()));
+    for name in [NAME, "log/b/inner", "log/a", "other"] {
+        archive.store(name, "history".into()).await.unwrap();
+    }
+    let listed = [("a", Some(7)), ("b", None), ("first", Some(7))];
+    assert_eq!(
+        archive.list("log").await,
+        Ok(listed.map(|(name, size)| (name.into(), size)).into())
+    );
+    assert_eq!(archive.fetch_range(NAME, 2..5, Some).await, Ok("sto".into()));
+}

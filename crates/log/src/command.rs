@@ -7,6 +7,7 @@ use kestrel_protocol::{
     log::{AppendBy, ControlRecord, MAX_FORGED},
     v1::ControlRecord as V1ControlRecord,
 };
+use kestrel_retention::Step;
 use serde::{Deserialize, Serialize};
 
 use crate::v1;
@@ -31,10 +32,7 @@ pub enum Request {
     Append(NodeTag, AppendBy),
     Publish(Vec<ControlRecord>),
     Tick,
-    /// Each of these three names a segment by its first position.
-    Seal(Position),
-    Archived(Position),
-    Drop(Position),
+    Retain(Step),
     /// Moves some of the chunks of release 0.1.0 into a segment.
     Migrate,
 }

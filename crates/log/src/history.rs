@@ -10,11 +10,9 @@ use kestrel_protocol::{
     log::Record,
 };
 use kestrel_raft::{ReadTables, decode, encode};
+use kestrel_retention::{Segment, holding};
 
-use crate::{
-    segments::{self, Segment},
-    v1::chunks,
-};
+use crate::v1::chunks;
 
 /// A message is closed by the batch that takes it to this size, once unpacked.
 const FRAME_BYTES: usize = 1 << 20;
@@ -41,10 +39,10 @@ impl StoredBatch {
             Batch::Transactions { txs, .. } => (txs.count.into(), txs.bytes.len()),
         };
         let row = postcard::to_io(&(tx_bytes_before, batch), Vec::with_capacity(size + 48));
-        Self::from_row(first.0 + count, row.expect("a batch encodes").into())
+        Self::from_row((Position(first.0 + count), row.expect("a batch encodes").into()))
     }
 
-    pub fn from_row(end: u64, row: Bytes) -> Self {
+    pub fn from_row((Position(end), row): (Position, Bytes)) -> Self {
         let (tx_bytes_before, batch) = postcard::take_from_bytes(&row).expect("a row decodes");
         let (count, unpacked_bytes) = match decode(batch) {
             BatchHeader::Records { count } => (count, batch.len()),
@@ -75,9 +73,11 @@ pub(crate) enum Found<'a> {
 }
 
 pub(crate) fn find(tables: &dyn ReadTables, from: Position) -> Found<'_> {
-    match segments::holding(tables, from) {
+    match holding(tables, from) {
         Some(segment) if segment.is_dropped => Found::Archived(segment),
-        Some(segment) => Found::Here(Box::new(segment.batches(tables, from))),
+        Some(segment) => {
+            Found::Here(Box::new(segment.rows(tables, from).map(StoredBatch::from_row)))
+        }
         None => Found::Here(Box::new(chunks::read(tables, from).map(StoredBatch::from))),
     }
 }

@@ -15,7 +15,7 @@
 //!
 //! [`Log`] is the deterministic state machine, and a [`Command`] is what it applies. It adds each
 //! batch of `history` to its `segments` and to the `tail`. `feed` serves followers from the tail, or
-//! from the `reader` of the disk and the archive. `retention` archives and drops segments. [`run`]
+//! from the `reader` of the disk and the archive. `retention` says which segments may be dropped. [`run`]
 //! puts it all on Raft and on the network. `v1` applies what the last release left unapplied.
 //!
 //! # Recovery

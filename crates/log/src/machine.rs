@@ -8,12 +8,13 @@ use kestrel_protocol::{
     log::{Append, Appended, Entry, LogBatch, Record},
 };
 use kestrel_raft::{Machine, ReadTables, Table, Tables, decode, encode};
+use kestrel_retention::{SEGMENT_LIST, SEGMENTS};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Command, Request,
     history::{self, Frame, StoredBatch},
-    segments::{SEGMENT_LIST, SEGMENTS, Segments},
+    segments::Segments,
     tail::{Progress, Tail},
     v1::{
         self, HASHES,
@@ -180,9 +181,7 @@ impl Log {
                 write(self, Batch::Records(records.into_iter().map(record).collect()), tables);
             }
             Request::Append(..) | Request::Publish(_) | Request::Tick => {}
-            Request::Seal(first) => segments.seal(first, tables),
-            Request::Archived(first) => segments.archived(first, tables),
-            Request::Drop(first) => segments.drop_oldest(first, tables),
+            Request::Retain(step) => drop(segments.progress.apply(step, tables)),
             Request::Migrate => segments.migrate(tables),
         }
         self.segments = Some(segments);

@@ -4,7 +4,6 @@ use std::{future::ready, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use kestrel_archive::{Archive, Settings};
 use kestrel_net::{CallError, Caller, Encoded, Net};
 use kestrel_node::Node;
 use kestrel_protocol::{
@@ -15,6 +14,7 @@ use kestrel_protocol::{
     },
 };
 use kestrel_raft::Replica;
+use kestrel_retention::{Retention, open_archive};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -23,7 +23,7 @@ use crate::{
     allowance::Allowances,
     feed::Feed,
     reader::{Reader, ViewTables},
-    retention::{Retention, migrate},
+    retention::{LogOwner, migrate},
     tail::Tail,
 };
 
@@ -35,10 +35,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 pub async fn run(node: Node) -> anyhow::Result<()> {
     let config = Config::new(node.genesis.params.clone());
     let tail = config.tail.clone();
-    let prefix = format!("{:x}/log", node.genesis.hash);
-    let open =
-        |it: &Settings| Archive::open(&it.url, &prefix).map(|archive| (archive, it.retain.0));
-    let archive = node.archive.as_ref().map(open).transpose()?;
+    let archive = open_archive(&node)?;
     let replica = Replica::<Log>::start(&node, config).await?;
 
     let log = replica.clone();
@@ -50,7 +47,8 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     serve_followers(&node.net, &replica, &feed);
     let retain = async {
         if let Some((archive, window)) = archive {
-            Retention { node, replica: replica.clone(), reader, archive, window }.run().await;
+            let owner = LogOwner { node: node.clone(), replica: replica.clone(), reader };
+            Retention { owner, node, replica: replica.clone(), archive, window }.run().await;
         }
     };
     let work = async {
@@ -84,7 +82,7 @@ fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>, reader: &Arc
     });
     let log = replica.clone();
     net.handle(move |_, GetLogStart| {
-        ready(Ok(log.read(|log, _| log.segments.unwrap_or_default().kept_from)))
+        ready(Ok(log.read(|log, _| log.segments.unwrap_or_default().progress.kept_from)))
     });
     let (log, reader) = (replica.clone(), reader.clone());
     net.handle(move |_, CheckLog { before }| check(log.clone(), reader.clone(), before));

@@ -10,13 +10,11 @@ use kestrel_archive::Archive;
 use kestrel_net::{CallError, blocking};
 use kestrel_protocol::{Position, log::Record};
 use kestrel_raft::ReadTables;
+use kestrel_retention::{Segment, holding};
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::sleep};
 
-use crate::{
-    history::{self, StoredBatch},
-    segments::Segment,
-};
+use crate::history::{self, StoredBatch};
 
 /// Followers that catch up take turns, which leaves the disk and the cores to replication.
 const DISK_READERS: usize = 2;
@@ -51,7 +49,7 @@ impl Reader {
         let found = blocking(move || {
             let (_turn, tables) = (turn, tables());
             history::find(&*tables, from).one_frame().map_err(|segment| {
-                let next = crate::segments::holding(&*tables, segment.end);
+                let next = holding(&*tables, segment.end);
                 Box::new((*segment, next.filter(|next| next.is_dropped)))
             })
         });
@@ -91,14 +89,16 @@ impl Reader {
         let archive = self.archive.clone();
         let fetch = async move {
             let read = match archive {
-                Some(archive) => read(&archive, segment).await.map_err(|error| error.to_string()),
+                Some(archive) => segment.fetch(&archive).await.map_err(|error| error.to_string()),
                 None => Err("this replica's config names no archive".into()),
             };
-            read.map(Arc::from).map_err(|error| {
-                tracing::warn!(first = %segment.first, %error, "cannot serve archived records");
-                metrics::counter!("kestrel_log_archive_read_failures_total").increment(1);
-                unavailable(&error)
-            })
+            read.map(|rows| rows.into_iter().map(StoredBatch::from_row).collect()).map_err(
+                |error| {
+                    tracing::warn!(first = %segment.first, %error, "cannot serve archived records");
+                    metrics::counter!("kestrel_log_archive_read_failures_total").increment(1);
+                    unavailable(&error)
+                },
+            )
         };
         let fetch = fetch.boxed().shared();
         fetched.push_back((segment.first, fetch.clone()));
@@ -112,12 +112,4 @@ impl Reader {
         });
         Ok(fetch)
     }
-}
-
-/// A segment's batches from the archive, checked against the hash that the group recorded.
-pub(crate) async fn read(
-    archive: &Archive,
-    segment: Segment,
-) -> Result<Vec<StoredBatch>, kestrel_archive::Error> {
-    archive.fetch(&segment.name(), segment.bytes, move |file| segment.check(&file)).await
 }

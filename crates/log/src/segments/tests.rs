@@ -3,6 +3,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kestrel_archive::{Archive, Location};
 use kestrel_net::CallError;
+use kestrel_retention::{Step, sealed};
 
 use super::*;
 use crate::{
@@ -26,10 +27,10 @@ fn filled(restarts: bool) -> (InMemory, Vec<Segment>) {
     (log, sealed)
 }
 
-fn ask(log: &mut InMemory, request: fn(Position) -> Request, first: u64) -> (u64, u64) {
-    log.apply(100, Command::V2(request(Position(first))));
+fn ask(log: &mut InMemory, step: fn(Position) -> Step, first: u64) -> (u64, u64) {
+    log.apply(100, Command::V2(Request::Retain(step(Position(first)))));
     log.restart();
-    let Segments { archived_end, kept_from, .. } = log.log.segments.unwrap();
+    let Progress { archived_end, kept_from, .. } = log.log.segments.unwrap().progress;
     (archived_end.0, kept_from.0)
 }
 
@@ -37,14 +38,18 @@ fn ask(log: &mut InMemory, request: fn(Position) -> Request, first: u64) -> (u64
 fn segments_do_not_depend_on_restarts_and_their_hashes_are_chained() {
     let [(log, sealed), (_, restarted)] = [false, true].map(filled);
     assert_eq!(sealed, restarted);
-    assert!(sealed.windows(2).all(|pair| pair[1].hash_before == pair[0].hash));
-    assert!(sealed.iter().all(|segment| segment.file(&log.tables).len() as u64 == segment.bytes));
+    // The same rows have another hash, and so another name, without the segments before them.
+    let (mut alone, mut tables) = (Segment::starting(sealed[1].first), log.tables.clone());
+    let rows = sealed[1].rows(&log.tables, sealed[1].first);
+    rows.for_each(|(end, row)| alone.add(end, row, 0, &mut tables));
+    assert!(alone.bytes == sealed[1].bytes && alone.name() != sealed[1].name());
+    assert!(sealed.iter().all(|segment| segment.object(&log.tables).len() as u64 == segment.bytes));
 }
 
 #[test]
 fn a_file_passes_only_as_its_own_segment_and_only_unchanged() {
     let (log, sealed) = filled(false);
-    let file = sealed[1].file(&log.tables);
+    let file = sealed[1].object(&log.tables);
     assert_eq!(sealed[1].check(&file.clone().into()).unwrap().len(), 20);
     assert!(sealed[0].check(&file.clone().into()).is_none());
     for place in (0..40).chain((40..file.len()).step_by(997)) {
@@ -58,20 +63,20 @@ fn a_file_passes_only_as_its_own_segment_and_only_unchanged() {
 #[test]
 fn only_the_oldest_segment_is_dropped_and_only_after_it_was_archived() {
     let (mut log, _) = filled(false);
-    assert_eq!(ask(&mut log, Request::Drop, 0), (0, 0));
-    assert_eq!(ask(&mut log, Request::Archived, 40), (0, 0));
+    assert_eq!(ask(&mut log, Step::Drop, 0), (0, 0));
+    assert_eq!(ask(&mut log, Step::Archived, 40), (0, 0));
     for (first, archived_end) in [(0, 40), (0, 40), (41, 40), (40, 80), (80, 120), (120, 120)] {
-        assert_eq!(ask(&mut log, Request::Archived, first), (archived_end, 0));
+        assert_eq!(ask(&mut log, Step::Archived, first), (archived_end, 0));
     }
     for (first, kept_from) in [(40, 0), (0, 40), (0, 40), (40, 80), (80, 120), (120, 120)] {
-        assert_eq!(ask(&mut log, Request::Drop, first), (120, kept_from));
+        assert_eq!(ask(&mut log, Step::Drop, first), (120, kept_from));
     }
     assert!(matches!(history::find(&log.tables, Position(119)), Found::Archived(_)));
     assert_eq!(log.records(120).len(), 10);
     // A stale rpc node reports a head that has been dropped.
     log.append(100, vec![tx(1, 9)], 7);
     for first in [120, 120, 131] {
-        ask(&mut log, Request::Seal, first);
+        ask(&mut log, Step::Seal, first);
     }
     assert!(sealed(&log.tables, Position(120)).map(|segment| segment.end.0).eq([131]));
 }
@@ -81,13 +86,13 @@ async fn dropped_records_come_from_the_archive_or_not_at_all() {
     let ((mut log, sealed), dir) = (filled(false), tempfile::tempdir().unwrap());
     let archive = Archive::open(&Location::Folder(dir.path().into()), "log").unwrap();
     let records = log.records(0);
-    let mut files = Vec::from_iter(sealed.iter().map(|segment| segment.file(&log.tables)));
+    let mut files = Vec::from_iter(sealed.iter().map(|segment| segment.object(&log.tables)));
     files[1][9_000] ^= 1;
     for (segment, file) in sealed.iter().zip(&files[..2]) {
         archive.store(&segment.name(), file.clone().into()).await.unwrap();
     }
-    for request in [Request::Archived, Request::Drop] {
-        sealed.iter().for_each(|segment| _ = ask(&mut log, request, segment.first.0));
+    for step in [Step::Archived, Step::Drop] {
+        sealed.iter().for_each(|segment| _ = ask(&mut log, step, segment.first.0));
     }
     let reader = Reader::new(Arc::new(move || Box::new(log.tables.clone())), Some(archive));
     for at in (0..40).chain(120..131) {

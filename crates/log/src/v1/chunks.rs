@@ -66,7 +66,7 @@ impl Chunk {
 impl From<Chunk> for StoredBatch {
     fn from(Chunk { first, end, tx_bytes_before, records }: Chunk) -> Self {
         let start = encode(&(tx_bytes_before, BatchHeader::Records { count: end.0 - first.0 }));
-        Self::from_row(end.0, [start, records].concat().into())
+        Self::from_row((end, [start, records].concat().into()))
     }
 }
 

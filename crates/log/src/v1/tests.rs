@@ -10,7 +10,6 @@ use super::*;
 use crate::{
     Command, Log, Request,
     fixtures::{InMemory, params, tx},
-    segments,
 };
 
 /// Each table's keys and values.
@@ -85,9 +84,9 @@ fn chunks_move_into_sealed_segments_while_every_record_stays_readable() {
         assert_eq!((&records[..old.len()], records.len() as u64), (&old[..], old_end.0 + steps));
     }
     assert!(steps > 2 && log.tables.range(chunks::CHUNKS, &[], None).next().is_none());
-    let sealed: Vec<_> = segments::sealed(&log.tables, Position(0)).collect();
+    let sealed: Vec<_> = kestrel_retention::sealed(&log.tables, Position(0)).collect();
     assert_eq!((sealed.last().unwrap().end, sealed.last().unwrap().last_ms), (old_end, now_ms));
     assert!(
-        sealed.iter().all(|segment| segment.check(&segment.file(&log.tables).into()).is_some())
+        sealed.iter().all(|segment| segment.check(&segment.object(&log.tables).into()).is_some())
     );
 }

@@ -1,0 +1,212 @@
+//! The leader's work in the background: sealing, archiving and dropping segments.
+//!
+//! It only proposes commands, each of which names its segment and does nothing a second time. So a
+//! new leader goes on from the group's state, and nothing else waits for any of it.
+
+use std::{future::ready, time::Duration};
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, FuturesUnordered},
+};
+use kestrel_archive::{Archive, Error};
+use kestrel_net::blocking;
+use kestrel_node::Node;
+use kestrel_protocol::{Position, Role, call};
+use kestrel_raft::{Machine, Replica};
+use metrics::{Gauge, counter, gauge};
+use serde::{Deserialize, Serialize};
+use tokio::{runtime::Handle, time::sleep};
+
+use crate::{Progress, Segment, Step, segments};
+
+const ROUND: Duration = Duration::from_millis(500);
+const CALL_LIMIT: Duration = Duration::from_secs(10);
+/// A segment that fills slowly is sealed after this share of the window, or this long if that is less.
+const OPEN_SHARE: u32 = 4;
+const LONGEST_OPEN: Duration = Duration::from_secs(600);
+const SEGMENTS_AT_ONCE: usize = 3;
+const SEGMENTS_PER_ROUND: usize = 32;
+
+/// Asks a replica for the size of an object in its own archive, if it finds one.
+#[derive(Clone, Serialize, Deserialize)]
+struct FindArchived(String);
+call!(FindArchived => Option<u64>, "/retention/FindArchived", &[Role::Log, Role::Ledger]);
+
+/// The role whose history it is.
+pub trait Owner {
+    type Machine: Machine;
+
+    /// `None` until the machine keeps segments.
+    fn progress(machine: &Self::Machine) -> Option<Progress>;
+
+    fn command(step: Step) -> <Self::Machine as Machine>::Command;
+
+    /// Rows from this time on are not dropped, however short the window is.
+    fn needed_from_ms(&self) -> impl Future<Output = anyhow::Result<u64>> + Send {
+        ready(Ok(u64::MAX))
+    }
+}
+
+/// The part of the archive that belongs to this node's group, and its window, if it has an archive.
+pub fn open_archive(node: &Node) -> Result<Option<(Archive, Duration)>, Error> {
+    let Some(settings) = &node.archive else { return Ok(None) };
+    let prefix = format!("{:x}/{}", node.genesis.hash, node.role);
+    Ok(Some((Archive::open(&settings.url, &prefix)?, settings.retain.0)))
+}
+
+pub struct Retention<O: Owner> {
+    pub owner: O,
+    pub node: Node,
+    pub replica: Replica<O::Machine>,
+    pub archive: Archive,
+    pub window: Duration,
+}
+
+impl<O: Owner> Retention<O> {
+    pub async fn run(&self) {
+        // An alert sees a counter rise only from a value that it has seen before.
+        counter!(format!("kestrel_{}_archive_read_failures_total", self.node.role)).increment(0);
+        // Calls from replicas come on the group's thread, where no connection to the archive may live.
+        let (archive, runtime) = (self.archive.clone(), Handle::current());
+        self.node.net.handle(move |_, FindArchived(name)| {
+            let archive = archive.clone();
+            let size = runtime.spawn(async move { archive.size(&name).await.ok() });
+            async { Ok(size.await.ok().flatten()) }
+        });
+        tokio::join!(self.work(), self.report());
+    }
+
+    async fn work(&self) {
+        let mut last_problem = None;
+        loop {
+            sleep(ROUND).await;
+            let is_leading = self.replica.status().borrow().leading;
+            let round = match self.progress().await.filter(|_| is_leading) {
+                Some(progress) => self.round(progress).await,
+                None => Ok(()),
+            };
+            // A lost election is no fault of the archive's.
+            let problem = round.err().filter(|error| !error.is::<kestrel_raft::Error>());
+            let role = self.node.role;
+            let problem =
+                problem.map(|error| format!("the {role}'s disks keep growing: {error:#}"));
+            if let Some(problem) = problem.as_ref().filter(|_| last_problem.is_none()) {
+                tracing::warn!("{problem}");
+            }
+            self.gauge("archive_failing").set(u8::from(problem.is_some()));
+            self.node.health.set("archiveProblem", &problem);
+            last_problem = problem;
+        }
+    }
+
+    async fn report(&self) {
+        loop {
+            let Progress { archived_end, kept_from, .. } =
+                self.progress().await.unwrap_or_default();
+            let oldest = self.sealed(archived_end, 1).await.pop();
+            let waited_ms = oldest.map_or(0, |it| self.replica.now_ms().saturating_sub(it.last_ms));
+            self.gauge("archive_lag_seconds").set(waited_ms as f64 / 1e3);
+            self.gauge("archived_records").set(archived_end.0 as f64);
+            self.gauge("dropped_records").set(kept_from.0 as f64);
+            sleep(ROUND).await;
+        }
+    }
+
+    async fn round(
+        &self,
+        Progress { open, archived_end, kept_from, .. }: Progress,
+    ) -> anyhow::Result<()> {
+        let age = |time_ms| Duration::from_millis(self.replica.now_ms().saturating_sub(time_ms));
+        let waiting = self.sealed(archived_end, SEGMENTS_PER_ROUND).await;
+        let is_old =
+            open.bytes > 0 && age(open.first_ms) >= LONGEST_OPEN.min(self.window / OPEN_SHARE);
+        if is_old {
+            self.propose(Step::Seal(open.first)).await?;
+        }
+        self.for_each(waiting, async |segment| self.upload(segment).await, Step::Archived).await?;
+
+        let mut due = self.sealed(kept_from, SEGMENTS_PER_ROUND).await;
+        due.retain(|segment| segment.end <= archived_end && age(segment.last_ms) >= self.window);
+        if !due.is_empty() {
+            let needed_from_ms = self.owner.needed_from_ms().await?;
+            due.retain(|segment| segment.last_ms < needed_from_ms);
+        }
+        self.for_each(due, async |segment| self.confirm(segment).await, Step::Drop).await
+    }
+
+    /// Proposes `done` for each segment in turn, once `work` has succeeded for it.
+    async fn for_each<Work: Future<Output = anyhow::Result<()>>>(
+        &self,
+        segments: Vec<Segment>,
+        work: impl Fn(Segment) -> Work,
+        done: fn(Position) -> Step,
+    ) -> anyhow::Result<()> {
+        let firsts: Vec<_> = segments.iter().map(|segment| segment.first).collect();
+        let work: Vec<_> = segments.into_iter().map(work).collect();
+        let mut worked = stream::iter(work).buffered(SEGMENTS_AT_ONCE);
+        for first in firsts {
+            worked.try_next().await?;
+            self.propose(done(first)).await?;
+        }
+        Ok(())
+    }
+
+    async fn propose(&self, step: Step) -> Result<(), kestrel_raft::Error> {
+        self.replica.propose(O::command(step)).await.map(drop)
+    }
+
+    async fn sealed(&self, first: Position, most: usize) -> Vec<Segment> {
+        let replica = self.replica.clone();
+        blocking(move || segments::sealed(&replica.view(), first).take(most).collect()).await
+    }
+
+    async fn upload(&self, segment: Segment) -> anyhow::Result<()> {
+        let replica = self.replica.clone();
+        let file = blocking(move || {
+            let file = Bytes::from(segment.object(&replica.view()));
+            segment.check(&file).map(|_| file)
+        });
+        let file = file.await.with_context(|| format!("this disk lacks {}", segment.name()))?;
+        Ok(self.archive.store(&segment.name(), file).await?)
+    }
+
+    /// The upload may be a whole window old, so the last chance to mend it is taken. A majority must
+    /// see it too, or a folder that is not shared would leave one copy, on the leader's machine.
+    async fn confirm(&self, segment: Segment) -> anyhow::Result<()> {
+        match segment.fetch(&self.archive).await {
+            Err(error @ (Error::Missing(_) | Error::Damaged(_))) => {
+                tracing::warn!(%error, "archiving a segment again");
+                self.upload(segment).await?;
+            }
+            read => drop(read?),
+        }
+        let (net, find) = (&self.node.net, FindArchived(segment.name()));
+        let topology = net.topology();
+        let others = topology.of_role(self.node.role).filter(|other| other.name != self.node.name);
+        let others: Vec<_> = others.map(|other| net.peer(&other.name)).collect();
+        let asks =
+            FuturesUnordered::from_iter(others.iter().map(|other| other.call(&find, CALL_LIMIT)));
+        let (replicas, size) = (1 + others.len(), Ok(Some(segment.object_bytes())));
+        // A replica that is silent must not slow this down.
+        let seen =
+            1 + asks.filter(move |found| ready(*found == size)).take(replicas / 2).count().await;
+        ensure!(
+            seen > replicas / 2,
+            "only {seen} of {replicas} replicas find {} in their archive",
+            find.0
+        );
+        Ok(())
+    }
+
+    async fn progress(&self) -> Option<Progress> {
+        let replica = self.replica.clone();
+        blocking(move || replica.read(|machine, _| O::progress(machine))).await
+    }
+
+    fn gauge(&self, name: &str) -> Gauge {
+        gauge!(format!("kestrel_{}_{name}", self.node.role))
+    }
+}

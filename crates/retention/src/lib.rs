@@ -1,0 +1,19 @@
+//! A window of history on a group's own disks, and the archive behind it.
+//!
+//! A machine appends rows to its open [`Segment`], and applies each [`Step`] to its [`Progress`].
+//! [`Retention`] is what the leader does in the background, and proposes those steps.
+//!
+//! # Invariants
+//!
+//! - Segments follow from the commands, so every replica seals the same bytes under the same hash.
+//! - A segment is dropped only after its archived copy has been read back, and only by a command.
+//! - Whatever is read from the archive has been checked against the hash that the group recorded.
+//! - No machine waits for the archive.
+
+mod index;
+mod leader;
+mod segments;
+
+pub use index::Index;
+pub use leader::{Owner, Retention, open_archive};
+pub use segments::{Progress, SEGMENT_LIST, SEGMENTS, Segment, Step, holding, sealed};

@@ -1,0 +1,209 @@
+//! Which segments a history consists of, and how far they have been archived and dropped.
+
+use bytes::Bytes;
+use kestrel_archive::Archive;
+use kestrel_protocol::Position;
+use kestrel_raft::{
+    ReadTables, Table, Tables, decode, encode, parse_segment, push_segment_row, segment_key,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::index;
+
+/// Each segment's number is its first position, and each row's is the position after it.
+pub const SEGMENTS: Table = Table("segments");
+/// Each sealed [`Segment`] by its end, for good, and the open one as it began, under [`OPEN`].
+pub const SEGMENT_LIST: Table = Table("segment_list");
+const OPEN: u64 = u64::MAX;
+
+pub(crate) type Hash = [u8; 32];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub first: Position,
+    pub end: Position,
+    /// The size of its file.
+    pub bytes: u64,
+    /// The size of the [`Index`](crate::Index) that follows the file in the archive, if one does.
+    pub(crate) index_bytes: Option<u64>,
+    /// The times of its first row and its last.
+    pub first_ms: u64,
+    pub last_ms: u64,
+    /// The hash chained over the rows before it, and over its own too.
+    pub(crate) hash_before: Hash,
+    pub(crate) hash: Hash,
+    /// Whether it is only in the archive.
+    pub is_dropped: bool,
+}
+
+impl Segment {
+    /// The first of a chain of segments that are only ever fetched whole.
+    pub fn starting(first: Position) -> Self {
+        Self { first, end: first, ..Self::default() }
+    }
+
+    /// The first of a chain of segments whose rows can be fetched one at a time.
+    pub fn indexed() -> Self {
+        Self { index_bytes: Some(0), ..Self::default() }
+    }
+
+    /// Adds the row that ends at `end`.
+    pub fn add(&mut self, end: Position, row: Bytes, time_ms: u64, tables: &mut dyn Tables) {
+        if self.bytes == 0 {
+            self.first_ms = time_ms;
+        }
+        self.bytes += row_header_bytes(end, row.len()) + row.len() as u64;
+        self.index_bytes = self.index_bytes.map(|bytes| bytes + index::ENTRY_BYTES as u64);
+        (self.end, self.last_ms) = (end, time_ms);
+        self.hash = chained(self.hash, end, &row_hash(&row));
+        tables.put(SEGMENTS, &segment_key(self.first.0, end.0), row);
+    }
+
+    /// Records it as sealed, and returns the next.
+    pub fn seal(&self, tables: &mut dyn Tables) -> Self {
+        self.store(self.end.0, tables);
+        let (hash, index_bytes) = (self.hash, self.index_bytes.and(Some(0)));
+        Self { hash_before: hash, hash, index_bytes, ..Self::starting(self.end) }
+    }
+
+    fn store(&self, key: u64, tables: &mut dyn Tables) {
+        tables.put(SEGMENT_LIST, &key.to_be_bytes(), encode(self));
+    }
+
+    /// Its rows on this disk, each with its end, from the one that holds `from`.
+    pub fn rows<'a>(
+        &self,
+        tables: &'a dyn ReadTables,
+        from: Position,
+    ) -> impl Iterator<Item = (Position, Bytes)> + use<'a> {
+        let [from, to] =
+            [from.0.saturating_add(1), u64::MAX].map(|row| segment_key(self.first.0, row));
+        tables.range(SEGMENTS, &from, Some(&to)).map(|(key, row)| {
+            (Position(u64::from_be_bytes(*key.last_chunk().expect("a row has a number"))), row)
+        })
+    }
+
+    /// What the archive keeps of it, made from this disk: its file, and then any index.
+    pub fn object(&self, tables: &dyn ReadTables) -> Vec<u8> {
+        let (mut object, mut index) = (Vec::with_capacity(self.object_bytes() as usize), vec![]);
+        for (end, row) in self.rows(tables, self.first) {
+            push_segment_row(&mut object, end.0, &row);
+            if self.index_bytes.is_some() {
+                index::push_entry(&mut index, end, &row);
+            }
+        }
+        object.append(&mut index);
+        object
+    }
+
+    pub fn object_bytes(&self) -> u64 {
+        self.bytes + self.index_bytes.unwrap_or(0)
+    }
+
+    /// The rows in `object`, unless it is not this segment's.
+    pub fn check(&self, object: &Bytes) -> Option<Vec<(Position, Bytes)>> {
+        let (file, index) = object.split_at_checked(usize::try_from(self.bytes).ok()?)?;
+        let has_index = match self.index_bytes {
+            Some(_) => crate::Index::check(self, index).is_some(),
+            None => index.is_empty(),
+        };
+        let rows = parse_segment(file)?.into_iter();
+        let rows: Vec<_> = rows.map(|(end, row)| (Position(end), object.slice_ref(row))).collect();
+        let chain = |hash, (end, row): &(Position, Bytes)| chained(hash, *end, &row_hash(row));
+        (has_index && rows.iter().fold(self.hash_before, chain) == self.hash).then_some(rows)
+    }
+
+    /// Its rows from the archive.
+    pub async fn fetch(
+        self,
+        archive: &Archive,
+    ) -> Result<Vec<(Position, Bytes)>, kestrel_archive::Error> {
+        archive.fetch(&self.name(), self.object_bytes(), move |object| self.check(&object)).await
+    }
+
+    /// Its name in the archive. With the hash, a restored group overwrites nothing of the lost one.
+    pub fn name(&self) -> String {
+        format!("{:020}-{}", self.first.0, blake3::Hash::from(self.hash))
+    }
+}
+
+pub(crate) fn row_hash(row: &[u8]) -> Hash {
+    blake3::hash(row).into()
+}
+
+/// The chain is over the rows' hashes, so that an index can be checked without the rows.
+pub(crate) fn chained(before: Hash, end: Position, row_hash: &Hash) -> Hash {
+    let mut hasher = blake3::Hasher::new_keyed(&before);
+    hasher.update(&end.0.to_be_bytes()).update(row_hash).finalize().into()
+}
+
+/// What a file has in front of a row of this length.
+pub(crate) fn row_header_bytes(end: Position, length: usize) -> u64 {
+    postcard::experimental::serialized_size(&(end.0, length)).expect("numbers encode") as u64
+}
+
+/// The segment that holds `position`, or would. There is none before the first of all.
+pub fn holding(tables: &dyn ReadTables, position: Position) -> Option<Segment> {
+    let (_, row) =
+        tables.range(SEGMENT_LIST, &position.0.saturating_add(1).to_be_bytes(), None).next()?;
+    Some(decode::<Segment>(&row)).filter(|segment| segment.first <= position)
+}
+
+/// The sealed segments from the one that starts at `first`, as far as they leave no gap.
+pub fn sealed(tables: &dyn ReadTables, first: Position) -> impl Iterator<Item = Segment> {
+    let starting = move |at| holding(tables, at).filter(|it| it.first == at && it.end > at);
+    std::iter::successors(starting(first), move |last| starting(last.end))
+}
+
+/// What the leader asks of the machine. Each names a segment by its first position, and does
+/// nothing a second time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    Seal(Position),
+    Archived(Position),
+    Drop(Position),
+}
+
+/// The machine's part.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub open: Segment,
+    /// The segments before this have been read back from the archive.
+    pub archived_end: Position,
+    /// The segments before this are only there.
+    pub kept_from: Position,
+}
+
+impl Progress {
+    pub fn begin(open: Segment, tables: &mut dyn Tables) -> Self {
+        open.store(OPEN, tables);
+        Self { open, ..Self::default() }
+    }
+
+    /// Returns the segment that the step dropped, if it dropped one.
+    pub fn apply(&mut self, step: Step, tables: &mut dyn Tables) -> Option<Segment> {
+        match step {
+            Step::Seal(first) if first == self.open.first => self.seal(tables),
+            Step::Archived(first) if first == self.archived_end => {
+                self.archived_end = sealed(tables, first).next()?.end;
+            }
+            Step::Drop(first) if first == self.kept_from && first < self.archived_end => {
+                let segment = Segment { is_dropped: true, ..sealed(tables, first).next()? };
+                segment.store(segment.end.0, tables);
+                tables.delete(SEGMENTS, &first.0.to_be_bytes());
+                self.kept_from = segment.end;
+                return Some(segment);
+            }
+            Step::Seal(_) | Step::Archived(_) | Step::Drop(_) => {}
+        }
+        None
+    }
+
+    /// Seals the open segment, unless it is empty.
+    pub fn seal(&mut self, tables: &mut dyn Tables) {
+        if self.open.bytes > 0 {
+            self.open = self.open.seal(tables);
+            self.open.store(OPEN, tables);
+        }
+    }
+}
