@@ -101,6 +101,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [fan-out](fan-out.md) | In a large cluster, one level of rpc nodes relays the feeds. | Trust in relays: [signed-feeds](signed-feeds.md) |
 | [signed-feeds](signed-feeds.md) | A follower takes nothing from a relay that its source did not sign. | |
 | [checkpoints](checkpoints.md) | Followers restart from their own checkpoints, and join from a peer's snapshot. | |
+| [archived-state](archived-state.md) | A log replica archives the state when two followers' copies agree, under twenty names that it reuses. | |
 | [followers-and-lost-history](followers-and-lost-history.md) | A follower keeps checking that both groups still have what it has read. | |
 | [execute-or-receive](execute-or-receive.md) | An rpc node executes the chain itself, instead of receiving results. | |
 | [health-and-hedges](health-and-hedges.md) | A node that is behind or stuck is not ready, and hedged calls have a budget. | |

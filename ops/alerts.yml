@@ -114,6 +114,13 @@ groups:
         annotations:
           summary: The log is not being archived and dropped, so its disks grow. See `kestrel status`.
 
+      - alert: StateNotArchived
+        expr: max(kestrel_state_archive_failing) == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The archive's newest state is growing old, so a restore would take longer. See `kestrel status`.
+
       - alert: ArchiveUnreadable
         expr: increase(kestrel_log_archive_read_failures_total[10m]) > 0
         labels: { severity: ticket }

@@ -66,7 +66,15 @@ tests:
       - { series: 'kestrel_log_archive_failing{node="log-1"}', values: 1x4 0x15 }
       - { series: 'kestrel_log_archive_lag_seconds{node="log-1"}', values: 0x9 700x10 }
       - { series: 'kestrel_log_archive_read_failures_total{node="log-2"}', values: 0x4 1x15 }
+      - { series: 'kestrel_state_archive_failing{node="log-2"}', values: 1x19 }
     alert_rule_test:
+      - { eval_time: 8m, alertname: StateNotArchived, exp_alerts: [] }
+      - eval_time: 14m
+        alertname: StateNotArchived
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: The archive's newest state is growing old, so a restore would take longer. See `kestrel status`.
       - eval_time: 3m
         alertname: ArchiveFailing
         exp_alerts: &archive_failing

@@ -5,10 +5,12 @@
 //! - The archive is not trusted. Every read passes its caller's check, such as a hash that a group
 //!   has recorded, or is an error.
 //! - An object counts as stored only once it has been read back.
-//! - A name stands for one content, so storing an object again can only mend it.
+//! - A name stands for one content, so storing an object again can only mend it. The exception is
+//!   a state snapshot, which only saves time, and replaces an older one.
 //! - An archive that hangs holds a few tasks and threads, however many calls are made.
 //! - Nothing is ever deleted.
 
+mod large;
 mod s3;
 mod settings;
 #[cfg(test)]
@@ -17,6 +19,7 @@ mod tests;
 use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+pub use large::PART_BYTES;
 use object_store::{ObjectStore, ObjectStoreExt, local::LocalFileSystem, path::Path};
 pub use s3::S3Access;
 pub use settings::{Location, Retention, Settings};
@@ -36,6 +39,9 @@ pub enum Error {
     Damaged(String),
     #[error("the archive cannot be used: {0}")]
     Unavailable(String),
+    /// What was being stored stopped short, through no fault of the archive.
+    #[error("{0}")]
+    Source(String),
 }
 
 #[derive(Clone)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_chain::Block;
 use kestrel_net::blocking;
-use tokio::sync::watch;
+use tokio::sync::{broadcast, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::store::Store;
@@ -15,23 +15,60 @@ const DUE_RECORDS: u64 = 100_000;
 const DUE_INTERVALS: f64 = 15.0;
 /// The rest after each. Blocks change many of the same nodes, so one delta for three is cheaper.
 const REST_INTERVALS: f64 = 2.5;
+/// Whoever waits for a certain block gives up if it falls this far behind the offers.
+const OFFERS_AT_ONCE: usize = 16;
 
 /// Takes a role's finalized blocks, for its checkpoints and for the snapshots that peers ask for.
 /// Writing stops when the last clone is dropped.
 #[derive(Clone)]
-pub struct Checkpoints(watch::Sender<Arc<Block>>);
+pub struct Checkpoints {
+    newest: watch::Sender<Arc<Block>>,
+    /// It keeps a block only while somebody is waiting for one.
+    each: broadcast::Sender<Arc<Block>>,
+}
+
+/// Reads what a role offers.
+#[derive(Clone)]
+pub(super) struct Offered {
+    newest: watch::Receiver<Arc<Block>>,
+    each: broadcast::Sender<Arc<Block>>,
+}
+
+impl Offered {
+    pub fn newest(&self) -> Arc<Block> {
+        self.newest.borrow().clone()
+    }
+
+    /// Waits for a block to be offered from now on. `None` if the role skips it.
+    pub fn coming(&self, number: u64) -> impl Future<Output = Option<Arc<Block>>> + use<> {
+        let mut each = self.each.subscribe();
+        async move {
+            loop {
+                let block = each.recv().await.ok().filter(|block| block.header.number <= number)?;
+                if block.header.number == number {
+                    return Some(block);
+                }
+            }
+        }
+    }
+}
 
 impl Checkpoints {
     pub(super) fn spawn(store: Store, head: &Arc<Block>, block_interval: Duration) -> Self {
-        let (sender, newest) = watch::channel(head.clone());
-        tokio::spawn(keep_saving(store, newest, block_interval));
-        Self(sender)
+        let checkpoints = Self::unsaved(head.clone());
+        tokio::spawn(keep_saving(store, checkpoints.newest.subscribe(), block_interval));
+        checkpoints
+    }
+
+    pub(super) fn unsaved(head: Arc<Block>) -> Self {
+        Self { newest: watch::Sender::new(head), each: broadcast::Sender::new(OFFERS_AT_ONCE) }
     }
 
     /// Says that the node may restart from this committed block. It returns at once; the newest
     /// block offered is written in the background when one is due.
     pub fn offer(&self, mut block: Arc<Block>) {
-        self.0.send_if_modified(|newest| {
+        self.each.send(block.clone()).ok();
+        self.newest.send_if_modified(|newest| {
             let is_newer = block.header.number > newest.header.number;
             if is_newer {
                 std::mem::swap(newest, &mut block);
@@ -40,8 +77,13 @@ impl Checkpoints {
         });
     }
 
-    pub(super) fn newest(&self) -> watch::Receiver<Arc<Block>> {
-        self.0.subscribe()
+    #[cfg(test)]
+    pub(super) fn is_awaited(&self) -> bool {
+        self.each.receiver_count() > 0
+    }
+
+    pub(super) fn offered(&self) -> Offered {
+        Offered { newest: self.newest.subscribe(), each: self.each.clone() }
     }
 }
 

@@ -55,6 +55,16 @@ pub(super) struct Summary {
     pub checkpoint: Checkpoint,
 }
 
+/// Writes a block with its whole state.
+pub fn write_snapshot(block: &Block, out: impl Write) -> io::Result<()> {
+    write(block, None, out)
+}
+
+/// Reads what [`write_snapshot`] wrote, and checks it against its own header. `params` are those of genesis.
+pub fn read_snapshot(params: &Params, mut input: impl Read) -> anyhow::Result<Block> {
+    Ok(Summary::read(&mut input)?.read_block(params, None, input)?)
+}
+
 pub(super) fn write(block: &Block, base: Option<&Base>, mut out: impl Write) -> io::Result<()> {
     let summary = Summary { base: base.map(|base| base.hash), checkpoint: block.checkpoint() };
     let summary = postcard::to_stdvec(&summary).map_err(io::Error::other)?;

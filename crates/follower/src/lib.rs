@@ -21,8 +21,8 @@
 //! # }
 //! ```
 //!
-//! A follower only ever starts from a committed block: its own checkpoint, a peer's snapshot that
-//! matches Harrowgate's header, or genesis. Losing or damaging checkpoints costs time and nothing else.
+//! A follower only ever starts from a committed block: its own checkpoint, a snapshot from a peer or
+//! the archive that matches Harrowgate's header, or genesis. Losing or damaging checkpoints costs time and nothing else.
 //!
 //! It follows one generation of the chain, and stops on evidence that either group has lost history:
 //! see `watchdog`. [`Replay`] derives old blocks, for a reader that needs no uncommitted ones.
@@ -41,8 +41,10 @@ mod thread;
 mod watchdog;
 
 pub use checkpoints::Checkpoints;
+pub use format::{read_snapshot, write_snapshot};
 pub use inputs::{Input, Inputs, LogInput};
 pub use replay::{Replay, Replayed};
+pub use snapshot::{archive_states, archived_state};
 pub use start::{Follower, Options, StartError, load_genesis, start};
 pub use thread::on_own_thread;
 pub use watchdog::until_restored;

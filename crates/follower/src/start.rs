@@ -10,10 +10,11 @@ use kestrel_net::{SetupError, blocking};
 use kestrel_node::Node;
 use kestrel_protocol::genesis::BulkWallets;
 use kestrel_protocol::{BlockHash, Genesis, Position, Role, log::GetLogStart};
+use tokio::time::timeout;
 
-use super::snapshot::{self, GetSnapshot};
+use super::snapshot::{self, GetSnapshot, Wanted};
 use super::store::Store;
-use super::watchdog::Watchdog;
+use super::watchdog::{Watchdog, ask};
 use super::{Checkpoints, Inputs};
 
 /// A node that is further behind than this many records looks for a snapshot.
@@ -74,23 +75,9 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
 
     node.health.set("waitingFor", "Harrowgate");
     let mut watchdog = Watchdog::spawn(node, &head);
-    let timeout = if head.header.number == 0 { Duration::MAX } else { HEAD_WAIT };
-    let longest_replay = LONGEST_REPLAY.max(store.snapshot_bytes() / SNAPSHOT_BYTES_PER_RECORD);
-    let mut worth_it = Position(head.manifest.end().0 + longest_replay);
-    let log = node.net.group(Role::Log);
-    let (committed, log_start) = tokio::join!(
-        tokio::time::timeout(timeout, watchdog.ledger_head()),
-        log.call(&GetLogStart, HEAD_WAIT)
-    );
-    // However short the replay, it should not depend on the archive.
-    if let Some(log_start) = log_start.ok().filter(|start| *start > head.manifest.end()) {
-        let is_far = committed.as_ref().is_ok_and(|committed| committed.end >= worth_it);
-        worth_it = if is_far { worth_it.max(log_start) } else { log_start };
-    }
     let mut is_stored = true;
-    if committed.is_ok_and(|committed| committed.end >= worth_it) {
+    if let Some(wanted) = wanted_snapshot(node, &mut watchdog, &head, &store, latest).await {
         node.health.set("waitingFor", "a snapshot");
-        let wanted = GetSnapshot { generation, earliest_end: worth_it, latest_number: latest };
         if let Some(block) = snapshot::fetch(&node.net, &node.genesis.params, &wanted).await {
             (head, is_stored) = (block, false);
         }
@@ -102,9 +89,39 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
     let store = if is_stored { store } else { store.without_base() };
     let block_interval = Duration::from_millis(node.genesis.params.block_interval_ms);
     let checkpoints = Checkpoints::spawn(store, &head, block_interval);
-    snapshot::serve(&node.net, generation, checkpoints.newest());
+    snapshot::serve(&node.net, generation, checkpoints.offered());
     let inputs = Inputs::spawn(node, &head, options.mode, watchdog);
     Ok(Follower { head, inputs, checkpoints })
+}
+
+/// Which snapshots would be a better start than `head`, if the chain has come far enough for any.
+async fn wanted_snapshot(
+    node: &Node,
+    watchdog: &mut Watchdog,
+    head: &Block,
+    store: &Store,
+    latest_number: u64,
+) -> Option<Wanted> {
+    let is_new = head.header.number == 0;
+    let limit = if is_new { Duration::MAX } else { HEAD_WAIT };
+    let committed = timeout(limit, watchdog.ledger_head()).await.ok()?.end;
+    if committed <= head.end() {
+        return None;
+    }
+    let log_start = timeout(limit, ask(node, Role::Log, &GetLogStart)).await.unwrap_or_default();
+    let longest_replay = LONGEST_REPLAY.max(store.snapshot_bytes() / SNAPSHOT_BYTES_PER_RECORD);
+    let far = Position(head.end().0 + longest_replay);
+    // However short the replay, it should not depend on the archive.
+    let is_before_window = log_start > head.end();
+    let earliest_end = match is_before_window {
+        true if committed < far => log_start,
+        _ => far.max(log_start),
+    };
+    (committed >= earliest_end).then(|| Wanted {
+        from_peer: GetSnapshot { generation: node.data.generation(), earliest_end, latest_number },
+        earliest_archived: if is_before_window { head.end().next() } else { far },
+        waits_for_archive: is_before_window,
+    })
 }
 
 /// Builds block 0 from a genesis and the wallets' file in `folder`, and checks it against `genesis.hash`.

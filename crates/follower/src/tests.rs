@@ -1,5 +1,6 @@
 //! A committed chain for the followers' tests to follow.
 
+mod archiving;
 mod cluster;
 mod evidence;
 mod starting;

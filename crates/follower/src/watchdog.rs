@@ -298,7 +298,7 @@ async fn leave_for(node: &Node, generation: u64) {
     }
 }
 
-async fn ask<C: Call>(node: &Node, group: Role, request: &C) -> C::Reply {
+pub(super) async fn ask<C: Call>(node: &Node, group: Role, request: &C) -> C::Reply {
     loop {
         match node.net.group(group).call(request, ATTEMPT).await {
             Ok(reply) => return reply,

@@ -148,6 +148,7 @@ impl Health {
     /// | `falseSources` | any | the nodes that it has caught sending false data, each with what they did |
     /// | `olderLedger`, `olderLog` | builder, verifier, rpc | why it refuses that group, whose generation is lower |
     /// | `archiveProblem` | log | why its leader can archive or drop no more |
+    /// | `snapshotProblem` | log | why it has failed to archive the state, several times in a row |
     /// | `generation` | any | the generation of its data folder |
     /// | `identity` | log, ledger | its group and generation, once it has them |
     /// | `data` | log, ledger | `empty` or `restored`, until it has an identity |

@@ -167,7 +167,7 @@ call!(GetLogEnd => Position, "/log/GetEnd", Role::FOLLOWERS);
 /// Asks where the replicas' own disks start. Earlier records come from the archive.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetLogStart;
-call!(GetLogStart => Position, "/log/GetStart", Role::FOLLOWERS);
+call!(GetLogStart => Position, "/log/GetStart", &[Role::Builder, Role::Verifier, Role::Rpc, Role::Operator, Role::Log]);
 
 /// Asks, linearizably, whether the log still has what a follower read just before this position.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::History;
+use crate::snapshot::Slots;
 use crate::store::Store;
 use crate::{Follower, Options};
 
@@ -33,6 +34,8 @@ pub struct Cluster {
     pub log: watch::Sender<Held>,
     /// While it is false, the log turns checks away.
     pub log_is_checked: watch::Sender<bool>,
+    /// The log replica's.
+    pub net: Net,
     nodes: TestCluster,
     pub dir: TempDir,
 }
@@ -44,6 +47,7 @@ impl Cluster {
             ("log", Role::Log),
             ("ledger", Role::Ledger),
             ("old", Role::Builder),
+            ("other", Role::Builder),
             ("new", Role::Builder),
         ];
         let nodes = TestCluster::new(dir.path(), &history.genesis, &roles);
@@ -55,10 +59,11 @@ impl Cluster {
         let log_is_checked = watch::Sender::new(true);
         let net = nodes.open("log", Secrets::default(), None).await.net;
         serve_log(&net, log.subscribe(), log_is_checked.subscribe());
+        Slots::serve(None, &net);
         let (ledger_key, token_hashes) = (Some(testing::ledger_key()), Some(Default::default()));
         let secrets = Secrets { ledger_key, token_hashes, ..Secrets::default() };
         serve_ledger(&nodes.open("ledger", secrets, None).await.net, ledger.subscribe());
-        Self { ledger, log, log_is_checked, nodes, dir }
+        Self { ledger, log, log_is_checked, net, nodes, dir }
     }
 
     /// The ledger's.

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use kestrel_chain::{Block, Mode};
 use kestrel_protocol::{Position, genesis::BulkWallets};
-use tokio::sync::watch;
 
 use super::History;
 use super::cluster::{Cluster, OPTIONS, saved};
-use crate::{Options, StartError, snapshot};
+use crate::{Checkpoints, Options, StartError, snapshot};
 
 /// Enough records that a new builder prefers a snapshot.
-const LONG: u64 = 300_000;
+pub const LONG: u64 = 300_000;
 
 /// Where a new node starts when its only peer offers `block`, and whether it names that peer.
 async fn start_beside(
@@ -20,7 +19,8 @@ async fn start_beside(
     block: Block,
     options: Options,
 ) -> (u64, bool) {
-    snapshot::serve(&cluster.open("old").await.net, generation, watch::channel(Arc::new(block)).1);
+    let offered = Checkpoints::unsaved(Arc::new(block)).offered();
+    snapshot::serve(&cluster.open("old").await.net, generation, offered);
     let node = cluster.open("new").await;
     (cluster.catch_up(&node, options).await.0, node.net.accused().contains_key("old"))
 }

@@ -114,7 +114,10 @@ fn start_over() -> io::Error {
 async fn run_role(node: Node) -> anyhow::Result<()> {
     match node.role {
         Role::Ledger => kestrel_ledger::run(node).await,
-        Role::Log => kestrel_log::run(node).await,
+        Role::Log => tokio::select! {
+            ended = kestrel_log::run(node.clone()) => ended,
+            ended = kestrel_follower::archive_states(node) => ended,
+        },
         Role::Builder => match node.net.injector().cloned().map(faults::competing) {
             Some(competes) => kestrel_builder::rival::run_builder(node, competes).await,
             None => kestrel_builder::run_builder(node).await,

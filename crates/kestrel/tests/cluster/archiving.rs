@@ -128,6 +128,31 @@ async fn history_outlasts_the_window_and_a_bad_archive_costs_only_disk() {
 }
 
 #[tokio::test]
+async fn with_every_follower_wiped_they_start_from_the_archives_state() {
+    let mut net = Devnet::start(&["--retain", "30s"]).await;
+    let load = Load::start(&net.client).await;
+    until_logged(&net, &["log-1", "log-2", "log-3"], "archived the state").await;
+    load.verify(&net.client).await;
+
+    let nodes = net.client.cluster.nodes.iter().filter(|it| Role::FOLLOWERS.contains(&it.role));
+    let followers = Vec::from_iter(nodes.map(|node| node.name.clone()));
+    for name in &followers {
+        net.kill(name).await;
+        fs::remove_dir_all(&net.node(name).data_dir).unwrap();
+    }
+    // It has no peer to ask.
+    net.restart("builder-1");
+    net.until_ready("builder-1").await;
+    until_logged(&net, &["builder-1"], "took a snapshot from the archive").await;
+    let others = || followers.iter().filter(|name| *name != "builder-1");
+    others().for_each(|name| net.restart(name));
+    for name in others() {
+        net.until_ready(name).await;
+    }
+    pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
+}
+
+#[tokio::test]
 async fn a_flipped_bit_in_a_segment_that_nobody_reads_stops_its_replica_which_is_then_refilled() {
     let mut net = Devnet::start(&["--retain", "30s"]).await;
     let load = Load::start(&net.client).await;

@@ -1,0 +1,87 @@
+//! Objects that are too large to hold in memory. They move in parts, each within the bounds of one call.
+
+use std::{io, pin::pin};
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt, stream};
+use object_store::{MultipartUpload, ObjectStoreExt};
+
+use crate::{Archive, Error, counted};
+
+/// The size of each part of an upload but the last. S3 takes none below 5 MiB.
+pub const PART_BYTES: usize = 8 << 20;
+
+impl Archive {
+    /// Stores an object durably, reads it back, and returns its size. Whatever had that name stays
+    /// until the last part is in, and so for good if `parts` fails.
+    pub async fn store_parts(
+        &self,
+        name: &str,
+        parts: impl Stream<Item = io::Result<Bytes>>,
+    ) -> Result<u64, Error> {
+        let begin = self.call(name, |store, path| async move { store.put_multipart(&path).await });
+        let (mut upload, mut sent) = (begin.await?, blake3::Hasher::new());
+        if let Err(error) = self.put_parts(name, &mut *upload, parts, &mut sent).await {
+            self.call(name, |_, _| async move { upload.abort().await }).await.ok();
+            return Err(error);
+        }
+        self.call(name, |_, _| async move { upload.complete().await }).await?;
+
+        let mut found = blake3::Hasher::new();
+        let mut stored = pin!(self.read_parts(name).await?);
+        while let Some(part) = stored.try_next().await? {
+            found.update(&part);
+        }
+        match found.finalize() == sent.finalize() {
+            true => Ok(sent.count()),
+            false => Err(counted(Error::Damaged(self.path(name).to_string()))),
+        }
+    }
+
+    async fn put_parts(
+        &self,
+        name: &str,
+        upload: &mut dyn MultipartUpload,
+        parts: impl Stream<Item = io::Result<Bytes>>,
+        sent: &mut blake3::Hasher,
+    ) -> Result<(), Error> {
+        let mut parts = pin!(parts);
+        while let Some(part) = parts.try_next().await.map_err(|it| Error::Source(it.to_string()))? {
+            sent.update(&part);
+            metrics::counter!("kestrel_archive_stored_bytes_total").increment(part.len() as u64);
+            let put = upload.put_part(part.into());
+            self.call(name, |_, _| put).await?;
+        }
+        Ok(())
+    }
+
+    /// An object's bytes, which the caller must check. Each part is fetched when it is asked for.
+    pub async fn read_parts(
+        &self,
+        name: &str,
+    ) -> Result<impl Stream<Item = Result<Bytes, Error>> + Send + use<>, Error> {
+        let (size, archive, name) = (self.size(name).await?, self.clone(), name.to_owned());
+        let starts = stream::iter((0..size).step_by(PART_BYTES).map(Ok));
+        Ok(starts.and_then(move |start| {
+            let (archive, name) = (archive.clone(), name.clone());
+            let range = start..size.min(start + PART_BYTES as u64);
+            async move {
+                archive
+                    .call(&name, |store, path| async move { store.get_range(&path, range).await })
+                    .await
+            }
+        }))
+    }
+
+    /// An object's first `len` bytes, which the caller must check, if there is one with that many.
+    pub async fn read_start(&self, name: &str, len: u64) -> Result<Option<Bytes>, Error> {
+        self.call(name, move |store, path| async move {
+            match store.head(&path).await {
+                Ok(found) if found.size >= len => store.get_range(&path, 0..len).await.map(Some),
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Err(error) => Err(error),
+            }
+        })
+        .await
+    }
+}

@@ -1,0 +1,144 @@
+//! The archive's state snapshots, and how a replica of the log serves them.
+//!
+//! Uploads are numbered from 1, and each goes to the slot whose number is its count of trailing zero
+//! bits. So every other upload replaces slot 0, every fourth slot 1, and so on. The space is bounded
+//! with nothing ever deleted, and the snapshots that remain thin out with age.
+//!
+//! An object is a [`Label`] and then a snapshot as a follower sends it.
+
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::keccak256;
+use bytes::{Buf, BufMut, Bytes};
+use futures::future::try_join_all;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use kestrel_archive::{Archive, Error};
+use kestrel_net::{CallError, Net};
+use kestrel_node::Node;
+use kestrel_protocol::{Position, Role, call};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
+use super::{BYTES_PER_S, PART_BYTES, Part};
+
+/// The last is replaced about once a year, at one upload a minute.
+const SLOTS: u32 = 20;
+/// With the format's version.
+const MAGIC: [u8; 8] = *b"KSNP\x01\0\0\0";
+
+/// What an uploader says of a snapshot. It only helps a reader to choose one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Label {
+    pub sequence: u64,
+    pub generation: u64,
+    pub number: u64,
+    /// The block ends here in the log, or a few blocks later.
+    pub end: Position,
+}
+
+impl Label {
+    /// The magic, four numbers, and the hash of those.
+    const BYTES: usize = MAGIC.len() + 4 * 8 + 32;
+
+    pub fn name(&self) -> String {
+        slot_name(self.sequence.trailing_zeros().min(SLOTS - 1))
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = MAGIC.to_vec();
+        for number in [self.sequence, self.generation, self.number, self.end.0] {
+            bytes.put_u64_le(number);
+        }
+        bytes.extend(keccak256(&bytes));
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let mut numbers = bytes.strip_prefix(&MAGIC)?;
+        let [sequence, generation, number, end] = [(); 4].map(|()| numbers.get_u64_le());
+        Some(Self { sequence, generation, number, end: Position(end) })
+            .filter(|label| label.encode() == bytes)
+    }
+}
+
+fn slot_name(slot: u32) -> String {
+    format!("{slot:02}")
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ListArchived;
+call!(ListArchived => Vec<Label>, "/log/ListSnapshots", Role::FOLLOWERS);
+
+/// Streams what is in this snapshot's slot, which may be a later one by now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct GetArchived(pub Label);
+call!(GetArchived => Part, "/log/Snapshot", Role::FOLLOWERS);
+
+#[derive(Clone)]
+pub(crate) struct Slots(pub Archive);
+
+impl Slots {
+    pub fn open(node: &Node) -> Result<Option<Self>, Error> {
+        let prefix = format!("{:x}/state", node.genesis.hash);
+        node.archive.as_ref().map(|it| Archive::open(&it.url, &prefix).map(Self)).transpose()
+    }
+
+    /// A slot whose label is damaged counts as empty.
+    pub async fn list(&self) -> Result<Vec<Label>, Error> {
+        let label = async |slot| {
+            let start = self.0.read_start(&slot_name(slot), Label::BYTES as u64).await?;
+            Ok::<_, Error>(start.and_then(|bytes| Label::decode(&bytes)))
+        };
+        let mut labels = Vec::new();
+        // Segments share the archive's connections, so only a few are asked for at once.
+        for some in Vec::from_iter(0..SLOTS).chunks(4) {
+            labels.extend(try_join_all(some.iter().copied().map(label)).await?);
+        }
+        Ok(labels.into_iter().flatten().collect())
+    }
+
+    /// Answers followers, and sends to one at a time. With no archive, it lists nothing.
+    pub fn serve(slots: Option<Self>, net: &Net) {
+        let listed = slots.clone();
+        net.handle(move |_, ListArchived| {
+            let slots = listed.clone();
+            async move {
+                let Some(slots) = slots else { return Ok(Vec::new()) };
+                slots.list().await.map_err(unavailable)
+            }
+        });
+        let Some(slots) = slots else { return };
+        let turn = Arc::new(Semaphore::new(1));
+        net.handle_stream(move |_, GetArchived(label)| {
+            let (slots, turn) = (slots.clone(), turn.clone().try_acquire_owned());
+            async move {
+                let Ok(turn) = turn else { return Ok(stream::iter([Ok(Part::Busy)]).boxed()) };
+                let parts = slots.0.read_parts(&label.name()).await.map_err(unavailable)?;
+                Ok(paced(parts).inspect(move |_| _ = &turn).boxed())
+            }
+        });
+    }
+}
+
+/// The object without its label, in small parts.
+fn paced(
+    object: impl Stream<Item = Result<Bytes, Error>>,
+) -> impl Stream<Item = Result<Part, CallError>> {
+    let mut skipped = Label::BYTES;
+    let split = move |bytes: Bytes| {
+        let starts = (std::mem::take(&mut skipped)..bytes.len()).step_by(PART_BYTES);
+        let part = move |start| bytes.slice(start..bytes.len().min(start + PART_BYTES));
+        ready(Ok(stream::iter(starts.map(part).map(Ok))))
+    };
+    object.map_err(unavailable).and_then(split).try_flatten().and_then(async |bytes| {
+        sleep(Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_S)).await;
+        Ok(Part::Snapshot(bytes))
+    })
+}
+
+fn unavailable(error: Error) -> CallError {
+    CallError::Unavailable(error.to_string())
+}
