@@ -53,10 +53,18 @@ manifest and the rpc node. Instead it unpacks to empty transactions with a false
 Messages to followers are bounded by what batches state they unpack to, not by their size: a megabyte of compressed zeros would
 otherwise be gigabytes in every follower.
 
+Batches were first compressed with zstd, and measured so below. That made the library's verdict on a crafted frame part of the protocol: two versions
+that disagreed about one would split the followers. These ways out were argued:
+
+| Option | Verdict |
+| --- | --- |
+| Pin the version, with frames and their verdicts as a test | No list of frames covers a format of that size, and the version could never be raised. |
+| The leader unpacks each batch, and refuses a bad one | A reader with a stricter library must then halt, so one rpc node could stop it. |
+| The leader compresses each batch again | Sound, but the log would pay for every record. |
+| **LZ4 blocks, with the project's own decoder** | Chosen. The decoder is 30 lines, any library may compress, and a C dependency goes. LZ4 has no entropy coding, but signatures, keys and addresses are most of a record and never compressed. |
+
 What is left:
 
-- Whether a crafted zstd frame is malformed is decided by the library, so it is now part of the protocol. Two versions of zstd that disagreed about one would
-  split the followers. Check that before raising the version in a release that runs beside the last.
 - A feed unpacks in the task that receives it, with scalar Keccak, and a relay unpacks what it only passes on. At 400,000 a second that belongs on the pool, with the vector code.
 - Small batches do not compress. Only the archive could do better, by compressing across batches, and its object would then no longer be the replicas' file.
 

@@ -3,15 +3,13 @@
 //! An rpc node packs its transactions once. The log reads only how many there are and their size,
 //! and each reader unpacks them.
 
-use std::cell::RefCell;
-
 use alloy_primitives::{Address, B512, Bytes, keccak256};
 use serde::{Deserialize, Serialize};
-use zstd::bulk::{Compressor, Decompressor};
 
 use crate::{
     NodeTag, Position,
     log::{Entry, LogBatch, Record, SignedTx},
+    lz4,
 };
 
 /// An encoded transaction ends with `r`, a length byte and `s`, which do not compress.
@@ -19,15 +17,8 @@ const SIGNATURE_BYTES: usize = 65;
 const KEY_BYTES: usize = 64;
 /// The most that a length takes.
 const LENGTH_BYTES: usize = 5;
-const ZSTD_LEVEL: i32 = 1;
-/// One or two ordinary transactions have too little in common to pay for zstd's header.
+/// One or two ordinary transactions have too little in common to be worth compressing.
 const LEAST_TO_COMPRESS: usize = 128;
-
-thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        Compressor::new(ZSTD_LEVEL).expect("the level is valid").into();
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
 
 /// Transactions with their senders' keys. Their hashes and senders follow from those.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +26,7 @@ pub struct PackedTxs {
     pub count: u32,
     /// The size of the transactions' own encodings together.
     pub raw_bytes: u32,
-    /// Whether the body is compressed; the body, which is each transaction's length and all of it
+    /// Whether the body is an LZ4 block; the body, which is each transaction's length and all of it
     /// but its signature; and then each one's signature and key.
     pub bytes: Bytes,
 }
@@ -55,8 +46,7 @@ impl PackedTxs {
             signatures.extend_from_slice(signature);
             signatures.extend_from_slice(key.as_slice());
         }
-        let compress = || COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(&body).ok());
-        let compressed = (body.len() >= LEAST_TO_COMPRESS).then(compress).flatten();
+        let compressed = (body.len() >= LEAST_TO_COMPRESS).then(|| lz4_flex::compress(&body));
         let compressed = compressed.filter(|compressed| compressed.len() < body.len());
         let (is_compressed, body) = (compressed.is_some(), compressed.unwrap_or(body));
         let start = postcard::to_stdvec(&(is_compressed, body.len())).expect("a length encodes");
@@ -91,8 +81,7 @@ impl PackedTxs {
             postcard::take_from_bytes(&self.bytes).ok()?;
         let (count, mut bytes_left) = (self.count as usize, self.raw_bytes as usize);
         let most = bytes_left + count * LENGTH_BYTES;
-        let decompress = || DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(body, most).ok());
-        let decompressed = if is_compressed { Some(decompress()?) } else { None };
+        let decompressed = if is_compressed { Some(lz4::decompress(body, most)?) } else { None };
         let (mut body, mut txs) =
             (decompressed.as_deref().unwrap_or(body), Vec::with_capacity(count));
         for _ in 0..count {
