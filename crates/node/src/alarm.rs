@@ -20,7 +20,15 @@ pub struct Alarm {
     pub detail: String,
 }
 
+#[derive(Serialize)]
+struct Stored<'a> {
+    version: u32,
+    #[serde(flatten)]
+    alarm: &'a Alarm,
+}
+
 pub(crate) const FILE: &str = "alarm.json";
+const VERSION: u32 = 1;
 
 fn path(data_dir: &Path) -> PathBuf {
     data_dir.join(FILE)
@@ -35,11 +43,15 @@ impl Alarm {
     pub fn stored(data_dir: &Path) -> Result<Option<Self>, SetupError> {
         let path = path(data_dir);
         let exists = path.try_exists().map_err(SetupError::io(&path))?;
-        exists.then(|| files::read_json(&path)).transpose()
+        exists.then(|| files::read_versioned(&path, VERSION)).transpose()
     }
 
     pub(crate) fn store(&self, data_dir: &Path) -> Result<(), SetupError> {
-        files::write_json(&path(data_dir), self, Access::Everyone)
+        files::write_json(
+            &path(data_dir),
+            &Stored { version: VERSION, alarm: self },
+            Access::Everyone,
+        )
     }
 
     /// Lifts the alarm of a stopped node, whose data an operator has declared to be the true data.
@@ -54,5 +66,17 @@ impl Alarm {
 impl fmt::Display for Alarm {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}: {}", self.name, self.detail)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_alarm_of_a_later_format_is_refused_by_name() {
+        let data = tempfile::tempdir().unwrap();
+        fs::write(path(data.path()), r#"{ "version": 2, "name": "a", "detail": "b" }"#).unwrap();
+        assert!(matches!(Alarm::stored(data.path()), Err(SetupError::Version { found: 2, .. })));
     }
 }
