@@ -42,12 +42,29 @@ A restarted process cannot trust its disk, but it can trust memory that the disk
 The model loses an entry under each of seven careless marks. Building it turned up three more things, all by argument:
 
 - A follower can apply the entry on which it rejoins before it has synced that entry. A mark of only what was synced would then let a disk without that entry vouch. So the mark includes it.
-- The first version named the file after the data folder alone. Pointing a config at a new folder and back would then have found the old folder's mark, matching its old disk. The name now begins with the
-  group and the member, and a start deletes that member's other marks. Across hosts nothing can do that, so marks expire after an hour and the manual has a rule. That is the weakest point.
-  The hour is of uptime. It was first the age of the file, so a leap of the wall clock lost the mark, and could halt a group with a site down.
+- A replica can leave a mark behind, with another data folder or on another host, and return to it. See [incarnations](#incarnations).
 - A mark that the disk fails is worth keeping, voided. It tells the replica that it has lost data and how much, which the halt above and the operator's command both use. The replica also takes its vote back from it.
 
 Vouching and serving are separate. A marked replica counts at once, but answers clients only after it has applied an entry with its boot ID, as before.
+
+## Incarnations
+
+A replica that runs on a second host and returns finds a mark that matches its old disk. On real processes, with one of three doing so, the group elected a leader
+that lacked 200 acknowledged commands.
+
+| Option | Verdict |
+| --- | --- |
+| A start deletes the member's other marks | The first fix. It cannot reach another host. It also made two copies of one deployment on a machine delete each other's marks, which failed a test. |
+| Marks expire after an hour, and the manual says to delete the old folder | The second. It rests a promise on a clock and on care. |
+| Put the host's ID in the mark | The mark is on the right host. It is the time in between that it cannot know of. |
+| The entry on which a replica rejoins names its mark, by an ID that the mark keeps for good | Argued: a deposed leader could name the stale mark again in an entry of its own, and count it at once. |
+| **That entry names the process, and only a mark written after it has committed carries that name** | Chosen. |
+
+It first seemed that two movers of five defeat any such rule, since with one laggard they are a majority in which nobody need know of either move. But the first to move
+rejoined on an entry that a vouching majority of the *others* had synced. If the second mover was among them, the disk that it left behind has that entry. So some member of
+any vouching majority holds the earliest such entry, and the candidate's log is at least as new. The candidate cannot know that the entry is committed, so uncommitted ones count too.
+
+The model has replicas move between two hosts at any moment. It finds no loss, and finds one if incarnations are ignored.
 
 ## On openraft 0.10.2
 
@@ -56,6 +73,10 @@ It needs no patch. Answers are still held back from it, and these facts in its s
 - It syncs a vote before it sends a request or a reply, and answers an append only after the log's callback. So a mark written in those two places precedes every answer.
 - It commits only its own leader's entries by counting, so acknowledgements of inherited entries need no holding.
 - A follower's progress, once shown, stays until a conflict resets it. That is the model's "a vouched answer stays good".
+- A vote's `committed` flag, the news that its ballot has won, is written without a sync of its own, which saves one in each election. It goes to the same file before the
+  leader's entries, so their sync covers it. If it is lost, three things that read it at a start change. `Engine::startup` renews no lease, and no read here uses one. A former leader
+  is not restored, which is off anyway. And `update_vote` would grant that ballot again, which rule 4 forbids. openraft also takes a saved vote to mean that every earlier write is synced
+  (`run_save_vote`). That holds, since the ballot itself was synced after them, and nothing is appended between a ballot and its flag. A unit test pins that order.
 - A leader's own sync cannot be held back. So nothing is shown early unless the leader vouches too.
 
 The tracker used to get the membership from a status loop, up to 10 ms late. Now one task copies the answers and *then* reads openraft's effective membership and vote, so the

@@ -20,6 +20,18 @@ offset is kept in a file with the boot's ID. That file needs no sync. After ever
 They are watched for 5 s first, which catches a clock that is corrected just after the boot. The group serves nobody meanwhile. Serving on the old time would
 have let legs draw on allocations that had expired during the outage. A step of up to 10 s does not wait, since it can do no more harm than that.
 
+That still took a leap of any size if all of a group's machines rebooted inside it. More is knowable than that rule used:
+
+| Option | Verdict |
+| --- | --- |
+| Step a bounded amount, and catch up by slewing | Legs would draw on expired allocations for as long as that takes. |
+| Watch the clocks for longer | It lengthens every power cut, and a bad time server outlasts any wait. |
+| Ask the kernel whether its clock is synchronised | Many containers and virtual machines never say so, and a bad time server makes it say yes. |
+| **Ask the other group; failing that, refuse a step of over 15 minutes** | Chosen. The groups run on different machines. The earlier of the two times is taken, so neither source alone can make anything expire. |
+
+Fifteen minutes covers a power cut and a reboot, and a leap of that size is slewed away in 25 hours. After a longer outage of every machine somebody is at work anyway. If
+they do nothing, the cost is time, and never an expiry.
+
 ## Followers
 
 Taking the greater of a follower's own time and each entry's would undo every backward slew at the next election, and a replica that had been away would bring its old

@@ -27,8 +27,13 @@ second begins at that rate. The hold list's epoch and the sources' version, whic
 A number in the gap is either from the lost end of this history, or from a recovery that was itself undone and may have kept less. The second kind lies past the base of the last moment that this history
 kept, and gets `resumeAfter` 0.
 
+## Wallets
+
+A forced log can lose accepted transactions, and a forced ledger finalized blocks, so wallets must hear of both. Adding recoveries to the generation would have given them one
+number to watch. But the next restore must exceed it, and cannot know of recoveries that were lost with the disks. So there is a second number, which also covers restores:
+the sum of the times at which each group was last forced. The later of the two times would read better, but would not move if the other group's clock had been ahead.
+
 ## What remains
 
-- Wallets see no new generation. If finalized blocks were lost, the followers that saw them raise an alarm, and the operator must tell the wallets.
 - A majority of old disks on rebooted machines goes on with no operator, so nothing leaps.
 - `reopen` names only the generation, so a call that was held up from before a recovery until after it would count.

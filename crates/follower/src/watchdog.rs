@@ -206,6 +206,7 @@ impl Witness {
 
     /// Whether the update continues what this node has read. If not, it has raised an alarm.
     pub fn accepts(&self, update: &LedgerUpdate) -> bool {
+        self.node.data.note_forced(Role::Ledger, update.heartbeat.forced_s);
         let mut read = self.read.lock();
         let followed = update.commits.iter().try_for_each(|commit| {
             read.check_block(commit.header.number - 1, commit.header.parent_hash)?;
@@ -232,6 +233,7 @@ impl Witness {
             }
             self.note_generation("Harrowgate", "olderLedger", head.generation);
             if head.generation == own {
+                self.node.data.note_forced(Role::Ledger, head.forced_s);
                 if !self.is_clear(read.check_head(&head)) {
                     return;
                 }
@@ -251,6 +253,7 @@ impl Witness {
             let log = ask(&self.node, Role::Log, &CheckLog { before }).await;
             self.note_generation("the log", "olderLog", log.generation);
             if log.generation == self.node.data.generation() {
+                self.node.data.note_forced(Role::Log, log.forced_s);
                 if !self.is_clear(read.check_log(&log)) {
                     return;
                 }

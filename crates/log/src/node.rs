@@ -104,7 +104,7 @@ async fn check(
     log.barrier().await?;
     let (end, generation) = (log.read(|log, _| log.end()), log.identity().generation);
     let record = reader.record_before(before).await?.map(|record| record.digest());
-    Ok(LogChecked { end, generation, record })
+    Ok(LogChecked { end, generation, forced_s: log.forced_s(), record })
 }
 
 fn serve_followers(net: &Net, replica: &Replica<Log>, feed: &Arc<Feed>) {

@@ -50,6 +50,8 @@ pub struct DataIdentity {
     stored: Arc<Mutex<IdentityFile>>,
     health: Health,
     has_left: watch::Sender<bool>,
+    /// When the ledger and the log were last forced to go on, as far as this process has heard.
+    forced_s: Arc<Mutex<[u64; 2]>>,
 }
 
 impl DataIdentity {
@@ -57,6 +59,17 @@ impl DataIdentity {
     /// new folder has 0.
     pub fn generation(&self) -> u64 {
         self.stored.lock().generation
+    }
+
+    /// A number that rises with each restore or forced recovery of either group that a follower
+    /// has heard of. It is not stored, since a follower asks both groups before it is ready.
+    pub fn recovery(&self) -> u64 {
+        self.forced_s.lock().iter().sum()
+    }
+
+    pub fn note_forced(&self, group: Role, unix_s: u64) {
+        let known_s = &mut self.forced_s.lock()[usize::from(group == Role::Log)];
+        *known_s = unix_s.max(*known_s);
     }
 
     /// Records, durably, that the folder holds nothing from any other generation.
@@ -139,7 +152,8 @@ pub fn claim(
     }
     health.set("generation", stored.generation);
     let (stored, has_left) = (Arc::new(stored.into()), watch::Sender::default());
-    Ok((lock, DataIdentity { path: file, stored, health: health.clone(), has_left }))
+    let (health, forced_s) = (health.clone(), Arc::default());
+    Ok((lock, DataIdentity { path: file, stored, health, has_left, forced_s }))
 }
 
 fn remove(path: &Path) -> Result<(), SetupError> {

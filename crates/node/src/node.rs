@@ -26,6 +26,8 @@ use crate::{
 
 /// On every response of a public port, so that any client can tell that the chain was restored.
 const GENERATION_HEADER: &str = "kestrel-generation";
+/// The same on an rpc node, for a forced recovery too.
+const RECOVERY_HEADER: &str = "kestrel-recovery";
 /// Each port takes at most one in this many file descriptors. The rest are for files and peers.
 const PUBLIC_DESCRIPTOR_SHARE: u64 = 2;
 const OPS_DESCRIPTOR_SHARE: u64 = 16;
@@ -152,9 +154,12 @@ impl Node {
     /// `/metrics` added. It can be called once.
     pub fn serve_public(&self, router: Router) -> Result<(), SetupError> {
         let public = self.public.lock().take().ok_or(SetupError::NoPublicListener)?;
-        let data = self.data.clone();
+        let (data, role) = (self.data.clone(), self.role);
         let name_generation = map_response(move |mut response: Response| {
             response.headers_mut().insert(GENERATION_HEADER, data.generation().into());
+            if role == Role::Rpc {
+                response.headers_mut().insert(RECOVERY_HEADER, data.recovery().into());
+            }
             std::future::ready(response)
         });
         let router = router.merge(ops::probes(&self.health)).layer(name_generation);

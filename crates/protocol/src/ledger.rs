@@ -167,6 +167,8 @@ pub struct Heartbeat {
     pub confirmers_epoch: u64,
     /// Rises only when the ledger is deliberately restored.
     pub generation: u64,
+    /// When the ledger was last restored or forced to go on, in Unix seconds, or 0.
+    pub forced_s: u64,
     /// The version under which the head's child is built.
     pub protocol_version: u32,
     /// The first block past version 1, which is 0 on a chain that began later. It is `None` until

@@ -180,6 +180,8 @@ call!(CheckLog => LogChecked, "/log/Check", Role::FOLLOWERS);
 pub struct LogChecked {
     pub end: Position,
     pub generation: u64,
+    /// When the log was last restored or forced to go on, in Unix seconds, or 0.
+    pub forced_s: u64,
     /// The [digest](Record::digest) of the record just before the position, if there is one.
     pub record: Option<B256>,
 }

@@ -114,9 +114,9 @@ impl<M: Machine> Applier<M> {
         let state = State::load(&config, disk);
         let applied = watch::Sender::new(Applied::from(&state.at));
         let writer = Mutex::new(Writer::new(state.at.applied, None));
-        quorum.applied(state.at.applied, &[]);
-        let clock = Clock::open(&folder.clock())?;
-        clock.observe(state.at.now_ms);
+        log.note_entries_after(state.at.applied);
+        quorum.applied(&state.at, &[]);
+        let clock = Clock::open(&folder.clock(), state.at.now_ms)?;
         Ok(Self { state: RwLock::new(state), applied, folder, clock, config, writer, log, quorum })
     }
 
@@ -152,10 +152,11 @@ impl<M: Machine> Applier<M> {
             }
             EntryPayload::Normal(batch) => {
                 at.now_ms = at.now_ms.max(batch.clock_ms);
+                at.incarnations.extend(batch.incarnations);
                 boot_ids = batch.rejoining;
             }
         }
-        self.quorum.applied(at.applied, &boot_ids);
+        self.quorum.applied(at, &boot_ids);
         let replies = commands.into_iter().map(|command| machine.apply(at.now_ms, command, tables));
         let replies = Replies::new(replies.collect());
         let applied = Applied::from(&*at);
@@ -223,8 +224,8 @@ impl<M: Machine> Applier<M> {
         // The operator has chosen these tables, so no member's history is evidence against them.
         state.at.authors = Default::default();
         let applied = Applied::from(&state.at);
+        self.quorum.applied(&state.at, &[]);
         drop(state);
-        self.quorum.applied(Some(to), &[]);
         self.publish(applied);
         self.checkpoint_now();
     }
@@ -241,7 +242,7 @@ impl<M: Machine> Applier<M> {
         writer.finish();
         self.folder.select(&disk).unwrap_or_else(|fatal| fatal.stop());
         let state = State::load(&self.config, disk);
-        self.quorum.applied(state.at.applied, &[]);
+        self.quorum.applied(&state.at, &[]);
         let applied = Applied::from(&state.at);
         let replaced = std::mem::replace(&mut *self.state.write(), state);
         replaced.tables.disk().keep(false);

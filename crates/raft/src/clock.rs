@@ -1,7 +1,7 @@
 //! The time that a leader stamps on entries, which no leap of a wall clock can move.
 //!
 //! `rule` decides it. This module feeds that the other members' readings, and keeps its offset in a
-//! file. The file is never synced, since it means nothing after the boot in which it was written.
+//! file. The offset means nothing after the boot in which it was written, so it is not synced.
 
 mod rule;
 #[cfg(test)]
@@ -9,8 +9,9 @@ mod tests;
 
 use std::{fs::File, io, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
-use kestrel_net::{Net, boot_id, unix_ms};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use kestrel_net::{CallError, Net, boot_id, unix_ms};
+use kestrel_node::Health;
 use kestrel_protocol::{Role, call};
 use nix::time::{ClockId, clock_gettime};
 use openraft::async_runtime::WatchReceiver;
@@ -33,10 +34,43 @@ const SAVE_INTERVAL: Duration = Duration::from_millis(100);
 const SAVED_ERROR_MS: u64 = 20;
 /// Every version of the file has this size, so each replaces the last in one write.
 const FILE_BYTES: usize = 100;
+/// The file's first word. One of another format counts as one from another boot.
+const FORMAT: u32 = 1;
+/// An operator's clock confirms a replica's if they are this close.
+const CONFIRMS_WITHIN_MS: u64 = 60_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReadClock;
 call!(ReadClock => Reading, "/raft/ReadClock", &[Role::Log, Role::Ledger]);
+
+/// The same from a replica of the other group.
+#[derive(Clone, Serialize, Deserialize)]
+struct WitnessClock;
+call!(WitnessClock => Reading, "/raft/WitnessClock", &[Role::Log, Role::Ledger]);
+
+/// Says that the Unix time is this many milliseconds.
+#[derive(Clone, Serialize, Deserialize)]
+struct ConfirmTime(u64);
+call!(ConfirmTime => (), "/raft/ConfirmTime", &[Role::Operator]);
+
+/// Tells each replica of both groups that this machine's clock is right, and returns its answer.
+pub async fn confirm_time(net: &Net) -> Vec<(String, Result<(), CallError>)> {
+    let topology = net.topology();
+    let replicas = topology.of_role(Role::Ledger).chain(topology.of_role(Role::Log));
+    let tell = async |name: String| {
+        let answer = net.peer(&name).call(&ConfirmTime(unix_ms()), ASK_LIMIT).await;
+        (name, answer)
+    };
+    join_all(replicas.map(|node| tell(node.name.clone()))).await
+}
+
+/// Answers the other group and the operator.
+pub fn serve<M: Machine>(replica: &Replica<M>, net: &Net) {
+    let applier = replica.0.applier.clone();
+    net.handle(move |_, WitnessClock| std::future::ready(Ok(applier.clock.reading(false))));
+    let applier = replica.0.applier.clone();
+    net.handle(move |_, ConfirmTime(said_ms)| std::future::ready(applier.clock.confirm(said_ms)));
+}
 
 /// The time since this machine's boot, in any process. It counts the time spent suspended.
 pub fn uptime_ms() -> u64 {
@@ -50,13 +84,27 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn open(path: &Path) -> Result<Self, Fatal> {
+    /// `tables_ms` is the time of the last entry in the tables.
+    pub fn open(path: &Path, tables_ms: u64) -> Result<Self, Fatal> {
         let open = || {
             let mut options = File::options();
             let file = options.read(true).write(true).create(true).truncate(false).open(path)?;
             let saved = io::read_to_string(&file).unwrap_or_default();
-            let offset_ms = saved.strip_prefix(boot_id()).and_then(|rest| rest.trim().parse().ok());
-            Ok(Self { state: GroupClock::new(offset_ms, uptime_ms()).into(), file: file.into() })
+            let offset = saved.strip_prefix(&format!("{FORMAT} {} ", boot_id()));
+            let offset_ms = offset.and_then(|offset| offset.trim().parse().ok());
+            let mut state = GroupClock::new(offset_ms, uptime_ms());
+            state.observe(tables_ms);
+            if file.metadata()?.len() == 0 {
+                // An operator has put these tables here, by a restore or an upgrade, or has deleted
+                // the file. No power cut may look like that.
+                if tables_ms > 0 {
+                    state.confirm();
+                }
+                file.write_all_at(FORMAT.to_string().as_bytes(), 0)?;
+                file.sync_all()?;
+                kestrel_disk::sync_folder(path.parent().unwrap_or(path))?;
+            }
+            Ok(Self { state: state.into(), file: file.into() })
         };
         open().map_err(|error| Fatal::io(path, &error))
     }
@@ -78,6 +126,18 @@ impl Clock {
         self.state.lock().reading(unix_ms(), leads, uptime_ms())
     }
 
+    fn confirm(&self, said_ms: u64) -> Result<(), CallError> {
+        let ahead_ms = unix_ms() as i64 - said_ms as i64;
+        if ahead_ms.unsigned_abs() > CONFIRMS_WITHIN_MS {
+            let ahead_s = ahead_ms / 1000;
+            return Err(CallError::Invalid(format!(
+                "its clock differs from yours by {ahead_s:+} s"
+            )));
+        }
+        self.state.lock().confirm();
+        Ok(())
+    }
+
     /// Keeps the file current. If it cannot be written, the next start asks the other members.
     pub async fn keep_saved(&self) -> ! {
         let mut saved_ms: Option<i64> = None;
@@ -86,7 +146,8 @@ impl Clock {
             let has_moved =
                 |now: &i64| saved_ms.is_none_or(|was| was.abs_diff(*now) > SAVED_ERROR_MS);
             if let Some(offset_ms) = offset_ms.filter(has_moved) {
-                let line = format!("{:FILE_BYTES$}\n", format!("{} {offset_ms}", boot_id()));
+                let line =
+                    format!("{:FILE_BYTES$}\n", format!("{FORMAT} {} {offset_ms}", boot_id()));
                 let file = self.file.clone();
                 let written = spawn_blocking(move || file.write_all_at(line.as_bytes(), 0)).await;
                 saved_ms = matches!(written, Ok(Ok(()))).then_some(offset_ms);
@@ -116,7 +177,40 @@ impl Clock {
 }
 
 /// Reads the other members' clocks for ever. It makes connections, so it runs on the group's thread.
-pub async fn follow<M: Machine>(replica: Replica<M>, net: Net, role: Role) {
+pub async fn follow<M: Machine>(replica: Replica<M>, net: Net, role: Role, health: Health) {
+    tokio::join!(follow_members(&replica, &net, role), until_set(&replica, &net, role, &health));
+}
+
+/// Asks the other group for its time, and says in the status if only an operator can help.
+async fn until_set<M: Machine>(replica: &Replica<M>, net: &Net, role: Role, health: &Health) {
+    let (clock, other) =
+        (&replica.0.applier.clock, if role == Role::Log { Role::Ledger } else { Role::Log });
+    let ask = async |name: String| {
+        if let Ok(reading) = net.peer(&name).call(&WitnessClock, ASK_LIMIT).await {
+            clock.state.lock().hear_witness(reading, uptime_ms());
+        }
+    };
+    loop {
+        sleep(ASK_INTERVAL).await;
+        let voters = voter_names(replica, net, role).len();
+        let step_ms = clock.state.lock().unconfirmed_step_ms(voters, uptime_ms());
+        let problem = step_ms.map(|step_ms| {
+            format!(
+                "{}'s group was down for {} minutes, or its clocks have leapt: correct them, or run \
+                 `kestrel replica confirm-time`",
+                net.name(),
+                step_ms / 60_000
+            )
+        });
+        health.set("timeProblem", problem);
+        if clock.is_set() {
+            return health.set("timeProblem", ());
+        }
+        join_all(net.topology().of_role(other).map(|node| ask(node.name.clone()))).await;
+    }
+}
+
+async fn follow_members<M: Machine>(replica: &Replica<M>, net: &Net, role: Role) {
     let clock = &replica.0.applier.clock;
     let (mut asking, mut due, mut voters) = (FuturesUnordered::new(), Instant::now(), Vec::new());
     loop {
@@ -124,9 +218,9 @@ pub async fn follow<M: Machine>(replica: Replica<M>, net: Net, role: Role) {
             Some(heard) = asking.next() => heard,
             () = sleep_until(due) => {
                 due = Instant::now() + if clock.is_set() { ASK_INTERVAL } else { ASK_INTERVAL_UNTIL_SET };
-                voters = voter_names(&replica, &net, role);
+                voters = voter_names(replica, net, role);
                 let others = voters.iter().filter(|name| *name != net.name());
-                asking.extend(others.map(|name| ask(&net, name.clone())));
+                asking.extend(others.map(|name| ask(net, name.clone())));
                 None
             }
         };

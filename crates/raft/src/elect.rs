@@ -26,6 +26,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use crate::{
     Fatal, Machine, Replica,
+    bootstrap::awaits_forced_replica,
     replica::Raft,
     types::{LeaderId, LogId, MemberId, Vote, member_id},
     wire::client::CALL_LIMIT,
@@ -135,6 +136,9 @@ async fn stand_when_due<M: Machine>(replica: &Replica<M>) -> Result<(), Fatal> {
         };
         // This waits while Raft syncs a vote, which may be this replica's own from the last attempt.
         let vote = raft.with_raft_state(|state| *state.vote_ref()).await.map_err(Fatal::raft)?;
+        if awaits_forced_replica(vote, replica.0.quorum.last_applied()) {
+            continue;
+        }
         let stands = elections.with(|policy, now_ms| {
             policy.saw(vote.leader_id, now_ms);
             let stands = policy.should_stand(now_ms) && committed <= applied + MAX_BACKLOG_TO_STAND;

@@ -50,10 +50,11 @@ impl<M: Machine> Proposer<M> {
     ) -> Self {
         let leading = status.clone();
         let to_raft = Queue::start(ENTRY_SPACING, move |commands, priority| {
-            let (clock_ms, rejoining) = (applier.clock.now_ms(), quorum.take_rejoining());
+            let (clock_ms, (rejoining, incarnations)) =
+                (applier.clock.now_ms(), quorum.take_rejoining());
             replicate(
                 raft.clone(),
-                Batch { clock_ms, priority, rejoining, commands },
+                Batch { clock_ms, priority, rejoining, commands, incarnations },
                 leading.clone(),
             )
         });

@@ -4,6 +4,7 @@
 //! replica vouch, and otherwise only when `roll_call` has found a quorum that covers the answer. So
 //! a majority that openraft counts either vouches throughout, or has been checked here.
 
+pub mod incarnations;
 pub mod mark;
 mod own;
 pub mod roll_call;
@@ -11,12 +12,15 @@ pub mod round;
 
 use std::collections::BTreeMap;
 
+use openraft::EntryPayload;
 use tokio::sync::watch;
 
 use crate::{
     rejoin::{BootId, Sender},
-    types::{LeaderId, LogId, MemberId, Position},
+    store::disk::Checkpoint,
+    types::{Entry, LeaderId, LogId, MemberId, Position},
 };
+use incarnations::{Incarnations, Recorded};
 use mark::{Mark, MarkFile};
 use own::OwnDisk;
 use round::{Phase, Roll, Round, RoundId};
@@ -25,16 +29,30 @@ struct State {
     me: MemberId,
     own: OwnDisk,
     applied: Option<LogId>,
+    incarnations: Recorded,
     /// The last round of each [`Phase`]. A pre-vote's requests may go out beside an election's.
     rounds: [Option<Round>; 3],
     /// Each follower as it last answered.
     followers: BTreeMap<MemberId, Sender>,
-    /// Boots heard of since the last batch.
-    rejoining: BTreeMap<MemberId, BootId>,
+    /// The followers that have answered since the last batch.
+    rejoining: BTreeMap<MemberId, Sender>,
     waiver: Roll,
 }
 
 impl State {
+    fn judged(&self, member: MemberId, sender: Sender) -> Sender {
+        sender.judged(self.incarnations.of(member))
+    }
+
+    fn sender(&self) -> Sender {
+        self.judged(self.me, self.own.sender())
+    }
+
+    /// Whether it has yet to rejoin, or its next start could not vouch.
+    fn needs_entry(&self, member: MemberId, sender: Sender) -> bool {
+        !sender.has_rejoined() || !sender.is_current(self.incarnations.of(member))
+    }
+
     /// The round `id`, which begins now unless it or a later one has begun.
     fn round(&mut self, id: RoundId) -> Option<&mut Round> {
         let last = &mut self.rounds[id.phase as usize];
@@ -56,7 +74,7 @@ impl State {
         let mut rounds: Vec<_> = rounds.cloned().collect();
         // This process still holds what it answered, so it can answer again as it is now.
         let own = rounds.iter_mut().filter_map(|round| round.answers.get_mut(&self.me));
-        own.for_each(|(sender, _)| *sender = self.own.sender());
+        own.for_each(|(sender, _)| *sender = self.sender());
         rounds
     }
 }
@@ -72,6 +90,7 @@ impl QuorumTracker {
             me,
             own: OwnDisk::new(boot),
             applied: None,
+            incarnations: Recorded::default(),
             rounds: Default::default(),
             followers: BTreeMap::new(),
             rejoining: BTreeMap::new(),
@@ -100,7 +119,7 @@ impl QuorumTracker {
     }
 
     pub fn sender(&self) -> Sender {
-        self.0.borrow().own.sender()
+        self.0.borrow().sender()
     }
 
     /// The ballot of the last vote that has been synced.
@@ -132,15 +151,31 @@ impl QuorumTracker {
             state.own.synced(Position { ballot: None, last: Some(last) });
             let round = RoundId { phase: Phase::Leading, ballot: last.leader_id };
             last.leader_id.node_id == state.me
-                && state.count(round, state.me, (state.own.sender(), last.index))
+                && state.count(round, state.me, (state.sender(), last.index))
         });
     }
 
+    /// Notes an entry of this replica's log. It must be called before Raft acts on the entry.
+    pub fn appended(&self, entry: &Entry) {
+        if let EntryPayload::Normal(batch) = &entry.payload
+            && !batch.incarnations.is_empty()
+        {
+            let begun = batch.incarnations.clone();
+            self.update(|state| state.incarnations.appended(entry.log_id.index, begun));
+        }
+    }
+
+    /// Forgets the entries from the index `end` on.
+    pub fn truncated(&self, end: u64) {
+        self.update(|state| state.incarnations.truncated(end));
+    }
+
     /// Notes how far this replica has applied, and that entry's boot IDs, which may let it rejoin.
-    pub fn applied(&self, last: Option<LogId>, boots: &[BootId]) {
+    pub fn applied(&self, at: &Checkpoint, boots: &[BootId]) {
         self.0.send_if_modified(|state| {
-            state.applied = last;
-            state.own.applied(last, boots);
+            state.applied = at.applied;
+            state.incarnations.applied(at.applied, &at.incarnations);
+            state.own.applied(at.applied, boots, at.incarnations.get(&state.me).copied());
             !boots.is_empty()
         });
     }
@@ -155,11 +190,15 @@ impl QuorumTracker {
         own.or(state.followers.get(&member).copied()).is_some_and(|sender| sender.has_rejoined())
     }
 
-    /// The boot IDs for a leader's next batch.
-    pub fn take_rejoining(&self) -> Vec<BootId> {
+    /// The boot IDs for a leader's next batch, and those of them that begin an incarnation.
+    pub fn take_rejoining(&self) -> (Vec<BootId>, Incarnations) {
         self.update(|state| {
-            let own = Some(state.own.sender()).filter(|own| !own.has_rejoined());
-            std::mem::take(&mut state.rejoining).into_values().chain(own.map(|o| o.boot)).collect()
+            let mut all = std::mem::take(&mut state.rejoining);
+            all.insert(state.me, state.sender());
+            all.retain(|member, sender| state.needs_entry(*member, *sender));
+            let boots = all.values().map(|sender| sender.boot).collect();
+            all.retain(|member, sender| !sender.is_current(state.incarnations.of(*member)));
+            (boots, all.into_iter().map(|(member, sender)| (member, sender.boot)).collect())
         })
     }
 
@@ -171,7 +210,7 @@ impl QuorumTracker {
     /// Counts a candidate's vote for itself. True if that begins the round.
     pub fn stand(&self, id: RoundId) -> bool {
         self.update(|state| {
-            let (me, own) = (state.me, state.own.sender());
+            let (me, own) = (state.me, state.sender());
             state.round(id).is_some_and(|round| round.answers.insert(me, (own, 0)).is_none())
         })
     }
@@ -191,9 +230,7 @@ impl QuorumTracker {
     ) -> bool {
         self.update(|state| {
             state.followers.insert(follower, sender);
-            if !sender.has_rejoined() {
-                state.rejoining.insert(follower, sender.boot);
-            }
+            state.rejoining.insert(follower, sender);
         });
         let round = RoundId { phase: Phase::Leading, ballot: leader };
         // Raft never commits an earlier leader's entry by counting acknowledgements.
@@ -203,7 +240,8 @@ impl QuorumTracker {
     async fn hold(&self, id: RoundId, member: MemberId, sender: Sender, reach: u64) -> bool {
         let mut both_vouch = false;
         self.0.send_if_modified(|state| {
-            both_vouch = sender.vouches() && state.own.sender().vouches();
+            let sender = state.judged(member, sender);
+            both_vouch = sender.vouches() && state.sender().vouches();
             if let Some(round) = state.round(id).filter(|_| !both_vouch) {
                 round.held = round.held.max(Some(reach));
             }

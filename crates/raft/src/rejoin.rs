@@ -14,7 +14,11 @@
 //!    elected again. A candidate that forgot its term cannot write under the same log IDs twice.
 //! 5. **The mark.** A replica that vouches notes how far its disk has got in memory that outlives
 //!    the process but not the boot. A start vouches at once if its disk has got that far.
-//! 6. **Membership.** Changes are joint, and rules 1 and 2 hold in each half. A removed replica
+//! 6. **Incarnations.** A replica may leave a mark on one host, run on another, and come back. So
+//!    the entry on which it rejoins without a current mark names a new *incarnation* of it, which
+//!    its marks carry from then on. A mark counts only if the log of the candidate or leader that
+//!    asks names no later one.
+//! 7. **Membership.** Changes are joint, and rules 1 and 2 hold in each half. A removed replica
 //!    counts toward f until it can no longer be heard.
 //!
 //! Beyond the promise, an election is refused if more than f voters *know* that they lost data.
@@ -43,6 +47,8 @@ pub enum RecoveryState {
 pub struct Sender {
     pub boot: BootId,
     pub recovery: RecoveryState,
+    /// The process with which its mark began, if it keeps one up.
+    pub incarnation: Option<BootId>,
     /// It does not vouch, and its disk is empty or behind its mark.
     pub lost_data: bool,
 }
@@ -54,6 +60,21 @@ impl Sender {
 
     pub fn has_rejoined(&self) -> bool {
         self.recovery == RecoveryState::Rejoined
+    }
+
+    /// Rule 6: whether its mark is of the incarnation that the asker's log has `recorded` last.
+    pub fn is_current(&self, recorded: Option<BootId>) -> bool {
+        self.incarnation.is_some() && self.incarnation == recorded
+    }
+
+    /// Rule 6: the sender as that asker counts it.
+    pub fn judged(self, recorded: Option<BootId>) -> Self {
+        match self.recovery {
+            RecoveryState::Marked if !self.is_current(recorded) => {
+                Self { recovery: RecoveryState::Unproven, ..self }
+            }
+            _ => self,
+        }
     }
 }
 
@@ -155,7 +176,8 @@ mod tests {
         Count::of(answers.chars().map(|kind| {
             let recovery =
                 if kind == 'V' { RecoveryState::Marked } else { RecoveryState::Unproven };
-            (kind != '-').then_some(Sender { boot: BootId(0), recovery, lost_data: kind == 'l' })
+            let (boot, lost_data) = (BootId(0), kind == 'l');
+            (kind != '-').then_some(Sender { boot, recovery, incarnation: None, lost_data })
         }))
     }
 

@@ -9,7 +9,7 @@ use crate::{
     Applied, Error, Fatal, Identity, Machine, ReadTables, Status, View,
     apply::{Applier, StateMachine},
     elect::Elections,
-    encode,
+    encode, forced,
     propose::{PATIENCE, Proposer},
     queue::{Done, MAX_COMMAND_BYTES, Priority},
     quorum::QuorumTracker,
@@ -115,6 +115,12 @@ impl<M: Machine> Replica<M> {
     /// The history that this replica belongs to. It never changes while the process runs.
     pub fn identity(&self) -> Identity {
         self.0.identity
+    }
+
+    /// When the applied history was last restored or forced to go on, in Unix seconds, or 0. It
+    /// rises each time.
+    pub fn forced_s(&self) -> u64 {
+        self.0.quorum.last_applied().map_or(0, |last| forced::unix_s(last.leader_id.term))
     }
 
     /// Changes after each entry.

@@ -118,8 +118,15 @@ impl<M: Machine> Replica<M> {
         let copies = Copies::new(node, &replica);
         server::serve(replica.clone(), node, copies.clone());
 
+        clock::serve(&replica, &node.net);
+
         let (this, health) = (replica.clone(), node.health.clone());
-        let clocks = thread.spawn(clock::follow(replica.clone(), node.net.clone(), node.role));
+        let clocks = thread.spawn(clock::follow(
+            replica.clone(),
+            node.net.clone(),
+            node.role,
+            health.clone(),
+        ));
         let electing = thread.spawn(elect::run(replica.clone(), node.net.clone(), health.clone()));
         tokio::spawn(async move {
             let stopped = tokio::select! {

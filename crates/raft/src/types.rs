@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     queue::Priority,
+    quorum::incarnations::Incarnations,
     rejoin::{BootId, Progress},
 };
 
@@ -46,6 +47,8 @@ pub struct Batch {
     /// The boots that this entry comes after. Their replicas rejoin when they apply it.
     pub rejoining: Vec<BootId>,
     pub commands: Vec<Bytes>,
+    /// Those of the boots that begin an incarnation. An entry of format 2 ends before this.
+    pub incarnations: Incarnations,
 }
 
 impl fmt::Display for Batch {

@@ -44,7 +44,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let Follower { head, mut inputs, checkpoints } =
         kestrel_follower::start(&node, options).await?;
     let (chain, (pending, questions)) = (Chain::new(head.clone()), pending::pair());
-    let shared = Arc::new(Shared::new(params, node.data.generation(), head, history, pending)?);
+    let shared = Arc::new(Shared::new(params, node.data.clone(), head, history, pending)?);
     backfill::serve(&node.net, shared.clone());
 
     // Each stage is a thread, with a bounded queue to the next.

@@ -9,6 +9,7 @@ use std::{
 };
 
 use kestrel_chain::Block;
+use kestrel_node::data_dir::DataIdentity;
 use kestrel_protocol::Params;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -33,6 +34,7 @@ pub struct Shared {
     pub started_from: u64,
     /// The generation of the chain that this run follows. Only a restore raises it.
     pub generation: u64,
+    pub data: DataIdentity,
     pub views: watch::Sender<Arc<View>>,
     pub open: OpenTxs,
     pub backoff: Backoff,
@@ -49,7 +51,7 @@ impl Shared {
     /// The state of a node that starts from the committed block `head`.
     pub fn new(
         params: Arc<Params>,
-        generation: u64,
+        data: DataIdentity,
         head: Arc<Block>,
         history: History,
         pending: Pending,
@@ -61,7 +63,8 @@ impl Shared {
         let open = OpenTxs::new();
         head.queued().for_each(|tx| open.accept(tx, Novelty::Certain, false, Instant::now()));
         Ok(Self {
-            generation,
+            generation: data.generation(),
+            data,
             started_from: head.header.number,
             views: watch::Sender::new(Arc::new(View::new(live))),
             progress: Progress::new(head.manifest.end()),

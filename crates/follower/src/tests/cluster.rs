@@ -136,7 +136,12 @@ fn serve_log(net: &Net, held: watch::Receiver<Held>, is_checked: watch::Receiver
         let (history, generation) = checked.borrow().clone();
         let record = before.0.checked_sub(1).and_then(|at| history.records.get(at as usize));
         let end = Position(history.records.len() as u64);
-        ready(Ok(LogChecked { end, generation, record: record.map(|record| record.digest()) }))
+        ready(Ok(LogChecked {
+            end,
+            generation,
+            forced_s: 0,
+            record: record.map(|record| record.digest()),
+        }))
     });
     let next = |(history, generation): &Held, request: &mut FollowLog| {
         let (first, end) = (request.from, Position(history.records.len() as u64));

@@ -125,8 +125,20 @@ async fn supervise(
 /// Bootstraps a new or restored chain, and waits for every node.
 async fn start(client: &Client) -> anyhow::Result<()> {
     let bootstrap = bootstrap::run(client, None, Duration::MAX);
-    tokio::try_join!(bootstrap, until_ready(client).map(Ok))?;
+    tokio::select! {
+        started = async { tokio::try_join!(bootstrap, until_ready(client).map(Ok)) } => started?,
+        failed = keep_confirming_time(client) => return failed,
+    };
     Ok(())
+}
+
+/// Whoever starts a devnet is its operator, and means it to go on however long it was stopped.
+async fn keep_confirming_time(client: &Client) -> anyhow::Result<()> {
+    let net = client.cluster.operator_net()?;
+    loop {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        kestrel_raft::admin::confirm_time(&net).await;
+    }
 }
 
 async fn until_ready(client: &Client) {

@@ -49,6 +49,14 @@ enum Action {
         #[command(flatten)]
         cluster: ClusterArg,
     },
+    /// Tell the groups that this machine's clock is right, so that they go on after a long outage
+    ///
+    /// Replicas that have all rebooted cannot tell a long outage from a leap of their clocks, and
+    /// whatever expires stays expired. So check the date first.
+    ConfirmTime {
+        #[command(flatten)]
+        cluster: ClusterArg,
+    },
     /// Let a halted group go on. CAN LOSE DATA
     ///
     /// Without --force, it changes nothing: it shows what every reachable node knows, and what going
@@ -70,6 +78,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     match args.action {
         Action::List { cluster } => list(&cluster.read()?.operator_net()?).await,
         Action::Replace { old, new, cluster } => replace(&cluster.read()?, old, new).await,
+        Action::ConfirmTime { cluster } => confirm_time(&cluster.read()?.operator_net()?).await,
         Action::Recover { config: Some(config), force, .. } => {
             recover::stopped_replica(&Config::read(&config)?, force)
         }
@@ -77,6 +86,20 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             recover::running_replicas(cluster.read()?, force).await
         }
     }
+}
+
+async fn confirm_time(net: &Net) -> anyhow::Result<()> {
+    let answers = kestrel_raft::admin::confirm_time(net).await;
+    for (name, answer) in &answers {
+        match answer {
+            Ok(()) => println!("{name:<16} confirmed"),
+            Err(error) => println!("{name:<16} not confirmed: {error}"),
+        }
+    }
+    if answers.iter().all(|(_, answer)| answer.is_err()) {
+        bail!("no replica that answers has this machine's time");
+    }
+    Ok(())
 }
 
 async fn list(net: &Net) -> anyhow::Result<()> {

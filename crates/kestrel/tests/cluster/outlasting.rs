@@ -103,7 +103,7 @@ async fn set_fault(devnet: &Devnet, name: &str, fault: Option<Fault>) {
     control.apply().await.unwrap();
 }
 
-async fn restart_all(devnet: &mut Devnet, names: &[String], cuts_power: bool) {
+async fn start_all_again(devnet: &mut Devnet, names: &[String], cuts_power: bool) {
     for name in names {
         devnet.kill(name).await;
     }
@@ -113,6 +113,10 @@ async fn restart_all(devnet: &mut Devnet, names: &[String], cuts_power: bool) {
         }
         devnet.restart(name);
     }
+}
+
+async fn restart_all(devnet: &mut Devnet, names: &[String], cuts_power: bool) {
+    start_all_again(devnet, names, cuts_power).await;
     for name in names {
         devnet.until_ready(name).await;
     }
@@ -165,6 +169,35 @@ async fn a_leap_of_every_clock_moves_neither_group_even_through_elections_and_re
     }
     for name in &everyone {
         set_fault(&devnet, name, None).await;
+    }
+    assert_true_time(&client, &load).await;
+    load.check(&client).await;
+}
+
+#[tokio::test]
+async fn a_leap_is_not_taken_although_every_machine_reboots_inside_it() {
+    let mut devnet = Devnet::start(&["--faults"]).await;
+    let (client, replicas) = (devnet.client.clone(), names(&devnet, &GROUPS));
+    let load = Load::start(&client);
+    let set_clocks = async |devnet: &Devnet, offset_ms: Option<i64>| {
+        for name in &replicas {
+            set_fault(devnet, name, offset_ms.map(|offset_ms| Fault::Clock { offset_ms })).await;
+        }
+    };
+    set_clocks(&devnet, Some(8 * HOUR_MS as i64)).await;
+    // The log still has the time.
+    let ledgers = names(&devnet, &[Role::Ledger]);
+    restart_all(&mut devnet, &ledgers, true).await;
+    assert_true_time(&client, &load).await;
+
+    start_all_again(&mut devnet, &replicas, true).await;
+    let says_why =
+        async || devnet.run(&["status"]).await.stdout.contains("confirm-time").then_some(());
+    eventually("the status say why", says_why).await;
+    devnet.run(&["replica", "confirm-time"]).await.failed_naming(&["this machine's time"]);
+    set_clocks(&devnet, None).await;
+    for name in &replicas {
+        devnet.until_ready(name).await;
     }
     assert_true_time(&client, &load).await;
     load.check(&client).await;

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use alloy_primitives::{Address, U256};
+use alloy_primitives::{Address, U64, U256};
 use kestrel::{client::Client, wallet::DEV_KEYS};
 use serde_json::{Value, json};
 
@@ -17,6 +17,13 @@ const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
 
 async fn paid(client: &Client) -> U256 {
     client.rpc("eth_getBalance", json!([PAYEE, "latest"])).await.unwrap()
+}
+
+/// The number by which a wallet tells a forced recovery, if the method and the header agree on it.
+async fn recovery(client: &Client) -> Option<u64> {
+    let number: U64 = client.rpc("kestrel_getRecovery", json!([])).await.ok()?;
+    let response = reqwest::get(format!("{}/ready", client.cluster.rpc[0])).await.ok()?;
+    (response.headers()["kestrel-recovery"] == number.to_string()).then(|| number.to())
 }
 
 fn config(net: &Devnet, name: &str) -> String {
@@ -67,6 +74,23 @@ async fn the_ledger_is_forced_back_from_its_one_surviving_disk() {
     assert_eq!(paid(&net.client).await, coins(2));
 }
 
+#[tokio::test]
+async fn wallets_can_tell_that_the_log_was_forced() {
+    let mut net = Devnet::start(&[]).await;
+    let (client, survivor) = (net.client.clone(), net.leader(kestrel_protocol::Role::Log).await);
+    assert_eq!(recovery(&client).await, Some(0));
+    // The leader goes last, so it has all that anybody has read.
+    let others = ["log-1", "log-2", "log-3"].into_iter().filter(|name| *name != survivor);
+    for name in others.clone() {
+        net.kill(name).await;
+    }
+    net.kill(&survivor).await;
+    let config = config(&net, &survivor);
+    net.run(&["replica", "recover", "--config", &config, "--force"]).await.succeeded();
+    others.chain([survivor.as_str()]).for_each(|name| net.restart(name));
+    eventually("wallets to be told", async || recovery(&client).await.filter(|it| *it > 0)).await;
+}
+
 /// Every ledger replica gives this same answer to `token`.
 async fn on_every_replica(client: &Client, token: &str, method: &str) -> Result<Value, Value> {
     let mut answers = Vec::new();
@@ -88,6 +112,7 @@ async fn banks_can_tell_what_was_lost(force: impl AsyncFnOnce(&mut Devnet)) {
     let allocation = client.live_allocation(0, 1, coins(10)).await.unwrap();
     on_every_replica(&client, &payee, "harrowgate_getBalance").await.unwrap();
     let kept = updates(&client, &payee, &json!("0x0")).await.unwrap();
+    assert_eq!(recovery(&client).await, Some(0));
     // With no builder there is no block to lose, and so no follower raises an alarm.
     let builders: Vec<_> = client.cluster.of_role(kestrel_protocol::Role::Builder).collect();
     for builder in &builders {
@@ -112,6 +137,7 @@ async fn banks_can_tell_what_was_lost(force: impl AsyncFnOnce(&mut Devnet)) {
     assert_eq!(later.unwrap_err()["reason"], "closed_for_review");
     let says_so = async || net.run(&["status"]).await.stdout.contains("reopen").then_some(());
     eventually("the status to ask for a review", says_so).await;
+    eventually("wallets to be told", async || recovery(&client).await.filter(|it| *it > 0)).await;
     net.run(&["operator", "reopen"]).await.succeeded();
 
     assert_ne!(client.live_allocation(0, 1, coins(1)).await.unwrap(), lost);

@@ -27,6 +27,7 @@ impl Ledger {
             lead: self.list.root.lead.as_deref().map(NodeTag::of),
             confirmers_epoch: self.root.confirmers_epoch,
             generation: self.v2.generation,
+            forced_s: self.v2.restores.forced_s,
             protocol_version: if self.v1.is_some() { 1 } else { 2 },
             first_v2_block: self.v1.is_none().then_some(self.v2.first_block),
         }

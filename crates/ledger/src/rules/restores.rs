@@ -30,6 +30,8 @@ pub(super) struct Restores {
     /// Each one, and how many updates it kept of each party, by [`Party::index`].
     kept: Vec<(Jump, Vec<u64>)>,
     is_closed: bool,
+    /// The Unix time of the last one.
+    pub forced_s: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +115,7 @@ impl Ledger {
         };
         let jump = Jump { base, foreign_after: self.base_at(self.root.now_ms / 1000) };
         self.v2.generation = self.v2.generation.max(generation);
+        self.v2.restores.forced_s = unix_s;
         self.close_for_review(jump, tables);
         // Followers ignore a list of a lower epoch, and builders resume their copy by its version.
         let beyond = |count: u64| (count + 1).max(base.saturating_mul(FEED_STEPS_PER_NUMBER));

@@ -18,6 +18,7 @@ pub use members::{ListMembers, MemberState, Replace, Replacing};
 pub use recover::{Holding, force_recovery, holding};
 
 pub use crate::{
+    clock::confirm_time,
     identity::{Bootstrap, Identify},
-    quorum::mark::erase_mark,
+    quorum::mark::{erase_mark, mark_path},
 };

@@ -5,6 +5,8 @@
 //!
 //! - It *slews* toward the time that a majority of them have steadily shown, by at most 1%.
 //! - It is *set* from them when no replica has one, which is so only after they have all rebooted.
+//!   That step goes no further than the other group's time. If that group has none either, a long
+//!   step waits for an operator, since nothing here can tell a long outage from a leap.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +20,8 @@ pub const STEADY_MS: u64 = 60_000;
 pub const STEADY_TO_SET_MS: u64 = 5_000;
 /// A step forward of at most this much, from the last entry's time, is taken without that wait.
 pub const SHORT_DOWNTIME_MS: u64 = 10_000;
+/// The longest step forward that is taken on the word of the wall clocks alone.
+pub const LONG_DOWNTIME_MS: u64 = 15 * 60_000;
 /// Wall clocks agree if they are this close.
 const AGREEMENT_MS: i64 = 2_000;
 /// A wall clock has leapt if it gains or loses this much between two readings.
@@ -50,12 +54,33 @@ pub struct GroupClock {
     floor_ms: u64,
     walls: BTreeMap<String, Wall>,
     adjusted_ms: u64,
+    /// The offset of the other group's time.
+    witness_ms: Option<i64>,
+    is_confirmed: bool,
 }
 
 impl GroupClock {
     /// `offset_ms` is what an earlier process had, in this boot.
     pub fn new(offset_ms: Option<i64>, uptime_ms: u64) -> Self {
-        Self { offset_ms, floor_ms: 0, walls: BTreeMap::new(), adjusted_ms: uptime_ms }
+        let (floor_ms, walls, witness_ms, is_confirmed) = Default::default();
+        Self { offset_ms, floor_ms, walls, adjusted_ms: uptime_ms, witness_ms, is_confirmed }
+    }
+
+    /// Takes an operator's word that the wall clocks are right.
+    pub fn confirm(&mut self) {
+        self.is_confirmed = true;
+    }
+
+    /// Takes a reading that a replica of the other group made before this uptime.
+    pub fn hear_witness(&mut self, reading: Reading, heard_ms: u64) {
+        let offset_ms = reading.is_set.then(|| reading.group_ms as i64 - heard_ms as i64);
+        self.witness_ms = self.witness_ms.max(offset_ms);
+    }
+
+    /// The step that the wall clocks ask for, while only an operator can let it be taken.
+    pub fn unconfirmed_step_ms(&self, voters: usize, uptime_ms: u64) -> Option<u64> {
+        self.offset_ms.or_else(|| self.first_offset(voters, uptime_ms)).is_none().then_some(())?;
+        self.step_ms(self.wall_offset(voters, uptime_ms)?, uptime_ms)
     }
 
     /// `None` until it is set. Until then the replica must serve nobody.
@@ -121,14 +146,30 @@ impl GroupClock {
         self.offset_ms = Some(offset_ms + gap_ms.clamp(-(allowed_ms as i64), allowed_ms as i64));
     }
 
-    /// The larger the step, and the less the wall clocks agree, the longer they are watched first.
     fn first_offset(&self, voters: usize, uptime_ms: u64) -> Option<i64> {
+        let offset_ms = self.wall_offset(voters, uptime_ms)?;
+        match self.witness_ms {
+            _ if self.is_confirmed || self.floor_ms == 0 => Some(offset_ms),
+            Some(witness_ms) => Some(offset_ms.min(witness_ms)),
+            None => {
+                (self.step_ms(offset_ms, uptime_ms) <= Some(LONG_DOWNTIME_MS)).then_some(offset_ms)
+            }
+        }
+    }
+
+    /// How far an offset would take the time past the last entry's, unless it falls short of that.
+    fn step_ms(&self, offset_ms: i64, uptime_ms: u64) -> Option<u64> {
+        uptime_ms.saturating_add_signed(offset_ms).checked_sub(self.floor_ms)
+    }
+
+    /// The larger the step, and the less the wall clocks agree, the longer they are watched first.
+    fn wall_offset(&self, voters: usize, uptime_ms: u64) -> Option<i64> {
         let agreed = |steady_ms| {
             let [least, most] = self.majority(voters, steady_ms, uptime_ms)?;
             (most - least <= AGREEMENT_MS).then_some(least)
         };
         let is_harmless = |offset_ms: &i64| {
-            let step_ms = uptime_ms.saturating_add_signed(*offset_ms).checked_sub(self.floor_ms);
+            let step_ms = self.step_ms(*offset_ms, uptime_ms);
             self.floor_ms == 0 || step_ms.is_some_and(|step_ms| step_ms <= SHORT_DOWNTIME_MS)
         };
         let least = || self.majority(voters, STEADY_MS, uptime_ms).map(|[least, _]| least);

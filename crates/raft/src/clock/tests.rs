@@ -2,7 +2,10 @@
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use super::rule::{GroupClock, SHORT_DOWNTIME_MS, SLEW_DIVISOR, STEADY_MS, STEADY_TO_SET_MS};
+use super::rule::{
+    GroupClock, LONG_DOWNTIME_MS, Reading, SHORT_DOWNTIME_MS, SLEW_DIVISOR, STEADY_MS,
+    STEADY_TO_SET_MS,
+};
 
 const START_MS: u64 = 1_800_000_000_000;
 const STEP_MS: u64 = 250;
@@ -223,11 +226,40 @@ fn after_every_machine_has_rebooted_the_time_steps_to_what_a_majority_shows() {
     short.run(STEP_MS);
     assert!(short.error_ms().unwrap().abs() < 50);
 
-    let mut long = after_downtime(24 * HOUR_MS as u64, &[8 * HOUR_MS, -8 * HOUR_MS, 0, 0, 0]);
+    let mut long = after_downtime(LONG_DOWNTIME_MS - 10_000, &[8 * HOUR_MS, -8 * HOUR_MS, 0, 0, 0]);
     long.run(STEADY_TO_SET_MS);
     assert_eq!(long.error_ms(), None);
     long.run(2 * STEP_MS);
     assert!(long.error_ms().unwrap().abs() < 50);
+}
+
+#[test]
+fn a_long_step_waits_for_the_clocks_to_be_corrected_or_for_an_operator() {
+    let mut leapt = after_downtime(60_000, &[8 * HOUR_MS; 5]);
+    let mut long = after_downtime(8 * HOUR_MS as u64, &[0; 5]);
+    for world in [&mut leapt, &mut long] {
+        world.run(10 * STEADY_MS);
+        assert_eq!(world.error_ms(), None);
+    }
+    leapt.set_walls(&[0]);
+    long.machines[3].clock.as_mut().unwrap().confirm();
+    for world in [&mut leapt, &mut long] {
+        world.run(STEADY_TO_SET_MS + 2 * STEP_MS);
+        assert!(world.error_ms().unwrap().abs() < 50);
+    }
+}
+
+#[test]
+fn the_other_groups_time_tells_a_leap_from_an_outage() {
+    for (down_ms, error_ms) in [(60_000, 8 * HOUR_MS), (60_000, 60_000), (8 * HOUR_MS as u64, 0)] {
+        let mut world = after_downtime(down_ms, &[error_ms; 5]);
+        let reading = Reading { wall_ms: 0, group_ms: world.true_ms, is_set: true, leads: false };
+        for Machine { clock, booted_ms, .. } in &mut world.machines {
+            clock.as_mut().unwrap().hear_witness(reading, world.true_ms - *booted_ms);
+        }
+        world.run(STEADY_TO_SET_MS + 2 * STEP_MS);
+        assert!(world.error_ms().unwrap().abs() < 50);
+    }
 }
 
 #[test]

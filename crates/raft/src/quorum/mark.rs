@@ -1,8 +1,9 @@
 //! The mark: how far a replica's disk has got, kept in memory that outlives the process.
 //!
-//! It is one small file on tmpfs for each replica. Losing it is always safe, and only costs the
-//! replica its right to vouch at once. Trusting a stale one is not, so a mark is ignored unless it
-//! is from this boot, for this member of this group, and recent.
+//! It is one small file on tmpfs for each data folder. Losing it is always safe, and only costs the
+//! replica its right to vouch at once. A mark is ignored unless it is from this boot and for this
+//! member of this group. Whether the member has since run elsewhere, only its peers can tell: see
+//! `incarnations`.
 
 use std::{
     fs::{self, DirBuilder, DirEntry, File},
@@ -15,37 +16,38 @@ use alloy_primitives::{B256, keccak256};
 use nix::unistd::geteuid;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fatal, clock::uptime_ms, encode, types::Position};
+use crate::{Fatal, clock::uptime_ms, encode, rejoin::BootId, types::Position};
 
 const MEMORY: &str = "/dev/shm";
+/// It is part of the folder's name, so no release reads or deletes the marks of another format.
+const FORMAT: u32 = 1;
 /// More than the longest record.
 const FILE_BYTES: u64 = 256;
-/// A mark that no process has written for this much uptime is ignored and deleted. Its replica may
-/// have run on another host meanwhile, and tests and devnets leave theirs behind.
+/// Tests and devnets leave their marks behind, so one is deleted once no process has written it for
+/// this much uptime. No safety depends on that.
 const LIFETIME_MS: u64 = 60 * 60 * 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     pub position: Position,
-    /// False once a process has run without vouching. The mark then never lets a start vouch, and
+    /// `None` once a process has run without vouching. The mark then never lets a start vouch, and
     /// only shows what the disk has lost.
-    pub is_kept_up: bool,
+    pub incarnation: Option<BootId>,
 }
 
 /// One replica's mark, locked for as long as its process lives.
 pub struct MarkFile {
     file: File,
     path: PathBuf,
-    /// A hash of the machine's boot ID.
-    boot: B256,
+    /// A hash of the member and of the machine's boot ID.
+    owner: B256,
 }
 
 fn folder() -> PathBuf {
-    Path::new(MEMORY).join(format!("kestrel-{}", geteuid()))
+    Path::new(MEMORY).join(format!("kestrel-{}-marks-{FORMAT}", geteuid()))
 }
 
-/// Half of a file's name. It tells copies of one deployment apart, which share their identity.
-fn place(data_dir: &Path) -> io::Result<String> {
+fn file_name(data_dir: &Path) -> io::Result<String> {
     let data_dir = std::path::absolute(data_dir)?;
     // The folder itself may be missing, or a link to another disk than last time.
     let parent = data_dir.parent().and_then(|parent| parent.canonicalize().ok());
@@ -53,34 +55,40 @@ fn place(data_dir: &Path) -> io::Result<String> {
     Ok(format!("{:x}", keccak256(place.unwrap_or(data_dir).as_os_str().as_encoded_bytes())))
 }
 
+/// Where the replica in `data_dir` keeps its mark.
+pub fn mark_path(data_dir: &Path) -> io::Result<PathBuf> {
+    Ok(folder().join(file_name(data_dir)?))
+}
+
 /// The mark in a file, whole or not, and the uptime at which it was written.
 fn parse(bytes: &[u8]) -> Option<(Mark, u64)> {
     postcard::from_bytes(bytes).ok()
 }
 
-/// Deletes the marks that `is_void` picks by name and contents, unless a process holds them.
-fn sweep(folder: &Path, is_void: impl Fn(&str, &[u8]) -> bool) -> io::Result<()> {
-    let unless_gone = |result: io::Result<()>| match result {
+fn unless_gone(result: io::Result<()>) -> io::Result<()> {
+    match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         other => other,
-    };
+    }
+}
+
+/// Deletes the marks that have outlived [`LIFETIME_MS`], unless a process holds them.
+fn sweep(folder: &Path, uptime_ms: u64) -> io::Result<()> {
     let delete = |entry: DirEntry| {
-        let bytes = fs::read(entry.path())?;
-        if is_void(&entry.file_name().to_string_lossy(), &bytes)
+        let written_ms = parse(&fs::read(entry.path())?).map(|(_, at_ms)| at_ms);
+        if written_ms.is_some_and(|at_ms| uptime_ms.saturating_sub(at_ms) > LIFETIME_MS)
             && File::open(entry.path())?.try_lock().is_ok()
         {
             fs::remove_file(entry.path())?;
         }
         Ok(())
     };
-    let all = fs::read_dir(folder);
-    unless_gone(all.and_then(|mut all| all.try_for_each(|entry| unless_gone(delete(entry?)))))
+    fs::read_dir(folder)?.try_for_each(|entry| unless_gone(delete(entry?)))
 }
 
 /// Erases the mark of the stopped replica in `data_dir`, as a reboot would.
 pub fn erase_mark(data_dir: &Path) -> io::Result<()> {
-    let place = place(data_dir)?;
-    sweep(&folder(), |name, _| name.ends_with(&place))
+    unless_gone(fs::remove_file(mark_path(data_dir)?))
 }
 
 impl MarkFile {
@@ -100,30 +108,25 @@ impl MarkFile {
         if fs::symlink_metadata(folder)?.uid() != geteuid().as_raw() {
             return Err(io::Error::other(format!("{} is another user's", folder.display())));
         }
-        let member = format!("{:x}", keccak256(encode(member)));
-        let own = format!("{member}-{}", place(data_dir)?);
-        let is_recent = |written_ms| uptime_ms.saturating_sub(written_ms) <= LIFETIME_MS;
-        let is_old = |bytes: &[u8]| parse(bytes).is_some_and(|(_, at_ms)| !is_recent(at_ms));
-        // The member must not go back to a mark that it left with another data folder.
-        sweep(folder, |name, bytes| is_old(bytes) || (name.starts_with(&member) && name != own))?;
-        let path = folder.join(own);
+        sweep(folder, uptime_ms)?;
+        let path = folder.join(file_name(data_dir)?);
         let mut file =
             File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         // Shared, since the data folder's own lock keeps a second replica out.
         file.lock_shared()?;
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
-        let this = Self { file, path, boot: keccak256(boot) };
-        let is_whole_and_of_this_boot =
+        let this = Self { file, path, owner: keccak256(encode(&(member, boot))) };
+        let is_whole_and_own =
             |(mark, at_ms): &(Mark, u64)| bytes.starts_with(&this.record(mark, *at_ms));
-        let mark = parse(&bytes).filter(is_whole_and_of_this_boot).map(|(mark, _)| mark);
+        let mark = parse(&bytes).filter(is_whole_and_own).map(|(mark, _)| mark);
         // This takes the file's one page, so no later write can find the memory full.
         this.file.write_all_at(&[0], FILE_BYTES - 1)?;
         Ok((this, mark))
     }
 
     fn record(&self, mark: &Mark, uptime_ms: u64) -> Vec<u8> {
-        let mut record = [&encode(&(mark, uptime_ms))[..], self.boot.as_slice()].concat();
+        let mut record = [&encode(&(mark, uptime_ms))[..], self.owner.as_slice()].concat();
         record.extend(crc32fast::hash(&record).to_le_bytes());
         record
     }
@@ -146,7 +149,7 @@ mod tests {
     fn mark(index: u64) -> Mark {
         let ballot = LeaderId { term: 3, node_id: 7 };
         let position = Position { ballot: Some(ballot), last: Some(LogId::new(ballot, index)) };
-        Mark { position, is_kept_up: true }
+        Mark { position, incarnation: Some(BootId(u128::MAX)) }
     }
 
     fn open(folder: &Path, data_dir: &str, member: &str) -> (MarkFile, Option<Mark>) {
@@ -170,12 +173,11 @@ mod tests {
     }
 
     #[test]
-    fn a_member_that_has_run_in_another_folder_does_not_return_to_its_mark() {
+    fn copies_of_one_deployment_keep_their_own_marks() {
         let memory = tempfile::tempdir().unwrap();
         open(memory.path(), "first", "log-1").0.write(&mark(5));
+        open(memory.path(), "second", "log-1").0.write(&mark(6));
         assert_eq!(open(memory.path(), "first", "log-1").1, Some(mark(5)));
-        open(memory.path(), "second", "log-1");
-        assert_eq!(open(memory.path(), "first", "log-1").1, None);
     }
 
     #[test]

@@ -9,6 +9,8 @@ use crate::{
 pub struct OwnDisk {
     boot: BootId,
     recovery: RecoveryState,
+    /// That of the mark, while this process keeps it up.
+    incarnation: Option<BootId>,
     /// The furthest that this process has found or synced.
     synced: Position,
     /// What an earlier process marked.
@@ -18,14 +20,16 @@ pub struct OwnDisk {
 
 impl OwnDisk {
     pub fn new(boot: BootId) -> Self {
-        let recovery = RecoveryState::Unproven;
-        Self { boot, recovery, synced: Position::default(), earlier: None, file: None }
+        let (recovery, synced) = (RecoveryState::Unproven, Position::default());
+        Self { boot, recovery, incarnation: None, synced, earlier: None, file: None }
     }
 
     /// Compares the disk with the mark, and rewrites or voids the mark. It precedes every answer.
     pub fn start(&mut self, disk: Position, file: Option<MarkFile>, mark: Option<Mark>) {
         (self.synced, self.earlier, self.file) = (disk, mark.map(|mark| mark.position), file);
-        if mark.is_some_and(|mark| mark.is_kept_up && disk.covers(&mark.position)) {
+        let covered = mark.filter(|mark| disk.covers(&mark.position));
+        self.incarnation = covered.and_then(|mark| mark.incarnation);
+        if self.incarnation.is_some() {
             self.recovery = RecoveryState::Marked;
         }
         self.write_mark();
@@ -35,7 +39,12 @@ impl OwnDisk {
         // No leader wrote the first entry.
         let is_empty = self.synced.last.is_none_or(|last| last.index == 0);
         let lost_data = !self.vouches() && (is_empty || self.missing().is_some());
-        Sender { boot: self.boot, recovery: self.recovery, lost_data }
+        Sender {
+            boot: self.boot,
+            recovery: self.recovery,
+            incarnation: self.incarnation,
+            lost_data,
+        }
     }
 
     /// The last entry that an earlier process synced, if the disk no longer has it.
@@ -58,18 +67,20 @@ impl OwnDisk {
         }
     }
 
-    /// Rejoins if the committed entry `applied`, which carries `boots`, allows it.
-    pub fn applied(&mut self, applied: Option<LogId>, boots: &[BootId]) {
-        if rejoins(self.boot, boots) && self.recovery != RecoveryState::Rejoined {
+    /// Rejoins if the committed entry `applied`, which carries `boots`, allows it. `recorded` is this
+    /// member's incarnation as of that entry.
+    pub fn applied(&mut self, applied: Option<LogId>, boots: &[BootId], recorded: Option<BootId>) {
+        if rejoins(self.boot, boots) {
             (self.recovery, self.earlier) = (RecoveryState::Rejoined, None);
+            self.incarnation = recorded.filter(|it| *it == self.boot).or(self.incarnation);
             // An entry can be applied before it is synced here, and a disk without it proves nothing.
             self.synced(Position { ballot: None, last: applied });
         }
     }
 
     pub fn write_mark(&self) {
-        let is_kept_up = self.vouches();
-        let position = if is_kept_up { self.synced } else { self.earlier.unwrap_or_default() };
-        self.file.as_ref().inspect(|file| file.write(&Mark { position, is_kept_up }));
+        let position = if self.vouches() { self.synced } else { self.earlier.unwrap_or_default() };
+        let mark = Mark { position, incarnation: self.incarnation };
+        self.file.as_ref().inspect(|file| file.write(&mark));
     }
 }

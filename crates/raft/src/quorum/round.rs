@@ -119,7 +119,8 @@ mod tests {
             let (kind, reach) = answer.split_at(1);
             let recovery =
                 if kind == "V" { RecoveryState::Rejoined } else { RecoveryState::Unproven };
-            let sender = Sender { boot: BootId(id.into()), recovery, lost_data: kind == "l" };
+            let (boot, lost_data) = (BootId(id.into()), kind == "l");
+            let sender = Sender { boot, recovery, incarnation: None, lost_data };
             round.answers.insert(id, (sender, reach.parse().unwrap_or(0)));
         }
         round

@@ -45,6 +45,22 @@ fn assert_loses(weakening: Weakening, bounds: Bounds) {
 const THREE: Bounds = Bounds { disks: Disks::Older, ..Bounds::lean(Fixed(3), 2, 3).overwriting() };
 const FIVE: Bounds = Bounds::lean(Fixed(5), 2, 2).overwriting();
 
+const fn moving(group: setup::Group, ballots: u8, entries: u8) -> Bounds {
+    Bounds { marks: true, two_hosts: true, ..Bounds::lean(group, ballots, entries) }
+}
+
+#[test]
+fn replicas_that_move_to_another_host_and_back_lose_nothing() {
+    assert_safe(moving(Fixed(3), 2, 2));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deeper_searches_of_moving_replicas_lose_nothing() {
+    assert_safe(moving(Fixed(3), 2, 3));
+    assert_safe(moving(Fixed(5), 1, 2));
+}
+
 #[test]
 fn two_bad_disks_of_five_lose_nothing() {
     assert_safe(Bounds::lean(Fixed(5), 2, 2));
@@ -91,10 +107,7 @@ fn a_careless_mark_loses_entries() {
     let marked = Bounds { marks: true, ..THREE };
     assert_loses(MarkWithoutVote, marked);
     assert_loses(MarkWithoutEntry, marked);
-    assert_loses(
-        MarkOnTwoHosts,
-        Bounds { disks: Disks::Older, restarts: false, ..Bounds::full(Fixed(3), 2, 2) },
-    );
+    assert_loses(MarkOfAnyIncarnation, moving(Fixed(3), 2, 2));
     for weakening in [MarkAfterAnswering, MarkWhileUnproven, MarkNotVoided, MarkNotRewritten] {
         assert_loses(weakening, Bounds { restarts: true, ..marked });
     }

@@ -17,6 +17,7 @@ use super::{folder::Schema, sweep::Sweep, view::Layer};
 use crate::{
     Fatal, decode, encode,
     evidence::Authors,
+    quorum::incarnations::Incarnations,
     types::{LogId, StoredMembership},
 };
 
@@ -26,8 +27,9 @@ const CHUNK_BYTES: usize = 1 << 20;
 
 /// No table can have this name, since it is not lower-case letters.
 const CHECKPOINT: &str = "#checkpoint";
-/// The key of a second row in that table.
+/// The keys of further rows in that table.
 const AUTHORS: &str = "#authors";
+const INCARNATIONS: &str = "#incarnations";
 /// The newest rows of unordered tables, as `staged` lays them out.
 const PAGES: &str = "#pages";
 
@@ -37,9 +39,11 @@ pub struct Checkpoint {
     pub applied: Option<LogId>,
     pub now_ms: u64,
     pub membership: StoredMembership,
-    /// It has a row of its own, which older tables and backups lack.
+    /// This and the next have rows of their own, which older tables and backups lack.
     #[serde(skip)]
     pub authors: Authors,
+    #[serde(skip)]
+    pub incarnations: Incarnations,
 }
 
 /// A piece of a backup. Rows come in order, table by table.
@@ -179,7 +183,9 @@ impl Disk {
     pub fn checkpoint(&self, at: &Snapshot) -> Checkpoint {
         let row = |key: &str| self.get(at, self.schema.own_place(), key.as_bytes());
         let authors = row(AUTHORS).map(|row| decode(&row)).unwrap_or_default();
-        Checkpoint { authors, ..row(CHECKPOINT).map(|row| decode(&row)).unwrap_or_default() }
+        let incarnations = row(INCARNATIONS).map(|row| decode(&row)).unwrap_or_default();
+        let rest = row(CHECKPOINT).map(|row| decode(&row)).unwrap_or_default();
+        Checkpoint { authors, incarnations, ..rest }
     }
 
     pub fn get(&self, at: &Snapshot, table: usize, key: &[u8]) -> Option<Slice> {
@@ -207,6 +213,7 @@ impl Disk {
         let own = self.schema.own_place();
         batch.insert(own, CHECKPOINT.into(), Slice::new(&encode(checkpoint)));
         batch.insert(own, AUTHORS.into(), Slice::new(&encode(&checkpoint.authors)));
+        batch.insert(own, INCARNATIONS.into(), Slice::new(&encode(&checkpoint.incarnations)));
         batch.commit().map_err(|error| fatal(self.path(), error))?;
         for (table, full) in &layer.full {
             let filed = self.store.ingest(*table, full.read().sorted());

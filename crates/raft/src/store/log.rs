@@ -206,12 +206,23 @@ impl Log {
         self.files.read().log_state().user_data
     }
 
+    /// Tells the quorum tracker of the entries that a start finds unapplied.
+    pub fn note_entries_after(&self, applied: Option<LogId>) {
+        let span = self.span();
+        for index in span.start.max(applied.map_or(0, |id| id.index + 1))..span.end {
+            self.read(index, index + 1, 0).iter().for_each(|entry| self.quorum.appended(entry));
+        }
+    }
+
     fn read(&self, start: u64, end: u64, limit_bytes: usize) -> Vec<Entry> {
         let files = self.files.read();
         let (mut entries, mut bytes) = (Vec::new(), 0);
         for record in files.read(start, end.max(start)) {
             let (Field(log_id), Field(payload)) = self.or_stop(record);
-            entries.push(Entry { log_id, payload: decode(&payload) });
+            // An entry of format 2 lacks only its last field, which a zero makes empty.
+            let whole = postcard::from_bytes(&payload);
+            let whole = whole.unwrap_or_else(|_| decode(&[&payload[..], &[0]].concat()));
+            entries.push(Entry { log_id, payload: whole });
             bytes += payload.len();
             if bytes >= limit_bytes {
                 break;
@@ -268,7 +279,8 @@ impl RaftLogStorage<Types> for Log {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         if self.quorum.ballot() == Some(vote.leader_id) {
-            // Only the news that the ballot has won. That promises nothing, so it needs no sync.
+            // Only the news that the ballot has won. That promises nothing, and every earlier write
+            // was synced with the ballot, so it needs no sync. See journal/bad-disk-rule.md.
             self.or_stop(self.files.write().save_vote(Field(*vote)));
             return Ok(());
         }
@@ -282,7 +294,8 @@ impl RaftLogStorage<Types> for Log {
         I: IntoIterator<Item = Entry> + Send,
         I::IntoIter: Send,
     {
-        let records: Vec<_> = entries.into_iter().map(|entry| record(&entry)).collect();
+        let entries = entries.into_iter().inspect(|entry| self.quorum.appended(entry));
+        let records: Vec<_> = entries.map(|entry| record(&entry)).collect();
         let (last, quorum) = (records.last().map(|(id, _)| id.0), self.quorum.clone());
         let started = Instant::now();
         let acknowledge = move || {
@@ -296,7 +309,9 @@ impl RaftLogStorage<Types> for Log {
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
         // Synced, so that no checkpoint can outrun the removal of entries that it contradicts.
-        self.write_and_wait(|files| files.truncate(last.map_or(0, |last| last.index + 1))).await
+        let end = last.map_or(0, |last| last.index + 1);
+        self.quorum.truncated(end);
+        self.write_and_wait(|files| files.truncate(end)).await
     }
 
     async fn purge(&mut self, upto: LogId) -> io::Result<()> {
@@ -311,6 +326,28 @@ mod tests {
 
     use super::*;
     use crate::rejoin::BootId;
+
+    #[tokio::test]
+    async fn a_new_ballot_is_synced_with_all_before_it_and_the_news_that_it_won_with_the_next_write()
+     {
+        let dir = tempfile::tempdir().unwrap();
+        let mut log = Log::open(dir.path().into(), QuorumTracker::new(0, BootId(0))).unwrap();
+        let is_synced = |log: &Log| {
+            log.home.synced_end.load(Relaxed) == log.files.read().stat().open_chunk.global_end
+        };
+        for vote in [Vote::new_committed(1, 7), Vote::new(2, 7)] {
+            log.vouch_for(1);
+            log.save_vote(&vote).await.unwrap();
+            assert!(is_synced(&log));
+        }
+        let won = Vote::new_committed(2, 7);
+        log.save_vote(&won).await.unwrap();
+        // Replication reads the vote back, and stops unless it has won.
+        assert_eq!(log.read_vote().await.unwrap(), Some(won));
+        let blank = openraft::EntryPayload::Blank;
+        log.seed(&Entry { log_id: LogId::new(won.leader_id, 0), payload: blank }).await.unwrap();
+        assert!(is_synced(&log));
+    }
 
     #[test]
     fn writes_that_queue_behind_a_sync_share_the_next() {

@@ -80,8 +80,8 @@ mod tests {
     fn append(entry: Option<(u64, Priority)>, committed: u64) -> Request {
         let id = |index| LogId::new(LeaderId::new(1, 1), index);
         let entry = entry.map(|(index, priority)| {
-            let batch =
-                Batch { clock_ms: 0, priority, rejoining: Vec::new(), commands: Vec::new() };
+            let (rejoining, commands, incarnations) = Default::default();
+            let batch = Batch { clock_ms: 0, priority, rejoining, commands, incarnations };
             Entry { log_id: id(index), payload: EntryPayload::Normal(batch) }
         });
         Request {

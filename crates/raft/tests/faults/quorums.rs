@@ -213,6 +213,52 @@ async fn a_disk_that_was_away_while_the_replica_ran_does_not_vouch() {
     }
 }
 
+/// `count` followers move to other hosts, and hold entries there that only the leader has too. Then
+/// they return to the disks and the marks that they left, which match.
+async fn marks_that_were_left_behind_do_not_outvote_the_only_copy(count: usize) {
+    let mut group = Group::of(2 * count + 1).await;
+    let (_, mut movers) = group.roles().await;
+    let behind = movers.split_off(count);
+    let mut left = Vec::new();
+    for &member in &movers {
+        group.kill(member);
+        copy_folder(&group.data(member), &group.file(&format!("old-{member}")));
+        let mark = admin::mark_path(&group.data(member)).unwrap();
+        left.push((member, fs::read(&mark).unwrap(), mark));
+        admin::erase_mark(&group.data(member)).unwrap();
+        group.start(member);
+        group.verify().await;
+    }
+    behind.iter().for_each(|member| group.kill(*member));
+    group.client.put(200, 100).await;
+    let holders = group.running();
+    holders.iter().for_each(|member| group.kill(*member));
+    for (member, mark, path) in left {
+        group.swap_disks(member);
+        fs::write(path, mark).unwrap();
+    }
+    movers.iter().chain(&behind).for_each(|member| group.start(*member));
+    let halted = group.halts().await;
+    group.start(holders.into_iter().find(|member| !movers.contains(member)).unwrap());
+    group.verify().await;
+    assert!(halted);
+    // Their marks count again.
+    behind.iter().for_each(|member| group.kill(*member));
+    movers.iter().for_each(|member| group.kill(*member));
+    movers.iter().for_each(|member| group.start(*member));
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn a_replica_that_moves_to_another_host_and_back_does_not_vouch_for_its_old_disk() {
+    marks_that_were_left_behind_do_not_outvote_the_only_copy(1).await;
+}
+
+#[tokio::test]
+async fn two_of_five_that_move_to_other_hosts_and_back_do_not_vouch_for_their_old_disks() {
+    marks_that_were_left_behind_do_not_outvote_the_only_copy(2).await;
+}
+
 #[tokio::test]
 async fn after_a_power_cut_that_one_does_not_return_from_an_operator_lets_the_rest_go_on() {
     let mut group = Group::of(5).await;
@@ -285,7 +331,10 @@ async fn a_true_disk_returns(after_compaction: bool) {
     group.running().into_iter().for_each(|member| group.kill(member));
     admin::force_recovery::<Numbering>(&group.data(witness)).unwrap();
     *group.client.acknowledged.lock() = true_history;
-    holders.iter().chain(&behind).for_each(|member| group.start(*member));
+    // It comes last, so the others have gone on with their own history by then.
+    holders[1..].iter().chain(&behind).for_each(|member| group.start(*member));
+    group.leader().await;
+    group.start(witness);
     eventually("the witness to serve", async || group.client.try_read(witness).await.ok()).await;
     group.verify().await;
 }

@@ -28,5 +28,6 @@ async fn check_head(api: Arc<Api>, _: Params) -> Result<Value> {
         "stale": !is_current,
         "number": U64::from(api.shared.head_number()),
         "generation": U64::from(api.shared.generation),
+        "recovery": U64::from(api.shared.data.recovery()),
     }))
 }

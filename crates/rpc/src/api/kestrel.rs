@@ -19,6 +19,7 @@ pub fn register(methods: &mut Methods) {
     methods.add("kestrel_getBlockStatus", block_status);
     methods.add_plain("kestrel_getPipeline", pipeline);
     methods.add_plain("kestrel_getGeneration", |shared| U64::from(shared.generation));
+    methods.add_plain("kestrel_getRecovery", |shared| U64::from(shared.data.recovery()));
 }
 
 async fn transaction_statuses(

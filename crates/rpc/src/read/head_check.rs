@@ -134,6 +134,7 @@ async fn check(shared: &Shared, ledger: &Group) -> Option<()> {
     let head = ledger.call(&GetHead, HEAD_CHECK_TIME).await.ok()?;
     // Another generation's numbers say nothing about this one's blocks.
     (head.generation == shared.generation).then_some(())?;
+    shared.data.note_forced(kestrel_protocol::Role::Ledger, head.forced_s);
     let mut views = shared.views.subscribe();
     views.wait_for(|view| view.head_number() >= head.number).await.ok().map(drop)
 }

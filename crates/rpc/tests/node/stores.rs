@@ -323,7 +323,12 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
     answer(net, stores, |stores, (_, CheckLog { before })| {
         unless(stores.log_is_down)?;
         let record = before.0.checked_sub(1).and_then(|at| stores.records.get(at as usize));
-        Ok(LogChecked { end: stores.end(), generation: 0, record: record.map(Record::digest) })
+        Ok(LogChecked {
+            end: stores.end(),
+            generation: 0,
+            forced_s: 0,
+            record: record.map(Record::digest),
+        })
     });
     let stores = stores.clone();
     net.handle_stream(move |_: Caller, call: FollowLog| {

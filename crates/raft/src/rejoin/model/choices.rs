@@ -42,7 +42,7 @@ impl Model {
             self.in_election(world, i, b, offer);
             self.in_replication(world, i, b, offer);
         }
-        if !me.vouches && self.may_rejoin(world, me) {
+        if me.has_to_rejoin() && self.rejoins_on(world, me).is_some() {
             offer(Step::Rejoin);
         }
         if !world.done && me.in_new && self.may_report_done(world) {
@@ -114,7 +114,7 @@ impl Model {
                 offer(Step::Restart);
             }
         }
-        if self.has(MarkOnTwoHosts) {
+        if self.bounds.two_hosts {
             offer(Step::ChangeHost);
         }
         let mut with_votes = |last: Id, highest: u8| {
@@ -133,18 +133,19 @@ impl Model {
         }
     }
 
-    fn may_rejoin(&self, world: &World, me: &Replica) -> bool {
+    /// The last entry on which it may rejoin.
+    pub fn rejoins_on(&self, world: &World, me: &Replica) -> Option<Id> {
         // It hears of a commit only from a leader that it has followed.
         let committed = world.committed_by(me.disk.ballot);
         if self.has(RejoinWhenCaughtUp) {
             let is_led = me.disk.ballot > 0 && world.ballot(me.disk.ballot).role == Role::Leader;
-            return is_led && world.contains(me.disk.last, committed);
+            return (is_led && world.contains(me.disk.last, committed)).then_some(committed);
         }
         // This process is boot 1, and every earlier one is boot 0.
         let carried = |entry: Id| [BootId((me.fresh >> entry & 1).into())];
         let applies =
             |entry: &Id| self.has(RejoinBeforeCommit) || world.contains(committed, *entry);
-        world.walk(me.disk.last).filter(applies).any(|entry| rejoins(BootId(1), &carried(entry)))
+        world.walk(me.disk.last).filter(applies).find(|entry| rejoins(BootId(1), &carried(*entry)))
     }
 
     fn may_report_done(&self, world: &World) -> bool {

@@ -59,13 +59,24 @@ impl Model {
         if world.ballot(b).role == Role::Leader && n <= world.ballot(b).committed {
             return;
         }
+        let vouches = world.replicas[i].vouches && self.is_mark_current(world, i, b);
         let me = &mut world.replicas[i];
-        let sent = &mut (if me.vouches { &mut me.vouched } else { &mut me.unproven })[slot(b)];
+        let sent = &mut (if vouches { &mut me.vouched } else { &mut me.unproven })[slot(b)];
         *sent = n.max(*sent);
         if me.unproven[slot(b)] <= me.vouched[slot(b)] {
             me.unproven[slot(b)] = 0;
         }
         self.decide(world, b);
+    }
+
+    /// Whether the log of ballot `b`'s owner names no later incarnation than replica `i`'s mark.
+    fn is_mark_current(&self, world: &World, i: usize, b: u8) -> bool {
+        let log = match world.ballot(b).role {
+            Role::Leader => world.tip(b),
+            _ => world.replicas[world.owner(b).expect("the ballot was cast")].disk.last,
+        };
+        let later = world.replicas[i].superseded_by[0];
+        later == 0 || !world.contains(log, later) || self.has(MarkOfAnyIncarnation)
     }
 
     /// The answers of at least `n` to ballot `b`, less those that would fail a roll call.

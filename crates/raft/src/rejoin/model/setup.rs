@@ -31,8 +31,8 @@ pub enum Weakening {
     MarkNotVoided,
     /// A start on a disk that is ahead of the mark leaves the mark as it is.
     MarkNotRewritten,
-    /// A replica runs on a second host, and returns to the mark that it left on the first.
-    MarkOnTwoHosts,
+    /// A mark counts although its replica has since rejoined on another host.
+    MarkOfAnyIncarnation,
     /// A group counts on surviving two bad disks as soon as its growth to five is committed.
     GrowthDoneAtCommit,
     RemovedReplicaRuns,
@@ -66,6 +66,8 @@ pub struct Bounds {
     pub entries: u8,
     pub disks: Disks,
     pub marks: bool,
+    /// A replica may move to a second host, and return to the mark and disk that it left.
+    pub two_hosts: bool,
     /// Restarts and reboots that keep the disk, also between a sync and its mark.
     pub restarts: bool,
     /// A leader may send an entry before it has synced it.
@@ -94,6 +96,7 @@ impl Bounds {
             entries,
             disks: Disks::Empty,
             marks: false,
+            two_hosts: false,
             restarts: false,
             late_sync: false,
             strict: true,

@@ -47,6 +47,7 @@ impl Model {
             Step::ChangeHost => {
                 let me = &mut world.replicas[i];
                 std::mem::swap(&mut me.mark, &mut me.mark_on_other_host);
+                me.superseded_by.reverse();
                 // The host that it returns to still has the disk that goes with its mark.
                 match me.mark {
                     Some(disk) => return self.swap(world, i, disk),
@@ -64,7 +65,7 @@ impl Model {
         ballot.configs[usize::from(ballot.appended)] = config;
         ballot.appended += 1;
         let entry = world.tip(b);
-        for replica in world.members_mut().iter_mut().filter(|r| !r.vouches && !r.retired) {
+        for replica in world.members_mut().iter_mut().filter(|r| r.has_to_rejoin() && !r.retired) {
             replica.fresh |= 1 << entry;
         }
         match self.bounds.late_sync {
@@ -93,7 +94,13 @@ impl Model {
     }
 
     fn rejoin(&self, world: &mut World, i: usize) {
+        let entry = self.rejoins_on(world, &world.replicas[i]).expect("the step was offered");
         let me = &mut world.replicas[i];
+        let is_new_incarnation = !me.vouches || me.superseded_by[0] != 0;
+        if is_new_incarnation && me.mark_on_other_host.is_some() && me.superseded_by[1] == 0 {
+            me.superseded_by[1] = entry;
+        }
+        me.superseded_by[0] = 0;
         (me.vouches, me.bad, me.fresh) = (true, false, 0);
         self.write_mark(me);
         let Replica { unproven, disk, .. } = *me;
@@ -173,7 +180,7 @@ impl Model {
         });
         // A replica whose disk fails the mark may take the mark's vote. `Disks::Any` covers that.
         if !me.vouches && !self.has(MarkNotVoided) {
-            me.mark = None;
+            (me.mark, me.superseded_by[0]) = (None, 0);
         } else if me.vouches && !self.has(MarkNotRewritten) {
             self.write_mark(me);
         }

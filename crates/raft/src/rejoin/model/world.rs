@@ -51,6 +51,9 @@ pub struct Replica {
     pub unproven: [u8; MAX_BALLOTS],
     pub mark: Option<Disk>,
     pub mark_on_other_host: Option<Disk>,
+    /// For each of those two, the entry on which a later incarnation rejoined, or 0. Earlier entries
+    /// may name that incarnation too, which would only make more answers count for less.
+    pub superseded_by: [Id; 2],
 }
 
 /// What a ballot's owner is doing with it, in its present process.
@@ -193,6 +196,11 @@ impl World {
 }
 
 impl Replica {
+    /// A restart that changes nothing also rejoins, but that makes no difference.
+    pub fn has_to_rejoin(&self) -> bool {
+        !self.vouches || self.bad || self.superseded_by[0] != 0
+    }
+
     fn packed(&self) -> u64 {
         let flags =
             [self.vouches, self.bad, self.in_old, self.in_new, self.knows_growth, self.retired];
@@ -200,6 +208,7 @@ impl Replica {
         let disks = [Some(self.disk), self.mark, self.mark_on_other_host];
         let disks = disks.map(|disk| disk.map_or(0, |disk| disk.ballot << 4 | disk.last));
         let word = pack(pack(self.fresh.into(), 1, flags.map(u8::from)), 6, disks);
+        let word = pack(word, 4, self.superseded_by);
         pack(pack(pack(word, 2, self.vouched), 2, self.unproven), 3, [self.owns])
     }
 }
