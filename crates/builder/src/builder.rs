@@ -1,5 +1,6 @@
 //! The builder: a pipeline from the log to Harrowgate, in which every builder may take any step.
 
+mod backlog;
 mod book;
 mod commit;
 mod ends;
@@ -18,6 +19,7 @@ use kestrel_protocol::{BlockHash, Position, Question};
 pub use book::Fingerprints;
 pub use io::{Peers, Place, Reply, Request, Settings, WaitingFor};
 
+use backlog::Backlog;
 use book::Book;
 use commit::Committer;
 use ends::{Ends, LostEnds};
@@ -35,6 +37,7 @@ pub struct Builder {
     /// Where the log was last heard to end.
     log_target: Position,
     turn: Turn,
+    backlog: Backlog,
     book: Book,
     holds: Holds,
     lost_ends: LostEnds,
@@ -56,6 +59,7 @@ impl Builder {
         let mut builder = Self {
             log_target: chain.log_end(),
             turn: Turn::new(&settings.name),
+            backlog: Backlog::default(),
             book: Book::new(chain.head().header.number, settled),
             holds: Holds::default(),
             lost_ends: LostEnds::new(),
@@ -76,7 +80,7 @@ impl Builder {
     /// `now_ms` is any clock that does not go back; no promise depends on it.
     pub fn step(&mut self, now_ms: u64) -> Result<(Vec<Request>, Vec<Event>), Diverged> {
         self.turn.update(now_ms, &self.chain, &self.holds, &self.provers);
-        let extends_list = self.is_turn_to_extend_list();
+        let extends_list = self.is_turn_to_extend_list(now_ms);
 
         // Execute the log as far as the hold list answers, and in its turn on predictions. The
         // chain seals each block that the list has whole. A list cut back shows as blocks superseded.
@@ -187,14 +191,15 @@ impl Builder {
     }
 
     /// The lead always may. A standby does once the list has not grown for a stagger, while
-    /// execution had something to ask.
-    fn is_turn_to_extend_list(&mut self) -> bool {
+    /// execution had something to ask, or while the list falls behind the log.
+    fn is_turn_to_extend_list(&mut self, now_ms: u64) -> bool {
         let (epoch, end) = self.chain.holds();
         let asks = self.chain.question().is_some_and(|(index, _)| index >= end.len);
         let is_needed = asks || !self.chain.predictions().is_empty() || self.turn.is_lead();
-        is_needed
-            && self.turn.is_due(Task::Extend(epoch, end.len))
-            && !self.chain.is_behind_ledger()
+        let is_slow =
+            self.turn.rank().is_some_and(|rank| self.backlog.is_growing(now_ms, rank, &self.chain));
+        let is_due = is_needed && self.turn.is_due(Task::Extend(epoch, end.len));
+        (is_due || is_slow) && !self.chain.is_behind_ledger()
     }
 
     fn has_read_log(&self) -> bool {

@@ -123,7 +123,8 @@ pub struct HoldUpdate {
 /// Asks the next questions, each with the answer that the builder assumed in going on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExtendHolds {
-    /// The call does nothing unless the list is in this epoch, and ends at `after`.
+    /// The call does nothing unless the list is in this epoch, and ends at `after` or at some of the
+    /// predictions after it.
     pub epoch: u64,
     pub after: HoldPoint,
     pub predictions: Vec<(Question, Answer)>,
@@ -143,7 +144,7 @@ impl ExtendHolds {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extended {
-    /// Harrowgate's own answers, for as many of the questions as it added to the list.
+    /// Harrowgate's own answers, for as many of the questions as the list now has.
     pub answers: Vec<Answer>,
     pub stopped: Option<Stopped>,
     /// A copy of the sources at this version knows all that these answers rested on.
@@ -153,7 +154,7 @@ pub struct Extended {
 /// Why Harrowgate did not take a whole [`ExtendHolds`] as it was predicted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stopped {
-    /// The call does not follow the list's last entry.
+    /// The call does not continue the list from its last entry.
     Stale,
     /// The last answer is not the predicted one, so the questions after it may be false.
     WrongPrediction,

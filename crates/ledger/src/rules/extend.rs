@@ -10,7 +10,7 @@ use kestrel_protocol::{
 };
 use kestrel_raft::{ReadTables, Tables};
 
-use super::Ledger;
+use super::{Ledger, hold_list::Listed};
 
 /// The list may be as large as this many blocks that are full of legs.
 const FULL_BLOCKS_IN_LIST: usize = 32;
@@ -41,17 +41,20 @@ impl Ledger {
         if self.v2.bars.contains_key(&builder) {
             return Extended { stopped: Some(Stopped::Barred), ..reply };
         }
-        if (call.epoch, call.after) != (self.list.root.epoch, self.list.tip()) {
+        let Some(listed) = self.already_listed(&call) else {
             return Extended { stopped: Some(Stopped::Stale), ..reply };
-        }
+        };
+        let skipped = listed.len();
+        reply.answers = listed;
         let builder = Arc::<str>::from(builder);
-        let extended = call.predictions.into_iter().try_for_each(|(question, predicted)| {
-            let answer = self.answer(&question, &predicted, tables)?;
-            let is_predicted = answer.agrees_with(&predicted);
-            self.append(question, answer.clone(), builder.clone());
-            reply.answers.push(answer);
-            is_predicted.then_some(()).ok_or(Stopped::WrongPrediction)
-        });
+        let extended =
+            call.predictions.into_iter().skip(skipped).try_for_each(|(question, predicted)| {
+                let answer = self.answer(&question, &predicted, tables)?;
+                let is_predicted = answer.agrees_with(&predicted);
+                self.append(question, answer.clone(), builder.clone());
+                reply.answers.push(answer);
+                is_predicted.then_some(()).ok_or(Stopped::WrongPrediction)
+            });
         reply.stopped = extended.err();
         match (reply.stopped, reply.answers.last()) {
             (None, _) if call.is_caught_up => self.end_edit_wait(tables),
@@ -61,10 +64,28 @@ impl Ledger {
             }
             _ => {}
         }
-        if !reply.answers.is_empty() {
+        if reply.answers.len() > skipped {
             self.list.root.lead = Some(builder);
         }
         reply
+    }
+
+    /// The answers to the call's first predictions, if another builder has just added the same.
+    /// Otherwise one that added its entries singly could keep every other call stale for ever.
+    /// `None` unless the call follows the list to its end, and has more to add after that.
+    fn already_listed(&self, call: &ExtendHolds) -> Option<Vec<Answer>> {
+        let list = &self.list;
+        let is_on_list =
+            call.epoch == list.root.epoch && list.point(call.after.len) == Some(call.after);
+        let behind = is_on_list.then(|| list.tip().len - call.after.len)?;
+        (behind == 0 || behind < call.predictions.len() as u64).then_some(())?;
+        let pairs = list.range(call.after.len..u64::MAX).zip(&call.predictions);
+        let answers = pairs.map(|(Listed { entry, .. }, (question, predicted))| {
+            let is_same =
+                entry.answer.agrees_with(predicted) && entry.question == question.digest();
+            is_same.then(|| entry.answer.clone())
+        });
+        answers.collect()
     }
 
     fn answer(

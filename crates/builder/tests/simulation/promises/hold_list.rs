@@ -77,6 +77,20 @@ impl HoldList {
         holds
     }
 
+    /// How many of the call's first predictions the list has, if those are all that follow its start.
+    pub fn overlap(&self, call: &ExtendHolds) -> usize {
+        let (before, later) =
+            self.entries.split_at_checked(call.after.len as usize).unwrap_or_default();
+        let is_same = |(entry, (question, predicted)): (&Entry, &(Question, Answer))| {
+            entry.question == *question && entry.answer.agrees_with(predicted)
+        };
+        let overlaps = before.last().map_or_else(HoldPoint::default, |entry| entry.after)
+            == call.after
+            && later.len() < call.predictions.len()
+            && later.iter().zip(&call.predictions).all(is_same);
+        if overlaps { later.len() } else { 0 }
+    }
+
     /// Whether each of the call's legs could settle in its turn, if the call applies.
     pub fn expect(&self, call: &ExtendHolds, ledger: &Store<Ledger>) -> Vec<bool> {
         let mut earlier = self.holds();

@@ -1,6 +1,6 @@
 //! A builder that lies, and an rpc node that forges.
 
-use kestrel_protocol::holds::{Stopped, latest_end_ms};
+use kestrel_protocol::holds::{CLOCK_SKEW_MS, Stopped, latest_end_ms};
 use kestrel_protocol::{Answer, Position, Question};
 
 use super::*;
@@ -38,6 +38,52 @@ fn a_far_end_delays_one_block_by_no_more_than_harrowgate_allows() {
         assert_eq!(world.lie(LIAR, vec![(question.clone(), end)]).stopped, stopped);
     }
     assert_waits_at_most(&finish(world), delay_ms + PROOF_MS + SLACK_MS);
+}
+
+/// A hostile builder answers one true question at a time, while two withdrawals arrive in each tick.
+fn longest_wait_behind_true_entries(ticks_per_entry: u64, names_far_ends: bool) -> u64 {
+    let mut world = idle(14);
+    let id = lasting_allocation(&mut world, Amount::from(u32::MAX));
+    // It has the name of the first lead, whose own process is no help.
+    kill(&mut world, "builder-0");
+    for tick in 0..30_000 / TICK_MS {
+        for wallet in 0..2 {
+            let reference = B256::left_padding_from(&tick.to_be_bytes());
+            world.post(0, Wallet::new(wallet).withdraw(tick, reference, id, BANKS[0], 1));
+        }
+        world.run_idle(TICK_MS);
+        let asked = world.promises.truth().question().map(|(at, question)| (at, question.clone()));
+        let is_next = |(at, _): &_| *at == world.ledger.machine.holds_tip().1.len;
+        if let Some((_, question)) = asked.filter(is_next).filter(|_| tick % ticks_per_entry == 0) {
+            let end_ms = match names_far_ends {
+                true => latest_end_ms(&world.params, world.now_ms) / 1_000 * 1_000,
+                false => (world.now_ms + 1).next_multiple_of(1_000),
+            };
+            let answer = match question {
+                Question::Open { .. } => Answer::End { end_ms, amendment: None },
+                Question::Legs { .. } => Answer::Held,
+            };
+            world.lie("builder-0", vec![(question, answer)]);
+        }
+    }
+    world.drain();
+    assert_eq!([Bars, Discarded].map(|count| world.promises.count(count)), [0, 0]);
+    world.promises.observer.longest_wait_ms
+}
+
+#[test]
+fn a_builder_that_adds_true_entries_one_at_a_time_cannot_hold_the_list_back() {
+    for ticks_per_entry in [1, 200 / TICK_MS] {
+        let wait_ms = longest_wait_behind_true_entries(ticks_per_entry, false);
+        assert!(wait_ms <= FLOOR_MS + 2_000 + SLACK_MS, "{wait_ms} ms at {ticks_per_entry}");
+    }
+}
+
+#[test]
+fn a_builder_that_names_every_end_far_adds_one_finality_time_and_the_skew() {
+    let wait_ms = longest_wait_behind_true_entries(1, true);
+    let far_ms = FLOOR_MS + CLOCK_SKEW_MS;
+    assert!((far_ms..=far_ms + PROOF_MS + 2_000 + SLACK_MS).contains(&wait_ms), "{wait_ms} ms");
 }
 
 #[test]

@@ -20,10 +20,21 @@ impl World {
 
     pub fn extend(&mut self, builder: &str, call: ExtendHolds) -> Extended {
         self.tick_ledger();
-        let expected = self.promises.list.expect(&call, &self.ledger);
+        // What a call adds is held to the same promises, whether or not it starts with old entries.
+        let mut new = call.clone();
+        let old = self.promises.list.overlap(&call);
+        if old > 0 {
+            new.predictions.drain(..old);
+            new.after = self.ledger.machine.holds_tip().1;
+        }
+        let expected = self.promises.list.expect(&new, &self.ledger);
         let Store { machine, tables, clock, .. } = &mut self.ledger;
-        let reply = machine.answer_extension(clock.now_ms, builder, call.clone(), tables);
-        self.promises.on_extended(builder, call, &reply, &expected, &self.ledger);
+        let reply = machine.answer_extension(clock.now_ms, builder, call, tables);
+        let added = Extended {
+            answers: reply.answers.iter().skip(old).cloned().collect(),
+            ..reply.clone()
+        };
+        self.promises.on_extended(builder, new, &added, &expected, &self.ledger);
         reply
     }
 
