@@ -26,7 +26,11 @@ freeze, because the owner cannot choose for another bank: it could otherwise ope
 **Metrics.** Labelling the operator's calls only as "operator" would still show when they happen. Taking `/metrics` off the public port
 would break whoever scrapes it there. So the operator's changes are not timed at all, and nothing counts why the list was cut back.
 
-**What remains.** A real send is refused with its true reason, as the interface promises, and refusals are public. For `drawer: any`,
-someone with the coins can still try amounts that way, slowly and in the open, and pays the recipient whenever a try succeeds. A claim's
+**What remains.** A real send is refused with its true reason, as the interface promises, and refusals are public. So a drawer
+can try amounts, and with `drawer: any` anybody can. We first wrote that a try which succeeds costs the prober its amount. It need not: a second leg that is surely bad
+refuses the transaction for free, and the index of the failed leg says whether the first fitted. Reporting public reasons first would not help, since the second leg can
+be one that is merely too large. Hiding the index would leave relayers unable to mend a bundle, and upper bounds would still be free. So it is part of being allowed to draw, and
+the manual says so. Looking into it did show a real leak: a freeze was tested before acceptance, so any bank could watch any other by making it an offer and drawing on that.
+The order is now the reverse. A claim's
 estimate confirms an exact guess of a deposit's wallet and amount, but does not say higher or lower. Lost blocks show that something cut
 the list back.

@@ -67,11 +67,12 @@ fn judge_leg(book: &impl Book, leg: &Leg, before: &[Leg], timestamp_ms: u64) -> 
     if source.expires_at_ms.is_some_and(|at_ms| at_ms <= timestamp_ms) {
         return Err(Reason::AllocationExpired);
     }
-    if source.recipient.into_iter().chain([source.owner]).any(|bank| book.bank(bank).is_frozen) {
-        return Err(Reason::BankFrozen);
-    }
+    // This comes before a freeze, or any bank could watch another by making it an offer.
     if !source.is_accepted {
         return Err(Reason::AllocationNotAccepted);
+    }
+    if source.recipient.into_iter().chain([source.owner]).any(|bank| book.bank(bank).is_frozen) {
+        return Err(Reason::BankFrozen);
     }
     let own = before.iter().filter(|earlier| earlier.source() == leg.source());
     let taken = own.fold(book.held(leg.source()), |sum, leg| sum.saturating_add(leg.amount));

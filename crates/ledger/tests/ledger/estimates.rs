@@ -1,4 +1,4 @@
-//! What a check of legs tells a stranger.
+//! What a check of legs, or a refusal, tells a stranger.
 
 use alloy_primitives::{Address, B256};
 use kestrel_ledger::rules::{Action, Drawer, Edit, Expiry};
@@ -67,6 +67,32 @@ fn no_answer_depends_on_what_is_left_or_on_a_freeze() {
             assert!(answers(secrets[index]) == plain, "secret {index} shows");
         }
     }
+}
+
+#[test]
+fn a_real_send_shows_funds_or_a_freeze_only_to_a_drawer_of_an_accepted_allocation() {
+    let secrets: [fn(&mut World, B256); 4] = [
+        |_, _| (),
+        |world, id| _ = world.edit("alder", id, Edit::Reduce(99)).unwrap(),
+        |world, _| world.freeze("alder", true),
+        |world, _| world.freeze("birch", true),
+    ];
+    let reasons = |sender, is_accepted: bool| {
+        secrets.map(|secret| {
+            let mut world = World::new();
+            let id = world.live(100, None);
+            if !is_accepted {
+                world.edit("birch", id, Edit::WithdrawAcceptance).unwrap();
+            }
+            secret(&mut world, id);
+            world.hold(&[Leg { sender, ..leg(1, id, 50) }]).err()
+        })
+    };
+    assert_eq!(reasons(Address::ZERO, true), [Some(Reason::WrongDrawer); 4]);
+    // Any bank can make an offer to any other.
+    assert_eq!(reasons(WALLET, false), [Some(Reason::AllocationNotAccepted); 4]);
+    let [short, frozen] = [Reason::AllocationInsufficient, Reason::BankFrozen].map(Some);
+    assert_eq!(reasons(WALLET, true), [None, short, frozen, frozen]);
 }
 
 #[test]
