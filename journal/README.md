@@ -48,6 +48,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | --- | --- | --- |
 | [builder-turns](builder-turns.md) | Builders take turns with no election, and provers announce their own work. | Who leads: [hold-list](hold-list.md). When to seal: [naming-ends](naming-ends.md) |
 | [naming-ends](naming-ends.md) | A builder names a block's end when it opens, by when it expects a free prover. | |
+| [a-hostile-builder-with-true-entries](a-hostile-builder-with-true-entries.md) | A standby also extends a list that grows too slowly, and its call may overlap the list. | |
 | [sealing-first](sealing-first.md) | Other nodes let the lead builder seal a large block first. | |
 | [provers-per-block](provers-per-block.md) | Prove each block twice while provers are spare. | |
 | [keeping-track-of-provers](keeping-track-of-provers.md) | Give a block its second prover as soon as one is spare, and ask silent provers what they are doing. | |
@@ -112,7 +113,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | --- | --- | --- |
 | [what-a-send-promises](what-a-send-promises.md) | Every error of a send but "in doubt" means "not accepted". | How a node knows: [first-outcomes](first-outcomes.md). Two answers: [repeated-sends](repeated-sends.md) |
 | [first-outcomes](first-outcomes.md) | An rpc node reports only a hash's first outcome, with no index in the log. | |
-| [repeated-sends](repeated-sends.md) | A quick repeat of a send gets `already known`, not its hash. | |
+| [repeated-sends](repeated-sends.md) | A quick repeat of a send gets `already known`, not its hash. | How a node knows: [repeats-named-by-the-log](repeats-named-by-the-log.md) |
+| [repeats-named-by-the-log](repeats-named-by-the-log.md) | The log remembers a few seconds of fingerprints, so a send waits for no feed. | |
 | [paying-once](paying-once.md) | A payment keeps its nonce until every copy is finally refused. | |
 | [reads-that-never-go-back](reads-that-never-go-back.md) | A read waits for a shared check of Harrowgate's head, or is marked stale. | |
 | [estimates-that-hold](estimates-that-hold.md) | An estimate applies the chain's own rules, and covers inner calls and the next block. | |

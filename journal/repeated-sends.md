@@ -51,3 +51,5 @@ underpriced`, the one error that stock clients know for a nonce that is taken an
 **A send reads its own copy too.** It first waited only for the records before its copy. The independent check then saw two equal sends at one healthy node
 both succeed, 6 ms apart. Reading the code gave one way: the first is answered before the node has read its copy, and so claims nothing, and the second,
 if its call to the log was retried, takes that copy for its own. We did not confirm the retry from the record.
+
+The wait for the feed is gone since. [The log now names the repeats](repeats-named-by-the-log.md).

@@ -1,6 +1,15 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { Contract, ContractFactory, JsonRpcProvider, Wallet, WebSocketProvider, id } from "ethers";
+import {
+  Contract,
+  ContractFactory,
+  JsonRpcProvider,
+  NonceManager,
+  Transaction,
+  Wallet,
+  WebSocketProvider,
+  id,
+} from "ethers";
 import { erc20Abi } from "viem";
 import { GATEWAY, gatewayAbi } from "../../examples/typescript/kestrel.ts";
 import { devKey, eventually, startDevnet } from "../devnet.ts";
@@ -57,6 +66,27 @@ test("a refused withdrawal ends the wait, and frees its nonce", async () => {
   const next = await wallet(3).sendTransaction({ to: PAYEE });
   assert.deepEqual([next.nonce, (await next.wait())?.status], [0, 1]);
   await assert.rejects(refused.wait(), { code: "CALL_EXCEPTION" });
+});
+
+test("a program that takes a refusal for a revert, and pays again, pays once", async () => {
+  const [payer, payee] = [new NonceManager(wallet(4)), Wallet.createRandom().address];
+  const pay = () => payer.sendTransaction({ to: payee, value: 7n });
+  // The payment waits behind a bad leg, and falls with it.
+  payer.increment();
+  const first = await pay();
+  const gateway = new Contract(GATEWAY, gatewayAbi, wallet(4));
+  const overrides = { value: 1n, gasLimit: 200_000, nonce: 0 };
+  await gateway.withdraw(id("rent"), MISSING_ALLOCATION, "bank-02", overrides);
+  const error = await first.wait().catch((error) => error);
+  assert.deepEqual([error.code, error.receipt.gasUsed], ["CALL_EXCEPTION", 0n]);
+
+  payer.reset();
+  assert.equal((await (await pay()).wait())?.status, 1);
+  // The first payment's own nonce is now the next, and a delayed copy of it arrives.
+  await assert.rejects(provider.broadcastTransaction(Transaction.from(first).serialized));
+  await assert.rejects(first.wait(), { code: "CALL_EXCEPTION" });
+  const last = await (await payer.sendTransaction({ to: PAYEE })).wait();
+  assert.equal(await provider.getBalance(payee, last?.blockNumber), 7n);
 });
 
 test("admission's refusals become ethers' own errors", async () => {

@@ -43,7 +43,7 @@ fn feed(traffic: &mut Traffic, params: &Params, tx_per_s: u64, seconds: u64) -> 
         }
         let txs = Vec::from_iter((0..tx_per_s * BATCH_MS / 1000).map(|_| traffic.next_tx()));
         let (origin, packed) = (NodeTag::default(), PackedTxs::pack(&txs));
-        let batch = Batch::Transactions { timestamp_ms, origin, txs: packed };
+        let batch = Batch::Transactions { timestamp_ms, origin, txs: packed, id: 0 };
         feed.push((Position(position), at_ms, batch));
         position += txs.len() as u64;
     }

@@ -80,10 +80,10 @@ async fn send(log: &Group, first: u64, raw: &Bytes, due: Instant) -> anyhow::Res
     });
     let settled = Position(first - first % 200_000);
     let call = AppendBy {
-        append: Append { txs: PackedTxs::pack(&Vec::from_iter(txs)), settled },
+        append: Append::new(PackedTxs::pack(&Vec::from_iter(txs)), settled),
         by_ms: u64::MAX,
     };
     let answer = log.call(&call, LIMIT).await?.answer;
-    ensure!(matches!(answer, Some(Appended::At(_))), "the log is busy");
+    ensure!(matches!(answer, Some(Appended::At(..))), "the log is busy");
     Ok(due.elapsed())
 }

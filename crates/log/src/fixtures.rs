@@ -58,7 +58,7 @@ impl InMemory {
 
     pub fn append(&mut self, now_ms: u64, txs: Vec<SignedTx>, settled: u64) -> Appended {
         let txs = PackedTxs::pack(&txs);
-        let call = AppendBy { append: Append { txs, settled: Position(settled) }, by_ms: now_ms };
+        let call = AppendBy { append: Append::new(txs, Position(settled)), by_ms: now_ms };
         self.apply(now_ms, Command::append(RPC, call).unwrap()).unwrap()
     }
 

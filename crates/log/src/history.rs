@@ -59,9 +59,13 @@ impl StoredBatch {
         &self.row[self.batch_at..]
     }
 
+    pub fn decode(&self) -> Batch {
+        decode(self.batch())
+    }
+
     pub fn record(&self, at: Position) -> Option<Record> {
         let index = at.0.checked_sub(self.first.0)?;
-        decode::<Batch>(self.batch()).into_records().into_iter().nth(index as usize)
+        self.decode().into_records().into_iter().nth(index as usize)
     }
 }
 
@@ -79,6 +83,20 @@ pub(crate) fn find(tables: &dyn ReadTables, from: Position) -> Found<'_> {
             Found::Here(Box::new(segment.rows(tables, from).map(StoredBatch::from_row)))
         }
         None => Found::Here(Box::new(chunks::read(tables, from).map(StoredBatch::from))),
+    }
+}
+
+/// The batches from the one that holds `from`, for as long as this disk has them.
+pub(crate) fn for_each(
+    tables: &dyn ReadTables,
+    mut from: Position,
+    mut visit: impl FnMut(StoredBatch),
+) {
+    while let Ok(batches) = find(tables, from).one_frame()
+        && let Some(last) = batches.last()
+    {
+        from = last.end;
+        batches.into_iter().for_each(&mut visit);
     }
 }
 

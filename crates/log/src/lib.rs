@@ -15,7 +15,8 @@
 //!
 //! [`Log`] is the deterministic state machine, and a [`Command`] is what it applies. It adds each
 //! batch of `history` to its `segments` and to the `tail`. `feed` serves followers from the tail, or
-//! from the `reader` of the disk and the archive. `retention` says which segments may be dropped. [`run`]
+//! from the `reader` of the disk and the archive. `recent` names an append's repeats.
+//! `retention` says which segments may be dropped. [`run`]
 //! puts it all on Raft and on the network. `v1` applies what the last release left unapplied.
 //!
 //! # Recovery
@@ -32,6 +33,7 @@ mod history;
 mod machine;
 mod node;
 mod reader;
+mod recent;
 mod retention;
 mod segments;
 mod tail;
@@ -40,3 +42,4 @@ mod v1;
 pub use command::{Command, Request};
 pub use machine::{Config, Log, STATE};
 pub use node::run;
+pub use recent::{Recent, Taken};

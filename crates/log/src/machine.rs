@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    NodeTag, Params, Position,
+    Params, Position,
     batch::Batch,
     log::{Append, Appended, Entry, LogBatch, Record},
 };
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Command, Request,
     history::{self, Frame, StoredBatch},
+    recent::{Recent, Taken},
     segments::Segments,
     tail::{Progress, Tail},
     v1::{
@@ -30,6 +31,8 @@ const MARKS_KEY: &[u8] = b"state";
 const NEXT_CUT_KEY: &[u8] = b"next cut";
 /// The [`Segments`]. The row exists from version 2 on.
 const SEGMENTS_KEY: &[u8] = b"segments";
+/// Where the appends start that [`Recent`] is made from, if there are any.
+const RECENT_KEY: &[u8] = b"recent";
 
 pub struct Config {
     params: Params,
@@ -68,6 +71,7 @@ pub struct Log {
     pub(crate) segments: Option<Segments>,
     /// Records and bytes past the committed head, when an append last reported that head.
     backlog: (u64, u64),
+    recent: Recent,
     tail: Arc<Tail>,
 }
 
@@ -95,6 +99,7 @@ impl Machine for Log {
             next_cut_ms: tables.get(STATE, NEXT_CUT_KEY).map(|row| decode(&row)),
             segments: tables.get(STATE, SEGMENTS_KEY).map(|row| decode(&row)),
             backlog: (0, 0),
+            recent: load_recent(tables),
             tail: config.tail.clone(),
         };
         log.tail.reset(log.progress());
@@ -121,6 +126,7 @@ impl Machine for Log {
         }
         if let Some(segments) = &self.segments {
             tables.put(STATE, SEGMENTS_KEY, encode(segments));
+            tables.put(STATE, RECENT_KEY, encode(&self.recent.start()));
         }
     }
 
@@ -166,13 +172,23 @@ impl Log {
         if let Some(cut) = self.cut_if_due(now_ms, tables) {
             write(self, Batch::Records(vec![cut]), tables);
         }
+        self.recent.forget_old(now_ms);
         let mut answer = None;
         match request {
             Request::Append(origin, call) if now_ms <= call.by_ms => {
-                let batch = self.admit(now_ms, origin, call.append, tables);
-                answer =
-                    Some(if batch.is_some() { Appended::At(self.end()) } else { Appended::Busy });
-                batch.into_iter().for_each(|batch| write(self, batch, tables));
+                let Append { txs, settled, id, since_ms } = call.append;
+                answer = Some(Appended::Busy);
+                if self.has_room(settled, tables) {
+                    let taken =
+                        Taken { first: self.end(), timestamp_ms: now_ms, call: (origin, id) };
+                    answer =
+                        Some(Appended::At(taken.first, self.recent.add(taken, &txs, since_ms)));
+                    write(
+                        self,
+                        Batch::Transactions { timestamp_ms: now_ms, origin, txs, id },
+                        tables,
+                    );
+                }
                 self.backlog = backlog(self.marks.settled, self.marks.end);
             }
             Request::Publish(records) if !records.is_empty() => {
@@ -213,14 +229,8 @@ impl Log {
         last.map_or(0, |last| grid_around(last.timestamp_ms(), &self.params).1)
     }
 
-    /// The batch to write, unless the backlog is at its limit.
-    fn admit(
-        &mut self,
-        timestamp_ms: u64,
-        origin: NodeTag,
-        Append { txs, settled }: Append,
-        tables: &dyn ReadTables,
-    ) -> Option<Batch> {
+    /// Whether the backlog is under its limit, now that the committed head has reached `settled`.
+    fn has_room(&mut self, settled: Position, tables: &dyn ReadTables) -> bool {
         if settled >= self.end() {
             self.marks.settled = self.marks.end;
         } else if settled > self.marks.settled.position
@@ -229,8 +239,7 @@ impl Log {
             // The bytes of a batch count until the head has passed all of it.
             self.marks.settled = Mark { position: settled, tx_bytes: batch.tx_bytes_before };
         }
-        let has_room = !is_full(&self.params, self.marks.settled, self.marks.end);
-        has_room.then_some(Batch::Transactions { timestamp_ms, origin, txs })
+        !is_full(&self.params, self.marks.settled, self.marks.end)
     }
 
     fn apply_v1(&mut self, now_ms: u64, old: Command, tables: &mut dyn Tables) -> Vec<StoredBatch> {
@@ -281,6 +290,19 @@ impl Log {
             backlog_bytes: self.backlog.1,
         }
     }
+}
+
+fn load_recent(tables: &dyn ReadTables) -> Recent {
+    let mut recent = Recent::default();
+    if let Some(start) = tables.get(STATE, RECENT_KEY).and_then(|row| decode(&row)) {
+        history::for_each(tables, start, |stored| {
+            if let Batch::Transactions { timestamp_ms, origin, txs, id } = stored.decode() {
+                let taken = Taken { first: stored.first, timestamp_ms, call: (origin, id) };
+                recent.add(taken, &txs, u64::MAX);
+            }
+        });
+    }
+    recent
 }
 
 /// The last multiple of the block interval up to `time_ms`, and the first after it.

@@ -27,7 +27,7 @@ fn tx(id: u8) -> SignedTx {
 
 fn append(ids: &[u8]) -> AppendBy {
     let txs = PackedTxs::pack(&Vec::from_iter(ids.iter().copied().map(tx)));
-    let append = Append { txs, settled: Position(0) };
+    let append = Append::new(txs, Position(0));
     AppendBy { append, by_ms: u64::MAX }
 }
 
@@ -84,7 +84,7 @@ async fn use_through_a_failover(cluster: &TestCluster, replicas: &mut Vec<(Node,
     }
     let marked = |id| Entry::Transaction(SignedTx { origin: NodeTag::of("rpc-1"), ..tx(id) });
     for (answer, ids) in answers.into_iter().zip([[1, 2], [3, 1]]) {
-        let Appended::At(Position(at)) = answer else { panic!("the backlog is short") };
+        let Appended::At(Position(at), _) = answer else { panic!("the backlog is short") };
         assert_eq!(entries[..end][at as usize..][..2], ids.map(marked));
     }
     assert!(!entries.contains(&marked(4)));

@@ -15,10 +15,16 @@ use crate::{
 /// An encoded transaction ends with `r`, a length byte and `s`, which do not compress.
 const SIGNATURE_BYTES: usize = 65;
 const KEY_BYTES: usize = 64;
+/// What each transaction has after the body.
+const TRAILER_BYTES: usize = SIGNATURE_BYTES + KEY_BYTES;
 /// The most that a length takes.
 const LENGTH_BYTES: usize = 5;
 /// One or two ordinary transactions have too little in common to be worth compressing.
 const LEAST_TO_COMPRESS: usize = 128;
+
+/// The end of a transaction's signature, and the start of its sender's key. One key does not sign
+/// two transactions alike, so this tells them apart as a hash would.
+pub type Fingerprint = [u8; 16];
 
 /// Transactions with their senders' keys. Their hashes and senders follow from those.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +33,7 @@ pub struct PackedTxs {
     /// The size of the transactions' own encodings together.
     pub raw_bytes: u32,
     /// Whether the body is an LZ4 block; the body, which is each transaction's length and all of it
-    /// but its signature; and then each one's signature and key.
+    /// but its signature; and then each one's signature, padded to its full size, and key.
     pub bytes: Bytes,
 }
 
@@ -38,11 +44,12 @@ impl PackedTxs {
     pub fn pack(txs: &[SignedTx]) -> Self {
         let raw_bytes: usize = txs.iter().map(|tx| tx.raw.len()).sum();
         let mut body = Vec::with_capacity(raw_bytes);
-        let mut signatures = Vec::with_capacity(txs.len() * (SIGNATURE_BYTES + KEY_BYTES));
+        let mut signatures = Vec::with_capacity(txs.len() * TRAILER_BYTES);
         for SignedTx { raw, key, .. } in txs {
             let (unsigned, signature) = raw.split_at(raw.len().saturating_sub(SIGNATURE_BYTES));
             postcard::to_io(&raw.len(), &mut body).expect("a length encodes");
             body.extend_from_slice(unsigned);
+            signatures.resize(signatures.len() + SIGNATURE_BYTES - signature.len(), 0);
             signatures.extend_from_slice(signature);
             signatures.extend_from_slice(key.as_slice());
         }
@@ -62,7 +69,17 @@ impl PackedTxs {
         let (count, raw_bytes) = (self.count as usize, self.raw_bytes as usize);
         (1..=Self::MAX_COUNT).contains(&count)
             && raw_bytes <= Self::MAX_RAW_BYTES
-            && self.bytes.len() <= 1 + LENGTH_BYTES + raw_bytes + count * (LENGTH_BYTES + KEY_BYTES)
+            && self.bytes.len()
+                <= 1 + LENGTH_BYTES + raw_bytes + count * (LENGTH_BYTES + TRAILER_BYTES)
+    }
+
+    /// One for each transaction, read without unpacking. Bytes that are too short have none.
+    pub fn fingerprints(&self) -> impl Iterator<Item = Fingerprint> {
+        let start = self.bytes.len().checked_sub(self.count as usize * TRAILER_BYTES);
+        let trailers = start.map_or(&[][..], |start| &self.bytes[start..]);
+        trailers.chunks_exact(TRAILER_BYTES).map(|trailer| {
+            *trailer[SIGNATURE_BYTES - 8..].first_chunk().expect("a key follows the signature")
+        })
     }
 
     /// Always `count` transactions, since the log has given each a position. If the bytes are not
@@ -89,7 +106,8 @@ impl PackedTxs {
             (length, body) = postcard::take_from_bytes(body).ok()?;
             bytes_left = bytes_left.checked_sub(length)?;
             let unsigned = body.split_off(..length.saturating_sub(SIGNATURE_BYTES))?;
-            let signature = signatures.split_off(..length.min(SIGNATURE_BYTES))?;
+            let signature =
+                &signatures.split_off(..SIGNATURE_BYTES)?[SIGNATURE_BYTES.saturating_sub(length)..];
             let key = B512::from_slice(signatures.split_off(..KEY_BYTES)?);
             let raw = Bytes::from([unsigned, signature].concat());
             let sender = Address::from_raw_public_key(key.as_slice());
@@ -105,7 +123,7 @@ pub enum Batch {
     /// Cuts, control records, and everything of protocol version 1.
     Records(Vec<Record>),
     /// The log sets the time and the origin, whatever the caller is.
-    Transactions { timestamp_ms: u64, origin: NodeTag, txs: PackedTxs },
+    Transactions { timestamp_ms: u64, origin: NodeTag, txs: PackedTxs, id: u32 },
 }
 
 /// How an encoded [`Batch`] starts.
@@ -119,7 +137,7 @@ impl Batch {
     pub fn into_records(self) -> Vec<Record> {
         match self {
             Self::Records(records) => records,
-            Self::Transactions { timestamp_ms, origin, txs } => {
+            Self::Transactions { timestamp_ms, origin, txs, .. } => {
                 let record = |tx| Record { timestamp_ms, entry: Entry::Transaction(tx) };
                 txs.unpack(origin).into_iter().map(record).collect()
             }
@@ -180,6 +198,8 @@ mod tests {
             assert_eq!(unpacked(&packed), txs);
         }
         assert!(PackedTxs::pack(&all).bytes.len() < 2_000);
+        let alone = |txs| Vec::from_iter(PackedTxs::pack(txs).fingerprints());
+        assert_eq!(alone(&all), Vec::from_iter(all.chunks(1).flat_map(alone)));
     }
 
     #[test]

@@ -126,6 +126,29 @@ pub struct Append {
     pub txs: PackedTxs,
     /// The end of the sender's committed head. The log measures its backlog from the highest it has heard.
     pub settled: Position,
+    /// The sender's own number for this call, which is the same in each attempt.
+    pub id: u32,
+    /// How far back, on the log's clock, to look for [repeats](Repeat).
+    pub since_ms: u64,
+}
+
+impl Append {
+    /// For a caller that does not care about repeats.
+    pub fn new(txs: PackedTxs, settled: Position) -> Self {
+        Self { txs, settled, id: 0, since_ms: u64::MAX }
+    }
+}
+
+/// How long the log can tell that a transaction is a [`Repeat`].
+pub const REMEMBERED_MS: u64 = 7_000;
+
+/// A transaction of an [`Append`] that the log had taken before, from another call or earlier in
+/// this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Repeat {
+    pub index: u16,
+    /// The timestamp of the earliest copy that the log found.
+    pub first_ms: u64,
 }
 
 /// Appends, unless the log's clock has passed `by_ms`. So once its sender has given up, a copy that
@@ -146,10 +169,10 @@ pub struct AppendReply {
 }
 
 /// What became of an [`Append`], which is taken whole or not at all.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Appended {
-    /// The position of its first transaction.
-    At(Position),
+    /// The position of its first transaction, and its repeats in order.
+    At(Position, Vec<Repeat>),
     /// The backlog is at its limit.
     Busy,
 }

@@ -48,8 +48,6 @@ pub const SEND_TIME: Duration = Duration::from_secs(5);
 /// For this long after a transaction is accepted, the same bytes get "already known". It outlasts
 /// the 250 ms for which ethers reuses a nonce.
 pub const REPEAT_TIME: Duration = Duration::from_millis(500);
-/// How long an accepted send waits for the log before it, to see whether it is such a repeat.
-pub const REPEAT_CHECK_TIME: Duration = Duration::from_secs(1);
 /// How long a `pending` read waits for the hold list, before it answers from the last judged position.
 pub const HOLD_LIST_TIME: Duration = Duration::from_secs(1);
 /// How long a status waits to learn which nonce a transaction lacks, before it goes without.

@@ -25,17 +25,17 @@ use kestrel_net::{
     Group,
     batcher::{Batcher, Full, Shape},
 };
-use kestrel_protocol::{Position, TxHash};
+use kestrel_protocol::TxHash;
 
 use self::{
-    append::{Accepted, Answer, Appender},
+    append::{Answer, Appender},
     backoff::LetIn,
     check::{Check, Checked, Verdict},
     known::Known,
 };
 use crate::{
     error::{Error, Result},
-    limits::{REPEAT_CHECK_TIME, SEND_TIME, SEND_UNIT_BYTES, SENDS},
+    limits::{SEND_UNIT_BYTES, SENDS},
     read::locator::Locator,
     shared::Shared,
     workers::quarter_of_cores,
@@ -134,20 +134,14 @@ impl Admission {
         permits: Permits,
         now: Instant,
     ) -> Vec<Result<TxHash>> {
-        let mut let_in = Vec::new();
         let (_sending, reached) = match permits {
             Ok((sending, checking)) => {
-                (Some(sending), self.check_and_append(raws, checking, &mut let_in, now).await)
+                (Some(sending), self.check_and_append(raws, checking, now).await)
             }
             Err(why) => (None, raws.iter().map(|_| Reached::Closed(why)).collect()),
         };
         // Those that are turned away share one reading of the log, which starts when one needs it.
         let has_read = self.locator.read_log().map(|end| end.is_ok()).boxed().shared();
-        // Only the log before a copy shows whether it is the first. The copy itself must be read
-        // too, or its send could not claim the one success before an equal send that was retried.
-        let end = reached.iter().filter_map(Reached::position).max().map(Position::next);
-        self.shared.progress.read_unless_stalled(end.unwrap_or_default(), REPEAT_CHECK_TIME).await;
-        drop(let_in);
 
         let sends = raws.iter().map(|raw| Sending { raw, hash: keccak256(raw), arrived_at: now });
         let mut answers: Vec<_> = raws.iter().map(|_| Ok(TxHash::ZERO)).collect();
@@ -155,7 +149,7 @@ impl Admission {
         for ((answer, send), reached) in answers.iter_mut().zip(sends).zip(reached) {
             match reached {
                 Reached::Answer(known) => *answer = known,
-                Reached::Log(Answer::Accepted(copy)) => *answer = self.accepted(send, copy),
+                Reached::Log(Answer::Accepted) => *answer = Ok(send.hash),
                 reached => {
                     let concluding = self.conclude(send, reached, has_read.clone());
                     alone.push(async move { *answer = concluding.await });
@@ -167,11 +161,10 @@ impl Admission {
     }
 
     /// Says how far each send got. One that finds a queue full is left closed.
-    async fn check_and_append<'a>(
-        &'a self,
+    async fn check_and_append(
+        &self,
         raws: &[Bytes],
         checking: Permit,
-        let_in: &mut Vec<LetIn<'a>>,
         now: Instant,
     ) -> Vec<Reached> {
         let mut reached: Vec<_> = raws.iter().map(|_| Reached::Closed(CROWDED)).collect();
@@ -185,11 +178,10 @@ impl Admission {
                 Ok(checked) => match checked.verdict {
                     Verdict::Known(known) => *place = Reached::Answer(known.answer(now)),
                     Verdict::Clear | Verdict::Doubtful
-                        if let Ok(counted) = checked.let_in(&self.shared, false) =>
+                        if let Ok(let_in) = checked.let_in(&self.shared, false) =>
                     {
-                        let_in.push(counted);
                         appending.push(place);
-                        requests.push(append::Request { tx: checked.tx, by: now + SEND_TIME });
+                        requests.push(append::Request { tx: checked.tx, arrived_at: now, let_in });
                     }
                     _ => *place = Reached::Suspect(checked.into()),
                 },
@@ -208,17 +200,17 @@ impl Admission {
         reached: Reached,
         has_read: impl Future<Output = bool>,
     ) -> Result<TxHash> {
-        let _let_in;
         let appended = match reached {
             Reached::Answer(answer) => return answer,
             Reached::Closed(why) => return Box::pin(self.turn_away(send, why, has_read)).await,
             Reached::Log(appended) => appended,
             Reached::Suspect(checked) => {
-                _let_in = match Box::pin(self.check_afresh(&checked)).await? {
+                let let_in = match Box::pin(self.check_afresh(&checked)).await? {
                     Continue(counted) => counted,
                     Break(known) => return known.answer(send.arrived_at),
                 };
-                let request = append::Request { tx: checked.tx, by: send.arrived_at + SEND_TIME };
+                let request =
+                    append::Request { tx: checked.tx, arrived_at: send.arrived_at, let_in };
                 match self.appends.submit(vec![request]).await {
                     Ok(mut answers) => answers.remove(0),
                     Err(Full) => return Box::pin(self.turn_away(send, CROWDED, has_read)).await,
@@ -226,13 +218,8 @@ impl Admission {
             }
         };
         match appended {
-            Answer::Accepted(copy) => {
-                self.shared
-                    .progress
-                    .read_unless_stalled(copy.position.next(), REPEAT_CHECK_TIME)
-                    .await;
-                self.accepted(send, copy)
-            }
+            Answer::Accepted => Ok(send.hash),
+            Answer::Repeat(first) => Known::in_log(send.hash, first).answer(send.arrived_at),
             Answer::Busy => {
                 Box::pin(self.turn_away(send, "the log's backlog is at its limit", has_read)).await
             }
@@ -244,14 +231,8 @@ impl Admission {
         }
     }
 
-    /// Answers a send that the log took, which is a repeat if another copy lies before that one.
-    fn accepted(&self, send: Sending, copy: Accepted) -> Result<TxHash> {
-        let earlier = Known::before(&self.shared, send.hash, copy, send.arrived_at);
-        earlier.map_or(Ok(send.hash), |known| known.answer(send.arrived_at))
-    }
-
     /// Checks a transaction against everything accepted so far. It continues if it may be appended.
-    async fn check_afresh(&self, checked: &Checked) -> Result<ControlFlow<Known, LetIn<'_>>> {
+    async fn check_afresh(&self, checked: &Checked) -> Result<ControlFlow<Known, LetIn>> {
         let in_doubt = |_| Error::InDoubt(checked.tx.hash);
         let end = self.locator.read_log().await.map_err(in_doubt)?;
         if let Some(known) = checked.known(&self.shared).map_err(in_doubt)? {
@@ -295,15 +276,6 @@ impl Admission {
         self.locator.read_log().await.map_err(|_| in_doubt())?;
         let known = checked.known(&self.shared).map_err(|_| in_doubt())?;
         known.ok_or(Error::Busy(why))?.answer(send.arrived_at)
-    }
-}
-
-impl Reached {
-    fn position(&self) -> Option<Position> {
-        match self {
-            Self::Log(answer) => answer.position(),
-            _ => None,
-        }
     }
 }
 

@@ -61,7 +61,7 @@ impl Shared {
             writer::store(&history, &live)?;
         }
         let open = OpenTxs::new();
-        head.queued().for_each(|tx| open.accept(tx, Novelty::Certain, false, Instant::now()));
+        head.queued().for_each(|tx| open.accept(tx, Novelty::Certain, Instant::now()));
         Ok(Self {
             generation: data.generation(),
             data,

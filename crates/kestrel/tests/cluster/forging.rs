@@ -30,7 +30,7 @@ pub async fn append(rpc: &Net, txs: &[SignedTx]) {
 }
 
 async fn append_packed(rpc: &Net, txs: PackedTxs) {
-    let call = AppendBy { append: Append { txs, settled: Position(0) }, by_ms: u64::MAX };
+    let call = AppendBy { append: Append::new(txs, Position(0)), by_ms: u64::MAX };
     let log = rpc.group(Role::Log);
     eventually("an append", async || log.call(&call, TIMEOUT).await.ok()?.answer).await;
 }

@@ -7,7 +7,7 @@ use kestrel_protocol::{
     log::{
         AppendBy,
         Appended::{At, Busy},
-        ControlRecord, MAX_FORGED, SignedTx,
+        ControlRecord, MAX_FORGED, REMEMBERED_MS, Repeat, SignedTx,
     },
 };
 use proptest::prelude::*;
@@ -19,7 +19,10 @@ use crate::fixtures::{InMemory, RPC, order, params, tx};
 fn every_copy_is_taken_and_names_the_node_that_really_appended_it() {
     let mut log = InMemory::before_the_first_cut(params());
     let disguised = SignedTx { origin: NodeTag::of("another node"), ..tx(1, 9) };
-    assert_eq!(log.append(10, vec![tx(1, 9), disguised], 0), At(Position(0)));
+    assert_eq!(
+        log.append(10, vec![tx(1, 9), disguised], 0),
+        At(Position(0), vec![Repeat { index: 1, first_ms: 10 }])
+    );
     assert_eq!(log.log.end(), Position(2));
     assert!(log.records(0).iter().all(|record| record.entry == Entry::Transaction(tx(1, 9))));
 }
@@ -31,8 +34,33 @@ fn a_late_append_takes_nothing() {
     assert_eq!((log.apply(10, late), log.log.end()), (None, Position(0)));
 }
 
+#[test]
+fn an_append_learns_its_repeats_from_any_node_and_through_a_restart() {
+    for restarts in [false, true] {
+        let mut log = InMemory::new(params());
+        let mut repeats = |now_ms, (node, id), ids: &[u64], since_ms| {
+            if restarts {
+                log.restart();
+            }
+            let txs = PackedTxs::pack(&Vec::from_iter(ids.iter().map(|id| tx(*id, 110))));
+            let append = Append { txs, settled: Position(0), id, since_ms };
+            let command = Command::append(node, AppendBy { append, by_ms: now_ms }).unwrap();
+            let Some(At(_, repeats)) = log.apply(now_ms, command) else { panic!("it has room") };
+            Vec::from_iter(repeats.iter().map(|repeat| (repeat.index, repeat.first_ms)))
+        };
+        assert_eq!(repeats(1_900, ("rpc-1", 7), &[1, 2, 1], 900), [(2, 1_900)]);
+        assert_eq!(repeats(1_950, ("rpc-1", 8), &[3, 2], 950), [(1, 1_900)]);
+        assert_eq!(repeats(2_100, ("rpc-2", 7), &[1, 4], 1_100), [(0, 1_900)]);
+        // These are the first two calls again.
+        assert_eq!(repeats(2_200, ("rpc-1", 7), &[1, 2, 1], 900), [(2, 1_900)]);
+        assert_eq!(repeats(6_900, ("rpc-1", 8), &[3, 2], 950), [(1, 1_900)]);
+        assert_eq!(repeats(6_950, ("rpc-2", 8), &[4], 5_950), []);
+        assert_eq!(repeats(3_000 + REMEMBERED_MS, ("rpc-2", 9), &[1, 2], 0), [(1, 6_900)]);
+    }
+}
+
 fn append_by(by_ms: u64, txs: PackedTxs) -> Result<Command, CallError> {
-    Command::append(RPC, AppendBy { append: Append { txs, settled: Position(0) }, by_ms })
+    Command::append(RPC, AppendBy { append: Append::new(txs, Position(0)), by_ms })
 }
 
 #[test]
@@ -50,7 +78,7 @@ fn a_malformed_append_takes_its_positions_and_leaves_its_neighbours_whole() {
     let malformed = PackedTxs { count: 3, raw_bytes: 300, bytes: vec![0xff; 200].into() };
     log.append(1, vec![tx(1, 9)], 0);
     log.apply(1, append_by(1, malformed).unwrap());
-    assert_eq!(log.append(1, vec![tx(2, 9)], 0), At(Position(4)));
+    assert_eq!(log.append(1, vec![tx(2, 9)], 0), At(Position(4), vec![]));
     let (hash, sender, key, raw) = Default::default();
     let void = SignedTx { hash, sender, key, raw, origin: NodeTag::of(RPC) };
     let expected = [tx(1, 9), void.clone(), void.clone(), void, tx(2, 9)].map(Entry::Transaction);
@@ -72,7 +100,7 @@ fn an_idle_log_cuts_at_every_grid_point() {
 fn a_due_cut_comes_before_the_entry_that_brought_the_time() {
     let mut log = InMemory::before_the_first_cut(params());
     log.append(1_999, vec![tx(1, 9)], 0);
-    assert_eq!(log.append(2_000, vec![tx(2, 9)], 0), At(Position(2)));
+    assert_eq!(log.append(2_000, vec![tx(2, 9)], 0), At(Position(2), vec![]));
     assert_eq!(log.records(1)[0], Record { timestamp_ms: 2_000, entry: Entry::Cut });
 }
 
@@ -93,7 +121,7 @@ fn a_backlog_of_control_records_is_followed_by_a_cut_and_ends_when_the_head_pass
     assert_eq!((log.append(2, vec![tx(1, 9)], 0), log.log.end()), (Busy, Position(50)));
     log.apply(log.log.next_cut_ms(), Command::TICK);
     assert_eq!(log.records(50)[0].entry, Entry::Cut);
-    assert_eq!(log.append(2_001, vec![tx(1, 9)], 50), At(Position(51)));
+    assert_eq!(log.append(2_001, vec![tx(1, 9)], 50), At(Position(51), vec![]));
 }
 
 #[test]
@@ -168,7 +196,7 @@ proptest! {
                     let txs: Vec<_> = ids.iter().map(|&id| tx(id, id as usize * 500)).collect();
                     let answer = log.append(now_ms, txs.clone(), settled);
                     let records = log.records(0);
-                    let end = if let At(first) = answer { first.0 } else { log.log.end().0 };
+                    let end = if let At(first, _) = answer { first.0 } else { log.log.end().0 };
                     head = settled.min(end).max(head);
                     let split = appends.iter().find(|append: &&Range<u64>| append.contains(&head));
                     let unsettled = &records[split.map_or(head, |append| append.start) as usize..end as usize];

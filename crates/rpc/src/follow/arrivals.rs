@@ -93,7 +93,7 @@ impl Arrivals {
                 charge_copy();
                 continue;
             };
-            shared.open.accept(tx, novelty, is_own, now);
+            shared.open.accept(tx, novelty, now);
             new.extend((novelty != Novelty::Doubted).then_some(tx));
         }
         shared.progress.set_read(Position(input.first.0 + input.records.len() as u64));

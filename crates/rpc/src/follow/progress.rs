@@ -13,8 +13,6 @@ use kestrel_protocol::{Position, ledger::Heartbeat};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::limits::REPEAT_TIME;
-
 /// A feed that has been silent for this long counts as unreachable. It outlasts an election, so
 /// that losing one replica shows no wallet an `unknown`.
 pub const SILENCE: Duration = Duration::from_secs(3);
@@ -41,8 +39,6 @@ pub struct Progress {
     applied: watch::Sender<Position>,
     /// Every transaction before this has a status, whether or not it has been executed.
     read: watch::Sender<Position>,
-    /// Where reading stood when a send last gave up waiting for it.
-    stalled_at: Mutex<Option<Position>>,
     /// How far the published view has been executed. It goes back when a block is lost.
     executed: AtomicU64,
     heard: Mutex<Heard>,
@@ -67,7 +63,7 @@ impl Progress {
     pub fn new(applied: Position) -> Self {
         let executed = applied.0.into();
         let [applied, read] = [applied; 2].map(watch::Sender::new);
-        Self { applied, read, stalled_at: Mutex::default(), executed, heard: Mutex::default() }
+        Self { applied, read, executed, heard: Mutex::default() }
     }
 
     pub fn applied(&self) -> Position {
@@ -101,15 +97,6 @@ impl Progress {
     /// As [`Self::reach`], for records that are only read.
     pub async fn read_to(&self, end: Position, time: Duration) -> bool {
         reach(&self.read, end, time).await
-    }
-
-    /// As [`Self::read_to`], but if nothing has been read since a wait was in vain, it waits only as
-    /// long as a send counts as a repeat. So no client gets two successes within that time.
-    pub async fn read_unless_stalled(&self, end: Position, time: Duration) {
-        let is_stalled = *self.stalled_at.lock() == Some(*self.read.borrow());
-        if !self.read_to(end, if is_stalled { REPEAT_TIME } else { time }).await {
-            *self.stalled_at.lock() = Some(*self.read.borrow());
-        }
     }
 
     /// The log has records up to `end` at least.
@@ -225,22 +212,6 @@ mod tests {
             progress.heard_log(end, start + seconds * SECOND);
             assert!(progress.is_lag_light(end), "after {seconds} s");
         }
-    }
-
-    #[tokio::test]
-    async fn sends_wait_only_the_repeat_time_for_a_feed_that_has_stalled_until_it_moves() {
-        let (progress, hour) = (Progress::new(Position(0)), 3_600 * SECOND);
-        let ends_within = async |limit| {
-            let wait = progress.read_unless_stalled(Position(9), hour);
-            tokio::time::timeout(limit, wait).await.is_ok()
-        };
-        assert!(!ends_within(2 * REPEAT_TIME).await);
-        progress.read_unless_stalled(Position(9), Duration::ZERO).await;
-        let start = Instant::now();
-        assert!(ends_within(hour / 2).await);
-        assert!(start.elapsed() >= REPEAT_TIME);
-        progress.set_read(Position(1));
-        assert!(!ends_within(2 * REPEAT_TIME).await);
     }
 
     #[test]

@@ -44,14 +44,10 @@ pub struct OpenTx {
     pub tx: Arc<Tx>,
     /// When this node read it from the log.
     pub read_at: Instant,
-    /// Whether this node appended it, and so has checked its hash and its sender.
-    pub is_own: bool,
     pub novelty: Novelty,
     pub calls_gateway: bool,
     /// Whether execution has ever queued it.
     pub was_queued: bool,
-    /// Whether a send at this node has been answered as the one that made it.
-    pub has_succeeded: bool,
     pub refusing: Option<Arc<Refusal>>,
     /// The block that ends it, and its index among that block's outcomes.
     pub place: Option<(Arc<LiveBlock>, u32)>,
@@ -149,7 +145,7 @@ impl OpenTxs {
     }
 
     /// Follows `tx`, in place of any other record with its hash. Records come in log order.
-    pub fn accept(&self, tx: &Arc<Tx>, novelty: Novelty, is_own: bool, read_at: Instant) {
+    pub fn accept(&self, tx: &Arc<Tx>, novelty: Novelty, read_at: Instant) {
         let envelope = tx.envelope();
         let cost_bits = envelope.as_ref().map_or(0, |it| max_cost(it).bit_len() as u16);
         let calls_gateway = envelope.is_some_and(|it| it.to() == Some(gateway::ADDRESS));
@@ -164,18 +160,9 @@ impl OpenTxs {
         if let extra @ 1.. = weight(tx) - 1 {
             self.extra_weight.fetch_add(extra.into(), Relaxed);
         }
-        let (was_queued, has_succeeded, refusing, place) = Default::default();
-        let entry = OpenTx {
-            tx: tx.clone(),
-            read_at,
-            is_own,
-            novelty,
-            calls_gateway,
-            was_queued,
-            has_succeeded,
-            refusing,
-            place,
-        };
+        let (was_queued, refusing, place) = Default::default();
+        let entry =
+            OpenTx { tx: tx.clone(), read_at, novelty, calls_gateway, was_queued, refusing, place };
         if let Some(replaced) = self.txs.insert(tx.hash, entry) {
             self.discount(&replaced.tx);
         }
@@ -190,13 +177,6 @@ impl OpenTxs {
             edit(&mut entry);
             entry.novelty != Novelty::Doubted
         })
-    }
-
-    /// Whether a send is the one that made this transaction, or `None` if that is not open. After a
-    /// retry, `is_own_copy` can hold for several equal sends, and only the first of them is.
-    pub fn claim(&self, hash: TxHash, is_own_copy: impl FnOnce(&OpenTx) -> bool) -> Option<bool> {
-        let mut entry = self.txs.get_mut(&hash)?;
-        Some(is_own_copy(&entry) && !std::mem::replace(&mut entry.has_succeeded, true))
     }
 
     /// Also tells `live` which of its outcomes are those of later copies.

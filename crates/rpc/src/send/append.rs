@@ -1,7 +1,10 @@
 //! Appends a batch of checked transactions to the log.
 
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -9,11 +12,15 @@ use kestrel_net::{CallError, Group};
 use kestrel_protocol::{
     Position,
     batch::PackedTxs,
-    log::{Append, AppendBy, Appended, SignedTx},
+    log::{Append, AppendBy, Appended, REMEMBERED_MS, SignedTx},
 };
 use parking_lot::Mutex;
 
-use crate::shared::Shared;
+use super::backoff::LetIn;
+use crate::{
+    limits::{CATCH_UP_TIME, REPEAT_TIME, SEND_TIME},
+    shared::Shared,
+};
 
 /// Enough for sends to keep leaving while every reply is lost, until the oldest give up.
 pub const EXTRA_SLOTS: usize = 128;
@@ -22,15 +29,23 @@ const CALL_BYTES: usize = 4 << 20;
 /// Clocks drift apart, so an older reading of the log's is not used.
 const READING_LASTS: Duration = Duration::from_secs(60);
 
+/// How far before a send's arrival the log looks for a copy. It is longer than a repeat lasts, so
+/// that a client that keeps resending is judged by an old copy, and gets its hash.
+const LOOK_BACK: Duration = REPEAT_TIME.saturating_mul(2);
+/// The log may have forgotten the copy that a send repeats, if it takes the send this late.
+const TOO_LATE_TO_TELL: Duration = Duration::from_millis(REMEMBERED_MS).saturating_sub(LOOK_BACK);
+
 pub struct Request {
     pub tx: SignedTx,
-    /// When to stop trying.
-    pub by: Instant,
+    pub arrived_at: Instant,
+    pub let_in: LetIn,
 }
 
 #[derive(Clone, Copy)]
 pub enum Answer {
-    Accepted(Accepted),
+    Accepted,
+    /// Accepted, but by this moment the log already had a copy from another send.
+    Repeat(Instant),
     /// The log's backlog is at its limit, and it has taken no copy from this request.
     Busy,
     /// The log may have the transaction, or may take it until this moment. That holds even if no
@@ -38,82 +53,113 @@ pub enum Answer {
     InDoubt(Instant),
 }
 
-#[derive(Clone, Copy)]
-pub struct Accepted {
-    pub position: Position,
-    /// Whether the call was sent more than once, so that it may have appended an earlier copy too.
-    pub was_retried: bool,
-}
-
-impl Answer {
-    pub fn position(&self) -> Option<Position> {
-        match self {
-            Self::Accepted(accepted) => Some(accepted.position),
-            Self::Busy | Self::InDoubt(_) => None,
-        }
-    }
+struct Reply {
+    answer: Appended,
+    now_ms: u64,
+    /// Whether another attempt of the call may have been applied too.
+    was_retried: bool,
 }
 
 pub struct Appender {
     shared: Arc<Shared>,
     log: Group,
+    next_id: AtomicU32,
     /// What the log's clock said, and when this node heard it.
     reading: Mutex<Option<(u64, Instant)>>,
 }
 
 impl Appender {
     pub fn new(shared: Arc<Shared>, log: Group) -> Arc<Self> {
-        Arc::new(Self { shared, log, reading: Mutex::default() })
+        Arc::new(Self {
+            shared,
+            log,
+            next_id: rand::random::<u32>().into(),
+            reading: Mutex::default(),
+        })
     }
 
     pub async fn append_all(self: Arc<Self>, requests: Vec<Request>) -> Vec<Answer> {
         let mut answers = Vec::with_capacity(requests.len());
         let mut requests = requests.into_iter().peekable();
         while let Some(first) = requests.next() {
-            let (mut bytes, mut by, mut txs) = (first.tx.raw.len(), first.by, vec![first.tx]);
-            while txs.len() < PackedTxs::MAX_COUNT
+            let (mut bytes, mut call) = (first.tx.raw.len(), vec![first]);
+            while call.len() < PackedTxs::MAX_COUNT
                 && let Some(next) = requests.next_if(|next| bytes + next.tx.raw.len() <= CALL_BYTES)
             {
                 bytes += next.tx.raw.len();
-                by = by.max(next.by);
-                txs.push(next.tx);
+                call.push(next);
             }
-            answers.extend(self.append(txs, by).await);
+            answers.extend(self.append(call).await);
         }
         answers
     }
 
-    async fn append(&self, txs: Vec<SignedTx>, by: Instant) -> Vec<Answer> {
-        let (count, started, progress) = (txs.len(), Instant::now(), &self.shared.progress);
-        let append = Append { txs: PackedTxs::pack(&txs), settled: progress.heartbeat().end };
-        let answer = self.call(append, by).await;
+    async fn append(&self, requests: Vec<Request>) -> Vec<Answer> {
+        let (count, started, progress) = (requests.len(), Instant::now(), &self.shared.progress);
+        let (txs, arrivals, mut let_in): (Vec<_>, Vec<_>, Vec<_>) =
+            requests.into_iter().map(|it| (it.tx, it.arrived_at, it.let_in)).collect();
+        let earliest = arrivals.iter().copied().min().unwrap_or(started);
+        let by = arrivals.iter().copied().max().unwrap_or(started) + SEND_TIME;
+        let answer = self.call(PackedTxs::pack(&txs), by - earliest + LOOK_BACK, by).await;
         let now = Instant::now();
         metrics::histogram!("kestrel_rpc_append_seconds").record(now - started);
         match answer.inspect_err(|error| tracing::warn!(count, %error, "sends are in doubt")) {
-            Ok((Appended::At(Position(first)), was_retried)) => {
-                let end = first + count as u64;
-                progress.heard_log(Position(end), now);
-                let accepted = |position| Answer::Accepted(Accepted { position, was_retried });
-                (first..end).map(Position).map(accepted).collect()
+            Ok(Reply { answer: Appended::At(first, repeats), now_ms, .. }) => {
+                let end = Position(first.0 + count as u64);
+                progress.heard_log(end, now);
+                let_in.retain(LetIn::is_counted);
+                self.keep_until_read(let_in, end);
+                let unless_late = |arrived_at: &Instant| match now - *arrived_at < TOO_LATE_TO_TELL
+                {
+                    true => Answer::Accepted,
+                    false => Answer::InDoubt(now),
+                };
+                let mut answers = Vec::from_iter(arrivals.iter().map(unless_late));
+                for repeat in repeats {
+                    let age = Duration::from_millis(now_ms.saturating_sub(repeat.first_ms));
+                    answers[usize::from(repeat.index)] =
+                        Answer::Repeat(now.checked_sub(age).unwrap_or(now));
+                }
+                answers
             }
-            Ok((Appended::Busy, false)) => vec![Answer::Busy; count],
-            Ok((Appended::Busy, true)) | Err(_) => vec![Answer::InDoubt(by); count],
+            Ok(Reply { was_retried: false, .. }) => vec![Answer::Busy; count],
+            Ok(_) | Err(_) => vec![Answer::InDoubt(by); count],
         }
     }
 
-    /// A call that is too late on the log's clock brings back a reading with which to try again.
-    async fn call(&self, append: Append, by: Instant) -> Result<(Appended, bool), CallError> {
-        let mut call = AppendBy { append, by_ms: 0 };
+    /// Counts transactions against their senders' allowances until they show among the open ones.
+    fn keep_until_read(&self, let_in: Vec<LetIn>, end: Position) {
+        if !let_in.is_empty() {
+            let shared = self.shared.clone();
+            tokio::spawn(async move {
+                shared.progress.read_to(end, CATCH_UP_TIME).await;
+                drop(let_in);
+            });
+        }
+    }
+
+    /// Asks for the repeats of the last `window` before `by`. A call that is too late on the log's
+    /// clock brings back a reading with which to try again.
+    async fn call(
+        &self,
+        txs: PackedTxs,
+        window: Duration,
+        by: Instant,
+    ) -> Result<Reply, CallError> {
+        let (settled, id) =
+            (self.shared.progress.heartbeat().end, self.next_id.fetch_add(1, Relaxed));
+        let mut call = AppendBy { append: Append { txs, settled, id, since_ms: 0 }, by_ms: 0 };
         let mut was_retried = false;
         loop {
             call.by_ms = self.log_time_at(by);
+            call.append.since_ms = call.by_ms.saturating_sub(window.as_millis() as u64);
             let limit = by.saturating_duration_since(Instant::now());
             let (reply, is_repeated) = self.log.call_noting_repeats(&call, limit).await?;
             // A call with no deadline yet only reads the clock.
             was_retried |= is_repeated && call.by_ms > 0;
             *self.reading.lock() = Some((reply.now_ms, Instant::now()));
             if let Some(answer) = reply.answer {
-                return Ok((answer, was_retried));
+                return Ok(Reply { answer, now_ms: reply.now_ms, was_retried });
             }
         }
     }

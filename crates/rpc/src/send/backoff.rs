@@ -8,7 +8,10 @@
 //! rounded up.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -19,12 +22,14 @@ use crate::limits::{CROWDED_UNITS, FORGIVEN_UNITS_PER_S, LEAST_ALLOWANCE, PAID_U
 
 const FORGIVING_INTERVAL: Duration = Duration::from_secs(10);
 
+type OnTheirWay = Arc<Mutex<AddressMap<u32>>>;
+
 pub struct Backoff {
     debts: RwLock<Debts>,
     /// Whether so much is refused that a sender's allowance depends on what it has paid for.
     is_crowded: AtomicBool,
     /// What this node has let in and has yet to read from the log, for the senders that need watching.
-    let_in: Mutex<AddressMap<u32>>,
+    let_in: OnTheirWay,
 }
 
 struct Debts {
@@ -52,16 +57,16 @@ pub struct Applicant {
 }
 
 /// Counts a transaction until it shows among the open ones.
-pub struct LetIn<'a>(Option<(&'a Backoff, Address, u32)>);
+pub struct LetIn(Option<(OnTheirWay, Address, u32)>);
 
 impl Backoff {
     pub fn new(now: Instant) -> Self {
         let debts = Debts { by_sender: AddressMap::default(), excess: 0.0, forgiven_at: now };
-        Self { debts: RwLock::new(debts), is_crowded: false.into(), let_in: Mutex::default() }
+        Self { debts: RwLock::new(debts), is_crowded: false.into(), let_in: Arc::default() }
     }
 
     /// `quota` is the most that any sender may have open, and `open` says what this one has.
-    pub fn let_in(&self, tx: &Applicant, quota: u32, open: impl Fn() -> u32) -> Option<LetIn<'_>> {
+    pub fn let_in(&self, tx: &Applicant, quota: u32, open: impl Fn() -> u32) -> Option<LetIn> {
         let is_crowded = self.is_crowded.load(Relaxed);
         if tx.units == 1 && !is_crowded && !self.debts.read().by_sender.contains_key(&tx.sender) {
             return Some(LetIn(None));
@@ -88,7 +93,7 @@ impl Backoff {
         let fits = f64::from(open + on_its_way + tx.units) <= room;
         (fits || (tx.must_pay && tx.units == 1 && on_its_way == 0)).then(|| {
             let_in.insert(tx.sender, on_its_way + tx.units);
-            LetIn(Some((self, tx.sender, tx.units)))
+            LetIn(Some((self.let_in.clone(), tx.sender, tx.units)))
         })
     }
 
@@ -160,10 +165,17 @@ fn excess(units: f64) -> f64 {
     (units - LEAST_ALLOWANCE).max(0.0)
 }
 
-impl Drop for LetIn<'_> {
+impl LetIn {
+    /// False for a small transaction whose sender needs no watching.
+    pub fn is_counted(&self) -> bool {
+        self.0.is_some()
+    }
+}
+
+impl Drop for LetIn {
     fn drop(&mut self) {
-        let Some((backoff, sender, units)) = self.0 else { return };
-        let mut let_in = backoff.let_in.lock();
+        let Some((on_their_way, sender, units)) = self.0.take() else { return };
+        let mut let_in = on_their_way.lock();
         match let_in[&sender] - units {
             0 => let_in.remove(&sender),
             left => let_in.insert(sender, left),

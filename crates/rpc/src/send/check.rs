@@ -63,7 +63,7 @@ impl Checked {
 
     /// Counts it against its sender's allowance. `is_fresh` if it has just passed [`Self::against`]
     /// with everything accepted so far.
-    pub fn let_in<'a>(&self, shared: &'a Shared, is_fresh: bool) -> Result<LetIn<'a>> {
+    pub fn let_in(&self, shared: &Shared, is_fresh: bool) -> Result<LetIn> {
         let Self { record, gas_limit, sealed_nonce, .. } = self;
         let must_pay = is_fresh && *gas_limit == TRANSFER_GAS && record.nonce == *sealed_nonce;
         let (sender, units) = (record.sender, weight(record));

@@ -5,14 +5,10 @@ use std::time::{Duration, Instant};
 use kestrel_chain::Tx;
 use kestrel_protocol::TxHash;
 
-use super::append::Accepted;
 use crate::{
     error::{Error, Result},
     limits::REPEAT_TIME,
-    read::{
-        first::First,
-        open::{Novelty, OpenTx},
-    },
+    read::first::First,
     shared::Shared,
     status::Status,
 };
@@ -48,28 +44,9 @@ impl Known {
         }))
     }
 
-    /// A copy that lies before the one which a send has just appended, unless that send may have
-    /// appended both and no equal send has succeeded.
-    pub fn before(
-        shared: &Shared,
-        hash: TxHash,
-        Accepted { position, was_retried }: Accepted,
-        sent_at: Instant,
-    ) -> Option<Self> {
-        let may_be_own = |open: &OpenTx| {
-            open.tx.position >= position || (was_retried && open.is_own && open.read_at > sent_at)
-        };
-        let head_number = shared.head_number();
-        if shared.open.claim(hash, may_be_own)? {
-            return None;
-        }
-        let earlier = shared.open.read(hash, OpenTx::clone)?;
-        let is_copy = earlier.is_own || earlier.tx.is_authentic();
-        let status = match earlier.novelty {
-            Novelty::Doubted => Status::Accepted,
-            Novelty::Certain | Novelty::Presumed => earlier.status(head_number),
-        };
-        is_copy.then_some(Self { hash, status, accepted_by: Some(earlier.read_at) })
+    /// A copy that the log had by this moment, and that this node may not have read.
+    pub fn in_log(hash: TxHash, accepted_by: Instant) -> Self {
+        Self { hash, status: Status::Accepted, accepted_by: Some(accepted_by) }
     }
 
     /// A resend gets the hash, unless its sender is likely to take that for more than it means.

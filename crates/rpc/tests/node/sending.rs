@@ -88,17 +88,37 @@ async fn equal_sends_succeed_once_although_the_node_appends_them_all_twice() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_repeat_is_known_even_at_a_node_that_had_not_read_the_first_copy() {
+async fn equal_sends_succeed_once_at_a_node_whose_feed_has_stalled() {
     let (world, rpc) = World::start().await;
-    let payment = alice().pay(0, PAYEE, 1);
+    let (own, elsewhere) = (alice().pay(0, PAYEE, 1), bob().pay(0, PAYEE, 1));
     let end = world.stores().end();
     world.stores().feed_stops_at = Some(end);
-    world.stores().append(payment.clone());
-    world.stores().feed_resumes_on_append = true;
-    assert_already_known(&rpc.try_send(&payment).await.unwrap_err(), &payment);
-    assert_eq!(world.stores().copies(payment.hash), 2);
-    assert_eq!(rpc.status(&payment).await["status"], "accepted");
-    assert_eq!(rpc.resend(&payment).await, Ok(json!(payment.hash)));
+    let (first, second) = tokio::join!(rpc.try_send(&own), rpc.try_send(&own));
+    assert_already_known(&first.clone().and(second.clone()).unwrap_err(), &own);
+    assert_eq!(first.or(second), Ok(json!(own.hash)));
+
+    world.stores().races_next_append = Some(elsewhere.clone());
+    assert_already_known(&rpc.try_send(&elsewhere).await.unwrap_err(), &elsewhere);
+    until(async || rpc.try_send(&elsewhere).await == Ok(json!(elsewhere.hash))).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_retried_call_does_not_take_an_equal_sends_copy_for_its_own() {
+    let (world, rpc) = World::start().await;
+    rpc.send(&bob().pay(0, PAYEE, 1)).await;
+    let end = world.stores().end();
+    world.stores().feed_stops_at = Some(end);
+    let payment = alice().pay(0, PAYEE, 1);
+    world.stores().delayed = Some(Vec::new());
+    let retried = rpc.try_send(&payment);
+    let other = async {
+        until(async || world.stores().delayed.as_ref().is_some_and(|it| !it.is_empty())).await;
+        world.stores().delayed = None;
+        world.stores().loses_one_reply = true;
+        rpc.try_send(&payment).await
+    };
+    let (retried, other) = tokio::join!(retried, other);
+    assert!(retried.is_ok() != other.is_ok(), "{retried:?} and {other:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -6,12 +6,15 @@ use std::{
     time::{Duration, Instant},
 };
 
+use alloy_primitives::Address;
 use futures::{Stream, stream};
 use kestrel_chain::{Block, Chain, Decoded, Mode, Predictor, next_cut_ms, testing};
+use kestrel_log::{Recent, Taken};
 use kestrel_net::{CallError, Caller, Net};
 use kestrel_protocol::{
     Answer, Denial, HoldPoint, NodeTag, Params, Position, Proof, Proposal, Question, Reason,
     TxHash,
+    batch::PackedTxs,
     holds::{HoldEntry, HoldUpdate},
     ledger::{CheckLegs, FollowLedger, GetHead, Heartbeat, LedgerUpdate, SignedUpdate},
     log::{
@@ -25,6 +28,7 @@ const POLL: Duration = Duration::from_millis(5);
 
 pub struct Stores {
     records: Vec<Record>,
+    recent: Recent,
     /// The timestamp of the next record. It moves only at a cut.
     now_ms: u64,
     commits: Vec<Proposal>,
@@ -39,6 +43,8 @@ pub struct Stores {
     pub feed_stops_at: Option<Position>,
     /// The next call to append lets the feed go on.
     pub feed_resumes_on_append: bool,
+    /// Another node appends this just ahead of the next append that is in time.
+    pub races_next_append: Option<SignedTx>,
     /// The log's feed cannot be opened at position 0.
     pub hides_start: bool,
     pub backlog_is_full: bool,
@@ -84,6 +90,7 @@ impl Stores {
         let params = genesis.params.clone();
         let mut stores = Self {
             records: Vec::new(),
+            recent: Recent::default(),
             now_ms: testing::CREATED_MS,
             commits: Vec::new(),
             builder: Chain::new(genesis),
@@ -93,6 +100,7 @@ impl Stores {
             started: Instant::now(),
             feed_stops_at: None,
             feed_resumes_on_append: false,
+            races_next_append: None,
             hides_start: false,
             backlog_is_full: false,
             loses_replies: false,
@@ -150,7 +158,13 @@ impl Stores {
 
     /// Appends as another rpc node would, with no checks.
     pub fn append(&mut self, tx: SignedTx) -> Position {
-        self.push(Entry::Transaction(SignedTx { origin: NodeTag::of("rpc-9"), ..tx }))
+        let (first, origin) = (self.end(), NodeTag::of("rpc-9"));
+        let taken = Taken { first, timestamp_ms: self.clock_ms(), call: (origin, 0) };
+        // A real batch has no place for a sender, so a false one stands for a false key.
+        if tx.sender == Address::from_raw_public_key(tx.key.as_slice()) {
+            self.recent.add(taken, &PackedTxs::pack(std::slice::from_ref(&tx)), u64::MAX);
+        }
+        self.push(Entry::Transaction(SignedTx { origin, ..tx }))
     }
 
     pub fn take(&mut self, (caller, call): (NodeTag, AppendBy)) -> AppendReply {
@@ -160,11 +174,16 @@ impl Stores {
             if self.backlog_is_full {
                 return Appended::Busy;
             }
-            let first = self.end();
+            if let Some(rival) = self.races_next_append.take() {
+                self.append(rival);
+            }
+            let (first, id) = (self.end(), call.append.id);
+            let taken = Taken { first, timestamp_ms: self.clock_ms(), call: (caller, id) };
+            let repeats = self.recent.add(taken, &call.append.txs, call.append.since_ms);
             for tx in call.append.txs.unpack(caller) {
                 self.push(Entry::Transaction(tx));
             }
-            Appended::At(first)
+            Appended::At(first, repeats)
         });
         if answer.is_some() && std::mem::take(&mut self.feed_resumes_on_append) {
             self.feed_stops_at = None;

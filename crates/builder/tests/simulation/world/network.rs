@@ -174,10 +174,10 @@ impl World {
         if is_hash_false {
             txs.bytes = txs.bytes.slice(1..);
         }
-        let call = AppendBy { append: Append { txs, settled }, by_ms };
+        let call = AppendBy { append: Append::new(txs, settled), by_ms };
         match self.log.apply(Command::append(from, call).unwrap()) {
-            Some(Appended::At(position)) if from == FORGER => self.promises.on_forged(position),
-            Some(Appended::At(_)) => self.promises.on_accepted(hash),
+            Some(Appended::At(position, _)) if from == FORGER => self.promises.on_forged(position),
+            Some(Appended::At(..)) => self.promises.on_accepted(hash),
             _ => {}
         }
     }
