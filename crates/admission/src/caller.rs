@@ -39,6 +39,11 @@ impl Caller {
         CALLER.try_with(Self::clone).unwrap_or_default()
     }
 
+    /// No two connections of a process have the same.
+    pub fn connection_id(&self) -> u64 {
+        self.connection.id
+    }
+
     pub(crate) fn scope<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
         CALLER.scope(self, work)
     }

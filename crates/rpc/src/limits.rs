@@ -28,6 +28,11 @@ pub const SENDS: Shape = Shape {
     reserve: Reserve { capacity: 8_192, per_connection: 64, longest_use: None },
     longest_wait: CHECK_QUEUE_TIME,
 };
+/// A request's rejected sends past the first few are answered at this rate, which the whole node
+/// shares. No answer waits longer than this for its turn.
+pub const FREE_REJECTIONS: usize = 64;
+pub const REJECTIONS_PER_S: u32 = 10_000;
+pub const REJECTIONS_WAIT: Duration = Duration::from_secs(20);
 /// A larger transaction counts as several sends, one for each this many bytes.
 pub const SEND_UNIT_BYTES: usize = 4_096;
 /// Towards its sender's quota, a transaction counts once for each this many bytes.
@@ -91,6 +96,9 @@ pub const TERM_BYTES: usize = 256;
 /// Subscriptions and filters that take every transaction's changes, and those that list any one
 /// hash or sender. It bounds what publishing one change can cost.
 pub const WATCHERS_OF_A_CHANGE: usize = 256;
+/// How many of those one client may have, and one of its connections.
+pub const WATCHERS_PER_CLIENT: usize = 128;
+pub const WATCHERS_PER_CONNECTION: usize = 32;
 /// Hashes plus senders in one status subscription.
 pub const SUBSCRIPTION_TERMS: usize = 10_000;
 /// Status changes that one subscriber may fall behind by.

@@ -11,6 +11,7 @@ mod append;
 pub mod backoff;
 mod check;
 mod known;
+mod pace;
 
 use std::{
     ops::ControlFlow::{self, Break, Continue},
@@ -32,6 +33,7 @@ use self::{
     backoff::LetIn,
     check::{Check, Checked, Verdict},
     known::Known,
+    pace::Pace,
 };
 use crate::{
     error::{Error, Result},
@@ -54,6 +56,7 @@ pub struct Admission {
     shared: Arc<Shared>,
     locator: Arc<Locator>,
     sends: Budget,
+    pace: Pace,
     /// Sends whose signatures are being checked. The rest wait here, where callers take turns.
     checking: Budget,
     checks: Batcher<Vec<Bytes>, Vec<Check>>,
@@ -102,7 +105,15 @@ impl Admission {
             let (appender, (sizes, requests)) = (appender.clone(), ungroup(groups));
             async move { regroup(&sizes, appender.append_all(requests).await) }
         });
-        Self { shared, locator, sends: Budget::new(SENDS), checking, checks, appends }
+        Self {
+            shared,
+            locator,
+            sends: Budget::new(SENDS),
+            pace: Pace::new(),
+            checking,
+            checks,
+            appends,
+        }
     }
 
     /// Gives one answer for each transaction, in order.
@@ -113,6 +124,7 @@ impl Admission {
         let groups = in_turn.map(|(raws, permits)| self.send_group(raws, permits, now));
         let answers: Vec<_> = groups.buffered(QUEUED_GROUPS).boxed().concat().await;
         count_failures(&answers);
+        self.pace.wait_after(&answers).await;
         answers
     }
 

@@ -10,6 +10,7 @@ use std::{
 };
 
 use alloy_primitives::{Address, map::HashMap};
+use kestrel_admission::{Caller, Client};
 use kestrel_chain::Tx;
 use kestrel_protocol::TxHash;
 use parking_lot::{Mutex, RwLock};
@@ -17,7 +18,10 @@ use tokio::sync::mpsc;
 
 use crate::{
     error::{Error, Result},
-    limits::{BACKLOG_BYTES, LAGGING_SHARE, SUBSCRIBER_BACKLOG, WATCHERS_OF_A_CHANGE},
+    limits::{
+        BACKLOG_BYTES, LAGGING_SHARE, SUBSCRIBER_BACKLOG, WATCHERS_OF_A_CHANGE,
+        WATCHERS_PER_CLIENT, WATCHERS_PER_CONNECTION,
+    },
     status::{Stage, Status},
 };
 
@@ -59,7 +63,11 @@ impl Interest {
     }
 }
 
+/// A client, and one of its connections.
+type Owner = (Client, u64);
+
 struct Watcher {
+    owner: Owner,
     interest: Interest,
     /// `None` once the subscriber has been cut off.
     queue: Mutex<Option<mpsc::UnboundedSender<Arc<[Change]>>>>,
@@ -114,19 +122,25 @@ struct Index {
 
 impl Watchers {
     pub fn watch(self: &Arc<Self>, interest: Interest) -> Result<Watch> {
+        let caller = Caller::current();
+        self.watch_for((caller.client, caller.connection_id()), interest)
+    }
+
+    fn watch_for(self: &Arc<Self>, owner: Owner, interest: Interest) -> Result<Watch> {
         let (queue, changes) = mpsc::unbounded_channel();
         let (queue, backlog) = (Mutex::new(Some(queue)), AtomicUsize::new(0));
         let mut index = self.0.write();
         let all_backlogs = (interest.terms() > 0).then(|| index.backlogs.clone());
-        let watcher = Arc::new(Watcher { interest, queue, backlog, all_backlogs });
+        let watcher = Arc::new(Watcher { owner, interest, queue, backlog, all_backlogs });
         let interest = &watcher.interest;
-        if is_full(&index.by_hash, &interest.hashes) || is_full(&index.by_sender, &interest.senders)
-        {
+        let by_hash = interest.hashes.iter().filter_map(|it| index.by_hash.get(it));
+        let by_sender = interest.senders.iter().filter_map(|it| index.by_sender.get(it));
+        if by_hash.chain(by_sender).any(|list| is_full(list, owner)) {
             return Err(Error::Busy("one of these hashes or senders has too many subscribers"));
         }
         if interest.terms() == 0 {
-            if index.unfiltered.len() >= WATCHERS_OF_A_CHANGE {
-                return Err(Error::Busy("this node has too many subscribers to every transaction"));
+            if is_full(&index.unfiltered, owner) {
+                return Err(Error::Busy("there are too many subscribers to every transaction"));
             }
             index.unfiltered.push(watcher.clone());
         }
@@ -177,8 +191,12 @@ impl Index {
 
 type Lists<Key> = HashMap<Key, Vec<Arc<Watcher>>>;
 
-fn is_full<Key: Eq + Hash>(lists: &Lists<Key>, keys: &[Key]) -> bool {
-    keys.iter().filter_map(|key| lists.get(key)).any(|list| list.len() >= WATCHERS_OF_A_CHANGE)
+/// Whether a list has no room for another of `owner`'s, who can never take all of it.
+fn is_full(list: &[Arc<Watcher>], owner: Owner) -> bool {
+    let clients = || list.iter().filter(|it| it.owner.0 == owner.0);
+    list.len() >= WATCHERS_OF_A_CHANGE
+        || clients().count() >= WATCHERS_PER_CLIENT
+        || clients().filter(|it| it.owner == owner).count() >= WATCHERS_PER_CONNECTION
 }
 
 fn link<Key: Copy + Eq + Hash>(lists: &mut Lists<Key>, keys: &[Key], watcher: &Arc<Watcher>) {
@@ -277,13 +295,35 @@ mod tests {
         assert_eq!((index.terms, index.unfiltered.len()), (0, 0));
     }
 
+    fn owner(client: u8, connection: u64) -> Owner {
+        (Client::Address([192, 0, 2, client].into()), connection)
+    }
+
+    #[test]
+    fn no_connection_and_no_client_can_take_all_the_subscriptions_to_anything() {
+        for (hashes, senders) in [(&[][..], &[][..]), (&[1], &[]), (&[], &[1])] {
+            let (watchers, mut kept) = (Arc::new(Watchers::default()), Vec::new());
+            let mut take_all = |owner| {
+                let watch =
+                    || watchers.watch_for(owner, interest(hashes, senders, Stage::Accepted));
+                let taken = Vec::from_iter(std::iter::from_fn(|| watch().ok()));
+                kept.push(taken);
+                kept.last().unwrap().len()
+            };
+            assert_eq!([0, 1, 2, 3, 4].map(|it| take_all(owner(1, it))), [32, 32, 32, 32, 0]);
+            assert_eq!(take_all(owner(2, 5)), 32);
+        }
+    }
+
     #[test]
     fn the_changes_that_wait_for_filtered_subscribers_are_bounded_together() {
         let watchers = Arc::new(Watchers::default());
-        let watch = |sender| watchers.watch(interest(&[], &[sender], Stage::Accepted));
-        let stuck: Vec<_> = std::iter::from_fn(|| watch(1).ok()).collect();
+        let watch = |client, sender| {
+            watchers.watch_for(owner(client, 0), interest(&[], &[sender], Stage::Accepted))
+        };
+        let stuck: Vec<_> = (0..=255).chain(0..=255).map_while(|it| watch(it, 1).ok()).collect();
         assert_eq!(stuck.len(), WATCHERS_OF_A_CHANGE);
-        let mut quiet = watch(2).unwrap();
+        let mut quiet = watch(0, 2).unwrap();
         let waiting = || watchers.0.read().backlogs.load(Ordering::Relaxed) * size_of::<Change>();
         for _ in 0..8 {
             let changes = (0..1_000).map(|serial| accepted(serial as u8, 1));

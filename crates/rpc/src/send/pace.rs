@@ -1,0 +1,65 @@
+//! Slows down a client whose batches are mostly rejected.
+//!
+//! A rejected send costs its sender nothing, and this node a signature check. So the answer to a
+//! request with many of them waits its turn in one line, and meanwhile keeps its part of the budget
+//! for requests. That leaves a flood a fraction of a core, however many connections it has.
+
+use std::time::Duration;
+
+use kestrel_admission::{Budget, Reserve, Shape};
+
+use crate::{
+    error::{Error, Result},
+    limits::{FREE_REJECTIONS, REJECTIONS_PER_S, REJECTIONS_WAIT},
+};
+
+pub struct Pace(Budget);
+
+impl Pace {
+    pub fn new() -> Self {
+        Self(Budget::new(Shape {
+            name: "rejections",
+            capacity: 1,
+            client_share: 1,
+            reserve: Reserve::NONE,
+            longest_wait: REJECTIONS_WAIT,
+        }))
+    }
+
+    /// Returns when a request with these answers may have them.
+    pub async fn wait_after<T>(&self, answers: &[Result<T>]) {
+        let rejected = answers.iter().filter(|it| matches!(it, Err(Error::Rejected { .. })));
+        let count = rejected.count().saturating_sub(FREE_REJECTIONS) as u32;
+        if count > 0
+            && let Ok(_turn) = self.0.take(1).await
+        {
+            tokio::time::sleep(Duration::from_secs(1) * count / REJECTIONS_PER_S).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    fn answers(accepted: usize, rejected: usize) -> Vec<Result<()>> {
+        let rejection = || Err(Error::Rejected { reason: "", message: String::new() });
+        let accepted = std::iter::repeat_with(|| Ok(())).take(accepted);
+        accepted.chain(std::iter::repeat_with(rejection).take(rejected)).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn rejections_share_one_rate_and_a_few_mistakes_never_wait() {
+        let (pace, start) = (Pace::new(), Instant::now());
+        let timed = async |answers: Vec<Result<()>>| {
+            pace.wait_after(&answers).await;
+            start.elapsed().as_millis() / 100
+        };
+        let flood = || answers(0, FREE_REJECTIONS + REJECTIONS_PER_S as usize / 2);
+        let requests = [flood(), flood(), answers(10_000, FREE_REJECTIONS)];
+        assert_eq!(join_all(requests.map(timed)).await, [5, 10, 0]);
+    }
+}
