@@ -7,21 +7,27 @@ mod heavy;
 mod ports;
 mod reads;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, B256, TxKind, U64, U256, hex};
 use alloy_sol_types::SolCall;
 use anyhow::{Context, ensure};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use jsonrpsee::{client_transport::ws::WsTransportClientBuilder, core::client::TransportSenderT};
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{gateway, genesis::Limits};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::{
-    task::JoinSet,
-    time::{MissedTickBehavior, sleep},
-};
+use tokio::{task::JoinSet, time::sleep};
 
 use crate::{
     client::{Api, Reply},
@@ -169,6 +175,17 @@ impl Flood {
     }
 }
 
+/// Each turn when it is due, with the serial numbers of its transactions.
+fn beats(per_minute: u32) -> impl Stream<Item = (u64, Range<u64>)> {
+    let sent =
+        move |turns: u64| (turns * u64::from(per_minute)).div_ceil(60 * u64::from(BATCHES_PER_S));
+    let beat = tokio::time::interval(Duration::from_secs(1) / BATCHES_PER_S);
+    stream::unfold((beat, 0), move |(mut beat, turn)| async move {
+        beat.tick().await;
+        Some(((turn, sent(turn)..sent(turn + 1)), (beat, turn + 1)))
+    })
+}
+
 struct Flooder<'a> {
     api: &'a Api,
     setting: &'a Setting,
@@ -221,20 +238,21 @@ impl Flooder<'_> {
         else {
             return self.count("could not start");
         };
-        let (mut nonce, mut serial) = (nonce.to(), 0);
-        let mut beat = tokio::time::interval(Duration::from_secs(1) / BATCHES_PER_S);
-        beat.set_missed_tick_behavior(MissedTickBehavior::Burst);
-        for turn in 1.. {
-            beat.tick().await;
-            let size =
-                (turn * u64::from(per_minute)).div_ceil(60 * u64::from(BATCHES_PER_S)) - serial;
-            let batch = (0..size).map(|index| self.call(index, serial + index, nonce));
+        let nonce = &AtomicU64::new(nonce.to());
+        let send = |(turn, serials): (u64, Range<u64>)| async move {
+            let first = nonce.load(Relaxed);
+            let batch = (0..).zip(serials).map(|(index, serial)| self.call(index, serial, first));
             let accepted = self.send(turn as usize, batch.collect()).await;
-            serial += size;
-            if matches!(self.abuse, Abuse::MaxGas | Abuse::LogSubscriptions) {
-                nonce += accepted;
-            }
-        }
+            nonce.fetch_add(if self.spends_nonces() { accepted } else { 0 }, Relaxed);
+        };
+        let at_once = self.spends_nonces().then_some(1);
+        beats(per_minute).for_each_concurrent(at_once, send).boxed().await;
+    }
+
+    /// Such a flood needs each batch's answer before it can sign the next. No other waits for it,
+    /// or a node that answers slowly would slow the flood down.
+    fn spends_nonces(&self) -> bool {
+        matches!(self.abuse, Abuse::MaxGas | Abuse::LogSubscriptions)
     }
 
     fn call(&self, index: u64, serial: u64, nonce: u64) -> Value {

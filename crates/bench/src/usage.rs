@@ -38,6 +38,8 @@ pub struct Usage {
     pub cpu_seconds_by_role: BTreeMap<String, f64>,
     /// Summed over each role's processes, at the round when that sum was highest.
     pub peak_rss_mib_by_role: BTreeMap<String, f64>,
+    /// The most that any one process of each role had.
+    pub largest_rss_mib_by_role: BTreeMap<String, f64>,
     pub samples: Vec<Sample>,
     pub blocks_discarded: u64,
     pub proofs_started: u64,
@@ -71,6 +73,7 @@ pub struct Meter {
     cpu: Vec<Growth>,
     own_cpu_before: f64,
     peak_rss_mib: BTreeMap<String, f64>,
+    largest_rss_mib: BTreeMap<String, f64>,
     /// When the first round was read, which is just before time 0.
     started: Instant,
     samples: Vec<Sample>,
@@ -87,6 +90,7 @@ impl Meter {
             cpu,
             own_cpu_before: own_cpu_seconds(),
             peak_rss_mib: BTreeMap::new(),
+            largest_rss_mib: BTreeMap::new(),
             started: Instant::now(),
             samples: Vec::new(),
             work,
@@ -110,7 +114,10 @@ impl Meter {
         for ((node, cpu), scraped) in nodes.iter().zip(&mut self.cpu).zip(scraped) {
             let Some((cpu_seconds, rss_bytes)) = scraped else { continue };
             cpu.observe(cpu_seconds);
-            *rss_mib.entry(node.role.to_string()).or_default() += rss_bytes / f64::from(1 << 20);
+            let mib = rss_bytes / f64::from(1 << 20);
+            *rss_mib.entry(node.role.to_string()).or_default() += mib;
+            let largest = self.largest_rss_mib.entry(node.role.to_string()).or_default();
+            *largest = largest.max(mib.round());
         }
         let at = self.started.elapsed();
         if at >= SAMPLE_INTERVAL * self.samples.len() as u32 {
@@ -153,6 +160,7 @@ impl Meter {
             blocks_discarded: most(0).unwrap_or(0),
             proofs_started: most(1).unwrap_or(0),
             peak_rss_mib_by_role: self.peak_rss_mib,
+            largest_rss_mib_by_role: self.largest_rss_mib,
             cpu_seconds_by_role,
             samples: self.samples,
         }

@@ -1,15 +1,17 @@
 //! Floods of heavy work, and an honest bank's bulk payouts.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, B256, TxKind, U64, U256, hex, keccak256};
 use alloy_sol_types::SolCall;
+use futures::{FutureExt, StreamExt};
 use kestrel_protocol::apps;
+use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::time::{MissedTickBehavior, sleep};
+use tokio::time::sleep;
 
-use super::{BATCHES_PER_S, Flooder};
+use super::{BATCHES_PER_S, Flooder, beats};
 use crate::{client::CallError, history::Receipt, play::dev_address};
 
 /// How often a flood reads its nonces again, since refusals free them.
@@ -48,30 +50,29 @@ impl Flooder<'_> {
         let (flood, per_s) = (self.heavy, self.per_s);
         let addresses =
             Vec::from_iter((self.wallet..).take(flood.wallets as usize).map(dev_address));
-        let (mut nonces, mut serial) = (Vec::new(), 0);
-        let mut beat = tokio::time::interval(Duration::from_secs(1) / BATCHES_PER_S);
-        beat.set_missed_tick_behavior(MissedTickBehavior::Burst);
-        for turn in 0.. {
-            beat.tick().await;
-            if turn == 0 || (is_paid && turn % NONCE_READ_BEATS == 0) {
-                let Ok(read) = self.pending_nonces(&addresses).await else {
-                    return self.count("could not read its nonces");
-                };
-                nonces = read;
+        let Ok(nonces) = self.pending_nonces(&addresses).await else {
+            return self.count("could not read its nonces");
+        };
+        let (nonces, addresses) = (&Mutex::new(nonces), &addresses);
+        let call = |(index, serial): (u64, u64)| {
+            let wallet = serial % u64::from(flood.wallets);
+            let nonce = &mut nonces.lock()[wallet as usize];
+            let input = slowest(is_paid, self.unique(serial)).into();
+            let (to, value, gas_limit) = (TxKind::Create, U256::ONE, flood.gas.into());
+            let tx = TxEip1559 { to, value, gas_limit, input, ..self.blank(*nonce) };
+            *nonce += u64::from(is_paid);
+            self.signed(index, self.wallet + wallet, &tx)
+        };
+        let send = |(turn, serials): (u64, Range<u64>)| async move {
+            self.send(turn as usize, (0..).zip(serials).map(call).collect()).await;
+            if is_paid
+                && (turn + 1) % NONCE_READ_BEATS == 0
+                && let Ok(read) = self.pending_nonces(addresses).await
+            {
+                *nonces.lock() = read;
             }
-            let size = (turn + 1) * u64::from(per_s) / u64::from(BATCHES_PER_S) - serial;
-            let call = |index: u64| {
-                let wallet = (serial + index) % u64::from(flood.wallets);
-                let nonce = &mut nonces[wallet as usize];
-                let input = slowest(is_paid, self.unique(serial + index)).into();
-                let (to, value, gas_limit) = (TxKind::Create, U256::ONE, flood.gas.into());
-                let tx = TxEip1559 { to, value, gas_limit, input, ..self.blank(*nonce) };
-                *nonce += u64::from(is_paid);
-                self.signed(index, self.wallet + wallet, &tx)
-            };
-            self.send(turn as usize, (0..size).map(call).collect()).await;
-            serial += size;
-        }
+        };
+        beats(60 * per_s).for_each_concurrent(None, send).boxed().await;
     }
 
     async fn pending_nonces(&self, wallets: &[Address]) -> Result<Vec<u64>, CallError> {

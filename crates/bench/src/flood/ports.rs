@@ -1,11 +1,13 @@
 //! Floods that take a public port's connections and memory, with no token and no wallet.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, sync::LazyLock, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
+use nix::sys::resource::{Resource, getrlimit};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    sync::Semaphore,
     time::sleep,
 };
 
@@ -17,6 +19,12 @@ const SMALL_BODY_BYTES: usize = 1 << 10;
 /// New connections come at this pace, and one that was closed comes back after it.
 const CONNECTIONS_PER_S: u32 = 2_000;
 const PAUSE: Duration = Duration::from_secs(1);
+
+/// The connections that the floods may hold, which leaves the load its own descriptors.
+static DESCRIPTORS: LazyLock<Semaphore> = LazyLock::new(|| {
+    let limit = getrlimit(Resource::RLIMIT_NOFILE).map_or(1 << 10, |(soft, _)| soft.min(1 << 20));
+    Semaphore::new((limit - limit / 8) as usize)
+});
 
 pub fn loopback(url: &str) -> Option<SocketAddr> {
     let address: SocketAddr = url.strip_prefix("http://")?.trim_end_matches('/').parse().ok()?;
@@ -39,7 +47,13 @@ impl Flooder<'_> {
     }
 
     pub(super) async fn hold_connections(&self) {
-        join_all(self.targets().map(|target| self.hold(target, 17 * self.per_s, None))).await;
+        // The ledger goes first, so that it gets too many even if this process is short of descriptors.
+        let ([rpc, ledger], count) = (self.targets(), 17 * self.per_s);
+        let later = sleep(PAUSE * count / CONNECTIONS_PER_S * 2 / 3);
+        tokio::join!(self.hold(ledger, count, None), async {
+            later.await;
+            self.hold(rpc, count, None).await
+        });
     }
 
     /// Keeps `count` connections open, each with all but the last byte of a body, if it has one.
@@ -56,6 +70,7 @@ impl Flooder<'_> {
     }
 
     async fn hold_one(&self, target: SocketAddr, body_bytes: Option<usize>) -> io::Result<usize> {
+        let _descriptor = DESCRIPTORS.acquire().await;
         let mut stream = TcpStream::connect(target).await?;
         if let Some(bytes) = body_bytes {
             let head = "POST / HTTP/1.1\r\nhost: flood\r\ncontent-type: application/json";
