@@ -79,6 +79,10 @@ impl Executor for AnyExecutor {
         on_either!(self, executor => executor.execute(tx, limit))
     }
 
+    fn execute_long(&mut self, tx: &Tx) -> Option<Result<Executed, NotExecuted>> {
+        on_either!(self, executor => executor.execute_long(tx))
+    }
+
     fn commit(&mut self) {
         on_either!(self, executor => executor.commit());
     }

@@ -78,6 +78,7 @@ pub struct Chain {
     question: Option<Question>,
     /// Whether execution can go no further without new input.
     is_waiting: bool,
+    waits_for_long_transactions: bool,
     window: Window,
     list: HoldList,
     /// Control records not yet acted on, with their positions.
@@ -108,6 +109,7 @@ impl Chain {
             answered: head.holds().len,
             question: None,
             is_waiting: false,
+            waits_for_long_transactions: true,
             window: Window::new(head.manifest.end()),
             list: HoldList::new(head.holds()),
             control_records: VecDeque::new(),
@@ -122,6 +124,12 @@ impl Chain {
         };
         chain.note_voids_of_head();
         chain
+    }
+
+    /// Makes [`Chain::advance`] return while a long transaction is still running, so that no commit
+    /// waits for it. The blocks stay the same, but which call reports them then depends on timing.
+    pub fn never_waiting(self) -> Self {
+        Self { waits_for_long_transactions: false, ..self }
     }
 
     /// Takes records that start at `first`. Those that it already has are skipped.

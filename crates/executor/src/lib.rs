@@ -8,6 +8,7 @@
 //! - Reading ahead only caches the parent's values, so a wrong guess changes nothing.
 //! - A speculation is used only if every value that it read is still the same.
 
+mod aside;
 mod overlay;
 mod read_ahead;
 mod run;
@@ -16,13 +17,14 @@ mod table;
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use kestrel_protocol::{Changes, Position};
-use kestrel_rules::meter::Work;
+use kestrel_rules::meter::{LONG, Work};
 use kestrel_rules::{AccountView, BlockEnv, Executed, Executor, NotExecuted, StateView, Step, Tx};
 use kestrel_state::State;
 
 pub use overlay::account_in;
 pub use read_ahead::STEPS_AHEAD;
 
+use aside::Aside;
 use overlay::{Overlay, Savepoint};
 use read_ahead::ReadAhead;
 use run::Ran;
@@ -37,6 +39,8 @@ pub struct Fast {
     tip: U256,
     /// The moment before each commit and credit.
     savepoints: Vec<Savepoint>,
+    /// The next transaction, if it is running on another thread.
+    aside: Option<Aside>,
 }
 
 impl Fast {
@@ -44,7 +48,7 @@ impl Fast {
     pub fn new(parent: State, env: BlockEnv, expected_txs: usize) -> Self {
         let state = Overlay::new(parent, env.ancestors.clone(), expected_txs);
         let (ahead, speculations, tip, savepoints) = Default::default();
-        Self { env, state, ahead, speculations, tip, savepoints }
+        Self { env, state, ahead, speculations, tip, savepoints, aside: None }
     }
 
     pub fn into_changes(self) -> Changes {
@@ -78,6 +82,7 @@ impl Executor for Fast {
     }
 
     fn execute(&mut self, tx: &Tx, limit: Work) -> Result<Executed, NotExecuted> {
+        self.aside = None;
         let Ran { executed, tip } = match self.speculations.replay(tx, &mut self.state) {
             Some(ran) => ran,
             None => {
@@ -86,6 +91,27 @@ impl Executor for Fast {
         };
         self.tip = tip;
         Ok(executed)
+    }
+
+    fn execute_long(&mut self, tx: &Tx) -> Option<Result<Executed, NotExecuted>> {
+        let Some(aside) = &self.aside else {
+            let result = self.execute(tx, LONG);
+            if !matches!(result, Err(NotExecuted::OverLimit)) {
+                return Some(result);
+            }
+            let envelope = tx.validated(&self.env).expect("it began to run");
+            self.aside = Some(Aside::start(self.snapshot(self.env.clone()), tx.sender, envelope));
+            return None;
+        };
+        let outcome = aside.wait()?;
+        (self.aside, self.tip) = (None, U256::ZERO);
+        self.state.discard();
+        Some(outcome.map(|(mut executed, loaded)| {
+            for (address, account) in loaded.into_iter().filter(|(_, it)| it.is_touched()) {
+                self.state.stage(tx.sender, address, account, &mut executed);
+            }
+            executed
+        }))
     }
 
     fn commit(&mut self) {
@@ -104,6 +130,7 @@ impl Executor for Fast {
     }
 
     fn rollback(&mut self, to: usize) {
+        self.aside = None;
         if let Some(savepoint) = self.savepoints.drain(to..).next() {
             self.state.rollback(savepoint);
         }

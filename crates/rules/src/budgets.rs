@@ -1,13 +1,20 @@
 //! How much work a transaction may do now, so that heavy ones never hold up payments.
+//!
+//! Heavy work has one income, which comes with the log's time. Every follower does that work, so
+//! what anybody can have for nothing is small, and the rest must be earned by gas that is paid for.
 
 use kestrel_protocol::Params;
 use serde::{Deserialize, Serialize};
 
-use crate::meter::{LARGE, SMALL, Work};
+use crate::meter::{LARGE, LONG, SMALL, Work};
 
 const MS: Work = 1_000_000;
-/// The debt drains at a quarter of the log's time.
-const DRAINED_PER_MS: Work = MS / 4;
+/// The income is an eighth of the log's time, and with earnings at most half of it.
+const FREE_PER_MS: Work = MS / 8;
+const MOST_PER_MS: Work = MS / 2;
+/// This much paid gas earns a nanosecond. Ordinary contracts run faster than that, and so keep the
+/// income up. The slowest operations earn a sixtieth of their work.
+const GAS_PER_NS: u64 = 2;
 /// A queued transaction keeps the work that it brought for this long, so that two payments that
 /// overtake each other on their way to the log are not deferred behind a flood. It is short because
 /// all that arrives within it can be released at once.
@@ -53,23 +60,47 @@ impl Funding {
 /// where a block ends changes no order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Budgets {
-    /// The timestamp up to which the debt has drained.
+    /// The timestamp up to which the income has come.
     pub clock_ms: u64,
+    /// What gas has earned, and the income has yet to take.
+    earned: Work,
+    /// The work of transactions that ran at once, beyond what they brought.
     debt: Work,
+    /// The income that has been put by for the next cut.
+    saved: Work,
     /// What deferred transactions may still spend since the last cut.
     pub deferred: Work,
+    /// What they have spent past their budgets. Later budgets pay it back.
+    overdraft: Work,
     /// Whether the first deferred sender has been served since it came to the front.
     pub is_turn_begun: bool,
 }
 
 impl Budgets {
-    pub fn drain_until(&mut self, now_ms: u64) {
+    /// Up to three quarters of the income pays the debt, and the rest is saved for deferred work.
+    pub fn take_income_until(&mut self, params: &Params, now_ms: u64) {
         let elapsed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.clock_ms, now_ms));
-        self.debt = self.debt.saturating_sub(elapsed_ms.saturating_mul(DRAINED_PER_MS));
+        // A log that was down brings much time at once, which must not become a burst of work.
+        let elapsed_ms = elapsed_ms.min(params.block_interval_ms);
+        let earned = self.earned.min(elapsed_ms * (MOST_PER_MS - FREE_PER_MS));
+        let income = elapsed_ms * FREE_PER_MS + earned;
+        let repaid = self.debt.min(income / 4 * 3);
+        let restored = self.overdraft.min(income - repaid);
+        self.earned -= earned;
+        self.debt -= repaid;
+        self.overdraft -= restored;
+        let most = params.block_interval_ms * MOST_PER_MS;
+        self.saved = (self.saved + income - repaid - restored).min(most);
     }
 
-    pub fn refill_at_cut(&mut self, params: &Params) {
-        self.deferred = params.block_interval_ms * MS / 8;
+    /// Earnings keep for one interval, so they cannot be piled up for a flood.
+    pub fn earn(&mut self, params: &Params, gas: u64) {
+        let most = params.block_interval_ms * (MOST_PER_MS - FREE_PER_MS);
+        self.earned = (self.earned + gas / GAS_PER_NS).min(most);
+    }
+
+    pub fn refill_at_cut(&mut self) {
+        self.deferred = std::mem::take(&mut self.saved);
     }
 
     /// The most work that the next transaction may do. A deferred one always runs to its end.
@@ -83,6 +114,8 @@ impl Budgets {
 
     pub fn spend(&mut self, params: &Params, funding: Funding, work: Work) {
         if funding == Funding::Deferred {
+            let work = if work > LONG { work + LONG } else { work };
+            self.overdraft += work.saturating_sub(self.deferred);
             self.deferred = self.deferred.saturating_sub(work);
         } else {
             // Refusing and queueing cannot be put off. The cap lets the debt end soon after a flood.

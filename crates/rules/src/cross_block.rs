@@ -128,7 +128,13 @@ impl CrossBlockState {
     ///
     /// Bytes that are not signed for this chain never run under any parameters. They get nothing,
     /// or a stranger could raise a sender's floor with its transactions from other chains.
-    pub(crate) fn add_tombstone(&mut self, params: &Params, tx: &Tx, undo: &mut Vec<Edit>) {
+    pub(crate) fn add_tombstone(
+        &mut self,
+        params: &Params,
+        tx: &Tx,
+        next_nonce: u64,
+        undo: &mut Vec<Edit>,
+    ) {
         let (sender, nonce, hash) = (tx.sender, tx.nonce, tx.hash);
         let envelope = tx.envelope().filter(|tx| tx.chain_id() == Some(params.chain_id));
         let Some(envelope) = envelope.filter(|_| !self.tombstones.has(sender, nonce, hash)) else {
@@ -136,8 +142,9 @@ impl CrossBlockState {
         };
         let price = envelope.priority_fee_or_price();
         undo.push(self.apply(Edit::AddTombstone(Tombstone { sender, nonce, hash, price })));
-        // A sender may have this many open, so one refusal of them all never makes a floor.
-        while let Some(cheapest) = self.tombstones.first_excess(sender, params.limits.sender_open) {
+        let cap = self.tombstones.cap(params.limits.sender_open, next_nonce);
+        // One goes for the one that came, so a cap that has fallen causes no burst of work.
+        if let Some(cheapest) = self.tombstones.first_excess(sender, cap) {
             let PriceFloor { nonce, price } = self.price_floor(sender).unwrap_or_default();
             let floor =
                 PriceFloor { nonce: nonce.max(cheapest.nonce), price: price.max(cheapest.price) };

@@ -28,6 +28,8 @@ pub enum Stop {
     OutOfSteps,
     /// It has done the work that the caller allowed, and may be in the middle of a step.
     Paused,
+    /// A long transaction is running on another thread. Only [`Execution::run_for`] stops for that.
+    Running,
     /// The transaction that asked has left no write, and the next run asks again.
     Unanswered,
     /// The block is full, or the next record lies past its end.

@@ -39,6 +39,8 @@ pub type Work = u64;
 pub const SMALL: Work = 35_000;
 /// The most that a transaction may use without being deferred.
 pub const LARGE: Work = 200_000;
+/// A node gives up a deferred transaction after this much, and runs it again on another thread.
+pub const LONG: Work = 5_000_000;
 
 /// Who pays the operator its tip.
 #[derive(Clone, Copy, PartialEq, Eq)]

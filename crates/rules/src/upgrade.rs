@@ -40,8 +40,9 @@ impl CrossBlockState {
     /// Gives a tombstone to a transaction that version 1 took, if that refused it and its nonce is
     /// unspent in `last`. Version 1 relied on the log to take no copy.
     pub fn carry_over_refusal(&mut self, last: &dyn StateView, tx: &Tx) {
-        if tx.nonce >= last.account(tx.sender).nonce && !self.is_queued(tx.position) {
-            self.add_tombstone(&last.env().params, tx, &mut Vec::new());
+        let next_nonce = last.account(tx.sender).nonce;
+        if tx.nonce >= next_nonce && !self.is_queued(tx.position) {
+            self.add_tombstone(&last.env().params, tx, next_nonce, &mut Vec::new());
         }
     }
 }

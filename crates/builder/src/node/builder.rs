@@ -39,7 +39,7 @@ pub(super) async fn run(
     let Follower { head, inputs, checkpoints } = kestrel_follower::start(&node, options).await?;
     let settings =
         Settings { name: node.name.clone(), provers_per_block: node.provers_per_block.into() };
-    let chain = Chain::new(head);
+    let chain = Chain::new(head).never_waiting();
     let driver = Driver {
         builder: Builder::new(chain, Box::new(settled), settings, &Peers::default()),
         sources: node.net.sources_feed(),

@@ -11,7 +11,7 @@ use super::{Chain, Diverged, Event, MAX_DEPTH, UncommittedBlock};
 use crate::{DeriveError, PendingBlock, STEPS_AHEAD, Step, Stop};
 
 /// One [`Chain::advance`] starts no further transaction after this much work, so that a commit or an
-/// answer waits for no more than that and one transaction.
+/// answer waits for little more than that. A long transaction runs on another thread.
 const WORK_PER_ADVANCE: Work = 20_000_000;
 /// It also stops after this many steps, since some do no work.
 const STEPS_PER_ADVANCE: usize = 2048;
@@ -136,14 +136,22 @@ impl Chain {
         let steps = self.window.steps_from(self.pending.end());
         let steps: Vec<_> = steps.take(STEPS_PER_ADVANCE + STEPS_AHEAD).collect();
         let most = steps.len().min(STEPS_PER_ADVANCE);
-        let stop = self.pending.run_for(WORK_PER_ADVANCE, &steps, most, &mut answers);
+        let first = self.pending.end().0;
+        let stop = loop {
+            let done = (self.pending.end().0 - first) as usize;
+            match self.pending.run_for(WORK_PER_ADVANCE, &steps[done..], most - done, &mut answers)
+            {
+                Stop::Running if self.waits_for_long_transactions => {}
+                stop => break stop,
+            }
+        };
         if let Stop::UnknownVersion(version) = stop {
             let number = self.tip().header.number + 1;
             return Err(Diverged { number, cause: DeriveError::UnknownVersion(version) });
         }
         self.question = unanswered;
         self.answered = self.answered.max(self.next_index().min(self.list.end().len));
-        let can_go_on = matches!(stop, Stop::OutOfSteps | Stop::Paused);
+        let can_go_on = matches!(stop, Stop::OutOfSteps | Stop::Paused | Stop::Running);
         self.is_waiting = !can_go_on || self.pending.end() == self.log_end();
         self.refusals.raise_pending(self.pending.refusals(), &mut self.events);
         self.refusals.settle_before(self.pending.end(), &mut self.events);

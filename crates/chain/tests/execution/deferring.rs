@@ -133,12 +133,14 @@ fn senders_take_turns_and_one_keeps_its_turn_until_the_budget_ends() {
     let flood = (0..3).map(|nonce| chain.send(mallory.heavy(nonce, WHOLE_BUDGET, Then::Stop)));
     let flood = Vec::from_iter(flood);
     let calls =
-        Vec::from_iter((0..3).map(|nonce| chain.send(bank.heavy(nonce, HEAVY, Then::Stop))));
+        Vec::from_iter((0..3).map(|nonce| chain.send(bank.heavy(nonce, HEAVY / 5, Then::Stop))));
     assert_eq!(chain.block().txs, []);
-    let late = chain.send(late.heavy(0, HEAVY, Then::Stop));
+    let late = chain.send(late.heavy(0, HEAVY / 5, Then::Stop));
     assert_eq!(included(&chain.block()), [flood[0].hash]);
-    assert_eq!(included(&chain.block()), hashes(calls.iter().chain([&late, &flood[1]])));
-    assert_eq!(included(&chain.block()), [flood[2].hash]);
+    let mut next_with_any =
+        || std::iter::repeat_with(|| included(&chain.block())).take(9).find(|it| !it.is_empty());
+    let expected = hashes(calls.iter().chain([&late, &flood[1]]));
+    assert_eq!([next_with_any(), next_with_any()], [Some(expected), Some(vec![flood[2].hash])]);
 }
 
 #[test]
@@ -256,17 +258,77 @@ fn ten_thousand_legs_that_a_contract_makes_at_once_are_all_judged_at_once() {
 
 #[test]
 fn a_long_block_is_full_once_it_has_done_its_work() {
-    let mut chain = among(1, 2_000);
+    let mut chain = Harness::with(|params| params.carry_ms = 600_000);
     // A precompile that fails is charged for all its gas, so this is heavy without being slow.
-    for nonce in 0..20 {
+    let most = block_work(&chain.params);
+    for nonce in 0..most / (250 * MS) + 4 {
         let tx = unsigned(nonce, Address::with_last_byte(0x0a).into(), 0, Vec::new());
         chain.send(chain.wallets[0].sign(TxEip1559 { gas_limit: 1 << 24, ..tx }));
+        chain.cut();
     }
-    (0..14).for_each(|_| chain.cut());
     let pending = chain.build();
-    let (work, most) = (pending.work(), block_work(&chain.params));
+    let work = pending.work();
     assert!(pending.is_full() && (most..most + 700 * MS).contains(&work), "{work} ns");
     assert!(chain.commit(pending.seal()).queued().count() > 0);
+}
+
+/// The work of each of `blocks` intervals, in which `flood` sends what it likes.
+fn work_under(blocks: u64, mut flood: impl FnMut(&mut Harness, u64)) -> Vec<Work> {
+    let mut chain = among(1, 200);
+    let interval = |number| {
+        flood(&mut chain, number);
+        block_with_work(&mut chain).1
+    };
+    (0..blocks).map(interval).collect()
+}
+
+#[test]
+fn a_flood_of_slow_operations_gets_about_an_eighth_of_the_time_at_any_size() {
+    for (rounds, each) in [(10_000, 1_000), (HEAVY, 100), (5_000_000, 2)] {
+        let works = work_under(20, |chain, number| {
+            let (mallory, nonces) = (chain.wallets[0], number * each..(number + 1) * each);
+            nonces.for_each(|nonce| drop(chain.send(mallory.heavy(nonce, rounds, Then::Stop))));
+        });
+        let brought = 20 * each * SMALL;
+        let (heavy, time) = (works.iter().sum::<Work>(), 20 * 200 * MS);
+        assert!((time / 10..time / 6 + brought / 4).contains(&heavy), "{rounds}: {works:?}");
+    }
+}
+
+#[test]
+fn work_that_pays_well_for_its_time_earns_up_to_half_of_it() {
+    let works = work_under(6, |chain, number| {
+        for nonce in number * 100..(number + 1) * 100 {
+            chain.send(chain.wallets[0].heavy(nonce, 0, Then::Pay(400, PAYEES)));
+        }
+    });
+    assert!(works[3..].iter().all(|it| (90 * MS..110 * MS).contains(it)), "{works:?}");
+}
+
+#[test]
+fn a_long_transaction_runs_aside_and_gives_the_same_block_even_if_it_is_taken_back() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    chain.send(alice.heavy(0, WHOLE_BUDGET, Then::Withdraw(LIVE)));
+    chain.send(alice.heavy(1, WHOLE_BUDGET, Then::Pay(3, chain.params.operator)));
+    chain.send(bob.heavy(0, WHOLE_BUDGET, Then::Withdraw(REVOKED)));
+    chain.block();
+    chain.send(bob.pay(0, PAYEES, 1));
+    chain.cut();
+    let mut pending = chain.pending();
+    let run = |pending: &mut PendingBlock| {
+        let steps = Vec::from_iter(chain.log.from(pending.end()));
+        pending.run_for(LARGE, &steps, steps.len(), &mut |_, it| Some(chain.answer(it)))
+    };
+    assert_eq!((run(&mut pending), pending.txs().len()), (Stop::Running, 0));
+    while pending.txs().is_empty() {
+        run(&mut pending);
+    }
+    assert_eq!(run(&mut pending), Stop::Running);
+    pending.rewind_to_entry(0);
+    while run(&mut pending) != Stop::Ended {}
+    let block = pending.seal();
+    assert_eq!((block.txs.len(), block.legs.len(), denials(&block)), (3, 1, 1));
+    chain.commit(block);
 }
 
 #[test]

@@ -60,12 +60,15 @@ fn a_block_with_drops_equals_a_fresh_execution_of_what_it_includes() {
     for_each_block(|chain, _, block| {
         drops += denials(block);
         let manifest = block.manifest.v2().unwrap();
-        let (end_ms, timestamp_ms) = (manifest.end_ms, manifest.end_ms - 1);
         // A cut after each lets a heavy one run before the next arrives.
-        let cut = Step::Cut { timestamp_ms };
-        let txs = (block.start.0..).step_by(2).map(Position).zip(&block.txs);
-        let txs = txs.map(|(position, tx)| Tx { position, timestamp_ms, ..(**tx).clone() });
-        let steps = txs.flat_map(|tx| [Step::Tx(tx.into()), cut.clone()]).chain([cut.clone()]);
+        let (end_ms, interval_ms) = (manifest.end_ms, chain.params.block_interval_ms);
+        let cut = |index: u64| Step::Cut { timestamp_ms: (index + 1) * interval_ms };
+        let steps = (0..).zip(&block.txs).flat_map(|(index, tx)| {
+            let (position, timestamp_ms) =
+                (Position(block.start.0 + 2 * index), index * interval_ms);
+            [Step::Tx(Tx { position, timestamp_ms, ..(**tx).clone() }.into()), cut(index)]
+        });
+        let steps = steps.chain([cut(block.txs.len() as u64)]);
         let parent = without_cross_block_state(&chain.head);
         let fresh =
             serial_child(&parent, &Vec::from_iter(steps), &mut |_, question| match question {

@@ -89,3 +89,23 @@ fn a_transaction_for_another_chain_leaves_nothing_against_its_sender() {
     assert_eq!(refused(&block), [(elsewhere.hash, Reason::InvalidTransaction)]);
     assert_eq!((block.tombstone_count(), block.queued().count()), (0, 1));
 }
+
+#[test]
+fn once_tombstones_are_crowded_a_wallet_keeps_only_a_few_more_than_it_has_earned() {
+    let wallets = Vec::from_iter((0..40).map(Wallet::new));
+    let mut chain = Harness::among(wallets.clone(), |params| params.limits.sender_open = 100);
+    let (bank, flooders) = (wallets[0], &wallets[1..]);
+    (0..10).for_each(|nonce| drop(chain.send(priced(bank, nonce, 1, 0))));
+    let refuse_a_hundred = |chain: &mut Harness, wallet, nonce| {
+        Vec::from_iter((0..100).map(|extra| chain.send(priced(wallet, nonce, BALANCE, extra))))
+    };
+    let flood = flooders.iter().flat_map(|it| refuse_a_hundred(&mut chain, *it, 0));
+    let flood = Vec::from_iter(flood);
+    let block = chain.block();
+    assert_eq!(block.tombstone_count(), 4 * 100 + 35 * 8);
+    let floor = |tx: &kestrel_chain::Tx| block.price_floor(tx.sender).map(|it| it.price);
+    assert!(flood.iter().all(|it| block.is_tombstoned(it) || floor(it) == Some(MIN_PRICE + 91)));
+
+    refuse_a_hundred(&mut chain, bank, 10);
+    assert_eq!(chain.block().tombstone_count(), block.tombstone_count() + 8 + 10 * 8);
+}

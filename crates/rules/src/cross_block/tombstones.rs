@@ -9,6 +9,12 @@ use imbl::{GenericHashMap, OrdMap, OrdSet, shared_ptr::DefaultSharedPtr};
 use kestrel_protocol::TxHash;
 use serde::{Deserialize, Serialize};
 
+/// While there are more tombstones than this many senders may have open, a sender must earn its own.
+const CROWDED_SENDERS: usize = 4;
+/// What a sender may then keep for nothing, and for each transaction that it has paid for.
+const FREE: u64 = 8;
+const EARNED: u64 = 8;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tombstone {
     pub sender: Address,
@@ -102,6 +108,15 @@ impl Tombstones {
     pub fn first_spent(&self, sender: Address, next_nonce: u64) -> Option<Tombstone> {
         let (&(found, nonce, hash), &price) = self.by_nonce.get_next(&(sender, 0, B256::ZERO))?;
         (found == sender && nonce < next_nonce).then_some(Tombstone { sender, nonce, hash, price })
+    }
+
+    /// The most that a sender with this nonce may keep. It may have `sender_open` transactions
+    /// open, so unless tombstones are crowded, one refusal of them all makes no floor.
+    pub fn cap(&self, sender_open: u32, next_nonce: u64) -> u32 {
+        if self.len() <= CROWDED_SENDERS * sender_open as usize {
+            return sender_open;
+        }
+        EARNED.saturating_mul(next_nonce).saturating_add(FREE).min(sender_open.into()) as u32
     }
 
     /// The one of `sender`'s with the lowest price, if it has more than `cap`.

@@ -92,7 +92,12 @@ impl<E: Executor> Execution<E> {
         }
         // Its bytes do not count against the limit, since deferring it would only read them twice.
         let limit = self.limit(funding);
-        let mut executed = match self.executor.execute(tx, limit) {
+        let result = if funding == Funding::Deferred && self.pause_at < Work::MAX {
+            self.executor.execute_long(tx).ok_or(Stop::Running)?
+        } else {
+            self.executor.execute(tx, limit)
+        };
+        let mut executed = match result {
             Ok(executed) => executed,
             Err(NotExecuted::Malformed) => return Ok(Verdict::Refuse(Reason::InvalidTransaction)),
             Err(NotExecuted::Unfunded) => return Ok(Verdict::unrun(Reason::InsufficientFunds)),
@@ -193,6 +198,9 @@ impl<E: Executor> Execution<E> {
             self.edit(Edit::SenderLimit(tx.sender, Some(self.sender_limit(tx).after_heavy(heavy))));
         }
         self.progress.work += work;
+        if !self.env.is_v1() {
+            self.progress.budgets.earn(&self.env.params, gas_used);
+        }
         let work = work + weights::transaction(tx.raw.len());
         let cumulative_gas_used = self.body.gas_used() + gas_used;
         self.body.receipts.push(Receipt { success, gas_used, cumulative_gas_used, logs, work });
@@ -235,7 +243,8 @@ impl<E: Executor> Execution<E> {
         let next_nonce = self.record_refusal(tx, reason);
         if tx.nonce >= next_nonce && !self.env.is_v1() {
             self.progress.work += weights::TOMBSTONE;
-            self.cross_block.add_tombstone(&self.env.params, tx, &mut self.cross_block_undo);
+            let (params, undo) = (&self.env.params, &mut self.cross_block_undo);
+            self.cross_block.add_tombstone(params, tx, next_nonce, undo);
         }
     }
 

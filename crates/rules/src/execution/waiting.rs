@@ -51,7 +51,7 @@ impl<E: Executor> Execution<E> {
     /// Does what the time of `step` brings.
     pub(super) fn move_clock(&mut self, step: &Step) {
         if !self.env.is_v1() {
-            self.progress.budgets.drain_until(step.timestamp_ms());
+            self.progress.budgets.take_income_until(&self.env.params, step.timestamp_ms());
         }
         let is_cut = matches!(step, Step::Cut { .. }) && !self.env.is_v1();
         while is_cut && let Some((&sender, _)) = self.cross_block.blocked.first_key_value() {
@@ -59,7 +59,7 @@ impl<E: Executor> Execution<E> {
         }
         self.funded_by(Funding::Debt, Self::expire);
         if is_cut {
-            self.progress.budgets.refill_at_cut(&self.env.params);
+            self.progress.budgets.refill_at_cut();
             // The sender that the last budget ended on goes to the back.
             if std::mem::take(&mut self.progress.budgets.is_turn_begun) {
                 self.cross_block.turns.first().into_iter().for_each(|it| self.send_to_back(it));

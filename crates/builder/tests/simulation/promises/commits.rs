@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_chain::{Block, Step, derive};
+use kestrel_chain::{Block, Step, Tx, derive};
 use kestrel_ledger::rules::{Ledger, State};
 use kestrel_log::Log;
 use kestrel_protocol::ledger::Verdict;
@@ -118,7 +118,11 @@ impl Promises {
                 *until = manifest.end;
             }
             let is_late = reason == Some(Reason::DeferredTooLong);
-            assert!(!is_late || tx.position < *until, "P11: a light sender was deferred");
+            // Its heavy predecessor may have come later in the log, and run only in this block.
+            let precedes = |it: &Tx| it.sender == tx.sender && it.nonce < tx.nonce && is_heavy(it);
+            let is_behind_heavy =
+                || tx.position < *until || block.txs.iter().any(|it| precedes(it));
+            assert!(!is_late || is_behind_heavy(), "P11: a light sender was deferred");
             self.counts.add(Count::DeferredTooLong, is_late.into());
             if !self.decided.insert(tx.hash) {
                 assert_eq!(reason, Some(Reason::NonceUsed), "P4: a second outcome for one hash");
