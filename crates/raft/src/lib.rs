@@ -12,7 +12,8 @@
 //! | `store::disk`, `compact` | checkpoint the tables, then drop the old end of the log |
 //! | `scrub` | read the tables' files again, in the background |
 //!
-//! Beside them, `elect` measures the members and decides when one stands for election.
+//! Beside them, `read_index` makes reads linearizable, and `elect` measures the members and decides
+//! when one stands for election.
 //!
 //! # Invariants
 //!
@@ -46,6 +47,7 @@ mod machine;
 mod propose;
 mod queue;
 mod quorum;
+mod read_index;
 mod rejoin;
 mod replica;
 mod scrub;

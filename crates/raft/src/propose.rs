@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kestrel_net::Net;
+use kestrel_protocol::Call;
 use openraft::{
     async_runtime::WatchReceiver,
     errors::{ClientWriteError, RaftError},
@@ -60,7 +61,8 @@ impl<M: Machine> Proposer<M> {
         });
         let leader = status.clone();
         let to_leader = Queue::start(FORWARD_SPACING, move |commands, priority| {
-            forward::<M>(net.clone(), Forward(commands, priority), leader.clone())
+            let done = ask_leader(net.clone(), Forward(commands, priority), leader.clone());
+            async { Ok(done.await?.map(|reply| decode(&reply))) }
         });
         Self { to_raft, to_leader, status }
     }
@@ -142,7 +144,7 @@ async fn replicate<M: Machine>(
     match written {
         Ok(written) => {
             metrics::histogram!("kestrel_raft_commit_seconds").record(started.elapsed());
-            Ok(Done { index: written.log_id.index, replies: written.data.into_vec() })
+            Ok(Done { entry: written.log_id, replies: written.data.into_vec() })
         }
         Err(RaftError::APIError(ClientWriteError::ForwardToLeader(to))) => {
             Err(Error::NotLeader { hint: to.leader_node.map(|member| member.name) })
@@ -151,18 +153,19 @@ async fn replicate<M: Machine>(
     }
 }
 
-async fn forward<M: Machine>(
+/// One call to whichever other replica leads, which ends if that changes.
+pub async fn ask_leader<T>(
     net: Net,
-    forward: Forward,
+    call: impl Call<Reply = Result<T, Error>>,
     mut status: watch::Receiver<Status>,
-) -> Outcome<M> {
+) -> Result<T, Error> {
     let leader = status.borrow().leader.clone().filter(|leader| leader != net.name());
     let leader = leader.ok_or(Error::NoQuorum)?;
     let peer = net.peer(&leader);
     let replaced = status.wait_for(|status| status.leader.as_ref() != Some(&leader));
     tokio::select! {
-        reply = peer.call(&forward, PATIENCE) => match reply {
-            Ok(outcome) => Ok(outcome?.map(|reply| decode(&reply))),
+        reply = peer.call(&call, PATIENCE) => match reply {
+            Ok(outcome) => outcome,
             Err(error) if error.may_have_applied() => Err(Error::InDoubt),
             Err(_) => Err(Error::NoQuorum),
         },

@@ -9,7 +9,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use crate::Error;
+use crate::{Error, types::LogId};
 
 /// The largest encoded command.
 pub const MAX_COMMAND_BYTES: usize = 16 << 20;
@@ -37,16 +37,16 @@ pub enum Priority {
     Urgent,
 }
 
-/// A reply to each command, and the index of the entry that held them.
+/// A reply to each command, and the entry that held them.
 #[derive(Serialize, Deserialize)]
 pub struct Done<R> {
-    pub index: u64,
+    pub entry: LogId,
     pub replies: Vec<R>,
 }
 
 impl<R> Done<R> {
     pub fn map<T>(self, convert: impl FnMut(R) -> T) -> Done<T> {
-        Done { index: self.index, replies: self.replies.into_iter().map(convert).collect() }
+        Done { entry: self.entry, replies: self.replies.into_iter().map(convert).collect() }
     }
 }
 
@@ -150,11 +150,11 @@ async fn next_before<T>(deadline: Instant, waiting: &mut mpsc::UnboundedReceiver
 }
 
 fn answer<R>(requests: Vec<Request<R>>, outcome: Result<Done<R>, Error>) {
-    let mut outcome = outcome.map(|done| (done.index, done.replies.into_iter()));
+    let mut outcome = outcome.map(|done| (done.entry, done.replies.into_iter()));
     for Request { commands, answer, .. } in requests {
         let own = match &mut outcome {
-            Ok((index, replies)) => {
-                Ok(Done { index: *index, replies: replies.take(commands.len()).collect() })
+            Ok((entry, replies)) => {
+                Ok(Done { entry: *entry, replies: replies.take(commands.len()).collect() })
             }
             Err(error) => Err(error.clone()),
         };

@@ -183,6 +183,11 @@ impl QuorumTracker {
 
 /// Other replicas' answers.
 impl QuorumTracker {
+    /// `member`'s answer as this replica counts it.
+    pub fn judged(&self, member: MemberId, sender: Sender) -> Sender {
+        self.0.borrow().judged(member, sender)
+    }
+
     /// Whether `member` had rejoined when it last acknowledged an entry.
     pub fn has_rejoined(&self, member: MemberId) -> bool {
         let state = self.0.borrow();

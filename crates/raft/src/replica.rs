@@ -9,10 +9,13 @@ use crate::{
     Applied, Error, Fatal, Identity, Machine, ReadTables, Status, View,
     apply::{Applier, StateMachine},
     elect::Elections,
-    encode, forced,
+    encode,
+    evidence::HistoryCheck,
+    forced,
     propose::{PATIENCE, Proposer},
     queue::{Done, MAX_COMMAND_BYTES, Priority},
     quorum::QuorumTracker,
+    read_index::Reads,
     store::disk::Disk,
     types::Types,
 };
@@ -27,6 +30,8 @@ pub struct Parts<M: Machine> {
     pub raft: Raft<M>,
     pub applier: Arc<Applier<M>>,
     pub proposer: Proposer<M>,
+    pub reads: Reads,
+    pub history: Arc<HistoryCheck<M>>,
     pub quorum: QuorumTracker,
     pub elections: Elections,
     pub status: watch::Receiver<Status>,
@@ -57,15 +62,17 @@ impl<M: Machine> Replica<M> {
     }
 
     /// Returns once this replica has applied everything acknowledged before the call, so that the
-    /// next read is linearizable. Concurrent callers and commands share one entry.
+    /// next read is linearizable. It writes nothing, unless the group is in trouble.
     pub async fn barrier(&self) -> Result<(), Error> {
-        let entry =
-            self.0.proposer.anywhere(Vec::new(), Priority::Urgent).await.map_err(|error| {
-                match error {
-                    Error::InDoubt => Error::NoQuorum,
-                    other => other,
-                }
-            })?;
+        let Status { leading, in_touch, .. } = *self.0.status.borrow();
+        let read = if in_touch { self.0.reads.last_commit(leading).await.ok() } else { None };
+        let entry = match read {
+            Some(entry) => entry,
+            None => match self.0.proposer.anywhere(Vec::new(), Priority::Urgent).await {
+                Err(Error::InDoubt) => return Err(Error::NoQuorum),
+                written => written?.entry,
+            },
+        };
         self.until(|applied| applied.index >= entry.index).await
     }
 

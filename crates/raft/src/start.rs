@@ -14,13 +14,15 @@ use crate::{
     copy::Copies,
     descriptors,
     elect::{self, Elections},
-    evidence, identity,
+    evidence::{self, HistoryCheck},
+    identity,
     propose::Proposer,
     quorum::{
         QuorumTracker,
         mark::{MarkFile, erase_mark},
         roll_call,
     },
+    read_index::Reads,
     rejoin::BootId,
     replica::{Parts, Raft},
     scrub, status,
@@ -101,15 +103,23 @@ impl<M: Machine> Replica<M> {
         let (set_status, status) = watch::channel(Status::default());
         let (set_failure, failure) = watch::channel(None);
         let net = node.net.clone();
-        let proposer = {
+        let health = node.health.clone();
+        let history = Arc::new(HistoryCheck { raft: raft.clone(), quorum: quorum.clone(), health });
+        let (reads, proposer) = {
             let _inside = thread.enter();
-            Proposer::start(raft.clone(), applier.clone(), quorum.clone(), net, status.clone())
+            let reads = Reads::start(history.clone(), net.clone(), status.clone());
+            (
+                reads,
+                Proposer::start(raft.clone(), applier.clone(), quorum.clone(), net, status.clone()),
+            )
         };
         let replica = Self(Arc::new(Parts {
             identity,
             raft,
             applier,
             proposer,
+            reads,
+            history,
             quorum,
             elections,
             status,

@@ -23,6 +23,7 @@ use crate::{
     elect, encode,
     evidence::HistoryCheck,
     identity::Gate,
+    read_index::{ReadBallot, ReadIndex},
     rejoin::{Presence, is_new_ballot},
     types::{Types, Vote},
 };
@@ -43,8 +44,7 @@ struct Server<M: Machine> {
 }
 
 pub fn serve<M: Machine>(replica: Replica<M>, node: &Node, copies: Copies) {
-    let (raft, quorum) = (replica.0.raft.clone(), replica.0.quorum.clone());
-    let history = Arc::new(HistoryCheck { raft, quorum, health: node.health.clone() });
+    let history = replica.0.history.clone();
     let (net, role, voting) = (&node.net, node.role, Mutex::default());
     let gate = Gate::new(node, replica.identity());
     let server =
@@ -67,6 +67,13 @@ pub fn serve<M: Machine>(replica: Replica<M>, node: &Node, copies: Copies) {
     server.handle(|server, _, Forward(commands, priority)| async move {
         let done = server.replica.0.proposer.lead(commands, priority).await;
         Ok(done.map(|done| done.map(|reply| encode(&reply))))
+    });
+    server.handle(|server, _, ReadIndex| async move {
+        Ok(server.replica.0.reads.last_commit(true).await)
+    });
+    server.handle(|server, _, ReadBallot| async move {
+        let quorum = &server.replica.0.quorum;
+        Ok((quorum.sender(), quorum.ballot()))
     });
     server.handle(|server, _, ListMembers| async move { members::list(&server.replica).await });
     server.handle(|server, _, replace| async move {

@@ -10,5 +10,6 @@ mod member;
 mod operations;
 mod power;
 mod quorums;
+mod reads;
 mod returning;
 mod slowness;

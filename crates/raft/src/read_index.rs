@@ -1,0 +1,142 @@
+//! Linearizable reads that write nothing and need no lease.
+//!
+//! The leader notes its last commit, and *then* asks every voter for its ballot. If a majority that
+//! vouches has voted for nobody later, no other leader had committed anything when it asked. Those
+//! are the very answers that would have committed an empty entry, so the rule in `rejoin` covers
+//! them. "Every voter" would take a roll call, and in that rare case an empty entry is committed.
+//!
+//! A follower asks the leader for that commit, and applies up to it.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use kestrel_net::Net;
+use kestrel_protocol::{Role, call};
+use openraft::raft::AppendEntriesRequest;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    Error, Machine, Status,
+    evidence::HistoryCheck,
+    propose::ask_leader,
+    queue::{Done, Priority, Queue},
+    rejoin::{Count, Quorum, Sender},
+    types::{LeaderId, LogId, MemberId, Membership, Vote},
+    wire::client::CALL_LIMIT,
+};
+
+/// Over any round trip between sites.
+const ROUND_LIMIT: Duration = Duration::from_secs(1);
+/// How often a follower looks whether the entry has come that it knows to be committed.
+const ARRIVAL_POLL: Duration = Duration::from_millis(2);
+/// After that many looks, the leader's own news of the commit is due.
+const ARRIVAL_POLLS: usize = 10;
+
+/// Asks a voter for the ballot of its last synced vote. It grants nothing before that sync.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadBallot;
+call!(ReadBallot => (Sender, Option<LeaderId>), "/raft/ReadBallot", &[Role::Log, Role::Ledger]);
+
+/// Asks the leader for an entry of its own that is at or after every commit so far.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadIndex;
+call!(ReadIndex => Result<LogId, Error>, "/raft/ReadIndex", &[Role::Log, Role::Ledger]);
+
+/// Its queues carry no commands. They let all the reads of a millisecond share one round.
+pub struct Reads {
+    as_leader: Queue<()>,
+    as_follower: Queue<()>,
+}
+
+impl Reads {
+    pub fn start<M: Machine>(
+        replica: Arc<HistoryCheck<M>>,
+        net: Net,
+        status: watch::Receiver<Status>,
+    ) -> Self {
+        let (leader, leaders_net) = (replica.clone(), net.clone());
+        let as_leader = Queue::start(Duration::ZERO, move |_, _| {
+            let (leader, net) = (leader.clone(), leaders_net.clone());
+            async move {
+                let entry = timeout(ROUND_LIMIT, confirmed_commit(&leader, &net)).await;
+                Ok(Done { entry: entry.ok().flatten().ok_or(Error::NoQuorum)?, replies: vec![] })
+            }
+        });
+        let as_follower = Queue::start(Duration::ZERO, move |_, _| {
+            let (follower, net, status) = (replica.clone(), net.clone(), status.clone());
+            async move {
+                let entry = ask_leader(net, ReadIndex, status).await?;
+                tokio::spawn(take_news(follower, entry));
+                Ok(Done { entry, replies: vec![] })
+            }
+        });
+        Self { as_leader, as_follower }
+    }
+
+    /// One attempt to find an entry at or after all that was committed before the call.
+    pub async fn last_commit(&self, is_leading: bool) -> Result<LogId, Error> {
+        let queue = if is_leading { &self.as_leader } else { &self.as_follower };
+        Ok(queue.push(Vec::new(), Priority::Urgent).await?.entry)
+    }
+}
+
+/// This replica's last commit, if it leads and a majority that vouches then confirms that.
+async fn confirmed_commit<M: Machine>(leader: &HistoryCheck<M>, net: &Net) -> Option<LogId> {
+    let state = leader.raft.with_raft_state(|state| {
+        (state.local_committed().copied(), state.membership_state.effective().clone())
+    });
+    let (commit, members) = state.await.ok()?;
+    let me = *leader.raft.node_id();
+    // Until it has committed an entry of its own, it does not know how far earlier leaders got.
+    let commit = commit.filter(|commit| commit.leader_id.node_id == me)?;
+    let has_committed_last =
+        leader.raft.is_leader() && leader.quorum.ballot() == Some(commit.leader_id);
+    has_committed_last.then_some(())?;
+
+    let members = members.membership();
+    let ask = |id| {
+        let peer = net.peer(&members.get_node(&id)?.name);
+        // A call that is dropped resets its stream, so the slower ones run to their end.
+        Some(tokio::spawn(async move { (id, peer.call(&ReadBallot, CALL_LIMIT).await) }))
+    };
+    let others = members.voter_ids().filter(|id| *id != me);
+    let mut asked: FuturesUnordered<_> = others.filter_map(ask).collect();
+    let mut loyal = BTreeMap::from([(me, leader.quorum.sender())]);
+    while !is_vouched(members, &loyal) {
+        if let Ok((id, Ok((sender, ballot)))) = asked.next().await?
+            && ballot == Some(commit.leader_id)
+        {
+            loyal.insert(id, leader.quorum.judged(id, sender));
+        }
+    }
+    metrics::counter!("kestrel_raft_read_rounds_total").increment(1);
+    Some(commit)
+}
+
+fn is_vouched(members: &Membership, answers: &BTreeMap<MemberId, Sender>) -> bool {
+    members.get_joint_config().iter().all(|voters| {
+        Count::of(voters.iter().map(|id| answers.get(id).copied())).quorum()
+            == Some(Quorum::Vouched)
+    })
+}
+
+/// Tells Raft of a commit, as its leader's heartbeat would. That leader tells of routine entries
+/// only now and then.
+async fn take_news<M: Machine>(follower: Arc<HistoryCheck<M>>, commit: LogId) {
+    let vote = Vote { leader_id: commit.leader_id, committed: true };
+    let (prev_log_id, leader_commit) = (Some(commit), Some(commit));
+    let news = AppendEntriesRequest { vote, prev_log_id, entries: vec![], leader_commit };
+    for _ in 0..ARRIVAL_POLLS {
+        if follower.quorum.last_applied() >= Some(commit) {
+            return;
+        }
+        if follower.quorum.last_synced() >= Some(commit) && follower.append(&news).is_ok() {
+            return drop(follower.raft.append_entries(news).await);
+        }
+        sleep(ARRIVAL_POLL).await;
+    }
+}

@@ -1,0 +1,57 @@
+//! Linearizable reads, which write nothing.
+
+use kestrel_faults::{Fault, Syncs};
+
+use crate::group::{Group, eventually, name};
+
+const ROUNDS: &str = "kestrel_raft_read_rounds_total";
+
+#[tokio::test]
+async fn every_member_shows_each_write_at_once_and_needs_no_entry_for_that() {
+    let group = Group::of(3).await;
+    let rounds = async || {
+        let each = (0..3).map(|member| group.counter(member, ROUNDS));
+        futures::future::join_all(each).await.into_iter().sum::<u64>()
+    };
+    let before = rounds().await;
+    for member in (0..3).cycle().take(60) {
+        group.client.put(1, 100).await;
+        eventually("a read", async || group.client.try_read(member).await.ok()).await;
+    }
+    // A read that meets an election commits an entry.
+    assert!(rounds().await >= before + 30);
+}
+
+/// The leader goes on thinking that it leads, since its syncs have taught it to be patient.
+async fn a_deposed_leader_reads_nothing_stale(with_a_wiped_follower: bool) {
+    let mut group = Group::of(3).await;
+    let slow = Fault::SlowSync { delay_ms: 1_000, only: Syncs::of(".wal") };
+    (0..3).for_each(|member| group.inject(member, slow.clone()));
+    group.client.put(1, 100).await;
+    group.client.put(1, 100).await;
+    let (leader, followers) = group.roles().await;
+    group.cut_off(leader);
+    followers.iter().for_each(|member| group.heal(*member));
+    group.client.aim_at(followers[0]);
+    group.client.put(10, 100).await;
+    if with_a_wiped_follower {
+        // It forgets its vote, and is all that the old leader can reach.
+        followers.iter().for_each(|member| group.kill(*member));
+        group.wipe(followers[1]);
+        group.start(followers[1]);
+        group.inject(leader, Fault::cut([&name(followers[0])]));
+    }
+    for _ in 0..2 {
+        assert!(group.client.try_read(leader).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_leader_that_is_cut_off_reads_nothing_stale() {
+    a_deposed_leader_reads_nothing_stale(false).await;
+}
+
+#[tokio::test]
+async fn a_wiped_follower_does_not_confirm_a_deposed_leader() {
+    a_deposed_leader_reads_nothing_stale(true).await;
+}
