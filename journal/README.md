@@ -97,6 +97,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | [log-cuts](log-cuts.md) | The log cuts only while it owes a block, so an idle chain makes none. | [log-without-an-index](log-without-an-index.md), [block-timestamps](block-timestamps.md). Its clock: [group-clock](group-clock.md) |
 | [log-hash-index](log-hash-index.md) | The log takes each hash once, and only its leader reads the index. | [log-without-an-index](log-without-an-index.md), [tombstones](tombstones.md) |
 | [log-without-an-index](log-without-an-index.md) | The log takes any number of copies and cuts for ever; old entries keep their old rules. | |
+| [read-index](read-index.md) | A linearizable read asks a vouching majority for its ballots, and writes nothing. | |
+| [the-log-from-the-archive](the-log-from-the-archive.md) | The open segment goes to the archive every 2 s, and segments' names form a chain. | |
 | [segment-files](segment-files.md) | Records lie in compressed batches, in segment files that are written when entries apply. | |
 | [retention](retention.md) | A segment is dropped only when the archive is known to hold it. | |
 | [fan-out](fan-out.md) | In a large cluster, one level of rpc nodes relays the feeds. | Trust in relays: [signed-feeds](signed-feeds.md) |

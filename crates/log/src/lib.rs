@@ -40,6 +40,6 @@ mod tail;
 mod v1;
 
 pub use command::{Command, Request};
-pub use machine::{Config, Log, STATE};
+pub use machine::{Config, Log, STATE, restored_tables};
 pub use node::run;
 pub use recent::{Recent, Taken};

@@ -7,8 +7,8 @@ use kestrel_protocol::{
     batch::Batch,
     log::{Append, Appended, Entry, LogBatch, Record},
 };
-use kestrel_raft::{Machine, ReadTables, Table, Tables, decode, encode};
-use kestrel_retention::{SEGMENT_LIST, SEGMENTS};
+use kestrel_raft::{Machine, MemoryTables, ReadTables, Table, Tables, decode, encode};
+use kestrel_retention::{Archived, SEGMENT_LIST, SEGMENTS};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -303,6 +303,21 @@ fn load_recent(tables: &dyn ReadTables) -> Recent {
         });
     }
     recent
+}
+
+/// The tables of a log that is all that the archive holds of it.
+pub fn restored_tables(archived: &Archived, params: Params) -> MemoryTables {
+    let mut tables = MemoryTables::default();
+    let mut log = Log::load(&Config::new(params), &tables);
+    log.segments = Some(Segments::restored(archived.fill(&mut tables)));
+    let last = StoredBatch::from_row((archived.end(), archived.last_row.clone()));
+    log.marks.end = Mark { position: last.first, tx_bytes: last.tx_bytes_before };
+    log.place(&last.decode());
+    log.marks.settled = log.marks.end;
+    let last_ms = last.record(Position(last.end.0 - 1)).map_or(0, |last| last.timestamp_ms);
+    log.next_cut_ms = Some(grid_around(last_ms, &log.params).1);
+    log.checkpoint(&mut tables);
+    tables
 }
 
 /// The last multiple of the block interval up to `time_ms`, and the first after it.

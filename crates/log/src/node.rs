@@ -23,7 +23,7 @@ use crate::{
     allowance::Allowances,
     feed::Feed,
     reader::{Reader, ViewTables},
-    retention::{LogOwner, migrate},
+    retention::{LogOwner, archive_tail, migrate},
     tail::Tail,
 };
 
@@ -48,7 +48,9 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let retain = async {
         if let Some((archive, window)) = archive {
             let owner = LogOwner { node: node.clone(), replica: replica.clone(), reader };
-            Retention { owner, node, replica: replica.clone(), archive, window }.run().await;
+            let tail = archive_tail(node.clone(), &replica, archive.clone());
+            let retention = Retention { owner, node, replica: replica.clone(), archive, window };
+            tokio::join!(retention.run(), tail);
         }
     };
     let work = async {

@@ -3,16 +3,18 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Context;
+use kestrel_archive::Archive;
 use kestrel_net::blocking;
 use kestrel_node::Node;
 use kestrel_protocol::{Role, ledger::GetHead};
 use kestrel_raft::Replica;
-use kestrel_retention::{Owner, Progress, Step};
+use kestrel_retention::{Owner, Progress, Step, Tail};
 use tokio::time::sleep;
 
 use crate::{Command, Log, Request, reader::Reader, segments::Segments};
 
 const MIGRATION_PAUSE: Duration = Duration::from_millis(50);
+const TAIL_INTERVAL: Duration = Duration::from_secs(2);
 const CALL_LIMIT: Duration = Duration::from_secs(10);
 /// A follower's checkpoint can be about 25 blocks behind the head, and a restart replays from there.
 const KEPT_BLOCKS: u64 = 30;
@@ -24,6 +26,25 @@ pub(crate) async fn migrate(replica: &Replica<Log>) {
             replica.propose(Command::V2(Request::Migrate)).await.ok();
         }
         sleep(MIGRATION_PAUSE).await;
+    }
+}
+
+/// While this replica leads, keeps the archive within seconds of the log's end.
+pub(crate) async fn archive_tail(node: Node, replica: &Replica<Log>, archive: Archive) {
+    let mut tail = Tail::new(archive, &node.name);
+    loop {
+        sleep(TAIL_INTERVAL).await;
+        let mut problem = None;
+        if replica.status().borrow().leading
+            && let Some(Segments { progress, .. }) = state(replica).await
+        {
+            let history = (replica.identity(), replica.forced_s());
+            problem = tail.store(history, progress, replica.view()).await.err();
+        }
+        let problem =
+            problem.map(|error| format!("the log's newest records are not archived: {error}"));
+        metrics::gauge!("kestrel_log_archive_tail_failing").set(u8::from(problem.is_some()));
+        node.health.set("archiveTailProblem", problem);
     }
 }
 

@@ -28,6 +28,10 @@ impl Segments {
         Self { progress, chunks_end, ..Self::default() }
     }
 
+    pub fn restored(progress: Progress) -> Self {
+        Self { progress, ..Self::default() }
+    }
+
     pub fn append(&mut self, batch: &StoredBatch, now_ms: u64, tables: &mut dyn Tables) {
         self.progress.open.add(batch.end, batch.row.clone(), now_ms, tables);
         if self.progress.open.bytes >= SEGMENT_BYTES {

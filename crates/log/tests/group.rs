@@ -1,8 +1,9 @@
 //! Three replicas with real sockets and disks, used as the other roles use them.
 
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
 use alloy_primitives::{Address, B512, keccak256};
+use kestrel_archive::{Location, Settings};
 use kestrel_faults::{Fault, Injector};
 use kestrel_net::CallError;
 use kestrel_node::{
@@ -14,6 +15,11 @@ use kestrel_protocol::{
     batch::PackedTxs,
     log::{Append, AppendBy, Appended, Entry, FollowLog, GetLogEnd, SignedTx},
 };
+use kestrel_raft::{
+    BackupId, Identity,
+    admin::{self, Bootstrap, Origin},
+};
+use kestrel_retention::{Archived, open_archive};
 use tokio::runtime::{Builder, Runtime};
 
 const LIMIT: Duration = Duration::from_secs(60);
@@ -32,12 +38,26 @@ fn append(ids: &[u8]) -> AppendBy {
 }
 
 /// A replica on a runtime of its own, which takes every task and socket with it.
-fn start(cluster: &TestCluster, name: &str, injector: Option<Injector>) -> (Node, Runtime) {
+fn run(
+    cluster: &TestCluster,
+    name: &str,
+    injector: Option<Injector>,
+    archive: Option<&Path>,
+) -> (Node, Runtime) {
     let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
-    let node = runtime.block_on(cluster.open(name, Secrets::default(), injector));
+    let mut node = runtime.block_on(cluster.open(name, Secrets::default(), injector));
+    node.archive = archive.map(|folder| Settings {
+        url: Location::Folder(folder.into()),
+        retain: Default::default(),
+    });
     runtime.spawn(kestrel_log::run(node.clone()));
+    (node, runtime)
+}
+
+fn start(cluster: &TestCluster, name: &str, injector: Option<Injector>) -> (Node, Runtime) {
+    let (node, runtime) = run(cluster, name, injector, None);
     if name == LOGS[0] {
-        runtime.block_on(kestrel_raft::admin::bootstrap_for_test(cluster, name));
+        runtime.block_on(admin::bootstrap_for_test(cluster, name));
     }
     (node, runtime)
 }
@@ -114,4 +134,68 @@ fn a_replica_behind_a_slow_link_sends_followers_elsewhere_until_it_catches_up() 
         while follow().await.is_err() {}
     };
     runtime.block_on(async { tokio::time::timeout(LIMIT, test).await }).expect("it never happened");
+}
+
+#[test]
+fn a_log_is_rebuilt_from_its_archive_alone() {
+    let [dir, archive] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let cluster = cluster(&dir);
+    let start_all = || LOGS.map(|name| run(&cluster, name, None, Some(archive.path())));
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let _inside = runtime.enter();
+    let read = async |end: Position| {
+        let rpc = cluster.client("rpc-1", Role::Rpc);
+        let (mut feed, mut records) = (rpc.feed(FollowLog { from: Position(0) }), Vec::new());
+        while records.len() < end.0 as usize {
+            records.extend(tokio::time::timeout(LIMIT, feed.next()).await.unwrap().records);
+        }
+        records[..end.0 as usize].to_vec()
+    };
+    let log = cluster.client("rpc-1", Role::Rpc).group(Role::Log);
+
+    let replicas = start_all();
+    let (node, genesis) = (&replicas[0].0, replicas[0].0.genesis.clone());
+    let (archived, records) = runtime.block_on(async {
+        admin::bootstrap_for_test(&cluster, LOGS[0]).await;
+        // The first three fill a segment, and the last is in the open one.
+        for bytes in [6 << 20, 6 << 20, 6 << 20, 100] {
+            let mut raw = vec![0; bytes];
+            blake3::Hasher::new().finalize_xof().fill(&mut raw);
+            let mut call = append(&[1]);
+            call.append.txs = PackedTxs::pack(&[SignedTx { raw: raw.into(), ..tx(1) }]);
+            log.call(&call, LIMIT).await.unwrap();
+        }
+        let end = log.call(&GetLogEnd, LIMIT).await.unwrap();
+        let (archive, _) = open_archive(node).unwrap().unwrap();
+        for _ in 0..LIMIT.as_secs() {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            if let Some(archived) =
+                Archived::find(&archive).await.unwrap().filter(|it| it.end() >= end)
+            {
+                let records = read(archived.end()).await;
+                return (archived, records);
+            }
+        }
+        panic!("the archive never reached {end}");
+    });
+    let folders = replicas.map(|(node, _runtime)| node.data_dir);
+    folders.iter().for_each(|folder| std::fs::remove_dir_all(folder).unwrap());
+
+    let tables = kestrel_log::restored_tables(&archived, genesis.params.clone());
+    let from = BackupId { id: Default::default(), of: archived.identity };
+    let of = (Origin { role: Role::Log, genesis: genesis.hash }, from);
+    let now_ms = records.last().unwrap().timestamp_ms;
+    admin::restore_tables::<kestrel_log::Log>((&tables, now_ms), of, LOGS[0], &folders[0]).unwrap();
+    let _replicas = start_all();
+    runtime.block_on(async {
+        let order = Bootstrap { identity: Identity { generation: 1, ..from.of }, from: Some(from) };
+        let operator = cluster.client("operator", Role::Operator);
+        admin::bootstrap(&operator, LOGS[0], &order).await.unwrap();
+        log.call(&append(&[9]), LIMIT).await.unwrap();
+        let now = read(log.call(&GetLogEnd, LIMIT).await.unwrap()).await;
+        assert!(now.starts_with(&records) && now.is_sorted_by_key(|record| record.timestamp_ms));
+        let is_new =
+            |entry: &Entry| matches!(entry, Entry::Transaction(it) if it.hash == tx(9).hash);
+        assert!(now[records.len()..].iter().any(|record| is_new(&record.entry)));
+    });
 }

@@ -149,6 +149,7 @@ impl Health {
     /// | `olderLedger`, `olderLog` | builder, verifier, rpc | why it refuses that group, whose generation is lower |
     /// | `archiveProblem` | log | why its leader can archive or drop no more |
     /// | `snapshotProblem` | log | why it has failed to archive the state, several times in a row |
+    /// | `archiveTailProblem` | log | why a restore from the archive would lack its newest records |
     /// | `timeProblem` | log, ledger | why its group does not take the time from its wall clocks |
     /// | `generation` | any | the generation of its data folder |
     /// | `identity` | log, ledger | its group and generation, once it has them |

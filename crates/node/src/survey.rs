@@ -121,8 +121,15 @@ pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
             by_peer
                 .insert((peer, "false"), format!("{} says that {peer} {}", node.name, text(what)));
         }
-        let keys = ["olderLedger", "olderLog", "archiveProblem", "snapshotProblem", "timeProblem"]
-            .into_iter();
+        let keys = [
+            "olderLedger",
+            "olderLog",
+            "archiveProblem",
+            "archiveTailProblem",
+            "snapshotProblem",
+            "timeProblem",
+        ]
+        .into_iter();
         others.extend(keys.filter_map(|key| node.detail(key)).map(str::to_owned));
     }
     by_peer.into_values().chain(others).collect()

@@ -2,6 +2,7 @@
 //!
 //! A machine appends rows to its open [`Segment`], and applies each [`Step`] to its [`Progress`].
 //! [`Retention`] is what the leader does in the background, and proposes those steps.
+//! [`Tail`] puts the open segment in the archive too, so that a history can be [`Archived`] whole.
 //!
 //! # Invariants
 //!
@@ -13,7 +14,9 @@
 mod index;
 mod leader;
 mod segments;
+mod tail;
 
 pub use index::Index;
 pub use leader::{Owner, Retention, open_archive};
 pub use segments::{Progress, SEGMENT_LIST, SEGMENTS, Segment, Step, holding, sealed};
+pub use tail::{Archived, Tail};

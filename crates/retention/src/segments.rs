@@ -62,8 +62,7 @@ impl Segment {
     /// Records it as sealed, and returns the next.
     pub fn seal(&self, tables: &mut dyn Tables) -> Self {
         self.store(self.end.0, tables);
-        let (hash, index_bytes) = (self.hash, self.index_bytes.and(Some(0)));
-        Self { hash_before: hash, hash, index_bytes, ..Self::starting(self.end) }
+        self.next()
     }
 
     fn store(&self, key: u64, tables: &mut dyn Tables) {
@@ -122,8 +121,31 @@ impl Segment {
     }
 
     /// Its name in the archive. With the hash, a restored group overwrites nothing of the lost one.
+    /// With the rest, a list of names is enough to find every segment of a chain.
     pub fn name(&self) -> String {
-        format!("{:020}-{}", self.first.0, blake3::Hash::from(self.hash))
+        let [before, hash] = [self.hash_before, self.hash].map(blake3::Hash::from);
+        format!("{:020}-{}-{before}-{hash}", self.first.0, self.end.0)
+    }
+
+    /// The dropped segment, with no index, whose object has this name and size. Its times are lost.
+    pub(crate) fn named(name: &str, bytes: u64) -> Option<Self> {
+        let [first, end, before, hash] = Vec::from_iter(name.split('-')).try_into().ok()?;
+        let [first, end] = [first, end].map(|number| number.parse().ok().map(Position));
+        let [before, hash] = [before, hash].map(|hex| blake3::Hash::from_hex(hex).ok());
+        let (hash_before, hash) = (before?.into(), hash?.into());
+        let segment = Self { end: end?, bytes, hash_before, hash, ..Self::starting(first?) };
+        (segment.first < segment.end).then_some(Self { is_dropped: true, ..segment })
+    }
+
+    /// The empty segment that follows it.
+    pub(crate) fn next(&self) -> Self {
+        let (hash, index_bytes) = (self.hash, self.index_bytes.and(Some(0)));
+        Self { hash_before: hash, hash, index_bytes, ..Self::starting(self.end) }
+    }
+
+    /// Itself before it had any row.
+    pub(crate) fn emptied(&self) -> Self {
+        Self { end: self.first, hash: self.hash_before, ..*self }.next()
     }
 }
 

@@ -87,11 +87,13 @@ async fn history_outlasts_the_window_and_a_bad_archive_costs_only_disk() {
     net.kill("verifier-1").await;
 
     // An object that is damaged while the replicas still have it is mended before they drop theirs.
-    let is_whole = |path: &PathBuf| !path.to_string_lossy().contains('#');
+    let is_whole = |path: &PathBuf| {
+        !path.to_string_lossy().contains('#') && path.parent().unwrap().ends_with("log")
+    };
     let first =
         eventually("an upload", async || files_under(&archive).into_iter().filter(is_whole).nth(1))
             .await;
-    let first = files_under(first.parent().unwrap()).remove(0);
+    let first = files_under(first.parent().unwrap()).into_iter().find(is_whole).unwrap();
     let whole = fs::read(&first).unwrap();
     assert!(whole == fs::read(&segments(&net, "log-2")[0].1).unwrap(), "it is the replicas' file");
     flip_a_bit(&first);

@@ -15,10 +15,10 @@ use super::{
     backup_file::{Reader, Writer},
 };
 use crate::{
-    BackupId, Identity, Machine, MemoryTables, Table, Tables,
+    BackupId, Identity, Machine, MemoryTables, ReadTables, Table, Tables,
     identity::Identify,
     store::{
-        disk::{Chunk, Disk},
+        disk::{Checkpoint, Chunk, Disk},
         folder::{Folder, Schema},
     },
     wire::{calls::FetchTables, client::unless_silent},
@@ -130,18 +130,46 @@ pub fn restore<M: Machine>(
     name: &str,
     data_dir: &Path,
 ) -> Result<(), AdminError> {
+    let (mut file, mut read_error) = (Reader::open(path, Schema::of::<M>(), origin)?, None);
+    let chunks = std::iter::from_fn(|| file.chunk().map_err(|e| read_error = Some(e)).ok());
+    if !fill::<M>(chunks.fuse(), (origin, id), name, data_dir)? {
+        let error = read_error.unwrap_or_else(|| io::Error::other("chunks are out of order"));
+        return Err(AdminError::backup(path, error));
+    }
+    Ok(())
+}
+
+/// As [`restore`], from `tables` as they were at the group's time `now_ms`.
+pub fn restore_tables<M: Machine>(
+    (tables, now_ms): (&MemoryTables, u64),
+    of: (Origin, BackupId),
+    name: &str,
+    data_dir: &Path,
+) -> Result<(), AdminError> {
+    let chunks = M::TABLES.iter().map(|table| Chunk::Rows {
+        table: Schema::of::<M>().place(*table),
+        rows: tables.range(*table, &[], None).collect(),
+    });
+    let end = Chunk::End(Checkpoint { now_ms, ..Checkpoint::default() });
+    fill::<M>(chunks.chain([end]), of, name, data_dir).map(drop)
+}
+
+/// False, with the folder left unused, if the chunks break off.
+fn fill<M: Machine>(
+    chunks: impl Iterator<Item = Chunk>,
+    (origin, id): (Origin, BackupId),
+    name: &str,
+    data_dir: &Path,
+) -> Result<bool, AdminError> {
     let folder = Folder::of::<M>(data_dir);
-    let mut file = Reader::open(path, folder.schema, origin)?;
     if folder.is_used() {
         return Err(AdminError::NotEmpty(data_dir.to_owned()));
     }
     let _claim = data_dir::claim(data_dir, origin.genesis, &Health::new(name, origin.role))?;
-
-    let (disk, mut read_error) = (folder.stage()?, None);
-    let chunks = std::iter::from_fn(|| file.chunk().map_err(|e| read_error = Some(e)).ok());
-    if disk.import(chunks.fuse())?.is_none() {
-        let error = read_error.unwrap_or_else(|| io::Error::other("chunks are out of order"));
-        return Err(AdminError::backup(path, error));
+    let disk = folder.stage()?;
+    if disk.import(chunks)?.is_none() {
+        return Ok(false);
     }
-    Ok(folder.select_restored(&disk, id, origin.genesis)?)
+    folder.select_restored(&disk, id, origin.genesis)?;
+    Ok(true)
 }

@@ -9,7 +9,7 @@ pub(crate) mod halt;
 pub(crate) mod members;
 mod recover;
 
-pub use backup::{Contents, backup, restore};
+pub use backup::{Contents, backup, restore, restore_tables};
 pub use backup_file::Origin;
 pub use bootstrap::{bootstrap, bootstrap_for_test};
 pub use error::AdminError;
