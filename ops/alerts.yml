@@ -121,8 +121,21 @@ groups:
         annotations:
           summary: The archive's newest state is growing old, so a restore would take longer. See `kestrel status`.
 
+      - alert: HistoryFailing
+        expr: max by (node) (kestrel_rpc_history_failing{task!="damage"}) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} cannot archive, merge or check its history, so its disk may grow. See `kestrel status`."
+
+      - alert: HistoryDamaged
+        expr: max by (node) (kestrel_rpc_history_failing{task="damage"}) == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} has found part of its history lost or damaged. `kestrel status` names it."
+
       - alert: ArchiveUnreadable
-        expr: increase(kestrel_log_archive_read_failures_total[10m]) > 0
+        expr: increase(kestrel_log_archive_read_failures_total[10m]) > 0 or increase(kestrel_rpc_archive_read_failures_total[10m]) > 0
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.node }} could not serve old records from the archive. Its log says why."

@@ -60,6 +60,27 @@ tests:
         alertname: BuilderBarred
         exp_alerts: []
 
+  - name: an rpc node that cannot keep its history, or finds it damaged, is reported
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_rpc_history_failing{node="rpc-1", task="retention"}', values: 1x4 0x5 }
+      - { series: 'kestrel_rpc_history_failing{node="rpc-2", task="damage"}', values: 0x6 1x3 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: HistoryFailing
+        exp_alerts:
+          - exp_labels: { severity: ticket, node: rpc-1 }
+            exp_annotations:
+              summary: rpc-1 cannot archive, merge or check its history, so its disk may grow. See `kestrel status`.
+      - { eval_time: 3m, alertname: HistoryDamaged, exp_alerts: [] }
+      - { eval_time: 10m, alertname: HistoryFailing, exp_alerts: [] }
+      - eval_time: 8m
+        alertname: HistoryDamaged
+        exp_alerts:
+          - exp_labels: { severity: ticket, node: rpc-2 }
+            exp_annotations:
+              summary: rpc-2 has found part of its history lost or damaged. `kestrel status` names it.
+
   - name: an archive that fails, falls behind or cannot be read is reported
     interval: 1m
     input_series:

@@ -5,8 +5,8 @@
 //! - The archive is not trusted. Every read passes its caller's check, such as a hash that a group
 //!   has recorded, or is an error.
 //! - An object counts as stored only once it has been read back.
-//! - A name stands for one content, so storing an object again can only mend it. The exception is
-//!   a state snapshot, which only saves time, and replaces an older one.
+//! - A name stands for one content, so storing an object again can only mend it. The exceptions are
+//!   a state snapshot and an rpc node's catalog, which only save time, and replace older ones.
 //! - An archive that hangs holds a few tasks and threads, however many calls are made.
 //! - Nothing is ever deleted.
 
@@ -56,6 +56,7 @@ pub struct Archive {
     backend: Backend,
     prefix: String,
     turns: Arc<Semaphore>,
+    timeout: Duration,
 }
 
 impl Archive {
@@ -76,7 +77,17 @@ impl Archive {
                 (Backend::Bucket(access()?.connect(bucket)?), format!("{path}/{prefix}"))
             }
         };
-        Ok(Self { backend, prefix, turns: Arc::new(Semaphore::new(CALLS_AT_ONCE)) })
+        Ok(Self {
+            backend,
+            prefix,
+            turns: Arc::new(Semaphore::new(CALLS_AT_ONCE)),
+            timeout: TIMEOUT,
+        })
+    }
+
+    /// The same archive, with bounds of its own.
+    pub fn with_limits(&self, calls_at_once: usize, timeout: Duration) -> Self {
+        Self { turns: Arc::new(Semaphore::new(calls_at_once)), timeout, ..self.clone() }
     }
 
     /// Stores an object durably, and reads it back.
@@ -111,9 +122,14 @@ impl Archive {
         range: Range<u64>,
         check: impl FnOnce(Bytes) -> Option<T> + Send + 'static,
     ) -> Result<T, Error> {
-        let read =
-            self.call(name, |store, path| async move { store.get_range(&path, range).await });
-        self.checked(name, Some(read.await?), check).await
+        let read = self.call(name, |store, path| async move {
+            match store.get_range(&path, range.clone()).await {
+                // An object that has been cut short is damaged, which is no outage.
+                Err(_) if store.head(&path).await.is_ok_and(|it| it.size < range.end) => Ok(None),
+                read => read.map(Some),
+            }
+        });
+        self.checked(name, read.await?, check).await
     }
 
     async fn checked<T: Send + 'static>(
@@ -145,6 +161,17 @@ impl Archive {
         Ok(self.call(name, |store, path| async move { store.head(&path).await }).await?.size)
     }
 
+    /// As [`Archive::size`], for an object that need not exist.
+    pub async fn find(&self, name: &str) -> Result<Option<u64>, Error> {
+        let find = |store: Arc<dyn ObjectStore>, path| async move {
+            match store.head(&path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                found => found.map(|object| Some(object.size)),
+            }
+        };
+        self.call(name, find).await
+    }
+
     fn path(&self, name: &str) -> Path {
         Path::from(format!("{}/{name}", self.prefix))
     }
@@ -171,8 +198,8 @@ impl Archive {
             });
             task.await.map_err(unavailable)?
         };
-        let late = |_| Err(unavailable(format!("no answer in {} s", TIMEOUT.as_secs())));
-        timeout(TIMEOUT, call).await.unwrap_or_else(late).map_err(counted)
+        let late = |_| Err(unavailable(format!("no answer in {} s", self.timeout.as_secs())));
+        timeout(self.timeout, call).await.unwrap_or_else(late).map_err(counted)
     }
 }
 

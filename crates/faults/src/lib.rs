@@ -27,4 +27,4 @@ pub use control::{Control, clock_offset_ms, simulated_boot};
 pub use fault::{Fault, Syncs};
 pub use injector::{Injected, Injector};
 pub use link::{Remote, wrap};
-pub use syncs::{Caught, longest_open_sync};
+pub use syncs::{Caught, leave_syncs_unwatched, longest_open_sync};

@@ -4,6 +4,7 @@
 //! `fdatasync` itself, which the linker prefers to the C library's, and passes each call on.
 
 use std::{
+    cell::Cell,
     ffi::{CStr, c_int},
     fs, io,
     path::{Path, PathBuf},
@@ -25,6 +26,13 @@ static UNDER_WAY: Mutex<Vec<Instant>> = Mutex::new(Vec::new());
 /// node notices that its disk is stuck, whichever file or library is waiting.
 pub fn longest_open_sync() -> Duration {
     UNDER_WAY.lock().first().map_or(Duration::ZERO, Instant::elapsed)
+}
+
+thread_local!(static IS_WATCHED: Cell<bool> = const { Cell::new(true) });
+
+/// For a thread that writes only to the archive, whose slowness says nothing about this node's disk.
+pub fn leave_syncs_unwatched() {
+    IS_WATCHED.set(false);
 }
 
 struct Catcher {
@@ -91,6 +99,9 @@ fn next(name: &CStr) -> SyncCall {
 }
 
 fn sync(descriptor: c_int, next: SyncCall) -> c_int {
+    if !IS_WATCHED.get() {
+        return next(descriptor);
+    }
     let began = {
         let (mut under_way, now) = (UNDER_WAY.lock(), Instant::now());
         under_way.push(now);

@@ -37,7 +37,7 @@ pub struct Config {
     /// A builder's: 2 (the default) proves each block twice while provers are spare; 1 never does.
     pub provers_per_block: Option<u8>,
     pub public: Option<PublicConfig>,
-    /// A log replica's. With none, it keeps everything.
+    /// With none, it keeps everything.
     pub archive: Option<kestrel_archive::Settings>,
 }
 
@@ -79,8 +79,8 @@ impl Config {
         if !matches!(self.provers_per_block, None | Some(1 | 2)) {
             return Err("provers_per_block: must be 1 or 2");
         }
-        if self.archive.is_some() && self.role != Role::Log {
-            return Err("archive: only log nodes have this section");
+        if self.archive.is_some() && !self.role.uses_archive() {
+            return Err("archive: only log and rpc nodes have this section");
         }
         match (self.role, &self.public) {
             (Role::Operator, _) => Err("role: no node has the role `operator`"),

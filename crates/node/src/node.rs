@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use alloy_primitives::keccak256;
 use axum::{Router, middleware::map_response, response::Response};
 use kestrel_admission::Settings;
 use kestrel_faults::Injector;
@@ -48,6 +49,8 @@ pub struct Node {
     /// The folder of `keys.json`.
     pub keys_dir: PathBuf,
     pub secrets: Secrets,
+    /// Derived from the key of its certificate, so no other node has it, and it outlasts the disk.
+    pub own_secret: [u8; 32],
     /// 1 or 2.
     pub provers_per_block: u8,
     pub archive: Option<kestrel_archive::Settings>,
@@ -125,6 +128,7 @@ impl Node {
             genesis: Arc::new(genesis),
             genesis_dir: config.genesis.parent().unwrap_or(Path::new("")).to_owned(),
             keys_dir: config.keys.parent().unwrap_or(Path::new("")).to_owned(),
+            own_secret: keccak256(["kestrel/own-secret/2", &keys.identity.key].concat()).0,
             secrets: keys.secrets,
             provers_per_block: config.provers_per_block.unwrap_or(2),
             archive: config.archive.clone(),

@@ -35,6 +35,11 @@ pub enum Role {
 impl Role {
     /// The roles that read the log and the commit feed.
     pub const FOLLOWERS: &[Role] = &[Role::Builder, Role::Verifier, Role::Rpc, Role::Operator];
+
+    /// Whether its config may have the section `[archive]`.
+    pub fn uses_archive(self) -> bool {
+        matches!(self, Self::Log | Self::Rpc)
+    }
 }
 
 /// Four bytes that stand for a node's name where the name would be repeated too often. The

@@ -35,10 +35,9 @@ use crate::{
     error::{Error, Result},
     follow::syncing,
     limits, page,
-    read::{head_check::HeadCheck, locator::Locator},
+    read::{head_check::HeadCheck, locator::Locator, reach::Read},
     send::Admission,
     shared::Shared,
-    workers::Workers,
 };
 
 const SEND: &str = "eth_sendRawTransaction";
@@ -57,7 +56,6 @@ struct Api {
     locator: Arc<Locator>,
     head_check: HeadCheck,
     ledger: Group,
-    workers: Workers,
     filters: Filters,
     /// The memory of subscriptions and filters.
     subscriptions: Budget,
@@ -72,7 +70,6 @@ impl Api {
             admission: Admission::spawn(shared.clone(), locator.clone(), net.group(Role::Log)),
             head_check: HeadCheck::spawn(shared.clone(), net.group(Role::Ledger)),
             ledger: net.group(Role::Ledger),
-            workers: Workers::new(),
             filters: Filters::default(),
             subscriptions: jsonrpc::subscription_budget(settings),
             head_block: HeadMemo::default(),
@@ -90,12 +87,8 @@ impl Api {
     }
 
     /// Does a read that takes real work, and serializes its result, on a worker's thread.
-    async fn work<T: Serialize>(
-        &self,
-        read: impl FnOnce(&Shared) -> Result<T> + Send + 'static,
-    ) -> Result<Json> {
-        let shared = self.shared.clone();
-        self.workers.run(move || json(&read(&shared)?)).await
+    async fn work<T: Serialize>(&self, read: impl Read<T>) -> Result<Json> {
+        self.shared.work(move |shared: &Shared| json(&read(shared)?)).await
     }
 }
 

@@ -4,10 +4,11 @@ use alloy_primitives::Bytes;
 use alloy_sol_types::{Revert, SolError};
 use jsonrpsee::types::{ErrorObject, ErrorObjectOwned};
 use kestrel_chain::{CallError, PriceFloor};
+use kestrel_history::HistoryError;
 use kestrel_protocol::{Denial, TxHash};
 use serde_json::json;
 
-use crate::{history::HistoryError, status::Cause};
+use crate::status::Cause;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -93,12 +94,12 @@ impl Error {
             Self::Call(CallError::Reverted(_)) => 3,
             Self::Call(_) | Self::LegDenied(_) => -32000,
             Self::NotFound(_) => -32001,
-            Self::Unavailable(_) | Self::History(HistoryError::Missing(_)) => -32002,
+            Self::History(error) if error.is_local() => -32603,
+            Self::Unavailable(_) | Self::History(_) => -32002,
             Self::Rejected { .. } | Self::AlreadyRefused(_) => -32003,
             Self::Busy(_) | Self::Limit(_) => -32005,
             Self::InDoubt(_) | Self::Repeat(_) | Self::AlreadyRefusing { .. } => -32010,
             Self::Param { .. } => -32602,
-            Self::History(_) => -32603,
         }
     }
 

@@ -1,6 +1,7 @@
 //! Follows the log and Harrowgate, and publishes what each turn of the chain found.
 
 pub mod arrivals;
+pub mod doubts;
 pub mod driver;
 pub mod progress;
 pub mod publisher;

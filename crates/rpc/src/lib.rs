@@ -9,11 +9,12 @@
 //! - A block, its receipts and its state appear together, in one published view.
 //! - A transaction is among the open ones or in the history, and is written there before it is
 //!   forgotten here. A status is `null` only once the node has read the log to its end, and has
-//!   every block.
+//!   searched every block.
 //! - A hash's first outcome is its only outcome, whatever becomes of later copies.
 //! - The node follows the hold list and predicts nothing, so only a lost block undoes `refusing`.
 //! - Nothing from a peer is stored before it is checked against a committed header.
 //! - Every error from a send, but "in doubt", means that the log did not have the transaction.
+//! - Nothing that concerns only a fresh transaction waits for the archive: see `read/reach.rs`.
 //! - No request executes anything on the driver's thread, and the driver waits for no client.
 //!
 //! # Crash recovery

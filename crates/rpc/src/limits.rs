@@ -33,6 +33,14 @@ pub const SENDS: Shape = Shape {
 pub const FREE_REJECTIONS: usize = 64;
 pub const REJECTIONS_PER_S: u32 = 10_000;
 pub const REJECTIONS_WAIT: Duration = Duration::from_secs(20);
+/// Reads that wait for the archive, each on a thread of low priority.
+pub const ARCHIVE_READS: Shape = Shape {
+    name: "archive",
+    capacity: 16,
+    client_share: 8,
+    reserve: Reserve { capacity: 8, per_connection: 1, longest_use: Some(Duration::from_secs(1)) },
+    longest_wait: READ_QUEUE_TIME,
+};
 /// A larger transaction counts as several sends, one for each this many bytes.
 pub const SEND_UNIT_BYTES: usize = 4_096;
 /// Towards its sender's quota, a transaction counts once for each this many bytes.

@@ -8,15 +8,16 @@
 //!              |                                          |
 //!              |                                          v
 //!              +-- reads <------------------- history <-- writer, and backfill <-- other rpc nodes
+//!                                               ^
+//!                                               +--> ARCHIVE: what is older than the window
 //! ```
 
 use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
-use futures::executor::block_on;
+use futures::{FutureExt, executor::block_on};
 use kestrel_chain::{Chain, Mode};
 use kestrel_follower::{Follower, Options};
-use kestrel_net::blocking;
 use kestrel_node::Node;
 use tokio::sync::oneshot;
 
@@ -24,23 +25,21 @@ use crate::{
     api,
     follow::{
         arrivals::Arrivals,
+        doubts,
         driver::Driver,
         publisher::{Publisher, QUEUED_TURNS},
         syncing,
     },
-    history::{History, backfill, writer},
+    history::{self, backfill, writer},
     read::pending,
     shared::Shared,
 };
 
 /// Runs an rpc node until it fails.
 pub async fn run(node: Node) -> anyhow::Result<()> {
-    let (params, folder) = (Arc::new(node.genesis.params.clone()), node.data_dir.join("history"));
-    let (in_folder, chain_id) = (format!("cannot use {}", folder.display()), params.chain_id);
-    let history = blocking(move || History::open(&folder, chain_id)).await;
-    let history = history.context(in_folder.clone())?;
-
-    let options = Options { mode: Mode::Speculate, latest_start: history.last()? };
+    let params = Arc::new(node.genesis.params.clone());
+    let (history, upkeep) = history::open(&node).await?;
+    let options = Options { mode: Mode::Speculate, latest_start: history.last() };
     let Follower { head, mut inputs, checkpoints } =
         kestrel_follower::start(&node, options).await?;
     let (chain, (pending, questions)) = (Chain::new(head.clone()).never_waiting(), pending::pair());
@@ -48,7 +47,8 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     backfill::serve(&node.net, shared.clone());
 
     // Each stage is a thread, with a bounded queue to the next.
-    let arrivals = Arrivals::before(&mut inputs.log, shared.clone(), node.net.name());
+    let (doubted, doubts) = tokio::sync::mpsc::channel(doubts::QUEUED_DOUBTS);
+    let arrivals = Arrivals::before(&mut inputs.log, shared.clone(), node.net.name(), doubted);
     let (turns, taken) = mpsc::sync_channel(QUEUED_TURNS);
     let driver = Driver { shared: shared.clone(), chain, inputs, questions, turns };
     let (writer, writing) = writer::pair(shared.clone(), checkpoints);
@@ -65,14 +65,19 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         Ok(())
     };
     tokio::try_join!(
-        spawn_thread("arrivals", move |_| Ok(block_on(arrivals.run())?))?,
+        spawn_thread("arrivals", move |_| {
+            block_on(arrivals.run());
+            Ok(())
+        })?,
         spawn_thread("driver", move |is_wanted| driver.run(is_wanted))?,
         spawn_thread("publisher", move |_| {
             publisher.run(taken);
             Ok(())
         })?,
-        spawn_thread("history", move |_| writing.run().context(in_folder))?,
+        spawn_thread("history", move |_| writing.run().context("cannot write the history"))?,
         backfill::fill(&node, &shared),
+        history::report(&upkeep, &node.health),
+        doubts::settle(&shared, doubts).map(Ok),
         serving,
     )?;
     Ok(())

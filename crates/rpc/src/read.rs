@@ -8,4 +8,5 @@ pub mod locator;
 pub mod lookup;
 pub mod open;
 pub mod pending;
+pub mod reach;
 pub mod view;

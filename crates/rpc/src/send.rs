@@ -51,6 +51,7 @@ const APPEND_BATCH: usize = 1_024;
 /// Each group holds a unit of [`SENDS`] or more, so the queues of groups never fill.
 const QUEUED_GROUPS: usize = SENDS.capacity + SENDS.reserve.capacity;
 const CROWDED: &str = "too many sends are waiting at this node";
+const LOG_IS_FULL: &str = "the log's backlog is at its limit";
 
 pub struct Admission {
     shared: Arc<Shared>,
@@ -70,14 +71,15 @@ type Permits = Result<(Permit, Permit), &'static str>;
 enum Reached {
     Answer(Result<TxHash>),
     Closed(&'static str),
+    /// It was closed, and its sender is known by now.
+    Shed(Box<Checked>, &'static str),
     Suspect(Box<Checked>),
     Log(Answer),
 }
 
 /// One send on its way.
 #[derive(Clone, Copy)]
-struct Sending<'a> {
-    raw: &'a Bytes,
+struct Sending {
     hash: TxHash,
     arrived_at: Instant,
 }
@@ -129,7 +131,6 @@ impl Admission {
     }
 
     /// Waits until there is room for these sends and for their checks, or says why there is none.
-    /// Shedding comes before the signature check, which is most of what a send costs.
     async fn wait_for_room<'a>(&self, raws: &'a [Bytes], since: Instant) -> (&'a [Bytes], Permits) {
         let permits = async {
             self.shared.overload(Instant::now(), rand::random()).map_or(Ok(()), Err)?;
@@ -146,16 +147,17 @@ impl Admission {
         permits: Permits,
         now: Instant,
     ) -> Vec<Result<TxHash>> {
-        let (_sending, reached) = match permits {
+        let (_sending, mut reached) = match permits {
             Ok((sending, checking)) => {
                 (Some(sending), self.check_and_append(raws, checking, now).await)
             }
             Err(why) => (None, raws.iter().map(|_| Reached::Closed(why)).collect()),
         };
+        self.identify_closed(raws, &mut reached).await;
         // Those that are turned away share one reading of the log, which starts when one needs it.
         let has_read = self.locator.read_log().map(|end| end.is_ok()).boxed().shared();
 
-        let sends = raws.iter().map(|raw| Sending { raw, hash: keccak256(raw), arrived_at: now });
+        let sends = raws.iter().map(|raw| Sending { hash: keccak256(raw), arrived_at: now });
         let mut answers: Vec<_> = raws.iter().map(|_| Ok(TxHash::ZERO)).collect();
         let mut alone = Vec::new();
         for ((answer, send), reached) in answers.iter_mut().zip(sends).zip(reached) {
@@ -206,48 +208,69 @@ impl Admission {
         reached
     }
 
+    /// Recovers the senders of those that cannot go on. A sender's nonce shows that a transaction is
+    /// new for far less than a search of the whole history would cost.
+    async fn identify_closed(&self, raws: &[Bytes], reached: &mut [Reached]) {
+        let closed = raws.iter().zip(reached).filter_map(|(raw, reached)| match *reached {
+            Reached::Closed(why) => Some((raw.clone(), (reached, why))),
+            Reached::Log(Answer::Busy) => Some((raw.clone(), (reached, LOG_IS_FULL))),
+            _ => None,
+        });
+        let (raws, places): (Vec<_>, Vec<_>) = closed.unzip();
+        if raws.is_empty() {
+            return;
+        }
+        let shared = self.shared.clone();
+        let checks = self.shared.workers.run(move || Ok(check::check_all(&shared, raws))).await;
+        let mut checks = checks.unwrap_or_default().into_iter();
+        for (place, why) in places {
+            *place = match checks.next() {
+                Some(Ok(checked)) => Reached::Shed(checked.into(), why),
+                Some(Err(rejection)) => Reached::Answer(Err(rejection)),
+                None => Reached::Closed(why),
+            };
+        }
+    }
+
     async fn conclude(
         &self,
-        send: Sending<'_>,
+        send: Sending,
         reached: Reached,
         has_read: impl Future<Output = bool>,
     ) -> Result<TxHash> {
-        let appended = match reached {
+        let (checked, why) = match reached {
             Reached::Answer(answer) => return answer,
-            Reached::Closed(why) => return Box::pin(self.turn_away(send, why, has_read)).await,
-            Reached::Log(appended) => appended,
+            Reached::Log(appended) => return send.answer(appended).await,
+            Reached::Closed(_) => return Err(Error::InDoubt(send.hash)),
+            Reached::Shed(checked, why) => (checked, why),
             Reached::Suspect(checked) => {
                 let let_in = match Box::pin(self.check_afresh(&checked)).await? {
                     Continue(counted) => counted,
                     Break(known) => return known.answer(send.arrived_at),
                 };
-                let request =
-                    append::Request { tx: checked.tx, arrived_at: send.arrived_at, let_in };
-                match self.appends.submit(vec![request]).await {
-                    Ok(mut answers) => answers.remove(0),
-                    Err(Full) => return Box::pin(self.turn_away(send, CROWDED, has_read)).await,
+                let (tx, arrived_at) = (checked.tx.clone(), send.arrived_at);
+                let request = append::Request { tx, arrived_at, let_in };
+                match self.appends.submit(vec![request]).await.map(|mut it| it.remove(0)) {
+                    Ok(Answer::Busy) => (checked, LOG_IS_FULL),
+                    Ok(appended) => return send.answer(appended).await,
+                    Err(Full) => (checked, CROWDED),
                 }
             }
         };
-        match appended {
-            Answer::Accepted => Ok(send.hash),
-            Answer::Repeat(first) => Known::in_log(send.hash, first).answer(send.arrived_at),
-            Answer::Busy => {
-                Box::pin(self.turn_away(send, "the log's backlog is at its limit", has_read)).await
-            }
-            Answer::InDoubt(until) => {
-                // After this the log takes no copy, so any node's answer to a resend will be true.
-                Box::pin(tokio::time::sleep_until(until.into())).await;
-                Err(Error::InDoubt(send.hash))
-            }
-        }
+        Box::pin(self.turn_away(send, &checked, why, has_read)).await
     }
 
     /// Checks a transaction against everything accepted so far. It continues if it may be appended.
     async fn check_afresh(&self, checked: &Checked) -> Result<ControlFlow<Known, LetIn>> {
         let in_doubt = |_| Error::InDoubt(checked.tx.hash);
+        // A node that cannot read the log still knows the outcomes in its history.
+        if checked.verdict == Verdict::Old
+            && let Some(known) = checked.known(&self.shared).await?
+        {
+            return Ok(Break(known));
+        }
         let end = self.locator.read_log().await.map_err(in_doubt)?;
-        if let Some(known) = checked.known(&self.shared).map_err(in_doubt)? {
+        if let Some(known) = checked.known(&self.shared).await? {
             return Ok(Break(known));
         }
         let account = self.locator.pending_account(checked.tx.sender, end).await?;
@@ -257,37 +280,39 @@ impl Admission {
             Err(rejection) => rejection,
         };
         // A copy may have come in by another rpc node meanwhile, and be what took the nonce.
-        checked.known(&self.shared).map_err(in_doubt)?.map(Break).ok_or(rejection)
+        checked.known(&self.shared).await?.map(Break).ok_or(rejection)
     }
 
     /// Says `busy`, once it is sure that the log does not have the transaction.
     async fn turn_away(
         &self,
-        send: Sending<'_>,
+        send: Sending,
+        checked: &Checked,
         why: &'static str,
         has_read: impl Future<Output = bool>,
     ) -> Result<TxHash> {
-        let in_doubt = || Error::InDoubt(send.hash);
-        if self.shared.open.read(send.hash, |_| ()).is_none() {
-            let has_read = has_read.await;
-            let is_whole = self.shared.history_gap().is_ok();
-            match self.shared.first(send.hash) {
-                Ok(None) if !has_read => return Err(in_doubt()),
-                Ok(None) if is_whole => return Err(Error::Busy(why)),
-                _ => {}
+        if let Some(known) = checked.known(&self.shared).await? {
+            return known.answer(send.arrived_at);
+        } else if !has_read.await {
+            return Err(Error::InDoubt(send.hash));
+        }
+        checked.known(&self.shared).await?.ok_or(Error::Busy(why))?.answer(send.arrived_at)
+    }
+}
+
+impl Sending {
+    async fn answer(self, appended: Answer) -> Result<TxHash> {
+        match appended {
+            Answer::Accepted => Ok(self.hash),
+            Answer::Repeat(first) => Known::in_log(self.hash, first).answer(self.arrived_at),
+            // It may be a resend, which only `turn_away` can rule out.
+            Answer::Busy => Err(Error::InDoubt(self.hash)),
+            Answer::InDoubt(until) => {
+                // After this the log takes no copy, so any node's answer to a resend will be true.
+                Box::pin(tokio::time::sleep_until(until.into())).await;
+                Err(Error::InDoubt(self.hash))
             }
         }
-        // The record may be forged, or lie in a missing block, and it takes the sender to tell.
-        let checking = self.checking.take(1).await.map_err(|_| in_doubt())?;
-        let checked =
-            self.checks.submit(vec![send.raw.clone()]).await.map_err(|_| in_doubt())?.remove(0)?;
-        drop(checking);
-        if let Verdict::Known(known) = checked.verdict {
-            return known.answer(send.arrived_at);
-        }
-        self.locator.read_log().await.map_err(|_| in_doubt())?;
-        let known = checked.known(&self.shared).map_err(|_| in_doubt())?;
-        known.ok_or(Error::Busy(why))?.answer(send.arrived_at)
     }
 }
 

@@ -8,7 +8,9 @@ use std::{
     time::Instant,
 };
 
+use kestrel_admission::Budget;
 use kestrel_chain::Block;
+use kestrel_history::{History, HistoryError, Times};
 use kestrel_node::data_dir::DataIdentity;
 use kestrel_protocol::Params;
 use parking_lot::Mutex;
@@ -17,7 +19,8 @@ use tokio::sync::watch;
 use crate::{
     follow::progress::Progress,
     health::PipelineHealth,
-    history::{History, HistoryError, Times, writer},
+    history::writer,
+    limits::ARCHIVE_READS,
     read::{
         live_block::{BlockStage, LiveBlock},
         open::{Novelty, OpenTxs},
@@ -26,6 +29,7 @@ use crate::{
     },
     send::backoff::Backoff,
     watchers::Watchers,
+    workers::Workers,
 };
 
 pub struct Shared {
@@ -38,7 +42,9 @@ pub struct Shared {
     pub views: watch::Sender<Arc<View>>,
     pub open: OpenTxs,
     pub backoff: Backoff,
-    pub history: History,
+    pub history: Arc<History>,
+    pub workers: Workers,
+    pub archive_reads: Budget,
     pub pending: Pending,
     pub progress: Progress,
     pub watchers: Arc<Watchers>,
@@ -53,7 +59,7 @@ impl Shared {
         params: Arc<Params>,
         data: DataIdentity,
         head: Arc<Block>,
-        history: History,
+        history: Arc<History>,
         pending: Pending,
     ) -> Result<Self, HistoryError> {
         let live = LiveBlock::new(head.clone(), BlockStage::Proved, Times::default());
@@ -69,6 +75,8 @@ impl Shared {
             views: watch::Sender::new(Arc::new(View::new(live))),
             progress: Progress::new(head.manifest.end()),
             watchers: Arc::default(),
+            workers: Workers::new(),
+            archive_reads: Budget::new(ARCHIVE_READS),
             health: Mutex::default(),
             is_syncing: false.into(),
             is_disk_stuck: false.into(),

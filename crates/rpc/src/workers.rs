@@ -4,11 +4,13 @@
 use std::{sync::LazyLock, time::Duration};
 
 use kestrel_admission::{Budget, Reserve, Shape};
+use kestrel_history::Reach;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::{
     error::{Error, Result},
     limits::READ_QUEUE_TIME,
+    read::reach,
 };
 
 /// A quarter of the cores, and at least two.
@@ -74,10 +76,10 @@ async fn take_turn<T: Send + 'static>(
     .await
 }
 
-/// Runs `work` on a thread of its own at once. The caller bounds how many do.
+/// Runs `work` at once on a thread of its own, where it may read the disk. The caller bounds how many do.
 pub async fn off_thread<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    let done = tokio::task::spawn_blocking(work).await;
+    let done = tokio::task::spawn_blocking(|| reach::with(Reach::Disk, work)).await;
     done.map_err(|error| Error::Unavailable(format!("the read failed: {error}")))?
 }

@@ -209,7 +209,7 @@ impl Description {
                 public_port: public.first().copied(),
                 threads: host.threads,
                 provers_per_block: self.provers_per_block.filter(|_| role == Role::Builder),
-                archive: self.archive.clone().filter(|_| role == Role::Log),
+                archive: self.archive.clone().filter(|_| role.uses_archive()),
                 name,
                 role,
                 participant,

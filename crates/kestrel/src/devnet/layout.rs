@@ -94,7 +94,7 @@ fn nodes(settings: &Settings) -> anyhow::Result<Vec<Placement>> {
             public_tls: false,
             threads,
             provers_per_block: (role == Role::Builder).then_some(settings.provers_per_block),
-            archive: (role == Role::Log).then(|| settings.archive()),
+            archive: role.uses_archive().then(|| settings.archive()),
         }
     };
     Ok(counts

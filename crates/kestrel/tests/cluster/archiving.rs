@@ -22,7 +22,7 @@ use crate::{
     load::Load,
 };
 
-fn files_under(folder: &Path) -> Vec<PathBuf> {
+pub fn files_under(folder: &Path) -> Vec<PathBuf> {
     let paths = folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
     let files = paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] });
     let mut files: Vec<_> = files.collect();
@@ -40,7 +40,7 @@ fn segments(net: &Devnet, replica: &str) -> Vec<(u64, PathBuf)> {
     segments
 }
 
-fn flip_a_bit(path: &Path) {
+pub fn flip_a_bit(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
@@ -60,7 +60,7 @@ async fn until_dropped_everywhere(net: &Devnet) {
     }
 }
 
-async fn until_status_says(net: &Devnet, words: &str) {
+pub async fn until_status_says(net: &Devnet, words: &str) {
     eventually(words, async || net.run(&["status"]).await.stdout.contains(words).then_some(()))
         .await;
 }
@@ -70,7 +70,7 @@ async fn until_logged(net: &Devnet, replicas: &[&str], words: &str) {
     eventually(words, async || replicas.iter().any(has).then_some(())).await;
 }
 
-async fn wipe(net: &mut Devnet, name: &str) {
+pub async fn wipe(net: &mut Devnet, name: &str) {
     net.kill(name).await;
     fs::remove_dir_all(&net.node(name).data_dir).unwrap();
     net.restart(name);
@@ -243,6 +243,6 @@ async fn init_gives_the_archive_to_the_log_replicas_and_takes_no_relative_folder
     let wanted = Settings { url: url.parse().unwrap(), retain: "12h".parse().unwrap() };
     for node in hosts.init(&[("only", &with(url))]).await.nodes {
         let archive = Config::read(&node.config).unwrap().archive;
-        assert_eq!(archive, (node.role == Role::Log).then(|| wanted.clone()));
+        assert_eq!(archive, node.role.uses_archive().then(|| wanted.clone()));
     }
 }

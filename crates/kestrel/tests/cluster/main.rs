@@ -24,6 +24,7 @@ mod load;
 mod losing_disks;
 mod losing_history;
 mod mistakes;
+mod old_history;
 mod operating;
 mod outlasting;
 mod piping;

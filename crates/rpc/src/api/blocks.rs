@@ -67,9 +67,12 @@ async fn block(api: Arc<Api>, params: Params, naming: Naming) -> Result<Json> {
     if is_head && !is_full {
         // Wallets read this before every send, for its base fee.
         let shared = api.shared.clone();
-        return api.head_block.get(head, move || read_block(&shared, head.into(), false)).await;
+        // The block from which a node started is not in memory, and may be only in the archive.
+        if head > shared.started_from {
+            return api.head_block.get(head, move || read_block(&shared, head.into(), false)).await;
+        }
     }
-    api.work(move |shared| read_block(shared, id, is_full)).await
+    api.work(move |shared: &Shared| read_block(shared, id, is_full)).await
 }
 
 fn read_block(shared: &Shared, id: BlockId, is_full: bool) -> Result<Option<Json>> {
@@ -87,22 +90,28 @@ fn read_block(shared: &Shared, id: BlockId, is_full: bool) -> Result<Option<Json
 }
 
 async fn count(api: Arc<Api>, params: Params, naming: Naming) -> Result<Option<U64>> {
-    let block = api.shared.block(&api.shared.view(), naming(&mut Args::new(&params))?)?;
-    Ok(block.map(|block| U64::from(block.summary.included)))
+    let id = naming(&mut Args::new(&params))?;
+    let count = move |shared: &Shared| {
+        Ok(shared.block(&shared.view(), id)?.map(|block| U64::from(block.summary.included)))
+    };
+    api.shared.read(count).await
 }
 
 async fn at(api: Arc<Api>, params: Params, naming: Naming) -> Result<Option<Transaction>> {
     let mut args = Args::new(&params);
     let id = naming(&mut args)?;
     let Index(index) = args.required("transactionIndex")?;
-    let block = api.shared.block(&api.shared.view(), id)?;
-    let block = block.filter(|block| index < block.summary.included as usize);
-    block.map(|block| placed(&block, index as u32, &block.outcome(index as u32)?)).transpose()
+    let read = move |shared: &Shared| {
+        let block = shared.block(&shared.view(), id)?;
+        let block = block.filter(|block| index < block.summary.included as usize);
+        block.map(|block| placed(&block, index as u32, &block.outcome(index as u32)?)).transpose()
+    };
+    api.shared.read(read).await
 }
 
 async fn block_receipts(api: Arc<Api>, params: Params) -> Result<Json> {
     let id: BlockId = Args::new(&params).required("block")?;
-    api.work(move |shared| {
+    api.work(move |shared: &Shared| {
         let block = shared.block(&shared.view(), id)?.filter(|_| !id.is_pending());
         let capacity = ReplyCapacity::new(RECEIPTS_ADVICE);
         let receipts = |block: BlockReader| {
@@ -117,24 +126,24 @@ async fn block_receipts(api: Arc<Api>, params: Params) -> Result<Json> {
 
 async fn transaction(api: Arc<Api>, params: Params) -> Result<Option<Transaction>> {
     let hash: TxHash = Args::new(&params).required("transactionHash")?;
-    let found = api.locator.find_tx(hash, true).await?;
-    let rendered = found.map(|found| match found {
+    let render = |found: FoundTx| match found {
         FoundTx::Open(open) => render::transaction(&open.tx.raw, open.tx.sender, None),
         FoundTx::Final(block, index) => match block.outcome(index)? {
             // A refused transaction never ran. Given a block, `cast run` would replay it there.
             it if it.ending.executed().is_none() => render::transaction(&it.raw, it.sender, None),
             outcome => placed(&block, index, &outcome),
         },
-    });
-    rendered.transpose()
+    };
+    api.locator.find_tx(hash, true, render).await
 }
 
 async fn receipt(api: Arc<Api>, params: Params) -> Result<Option<ReceiptReply>> {
     let hash: TxHash = Args::new(&params).required("transactionHash")?;
-    match api.locator.find_tx(hash, false).await? {
-        Some(FoundTx::Final(block, index)) => {
+    let render = |found: FoundTx| match found {
+        FoundTx::Final(block, index) => {
             render::receipt(&block.outcome(index)?, (block.header(), index)).map(Some)
         }
-        _ => Ok(None),
-    }
+        FoundTx::Open(_) => Ok(None),
+    };
+    Ok(api.locator.find_tx(hash, false, render).await?.flatten())
 }

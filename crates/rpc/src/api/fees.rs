@@ -55,7 +55,7 @@ async fn fee_history(api: Arc<Api>, params: Params) -> Result<Json> {
         let problem = format!("give at most {FEE_HISTORY_PERCENTILES} rising values from 0 to 100");
         return Err(Error::param("rewardPercentiles", problem));
     }
-    api.work(move |shared| {
+    api.work(move |shared: &Shared| {
         let view = shared.view();
         let (is_by_number, newest) = (newest.is_number(), number_of(&view, newest));
         if newest > view.head_number() {
@@ -81,7 +81,7 @@ async fn fee_history(api: Arc<Api>, params: Params) -> Result<Json> {
             base_fee_per_gas: (oldest..=newest + 1).map(base_fee).collect::<Result<_>>()?,
             base_fee_per_blob_gas: vec![1; blocks + 1],
             blob_gas_used_ratio: vec![0.0; blocks],
-            reward: percentiles.map(|list| vec![vec![reward; list.len()]; blocks]),
+            reward: percentiles.as_ref().map(|list| vec![vec![reward; list.len()]; blocks]),
             gas_used_ratio,
         })
     })

@@ -41,7 +41,7 @@ pub fn register(methods: &mut Methods) {
     });
     methods.add("eth_getFilterLogs", |api, params| async move {
         let cursor = api.filters.get(&params)?;
-        api.work(move |shared| match &*cursor.lock() {
+        api.work(move |shared: &Shared| match &*cursor.lock() {
             Cursor::Logs { filter, .. } => logs::search_all(shared, filter),
             _ => Err(Error::param("filterId", "it is not a log filter")),
         })
@@ -131,7 +131,7 @@ async fn new_log_filter(api: Arc<Api>, params: Params) -> Result<U128> {
 async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
     let cursor = api.filters.get(&params)?;
     api.head_check.wait().await;
-    api.work(move |shared| cursor.lock().advance(shared)).await
+    api.work(move |shared: &Shared| cursor.lock().advance(shared)).await
 }
 
 impl Cursor {

@@ -33,11 +33,12 @@ async fn transaction_statuses(
 
 async fn block_status(api: Arc<Api>, params: Params) -> Result<Option<Value>> {
     let hash = Args::new(&params).required("blockHash")?;
-    let mut status = known_block_status(&api.shared, hash)?;
+    let known = move |shared: &Shared| known_block_status(shared, hash);
+    let mut status = api.shared.read(known).await?;
     if status.is_none() {
         // The client may have heard of the block from a node that is a moment ahead.
         api.locator.catch_up().await?;
-        status = known_block_status(&api.shared, hash)?;
+        status = api.shared.read(known).await?;
     }
     Ok(status.map(|status| json!({ "status": status })))
 }

@@ -23,7 +23,7 @@ pub fn register(methods: &mut Methods) {
 
 async fn get_logs(api: Arc<Api>, params: Params) -> Result<Json> {
     let filter = bounded(Args::new(&params).required("filter")?)?;
-    api.work(move |shared| search_all(shared, &filter)).await
+    api.work(move |shared: &Shared| search_all(shared, &filter)).await
 }
 
 /// The lengths of a filter's lists.

@@ -9,13 +9,13 @@ use alloy_consensus::{
 use alloy_eips::{Decodable2718, eip4895::Withdrawals};
 use alloy_primitives::{Address, U256, logs_bloom};
 use alloy_rpc_types_eth::{Block, BlockTransactions, Header, Log, Transaction, TransactionReceipt};
+use kestrel_history::Summary;
 use kestrel_protocol::{BlockHeader, Reason, result::Outcome};
 use serde::Serialize;
 
 use super::{Json, json};
 use crate::{
     error::{Error, Result},
-    history::Summary,
     status::{Cause, DeniedLeg},
 };
 

@@ -25,7 +25,11 @@ pub fn register(methods: &mut Methods) {
 }
 
 /// A block whose state this node still has. `pending` gives the tip.
-fn block_with_state(shared: &Shared, id: BlockId) -> Result<Arc<Block>> {
+async fn block_with_state(shared: &Arc<Shared>, id: BlockId) -> Result<Arc<Block>> {
+    shared.read(move |shared: &Shared| recent_block(shared, id)).await
+}
+
+fn recent_block(shared: &Shared, id: BlockId) -> Result<Arc<Block>> {
     let view = shared.view();
     if id.is_pending() {
         return Ok(view.tip().block.clone());
@@ -54,7 +58,7 @@ impl Api {
         if id.is_pending() {
             let end = self.locator.catch_up().await?;
             let (asked_at, now_ms) = (Instant::now(), shared.progress.unix_ms());
-            let reading = self.workers.run(move || {
+            let reading = self.shared.workers.run(move || {
                 let copy = shared.pending.snapshot(asked_at, now_ms, end)?;
                 Ok((read(&shared, &*copy.state), copy.is_partial))
             });
@@ -64,8 +68,8 @@ impl Api {
             }
             return result;
         }
-        let block = block_with_state(&shared, id)?;
-        self.workers.run(move || read(&shared, &*block)).await
+        let block = block_with_state(&shared, id).await?;
+        self.shared.workers.run(move || read(&shared, &*block)).await
     }
 
     /// A pending nonce that is too low would have the wallet sign a nonce that is taken, so this
@@ -78,7 +82,7 @@ impl Api {
             let end = self.locator.log_end().await?;
             return self.locator.pending_account(address, end).await;
         }
-        let account = block_with_state(&self.shared, id)?.account(address);
+        let account = block_with_state(&self.shared, id).await?.account(address);
         Ok(PendingAccount { account, ..PendingAccount::default() })
     }
 }
@@ -117,8 +121,8 @@ async fn proof(api: Arc<Api>, params: Params) -> Result<Json> {
     if keys.len() > PROOF_SLOTS {
         return Err(Error::Limit(format!("storageKeys may list {PROOF_SLOTS} slots")));
     }
-    let block = block_with_state(&api.shared, args.optional("block")?.unwrap_or_default())?;
-    api.work(move |_| {
+    let block = block_with_state(&api.shared, args.optional("block")?.unwrap_or_default()).await?;
+    api.work(move |_: &Shared| {
         let account = block.state.account(&address).unwrap_or_default();
         let storage = block.state.storage_of(&address);
         let prove = |key: JsonStorageKey| {
@@ -132,7 +136,7 @@ async fn proof(api: Arc<Api>, params: Params) -> Result<Json> {
             nonce: account.nonce,
             storage_hash: account.storage_root,
             account_proof: block.state.account_proof(&address),
-            storage_proof: keys.into_iter().map(prove).collect(),
+            storage_proof: keys.iter().copied().map(prove).collect(),
         })
     })
     .await

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use alloy_consensus::Transaction;
 use alloy_primitives::{Address, B256, Bytes, U64};
 use futures::executor::block_on;
+use kestrel_history::Times;
 use kestrel_protocol::{Leg, LegKind, TxHash, result::Ending, tx::decode};
 use serde_json::{Value, json};
 
 use super::{Api, Args, Json, Methods, Params, json};
 use crate::{
     error::{Error, Result},
-    history::Times,
     page::Timestamps,
     read::{
         legs::{LegId, has_leg, legs_of},
@@ -67,17 +67,25 @@ async fn withdrawal_status(api: Arc<Api>, params: Params) -> Result<Option<Value
 impl Api {
     async fn story_of_transaction(&self, hash: TxHash) -> Result<Option<Story>> {
         let Some(status) = self.locator.status(hash).await? else { return Ok(None) };
-        let shared = self.shared.clone();
-        self.workers.run(move || Story::read(&shared, hash, status)).await.map(Some)
+        self.shared.work(move |shared: &Shared| Story::read(shared, hash, status)).await.map(Some)
     }
 
     async fn story_of_leg(&self, id: LegId) -> Result<Option<Story>> {
-        if let Some(hash) = self.shared.settler_of(id)? {
+        // This needs neither the log nor the archive, and whatever it misses is looked for below.
+        let shared = self.shared.clone();
+        if let Ok(Some(hash)) = self.shared.workers.run(move || shared.settler_of(id)).await {
             return self.story_of_transaction(hash).await;
         }
-        let (end, shared) = (self.locator.read_log().await?, self.shared.clone());
+        let end = match self.locator.read_log().await {
+            Ok(end) => end,
+            Err(unread) => {
+                let settler =
+                    self.shared.work(move |shared: &Shared| shared.settler_of(id)).await?;
+                return self.story_of_transaction(settler.ok_or(unread)?).await;
+            }
+        };
         // On a worker, so that few of these searches reach the driver at once.
-        let search = self.workers.run(move || {
+        let search = self.shared.work(move |shared: &Shared| {
             let pending = block_on(shared.pending.maker_of(id, end))?;
             Ok((shared.transaction_of_leg(id, pending.as_ref().map(|(hash, _)| *hash))?, pending))
         });

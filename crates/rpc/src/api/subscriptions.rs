@@ -1,6 +1,6 @@
 //! `eth_subscribe` and `kestrel_subscribe`.
 //!
-//! A subscription to blocks is a cursor over the archive, so it has no queue and leaves no gap.
+//! A subscription to blocks is a cursor over the history, so it has no queue and leaves no gap.
 //! One that cannot go on ends with a notification that carries `error`, or for Ethereum's clients,
 //! which know no such thing, by closing its socket.
 
@@ -13,6 +13,7 @@ use std::sync::Arc;
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::Filter;
 use kestrel_admission::jsonrpc::{self, Push, Sink, SubscriptionNames};
+use kestrel_history::Summary;
 use serde::Deserialize;
 
 use super::{Api, Args, Json, Methods, Params, json, logs, render};
@@ -120,8 +121,7 @@ async fn push(api: &Api, subscription: Subscription, sink: &Sink) -> Result<()> 
         Subscription::Heads { from } => {
             for number in from..u64::MAX {
                 finalized(shared, number).await;
-                let summary = shared.finalized(&shared.view(), number)?.summary;
-                sink.send(json(&render::header(&summary))?).await;
+                sink.send(json(&render::header(&summary(shared, number).await?))?).await;
             }
             Ok(())
         }
@@ -149,6 +149,10 @@ async fn push(api: &Api, subscription: Subscription, sink: &Sink) -> Result<()> 
         },
         Subscription::Statuses(watch) => statuses::push(api, watch, sink).await,
     }
+}
+
+async fn summary(shared: &Arc<Shared>, number: u64) -> Result<Summary> {
+    shared.read(move |shared: &Shared| Ok(shared.finalized(&shared.view(), number)?.summary)).await
 }
 
 async fn finalized(shared: &Shared, number: u64) {

@@ -7,14 +7,15 @@ use std::{sync::Arc, time::Instant};
 
 use kestrel_chain::{Decoded, Tx};
 use kestrel_follower::LogInput;
+use kestrel_history::Reach;
 use kestrel_protocol::{NodeTag, Position};
 use tokio::sync::mpsc;
 
 use crate::{
-    history::HistoryError,
     read::{
         first::{accounts_in, may_have_ended},
         open::{Novelty, weight},
+        reach,
     },
     shared::Shared,
     status::Status,
@@ -32,31 +33,37 @@ pub struct Arrivals {
     origin: NodeTag,
     from_log: mpsc::Receiver<LogInput>,
     to_driver: mpsc::Sender<LogInput>,
+    doubts: mpsc::Sender<Arc<Tx>>,
 }
 
 impl Arrivals {
     /// Puts itself in front of whoever reads `log`.
-    pub fn before(log: &mut mpsc::Receiver<LogInput>, shared: Arc<Shared>, name: &str) -> Self {
+    pub fn before(
+        log: &mut mpsc::Receiver<LogInput>,
+        shared: Arc<Shared>,
+        name: &str,
+        doubts: mpsc::Sender<Arc<Tx>>,
+    ) -> Self {
         let (to_driver, noted) = mpsc::channel(QUEUED_INPUTS);
         let from_log = std::mem::replace(log, noted);
-        Self { shared, origin: NodeTag::of(name), from_log, to_driver }
+        Self { shared, origin: NodeTag::of(name), from_log, to_driver, doubts }
     }
 
     /// Runs until the driver stops.
-    pub async fn run(mut self) -> Result<(), HistoryError> {
+    pub async fn run(mut self) {
         let mut held: Option<LogInput> = None;
         loop {
             let has_room = held.as_ref().is_none_or(|held| held.records.len() < HELD_RECORDS);
             let input = tokio::select! {
                 biased;
-                () = self.to_driver.closed() => return Ok(()),
+                () = self.to_driver.closed() => return,
                 Ok(permit) = self.to_driver.reserve(), if held.is_some() => {
                     permit.send(held.take().expect("an input is held"));
                     continue;
                 }
                 Some(input) = self.from_log.recv(), if has_room => input,
             };
-            self.note(&input)?;
+            self.note(&input);
             match &mut held {
                 None => held = Some(input),
                 Some(held) => {
@@ -67,7 +74,7 @@ impl Arrivals {
         }
     }
 
-    fn note(&self, input: &LogInput) -> Result<(), HistoryError> {
+    fn note(&self, input: &LogInput) {
         let (shared, now, mut new) = (&self.shared, Instant::now(), Vec::new());
         let (txs, head) =
             (input.records.iter().filter_map(Decoded::tx), shared.view().head().clone());
@@ -86,7 +93,7 @@ impl Arrivals {
             };
             let is_own = origin == self.origin;
             let novelty = match may_have_ended {
-                true => self.novelty_in_history(tx)?,
+                true => self.novelty_in_history(tx),
                 false => Some(if is_own { Novelty::Certain } else { Novelty::Presumed }),
             };
             let Some(novelty) = novelty else {
@@ -94,13 +101,15 @@ impl Arrivals {
                 continue;
             };
             shared.open.accept(tx, novelty, now);
-            new.extend((novelty != Novelty::Doubted).then_some(tx));
+            match novelty {
+                Novelty::Doubted => drop(self.doubts.try_send(tx.clone())),
+                _ => new.push(tx),
+            }
         }
         shared.progress.set_read(Position(input.first.0 + input.records.len() as u64));
         let status = Status::Accepted.reported(shared.harrowgate_reachable());
 
         shared.watchers.publish(status.stage(), new.into_iter().map(|tx| Change::new(tx, status)));
-        Ok(())
     }
 
     /// Whether an open entry already stands for this hash. Two records that share a hash and differ
@@ -110,9 +119,13 @@ impl Arrivals {
         open.is_some_and(|open| open.is_copy_of(tx.sender, &tx.raw) || open.tx.is_authentic())
     }
 
-    /// `None` if its hash has an outcome.
-    fn novelty_in_history(&self, tx: &Tx) -> Result<Option<Novelty>, HistoryError> {
-        let novelty = self.shared.history_gap().map_or(Novelty::Doubted, |()| Novelty::Certain);
-        Ok(self.shared.history.place_of(tx.hash)?.is_none().then_some(novelty))
+    /// `None` if its hash has an outcome on this node's disk.
+    fn novelty_in_history(&self, tx: &Tx) -> Option<Novelty> {
+        let gap = self.shared.history_gap();
+        match (reach::with(Reach::Disk, || self.shared.stored(tx.hash)), gap) {
+            (Ok(Some(_)), _) => None,
+            (Ok(None), Ok(())) => Some(Novelty::Certain),
+            _ => Some(Novelty::Doubted),
+        }
     }
 }

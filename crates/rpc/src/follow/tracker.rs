@@ -8,12 +8,12 @@ use std::{
 };
 
 use kestrel_chain::{Block, Event, Refusal, Tx};
+use kestrel_history::Times;
 use kestrel_protocol::BlockHash;
 
 use crate::{
     follow::turn::{Proposed, Turn},
     health::Reading,
-    history::Times,
     read::{
         live_block::{BlockStage, LiveBlock},
         open::{Novelty, OpenTx},

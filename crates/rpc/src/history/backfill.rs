@@ -9,7 +9,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kestrel_follower::{Replay, load_genesis};
+use kestrel_follower::{Replay, archived_state, load_genesis};
+use kestrel_history::{HistoryError, Reach, Times};
 use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_node::Node;
 use kestrel_protocol::{
@@ -18,12 +19,11 @@ use kestrel_protocol::{
     ledger::FollowLedger,
     result::{BlockResult, Outcome},
 };
+use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
-use tokio::task::spawn_blocking;
 
 use super::{
-    HistoryError, Times,
-    store::CHUNK,
+    recall::recall,
     verify::{Forgery, verify},
     writer::store,
 };
@@ -33,13 +33,17 @@ use crate::{
     shared::Shared,
 };
 
-/// A page ends with the chunk that takes it past this size.
+/// Outcomes are read this many at a time.
+const CHUNK: u32 = 128;
+/// A page ends with the outcome that takes it past this size.
 const PAGE_BYTES: usize = 1 << 20;
 const FETCH_TIME: Duration = Duration::from_secs(10);
 /// The pause after a round in which no peer had the next block.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// After this many such rounds the node derives the blocks itself.
 const ROUNDS: u32 = 5;
+/// Past this many blocks that are stored already, the feed of commits is opened anew.
+const LONGEST_SKIP: u64 = 1_024;
 
 /// Asks for a finalized block's result, with its outcomes from index `first` on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,21 +65,29 @@ pub fn serve(net: &Net, shared: Arc<Shared>) {
         let shared = shared.clone();
         async move {
             let unavailable = |error: &dyn ToString| CallError::Unavailable(error.to_string());
-            let page = spawn_blocking(move || read_page(&shared, &request)).await;
+            let page = shared
+                .history
+                .clone()
+                .on_archive_thread(move || read_page(&shared, &request))
+                .await;
             page.map_err(|error| unavailable(&error))?.map_err(|error| unavailable(&error))
         }
     });
 }
 
 fn read_page(shared: &Shared, request: &FetchBlock) -> Result<Page> {
-    let summary = shared.history.summary(request.number)?;
+    let block = shared.history.block(request.number, Reach::Archive)?;
+    let summary = block.summary.clone();
     let (mut outcomes, mut bytes, mut next) = (Vec::new(), 0, request.first);
     while next < summary.outcomes() && bytes < PAGE_BYTES {
-        let end = summary.outcomes().min(next + CHUNK);
-        let chunk = shared.history.outcomes(request.number, next..end)?;
-        bytes += size_of_outcomes(&chunk).map_err(HistoryError::from)?;
-        outcomes.extend(chunk);
-        next = end;
+        let end = summary.outcomes().min((next / CHUNK + 1) * CHUNK);
+        for outcome in shared.history.outcomes(&block, next..end, Reach::Archive)? {
+            if bytes < PAGE_BYTES {
+                bytes += serialized_size(&outcome).map_err(HistoryError::from)?;
+                outcomes.push(outcome);
+                next += 1;
+            }
+        }
     }
     let is_last = next >= summary.outcomes();
     let (header, payout) = (summary.header, summary.payout);
@@ -83,11 +95,16 @@ fn read_page(shared: &Shared, request: &FetchBlock) -> Result<Page> {
 }
 
 fn size_of_outcomes(outcomes: &[Outcome]) -> postcard::Result<usize> {
-    outcomes.iter().map(postcard::experimental::serialized_size).sum()
+    outcomes.iter().map(serialized_size).sum()
 }
 
 /// Returns once the history has every block up to the one that this node started from.
 pub async fn fill(node: &Node, shared: &Arc<Shared>) -> anyhow::Result<()> {
+    let recalling = recall(node, &shared.history).await;
+    tokio::try_join!(recalling, fill_gap(node, shared)).map(drop)
+}
+
+async fn fill_gap(node: &Node, shared: &Arc<Shared>) -> anyhow::Result<()> {
     while shared.history_gap().is_err() {
         let number = shared.history.complete_below();
         let derive_to = match number {
@@ -115,9 +132,12 @@ async fn fetch_from(node: &Node, shared: &Arc<Shared>, first: u64) -> anyhow::Re
     loop {
         let update = feed.next().await.update;
         for commit in update.commits {
-            if shared.history_gap().is_ok() {
+            // The catalog from the archive can close most of the gap at once.
+            if shared.history_gap().is_ok()
+                || shared.history.complete_below() > commit.header.number + LONGEST_SKIP
+            {
                 return Ok(None);
-            } else if commit.header.number < shared.history.complete_below() {
+            } else if shared.history.contains(commit.header.number) {
                 continue;
             } else if commit.manifest.v2().is_none() {
                 return Ok(Some(update.heartbeat.first_v2_block.map_or(u64::MAX, |it| it - 1)));
@@ -168,7 +188,7 @@ async fn take_from(
     let stored = blocking(move || {
         let result = fetched?;
         let summary = verify(&result, &commit)?;
-        Ok::<_, Forgery>(shared.history.put(&summary, result.outcomes.into_iter()))
+        Ok::<_, Forgery>(shared.history.put(&summary, result.outcomes.into_iter(), None))
     });
     match stored.await {
         Ok(stored) => stored.map(|()| true),
@@ -203,20 +223,26 @@ async fn fetch(
     }
 }
 
-/// Derives and stores blocks from genesis up to `last`, or until the history has no gap. It holds a
-/// second copy of the state while it runs.
+/// Derives and stores blocks up to `last`, or until the history has no gap. It starts from the last
+/// archived state before the gap, or else from genesis, and holds a second copy of the state.
 async fn derive(node: &Node, shared: &Arc<Shared>, last: u64) -> anyhow::Result<()> {
+    let store = async |block| {
+        let (live, node) =
+            (LiveBlock::new(block, BlockStage::Proved, Times::default()), shared.clone());
+        blocking(move || store(&node.history, &live)).await
+    };
+    let archived = match shared.history.complete_below().checked_sub(1) {
+        Some(stored @ 1..) => archived_state(&node.net, &shared.params, stored).await,
+        _ => None,
+    };
     let (genesis, folder) = (node.genesis.clone(), node.genesis_dir.clone());
-    let mut block = Arc::new(blocking(move || load_genesis(&genesis, &folder)).await?);
-    let mut replay = Replay::new(&node.net, block.clone());
-    loop {
-        let (number, node) = (block.header.number, shared.clone());
-        let live = LiveBlock::new(block, BlockStage::Proved, Times::default());
-        blocking(move || store(&node.history, &live)).await?;
+    let start = move || archived.map_or_else(|| load_genesis(&genesis, &folder), Ok);
+    let mut replay = Replay::new(&node.net, Arc::new(blocking(start).await?));
+    // Any start but genesis is stored already.
+    store(replay.head().clone()).await?;
+    while replay.head().header.number < last && shared.history_gap().is_err() {
+        store(replay.next().await?.block).await?;
         report_missing(shared);
-        if number >= last || shared.history_gap().is_ok() {
-            return Ok(());
-        }
-        block = replay.next().await?.block;
     }
+    Ok(())
 }

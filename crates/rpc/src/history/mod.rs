@@ -1,10 +1,51 @@
-//! The results of finalized blocks on disk, with indexes by transaction hash and by leg ID.
+//! Fills the node's [history](kestrel_history): with the blocks that it executes, and with those
+//! that it has missed.
 
 pub mod backfill;
-mod store;
-mod summary;
+mod recall;
 mod verify;
 pub mod writer;
 
-pub use store::{History, HistoryError, Place};
-pub use summary::{Summary, Times, rlp_length};
+use std::sync::Arc;
+
+use anyhow::Context;
+use kestrel_archive::Archive;
+use kestrel_history::{History, Key, Setup, Upkeep};
+use kestrel_net::blocking;
+use kestrel_node::{Health, Node};
+use kestrel_protocol::{Leg, result::Outcome};
+
+use crate::{follow::driver::TICK, read::legs::legs_of};
+
+/// Opens the history, and starts its work in the background.
+pub async fn open(node: &Node) -> anyhow::Result<(Arc<History>, Upkeep)> {
+    let (chain, chain_id) = (node.genesis.hash, node.genesis.params.chain_id);
+    let (folder, settings) = (node.data_dir.join("history"), node.archive.as_ref());
+    let archive = settings.map(|it| Archive::open(&it.url, &format!("{chain}/history")));
+    let in_folder = format!("cannot use {}", folder.display());
+    let setup = Setup {
+        folder,
+        chain,
+        node: node.name.clone(),
+        secret: node.own_secret,
+        archive: archive.transpose()?,
+        window: settings.map(|it| it.retain).unwrap_or_default().0,
+        more_keys: Box::new(move |outcome| leg_keys(chain_id, outcome)),
+    };
+    let history = Arc::new(blocking(move || History::open(setup)).await.context(in_folder)?);
+    Ok((history.clone(), Upkeep::start(history)?))
+}
+
+fn leg_keys(chain_id: u64, outcome: &Outcome) -> Vec<Key> {
+    let is_settled = outcome.ending.executed().is_some_and(|ran| ran.success);
+    let key = if is_settled { Key::settled } else { Key::asked };
+    legs_of(chain_id, outcome).iter().map(|Leg { kind, id, .. }| key(*kind, *id)).collect()
+}
+
+/// Keeps `kestrel status` told of what is wrong with the history or the archive.
+pub async fn report(upkeep: &Upkeep, health: &Health) -> anyhow::Result<()> {
+    loop {
+        health.set("archiveProblem", upkeep.problem());
+        tokio::time::sleep(10 * TICK).await;
+    }
+}

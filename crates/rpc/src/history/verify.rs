@@ -2,17 +2,16 @@
 
 use alloy_consensus::{Receipt, RlpEncodableReceipt, proofs::calculate_withdrawals_root};
 use alloy_eips::eip4895::Withdrawal;
-use alloy_primitives::{Address, keccak256, logs_bloom};
+use alloy_primitives::{keccak256, logs_bloom};
+use kestrel_history::{Summary, Times, rlp_length};
 use kestrel_protocol::{
     Proposal,
     result::{BlockResult, Executed, Outcome, refusals_root},
-    tx::decode,
 };
 use kestrel_state::ordered_root;
 use rayon::prelude::*;
 
-use super::{Summary, Times, rlp_length};
-use crate::workers::spread;
+use crate::{read::first::signers, workers::spread};
 
 /// Senders are recovered this many at a time.
 const SIGNATURES: usize = 256;
@@ -94,15 +93,8 @@ fn are_numbered(included: &[(&Outcome, &Executed)]) -> bool {
 }
 
 fn are_signed(included: &[(&Outcome, &Executed)]) -> bool {
-    let signed = included.iter().map(|(tx, _)| {
-        decode(&tx.raw).ok().map(|envelope| (*envelope.signature(), envelope.signature_hash()))
-    });
-    signed.collect::<Option<Vec<_>>>().is_some_and(|signed| {
-        let mut keys = kestrel_crypto::recover_keys(&signed).into_iter().zip(included);
-        keys.all(|(key, (tx, _))| {
-            key.map(|key| Address::from_word(keccak256(key))) == Some(tx.sender)
-        })
-    })
+    let signers = signers(included.iter().map(|(tx, _)| &tx.raw));
+    signers.into_iter().eq(included.iter().map(|(tx, _)| Some(tx.sender)))
 }
 
 #[cfg(test)]

@@ -10,8 +10,8 @@ use std::{
 };
 
 use kestrel_follower::Checkpoints;
+use kestrel_history::{History, HistoryError};
 
-use super::{History, HistoryError};
 use crate::{
     read::{live_block::LiveBlock, open::weight},
     shared::Shared,
@@ -85,10 +85,11 @@ impl Writing {
 
 /// Stores a block, unless an earlier run did. Returns whether it was new.
 pub fn store(history: &History, live: &LiveBlock) -> Result<bool, HistoryError> {
-    let is_new = !history.contains(live.id().number)?;
+    let is_new = !history.contains(live.id().number);
     if is_new {
         let summary = live.summary();
-        history.put(&summary, (0..summary.outcomes()).map(|index| live.outcome(index)))?;
+        let outcomes = (0..summary.outcomes()).map(|index| live.outcome(index));
+        history.put(&summary, outcomes, Some(&live.block.state_diff()))?;
     }
     Ok(is_new)
 }

@@ -6,13 +6,13 @@ use std::{
     sync::Arc,
 };
 
+use kestrel_history::Times;
 use kestrel_protocol::{BlockHash, TxHash};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::{
-    history::Times,
     read::{
         live_block::{BlockStage, LiveBlock},
         view::View,

@@ -4,13 +4,14 @@
 //! the first outcome counts, and everything that a client is told about a hash starts here.
 
 use alloy_consensus::Transaction;
-use alloy_primitives::Address;
+use alloy_primitives::{Address, Bytes, keccak256};
 use kestrel_chain::{AccountView, Block, PriceFloor, StateView, Tx};
-use kestrel_protocol::{Reason, TxHash, result::Outcome};
+use kestrel_crypto::recover_keys;
+use kestrel_history::{Key, Match, Place};
+use kestrel_protocol::{Reason, TxHash, result::Outcome, tx::decode};
 
 use crate::{
     error::Result,
-    history::Place,
     read::open::{Novelty, OpenTx},
     shared::Shared,
     status::Status,
@@ -27,6 +28,18 @@ pub fn accounts_in(block: &Block, addresses: impl Iterator<Item = Address>) -> V
     let view = |(nonce, balance, code_hash)| AccountView { nonce, balance, code_hash };
     let found = block.state.wallets(&Vec::from_iter(addresses));
     found.into_iter().map(|found| found.map_or_else(AccountView::default, view)).collect()
+}
+
+/// Who signed each transaction, if it decodes and anybody did. Together they cost much less.
+pub fn signers<'a>(raws: impl Iterator<Item = &'a Bytes>) -> Vec<Option<Address>> {
+    let signed = |raw: &Bytes| decode(raw).ok().map(|it| (*it.signature(), it.signature_hash()));
+    let signed: Vec<_> = raws.map(signed).collect();
+    if signed.is_empty() {
+        return Vec::new();
+    }
+    let mut keys = recover_keys(&Vec::from_iter(signed.iter().flatten().copied())).into_iter();
+    let mut next_signer = || Some(Address::from_word(keccak256(keys.next()??)));
+    signed.iter().map(|signed| signed.and_then(|_| next_signer())).collect()
 }
 
 /// Whether some block up to `block` can have ended a true copy of `tx`. Any outcome spends the
@@ -63,28 +76,48 @@ impl Shared {
     }
 
     /// Finds a hash among what this node has read. It fails if what it finds may repeat an outcome
-    /// in a block that the node lacks. `None` proves nothing while the history has a gap.
+    /// in a block that it cannot read. `None` proves nothing while the history has a gap.
     pub fn first(&self, hash: TxHash) -> Result<Option<First>> {
         let gap = self.history_gap();
+        self.authenticate([hash].into_iter());
         let open = match self.open.read(hash, Clone::clone) {
             Some(open) if open.novelty == Novelty::Certain => return Ok(Some(First::Open(open))),
             open => open,
         };
-        if let Some(place) = self.history.place_of(hash)? {
-            if let Err(gap) = gap
-                && may_be_repeat(&self.history.outcome(place)?)
-            {
-                return Err(gap);
-            }
+        if let Some((place, may_be_repeat)) = self.stored(hash)? {
+            gap.or_else(|gap| if may_be_repeat { Err(gap) } else { Ok(()) })?;
             return Ok(Some(First::Stored(place)));
         }
         let Some(open) = open else { return Ok(None) };
-        match gap {
-            Err(gap) if open.novelty == Novelty::Doubted => return Err(gap),
-            Err(_) => {}
-            Ok(()) => _ = self.open.edit(&open.tx, |entry| entry.novelty = Novelty::Certain),
+        if open.novelty == Novelty::Doubted {
+            gap?;
+            self.open.mark_certain(&open.tx);
         }
         Ok(Some(First::Open(open)))
+    }
+
+    /// A hash's earliest outcome in the history, and whether a later copy could have ended so.
+    pub fn stored(&self, hash: TxHash) -> Result<Option<(Place, bool)>> {
+        self.find_outcome(Key::tx(hash), |place, outcome| match outcome.hash == hash {
+            false => Match::No,
+            true if may_be_repeat(outcome) => Match::Yes((place, true)),
+            true => Match::Best((place, false)),
+        })
+    }
+
+    /// Checks the senders of the open records among these that are only presumed new, which makes
+    /// the true ones certain without a look at the history. Returns the forged ones.
+    pub fn authenticate(&self, hashes: impl Iterator<Item = TxHash>) -> Vec<TxHash> {
+        let presumed = |open: &OpenTx| (open.novelty == Novelty::Presumed).then(|| open.tx.clone());
+        let txs: Vec<_> = hashes.filter_map(|hash| self.open.read(hash, presumed)?).collect();
+        let mut forged = Vec::new();
+        for (tx, signer) in txs.iter().zip(signers(txs.iter().map(|tx| &tx.raw))) {
+            match signer == Some(tx.sender) && keccak256(&tx.raw) == tx.hash {
+                true => self.open.mark_certain(tx),
+                false => forged.push(tx.hash),
+            }
+        }
+        forged
     }
 
     /// Whether the outcome at `place`, in a finalized block, is its hash's first.
@@ -99,15 +132,6 @@ impl Shared {
                     open.place.map(|(live, index)| Place { number: live.id().number, index })
                 }
             }))
-    }
-
-    /// Whether the open record with this hash is a forged copy of a transaction that has ended.
-    pub fn is_impostor(&self, hash: TxHash) -> Result<bool> {
-        let is_open = || {
-            let head_number = self.head_number();
-            self.open.read(hash, |open| open.final_place(head_number).is_none()) == Some(true)
-        };
-        Ok(is_open() && matches!(self.first(hash)?, Some(First::Stored(_))) && is_open())
     }
 
     /// `head_number` must be read before `first` was.

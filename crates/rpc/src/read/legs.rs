@@ -5,6 +5,7 @@
 
 use alloy_primitives::{Address, B256};
 use kestrel_chain::{leg_asked_for, legs_from_logs};
+use kestrel_history::{Key, Match};
 use kestrel_protocol::{
     Leg, LegKind, TxHash, gateway,
     result::{Ending, Outcome},
@@ -69,8 +70,18 @@ impl OpenTx {
 impl Shared {
     /// The transaction in the history that settled leg `id`.
     pub fn settler_of(&self, id: LegId) -> Result<Option<TxHash>> {
-        let settled = self.history.place_of_leg(id)?.filter(|stored| stored.is_settled);
-        settled.map(|stored| Ok(self.history.outcome(stored.place)?.hash)).transpose()
+        self.stored_with(id, Key::settled(id.0, id.1), true)
+    }
+
+    fn stored_with(&self, id: LegId, key: Key, has_settled: bool) -> Result<Option<TxHash>> {
+        self.find_outcome(key, |_, outcome| {
+            let has_run = outcome.ending.executed().is_some_and(|ran| ran.success);
+            match has_run == has_settled && has_leg(&legs_of(self.params.chain_id, outcome), id) {
+                true if has_settled => Match::Best(outcome.hash),
+                true => Match::Yes(outcome.hash),
+                false => Match::No,
+            }
+        })
     }
 
     /// The transaction of leg `id`, given the one that has made it in the pending block. A leg moves
@@ -82,17 +93,17 @@ impl Shared {
         if let Some(made) = made.find(|made| has_leg(&made.legs, id)) {
             return Ok(Some(made.tx));
         }
+        // Harrowgate would not hold it now if it had been settled.
+        if pending.is_some() {
+            return Ok(pending);
+        }
         let open = self.open_asker(id)?;
-        let latest = self.history.place_of_leg(id)?;
         if let Some(hash) = self.settler_of(id)? {
             return Ok(Some(hash));
         }
-        // A block that this node lacks may have settled it. If not, Harrowgate would not hold it now.
-        if pending.is_none() {
-            gap?;
-        }
-        let latest = latest.map(|stored| self.history.outcome(stored.place)).transpose()?;
-        Ok(pending.or(open).or(latest.map(|outcome| outcome.hash)))
+        // A block that this node lacks may have settled it.
+        gap?;
+        open.map_or_else(|| self.stored_with(id, Key::asked(id.0, id.1), false), |it| Ok(Some(it)))
     }
 
     /// The open transaction that asks for `id`: the first that has no ending, or else the latest.

@@ -6,13 +6,11 @@ use std::{
 };
 
 use kestrel_chain::{Block, Refusal, Tx};
+use kestrel_history::{Summary, Times, rlp_length};
 use kestrel_protocol::result::{Ending, Executed, Outcome, Payout};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
-use crate::{
-    history::{Summary, Times, rlp_length},
-    status::BlockRef,
-};
+use crate::status::BlockRef;
 
 /// What a transaction and a log take beside their own bytes.
 const TX_BYTES: usize = 768;
@@ -29,7 +27,7 @@ pub struct LiveBlock {
     /// Worked out on first use, which keeps it off the thread that drives the chain.
     layout: OnceLock<Layout>,
     /// The indices, in order, of the outcomes that are not known to be their hash's first.
-    repeats: OnceLock<Vec<u32>>,
+    repeats: RwLock<Vec<u32>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
@@ -58,7 +56,7 @@ impl LiveBlock {
             times,
             proved_at,
             layout: OnceLock::new(),
-            repeats: OnceLock::new(),
+            repeats: RwLock::default(),
         })
     }
 
@@ -71,12 +69,20 @@ impl LiveBlock {
         self.block.txs.iter().chain(self.block.refusals.iter().map(|refusal| &refusal.tx))
     }
 
-    pub fn set_repeats(&self, indices: Vec<u32>) {
-        self.repeats.set(indices).expect("a block's transactions are placed once");
+    /// Outcomes are marked in order.
+    pub fn mark_repeat(&self, index: u32) {
+        self.repeats.write().push(index);
+    }
+
+    pub fn mark_first(&self, index: u32) {
+        let mut repeats = self.repeats.write();
+        if let Ok(at) = repeats.binary_search(&index) {
+            repeats.remove(at);
+        }
     }
 
     fn is_first(&self, index: usize) -> bool {
-        self.repeats.get().is_none_or(|repeats| repeats.binary_search(&(index as u32)).is_err())
+        self.repeats.read().binary_search(&(index as u32)).is_err()
     }
 
     /// The included transactions. Until the block is final, one may be a forged copy, and is left out.

@@ -20,6 +20,7 @@ use crate::{
         lookup::FoundTx,
         open::{Novelty, OpenTx},
         pending::PendingAccount,
+        reach::Read,
     },
     shared::Shared,
     status::Status,
@@ -95,18 +96,17 @@ impl Locator {
 
     /// `None` only if the log has never accepted the hash.
     pub async fn status(&self, hash: TxHash) -> Result<Option<Status>> {
-        let look = || Ok::<_, Error>((self.shared.head_number(), self.shared.first(hash)?));
-        let (head_number, first) = match look()? {
-            (head_number, Some(first)) => (head_number, first),
-            (_, None) => {
-                // Boxed, so that the usual poll, which memory answers, allocates a small future.
-                Box::pin(self.read_log()).await?;
-                let gap = self.shared.history_gap();
-                let (head_number, Some(first)) = look()? else { return gap.map(|()| None) };
-                (head_number, first)
-            }
+        let look = move |shared: &Shared| {
+            let (head_number, gap) = (shared.head_number(), shared.history_gap());
+            let Some(first) = shared.first(hash)? else { return gap.map(|()| None) };
+            Ok(Some((shared.status_of(&first, head_number)?, first)))
         };
-        let status = self.shared.status_of(&first, head_number)?;
+        let found = match look(&self.shared) {
+            Ok(Some(found)) => Some(found),
+            // Boxed, so that the usual poll, which memory answers, allocates a small future.
+            _ => Box::pin(self.look_everywhere(look)).await?,
+        };
+        let Some((status, first)) = found else { return Ok(None) };
         let status = match (status.reported(self.shared.harrowgate_reachable()), &first) {
             (Status::Accepted, First::Open(open)) if self.may_be_queued(open) => {
                 Box::pin(self.accepted_status(open)).await
@@ -116,8 +116,23 @@ impl Locator {
         Ok(Some(status))
     }
 
+    /// The log comes first, since a transaction that is only just on its way should cost no search.
+    async fn look_everywhere<T: Send + 'static>(
+        &self,
+        look: impl Read<Option<T>> + Copy,
+    ) -> Result<Option<T>> {
+        if !self.shared.progress.log_reachable(Instant::now())
+            && let Ok(Some(found)) = self.shared.read(look).await
+        {
+            return Ok(Some(found));
+        }
+        let read = self.read_log().await;
+        self.shared.read(look).await?.map_or(read.map(|_| None), |found| Ok(Some(found)))
+    }
+
     /// [`Self::status`] for each hash. Those that memory answers share one look at the head.
     pub async fn statuses(&self, hashes: &[TxHash]) -> Vec<Result<Option<Status>>> {
+        self.shared.authenticate(hashes.iter().copied());
         let (head, reachable) = (self.shared.head_number(), self.shared.harrowgate_reachable());
         let at_once = |open: &OpenTx| {
             let status = open.status(head).reported(reachable);
@@ -159,16 +174,24 @@ impl Locator {
     }
 
     /// Finds a transaction for the `eth_` methods, which answer `null` rather than fail while this
-    /// node is behind. They fail only if it may be in an old block that this node lacks.
-    pub async fn find_tx(&self, hash: TxHash, even_if_open: bool) -> Result<Option<FoundTx<'_>>> {
-        let gap = self.shared.history_gap();
-        let found = self.shared.find_tx(hash)?;
-        if found.is_some() || (gap.is_ok() && !even_if_open) {
-            return Ok(found);
+    /// node is behind. They fail only if it may be in an old block that this node cannot read.
+    pub async fn find_tx<T: Send + 'static>(
+        &self,
+        hash: TxHash,
+        even_if_open: bool,
+        render: fn(FoundTx) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let look = move |shared: &Shared| {
+            let gap = shared.history_gap();
+            shared.find_tx(hash)?.map_or(gap.map(|()| None), |found| render(found).map(Some))
+        };
+        match self.shared.read(look).await {
+            Ok(found) if found.is_some() || !even_if_open => Ok(found),
+            unfound => {
+                let _behind = Box::pin(self.read_log()).await;
+                look(&self.shared).ok().flatten().map_or(unfound, |found| Ok(Some(found)))
+            }
         }
-        let _behind = self.read_log().await;
-        let gap = self.shared.history_gap();
-        self.shared.find_tx(hash)?.map_or(gap.map(|()| None), |found| Ok(Some(found)))
     }
 }
 

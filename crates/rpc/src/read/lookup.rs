@@ -10,13 +10,13 @@ use std::{
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::Log;
+use kestrel_history::{History, HistoryError, Key, Match, Place, Reach, StoredBlock, Summary};
 use kestrel_protocol::{BlockHash, BlockHeader, TxHash, result::Outcome};
 use rayon::prelude::*;
 
 use crate::{
-    error::Result,
-    history::{History, HistoryError, Summary},
-    read::{first::First, live_block::LiveBlock, open::OpenTx, view::View},
+    error::{Error, Result},
+    read::{first::First, live_block::LiveBlock, open::OpenTx, reach, view::View},
     shared::Shared,
     status::BlockRef,
     workers::spread,
@@ -29,6 +29,8 @@ const PAGE: u32 = 1_024;
 pub struct BlockReader<'a> {
     pub summary: Summary,
     pub live: Option<Arc<LiveBlock>>,
+    /// Wherever `live` is not.
+    stored: Option<Box<StoredBlock>>,
     /// False only for the tip that stands for `pending`.
     pub is_final: bool,
     history: &'a History,
@@ -48,9 +50,11 @@ impl BlockReader<'_> {
     }
 
     pub fn outcomes(&self, indices: Range<u32>) -> Result<Vec<Outcome>> {
-        Ok(match &self.live {
-            Some(live) => indices.map(|index| live.outcome(index)).collect(),
-            None => self.history.outcomes(self.header().number, indices)?,
+        Ok(match (&self.live, &self.stored) {
+            (_, Some(stored)) => self.history.outcomes(stored, indices, reach::current())?,
+            (live, None) => {
+                live.iter().flat_map(|live| indices.clone().map(|at| live.outcome(at))).collect()
+            }
         })
     }
 
@@ -109,10 +113,14 @@ impl BlockReader<'_> {
         &self,
         convert: impl Fn(u32, &Outcome) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
+        // The threads are shared, so they never wait for the archive.
+        if reach::current() == Reach::Archive {
+            return self.map(convert);
+        }
         let included = self.summary.included;
         let page = |page: u32| {
             let indices = page * PAGE..included.min((page + 1) * PAGE);
-            let outcomes = self.outcomes(indices.clone())?;
+            let outcomes = reach::with(Reach::Disk, || self.outcomes(indices.clone()))?;
             indices.zip(&outcomes).map(|(index, outcome)| convert(index, outcome)).collect()
         };
         let pages = (0..included.div_ceil(PAGE)).into_par_iter().map(page);
@@ -146,20 +154,37 @@ pub fn number_of(view: &View, tag: BlockNumberOrTag) -> u64 {
 impl Shared {
     fn reader(&self, live: &Arc<LiveBlock>) -> BlockReader<'_> {
         let (summary, history) = (live.summary(), &self.history);
-        BlockReader { summary, live: Some(live.clone()), is_final: true, history }
+        BlockReader { summary, live: Some(live.clone()), stored: None, is_final: true, history }
     }
 
     /// A block that is known to be final.
     pub fn finalized(&self, view: &View, number: u64) -> Result<BlockReader<'_>> {
-        let history = &self.history;
-        Ok(match view.finalized(number).filter(|_| number > self.started_from) {
-            Some(live) => self.reader(live),
-            None => BlockReader {
-                summary: history.summary(number)?,
-                live: None,
-                is_final: true,
-                history,
-            },
+        if let Some(live) = view.finalized(number).filter(|_| number > self.started_from) {
+            return Ok(self.reader(live));
+        }
+        let (stored, history) = (self.history.block(number, reach::current())?, &self.history);
+        let summary = stored.summary.clone();
+        Ok(BlockReader {
+            summary,
+            live: None,
+            stored: Some(stored.into()),
+            is_final: true,
+            history,
+        })
+    }
+
+    /// What `check` makes of the best outcome under `key` in the history.
+    pub fn find_outcome<T>(
+        &self,
+        key: Key,
+        check: impl Fn(Place, &Outcome) -> Match<T>,
+    ) -> Result<Option<T>> {
+        self.history.find(key, reach::current(), |place| {
+            let block = self.finalized(&self.view(), place.number)?;
+            match place.index < block.summary.outcomes() {
+                true => Ok(check(place, &block.outcome(place.index)?)),
+                false => Ok(Match::No),
+            }
         })
     }
 
@@ -184,11 +209,16 @@ impl Shared {
         if let Some(live) = view.finalized_by_hash(hash) {
             return Ok(Some(live.id().number));
         }
-        let gap = self.history_gap();
-        match (self.history.number_of(hash)?, gap) {
-            (None, Err(gap)) if view.uncommitted(hash).is_none() => Err(gap),
-            (number, _) => Ok(number),
+        if view.uncommitted(hash).is_some() {
+            return Ok(None);
         }
+        let gap = self.history_gap();
+        let found =
+            self.history.find(Key::block(hash), reach::current(), |Place { number, .. }| {
+                let is_it = self.finalized(view, number)?.id().hash == hash;
+                Ok::<_, Error>(if is_it { Match::Best(number) } else { Match::No })
+            });
+        found?.map_or(gap.map(|()| None), |number| Ok(Some(number)))
     }
 
     /// Fails if some finalized block is neither in memory nor in the history, so that finding

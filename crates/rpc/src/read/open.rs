@@ -57,9 +57,9 @@ pub struct OpenTx {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Novelty {
     Certain,
-    /// It has none unless the record is forged, which the history would show.
+    /// It has none unless the record is forged, which its signature would show.
     Presumed,
-    /// It may have one, in a block that this node has yet to fetch.
+    /// It may have one, in the archive or in a block that this node has yet to fetch.
     Doubted,
 }
 
@@ -181,16 +181,30 @@ impl OpenTxs {
 
     /// Also tells `live` which of its outcomes are those of later copies.
     pub fn place_in(&self, live: &Arc<LiveBlock>) {
-        let is_repeat = |(index, tx): &(u32, &Arc<Tx>)| {
-            !self.edit(tx, |entry| {
-                entry.place = Some((live.clone(), *index));
+        for (index, tx) in (0..).zip(live.txs()) {
+            let entry = self.txs.get_mut(&tx.hash);
+            let Some(mut entry) = entry.filter(|entry| entry.tx.position == tx.position) else {
+                live.mark_repeat(index);
+                continue;
+            };
+            entry.place = Some((live.clone(), index));
+            match (entry.novelty, live.refusal(index)) {
                 // No earlier outcome lets a transaction run.
-                if entry.novelty == Novelty::Doubted && live.refusal(*index).is_none() {
-                    entry.novelty = Novelty::Presumed;
-                }
-            })
-        };
-        live.set_repeats((0..).zip(live.txs()).filter(is_repeat).map(|(index, _)| index).collect());
+                (Novelty::Doubted, None) => entry.novelty = Novelty::Presumed,
+                (Novelty::Doubted, Some(_)) => live.mark_repeat(index),
+                _ => {}
+            }
+        }
+    }
+
+    /// Notes that this very record repeats nothing.
+    pub fn mark_certain(&self, tx: &Tx) {
+        self.edit(tx, |entry| {
+            let was = std::mem::replace(&mut entry.novelty, Novelty::Certain);
+            if let Some((live, index)) = entry.place.as_ref().filter(|_| was == Novelty::Doubted) {
+                live.mark_first(*index);
+            }
+        });
     }
 
     pub fn take_out_of(&self, live: &LiveBlock) {

@@ -1,7 +1,7 @@
 //! The checks at admission: the signature and the other stateless rules, whether the transaction is
 //! known, and then nonce, funds and quota.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use alloy_consensus::Transaction;
 use alloy_primitives::{Bytes, U256};
@@ -52,6 +52,8 @@ pub enum Verdict {
     /// It passes at the tip, but its sender's later transactions may have taken its nonce or funds.
     Doubtful,
     Suspect,
+    /// It may have ended in a block that is not in memory.
+    Old,
 }
 
 impl Checked {
@@ -79,22 +81,22 @@ impl Checked {
         })
     }
 
-    /// What this node knows of an earlier copy. It fails if a block that it lacks may have ended one.
-    pub fn known(&self, shared: &Shared) -> Result<Option<Known>> {
-        let gap = shared.history_gap();
-        match Known::find(shared, &self.record)? {
-            None if shared.may_have_ended(&self.record) => gap.map(|()| None),
-            known => Ok(known),
-        }
+    /// What this node knows of an earlier copy. If a block that it cannot read may have ended one,
+    /// the send is in doubt.
+    pub async fn known(&self, shared: &Arc<Shared>) -> Result<Option<Known>> {
+        let record = self.record.clone();
+        let known = shared.read(move |shared: &Shared| find(shared, &record)).await;
+        known.map_err(|_| Error::InDoubt(self.tx.hash))
     }
 
-    /// The verdict from this node's memory. Only a likely copy costs a look at the history.
-    fn judge(&self, shared: &Shared, tip: &Block, account: AccountView) -> Result<Verdict> {
+    /// The verdict from this node's memory, so that no send waits for another's look at the history.
+    fn judge(&self, shared: &Shared, tip: &Block, account: AccountView) -> Verdict {
         let may_be_known = shared.open.read(self.tx.hash, |_| ()).is_some()
             || may_have_ended(tip, &self.record, account.nonce);
-        let known = if may_be_known { self.known(shared) } else { Ok(None) };
-        let known = known.map_err(|_| Error::InDoubt(self.tx.hash))?;
-        Ok(known.map_or_else(|| self.at_tip(shared, tip, account), Verdict::Known))
+        match if may_be_known { find(shared, &self.record) } else { Ok(None) } {
+            Ok(known) => known.map_or_else(|| self.at_tip(shared, tip, account), Verdict::Known),
+            Err(_) => Verdict::Old,
+        }
     }
 
     /// Judges without the pending block, so that few sends cost the driver anything.
@@ -138,6 +140,14 @@ impl Checked {
     }
 }
 
+fn find(shared: &Shared, tx: &Tx) -> Result<Option<Known>> {
+    let gap = shared.history_gap();
+    match Known::find(shared, tx)? {
+        None if shared.may_have_ended(tx) => gap.map(|()| None),
+        known => Ok(known),
+    }
+}
+
 /// A sender that hears "nonce too low" signs again for a later nonce. That is wrong while the
 /// transaction that has the nonce is not final, so that case gets Ethereum's other wording.
 fn taken_nonce(nonce: u64, finalized: u64, pending: u64) -> (&'static str, String) {
@@ -167,7 +177,7 @@ pub fn check_all(shared: &Shared, raws: Vec<Bytes>) -> Vec<Check> {
         let (gas_limit, sealed_nonce) = (envelope.gas_limit(), account.nonce);
         let checked =
             Checked { tx, record, max_cost, gas_limit, sealed_nonce, verdict: Verdict::Clear };
-        Ok(Checked { verdict: checked.judge(shared, &tip, account)?, ..checked })
+        Ok(Checked { verdict: checked.judge(shared, &tip, account), ..checked })
     };
     admitted.into_iter().map(judge).collect()
 }

@@ -1,6 +1,7 @@
 //! Real rpc nodes, reached over HTTP and WebSocket, against a log and a ledger that each test
 //! scripts. That puts a node in states, such as "behind", which a cluster passes through by chance.
 
+mod archived;
 mod backfill;
 mod backing_off;
 mod bad_input;

@@ -49,6 +49,13 @@ impl World {
     }
 
     pub async fn with(params: Params) -> (Self, Rpc) {
+        let world = Self::new(params).await;
+        let rpc = world.launch("rpc-1").await.ready().await;
+        (world, rpc)
+    }
+
+    /// With no rpc node yet.
+    pub async fn new(params: Params) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let wallets = [alice().address, bob().address];
         let (genesis, block) = testing::genesis(params, &wallets);
@@ -72,9 +79,7 @@ impl World {
             .await;
         stores::serve_ledger(&ledger.net, &stores);
 
-        let world = Self { stores, cluster, folder, _servers: [log, ledger] };
-        let rpc = world.launch("rpc-1").await.ready().await;
-        (world, rpc)
+        Self { stores, cluster, folder, _servers: [log, ledger] }
     }
 
     pub fn stores(&self) -> MutexGuard<'_, Stores> {
@@ -91,8 +96,11 @@ impl World {
     }
 
     pub async fn launch(&self, name: &str) -> Rpc {
-        let node = self.open(name).await;
-        let url = self.cluster.topology.node(name).unwrap().url.clone().unwrap();
+        self.run(self.open(name).await)
+    }
+
+    pub fn run(&self, node: Node) -> Rpc {
+        let url = self.cluster.topology.node(&node.name).unwrap().url.clone().unwrap();
         let running = tokio::spawn(kestrel_rpc::run(node.clone()));
         Rpc { node, url, running, http: reqwest::Client::new() }
     }
@@ -105,16 +113,21 @@ impl World {
         block
     }
 
-    /// Finalizes a block that is long enough for `rpc` to write a checkpoint of it, then stops the
-    /// node and deletes its history. It will restart as if from a snapshot.
-    pub async fn lose_history(&self, rpc: Rpc) {
+    /// Finalizes a block that is long enough for `rpc` to write a checkpoint of it.
+    pub async fn checkpoint(&self, rpc: &Rpc) {
         let folder = self.data_dir(&rpc.node.name);
         self.stores().pad(100_000);
-        let prefix = format!("{:020}.", self.finalize(&rpc).await.header.number);
+        let prefix = format!("{:020}.", self.finalize(rpc).await.header.number);
         let names =
             || std::fs::read_dir(folder.join("checkpoints")).into_iter().flatten().flatten();
         until(async || names().any(|it| it.file_name().to_string_lossy().starts_with(&prefix)))
             .await;
+    }
+
+    /// Stops the node and deletes its history. It will restart as if from a snapshot.
+    pub async fn lose_history(&self, rpc: Rpc) {
+        let folder = self.data_dir(&rpc.node.name);
+        self.checkpoint(&rpc).await;
         rpc.stop().await;
         std::fs::remove_dir_all(folder.join("history")).unwrap();
     }
@@ -136,13 +149,11 @@ impl Rpc {
         }
     }
 
-    /// Stops the node, and waits until it has let go of its history.
+    /// Stops the node, and waits until it has closed its history.
     pub async fn stop(self) {
-        let history = self.node.data_dir.join("history");
         self.running.abort();
+        self.running.await.ok();
         self.node.net.close();
-        drop(self);
-        until(async || kestrel_disk::Store::open(&history, &[], 1 << 20).is_ok()).await;
     }
 
     pub async fn post(&self, body: String) -> Value {

@@ -1,4 +1,4 @@
-"""A flipped bit in a blob or segment file, which no start reads, and then readers that need it."""
+"""A flipped bit in a block or segment file, which no start reads, and then readers that need it."""
 
 import asyncio
 import os
@@ -9,14 +9,17 @@ from blackbox.faults.stage import Stage, kill, start
 from blackbox.load.books import reach
 from blackbox.recorder import PATIENCE_S, TRANSPORT_ERRORS, StallError, now, request
 
-# For each role, its files and a size below which one may still be being written.
-WHOLE = {"rpc": ("blobs/*", 20 * 2**20), "log": ("segments/*[0-9]", 16 * 2**20)}
+# For each role, its files, and a size that only bulky or whole ones have.
+WHOLE = {"rpc": ("history/blocks/*/*[0-9]", 2**18), "log": ("segments/*[0-9]", 16 * 2**20)}
+# A start checks an rpc node's newest files, and fetches a damaged one again.
+CHECKED_BLOCKS = 16
 
 
 def oldest_blob(node: Node) -> Path | None:
     pattern, least = WHOLE[node.role]
-    whole = (path for path in node.data.rglob(pattern) if path.stat().st_size >= least)
-    return min(whole, key=lambda path: int(path.name), default=None)
+    paths = sorted(node.data.rglob(pattern), key=lambda path: int(path.name))
+    unchecked = paths[:-CHECKED_BLOCKS] if node.role == "rpc" else paths
+    return next((path for path in unchecked if path.stat().st_size >= least), None)
 
 
 async def flip_a_blob(stage: Stage, node: Node) -> None:
@@ -30,7 +33,8 @@ async def flip_a_blob(stage: Stage, node: Node) -> None:
     world.bulky_share = usual
     await stage.head_moves()
     await node.kill()
-    offset = stage.random.randrange(blob.stat().st_size)
+    # A block's file ends with its keys and its state diff, which no reply needs.
+    offset = stage.random.randrange(blob.stat().st_size // (8 if node.role == "rpc" else 1))
     with blob.open("r+b") as file:
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
     node.damaged = True
@@ -56,7 +60,7 @@ async def read_damaged_history(stage: Stage, node: Node) -> None:
         wrong += [number] if reply.get("result", true) != true else []
     name = "a damaged history"
     recorder.write("rule", name=name, wanted={"wrong": []}, got={"wrong": wrong, "failed": failed})
-    if not failed and not wrong:
+    if not failed and not wrong and not await node.metric("kestrel_rpc_archive_reads_total"):
         raise StallError("no read met the flipped bit, so this scenario tests nothing")
     await node.kill()
     node.wipe()

@@ -6,20 +6,21 @@ use std::{ops::ControlFlow, sync::Arc};
 use alloy_rpc_types_eth::Filter;
 use kestrel_admission::jsonrpc::{PIECE_BYTES, Sink};
 
-use super::{Api, Json, json, render};
-use crate::{error::Result, read::lookup::BlockReader};
+use super::{Api, Json, json, render, summary};
+use crate::{error::Result, read::lookup::BlockReader, shared::Shared};
 
 /// A transaction's index in its block, and how many of its matching logs have been sent.
 type Cursor = (u32, usize);
 
 pub async fn push_block(api: &Api, number: u64, filter: &Arc<Filter>, sink: &Sink) -> Result<()> {
-    let bloom = api.shared.finalized(&api.shared.view(), number)?.header().logs_bloom;
+    let bloom = summary(&api.shared, number).await?.header.logs_bloom;
     let mut next = filter.matches_bloom(bloom).then_some((0, 0));
     while let Some(from) = next {
-        let (shared, filter, _turn) = (api.shared.clone(), filter.clone(), sink.turn().await);
-        let render = move || piece(&shared.finalized(&shared.view(), number)?, &filter, from);
+        let (filter, _turn) = (filter.clone(), sink.turn().await);
+        let render =
+            move |shared: &Shared| piece(&shared.finalized(&shared.view(), number)?, &filter, from);
         let messages;
-        (messages, next) = api.workers.run_patiently(render).await?;
+        (messages, next) = api.shared.work_patiently(render).await?;
         for message in messages {
             sink.send(message).await;
         }

@@ -1,17 +1,13 @@
 //! The `outcomes` subscription: one compact message for each finalized block.
 
 use alloy_primitives::{Bytes, U64};
+use kestrel_chain::Refusal;
+use kestrel_history::{Place, Times};
 use kestrel_protocol::{BlockHash, TxHash};
 use serde::Serialize;
 
 use super::{Api, Json, json};
-use crate::{
-    error::Result,
-    history::{Place, Times},
-    read::lookup::BlockReader,
-    shared::Shared,
-    status::Cause,
-};
+use crate::{error::Result, read::lookup::BlockReader, shared::Shared, status::Cause};
 
 /// The bit of a `gasUsed` word that marks a reverted transaction.
 const REVERTED: u32 = 1 << 31;
@@ -48,11 +44,11 @@ struct Timestamps {
 
 pub async fn message(api: &Api, number: u64) -> Result<Json> {
     let shared = api.shared.clone();
-    let is_head = number == shared.head_number();
-    let make = move || render(&shared, &shared.finalized(&shared.view(), number)?);
+    let is_head = number == shared.head_number() && number > shared.started_from;
+    let make = move |shared: &Shared| render(shared, &shared.finalized(&shared.view(), number)?);
     match is_head {
-        true => api.head_outcomes.get(number, make).await,
-        false => api.workers.run_patiently(move || json(&make()?)).await,
+        true => api.head_outcomes.get(number, move || make(&shared)).await,
+        false => shared.work_patiently(move |shared: &Shared| json(&make(shared)?)).await,
     }
 }
 
@@ -83,6 +79,10 @@ fn render(shared: &Shared, block: &BlockReader) -> Result<Message> {
 
 /// Leaves out the refusals of later copies, whose hashes already have an outcome.
 fn first_refusals(shared: &Shared, block: &BlockReader) -> Result<Vec<Refused>> {
+    if let Some(live) = &block.live {
+        let refused = |it: &Refusal| Refused { hash: it.tx.hash, cause: it.into() };
+        return Ok(live.first_refusals().map(refused).collect());
+    }
     let (indices, number) = (block.summary.included..block.summary.outcomes(), block.id().number);
     let mut refused = Vec::new();
     for (index, outcome) in indices.clone().zip(block.outcomes(indices)?) {

@@ -11,11 +11,13 @@ use crate::{
     error::{Error, Result},
     limits::SUBSCRIPTION_TERMS,
     status::{Stage, Status},
-    watchers::{Interest, Watch},
+    watchers::{Change, Interest, Watch},
 };
 
 /// Current statuses that one subscription looks up at once.
 const LOOKUPS: usize = 1_024;
+/// Changes whose senders are recovered at once.
+const AUTHENTICATED: usize = 256;
 
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -78,11 +80,13 @@ pub async fn push(api: &Api, mut watch: Watch, sink: &Sink) -> Result<()> {
         }
     }
     loop {
-        for change in watch.next().await.ok_or_else(too_slow)?.iter() {
-            let is_forged =
-                !change.status.stage().is_final() && api.shared.is_impostor(change.hash)?;
-            if !is_forged && is_news(change.hash, change.status) {
-                sink.send(json(&change.status.reply(Some(change.hash)))?).await;
+        for changes in watch.next().await.ok_or_else(too_slow)?.chunks(AUTHENTICATED) {
+            let is_open = |change: &&Change| !change.status.stage().is_final();
+            let forged = api.shared.authenticate(changes.iter().filter(is_open).map(|it| it.hash));
+            for change in changes.iter().filter(|it| !is_open(it) || !forged.contains(&it.hash)) {
+                if is_news(change.hash, change.status) {
+                    sink.send(json(&change.status.reply(Some(change.hash)))?).await;
+                }
             }
         }
     }

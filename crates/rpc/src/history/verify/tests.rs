@@ -1,3 +1,4 @@
+use alloy_primitives::Address;
 use std::sync::Arc;
 
 use alloy_consensus::Header;

@@ -1,0 +1,211 @@
+//! One block's file.
+//!
+//! | Section | Holds | Archived |
+//! | --- | --- | --- |
+//! | Chunks | 128 outcomes each, compressed, without the hashes that their bytes give | Yes |
+//! | Head | The [`Summary`], and each chunk's [`Page`] | Yes |
+//! | Keys | Its entries of the index, sorted | In a part |
+//! | State diff | What it changed, which nobody could check without the state | No |
+//! | Tail | This node's [`Times`] and the pages above; then its own length and hash | No |
+
+use std::ops::Range;
+
+use alloy_primitives::{Address, keccak256};
+use bytes::Bytes;
+use kestrel_protocol::{
+    BlockHash,
+    result::{Ending, Outcome},
+};
+use lz4_flex::block::{compress_prepend_size, decompress_size_prepended};
+use postcard::Error::DeserializeBadEncoding;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    HistoryError, Key, MoreKeys, Place, Reach, Summary, Times,
+    error::Result,
+    keys::Entry,
+    storage::{Object, Page, Storage, block_name, hash, open_local, read_local, read_range},
+    tree::{KEY_BYTES, key_of},
+};
+
+/// Outcomes in a chunk: few enough to unpack for one receipt, and enough to compress.
+pub(crate) const CHUNK: u32 = 128;
+/// More than any tail takes, with its length and its hash.
+const TAIL_BYTES: u64 = 512;
+
+/// What it takes to find a block's object, and to check any of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub number: u64,
+    head: Page,
+    pub whole: Page,
+}
+
+impl Record {
+    pub const BYTES: usize = KEY_BYTES + 2 * Page::BYTES;
+
+    pub fn to_bytes(self) -> Vec<u8> {
+        let mut bytes = u128::from(self.number).to_be_bytes().to_vec();
+        [self.head, self.whole].iter().for_each(|page| page.write(&mut bytes));
+        bytes
+    }
+
+    pub fn parse(bytes: &[u8]) -> Self {
+        let (number, pages) = (key_of(bytes) as u64, &mut &bytes[KEY_BYTES..]);
+        Self { number, head: Page::parse(pages), whole: Page::parse(pages) }
+    }
+
+    /// Its name has its hash, so a restored chain, or another compressor, overwrites nothing.
+    pub fn object(&self, storage: &Storage) -> Object {
+        let name = format!("{}-{}", block_name(self.number), blake3::Hash::from(self.whole.hash));
+        Object { path: storage.block_path(self.number), name }
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Tail {
+    pub record: Record,
+    pub block_hash: BlockHash,
+    pub timestamp: u64,
+    pub times: Times,
+    keys: Page,
+    state_diff: Option<Page>,
+}
+
+/// A block's entries of the index, while they are in memory.
+pub(crate) struct BlockKeys {
+    pub tail: Tail,
+    pub entries: Vec<Entry>,
+}
+
+pub(crate) struct Encoded {
+    pub file: Vec<u8>,
+    pub keys: BlockKeys,
+}
+
+impl Encoded {
+    pub fn new(
+        summary: &Summary,
+        outcomes: impl Iterator<Item = Outcome>,
+        state_diff: Option<&[u8]>,
+        more_keys: &MoreKeys,
+    ) -> Result<Self> {
+        let (header, count) = (&summary.header, summary.outcomes() as usize);
+        let (number, block_hash) = (header.number, header.hash());
+        let mut entries = Vec::with_capacity(1 + count + count / 4);
+        entries.push(Key::block(block_hash).entry(Place { number, index: 0 }));
+        let mut file = Vec::with_capacity(
+            summary.size_bytes as usize + 64 * count + state_diff.map_or(0, <[u8]>::len),
+        );
+        let mut head =
+            postcard::to_stdvec(&Summary { times: Times::default(), ..summary.clone() })?;
+        let (mut chunk, mut seen) = (Vec::new(), 0);
+        for outcome in outcomes {
+            let place = Place { number, index: seen };
+            entries.push(Key::tx(outcome.hash).entry(place));
+            entries.extend(more_keys(&outcome).into_iter().map(|key| key.entry(place)));
+            chunk = postcard::to_extend(&(outcome.sender, &outcome.raw, &outcome.ending), chunk)?;
+            seen += 1;
+            if seen % CHUNK == 0 || seen == summary.outcomes() {
+                Page::append(0, &mut file, &compress_prepend_size(&chunk)).write(&mut head);
+                chunk.clear();
+            }
+        }
+        assert_eq!(seen, summary.outcomes(), "a block is stored whole");
+        let head = Page::append(0, &mut file, &head);
+        let record = Record { number, head, whole: Page::whole(0, &file) };
+
+        entries.sort_unstable();
+        entries.dedup();
+        let keys: Vec<_> = entries.iter().map(|entry| entry.to_be_bytes()).collect();
+        let keys = Page::append(0, &mut file, keys.as_flattened());
+        let state_diff = state_diff.map(|diff| Page::append(0, &mut file, diff));
+        let (timestamp, times) = (header.timestamp, summary.times);
+        let tail = Tail { record, block_hash, timestamp, times, keys, state_diff };
+        let bytes = postcard::to_stdvec(&tail)?;
+        file.extend([&bytes[..], &(bytes.len() as u16).to_be_bytes(), &hash(&bytes)].concat());
+        Ok(Self { file, keys: BlockKeys { tail, entries } })
+    }
+}
+
+impl Tail {
+    pub fn read(storage: &Storage, number: u64) -> Result<Self> {
+        let object = Object { path: storage.block_path(number), name: block_name(number) };
+        let file = open_local(&object)?;
+        let size = file.metadata()?.len();
+        let parse = |end: Vec<u8>| {
+            let (rest, stated) = end.split_last_chunk()?;
+            let (rest, len) = rest.split_last_chunk()?;
+            let bytes = rest.get(rest.len().checked_sub(u16::from_be_bytes(*len).into())?..)?;
+            (hash(bytes) == *stated).then(|| postcard::from_bytes::<Self>(bytes).ok())?
+        };
+        let tail = read_range(&file, size.saturating_sub(TAIL_BYTES)..size)?.and_then(parse);
+        tail.filter(|tail| tail.record.number == number).ok_or(HistoryError::Damaged(object.name))
+    }
+
+    /// Also checks the object, since a part is about to vouch for it.
+    pub fn keys(self, storage: &Storage) -> Result<BlockKeys> {
+        let read = read_local(&self.record.object(storage), &[self.record.whole, self.keys])?;
+        Ok(BlockKeys { tail: self, entries: read[1].chunks(KEY_BYTES).map(key_of).collect() })
+    }
+
+    pub fn state_diff(&self, storage: &Storage) -> Result<Option<Bytes>> {
+        let read = |page| Ok(read_local(&self.record.object(storage), &[page])?.remove(0));
+        self.state_diff.map(read).transpose()
+    }
+}
+
+/// A block in the history, of which only the head has been read.
+#[derive(Clone)]
+pub struct StoredBlock {
+    pub summary: Summary,
+    pub(crate) record: Record,
+    chunks: Bytes,
+}
+
+impl StoredBlock {
+    pub(crate) async fn read(
+        storage: &Storage,
+        record: Record,
+        times: Times,
+        reach: Reach,
+    ) -> Result<Self> {
+        let head = storage.page(record.object(storage), record.head, reach).await?;
+        let (summary, chunks) = postcard::take_from_bytes(&head)?;
+        Ok(Self { summary: Summary { times, ..summary }, record, chunks: head.slice_ref(chunks) })
+    }
+
+    pub(crate) async fn outcomes(
+        &self,
+        storage: &Storage,
+        indices: Range<u32>,
+        reach: Reach,
+    ) -> Result<Vec<Outcome>> {
+        assert!(indices.end <= self.summary.outcomes(), "the block has these outcomes");
+        let mut found = Vec::with_capacity(indices.len());
+        if indices.is_empty() {
+            return Ok(found);
+        }
+        let chunks = indices.start / CHUNK..indices.end.div_ceil(CHUNK);
+        let page = |chunk| Page::parse(&mut &self.chunks[chunk as usize * Page::BYTES..]);
+        let (object, pages) =
+            (self.record.object(storage), Vec::from_iter(chunks.clone().map(page)));
+        let read = match pages[..] {
+            // An outcome is read to see that it is the one sought, and then again for the reply.
+            [page] => vec![storage.page(object, page, reach).await?],
+            _ => storage.pages(object, pages, reach).await?,
+        };
+        for (chunk, packed) in chunks.zip(read) {
+            let unpacked = decompress_size_prepended(&packed).or(Err(DeserializeBadEncoding))?;
+            let mut rest = &unpacked[..];
+            for index in chunk * CHUNK..indices.end.min((chunk + 1) * CHUNK) {
+                let (sender, raw, ending): (Address, alloy_primitives::Bytes, Ending);
+                ((sender, raw, ending), rest) = postcard::take_from_bytes(rest)?;
+                if index >= indices.start {
+                    found.push(Outcome { hash: keccak256(&raw), sender, raw, ending });
+                }
+            }
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,216 @@
+//! Which parts and blocks the history consists of, and how that is kept.
+//!
+//! The catalog is the root of all trust, so a node takes one from the archive only if it wrote it
+//! itself, which a keyed hash shows. Another node's could leave transactions out.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use kestrel_archive::Error;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Changes, History, HistoryError, Part, Reach,
+    block::BlockKeys,
+    error::Result,
+    part::FAN_OUT,
+    storage::{Hash, Object},
+};
+
+pub(crate) const FORMAT_VERSION: u32 = 2;
+pub(crate) const FILE: &str = "catalog";
+/// Far more than the parts of any chain take.
+const MOST_BYTES: u64 = 16 << 20;
+/// The blocks whose keys stay in memory, for wallets that ask for a receipt as soon as there is one.
+const RECENT_BLOCKS: usize = 8;
+
+#[derive(Clone, Default)]
+pub(crate) struct Contents {
+    /// In order, and with no overlap.
+    pub parts: Vec<Arc<Part>>,
+    /// The blocks that no part covers yet.
+    pub loose: BTreeMap<u64, Arc<BlockKeys>>,
+    /// The last blocks that were stored, the newest first.
+    pub recent: VecDeque<Arc<BlockKeys>>,
+    /// The archive has had every block below this.
+    pub archived_below: u64,
+    pub complete_below: u64,
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Catalog {
+    pub parts: Vec<Arc<Part>>,
+    pub archived_below: u64,
+    pub scrubbed_to: u64,
+}
+
+impl Catalog {
+    pub fn seal(&self, key: &Hash) -> Result<Vec<u8>> {
+        let bytes = postcard::to_stdvec(&(FORMAT_VERSION, self))?;
+        Ok([&bytes[..], blake3::keyed_hash(key, &bytes).as_bytes()].concat())
+    }
+
+    /// `None` if it is damaged, or was sealed with another key.
+    pub fn unseal(sealed: &[u8], key: &Hash) -> Result<Option<Self>> {
+        let is_true = |(bytes, mac): &(&[u8], &Hash)| blake3::keyed_hash(key, bytes) == **mac;
+        let Some((bytes, _)) = sealed.split_last_chunk().filter(is_true) else { return Ok(None) };
+        match postcard::take_from_bytes(bytes)? {
+            (FORMAT_VERSION, rest) => Ok(Some(postcard::from_bytes(rest)?)),
+            (other, _) => Err(HistoryError::Version(other)),
+        }
+    }
+}
+
+impl Contents {
+    pub fn part_with(&self, number: u64) -> Option<&Arc<Part>> {
+        let part = self.parts.get(self.parts.partition_point(|part| part.blocks.end <= number));
+        part.filter(|part| part.blocks.contains(&number))
+    }
+
+    pub fn contains(&self, number: u64) -> bool {
+        self.loose.contains_key(&number) || self.part_with(number).is_some()
+    }
+
+    pub fn last(&self) -> Option<u64> {
+        self.loose.keys().last().copied().max(self.parts.last().map(|part| part.blocks.end - 1))
+    }
+
+    /// The timestamp of the last block. The window is measured from it, and so needs no clock.
+    pub fn now(&self) -> u64 {
+        let loose = self.loose.values().last().map(|block| block.tail.timestamp);
+        loose.max(self.parts.last().map(|part| part.last_timestamp)).unwrap_or(0)
+    }
+
+    /// The parts from block 0 on, as far as they leave no gap.
+    pub fn prefix(&self) -> &[Arc<Part>] {
+        let mut end = 0;
+        let follows =
+            |part: &&Arc<Part>| std::mem::replace(&mut end, part.blocks.end) == part.blocks.start;
+        &self.parts[..self.parts.iter().take_while(follows).count()]
+    }
+
+    /// Adds a part in place of all that it covers, and returns the parts that are left out.
+    /// Ranges are aligned, so of two that overlap one covers the other.
+    pub fn insert(&mut self, part: Arc<Part>) -> Vec<Arc<Part>> {
+        if self.parts.iter().any(|other| other.covers(&part)) {
+            return vec![part];
+        }
+        self.loose.retain(|number, _| !part.blocks.contains(number));
+        let covered = self.parts.extract_if(.., |other| part.covers(other)).collect();
+        let at = self.parts.partition_point(|other| other.blocks.start < part.blocks.start);
+        self.parts.insert(at, part);
+        covered
+    }
+
+    fn close_gap(&mut self) {
+        while self.contains(self.complete_below) {
+            let part = self.part_with(self.complete_below);
+            self.complete_below = part.map_or(self.complete_below + 1, |part| part.blocks.end);
+        }
+    }
+}
+
+impl History {
+    /// Changes the contents. Readers see a change of the catalog only once it is synced.
+    pub(crate) fn update(
+        &self,
+        changes: &mut Changes,
+        change: impl FnOnce(&mut Contents) -> Vec<Arc<Part>>,
+    ) -> Result<()> {
+        let old = self.contents();
+        let mut new = Contents::clone(&old);
+        let retired = change(&mut new);
+        new.close_gap();
+        if (&new.parts, new.archived_below) != (&old.parts, old.archived_below) {
+            let (parts, archived_below) = (new.parts.clone(), new.archived_below);
+            let scrubbed_to = self.scrubbed_to.load(Relaxed);
+            let sealed =
+                Catalog { parts, archived_below, scrubbed_to }.seal(&self.setup.chain.0)?;
+            self.storage.write(&self.storage.folder.join(FILE), &sealed)?;
+        }
+        metrics::gauge!("kestrel_rpc_history_parts").set(new.parts.len() as f64);
+        *self.contents.write() = Arc::new(new);
+        changes.retired.extend(retired);
+        Ok(())
+    }
+
+    /// Takes in a block whose file is synced. The last of its run makes a part, so that the keys in
+    /// memory stay few whatever becomes of the merges.
+    pub(crate) fn add_block(&self, changes: &mut Changes, block: BlockKeys) -> Result<()> {
+        let (number, block) = (block.tail.record.number, Arc::new(block));
+        self.update(changes, |contents| {
+            contents.loose.insert(number, block.clone());
+            let at = contents.recent.partition_point(|other| other.tail.record.number > number);
+            contents.recent.insert(at, block);
+            contents.recent.truncate(RECENT_BLOCKS);
+            Vec::new()
+        })?;
+        let first = number - number % FAN_OUT;
+        let contents = self.contents();
+        let run =
+            Vec::from_iter(contents.loose.range(first..first + FAN_OUT).map(|it| it.1.clone()));
+        if run.len() as u64 == FAN_OUT {
+            let store =
+                |object: Object, _, bytes: Bytes| Ok(self.storage.write(&object.path, &bytes)?);
+            let part = Part::of_blocks(&self.storage, &run, &store)?;
+            self.update(changes, |contents| contents.insert(Arc::new(part)))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn archived_catalog_name(&self) -> String {
+        format!("catalogs/{}", self.setup.node)
+    }
+
+    /// The parts that this node last recorded in the archive, from block 0 on. A restore may have
+    /// undone the last of their blocks, so check them before you [adopt](Self::adopt) them.
+    pub fn recall(&self) -> Result<Vec<Part>> {
+        let Some(remote) = &self.storage.remote else { return Ok(Vec::new()) };
+        let sealed =
+            Reach::Archive.wait(remote.fetch(&self.archived_catalog_name(), MOST_BYTES))?;
+        let Some(sealed) = sealed else { return Ok(Vec::new()) };
+        let catalog = Catalog::unseal(&sealed, &self.setup.secret)?.unwrap_or_else(|| {
+            tracing::warn!("this node's catalog in the archive is damaged, or is not its own");
+            Catalog::default()
+        });
+        Ok(catalog.parts.into_iter().map(Arc::unwrap_or_clone).collect())
+    }
+
+    /// The parts that `part` was merged from, as far as the archive has them. One that was merged
+    /// as soon as it was made has never been there.
+    pub fn children(&self, part: &Part) -> Result<Vec<Part>> {
+        let Some(remote) = &self.storage.remote else { return Ok(Vec::new()) };
+        let mut found = Vec::new();
+        let gathered = part.read_outline(&self.storage).and_then(|outline| {
+            for child in outline.children {
+                for (object, whole) in child.objects(&self.storage)? {
+                    if !Reach::Archive.wait(remote.has(&object.name, whole))? {
+                        return Ok(());
+                    }
+                }
+                found.push(child);
+            }
+            Ok(())
+        });
+        match gathered {
+            Err(HistoryError::Archive(Error::Missing(_) | Error::Damaged(_))) => Ok(found),
+            gathered => gathered.map(|()| found),
+        }
+    }
+
+    /// Takes in recalled parts, whose last block is committed. Only from then on does this node
+    /// replace its catalog in the archive.
+    pub fn adopt(&self, parts: Vec<Part>) -> Result<()> {
+        let mut changes = self.changes()?;
+        self.update(&mut changes, |contents| {
+            let end = parts.last().map_or(0, |last| last.blocks.end);
+            contents.archived_below = contents.archived_below.max(end);
+            parts.into_iter().flat_map(|part| contents.insert(Arc::new(part))).collect()
+        })?;
+        changes.has_recalled = true;
+        Ok(())
+    }
+}

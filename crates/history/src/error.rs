@@ -1,0 +1,33 @@
+pub(crate) type Result<T, E = HistoryError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum HistoryError {
+    #[error("this node does not have block {0} yet; ask another node")]
+    Missing(u64),
+    /// The read may succeed with a greater [`Reach`](crate::Reach).
+    #[error("cannot tell: that part of the history has just moved; ask again")]
+    OutOfReach,
+    #[error("cannot tell: {0}")]
+    Archive(#[from] kestrel_archive::Error),
+    #[error("{0} is not on this node's disk, and its config names no archive")]
+    Absent(String),
+    #[error("{0} on this node's disk is damaged")]
+    Damaged(String),
+    #[error("the history has format version {0}, which this program does not read")]
+    Version(u32),
+    #[error("the history is closed")]
+    Closed,
+    #[error("the history's disk failed: {0}")]
+    Io(#[from] std::io::Error),
+    #[error("the history of release 0.1.0 cannot be read: {0}")]
+    Tables(#[from] kestrel_disk::Error),
+    #[error("a history record is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+}
+
+impl HistoryError {
+    /// Whether this node's own disk is at fault. Otherwise it only cannot tell for now.
+    pub fn is_local(&self) -> bool {
+        !matches!(self, Self::Missing(_) | Self::OutOfReach | Self::Archive(_) | Self::Closed)
+    }
+}

@@ -1,0 +1,108 @@
+//! Searches the index: the keys in memory, then the parts on this disk from the newest back, and
+//! then all the parts in the archive at once.
+
+use futures::future::join_all;
+
+use crate::{
+    History, HistoryError, Key, Part, Place, Reach, block::BlockKeys, error::Result, keys::Entry,
+};
+
+/// What a reader makes of a place that the index suggests.
+pub enum Match<T> {
+    /// Something else has the same key.
+    No,
+    /// It is the answer, unless a better place matches too.
+    Yes(T),
+    /// It is the answer, whatever the rest of the index holds.
+    Best(T),
+}
+
+struct Search<T, E, Check> {
+    key: Key,
+    check: Check,
+    best: Option<(Entry, T)>,
+    is_settled: bool,
+    /// Why some of the history could not be searched.
+    lacking: Option<E>,
+}
+
+impl History {
+    /// What `check` makes of the best place under `key` among the stored blocks. It fails if a
+    /// better one may lie in what it could not read.
+    pub fn find<T, E: From<HistoryError>>(
+        &self,
+        key: Key,
+        reach: Reach,
+        check: impl FnMut(Place) -> Result<Match<T>, E>,
+    ) -> Result<Option<T>, E> {
+        let contents = self.contents();
+        let mut search = Search { key, check, best: None, is_settled: false, lacking: None };
+        let least = key.least_entry();
+        for block in contents.recent.iter().chain(contents.loose.values()) {
+            search.visit(Ok(block.ceiling(least)), |next| Ok(block.ceiling(next)));
+        }
+        let ceiling = |part: &Part, least, reach: Reach| {
+            reach.wait(part.ceiling(&self.storage, least, reach))
+        };
+        let mut archived = Vec::new();
+        for part in contents.parts.iter().rev() {
+            if search.is_settled {
+                break;
+            }
+            match ceiling(part, least, reach.min(Reach::Disk)) {
+                Err(HistoryError::OutOfReach) if reach == Reach::Archive => archived.push(part),
+                first => search.visit(first, |next| ceiling(part, next, reach)),
+            }
+        }
+        if !search.is_settled && !archived.is_empty() {
+            let firsts = archived.iter().map(|part| part.ceiling(&self.storage, least, reach));
+            for (part, first) in archived.iter().zip(reach.wait(join_all(firsts))) {
+                search.visit(first, |next| ceiling(part, next, reach));
+            }
+        }
+        match search.lacking.filter(|_| !search.is_settled) {
+            Some(error) => Err(error),
+            None => Ok(search.best.map(|(_, found)| found)),
+        }
+    }
+}
+
+impl<T, E: From<HistoryError>, Check: FnMut(Place) -> Result<Match<T>, E>> Search<T, E, Check> {
+    /// Looks for the best match in one block or part, from its `first` entry with the key.
+    fn visit(
+        &mut self,
+        first: Result<Option<Entry>>,
+        ceiling: impl Fn(Entry) -> Result<Option<Entry>>,
+    ) {
+        if let Err(error) = self.try_visit(first, ceiling) {
+            self.lacking.get_or_insert(error);
+        }
+    }
+
+    fn try_visit(
+        &mut self,
+        mut next: Result<Option<Entry>>,
+        ceiling: impl Fn(Entry) -> Result<Option<Entry>>,
+    ) -> Result<(), E> {
+        while let Some(entry) = next?
+            && let Some(place) = self.key.place(entry)
+            && !self.is_settled
+            && self.best.as_ref().is_none_or(|(best, _)| entry < *best)
+        {
+            let matched = (self.check)(place)?;
+            self.is_settled = matches!(matched, Match::Best(_));
+            if let Match::Yes(found) | Match::Best(found) = matched {
+                self.best = Some((entry, found));
+                break;
+            }
+            next = entry.checked_add(1).map_or(Ok(None), &ceiling);
+        }
+        Ok(())
+    }
+}
+
+impl BlockKeys {
+    fn ceiling(&self, least: Entry) -> Option<Entry> {
+        self.entries.get(self.entries.partition_point(|entry| *entry < least)).copied()
+    }
+}

@@ -1,0 +1,152 @@
+//! Calls to the archive. They run on threads of their own at a low priority, so that neither its
+//! delays nor its TLS and checksums take time from requests.
+
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use kestrel_archive::{Archive, Error};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::{
+    HistoryError,
+    error::Result,
+    storage::{Page, hash},
+};
+
+/// One search reads from every part at once.
+const READS_AT_ONCE: usize = 128;
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
+const NICENESS: i32 = 5;
+/// Any name will do to see whether the archive answers.
+const PROBE: &str = "catalogs/-";
+
+pub(crate) struct Remote {
+    /// `None` only while it is being dropped.
+    runtime: Option<Runtime>,
+    /// For whole objects.
+    bulk: Archive,
+    /// For pages, which a client may be waiting for.
+    quick: Archive,
+    /// While this holds, reads fail at once.
+    is_away: AtomicBool,
+}
+
+/// Lets the threads that serve requests and follow the chain go before this one.
+pub(crate) fn yield_to_others() {
+    rustix::process::nice(NICENESS).ok();
+}
+
+impl Remote {
+    pub fn new(bulk: Archive) -> std::io::Result<Self> {
+        let mut runtime = Builder::new_multi_thread();
+        runtime.worker_threads(2).thread_name("archive").on_thread_start(|| {
+            yield_to_others();
+            kestrel_faults::leave_syncs_unwatched();
+        });
+        let quick = bulk.with_limits(READS_AT_ONCE, READ_TIMEOUT);
+        let runtime = Some(runtime.enable_all().build()?);
+        Ok(Self { runtime, bulk, quick, is_away: false.into() })
+    }
+
+    pub fn runtime(&self) -> &Runtime {
+        self.runtime.as_ref().expect("it has not been dropped")
+    }
+
+    async fn run<T: Send + 'static>(
+        &self,
+        call: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Result<T> {
+        Ok(self.runtime().spawn(call).await.map_err(|_| HistoryError::Closed)??)
+    }
+
+    pub async fn read<T: Send + 'static>(
+        &self,
+        name: String,
+        range: Range<u64>,
+        check: impl FnOnce(Bytes) -> Option<T> + Send + 'static,
+    ) -> Result<T> {
+        if self.is_away.load(Relaxed) {
+            return Err(Error::Unavailable("its last read failed".into()).into());
+        }
+        metrics::counter!("kestrel_rpc_archive_reads_total").increment(1);
+        let archive = self.quick.clone();
+        let read = self.run(async move { archive.fetch_range(&name, range, check).await }).await;
+        if let Err(HistoryError::Archive(error)) = &read {
+            metrics::counter!("kestrel_rpc_archive_read_failures_total").increment(1);
+            // Damage is for the scrub to report. It says nothing about other objects.
+            if matches!(error, Error::Unavailable(_)) && !self.is_away.swap(true, Relaxed) {
+                tracing::warn!(%error, "old history cannot be read until the archive answers");
+            }
+        }
+        read
+    }
+
+    /// Lets reads through again, if they were stopped and the archive answers now.
+    pub async fn probe(&self) -> Result<()> {
+        if self.is_away.load(Relaxed) {
+            let archive = self.quick.clone();
+            self.run(async move { archive.find(PROBE).await }).await?;
+            self.is_away.store(false, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Whether there is an object of this size, which is not read.
+    pub async fn has(&self, name: &str, whole: Page) -> Result<bool> {
+        let (archive, name) = (self.bulk.clone(), name.to_owned());
+        Ok(self.run(async move { archive.find(&name).await }).await? == Some(whole.len.into()))
+    }
+
+    /// Reads an object, and fails unless it is `whole`.
+    pub async fn check(&self, name: &str, whole: Page) -> Result<()> {
+        let (archive, name) = (self.bulk.clone(), name.to_owned());
+        let check = move |bytes: Bytes| (hash(&bytes) == whole.hash).then_some(());
+        self.run(async move { archive.fetch(&name, whole.len.into(), check).await }).await
+    }
+
+    /// Sees to it that the archive has an object, and reads it back. `bytes` gives it if it is lacking.
+    pub async fn confirm(
+        &self,
+        name: &str,
+        whole: Page,
+        bytes: impl FnOnce() -> Result<Bytes>,
+    ) -> Result<()> {
+        if self.has(name, whole).await? {
+            match self.check(name, whole).await {
+                Err(HistoryError::Archive(error @ Error::Damaged(_))) => {
+                    tracing::warn!(%error, "archiving an object again");
+                }
+                checked => return checked,
+            }
+        }
+        self.store(name, bytes()?).await
+    }
+
+    pub async fn store(&self, name: &str, bytes: Bytes) -> Result<()> {
+        let (archive, name) = (self.bulk.clone(), name.to_owned());
+        self.run(async move { archive.store(&name, bytes).await }).await
+    }
+
+    /// An object of unknown contents, unless there is none of at most this size.
+    pub async fn fetch(&self, name: &str, most_bytes: u64) -> Result<Option<Bytes>> {
+        let (archive, name) = (self.quick.clone(), name.to_owned());
+        self.run(async move {
+            match archive.find(&name).await?.filter(|size| *size <= most_bytes) {
+                Some(size) => archive.fetch(&name, size, Some).await.map(Some),
+                None => Ok(None),
+            }
+        })
+        .await
+    }
+}
+
+impl Drop for Remote {
+    fn drop(&mut self) {
+        // A call on a hung mount may never end.
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}

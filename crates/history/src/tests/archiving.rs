@@ -1,0 +1,192 @@
+use super::*;
+
+fn local_blocks(history: &History) -> Vec<u64> {
+    history.storage.blocks_in(0..u64::MAX).unwrap().collect()
+}
+
+/// Waits until a history of the blocks below `end` has only the window on its disk.
+fn until_settled(history: &History, end: u64, sizes: &[u64]) {
+    until("the merges", || part_sizes(history) == sizes);
+    until("old blocks go", || local_blocks(history) == Vec::from_iter(end - WINDOW..end));
+    let is_old = |part: &&Arc<Part>| part.blocks.end <= end - WINDOW;
+    let kept = history.contents().parts.iter().filter(|part| !is_old(part)).count();
+    let index = history.storage.folder.join("index");
+    until("old parts go", || index.read_dir().unwrap().count() <= kept);
+}
+
+fn problem_has(upkeep: &Upkeep, words: &str) -> bool {
+    upkeep.problem().is_some_and(|problem| problem.contains(words))
+}
+
+/// Node `a` has archived 168 blocks, has recorded that in the archive, and has stopped.
+fn archived_site() -> Site {
+    let site = Site::new();
+    let (history, _upkeep) = start(site.setup("a"));
+    history.adopt(history.recall().unwrap()).unwrap();
+    // The pause lets the first parts leave the disk, so that they are merged in the archive.
+    put(&history, 0..56);
+    until_settled(&history, 56, &[8; 7]);
+    put(&history, 56..170);
+    let sizes = [64, 64, 8, 8, 8, 8, 8];
+    until_settled(&history, 170, &sizes);
+    until("its catalog", || {
+        history.recall().is_ok_and(|parts| parts.iter().map(Part::len).eq(sizes))
+    });
+    site
+}
+
+#[test]
+fn only_the_window_stays_and_the_rest_is_read_from_the_archive_by_those_who_may_wait() {
+    let site = archived_site();
+    let history = History::open(site.setup("a")).unwrap();
+    assert!(matches!(history.block(0, Reach::Disk), Err(HistoryError::OutOfReach)));
+    assert!(matches!(earliest(&history, TxHash::ZERO, Reach::Disk), Err(HistoryError::OutOfReach)));
+    check(&history, 0..170).unwrap();
+}
+
+#[test]
+fn two_nodes_share_one_copy_whatever_else_they_keep() {
+    let site = archived_site();
+    let blocks = || files_under(&site.archive().join("chain/blocks"));
+    let before = blocks();
+    let (history, _upkeep) = start(site.setup("b"));
+    for number in (0..170).rev() {
+        let times = Times { finalized_ms: Some(number), ..Times::default() };
+        let outcomes = (0..size(number)).map(|index| outcome(number, index));
+        let summary = Summary { times, ..summary(number, size(number)) };
+        history.put(&summary, outcomes, Some(b"diff")).unwrap();
+    }
+    until_settled(&history, 170, &[64, 64, 8, 8, 8, 8, 8]);
+    assert_eq!(blocks(), before);
+    assert_eq!(history.contents().parts, History::open(site.setup("a")).unwrap().contents().parts);
+}
+
+#[test]
+fn no_change_to_any_object_gives_a_wrong_answer() {
+    let site = archived_site();
+    let history = History::open(site.setup("a")).unwrap();
+    let storage = &history.storage;
+    let part = history.contents().parts[0].clone();
+    let packs = part.read_outline(storage).unwrap().packs.into_iter();
+    let mut objects = Vec::from_iter(packs.map(|whole| part.object(storage, whole.pack).name));
+    objects.push(history.block(3, Reach::Archive).unwrap().record.object(storage).name);
+    drop(history);
+    let other = fs::read(&files_under(&site.archive().join("chain/index"))[0]).unwrap();
+    for path in objects.iter().map(|name| site.archive().join("chain").join(name)) {
+        let whole = fs::read(&path).unwrap();
+        let flipped = whole.iter().enumerate().map(|(at, byte)| byte ^ u8::from(at % 50 == 0));
+        let changes = [flipped.collect(), vec![0; whole.len()], whole[..9].to_vec(), other.clone()];
+        for changed in changes.into_iter().map(Some).chain([None]) {
+            changed.map_or_else(|| fs::remove_file(&path), |it| fs::write(&path, it)).unwrap();
+            let error = check(&History::open(site.setup("a")).unwrap(), 0..24).unwrap_err();
+            assert!(error.to_string().contains(path.file_name().unwrap().to_str().unwrap()));
+            assert!(!error.is_local(), "{error}");
+        }
+        fs::write(&path, whole).unwrap();
+    }
+}
+
+#[test]
+fn an_archive_that_is_away_costs_disk_and_is_reported_until_it_is_back() {
+    let site = archived_site();
+    let away = site.folder("away");
+    fs::rename(site.archive(), &away).unwrap();
+    let (history, upkeep) = start(site.setup("a"));
+    put(&history, 170..260);
+    until("the report", || problem_has(&upkeep, "a cannot archive its history"));
+    until("the merges on this disk", || part_sizes(&history).ends_with(&[64]));
+    assert_eq!(local_blocks(&history), Vec::from_iter(140..260));
+    assert!(matches!(
+        earliest(&history, TxHash::ZERO, Reach::Archive),
+        Err(HistoryError::Archive(_))
+    ));
+    read(&history, Place { number: 140, index: 0 }, Reach::Disk).unwrap();
+
+    fs::rename(away, site.archive()).unwrap();
+    until_settled(&history, 260, &[64; 4]);
+    until("the report go", || upkeep.problem().is_none());
+    check(&history, 0..260).unwrap();
+}
+
+#[test]
+fn an_object_that_is_damaged_within_the_window_is_mended_from_the_other_copy() {
+    let site = archived_site();
+    let history = History::open(site.setup("a")).unwrap();
+    let object = |number| {
+        let object = history.block(number, Reach::Disk).unwrap().record.object(&history.storage);
+        (object.path, site.archive().join("chain").join(object.name))
+    };
+    let ((_, archived), (_, lost), (local, _)) = (object(143), object(144), object(148));
+    let part = history.contents().part_with(143).unwrap().name();
+    let whole = damage(&archived);
+    fs::remove_file(lost).unwrap();
+    fs::write(local, "").unwrap();
+    damage(&files_under(&site.archive().join("chain").join(part))[0]);
+    check(&history, 140..170).unwrap();
+    drop(history);
+
+    let (history, _upkeep) = start(site.setup("a"));
+    put(&history, 170..190);
+    until_settled(&history, 190, &[64, 64, 8, 8, 8, 8, 8, 8, 8]);
+    assert_eq!(fs::read(archived).unwrap(), whole);
+    check(&History::open(site.setup("a")).unwrap(), 0..190).unwrap();
+}
+
+#[test]
+fn the_scrub_names_old_objects_that_nobody_has_read_until_they_are_put_back() {
+    let site = archived_site();
+    let part = History::open(site.setup("a")).unwrap().contents().parts[1].name();
+    let [block, pack] =
+        ["blocks", &part].map(|it| files_under(&site.archive().join("chain").join(it)));
+    let (whole_block, whole_pack) = (damage(&block[70]), damage(&pack[1]));
+    let (_history, upkeep) = start(Setup { window: Duration::from_secs(1), ..site.setup("a") });
+    until("both found", || problem_has(&upkeep, "a has found 2 of"));
+    fs::write(&pack[1], whole_pack).unwrap();
+    until("one left", || problem_has(&upkeep, "a has found 1 of"));
+    assert!(problem_has(&upkeep, block[70].file_name().unwrap().to_str().unwrap()));
+    fs::write(&block[70], whole_block).unwrap();
+    until("the report go", || upkeep.problem().is_none());
+}
+
+#[test]
+fn a_node_that_lost_its_disk_takes_back_its_own_catalog_and_no_other() {
+    let site = archived_site();
+    let catalogs = site.archive().join("chain/catalogs");
+    fs::copy(catalogs.join("a"), catalogs.join("b")).unwrap();
+    assert_eq!(History::open(site.setup("b")).unwrap().recall().unwrap(), []);
+
+    fs::remove_dir_all(site.folder("a")).unwrap();
+    let (history, _upkeep) = start(site.setup("a"));
+    // It fetches from its peers meanwhile, which must not replace the catalog that it has yet to read.
+    put(&history, (0..20).chain(200..210));
+    until("an upload", || history.contents().archived_below == 16);
+    history.adopt(history.recall().unwrap()).unwrap();
+    assert_eq!(history.complete_below(), 168);
+    put(&history, 168..200);
+    until_settled(&history, 210, &[64, 64, 64, 8, 8]);
+    check(&history, 0..210).unwrap();
+}
+
+#[test]
+fn after_a_restore_the_parts_before_it_are_still_of_use() {
+    let site = archived_site();
+    fs::remove_dir_all(site.folder("a")).unwrap();
+    let history = History::open(site.setup("a")).unwrap();
+    let mut children = history.children(&history.recall().unwrap()[0]).unwrap();
+    children.retain(|part| part.blocks.end <= 45);
+    assert_eq!(history.children(&children[0]).unwrap(), []);
+    history.adopt(children).unwrap();
+    assert_eq!((history.complete_below(), history.last()), (40, None));
+    check(&history, 0..40).unwrap();
+    assert_eq!(earliest(&history, outcome(50, 0).hash, Reach::Archive).unwrap(), None);
+}
+
+#[test]
+fn an_operator_can_give_a_new_node_the_catalog_of_one_that_they_trust() {
+    let site = archived_site();
+    fs::create_dir(site.folder("b")).unwrap();
+    fs::copy(site.folder("a/catalog"), site.folder("b/catalog")).unwrap();
+    let history = History::open(site.setup("b")).unwrap();
+    assert_eq!((history.complete_below(), history.last()), (168, None));
+    check(&history, 0..168).unwrap();
+}

@@ -1,0 +1,176 @@
+//! Uploads blocks and parts as soon as they are indexed, and drops them when they leave the window.
+//!
+//! Every rpc node makes the same objects, so only the first to get there uploads one. Each reads it
+//! back for itself, just before it drops its own copy, and mends it if need be.
+
+use std::{fs, sync::Arc, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::ROUND;
+use crate::{
+    History, Part, Reach,
+    catalog::{Catalog, Contents},
+    error::Result,
+    remote::Remote,
+    storage::{BLOCKS_PER_FOLDER, Hash, Object, Page, read_local},
+};
+
+/// The most blocks that one step uploads, and the most that it drops.
+const BLOCKS_PER_STEP: u64 = 256;
+const OBJECTS_AT_ONCE: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Retention {
+    /// The parts on this disk that the archive has too.
+    uploaded: Vec<Hash>,
+    /// The parts in this node's catalog in the archive, as this run last wrote it.
+    published: Vec<Hash>,
+}
+
+struct Step<'a> {
+    history: &'a History,
+    remote: &'a Remote,
+    contents: Arc<Contents>,
+}
+
+impl Retention {
+    pub fn step(&mut self, history: &History) -> Result<Duration> {
+        let remote = history.storage.remote.as_ref().expect("it runs only with an archive");
+        Reach::Archive.wait(remote.probe())?;
+        let has_more_to_upload =
+            Step { history, remote, contents: history.contents() }.upload_blocks()?;
+        let step = Step { history, remote, contents: history.contents() };
+        self.upload_parts(&step)?;
+        self.publish(&step)?;
+        let has_more_to_drop = step.drop_blocks()?;
+        step.drop_parts()?;
+        Ok(if has_more_to_upload || has_more_to_drop { Duration::ZERO } else { ROUND })
+    }
+
+    fn upload_parts(&mut self, step: &Step) -> Result<()> {
+        self.uploaded.retain(|id| step.contents.parts.iter().any(|part| part.id == *id));
+        for part in step.archived_parts() {
+            if !self.uploaded.contains(&part.id) && part.is_local(&step.history.storage) {
+                step.upload(part.objects(&step.history.storage)?)?;
+                self.uploaded.push(part.id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Records in the archive what this node would need if it lost its disk.
+    fn publish(&mut self, step: &Step) -> Result<()> {
+        let (history, parts) = (step.history, Vec::from_iter(step.archived_parts().cloned()));
+        let (ids, archived_below) =
+            (parts.iter().map(|it| it.id).collect(), step.contents.archived_below);
+        // While a merged part waits for its last blocks, the older catalog covers more.
+        let is_whole = parts.last().is_some_and(|last| last.blocks.end == archived_below);
+        if is_whole && self.published != ids && history.changes()?.has_recalled {
+            let sealed =
+                Catalog { parts, archived_below, scrubbed_to: 0 }.seal(&history.setup.secret)?;
+            Reach::Archive
+                .wait(step.remote.store(&history.archived_catalog_name(), sealed.into()))?;
+            self.published = ids;
+        }
+        Ok(())
+    }
+}
+
+impl Step<'_> {
+    /// The parts whose blocks are all in the archive.
+    fn archived_parts(&self) -> impl Iterator<Item = &Arc<Part>> {
+        self.contents.prefix().iter().filter(|part| part.blocks.end <= self.contents.archived_below)
+    }
+
+    fn is_old(&self, timestamp: u64) -> bool {
+        self.contents.now().saturating_sub(timestamp) >= self.history.setup.window.as_secs()
+    }
+
+    /// Returns whether more blocks wait.
+    fn upload_blocks(&self) -> Result<bool> {
+        let (history, first) = (self.history, self.contents.archived_below);
+        let indexed_below = self.contents.prefix().last().map_or(0, |last| last.blocks.end);
+        let waiting = (self.contents.last().map_or(0, |last| last + 1)).saturating_sub(first);
+        metrics::gauge!("kestrel_rpc_history_unarchived_blocks").set(waiting as f64);
+        let end = indexed_below.min(first + BLOCKS_PER_STEP);
+        if first < end {
+            let records =
+                (first..end).map(|number| Ok(history.block(number, Reach::Archive)?.record));
+            let records = records.collect::<Result<Vec<_>>>()?;
+            self.upload(
+                records.iter().map(|it| (it.object(&history.storage), it.whole)).collect(),
+            )?;
+            history.update(&mut *history.changes()?, |contents| {
+                contents.archived_below = contents.archived_below.max(end);
+                Vec::new()
+            })?;
+        }
+        Ok(end < indexed_below)
+    }
+
+    /// Returns whether more blocks may be due.
+    fn drop_blocks(&self) -> Result<bool> {
+        let (storage, archived_below) = (&self.history.storage, self.contents.archived_below);
+        let mut due = Vec::new();
+        for number in storage.blocks_in(0..archived_below)?.take(BLOCKS_PER_STEP as usize) {
+            let block = self.history.block(number, Reach::Archive)?;
+            if !self.is_old(block.summary.header.timestamp) {
+                break;
+            }
+            due.push(block.record);
+        }
+        self.confirm(due.iter().map(|it| (it.object(storage), it.whole)).collect())?;
+        for number in due.iter().map(|record| record.number) {
+            let (path, _changes) = (storage.block_path(number), self.history.changes()?);
+            // The scrub may have removed it, and the folder is not empty if its sync was lost.
+            fs::remove_file(&path)
+                .or_else(|error| if path.exists() { Err(error) } else { Ok(()) })?;
+            if (number + 1).is_multiple_of(BLOCKS_PER_FOLDER) {
+                path.parent().map(fs::remove_dir);
+            }
+            metrics::gauge!("kestrel_rpc_history_dropped_blocks").set((number + 1) as f64);
+        }
+        Ok(due.len() as u64 == BLOCKS_PER_STEP)
+    }
+
+    fn drop_parts(&self) -> Result<()> {
+        let storage = &self.history.storage;
+        for part in self.archived_parts() {
+            if self.is_old(part.last_timestamp) && part.is_local(storage) {
+                self.confirm(part.objects(storage)?)?;
+                self.history.remove_local(part)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores the objects that the archive lacks.
+    fn upload(&self, objects: Vec<(Object, Page)>) -> Result<()> {
+        for_each(objects, async |object, whole| {
+            match self.remote.has(&object.name, whole).await? {
+                true => Ok(()),
+                false => self.remote.store(&object.name, local(object, whole)?).await,
+            }
+        })
+    }
+
+    fn confirm(&self, objects: Vec<(Object, Page)>) -> Result<()> {
+        for_each(objects, async |object, whole| {
+            self.remote.confirm(&object.name, whole, || local(object, whole)).await
+        })
+    }
+}
+
+/// It is checked first, so that a bad disk never replaces a good copy.
+fn local(object: &Object, whole: Page) -> Result<bytes::Bytes> {
+    Ok(read_local(object, &[whole])?.remove(0))
+}
+
+fn for_each(
+    objects: Vec<(Object, Page)>,
+    work: impl AsyncFn(&Object, Page) -> Result<()>,
+) -> Result<()> {
+    let works = stream::iter(&objects).map(|(object, whole)| work(object, *whole));
+    Reach::Archive.wait(works.buffer_unordered(OBJECTS_AT_ONCE).try_collect())
+}

@@ -1,0 +1,36 @@
+//! Looks in the archive for the arrivals that may repeat an old transaction, since the thread that
+//! notes them must not wait for it. Until then subscribers hear nothing of them.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream};
+use kestrel_chain::Tx;
+use tokio::sync::mpsc;
+
+use crate::{
+    read::{first::First, open::weight},
+    shared::Shared,
+};
+
+/// Past this, a doubt is settled only if a client asks about the transaction.
+pub const QUEUED_DOUBTS: usize = 4_096;
+const DOUBTS_AT_ONCE: usize = 4;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+pub async fn settle(shared: &Arc<Shared>, mut doubts: mpsc::Receiver<Arc<Tx>>) {
+    let doubts = stream::poll_fn(|context| doubts.poll_recv(context));
+    doubts.for_each_concurrent(DOUBTS_AT_ONCE, |tx| settle_one(shared, tx)).await;
+}
+
+async fn settle_one(shared: &Arc<Shared>, tx: Arc<Tx>) {
+    let hash = tx.hash;
+    while shared.open.read(hash, |open| open.tx.position) == Some(tx.position) {
+        match shared.read(move |shared| shared.first(hash)).await {
+            Ok(Some(First::Stored(_))) => {
+                return shared.backoff.charge(tx.sender, weight(&tx), tx.nonce);
+            }
+            Ok(_) => return,
+            Err(_) => tokio::time::sleep(RETRY_AFTER).await,
+        }
+    }
+}

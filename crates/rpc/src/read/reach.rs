@@ -1,0 +1,82 @@
+//! Keeps whatever waits for a disk or for the archive off the threads that others need.
+//!
+//! Each thread has a [`Reach`], which is memory unless it is set here. A read that needs more fails
+//! at once, and is run again where it may wait. So nothing touches the archive by accident.
+
+use std::{cell::Cell, sync::Arc};
+
+use kestrel_history::{HistoryError, Reach};
+
+use crate::{
+    error::{Error, Result},
+    shared::Shared,
+};
+
+thread_local!(static REACH: Cell<Reach> = const { Cell::new(Reach::Memory) });
+
+pub fn current() -> Reach {
+    REACH.get()
+}
+
+pub fn with<T>(reach: Reach, read: impl FnOnce() -> T) -> T {
+    let before = REACH.replace(reach);
+    let result = read();
+    REACH.set(before);
+    result
+}
+
+/// A read that may be run up to three times, so it must change nothing before it fails.
+pub trait Read<T>: Fn(&Shared) -> Result<T> + Send + Sync + 'static {}
+
+impl<T, F: Fn(&Shared) -> Result<T> + Send + Sync + 'static> Read<T> for F {}
+
+fn is_out_of_reach<T>(result: &Result<T>) -> bool {
+    matches!(result, Err(Error::History(HistoryError::OutOfReach)))
+}
+
+impl Shared {
+    /// Does a brief read: at once if memory answers it, and otherwise as [`Self::work`].
+    pub async fn read<T: Send + 'static>(self: &Arc<Self>, read: impl Read<T>) -> Result<T> {
+        match read(self) {
+            // Boxed, so that the usual read allocates a small future.
+            tried if is_out_of_reach(&tried) => Box::pin(self.work(read)).await,
+            result => result,
+        }
+    }
+
+    /// Does a read on a worker's thread, or on one of the archive's if it needs that.
+    pub async fn work<T: Send + 'static>(self: &Arc<Self>, read: impl Read<T>) -> Result<T> {
+        self.beyond_memory(read, false).await
+    }
+
+    /// As [`Self::work`], but it waits for a worker for as long as it takes.
+    pub async fn work_patiently<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl Read<T>,
+    ) -> Result<T> {
+        self.beyond_memory(read, true).await
+    }
+
+    async fn beyond_memory<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl Read<T>,
+        is_patient: bool,
+    ) -> Result<T> {
+        let (shared, read) = (self.clone(), Arc::new(read));
+        let run = move || read(&shared);
+        let result = match is_patient {
+            true => self.workers.run_patiently(run.clone()).await,
+            false => self.workers.run(run.clone()).await,
+        };
+        if !is_out_of_reach(&result) {
+            return result;
+        }
+        let slow = || Error::Unavailable("cannot tell: too many reads wait for the archive".into());
+        let turn = self.archive_reads.take(1).await.map_err(|_| slow())?;
+        let reading = self.history.on_archive_thread(move || {
+            let _turn = turn;
+            with(Reach::Archive, run)
+        });
+        reading.await?
+    }
+}

@@ -1,0 +1,132 @@
+//! A node whose old blocks are only in the archive.
+
+use std::{fs, path::Path};
+
+use alloy_primitives::keccak256;
+use kestrel_archive::{Location, Settings};
+use kestrel_chain::testing;
+use serde_json::{Value, json};
+
+use crate::{
+    restarting::{answers, some_history},
+    world::{PAYEE, Rpc, World, alice, bob, hex, until},
+};
+
+async fn launch(world: &World, name: &str, archive: &Path) -> Rpc {
+    launch_with(world, name, archive, keccak256(name).0).await
+}
+
+async fn launch_with(world: &World, name: &str, archive: &Path, secret: [u8; 32]) -> Rpc {
+    let mut node = world.open(name).await;
+    let (url, retain) = (Location::Folder(archive.into()), "30s".parse().unwrap());
+    (node.archive, node.own_secret) = (Some(Settings { url, retain }), secret);
+    world.run(node).ready().await
+}
+
+/// Finalizes blocks until the first 64 and their index have left the disk, and the node has a
+/// checkpoint past them. Then it stops the node.
+async fn outlast_window(world: &World, rpc: Rpc) {
+    while world.finalize(&rpc).await.header.number < 90 {}
+    world.checkpoint(&rpc).await;
+    let index = rpc.node.data_dir.join("history/index");
+    let names = || index.read_dir().unwrap().flatten().map(|entry| entry.file_name());
+    until(async || names().all(|name| name.to_str().unwrap()[..12] >= *"000000000064")).await;
+    rpc.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_the_archive_away_whatever_is_fresh_is_answered_and_a_doubt_is_settled_later() {
+    let (folder, world) = (tempfile::tempdir().unwrap(), World::new(testing::params()).await);
+    let [archive, away] = ["archive", "away"].map(|name| folder.path().join(name));
+    fs::create_dir(&archive).unwrap();
+    let rpc = launch(&world, "rpc-1", &archive).await;
+    let [paid, ..] = some_history(&world, &rpc).await;
+    outlast_window(&world, rpc).await;
+    fs::rename(&archive, &away).unwrap();
+    let rpc = launch(&world, "rpc-1", &archive).await;
+    let mut outcomes = rpc.subscribe("kestrel", json!(["outcomes"])).await;
+
+    let [own, foreign, shed] = [1, 2, 3].map(|nonce| alice().pay(nonce, PAYEE, 1));
+    rpc.send(&own).await;
+    world.stores().append(foreign.clone());
+    assert_eq!(rpc.status(&foreign).await["status"], "accepted");
+    assert_eq!(rpc.call("eth_getTransactionReceipt", json!([foreign.hash])).await, Value::Null);
+    let reason = async |tx| rpc.try_send(&tx).await.unwrap_err()["data"]["reason"].take();
+    assert_eq!(reason(alice().pay(2, PAYEE, 2)).await, "nonce_pending");
+    assert_eq!(reason(bob().pay(0, PAYEE, testing::BALANCE)).await, "insufficient_funds");
+    world.stores().backlog_is_full = true;
+    assert_eq!(reason(shed).await, "busy");
+    assert_eq!(rpc.try_send(&paid).await.unwrap_err()["code"], -32010);
+
+    // Only the archive can tell a copy from another transaction at its nonce.
+    let rival = alice().pay(0, PAYEE, 9);
+    for tx in [&paid, &rival] {
+        world.stores().append(tx.clone());
+        let error = rpc.error("kestrel_getTransactionStatus", json!([tx.hash])).await;
+        assert_eq!(error["code"], -32002);
+    }
+    world.stores().append(paid.clone());
+    let block = world.stores().propose();
+    rpc.wait_for_status(&own, "proposed").await;
+    fs::rename(&away, &archive).unwrap();
+    rpc.wait_for_status(&rival, "refusing").await;
+    world.stores().commit(&block);
+    let refused = outcomes.next().await["refused"].take();
+    assert_eq!((refused.as_array().unwrap().len(), &refused[0]["hash"]), (1, &json!(rival.hash)));
+    assert_eq!(rpc.status(&paid).await["blockNumber"], hex(1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wiped_node_needs_no_old_block_and_a_new_one_checks_them_all() {
+    let (archive, world) = (tempfile::tempdir().unwrap(), World::new(testing::params()).await);
+    let rpc = launch(&world, "rpc-1", archive.path()).await;
+    let txs = some_history(&world, &rpc).await;
+    // The third is refused once it has waited for its nonce.
+    for _ in 0..20 {
+        world.finalize(&rpc).await;
+    }
+    let before = answers(&rpc, &txs).await.unwrap();
+    let _peer = launch(&world, "rpc-2", archive.path()).await;
+    outlast_window(&world, rpc).await;
+    fs::remove_dir_all(world.data_dir("rpc-1").join("history")).unwrap();
+
+    world.stores().hides_start = true;
+    let rpc = launch(&world, "rpc-1", archive.path()).await;
+    until(async || answers(&rpc, &txs).await.is_ok()).await;
+    assert_eq!(answers(&rpc, &txs).await.unwrap(), before);
+    assert!(!world.data_dir("rpc-1").join("history/blocks/000000000000/000000000001").exists());
+    rpc.stop().await;
+
+    // With another key it has no catalog, like a new node. Its peer reads the archive for it.
+    fs::remove_dir_all(world.data_dir("rpc-1").join("history")).unwrap();
+    let new = launch_with(&world, "rpc-1", archive.path(), [9; 32]).await;
+    until(async || answers(&new, &txs).await.is_ok()).await;
+    assert_eq!(answers(&new, &txs).await.unwrap(), before);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_catalog_is_taken_back_only_as_far_as_its_blocks_are_still_committed() {
+    let archive = tempfile::tempdir().unwrap();
+    let [undone, kept] = [1, 2].map(|amount| bob().pay(0, PAYEE, amount));
+    // Two chains share their first 19 blocks, as they do around a restore.
+    let chain_with = async |tx: &kestrel_protocol::log::SignedTx| {
+        let world = World::new(testing::params()).await;
+        for number in 1..=30 {
+            if number == 20 {
+                world.stores().append(tx.clone());
+            }
+            let block = world.stores().propose();
+            world.stores().commit(&block);
+        }
+        world
+    };
+    let world = chain_with(&undone).await;
+    outlast_window(&world, launch(&world, "rpc-1", archive.path()).await).await;
+
+    let world = chain_with(&kept).await;
+    let rpc = launch(&world, "rpc-1", archive.path()).await;
+    outlast_window(&world, rpc).await;
+    let rpc = launch(&world, "rpc-1", archive.path()).await;
+    assert_eq!(rpc.status(&undone).await, Value::Null);
+    assert_eq!(rpc.status(&kept).await["blockNumber"], hex(20));
+}
