@@ -3,14 +3,14 @@
 //! A processor with AVX-512 IFMA works on eight signatures side by side, which no well-kept library
 //! does. That code only ever says yes. It has no case for a sum of equal or opposite points, and a
 //! key counts only if library arithmetic finds it on the curve. libsecp256k1 decides whatever is
-//! left, and everything on other processors. Verifiers check each key again by another method.
+//! left, and everything on other processors. Verifiers check each key again, by another equation.
 
 #[cfg(target_arch = "x86_64")]
-mod batch;
+pub(crate) mod batch;
 #[cfg(target_arch = "x86_64")]
-mod field;
+pub(crate) mod field;
 #[cfg(target_arch = "x86_64")]
-mod points;
+pub(crate) mod points;
 #[cfg(test)]
 mod tests;
 

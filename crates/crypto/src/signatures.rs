@@ -1,14 +1,17 @@
-//! Checks many transactions' signatures at once, for about a quarter of the cost of recovering each.
+//! Checks many transactions' signatures at once, for a small part of the cost of recovering each.
 //!
 //! A signature `(r, s, parity)` on the digest `z` names one point `R`, and recovers to the key `Q`
 //! exactly when `R - (z/s)·G - (r/s)·Q` is zero. The log carries `Q`. So a verifier gives each
-//! transaction's equation a secret random weight of 128 bits and tests their sum, which shares most
+//! transaction's equation a secret random weight of 127 bits and tests their sum, which shares most
 //! of the curve arithmetic. The group has prime order, so a sum with any wrong term is zero with
-//! probability 2⁻¹²⁸.
+//! probability 2⁻¹²⁷. The sum is compared with a random multiple of `G` that the library works out,
+//! so a fault in this crate's own arithmetic fails a batch, and does not pass one.
 //!
 //! The logged key is only a hint. It never decides that a transaction is forged: when a sum fails,
 //! the caller recovers each sender.
 
+#[cfg(target_arch = "x86_64")]
+mod lanes;
 mod sum;
 
 use alloy_consensus::{SignableTransaction, crypto::SECP256K1N_HALF};
@@ -102,13 +105,21 @@ fn sum_is_zero(equations: &[Equation]) -> bool {
 
     let (mut of_generator, mut terms) = (Fr::zero(), Vec::with_capacity(2 * equations.len()));
     for (equation, inverse) in equations.iter().zip(inverses) {
-        let weight = Fr::from(rand::random::<u128>());
+        let weight = Fr::from(rand::random::<u128>() >> 1);
         let factor = inverse * weight;
         of_generator += factor * equation.z;
         terms.push((equation.one_time_key, weight.into_bigint()));
         terms.push((-equation.key, (factor * equation.r).into_bigint()));
     }
-    sum::weighted_sum(&terms) == Projective::generator() * of_generator
+    weighted_sum(&terms) == Some(Projective::generator() * of_generator)
+}
+
+fn weighted_sum(terms: &[(Affine, BigInt<4>)]) -> Option<Projective> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(simd) = crate::recovery::field::Ifma::try_new() {
+        return lanes::weighted_sum(simd, terms);
+    }
+    Some(sum::weighted_sum(terms))
 }
 
 pub(crate) fn coordinates(key: PublicKey) -> B512 {

@@ -163,7 +163,7 @@ fn y_squared(x: Fq) -> Fq {
     x.square() * x + CURVE_B
 }
 
-fn integer(value: impl PrimeField<BigInt = BigInt<4>>) -> U256 {
+pub fn integer(value: impl PrimeField<BigInt = BigInt<4>>) -> U256 {
     U256::from_limbs(value.into_bigint().0)
 }
 
@@ -171,7 +171,7 @@ fn numbers(simd: Ifma, lanes: [Fq; LANES]) -> Numbers {
     Numbers::new(simd, lanes.map(|value| limbs(integer(value))).each_ref())
 }
 
-pub(super) fn from_limbs([a, b, c, d, top]: Limbs) -> Fq {
+pub fn from_limbs([a, b, c, d, top]: Limbs) -> Fq {
     const TOP_WEIGHT: Fq = MontFp!("0x10000000000000000000000000000000000000000000000000000");
     let low = BigInt([a | b << 52, b >> 12 | c << 40, c >> 24 | d << 28, d >> 36]);
     Fq::new(low) + Fq::from(top) * TOP_WEIGHT

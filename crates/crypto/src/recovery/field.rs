@@ -36,7 +36,7 @@ pub fn limbs(number: U256) -> Limbs {
 #[derive(Clone, Copy)]
 pub struct Numbers {
     pub simd: Ifma,
-    limbs: [__m512i; 5],
+    pub(super) limbs: [__m512i; 5],
 }
 
 impl Ifma {
@@ -55,6 +55,22 @@ impl Ifma {
     #[inline(always)]
     fn add(self, a: __m512i, b: __m512i) -> __m512i {
         self.avx._mm512_add_epi64(a, b)
+    }
+
+    /// Turns eight rows of eight words into the eight columns.
+    #[inline(always)]
+    pub fn transpose(self, mut rows: [__m512i; LANES]) -> [__m512i; LANES] {
+        let evens = cast([0u64, 2, 4, 6, 8, 10, 12, 14]);
+        let odds = cast([1u64, 3, 5, 7, 9, 11, 13, 15]);
+        for _ in 0..LANES.ilog2() {
+            let old = rows;
+            for pair in 0..LANES / 2 {
+                let (a, b) = (old[2 * pair], old[2 * pair + 1]);
+                rows[pair] = self.avx._mm512_permutex2var_epi64(a, evens, b);
+                rows[pair + LANES / 2] = self.avx._mm512_permutex2var_epi64(a, odds, b);
+            }
+        }
+        rows
     }
 
     /// Adds `a·b` to two neighbouring columns.
@@ -123,7 +139,11 @@ impl Numbers {
 
     #[inline(always)]
     pub fn splat(simd: Ifma, number: Limbs) -> Self {
-        Self::new(simd, [&number; LANES])
+        let [a, b, c, d, e] = number;
+        Self {
+            simd,
+            limbs: [simd.splat(a), simd.splat(b), simd.splat(c), simd.splat(d), simd.splat(e)],
+        }
     }
 
     #[inline(always)]

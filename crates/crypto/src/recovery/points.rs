@@ -3,10 +3,17 @@
 //! A point `(x, y, z)` stands for `(x/z², y/z³)`. Adding equal or opposite points gives `z = 0`, and
 //! every later result keeps it, so the caller sees that the lane has no answer.
 
+use pulp::cast;
+
 use super::field::{Ifma, LANES, Limbs, Numbers};
 
 /// One lane's coordinates.
 pub type Point = [Limbs; 3];
+
+/// The same in two cache lines, which is quick to move in and out of a lane.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+pub struct Packed([[u64; LANES]; 2]);
 
 #[derive(Clone, Copy)]
 pub struct Points {
@@ -33,6 +40,42 @@ impl Points {
 
     pub fn lane(&self, lane: usize) -> Point {
         [self.x.lane(lane), self.y.lane(lane), self.z.lane(lane)]
+    }
+
+    #[inline(always)]
+    pub fn unpack(simd: Ifma, lanes: &[Packed; LANES]) -> Self {
+        let mut halves = [[[0; LANES]; LANES]; 2];
+        for (lane, Packed([first, second])) in lanes.iter().enumerate() {
+            (halves[0][lane], halves[1][lane]) = (*first, *second);
+        }
+        let limbs = [simd.transpose(cast(halves[0])), simd.transpose(cast(halves[1]))];
+        let numbers = limbs.as_flattened().as_chunks().0;
+        let [x, y, z] = [numbers[0], numbers[1], numbers[2]].map(|limbs| Numbers { simd, limbs });
+        Self { x, y, z }
+    }
+
+    #[inline(always)]
+    pub fn pack(&self) -> [Packed; LANES] {
+        let (simd, mut limbs) = (self.x.simd, [[self.x.limbs[0]; LANES]; 2]);
+        limbs.as_flattened_mut()[..15]
+            .copy_from_slice([self.x.limbs, self.y.limbs, self.z.limbs].as_flattened());
+        let (first, second) = (simd.transpose(limbs[0]), simd.transpose(limbs[1]));
+        let mut lanes = [Packed::default(); LANES];
+        for (lane, packed) in lanes.iter_mut().enumerate() {
+            *packed = Packed(cast([first[lane], second[lane]]));
+        }
+        lanes
+    }
+
+    /// [`Points::add`] for points whose `z` is 1.
+    #[inline(always)]
+    pub fn add_affine(&self, x: Numbers, y: Numbers) -> Self {
+        let (zz, yz) = (self.z.square(), y * self.z);
+        let (run, rise) = (x * zz - self.x, yz * zz - self.y);
+        let (run2, rise2, z) = (run.square(), rise.square(), self.z * run);
+        let (run3, base) = (run2 * run, run2 * self.x);
+        let x = rise2 - run3 - base.shifted::<1>();
+        Self { x, y: rise * (base - x) - self.y * run3, z }
     }
 
     /// 1, 2, … `count` times these points.
@@ -62,7 +105,7 @@ impl Points {
     }
 
     #[inline(never)]
-    fn add(&self, other: &Self) -> Self {
+    pub fn add(&self, other: &Self) -> Self {
         self.x.simd.run(
             #[inline(always)]
             || {

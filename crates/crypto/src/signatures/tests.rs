@@ -112,7 +112,11 @@ fn a_weighted_sum_is_the_librarys() {
     let rng = &mut StdRng::seed_from_u64(1);
     let mut scalar = || Fr::from_le_bytes_mod_order(&rng.random::<[u8; 32]>());
     let edges = [Fr::zero(), Fr::ONE, -Fr::ONE, Fr::from(u128::MAX)];
-    let scalars: Vec<_> = edges.into_iter().chain((0..300).map(|_| scalar())).collect();
+    // Each byte of these is at the edge of a signed digit.
+    let bytes = [0x7f, 0x80, 0x81].map(|byte| Fr::from_le_bytes_mod_order(&[byte; 32]));
+    let half = Fr::from(2u8).pow([255]);
+    let more = bytes.into_iter().chain([half, half - Fr::ONE]).chain((0..295).map(|_| scalar()));
+    let scalars: Vec<_> = edges.into_iter().chain(more).collect();
     let points = scalars[4..].iter().map(|k| (Projective::generator() * k).into_affine());
     let points: Vec<_> = points.flat_map(|point| [point, -point]).collect();
     for count in [0, 1, 2, 3, 17, 130, 300, 600, 1100, 2100, 4200, 8200, 17_000, 33_000] {
@@ -124,7 +128,9 @@ fn a_weighted_sum_is_the_librarys() {
             let (points, scalars): (Vec<_>, Vec<_>) = (0..count).map(|_| term()).unzip();
             let terms = points.iter().zip(&scalars).map(|(p, k)| (*p, k.into_bigint()));
             let expected = Projective::msm_unchecked(&points, &scalars);
-            assert_eq!(sum::weighted_sum(&Vec::from_iter(terms)), expected, "{count} terms");
+            let terms = Vec::from_iter(terms);
+            assert_eq!(sum::weighted_sum(&terms), expected, "{count} terms");
+            assert_eq!(weighted_sum(&terms), Some(expected), "{count} terms, on any lanes");
         }
     }
 }
