@@ -25,6 +25,14 @@ pub struct Checkpoints {
     newest: watch::Sender<Arc<Block>>,
     /// It keeps a block only while somebody is waiting for one.
     each: broadcast::Sender<Arc<Block>>,
+    saved: watch::Sender<Option<Saved>>,
+}
+
+/// The block that a start from the node's files would reach, and the bytes that it would read.
+#[derive(Clone, Copy, Debug)]
+pub struct Saved {
+    pub number: u64,
+    pub bytes: u64,
 }
 
 /// Reads what a role offers.
@@ -56,12 +64,21 @@ impl Offered {
 impl Checkpoints {
     pub(super) fn spawn(store: Store, head: &Arc<Block>, block_interval: Duration) -> Self {
         let checkpoints = Self::unsaved(head.clone());
-        tokio::spawn(keep_saving(store, checkpoints.newest.subscribe(), block_interval));
+        let (newest, saved) = (checkpoints.newest.subscribe(), checkpoints.saved.clone());
+        let number = head.header.number;
+        saved.send_replace(store.has_base().then(|| Saved { number, bytes: store.bytes() }));
+        tokio::spawn(keep_saving(store, newest, saved, block_interval));
         checkpoints
     }
 
     pub(super) fn unsaved(head: Arc<Block>) -> Self {
-        Self { newest: watch::Sender::new(head), each: broadcast::Sender::new(OFFERS_AT_ONCE) }
+        let (each, saved) = (broadcast::Sender::new(OFFERS_AT_ONCE), watch::Sender::new(None));
+        Self { newest: watch::Sender::new(head), each, saved }
+    }
+
+    /// `None` until a node that started from a snapshot has written it.
+    pub fn saved(&self) -> Option<Saved> {
+        *self.saved.borrow()
     }
 
     /// Says that the node may restart from this committed block. It returns at once; the newest
@@ -90,6 +107,7 @@ impl Checkpoints {
 async fn keep_saving(
     mut store: Store,
     mut newest: watch::Receiver<Arc<Block>>,
+    saved: watch::Sender<Option<Saved>>,
     block_interval: Duration,
 ) {
     // Each wait is drawn afresh, so that nodes drift apart.
@@ -111,6 +129,7 @@ async fn keep_saving(
         match result {
             Ok(()) => {
                 saved_end = end;
+                saved.send_replace(Some(Saved { number, bytes: store.bytes() }));
                 metrics::gauge!("kestrel_checkpoint_block").set(number as f64);
                 metrics::histogram!("kestrel_checkpoint_seconds").record(began.elapsed());
             }

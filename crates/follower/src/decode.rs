@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use kestrel_chain::{Decoded, Mode};
 use kestrel_net::blocking;
-use kestrel_protocol::Position;
 use kestrel_protocol::log::{Entry, LogBatch, Record, SignedTx};
+use kestrel_protocol::{Params, Position};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
@@ -22,25 +22,29 @@ const BATCH_BYTES: usize = 4 << 20;
 /// Either takes about 0.2 ms, and handing it to another thread would take longer.
 const FEW_RECORDS: usize = 256;
 const FEW_SIGNATURES: usize = 4;
-/// A verifier lets a batch grow for about this long, or this share of a proof if that is less, since
+/// A verifier lets a batch grow for up to this long, or this share of a proof if that is less, since
 /// signatures are cheaper together.
-const GATHER_MS: u64 = 1_000;
-const GATHER_SHARE: f64 = 0.125;
+const GATHER_MS: u64 = 750;
+const GATHER_SHARE: f64 = 0.15;
+
+/// The longest that a verifier holds a record back before it checks the signature.
+pub fn longest_gather(params: &Params) -> Duration {
+    let proof = Duration::from_millis(params.proof_ms.0);
+    proof.mul_f64(GATHER_SHARE).min(Duration::from_millis(GATHER_MS))
+}
 
 /// No block that is still to be confirmed reaches before `committed`, so a verifier that replays
 /// checks no signature there.
 pub(super) async fn decode_log(
     feed: WitnessedLog,
     mode: Mode,
-    proof_ms: u64,
+    gather_time: Duration,
     committed: Position,
     out: mpsc::Sender<LogInput>,
 ) {
-    let gather_time = Duration::from_millis(proof_ms).mul_f64(GATHER_SHARE);
-    let gather_time = gather_time.min(Duration::from_millis(GATHER_MS));
     let batches = stream::unfold((feed, None), move |(mut feed, rest)| async move {
         // Drawn afresh, so that verifiers which share a machine do not all take its cores at once.
-        let timeout = gather_time.mul_f64(rand::random_range(0.5..1.5));
+        let timeout = gather_time.mul_f64(rand::random_range(0.5..1.0));
         let (batch, rest) = gather(&mut feed, rest, mode, timeout).await;
         Some((batch, (feed, rest)))
     });

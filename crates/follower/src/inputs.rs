@@ -9,7 +9,7 @@ use kestrel_protocol::Position;
 use kestrel_protocol::ledger::{FollowLedger, LedgerUpdate};
 use tokio::sync::{mpsc, oneshot};
 
-use super::decode::decode_log;
+use super::decode::{decode_log, longest_gather};
 use super::replay::upgrade;
 use super::watchdog::{Watchdog, Witness};
 
@@ -59,8 +59,8 @@ impl Inputs {
 
         let (decoded, log) = mpsc::channel(QUEUE);
         let feed = witness.follow_log(head.manifest.end());
-        let (proof_ms, committed) = (params.proof_ms.0, watchdog.committed_end());
-        tokio::spawn(decode_log(feed, mode, proof_ms, committed, decoded));
+        let (gather_time, committed) = (longest_gather(params), watchdog.committed_end());
+        tokio::spawn(decode_log(feed, mode, gather_time, committed, decoded));
 
         let (updates, ledger) = mpsc::channel(QUEUE);
         let feed = net.ledger_feed(FollowLedger::after(&head.proposal()), params);

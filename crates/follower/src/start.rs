@@ -13,7 +13,7 @@ use kestrel_protocol::{BlockHash, Genesis, Position, Role, log::GetLogStart};
 use tokio::time::timeout;
 
 use super::snapshot::{self, GetSnapshot, Wanted};
-use super::store::Store;
+use super::store::{self, Store};
 use super::watchdog::{Watchdog, ask};
 use super::{Checkpoints, Inputs};
 
@@ -63,7 +63,7 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
 
     node.health.set("waitingFor", "its checkpoint");
     let (folder, genesis, genesis_dir) =
-        (node.data_dir.join("checkpoints"), node.genesis.clone(), node.genesis_dir.clone());
+        (store::folder(node), node.genesis.clone(), node.genesis_dir.clone());
     let began = Instant::now();
     let open = move || {
         Store::open(folder, &genesis.params, latest, || load_genesis(&genesis, &genesis_dir))

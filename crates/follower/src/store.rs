@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use kestrel_chain::{Block, Checkpoint};
 use kestrel_net::SetupError;
+use kestrel_node::Node;
 use kestrel_protocol::Params;
 
 use super::StartError;
@@ -22,10 +23,19 @@ const DELTA_SHARE: f64 = 1.0;
 const LEAST_SNAPSHOT_BYTES: u64 = 128 << 20;
 const MAX_DELTAS: u64 = 512;
 /// Writes are synced in pieces of this size, so that no other sync on the disk waits behind more.
-const SYNC_BYTES: u64 = 4 << 20;
+pub(super) const SYNC_BYTES: u64 = 4 << 20;
 
 const SNAPSHOT: &str = "image";
 const DELTA: &str = "delta";
+
+pub(super) fn folder(node: &Node) -> PathBuf {
+    node.data_dir.join("checkpoints")
+}
+
+pub(super) fn is_checkpoint(name: &str) -> bool {
+    !name.contains('/')
+        && [SNAPSHOT, DELTA].iter().any(|kind| number(Path::new(name), kind).is_some())
+}
 
 pub(super) struct Store {
     folder: PathBuf,
@@ -117,6 +127,11 @@ impl Store {
         self.snapshot_bytes
     }
 
+    /// What a start would read.
+    pub fn bytes(&self) -> u64 {
+        self.snapshot_bytes + self.delta_bytes
+    }
+
     pub fn has_base(&self) -> bool {
         self.base.is_some()
     }
@@ -160,7 +175,7 @@ impl Store {
 }
 
 /// The folder's files, oldest block first.
-fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
+pub(super) fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
     let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path()));
     let mut paths = paths.collect::<io::Result<Vec<_>>>()?;
     paths.retain(|path| path.is_file());

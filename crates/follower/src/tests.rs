@@ -3,6 +3,7 @@
 mod archiving;
 mod cluster;
 mod evidence;
+mod mirroring;
 mod starting;
 mod store;
 mod upgrading;

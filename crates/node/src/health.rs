@@ -155,6 +155,7 @@ impl Health {
     /// | `identity` | log, ledger | its group and generation, once it has them |
     /// | `data` | log, ledger | `empty` or `restored`, until it has an identity |
     /// | `barredBuilders` | ledger | the names of the builders that may not extend the hold list |
+    /// | `standbyFor` | verifier | the twin that verifies in its place |
     /// | `wrongKey` | verifier | why Harrowgate would not take its confirmations |
     /// | `inFlight` | builder | the number of uncommitted blocks on its preferred chain |
     /// | `oldestOpenMs` | builder | the log's timestamp on the oldest transaction past the head |

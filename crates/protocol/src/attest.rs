@@ -5,7 +5,7 @@
 use alloy_primitives::{B256, Keccak256};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockHash, PublicKey, SecretKey, Signature};
+use crate::{BlockHash, Manifest, PublicKey, SecretKey, Signature, Submission};
 
 pub(crate) fn digest(label: &str, chain_id: u64, parts: &[&[u8]]) -> B256 {
     let mut hasher = Keccak256::new();
@@ -41,7 +41,8 @@ impl Proof {
     }
 }
 
-/// One participant's word that it derived this block from the log for itself, and accepts its proof.
+/// One participant's word that it derived this block from the log for itself. It is signed before
+/// the proof exists, so that it outlives its verifier, and handed out only against a good proof.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Confirmation {
@@ -50,28 +51,27 @@ pub struct Confirmation {
 }
 
 impl Confirmation {
-    pub fn sign(
-        chain_id: u64,
-        block: BlockHash,
-        proof: &Proof,
-        participant: &str,
-        key: &SecretKey,
-    ) -> Self {
-        let signature = key.sign(Self::digest(chain_id, block, proof));
+    pub fn sign(chain_id: u64, block: BlockHash, participant: &str, key: &SecretKey) -> Self {
+        let signature = key.sign(Self::digest(chain_id, block));
         Self { participant: participant.to_owned(), signature }
     }
 
-    pub fn confirms(
-        &self,
-        chain_id: u64,
-        block: BlockHash,
-        proof: &Proof,
-        key: &PublicKey,
-    ) -> bool {
-        key.signed(Self::digest(chain_id, block, proof), &self.signature)
+    pub fn confirms(&self, chain_id: u64, block: BlockHash, key: &PublicKey) -> bool {
+        key.signed(Self::digest(chain_id, block), &self.signature)
     }
 
-    fn digest(chain_id: u64, block: BlockHash, proof: &Proof) -> B256 {
-        digest("kestrel/confirmation/1", chain_id, &[block.as_slice(), proof.0.as_slice()])
+    /// The same for a block of either protocol version. In version 1 it covered the proof too.
+    pub fn confirms_submission(&self, chain_id: u64, of: &Submission, key: &PublicKey) -> bool {
+        let block = of.header.hash();
+        let old =
+            || digest("kestrel/confirmation/1", chain_id, &[&block[..], of.proof.0.as_slice()]);
+        match of.manifest {
+            Manifest::V1(_) => key.signed(old(), &self.signature),
+            Manifest::V2(_) => self.confirms(chain_id, block, key),
+        }
+    }
+
+    fn digest(chain_id: u64, block: BlockHash) -> B256 {
+        digest("kestrel/confirmation/2", chain_id, &[block.as_slice()])
     }
 }

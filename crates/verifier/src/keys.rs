@@ -13,42 +13,37 @@ use kestrel_net::files::{self, Access};
 use kestrel_node::{Node, Participant};
 use kestrel_protocol::ledger::GetConfirmers;
 use kestrel_protocol::{PublicKey, Role, SecretKey};
-use parking_lot::RwLock;
 use tokio::sync::watch;
 
-use crate::Verifier;
+use crate::node::Shared;
 
 const FILE: &str = "participant.keys";
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Has `verifier` sign with whichever of the participant's keys Harrowgate names. The result is false
+/// Has the verifier sign with whichever of the participant's keys Harrowgate names. The result is false
 /// until Harrowgate has answered, and whenever it names a key that this node lacks.
-pub fn follow(
-    node: &Node,
-    verifier: Arc<RwLock<Verifier>>,
-) -> anyhow::Result<watch::Receiver<bool>> {
+pub fn follow(node: &Node, shared: Arc<Shared>) -> anyhow::Result<watch::Receiver<bool>> {
     let participant = node.secrets.participant.clone().context("a verifier needs a participant")?;
     let in_genesis = node.genesis.confirmers.get(&participant.name);
     let keys = load(&node.keys_dir.join(FILE), &participant, in_genesis)?;
     let (can_confirm, result) = watch::channel(false);
     let (ledger, health) = (node.net.group(Role::Ledger), node.health.clone());
     node.net.spawn(async move {
-        let mut last_named = None;
+        let mut epoch = shared.confirmers_epoch.subscribe();
         loop {
-            let answer = ledger.call(&GetConfirmers, CHECK_TIMEOUT).await;
-            if let Ok(named) = answer.map(|confirmers| confirmers.get(&participant.name).copied())
-                && last_named.replace(named) != Some(named)
-            {
-                let key = keys.iter().find(|key| Some(key.public()) == named);
-                key.inspect(|key| verifier.write().set_key((*key).clone()));
-                let problem =
-                    named.filter(|_| key.is_none()).map(|named| lacking(named, &participant));
-                problem.iter().for_each(|problem| tracing::error!("cannot confirm: {problem}"));
-                can_confirm.send_replace(problem.is_none());
-                health.set("wrongKey", problem);
-            }
-            tokio::time::sleep(CHECK_INTERVAL).await;
+            let Ok(confirmers) = ledger.call(&GetConfirmers, CHECK_TIMEOUT).await else {
+                tokio::time::sleep(RETRY_PAUSE).await;
+                continue;
+            };
+            let named = confirmers.get(&participant.name).copied();
+            let key = keys.iter().find(|key| Some(key.public()) == named);
+            key.inspect(|key| shared.verifier.write().set_key((*key).clone()));
+            let problem = named.filter(|_| key.is_none()).map(|named| lacking(named, &participant));
+            problem.iter().for_each(|problem| tracing::error!("cannot confirm: {problem}"));
+            can_confirm.send_replace(problem.is_none());
+            health.set("wrongKey", problem);
+            epoch.changed().await.expect("`shared` holds the sender");
         }
     });
     Ok(result)

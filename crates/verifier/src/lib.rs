@@ -1,12 +1,12 @@
 //! Verifiers: each derives every block for itself, and confirms it for one participant.
 //!
-//! [`Verifier`] and [`Reporter`] are deterministic state machines, and [`run`] gives them a clock
+//! [`Verifier`], [`Reporter`] and the `standby`'s rule are deterministic state machines, and [`run`] gives them a clock
 //! and sockets.
 //!
 //! # Invariants
 //!
-//! - A verifier confirms only a block that it derived for itself, from the log and the hold list,
-//!   with every signature checked.
+//! - A verifier signs only for a block that it derived for itself, from the log and the hold list,
+//!   with every signature checked. A standby hands out what its twin signed, and adds nothing to it.
 //! - It reports each forged record and each false entry of the list until they are gone.
 //! - It imports nothing from the builder whose blocks it checks.
 //!
@@ -18,8 +18,10 @@
 mod keys;
 mod node;
 mod reports;
+mod standby;
+mod twin;
 mod verifier;
 
 pub use node::run;
 pub use reports::{Report, Reporter};
-pub use verifier::Verifier;
+pub use verifier::{Verdict, Verifier};

@@ -1,36 +1,114 @@
-//! The verifier's process: one thread derives the blocks, and calls read which it has.
+//! The verifier's process: it stands by until it is needed. Then one thread derives the blocks, and
+//! calls read the verdicts.
 
+use std::collections::VecDeque;
+use std::future::ready;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
-use kestrel_chain::{Chain, Event, Mode};
-use kestrel_follower::{Follower, Options, on_own_thread};
+use kestrel_chain::{Chain, ChainOptions, Event, Mode};
+use kestrel_follower::{Follower, Options, Saved, longest_gather, on_own_thread};
 use kestrel_net::Net;
 use kestrel_node::Node;
 use kestrel_protocol::proving::Confirm;
-use kestrel_protocol::{NodeTag, Role};
-use parking_lot::RwLock;
+use kestrel_protocol::{NodeTag, Params, Role};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
+use crate::standby::{Checkpointed, Progress, Standby};
+use crate::twin::{self, Watcher};
 use crate::{Report, Reporter, Verifier};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+const LONGEST_TURN: Duration = Duration::from_secs(1);
+/// The most blocks past the last checkpoint whose cost is remembered.
+const MAX_TIMED_BLOCKS: usize = 4096;
 
+pub(crate) struct Shared {
+    pub verifier: RwLock<Verifier>,
+    pub progress: Mutex<Progress>,
+    pub confirmers_epoch: watch::Sender<u64>,
+    /// Whether a builder has asked for a block that has no verdict from the twin.
+    is_missed: AtomicBool,
+    is_standing_by: AtomicBool,
+}
+
+impl Shared {
+    pub fn note_confirmers(&self, epoch: u64) {
+        self.confirmers_epoch
+            .send_if_modified(|old| std::mem::replace(old, epoch.max(*old)) < epoch);
+    }
+
+    pub fn take_missed(&self) -> bool {
+        self.is_missed.swap(false, Relaxed)
+    }
+
+    pub fn is_standing_by(&self) -> bool {
+        self.is_standing_by.load(Relaxed)
+    }
+}
+
+/// Returns `Ok` once the verifier could stand by again. Its process then starts over, which frees the state.
 pub async fn run(node: Node) -> anyhow::Result<()> {
     let participant = node.secrets.participant.clone().context("a verifier needs a participant")?;
+    let shared = Arc::new(Shared {
+        verifier: RwLock::new(Verifier::new(participant.name, participant.key)),
+        progress: Mutex::default(),
+        confirmers_epoch: watch::Sender::new(0),
+        is_missed: AtomicBool::new(false),
+        is_standing_by: AtomicBool::new(true),
+    });
+    let has_key = crate::keys::follow(&node, shared.clone())?;
+    let asked = shared.clone();
+    node.net.handle(move |_, call: Confirm| {
+        let verifier = asked.verifier.read();
+        asked.is_missed.fetch_or(!verifier.twin_confirms(call.block), Relaxed);
+        ready(Ok(verifier.confirm(&call)))
+    });
+
+    let params = &node.genesis.params;
+    let lag = turn_period(params) + longest_gather(params);
+    let watcher =
+        Watcher::new(&node, &shared, Standby::new(params, lag, rayon::current_num_threads()));
+    metrics::gauge!("kestrel_verifier_standby").set(1);
+    let need = watcher.stand_by(&has_key).await;
+    tracing::info!("verifying, because {need}");
+    metrics::gauge!("kestrel_verifier_standby").set(0);
+    shared.is_standing_by.store(false, Relaxed);
+
+    twin::serve(&node, &shared);
+    let (health, started) = (node.health.clone(), shared.clone());
+    let proof = Duration::from_millis(params.proof_ms.0);
+    node.net.spawn(async move {
+        // A standby that was ready stays so while it catches up, until its twin's verdicts run out.
+        tokio::time::sleep(proof / 2).await;
+        if !started.progress.lock().is_ready {
+            health.set_ready(false);
+        }
+    });
+    tokio::select! {
+        ended = verify(node, shared, has_key) => ended,
+        () = watcher.until_spare() => {
+            tracing::info!("the twin is well again; standing by");
+            Ok(())
+        }
+    }
+}
+
+async fn verify(
+    node: Node,
+    shared: Arc<Shared>,
+    has_key: watch::Receiver<bool>,
+) -> anyhow::Result<()> {
     let options = Options { mode: Mode::Verify, latest_start: None };
     let Follower { head, mut inputs, checkpoints } =
         kestrel_follower::start(&node, options).await?;
-    let mut chain = Chain::new(head);
-    let verifier = Arc::new(RwLock::new(Verifier::new(participant.name, participant.key)));
-    let has_key = crate::keys::follow(&node, verifier.clone())?;
-
-    let derived = verifier.clone();
-    node.net.handle(move |_, call: Confirm| std::future::ready(Ok(derived.read().confirm(&call))));
-
+    let mut chain = Chain::with(head, ChainOptions { keeps_receipts: false, ..Default::default() });
     let (mut turns, mut reporter, started) = (turns(&node), Reporter::default(), Instant::now());
-    let mut has_turn = false;
+    let (mut has_turn, mut is_ready, mut effort) = (false, false, Effort::default());
     on_own_thread(async move {
         loop {
             for report in reporter.reports(started.elapsed().as_millis() as u64, &chain) {
@@ -45,28 +123,66 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
                     _ = turns.tick() => has_turn = true,
                     input = inputs.next(&chain) => {
                         input.feed(&mut chain);
+                        shared.note_confirmers(chain.ledger().confirmers_epoch);
                         continue;
                     }
                 }
             }
-            for event in chain.advance()? {
+            let began = Instant::now();
+            let events = chain.advance()?;
+            effort.busy += began.elapsed();
+            for event in events {
                 match event {
+                    Event::Proposed(block) => effort.on_sealed(block.header.number),
                     Event::Finalized(block) => {
-                        node.health.set("head", block.header.number);
-                        metrics::gauge!("kestrel_head_number").set(block.header.number as f64);
+                        report_head(&node, block.header.number);
                         checkpoints.offer(block);
                     }
                     Event::Voided { origin, .. } => accuse(&node.net, origin),
                     _ => {}
                 }
             }
-            verifier.write().learn(&chain);
-            let keeps_up = inputs.has_caught_up(&chain)
-                && !node.health.note_heads(chain.head().header.number, chain.ledger().number);
-            node.health.set_ready(keeps_up && *has_key.borrow());
+            shared.verifier.write().learn(&chain);
+            if inputs.has_caught_up(&chain) {
+                let is_behind =
+                    node.health.note_heads(chain.head().header.number, chain.ledger().number);
+                is_ready = !is_behind && *has_key.borrow();
+                node.health.set_ready(is_ready);
+            }
+            *shared.progress.lock() = effort.progress(is_ready, &chain, checkpoints.saved());
         }
     })
     .await
+}
+
+pub(crate) fn report_head(node: &Node, number: u64) {
+    node.health.set("head", number);
+    metrics::gauge!("kestrel_head_number").set(number as f64);
+}
+
+/// The time spent executing, from which a standby tells how long a replay would take.
+#[derive(Default)]
+struct Effort {
+    busy: Duration,
+    /// When each block from the last checkpoint's on was sealed.
+    sealed: VecDeque<(u64, Duration)>,
+}
+
+impl Effort {
+    fn on_sealed(&mut self, number: u64) {
+        self.sealed.truncate(self.sealed.partition_point(|(earlier, _)| *earlier < number));
+        self.sealed.push_back((number, self.busy));
+        self.sealed.drain(..self.sealed.len().saturating_sub(MAX_TIMED_BLOCKS));
+    }
+
+    fn progress(&mut self, is_ready: bool, chain: &Chain, saved: Option<Saved>) -> Progress {
+        let checkpoint = saved.map(|Saved { number, bytes }| {
+            self.sealed.drain(..self.sealed.partition_point(|(earlier, _)| *earlier < number));
+            let sealed = self.sealed.front().filter(|(first, _)| *first == number);
+            Checkpointed { number, bytes, busy: sealed.map_or(Duration::ZERO, |(_, busy)| *busy) }
+        });
+        Progress { is_ready, answered: chain.next_index(), busy: self.busy, checkpoint }
+    }
 }
 
 async fn send(net: Net, report: Report) {
@@ -90,10 +206,10 @@ fn accuse(net: &Net, origin: NodeTag) {
 }
 
 /// When this verifier executes what has arrived. It has a whole proof time to do that, so
-/// verifiers take turns through the block interval, rather than all rush a shared machine at once.
+/// verifiers take turns, rather than all rush a shared machine at once.
 fn turns(node: &Node) -> Interval {
-    let (params, topology) = (&node.genesis.params, node.net.topology());
-    let period_ms = params.block_interval_ms.min(params.proof_ms.0 / 4).max(1);
+    let topology = node.net.topology();
+    let period_ms = turn_period(&node.genesis.params).as_millis() as u64;
     let verifiers = topology.of_role(Role::Verifier).count().max(1) as u64;
     let phase_ms = period_ms * topology.rank(&node.name).unwrap_or(0) as u64 / verifiers;
     let unix_ms = kestrel_net::unix_ms();
@@ -102,4 +218,9 @@ fn turns(node: &Node) -> Interval {
         tokio::time::interval_at(Instant::now() + first, Duration::from_millis(period_ms));
     turns.set_missed_tick_behavior(MissedTickBehavior::Skip);
     turns
+}
+
+fn turn_period(params: &Params) -> Duration {
+    let period_ms = params.block_interval_ms.min(params.proof_ms.0 / 4).max(1);
+    LONGEST_TURN.min(Duration::from_millis(period_ms))
 }

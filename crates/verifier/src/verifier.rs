@@ -1,43 +1,89 @@
 //! A verifier: signs for one participant, and only for blocks that its own chain has derived.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use kestrel_chain::Chain;
+use kestrel_chain::{Block, Chain, MAX_DEPTH};
 use kestrel_protocol::proving::{Confirm, Unconfirmed};
-use kestrel_protocol::{BlockHash, Confirmation, Params, SecretKey};
+use kestrel_protocol::{BlockHash, Confirmation, PublicKey, SecretKey};
+use serde::{Deserialize, Serialize};
 
-/// It keeps a list of the chain's blocks, so that confirming never waits for execution.
+/// A confirmation that is signed and waits for its block's proof, with what that is checked against.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    number: u64,
+    block: BlockHash,
+    parent: BlockHash,
+    chain_id: u64,
+    prover_key: PublicKey,
+    confirmation: Confirmation,
+}
+
+/// It keeps a verdict for each block in flight, so that confirming never waits for execution.
 pub struct Verifier {
     participant: String,
     key: SecretKey,
-    /// Each block's parent, and the rules under which it ran.
-    derived: BTreeMap<BlockHash, (BlockHash, Arc<Params>)>,
+    /// Oldest first.
+    own: Vec<Verdict>,
+    /// What another verifier of the participant has signed, by block number.
+    twins: BTreeMap<u64, Verdict>,
 }
 
 impl Verifier {
     pub fn new(participant: String, key: SecretKey) -> Self {
-        Self { participant, key, derived: BTreeMap::new() }
+        Self { participant, key, own: Vec::new(), twins: BTreeMap::new() }
     }
 
     /// Takes the blocks of a chain in [`Mode::Verify`](kestrel_chain::Mode::Verify).
     pub fn learn(&mut self, chain: &Chain) {
-        let blocks = chain.branch().iter().map(|sealed| &sealed.block).chain([chain.head()]);
-        self.derived = blocks
-            .map(|block| (block.hash(), (block.header.parent_hash, block.params.clone())))
-            .collect();
+        let verdict = |block: &Block| {
+            let known = self.own.iter().find(|verdict| verdict.block == block.hash());
+            known.cloned().unwrap_or_else(|| self.sign(block))
+        };
+        self.own = chain.branch().iter().map(|sealed| verdict(&sealed.block)).collect();
+    }
+
+    fn sign(&self, block: &Block) -> Verdict {
+        let (chain_id, hash) = (block.params.chain_id, block.hash());
+        Verdict {
+            number: block.header.number,
+            block: hash,
+            parent: block.header.parent_hash,
+            chain_id,
+            prover_key: block.params.prover_key,
+            confirmation: Confirmation::sign(chain_id, hash, &self.participant, &self.key),
+        }
+    }
+
+    /// What this verifier has signed.
+    pub fn verdicts(&self) -> &[Verdict] {
+        &self.own
+    }
+
+    /// Keeps a twin's verdicts, to hand out as they are. Each replaces any for the same height, and
+    /// otherwise outlasts the twin's restart.
+    pub fn take(&mut self, verdicts: Vec<Verdict>) {
+        self.twins.extend(verdicts.into_iter().map(|verdict| (verdict.number, verdict)));
+        while self.twins.len() > MAX_DEPTH {
+            self.twins.pop_first();
+        }
+    }
+
+    pub fn twin_confirms(&self, block: BlockHash) -> bool {
+        self.twins.values().any(|verdict| verdict.block == block)
     }
 
     pub fn set_key(&mut self, key: SecretKey) {
+        for Verdict { chain_id, block, confirmation, .. } in &mut self.own {
+            *confirmation = Confirmation::sign(*chain_id, *block, &self.participant, &key);
+        }
         self.key = key;
     }
 
     pub fn confirm(&self, call: &Confirm) -> Result<Confirmation, Unconfirmed> {
-        let (parent, params) = self.derived.get(&call.block).ok_or(Unconfirmed::Unknown)?;
-        if !call.proof.proves(params.chain_id, *parent, call.block, &params.prover_key) {
-            return Err(Unconfirmed::BadProof);
-        }
-        let Self { participant, key, .. } = self;
-        Ok(Confirmation::sign(params.chain_id, call.block, &call.proof, participant, key))
+        let mut verdicts = self.own.iter().chain(self.twins.values());
+        let Verdict { block, parent, chain_id, prover_key, confirmation, .. } =
+            verdicts.find(|verdict| verdict.block == call.block).ok_or(Unconfirmed::Unknown)?;
+        let is_proved = call.proof.proves(*chain_id, *parent, *block, prover_key);
+        is_proved.then(|| confirmation.clone()).ok_or(Unconfirmed::BadProof)
     }
 }

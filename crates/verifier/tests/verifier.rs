@@ -112,7 +112,7 @@ fn confirms_an_honest_block_whether_its_leg_is_held_or_denied() {
         let (list, block) = scene.build();
         let (chain, call) = (scene.verified(list).0, call(&block));
         assert_eq!(block.txs.len(), included);
-        assert!(ask(&chain, &call).unwrap().confirms(7447, call.block, &call.proof, &key));
+        assert!(ask(&chain, &call).unwrap().confirms(7447, call.block, &key));
         assert!(Reporter::default().reports(0, &chain).is_empty());
     }
 }
@@ -152,6 +152,30 @@ fn refuses_a_wrong_state_root_and_another_blocks_proof() {
     assert_eq!(ask(&chain, &call(&doctored)), Err(Unconfirmed::Unknown));
     let borrowed = Confirm { proof: call(&doctored).proof, ..call(&block) };
     assert_eq!(ask(&chain, &borrowed), Err(Unconfirmed::BadProof));
+}
+
+#[test]
+fn a_standby_hands_out_its_twins_verdict_against_a_good_proof_and_signs_nothing() {
+    let [old, new] = ["old", "new"].map(|seed| SecretKey::from(keccak256(seed)));
+    let (scene, mut twin) = (Scene::new(), Verifier::new("alder".into(), old));
+    let (list, block) = scene.build();
+    twin.learn(&scene.verified(list).0);
+    let mut standby = Verifier::new("alder".into(), keccak256("unused").into());
+    standby.take(twin.verdicts().to_vec());
+    // The twin has restarted, and the standby is given another key.
+    standby.take(Vec::new());
+    standby.set_key(new.clone());
+    assert_eq!(standby.confirm(&call(&block)), Ok(twin.confirm(&call(&block)).unwrap()));
+    assert!(standby.verdicts().is_empty());
+
+    let other = Scene::new().with(|scene| scene.answer = DENIED).build().1;
+    assert_eq!(standby.confirm(&call(&other)), Err(Unconfirmed::Unknown));
+    let borrowed = Confirm { proof: call(&other).proof, ..call(&block) };
+    assert_eq!(standby.confirm(&borrowed), Err(Unconfirmed::BadProof));
+
+    twin.set_key(new.clone());
+    standby.take(twin.verdicts().to_vec());
+    assert!(standby.confirm(&call(&block)).unwrap().confirms(7447, block.hash(), &new.public()));
 }
 
 #[test]

@@ -131,7 +131,7 @@ impl Committer {
         gathering.asks.entry(verifier.to_owned()).or_default().fail(now_ms, RETRY_MS);
         let Some(Ok(confirmation)) = answer else { return };
         let participant = &confirmation.participant;
-        let is_good = |key| confirmation.confirms(self.chain_id, block, &gathering.proof, key);
+        let is_good = |key| confirmation.confirms(self.chain_id, block, key);
         if !gathering.confirmations.contains_key(participant)
             && self.confirmers.get(participant).is_some_and(is_good)
         {

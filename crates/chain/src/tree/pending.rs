@@ -94,7 +94,8 @@ impl Chain {
             .then_some(Object { entry: *after, blames_builder: !was_misled })
     }
 
-    fn next_index(&self) -> u64 {
+    /// How many entries of the hold list execution has gone past, predictions included.
+    pub fn next_index(&self) -> u64 {
         self.tip().holds().len + self.pending.entries().len() as u64
     }
 

@@ -8,7 +8,7 @@ use futures::{Stream, StreamExt, stream};
 use kestrel_chain::{Chain, Event, Mode, testing};
 use kestrel_net::{CallError, HEARTBEAT_INTERVAL, Net};
 use kestrel_node::testing::TestCluster;
-use kestrel_node::{Node, Secrets};
+use kestrel_node::{Node, Participant, Secrets};
 use kestrel_protocol::genesis::BulkWallets;
 use kestrel_protocol::holds::HoldUpdate;
 use kestrel_protocol::ledger::{FollowLedger, GetHead, Heartbeat, LedgerUpdate, SignedUpdate};
@@ -49,6 +49,8 @@ impl Cluster {
             ("old", Role::Builder),
             ("other", Role::Builder),
             ("new", Role::Builder),
+            ("twin", Role::Verifier),
+            ("standby", Role::Verifier),
         ];
         let nodes = TestCluster::new(dir.path(), &history.genesis, &roles);
         let wallets: Vec<_> = history.wallets.iter().flat_map(|wallet| wallet.0.0).collect();
@@ -79,7 +81,9 @@ impl Cluster {
     }
 
     pub async fn open(&self, name: &str) -> Node {
-        self.nodes.open(name, Secrets::default(), None).await
+        let participant =
+            Some(Participant { name: "participant-01".into(), key: testing::prover_key() });
+        self.nodes.open(name, Secrets { participant, ..Secrets::default() }, None).await
     }
 
     /// Starts a follower and runs it until it has caught up. Also gives the block it started from.

@@ -77,7 +77,7 @@ impl Blocks {
             .par_iter()
             .filter(|each| {
                 let key = confirmers.get(&each.participant);
-                key.is_some_and(|key| each.confirms(chain, hash, proof, key))
+                key.is_some_and(|key| each.confirms_submission(chain, commit, key))
             })
             .map(|each| &each.participant)
             .collect();

@@ -123,7 +123,10 @@ async fn run_role(node: Node) -> anyhow::Result<()> {
             None => kestrel_builder::run_builder(node).await,
         },
         Role::Prover => kestrel_builder::run_prover(node).await,
-        Role::Verifier => kestrel_verifier::run(node).await,
+        Role::Verifier => {
+            kestrel_verifier::run(node).await?;
+            Err(start_over()).context("cannot stand by again")
+        }
         Role::Rpc => kestrel_rpc::run(node).await,
         Role::Operator => anyhow::bail!("no node has the role `operator`"),
     }

@@ -31,5 +31,6 @@ mod piping;
 mod reading;
 mod recovering;
 mod restoring;
+mod standing_by;
 mod upgrading;
 mod withdrawing;

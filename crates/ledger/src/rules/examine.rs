@@ -83,7 +83,7 @@ impl ValidationContext {
             let Some(key) = key.filter(|_| confirmed.insert(&confirmation.participant)) else {
                 return Err(Rejection::ForeignConfirmation { participant });
             };
-            if !confirmation.confirms(chain_id, submission.header.hash(), &submission.proof, key) {
+            if !confirmation.confirms_submission(chain_id, submission, key) {
                 return Err(Rejection::MissingConfirmation { participant });
             }
         }

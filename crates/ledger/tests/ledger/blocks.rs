@@ -67,7 +67,7 @@ pub fn submission(parent: ChainRecord, manifest: ManifestV2, legs: &[Leg]) -> Su
     };
     let header = kestrel_protocol::BlockHeader::from(header);
     let proof = Proof::sign(CHAIN_ID, parent.hash, header.hash(), &key("prover"));
-    let confirm = |name| Confirmation::sign(CHAIN_ID, header.hash(), &proof, name, &key(name));
+    let confirm = |name| Confirmation::sign(CHAIN_ID, header.hash(), name, &key(name));
     let confirmations = CONFIRMERS.map(confirm).into();
     Submission { header, manifest, proof, confirmations, gateway_proof, legs: legs.to_vec() }
 }

@@ -139,15 +139,13 @@ fn a_proof_for_another_block_or_from_another_key_is_rejected() {
 fn a_missing_or_foreign_confirmation_is_rejected() {
     let missing = Rejection::MissingConfirmation { participant: "west".into() };
     let foreign = |name: &str| Rejection::ForeignConfirmation { participant: name.into() };
-    let sign = |s: &Submission, block, name, by| {
-        Confirmation::sign(CHAIN_ID, block, &s.proof, name, &key(by))
-    };
+    let sign = |block, name, by| Confirmation::sign(CHAIN_ID, block, name, &key(by));
     assert_doctored(missing.clone(), |s| s.confirmations.truncate(2));
-    assert_doctored(missing.clone(), |s| s.confirmations[2] = sign(s, B256::ZERO, "west", "west"));
-    assert_doctored(missing, |s| s.confirmations[2] = sign(s, s.header.hash(), "west", "north"));
+    assert_doctored(missing.clone(), |s| s.confirmations[2] = sign(B256::ZERO, "west", "west"));
+    assert_doctored(missing, |s| s.confirmations[2] = sign(s.header.hash(), "west", "north"));
     assert_doctored(foreign("north"), |s| s.confirmations[2] = s.confirmations[0].clone());
     assert_doctored(foreign("east"), |s| {
-        s.confirmations.push(sign(s, s.header.hash(), "east", "east"));
+        s.confirmations.push(sign(s.header.hash(), "east", "east"));
     });
 }
 

@@ -1,0 +1,199 @@
+//! When a standby verifier must start to verify.
+//!
+//! A standby holds its twin's verdicts and a copy of its checkpoints, and executes nothing. A block
+//! is needed one proof after it is sealed, and that is the standby's time to notice a failure, load
+//! the state and catch up. So it stands by only while a start would fit in that time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kestrel_protocol::Params;
+use serde::{Deserialize, Serialize};
+
+/// The least that a twin is given, beyond its usual lag, before it counts as failed.
+const LEAST_PATIENCE: Duration = Duration::from_millis(1_250);
+/// What a start takes besides loading and replaying.
+const START_OVERHEAD: Duration = Duration::from_millis(700);
+/// What one thread loads of a checkpoint in a second, and how many threads gain from it.
+const LOAD_BYTES_PER_S: f64 = 25e6;
+const LOAD_THREADS: usize = 6;
+/// The share of its time that a start may be expected to take. To stand by again it must be lower.
+const SHARE_TO_WAKE: f64 = 0.8;
+const SHARE_TO_REST: f64 = 0.6;
+/// A standby that starts waits this long for its twin to answer, and this long for it to be ready.
+const ANSWER_WAIT: Duration = Duration::from_secs(2);
+const READY_WAIT: Duration = Duration::from_secs(20);
+/// A copy of the checkpoints that stays out of date for this long has failed.
+const COPY_WAIT: Duration = Duration::from_secs(60);
+/// A builder repeats an unanswered call at least this often.
+const ASK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a verifier says of itself to its standby.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub is_ready: bool,
+    /// How many entries of the hold list it has executed.
+    pub answered: u64,
+    /// How long it has spent executing since it started.
+    pub busy: Duration,
+    pub checkpoint: Option<Checkpointed>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpointed {
+    pub number: u64,
+    /// What a start from it reads.
+    pub bytes: u64,
+    /// [`Progress::busy`] when its block was sealed.
+    pub busy: Duration,
+}
+
+/// Why a verifier cannot stand by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Need {
+    #[error("it is its participant's first choice")]
+    Chosen,
+    #[error("a start would take too much of a proof's time")]
+    SlowStart,
+    #[error("its twin is silent or not ready")]
+    TwinDown,
+    #[error("its twin is behind")]
+    TwinBehind,
+    #[error("its twin does not confirm a block that the chain waits for")]
+    Unconfirmed,
+    #[error("it cannot copy its twin's checkpoints")]
+    NoCopy,
+}
+
+/// Times are on any clock that starts at zero with the process.
+pub struct Standby {
+    proof: Duration,
+    block_interval: Duration,
+    /// How far a healthy verifier trails the log.
+    lag: Duration,
+    threads: usize,
+    twin: Option<Progress>,
+    /// When the twin last said that it was ready.
+    ready_at: Option<Duration>,
+    /// The lengths of the hold list that the twin has yet to reach, each with when it was first seen.
+    listed: VecDeque<(u64, Duration)>,
+    /// Harrowgate's head, and since when.
+    head: (u64, Duration),
+    /// When a builder last asked for a block that has no verdict from the twin.
+    missed_at: Option<Duration>,
+    /// What this node would start from, if that is not the twin's last, and since when.
+    outdated: Option<(Option<Checkpointed>, Duration)>,
+}
+
+impl Standby {
+    pub fn new(params: &Params, lag: Duration, threads: usize) -> Self {
+        Self {
+            proof: Duration::from_millis(params.proof_ms.0),
+            block_interval: Duration::from_millis(params.block_interval_ms),
+            lag,
+            threads,
+            twin: None,
+            ready_at: None,
+            listed: VecDeque::new(),
+            head: (0, Duration::ZERO),
+            missed_at: None,
+            outdated: None,
+        }
+    }
+
+    /// False if proofs are so short that even the smallest state would not start in time.
+    pub fn is_possible(&self) -> bool {
+        self.fits(START_OVERHEAD, SHARE_TO_REST)
+    }
+
+    pub fn on_progress(&mut self, now: Duration, twin: Progress) {
+        self.ready_at = twin.is_ready.then_some(now).or(self.ready_at);
+        self.listed.retain(|(len, _)| *len > twin.answered);
+        self.twin = Some(twin);
+    }
+
+    pub fn on_ledger(&mut self, now: Duration, head: u64, list_len: u64) {
+        if head != self.head.0 {
+            self.head = (head, now);
+        }
+        // The list may have been cut back. A twin that is a proof behind needs no finer measure.
+        self.listed.retain(|(len, _)| *len <= list_len);
+        let reached = self.listed.back().map(|(len, _)| *len).or(self.twin.map(|it| it.answered));
+        if reached < Some(list_len) && self.listed.front().is_none_or(|it| now < it.1 + self.proof)
+        {
+            self.listed.push_back((list_len, now));
+        }
+    }
+
+    pub fn on_missed(&mut self, now: Duration) {
+        self.missed_at = Some(now);
+    }
+
+    /// Says which of the twin's checkpoints this node has copied.
+    pub fn on_copied(&mut self, now: Duration, copied: Option<Checkpointed>) {
+        let is_current = copied.is_some() && copied == self.twin.and_then(|twin| twin.checkpoint);
+        let since = self.outdated.filter(|(old, _)| *old == copied).map_or(now, |(_, at)| at);
+        self.outdated = (!is_current).then_some((copied, since));
+    }
+
+    /// For a node that has checkpoints of its own again.
+    pub fn stop_copying(&mut self) {
+        self.outdated = None;
+    }
+
+    /// Whether the twin has been ready since this node started.
+    pub fn has_twin(&self) -> bool {
+        self.ready_at.is_some()
+    }
+
+    /// Why a verifier that is standing by must now start.
+    pub fn need(&self, now: Duration) -> Option<Need> {
+        if self.ready_at.is_none() {
+            // Both may be starting, and then this one would be no sooner.
+            let is_absent = self.twin.is_none() && self.head.0 > 0 && now >= ANSWER_WAIT;
+            return (is_absent || now >= READY_WAIT).then_some(Need::TwinDown);
+        }
+        if self.outdated.is_some_and(|(_, since)| now >= since + COPY_WAIT) {
+            return Some(Need::NoCopy);
+        }
+        // With time to spare it waits longer, so that a short stall wakes no standby.
+        let patience = (self.proof.saturating_sub(self.start_time()) / 2).saturating_sub(self.lag);
+        self.trouble(now, patience.max(LEAST_PATIENCE), SHARE_TO_WAKE)
+    }
+
+    /// Whether a verifier that has started could stand by again.
+    pub fn could_rest(&self, now: Duration) -> bool {
+        self.trouble(now, LEAST_PATIENCE, SHARE_TO_REST).is_none()
+    }
+
+    fn trouble(&self, now: Duration, patience: Duration, share: f64) -> Option<Need> {
+        let is_stalled = now >= self.head.1 + 2 * self.block_interval + ASK_INTERVAL;
+        if self.ready_at.is_none_or(|at| now >= at + patience) {
+            Some(Need::TwinDown)
+        } else if self.listed.front().is_some_and(|(_, at)| now >= *at + self.lag + patience) {
+            Some(Need::TwinBehind)
+        } else if is_stalled && self.missed_at.is_some_and(|at| now < at + 2 * ASK_INTERVAL) {
+            Some(Need::Unconfirmed)
+        } else {
+            (!self.fits(self.start_time(), share)).then_some(Need::SlowStart)
+        }
+    }
+
+    /// It takes this machine to execute as fast as the twin's.
+    pub fn start_time(&self) -> Duration {
+        let Some(twin) = self.twin else { return START_OVERHEAD };
+        let Some(from) = self.outdated.and_then(|(copied, _)| copied).or(twin.checkpoint) else {
+            return START_OVERHEAD + twin.busy;
+        };
+        let load_s = from.bytes as f64 / LOAD_BYTES_PER_S / self.threads.min(LOAD_THREADS) as f64;
+        START_OVERHEAD
+            + Duration::from_secs_f64(load_s).saturating_add(twin.busy.saturating_sub(from.busy))
+    }
+
+    fn fits(&self, start: Duration, share: f64) -> bool {
+        start <= self.proof.saturating_sub(self.lag + LEAST_PATIENCE).mul_f64(share)
+    }
+}
+
+#[cfg(test)]
+mod tests;

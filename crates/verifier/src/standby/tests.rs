@@ -1,0 +1,126 @@
+use kestrel_chain::testing;
+
+use super::*;
+
+const TICK: Duration = Duration::from_millis(250);
+const LAG: Duration = Duration::from_millis(1_750);
+const PROOF: Duration = Duration::from_secs(15);
+
+fn standby(proof: Duration) -> Standby {
+    let ms = proof.as_millis() as u64;
+    Standby::new(
+        &Params { proof_ms: (ms, ms), block_interval_ms: 2_000, ..testing::params() },
+        LAG,
+        8,
+    )
+}
+
+/// What the standby hears in one tick.
+struct Tick {
+    twin: Option<Progress>,
+    head: u64,
+    list_len: u64,
+    is_missed: bool,
+    copied: Option<Checkpointed>,
+}
+
+/// Changes what is heard, given the ticks since the fault began.
+type Fault = fn(u64, &mut Tick);
+
+/// A healthy chain, whose list grows by one each tick, and a twin that trails it by its usual lag.
+fn healthy(tick: u64, bytes: u64) -> Tick {
+    let checkpoint = Some(Checkpointed { number: tick / 40, bytes, busy: Duration::ZERO });
+    let twin = Progress { is_ready: true, answered: 93 + tick, busy: Duration::ZERO, checkpoint };
+    Tick {
+        twin: Some(twin),
+        head: 1 + tick / 8,
+        list_len: 100 + tick,
+        is_missed: false,
+        copied: checkpoint,
+    }
+}
+
+/// Plays five minutes, with `fault` from tick `from` on. Gives the need, and how long after that it came.
+fn play(bytes: u64, from: u64, fault: impl Fn(u64, &mut Tick)) -> Option<(Need, Duration)> {
+    let mut standby = standby(PROOF);
+    (0..1_200).find_map(|tick| {
+        let (now, mut heard) = (TICK * tick as u32, healthy(tick, bytes));
+        if tick >= from {
+            fault(tick - from, &mut heard);
+        }
+        standby.on_ledger(now, heard.head, heard.list_len);
+        heard.twin.into_iter().for_each(|twin| standby.on_progress(now, twin));
+        standby.on_copied(now, heard.copied);
+        if heard.is_missed {
+            standby.on_missed(now);
+        }
+        assert!(standby.listed.len() <= 61);
+        standby.need(now).map(|need| (need, now - TICK * from as u32))
+    })
+}
+
+fn twin(tick: &mut Tick) -> &mut Progress {
+    tick.twin.as_mut().unwrap()
+}
+
+#[test]
+fn every_failure_of_the_twin_is_noticed_while_a_start_still_fits_in_the_proof() {
+    let faults: [(Need, Fault); 4] = [
+        (Need::TwinDown, |_, tick| tick.twin = None),
+        (Need::TwinDown, |_, tick| twin(tick).is_ready = false),
+        (Need::TwinBehind, |_, tick| twin(tick).answered = 133),
+        (Need::TwinBehind, |after, tick| twin(tick).answered = 133 + after / 10),
+    ];
+    for bytes in [0, 40 << 20, 400 << 20, 1_200 << 20] {
+        for (expected, fault) in faults {
+            let (need, after) = play(bytes, 40, fault).unwrap();
+            let start = START_OVERHEAD + Duration::from_secs_f64(bytes as f64 / 150e6);
+            assert!(need == expected || expected == Need::TwinDown && need == Need::TwinBehind);
+            assert!(LAG + after + start < PROOF, "{need:?} after {after:?} with {bytes} bytes");
+        }
+    }
+}
+
+#[test]
+fn a_short_stall_an_outage_a_cut_list_and_a_stale_builder_wake_no_standby() {
+    let harmless: [Fault; 5] = [
+        |_, _| {},
+        |after, tick| tick.twin = tick.twin.filter(|_| after > 12),
+        |_, tick| (tick.head, tick.list_len, twin(tick).answered) = (6, 140, 140),
+        |_, tick| (tick.list_len, twin(tick).answered) = (50, 50),
+        |_, tick| tick.is_missed = true,
+    ];
+    assert_eq!(harmless.map(|fault| play(40 << 20, 40, fault)), [None; 5]);
+}
+
+#[test]
+fn a_twin_that_keeps_up_but_seals_another_block_is_not_trusted_for_long() {
+    let stalled = |_, tick: &mut Tick| (tick.head, tick.is_missed) = (6, true);
+    assert_eq!(play(0, 40, stalled), Some((Need::Unconfirmed, Duration::from_secs(5))));
+}
+
+#[test]
+fn it_verifies_if_a_start_would_be_too_slow_or_it_has_nothing_to_start_from() {
+    assert_eq!(play(2_000 << 20, 0, |_, _| {}), Some((Need::SlowStart, Duration::ZERO)));
+    let heavy = |_, tick: &mut Tick| twin(tick).busy = Duration::from_secs(10);
+    assert_eq!(play(0, 40, heavy), Some((Need::SlowStart, Duration::ZERO)));
+    assert_eq!(play(0, 40, |_, tick| tick.copied = None), Some((Need::NoCopy, COPY_WAIT)));
+    assert_eq!(
+        [3, 5].map(|proof| standby(Duration::from_secs(proof)).is_possible()),
+        [false, true]
+    );
+}
+
+#[test]
+fn a_standby_that_starts_waits_for_a_starting_twin_and_hardly_for_an_absent_one() {
+    let starting = |_, tick: &mut Tick| twin(tick).is_ready = false;
+    assert_eq!(play(0, 0, starting), Some((Need::TwinDown, READY_WAIT)));
+    assert_eq!(play(0, 0, |_, tick| tick.twin = None), Some((Need::TwinDown, ANSWER_WAIT)));
+}
+
+#[test]
+fn a_start_that_only_just_fits_neither_wakes_a_standby_nor_sends_one_to_rest() {
+    let (mut standby, tick) = (standby(PROOF), healthy(0, 1_200 << 20));
+    standby.on_progress(TICK, tick.twin.unwrap());
+    assert_eq!((standby.need(TICK), standby.could_rest(TICK)), (None, false));
+}
