@@ -34,6 +34,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 #[serde(rename_all = "camelCase")]
 pub struct Usage {
     pub processes: usize,
+    /// The participants whose every verifier ran only the reference executor and library cryptography.
+    pub reference_participants: Vec<String>,
     /// Summed over each role's processes, from time 0 to the end of the drain.
     pub cpu_seconds_by_role: BTreeMap<String, f64>,
     /// Summed over each role's processes, at the round when that sum was highest.
@@ -71,6 +73,7 @@ struct Pipeline {
 pub struct Meter {
     api: Api,
     cpu: Vec<Growth>,
+    is_reference: Vec<bool>,
     own_cpu_before: f64,
     peak_rss_mib: BTreeMap<String, f64>,
     largest_rss_mib: BTreeMap<String, f64>,
@@ -87,6 +90,7 @@ impl Meter {
         let work = vec![Default::default(); api.rpc.count()];
         Self {
             api,
+            is_reference: vec![false; cpu.len()],
             cpu,
             own_cpu_before: own_cpu_seconds(),
             peak_rss_mib: BTreeMap::new(),
@@ -111,9 +115,10 @@ impl Meter {
         let scrapes: Vec<_> = nodes.iter().map(|node| scrape(&self.api, node)).collect();
         let scraped: Vec<_> = futures::stream::iter(scrapes).buffered(AT_ONCE).collect().await;
         let mut rss_mib = BTreeMap::<String, f64>::new();
-        for ((node, cpu), scraped) in nodes.iter().zip(&mut self.cpu).zip(scraped) {
-            let Some((cpu_seconds, rss_bytes)) = scraped else { continue };
-            cpu.observe(cpu_seconds);
+        for (at, (node, scraped)) in nodes.iter().zip(scraped).enumerate() {
+            let Some((cpu_seconds, rss_bytes, is_reference)) = scraped else { continue };
+            self.cpu[at].observe(cpu_seconds);
+            self.is_reference[at] = is_reference;
             let mib = rss_bytes / f64::from(1 << 20);
             *rss_mib.entry(node.role.to_string()).or_default() += mib;
             let largest = self.largest_rss_mib.entry(node.role.to_string()).or_default();
@@ -155,8 +160,16 @@ impl Meter {
             let counts = self.work.iter().map(|work| work[counter]);
             counts.map(|count| (!count.restarted, count.total as u64)).max().map(|(_, total)| total)
         };
+        let mut participants = BTreeMap::new();
+        for (node, is_reference) in self.api.cluster.nodes.iter().zip(&self.is_reference) {
+            if let Some(name) = &node.participant {
+                *participants.entry(name.clone()).or_insert(true) &= is_reference;
+            }
+        }
+        participants.retain(|_, are_all_reference| *are_all_reference);
         Usage {
             processes: self.cpu.len(),
+            reference_participants: participants.into_keys().collect(),
             blocks_discarded: most(0).unwrap_or(0),
             proofs_started: most(1).unwrap_or(0),
             peak_rss_mib_by_role: self.peak_rss_mib,
@@ -173,13 +186,18 @@ fn own_cpu_seconds() -> f64 {
     getrusage(UsageWho::RUSAGE_SELF).map_or(0, micros) as f64 / 1e6
 }
 
-/// A node's CPU seconds and resident bytes.
-async fn scrape(api: &Api, node: &ClusterNode) -> Option<(f64, f64)> {
+/// A node's CPU seconds and resident bytes, and whether it is a reference verifier.
+async fn scrape(api: &Api, node: &ClusterNode) -> Option<(f64, f64, bool)> {
     let request = api.http.get(format!("{}/metrics", node.ops)).timeout(TIMEOUT);
     let text = request.send().await.ok()?.text().await.ok()?;
     let value =
         |name: &str| text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
-    Some((value("process_cpu_seconds_total ")?, value("process_resident_memory_bytes ")?))
+    let is_reference = value("kestrel_verifier_reference ") == Some(1.0);
+    Some((
+        value("process_cpu_seconds_total ")?,
+        value("process_resident_memory_bytes ")?,
+        is_reference,
+    ))
 }
 
 async fn pipeline(api: &Api, node: usize) -> Option<Pipeline> {

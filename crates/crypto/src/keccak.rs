@@ -42,7 +42,9 @@ impl Messages {
 
     pub fn hashes(&self) -> Vec<B256> {
         #[cfg(target_arch = "x86_64")]
-        if let Some(simd) = pulp::x86::V4::try_new().filter(|_| self.ends.len() > 1) {
+        if let Some(simd) = pulp::x86::V4::try_new()
+            .filter(|_| self.ends.len() > 1 && crate::choice::allows_own_code())
+        {
             return lanes::hash_all(simd, self.iter(), self.ends.len());
         }
         self.iter().map(keccak256).collect()

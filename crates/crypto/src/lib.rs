@@ -3,12 +3,15 @@
 //! # Invariants
 //!
 //! - Every result is the one that library code gives for the same input.
-//! - A processor without the vector instructions runs library code instead.
+//! - A processor without the vector instructions runs library code instead. So does a process that
+//!   has called [`use_only_libraries`].
 
+mod choice;
 mod keccak;
 mod recovery;
 mod signatures;
 
+pub use choice::use_only_libraries;
 pub use keccak::{Messages, keccak_each};
 pub use recovery::{Signed, recover_key, recover_keys};
 pub use signatures::are_all_authentic;

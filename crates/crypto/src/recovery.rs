@@ -51,7 +51,9 @@ pub(crate) fn guess_roots(squares: &[Fq]) -> Vec<Fq> {
 /// Eight lanes take about as long as the library does for one signature.
 fn side_by_side(all: &[Signed]) -> Vec<Option<B512>> {
     #[cfg(target_arch = "x86_64")]
-    if let Some(simd) = field::Ifma::try_new().filter(|_| all.len() > 1) {
+    if let Some(simd) =
+        field::Ifma::try_new().filter(|_| all.len() > 1 && crate::choice::allows_own_code())
+    {
         return batch::recover(simd, all);
     }
     vec![None; all.len()]

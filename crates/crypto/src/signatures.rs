@@ -32,6 +32,9 @@ const READ_AT_ONCE: usize = 256;
 /// True only if every transaction's logged hash and sender are those of its bytes.
 /// False says nothing about any one of them.
 pub fn are_all_authentic<'a>(txs: impl Iterator<Item = &'a SignedTx>) -> bool {
+    if !crate::choice::allows_own_code() {
+        return false;
+    }
     let txs: Vec<_> = txs.collect();
     let equations = txs.chunks(READ_AT_ONCE).map(Equation::of_each).collect::<Option<Vec<_>>>();
     equations.is_some_and(|equations| sum_is_zero(&equations.concat()))

@@ -173,6 +173,7 @@ impl fmt::Display for Report {
             let ready = nodes.iter().filter(|node| node.is_ready()).count();
             write!(f, "{:<9} {ready:>3} of {} ready", role.to_string(), nodes.len())?;
             write_names(f, "leader", &nodes, NodeReport::leads)?;
+            write_names(f, "reference", &nodes, |node| node.details.contains_key("reference"))?;
             write_names(f, "standing by", &nodes, |node| node.details.contains_key("standbyFor"))?;
             write_names(f, "barred", &nodes, |node| is_barred(node, &self.nodes))?;
             write_names(f, "not ready", &nodes, |node| node.state == State::NotReady)?;

@@ -36,6 +36,9 @@ pub struct Config {
     pub threads: Option<std::num::NonZeroUsize>,
     /// A builder's: 2 (the default) proves each block twice while provers are spare; 1 never does.
     pub provers_per_block: Option<u8>,
+    /// A verifier's: true runs only the reference executor and library cryptography, so that it does
+    /// not share a bug in the fast ones. It keeps pace with a lower rate: see `journal/reference-participant.md`.
+    pub reference: Option<bool>,
     pub public: Option<PublicConfig>,
     /// With none, it keeps everything.
     pub archive: Option<kestrel_archive::Settings>,
@@ -81,6 +84,9 @@ impl Config {
         }
         if self.archive.is_some() && !self.role.uses_archive() {
             return Err("archive: only log and rpc nodes have this section");
+        }
+        if self.reference.is_some() && self.role != Role::Verifier {
+            return Err("reference: only verifiers have this key");
         }
         match (self.role, &self.public) {
             (Role::Operator, _) => Err("role: no node has the role `operator`"),

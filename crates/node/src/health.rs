@@ -155,6 +155,7 @@ impl Health {
     /// | `identity` | log, ledger | its group and generation, once it has them |
     /// | `data` | log, ledger | `empty` or `restored`, until it has an identity |
     /// | `barredBuilders` | ledger | the names of the builders that may not extend the hold list |
+    /// | `reference` | verifier | true if it runs only the reference executor and library cryptography |
     /// | `standbyFor` | verifier | the twin that verifies in its place |
     /// | `wrongKey` | verifier | why Harrowgate would not take its confirmations |
     /// | `inFlight` | builder | the number of uncommitted blocks on its preferred chain |

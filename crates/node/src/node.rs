@@ -53,6 +53,8 @@ pub struct Node {
     pub own_secret: [u8; 32],
     /// 1 or 2.
     pub provers_per_block: u8,
+    /// Whether it runs only the reference executor and library cryptography.
+    pub is_reference: bool,
     pub archive: Option<kestrel_archive::Settings>,
     pub net: Net,
     pub health: Health,
@@ -131,6 +133,7 @@ impl Node {
             own_secret: keccak256(["kestrel/own-secret/2", &keys.identity.key].concat()).0,
             secrets: keys.secrets,
             provers_per_block: config.provers_per_block.unwrap_or(2),
+            is_reference: config.reference.unwrap_or(false),
             archive: config.archive.clone(),
             net,
             health,

@@ -53,6 +53,7 @@ impl TestCluster {
                 ops_listen: next(),
                 threads: None,
                 provers_per_block: None,
+                reference: None,
                 public: is_public.then(|| PublicConfig {
                     listen: next(),
                     tls: None,

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
-use kestrel_chain::{Chain, ChainOptions, Event, Mode};
+use kestrel_chain::{Chain, ChainOptions, Event, ExecutorKind, Mode};
 use kestrel_follower::{Follower, Options, Saved, longest_gather, on_own_thread};
 use kestrel_net::Net;
 use kestrel_node::Node;
@@ -54,6 +54,11 @@ impl Shared {
 /// Returns `Ok` once the verifier could stand by again. Its process then starts over, which frees the state.
 pub async fn run(node: Node) -> anyhow::Result<()> {
     let participant = node.secrets.participant.clone().context("a verifier needs a participant")?;
+    if node.is_reference {
+        kestrel_crypto::use_only_libraries();
+    }
+    node.health.set("reference", node.is_reference.then_some(true));
+    metrics::gauge!("kestrel_verifier_reference").set(u8::from(node.is_reference));
     let shared = Arc::new(Shared {
         verifier: RwLock::new(Verifier::new(participant.name, participant.key)),
         progress: Mutex::default(),
@@ -106,7 +111,8 @@ async fn verify(
     let options = Options { mode: Mode::Verify, latest_start: None };
     let Follower { head, mut inputs, checkpoints } =
         kestrel_follower::start(&node, options).await?;
-    let mut chain = Chain::with(head, ChainOptions { keeps_receipts: false, ..Default::default() });
+    let executor = if node.is_reference { ExecutorKind::Reference } else { ExecutorKind::Fast };
+    let mut chain = Chain::with(head, ChainOptions { executor, keeps_receipts: false });
     let (mut turns, mut reporter, started) = (turns(&node), Reporter::default(), Instant::now());
     let (mut has_turn, mut is_ready, mut effort) = (false, false, Effort::default());
     on_own_thread(async move {

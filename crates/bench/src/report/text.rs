@@ -115,6 +115,12 @@ impl Report {
             self.proofs_per_block,
             time(self.max_commit_gap_s),
         )?;
+        let reference = Some(usage.reference_participants.join(", ")).filter(|it| !it.is_empty());
+        let reference = reference.as_deref().unwrap_or("none");
+        writeln!(
+            f,
+            "Participants on the reference executor and library cryptography: {reference}"
+        )?;
         let title = format!("{} processes", usage.processes);
         writeln!(f, "\n{title:<20}{:>10}{:>16}{:>12}", "CPU s", "µs a finalized", "peak MiB")?;
         for (role, cpu_s) in &usage.cpu_seconds_by_role {

@@ -91,6 +91,9 @@ struct Shape {
     /// With 2, each block is proved twice while provers are spare
     #[arg(long, value_name = "N")]
     provers_per_block: Option<u16>,
+    /// Participants whose verifiers run only the reference executor and library cryptography [default: 0]
+    #[arg(long, value_name = "N")]
+    reference_participants: Option<u16>,
     /// hold reserves legs before proving; rebuild and budget are for comparison
     #[arg(long, value_name = "hold|rebuild|budget")]
     leg_policy: Option<LegPolicy>,
@@ -113,6 +116,7 @@ impl Shape {
             ("verifiers", self.verifiers),
             ("rpcs", self.rpcs),
             ("provers-per-block", self.provers_per_block),
+            ("reference-participants", self.reference_participants.or(Some(0))),
         ];
         let counts = counts.into_iter().filter_map(|(flag, n)| Some(format!("--{flag}={}", n?)));
         let policy = self.leg_policy.map(|policy| format!("--leg-policy={policy}"));

@@ -25,6 +25,8 @@ pub struct Description {
     #[serde(default)]
     pub chain: ChainSpec,
     provers_per_block: Option<u8>,
+    /// Without it, each verifier keeps what its own config says.
+    reference_participants: Option<Vec<String>>,
     archive: Option<kestrel_archive::Settings>,
     #[serde(rename = "host")]
     hosts: Vec<Host>,
@@ -132,6 +134,10 @@ impl Description {
         if let Some(Location::Folder(path)) = self.archive.as_ref().map(|archive| &archive.url) {
             ensure!(path.is_absolute(), "[archive] url: a folder is written as file:///PATH");
         }
+        for name in self.reference_participants.iter().flatten() {
+            let is_known = self.hosts.iter().any(|host| host.verifiers.contains(name));
+            ensure!(is_known, "reference_participants: no host has {name:?} among its verifiers");
+        }
         let mut names = HashSet::new();
         for (index, host) in self.hosts.iter().enumerate() {
             host.check().with_context(|| format!("[[host]] number {}", index + 1))?;
@@ -209,6 +215,8 @@ impl Description {
                 public_port: public.first().copied(),
                 threads: host.threads,
                 provers_per_block: self.provers_per_block.filter(|_| role == Role::Builder),
+                reference: (self.reference_participants.as_ref().zip(participant.as_ref()))
+                    .map(|(listed, name)| listed.contains(name)),
                 archive: self.archive.clone().filter(|_| role.uses_archive()),
                 name,
                 role,

@@ -73,6 +73,7 @@ pub struct Placement {
     pub public_tls: bool,
     pub threads: Option<NonZeroUsize>,
     pub provers_per_block: Option<u8>,
+    pub reference: Option<bool>,
     pub archive: Option<kestrel_archive::Settings>,
 }
 
@@ -108,6 +109,7 @@ impl Placement {
             ops_listen: listen(self.ops_port),
             threads: self.threads,
             provers_per_block: self.provers_per_block,
+            reference: self.reference,
             public: self.public_port.map(|port| PublicConfig {
                 listen: listen(port),
                 tls,

@@ -93,6 +93,7 @@ fn keep_edits(mut fresh: Config, edited: &Config) -> Config {
         public: fresh.public,
         threads: fresh.threads.or(edited.threads),
         provers_per_block: fresh.provers_per_block.or(edited.provers_per_block),
+        reference: fresh.reference.or(edited.reference),
         archive: fresh.archive.or_else(|| edited.archive.clone()),
         ..edited.clone()
     }

@@ -94,6 +94,8 @@ fn nodes(settings: &Settings) -> anyhow::Result<Vec<Placement>> {
             public_tls: false,
             threads,
             provers_per_block: (role == Role::Builder).then_some(settings.provers_per_block),
+            reference: (role == Role::Verifier)
+                .then_some(participant <= settings.reference_participants.into()),
             archive: role.uses_archive().then(|| settings.archive()),
         }
     };

@@ -40,6 +40,9 @@ pub struct Flags {
     /// With 2, each block is proved twice while provers are spare [default: 2]
     #[arg(long, value_name = "N", help_heading = "Nodes", value_parser = value_parser!(u8).range(1..=2))]
     provers_per_block: Option<u8>,
+    /// Participants whose verifiers run only the reference executor and library cryptography [default: 1]
+    #[arg(long, value_name = "N", help_heading = "Nodes")]
+    reference_participants: Option<u16>,
 
     /// Where older history goes: file:///PATH or s3://BUCKET/PATH [default: DIR/archive]
     #[arg(long, value_name = "URL", help_heading = "History")]
@@ -88,6 +91,8 @@ pub struct Settings {
     pub rpcs: u16,
     pub provers_per_block: u8,
     pub confirmers: u16,
+    #[serde(default = "usual_reference_participants")]
+    pub reference_participants: u16,
     archive: Option<Location>,
     #[serde(default)]
     retain: Retention,
@@ -100,7 +105,7 @@ impl Settings {
         if !folder.has_chain() {
             let settings = Self::usual(if demo { 3 } else { 5 }).with(flags);
             settings.chain.check()?;
-            return Ok(settings);
+            return settings.checked();
         }
         ensure!(
             path.exists(),
@@ -119,7 +124,13 @@ impl Settings {
         ] {
             ensure!(was == asked, "{dir} was made with --{flag} {was}; {advice}");
         }
-        Ok(settings)
+        settings.checked()
+    }
+
+    fn checked(self) -> anyhow::Result<Self> {
+        let (asked, all) = (self.reference_participants, self.confirmers);
+        ensure!(asked <= all, "--reference-participants {asked} is more than --confirmers {all}");
+        Ok(self)
     }
 
     /// Also makes the archive's folder, or checks that its bucket's keys are set.
@@ -160,6 +171,7 @@ impl Settings {
             rpcs: 2,
             provers_per_block: 2,
             confirmers: 3,
+            reference_participants: usual_reference_participants(),
             archive: None,
             retain: Retention::default(),
         }
@@ -186,10 +198,17 @@ impl Settings {
             rpcs: flags.rpcs.unwrap_or(self.rpcs),
             provers_per_block: flags.provers_per_block.unwrap_or(self.provers_per_block),
             confirmers: flags.confirmers.unwrap_or(self.confirmers),
+            reference_participants: flags
+                .reference_participants
+                .unwrap_or(self.reference_participants),
             archive: flags.archive.clone().map(absolute).or(self.archive),
             retain: flags.retain.unwrap_or(self.retain),
         }
     }
+}
+
+fn usual_reference_participants() -> u16 {
+    1
 }
 
 fn absolute(location: Location) -> Location {
