@@ -34,9 +34,10 @@ pub(super) async fn run(
     new_peers: impl FnMut() -> Option<Peers> + Send + 'static,
 ) -> anyhow::Result<()> {
     let path = node.data_dir.join("settled-ids");
-    let settled = kestrel_net::blocking(move || DiskFingerprints::open(&path)).await?;
+    let settled = kestrel_net::blocking(move || DiskFingerprints::open(&path));
     let options = Options { mode: Mode::Speculate, latest_start: None };
-    let Follower { head, inputs, checkpoints } = kestrel_follower::start(&node, options).await?;
+    let (settled, follower) = tokio::join!(settled, kestrel_follower::start(&node, options));
+    let (settled, Follower { head, inputs, checkpoints }) = (settled?, follower?);
     let settings =
         Settings { name: node.name.clone(), provers_per_block: node.provers_per_block.into() };
     let chain = Chain::new(head).never_waiting();

@@ -4,6 +4,7 @@ use std::collections::{HashSet, VecDeque};
 use std::path::Path;
 use std::sync::{Arc, Weak, mpsc};
 
+use anyhow::Context;
 use kestrel_disk::{Error, Slice, Store, Table};
 
 use crate::Fingerprints;
@@ -12,7 +13,11 @@ const TABLES: [Table; 2] = [Table::plain("fingerprints"), Table::plain("progress
 const FINGERPRINTS: usize = 0;
 const PROGRESS: usize = 1;
 const NEXT_BLOCK: &[u8] = b"next_block";
-const CACHE_BYTES: u64 = 64 << 20;
+const FORMAT_KEY: &[u8] = b"format";
+const FORMAT: [u8; 4] = 1u32.to_be_bytes();
+/// With the tables' buffers, these bound its memory and what a start reads, however many IDs it has.
+const CACHE_BYTES: u64 = 32 << 20;
+const JOURNAL_BYTES: u64 = 64 << 20;
 /// The most inserts that wait for the disk. Further ones are declined, and fetched again later.
 const MAX_WAITING: usize = 16;
 
@@ -30,12 +35,12 @@ pub struct DiskFingerprints {
 }
 
 impl DiskFingerprints {
-    /// Opens the store. A damaged one is replaced, since Harrowgate has all that it held.
+    /// Opens the store. One that is damaged, or in another format, is replaced, since Harrowgate has all that it held.
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let (store, next_block) = read(path).or_else(|error| {
             tracing::warn!(%error, "cannot read the settled IDs; fetching them again");
             std::fs::remove_dir_all(path)?;
-            anyhow::Ok(read(path)?)
+            read(path)
         })?;
         let (store, (writer, inserts)) = (Arc::new(store), mpsc::sync_channel(MAX_WAITING));
         let written = store.clone();
@@ -49,11 +54,13 @@ impl DiskFingerprints {
     }
 }
 
-fn read(path: &Path) -> Result<(Store, u64), Error> {
-    let store = Store::open(path, &TABLES, CACHE_BYTES)?;
-    let saved = store.get(&store.snapshot(), PROGRESS, NEXT_BLOCK)?;
-    let next_block = saved.and_then(|bytes| Some(u64::from_be_bytes(*bytes.first_chunk()?)));
-    Ok((store, next_block.unwrap_or(0)))
+fn read(path: &Path) -> anyhow::Result<(Store, u64)> {
+    let store = Store::open_with_journal(path, &TABLES, CACHE_BYTES, JOURNAL_BYTES)?;
+    let row = |key| store.get(&store.snapshot(), PROGRESS, key);
+    let Some(saved) = row(NEXT_BLOCK)? else { return Ok((store, 0)) };
+    let is_known = row(FORMAT_KEY)?.is_some_and(|format| *format == FORMAT);
+    let next_block = saved.first_chunk().filter(|_| is_known).context("it is in another format")?;
+    Ok((store, u64::from_be_bytes(*next_block)))
 }
 
 fn write(store: &Store, insert: &Insert) -> Result<(), Error> {
@@ -62,6 +69,7 @@ fn write(store: &Store, insert: &Insert) -> Result<(), Error> {
         batch.insert(FINGERPRINTS, fingerprint.to_be_bytes().into(), Slice::default());
     }
     batch.insert(PROGRESS, NEXT_BLOCK.into(), insert.next_block.to_be_bytes().into());
+    batch.insert(PROGRESS, FORMAT_KEY.into(), FORMAT.into());
     batch.commit()
 }
 
@@ -120,5 +128,48 @@ mod tests {
         std::fs::write(path.join("version"), "damaged").unwrap();
         let replaced = DiskFingerprints::open(&path).unwrap();
         assert_eq!((replaced.contains(7), replaced.next_block()), (false, 0));
+    }
+
+    #[test]
+    fn a_later_format_is_replaced_and_not_misread() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, _) = read(folder.path()).unwrap();
+        write(&store, &Insert { fingerprints: [7].into(), next_block: 3 }).unwrap();
+        let mut batch = store.batch();
+        batch.insert(PROGRESS, FORMAT_KEY.into(), 2u32.to_be_bytes().into());
+        batch.commit().unwrap();
+        drop(store);
+
+        let replaced = DiskFingerprints::open(folder.path()).unwrap();
+        assert_eq!((replaced.contains(7), replaced.next_block()), (false, 0));
+    }
+
+    #[test]
+    #[ignore = "it takes minutes, and prints figures; see docs/followers.md"]
+    fn memory_and_start_time_as_ids_pile_up() {
+        let (folder, mut count) = (tempfile::tempdir().unwrap(), 0u64);
+        let nth = |n: u64| n.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        for millions in [1, 4, 16, 64] {
+            let (store, _) = read(folder.path()).unwrap();
+            while count < millions * 1_000_000 {
+                let fingerprints = (count..count + 50_000).map(nth).collect();
+                write(&store, &Insert { fingerprints, next_block: 1 }).unwrap();
+                count += 50_000;
+            }
+            drop(store);
+            let began = std::time::Instant::now();
+            let saved = DiskFingerprints::open(folder.path()).unwrap();
+            let opened = began.elapsed();
+            assert!(saved.contains(nth(count / 2)));
+            assert!(!(count..count + 100_000).any(|n| saved.contains(nth(n))));
+            let status = std::fs::read_to_string("/proc/self/status").unwrap();
+            println!(
+                "{millions} million: opened in {opened:.1?}, {:.1?} a lookup, {} MiB on disk, {}",
+                (began.elapsed() - opened) / 100_000,
+                saved.store.size_bytes() >> 20,
+                status.lines().find(|line| line.starts_with("RssAnon")).unwrap(),
+            );
+            close(saved);
+        }
     }
 }
