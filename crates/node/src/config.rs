@@ -37,7 +37,7 @@ pub struct Config {
     /// A builder's: 2 (the default) proves each block twice while provers are spare; 1 never does.
     pub provers_per_block: Option<u8>,
     /// A verifier's: true runs only the reference executor and library cryptography, so that it does
-    /// not share a bug in the fast ones. It keeps pace with a lower rate: see `journal/reference-participant.md`.
+    /// not share a bug in the fast ones. It keeps pace with a lower rate: see `journal/cheaper-verifiers.md`.
     pub reference: Option<bool>,
     pub public: Option<PublicConfig>,
     /// With none, it keeps everything.

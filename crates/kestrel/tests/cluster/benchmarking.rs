@@ -42,6 +42,7 @@ async fn the_smoke_workload_passes_while_an_rpc_node_is_killed() {
     let report = report_in(home.path());
     assert_eq!((&report["violations"], &report["open"]), (&json!([]), &json!(0)));
     assert_eq!(report["faults"][0]["action"], "kill");
+    assert_eq!(report["referenceParticipants"], json!([]));
     for figure in ["rssMibByRole", "diskMibByRole"] {
         assert!(report["samples"][0][figure]["log"].as_f64().unwrap() > 0.0);
     }
@@ -64,6 +65,7 @@ async fn a_running_cluster_reconciles_run_after_run_and_fails_when_it_stalls() {
             assert!(report_in(&home)[kind]["count"].as_u64().unwrap() > 0, "no {kind}");
         }
     }
+    assert_eq!(report_in(&home)["referenceParticipants"], json!(["participant-01"]));
     assert!(report_in(&home)["notes"]["flood of unfunded: insufficient_funds"].is_u64());
 
     let provers = devnet.client.cluster.of_role(Role::Prover).map(|node| node.name.clone());

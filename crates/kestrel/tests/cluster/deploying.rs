@@ -30,10 +30,16 @@ async fn the_example_is_safe_and_survives_any_host() {
         let config = Config::read(&node.config).unwrap();
         let keys = files::read_text(&config.keys).unwrap();
         assert!(!keys.contains(&cluster.operator_token), "no node is given a token");
+        assert_eq!(config.reference, node.participant.as_ref().map(|name| name == "cedar"));
     }
     let again = kestrel(home.path(), &["init", "hosts.toml"]).await.succeeded();
     assert!(!again.contains("warning"), "{again}");
     assert_eq!(files::read_json::<Genesis>(&cluster.genesis).unwrap(), genesis);
+
+    let misspelt = example.replace("participants = [\"cedar", "participants = [\"Cedar");
+    std::fs::write(home.path().join("hosts.toml"), misspelt).unwrap();
+    let refused = kestrel(home.path(), &["init", "hosts.toml"]).await;
+    refused.failed_naming(&["reference_participants", "Cedar"]);
 }
 
 #[tokio::test]
