@@ -15,6 +15,7 @@
 //! It keeps nothing that cannot be recomputed. A restarted verifier derives the blocks in flight
 //! again.
 
+mod effort;
 mod keys;
 mod node;
 mod reports;

@@ -1,7 +1,6 @@
 //! The verifier's process: it stands by until it is needed. Then one thread derives the blocks, and
 //! calls read the verdicts.
 
-use std::collections::VecDeque;
 use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -9,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use kestrel_chain::{Chain, ChainOptions, Event, ExecutorKind, Mode};
-use kestrel_follower::{Follower, Options, Saved, longest_gather, on_own_thread};
+use kestrel_follower::{Follower, Options, longest_gather, on_own_thread};
 use kestrel_net::Net;
 use kestrel_node::Node;
 use kestrel_protocol::proving::Confirm;
@@ -18,14 +17,13 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
-use crate::standby::{Checkpointed, Progress, Standby};
+use crate::effort::Effort;
+use crate::standby::{Progress, Standby};
 use crate::twin::{self, Watcher};
 use crate::{Report, Reporter, Verifier};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const LONGEST_TURN: Duration = Duration::from_secs(1);
-/// The most blocks past the last checkpoint whose cost is remembered.
-const MAX_TIMED_BLOCKS: usize = 4096;
 
 pub(crate) struct Shared {
     pub verifier: RwLock<Verifier>,
@@ -114,8 +112,8 @@ async fn verify(
     let executor = if node.is_reference { ExecutorKind::Reference } else { ExecutorKind::Fast };
     let mut chain = Chain::with(head, ChainOptions { executor, keeps_receipts: false });
     let (mut turns, mut reporter, started) = (turns(&node), Reporter::default(), Instant::now());
-    let (mut has_turn, mut is_ready, mut effort) = (false, false, Effort::default());
     on_own_thread(async move {
+        let (mut has_turn, mut is_ready, mut effort) = (false, false, Effort::new());
         loop {
             for report in reporter.reports(started.elapsed().as_millis() as u64, &chain) {
                 tokio::spawn(send(node.net.clone(), report));
@@ -134,10 +132,7 @@ async fn verify(
                     }
                 }
             }
-            let began = Instant::now();
-            let events = chain.advance()?;
-            effort.busy += began.elapsed();
-            for event in events {
+            for event in chain.advance()? {
                 match event {
                     Event::Proposed(block) => effort.on_sealed(block.header.number),
                     Event::Finalized(block) => {
@@ -164,31 +159,6 @@ async fn verify(
 pub(crate) fn report_head(node: &Node, number: u64) {
     node.health.set("head", number);
     metrics::gauge!("kestrel_head_number").set(number as f64);
-}
-
-/// The time spent executing, from which a standby tells how long a replay would take.
-#[derive(Default)]
-struct Effort {
-    busy: Duration,
-    /// When each block from the last checkpoint's on was sealed.
-    sealed: VecDeque<(u64, Duration)>,
-}
-
-impl Effort {
-    fn on_sealed(&mut self, number: u64) {
-        self.sealed.truncate(self.sealed.partition_point(|(earlier, _)| *earlier < number));
-        self.sealed.push_back((number, self.busy));
-        self.sealed.drain(..self.sealed.len().saturating_sub(MAX_TIMED_BLOCKS));
-    }
-
-    fn progress(&mut self, is_ready: bool, chain: &Chain, saved: Option<Saved>) -> Progress {
-        let checkpoint = saved.map(|Saved { number, bytes }| {
-            self.sealed.drain(..self.sealed.partition_point(|(earlier, _)| *earlier < number));
-            let sealed = self.sealed.front().filter(|(first, _)| *first == number);
-            Checkpointed { number, bytes, busy: sealed.map_or(Duration::ZERO, |(_, busy)| *busy) }
-        });
-        Progress { is_ready, answered: chain.next_index(), busy: self.busy, checkpoint }
-    }
 }
 
 async fn send(net: Net, report: Report) {

@@ -34,7 +34,7 @@ pub struct Progress {
     pub is_ready: bool,
     /// How many entries of the hold list it has executed.
     pub answered: u64,
-    /// How long it has spent executing since it started.
+    /// How long its work since it started would take with its cores to itself.
     pub busy: Duration,
     pub checkpoint: Option<Checkpointed>,
 }
