@@ -108,11 +108,13 @@ groups:
           summary: "{{ $labels.node }} cannot keep up with the log."
 
       - alert: ArchiveFailing
-        expr: max(kestrel_log_archive_failing) == 1 or max(kestrel_log_archive_lag_seconds) > 600
+        expr: >-
+          max(kestrel_log_archive_failing) == 1 or max(kestrel_log_archive_lag_seconds) > 600
+          or max(kestrel_ledger_archive_failing) == 1 or max(kestrel_ledger_archive_lag_seconds) > 600
         for: 2m
         labels: { severity: ticket }
         annotations:
-          summary: The log is not being archived and dropped, so its disks grow. See `kestrel status`.
+          summary: The log or the ledger is not being archived and dropped, so its disks grow. See `kestrel status`.
 
       - alert: StateNotArchived
         expr: max(kestrel_state_archive_failing) == 1
@@ -135,7 +137,10 @@ groups:
           summary: "{{ $labels.node }} has found part of its history lost or damaged. `kestrel status` names it."
 
       - alert: ArchiveUnreadable
-        expr: increase(kestrel_log_archive_read_failures_total[10m]) > 0 or increase(kestrel_rpc_archive_read_failures_total[10m]) > 0
+        expr: >-
+          increase(kestrel_log_archive_read_failures_total[10m]) > 0
+          or increase(kestrel_ledger_archive_read_failures_total[10m]) > 0
+          or increase(kestrel_rpc_archive_read_failures_total[10m]) > 0
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.node }} could not serve old records from the archive. Its log says why."

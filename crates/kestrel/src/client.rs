@@ -161,7 +161,7 @@ impl Client {
         method: &str,
         mut params: Value,
     ) -> Result<T, ClientError> {
-        params["commandId"] = format!("{:032x}", rand::random::<u128>()).into();
+        params["commandId"] = new_command_id().into();
         self.ledger(token, method, params).await
     }
 
@@ -246,4 +246,10 @@ impl Client {
             }
         }
     }
+}
+
+/// It states the time, so Harrowgate need not remember it for good.
+pub fn new_command_id() -> String {
+    let name = format_args!("{:032x}", rand::random::<u128>());
+    kestrel_ledger::rules::dated_command_id(kestrel_net::unix_ms(), name)
 }

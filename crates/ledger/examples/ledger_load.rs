@@ -50,6 +50,7 @@ async fn main() {
     let building = tokio::spawn(build(group.clone(), ids.clone(), legs_per_block, end));
     report("edits", edit(&group, &ids, edits_per_s, end).await);
     report("commits", building.await.unwrap());
+    std::fs::remove_dir_all(group::folder()).ok();
 }
 
 async fn batch(group: &Group, party: &str, method: &str, calls: Vec<Value>) -> Vec<B256> {

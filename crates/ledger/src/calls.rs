@@ -12,9 +12,17 @@ use kestrel_protocol::{
 use kestrel_raft::{Error, ReadTables, Replica};
 use metrics::counter;
 
-use crate::rules::{Command, GenesisConfig, Ledger, is_within_bounds, read_settled_ids};
+use crate::{
+    reader::Reader,
+    rules::{Command, GenesisConfig, Ledger, is_within_bounds, read_context, read_settled_ids},
+};
 
-pub fn serve(net: &Net, replica: &Replica<Ledger>, genesis_config: &Arc<GenesisConfig>) {
+pub fn serve(
+    net: &Net,
+    replica: &Replica<Ledger>,
+    genesis_config: &Arc<GenesisConfig>,
+    reader: &Arc<Reader>,
+) {
     let server = Server { replica: replica.clone(), genesis_config: genesis_config.clone() };
     let this = server.clone();
     net.handle(move |caller: Caller, call: ExtendHolds| this.clone().extend(caller, call));
@@ -28,10 +36,17 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, genesis_config: &Arc<GenesisC
         let replica = this.replica.clone();
         async move { Ok(replica.submit(Command::ProvingLate.into()).await.map(drop)?) }
     });
-    let this = server.clone();
+    let (this, reader) = (server.clone(), reader.clone());
     net.handle(move |_: Caller, submission: Submission| {
-        let Server { replica, genesis_config } = this.clone();
-        async move { Ok(commit(&replica, genesis_config, submission).await?) }
+        let (Server { replica, genesis_config }, reader) = (this.clone(), reader.clone());
+        async move {
+            commit(&replica, &reader, genesis_config, submission).await.map_err(|failure| {
+                match failure {
+                    NoVerdict::Group(error) => error.into(),
+                    NoVerdict::Archive(error) => CallError::Unavailable(error.to_string()),
+                }
+            })
+        }
     });
     let this = server.clone();
     net.handle(move |_: Caller, _: GetHead| this.clone().read(|ledger, _| ledger.heartbeat()));
@@ -98,26 +113,45 @@ impl Server {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+pub enum NoVerdict {
+    #[error(transparent)]
+    Group(#[from] Error),
+    #[error(transparent)]
+    Archive(#[from] kestrel_archive::Error),
+}
+
 /// Examines a submission beside the machine, and replicates it only if it passes and is new.
 pub async fn commit(
     replica: &Replica<Ledger>,
+    reader: &Reader,
     genesis_config: Arc<GenesisConfig>,
     submission: Submission,
-) -> Result<Verdict, Error> {
+) -> Result<Verdict, NoVerdict> {
     let (header, submission) = (submission.header.clone(), Arc::new(submission));
-    let examine = || {
-        let context = replica.read(|ledger, tables| ledger.context_for(&header, tables));
+    let examine = async || -> Result<_, NoVerdict> {
+        let number = header.number;
+        let next = replica.read(|ledger, tables| {
+            (!ledger.has_committed(&header, tables)).then(|| ledger.context())
+        });
+        let context = match next {
+            Some(context) => context,
+            None => (reader.read(None, move |tables| read_context(number, tables)).await?)
+                .expect("each commit has a context"),
+        };
         let (genesis_config, submission) = (genesis_config.clone(), submission.clone());
-        blocking(move || context.examine(genesis_config.params(), Submission::clone(&submission)))
+        let examine =
+            move || context.examine(genesis_config.params(), Submission::clone(&submission));
+        Ok(blocking(examine).await)
     };
     // The machine checks that the validation context still stands, so only a rejection needs the
     // newest one.
     let in_touch = replica.status().borrow().in_touch;
-    let examined = if in_touch && let Ok(examined) = examine().await {
+    let examined = if in_touch && let Ok(examined) = examine().await? {
         Ok(examined)
     } else {
         replica.barrier().await?;
-        examine().await
+        examine().await?
     };
     let verdict = match examined {
         Err(rejection) => Verdict::Rejected(rejection),

@@ -14,7 +14,8 @@
 //! - An allocation takes no new hold while an edit waits on it.
 //! - `revoked`, `expired` and `spent` are final: nothing settles or changes afterwards.
 //! - A command applies once for each party and command ID.
-//! - Memory holds the open allocations and the hold list. All history is on disk.
+//! - Memory holds the open allocations and the hold list. The disk holds a window of history, and a few
+//!   bytes for each ID. The rest is in the archive, which the machine never reads.
 //!
 //! # Crash recovery
 //!
@@ -25,6 +26,8 @@ mod api;
 mod calls;
 mod feed;
 mod node;
+mod reader;
+mod retention;
 pub mod rules;
 
 pub use node::run;

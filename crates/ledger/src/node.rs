@@ -1,16 +1,20 @@
 //! A ledger node: starts the replica and its servers, and keeps ledger time moving.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
 
 use anyhow::Context;
+use futures::future::join;
 use kestrel_net::threads;
 use kestrel_node::{Health, Node};
 use kestrel_raft::Replica;
+use kestrel_retention::{Retention, open_archive};
 use metrics::gauge;
 use tokio::time::sleep;
 
 use crate::{
     api, calls, feed,
+    reader::Reader,
+    retention::{LedgerOwner, migrate},
     rules::{Command, GenesisConfig, Ledger},
 };
 
@@ -29,16 +33,27 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         node.secrets.token_hashes.as_ref().context("a ledger node needs secrets.tokenHashes")?;
     let genesis_config =
         Arc::new(GenesisConfig::new(&node.genesis, tokens).context("cannot open the ledger")?);
+    // Each has its own turns, so that clients' reads never hold up an upload.
+    let (uploads, reads) = (open_archive(&node)?, open_archive(&node)?);
     let replica = Replica::<Ledger>::start(&node, genesis_config.clone()).await?;
+    let reader = Arc::new(Reader::new(replica.clone(), reads.map(|(archive, _)| archive)));
 
-    calls::serve(&node.net, &replica, &genesis_config);
+    calls::serve(&node.net, &replica, &genesis_config, &reader);
     {
         // On threads of their own, banks' requests are never in a queue with builders' calls.
         let banks = threads::pool("banks", BANK_THREADS)?;
         let _inside = banks.enter();
-        node.serve_public(api::router(&node.net, &node.limits, &replica, &genesis_config))?;
+        node.serve_public(api::router(&node, &replica, &genesis_config, reader))?;
     }
+    let retain = async {
+        if let Some((archive, window)) = uploads {
+            let (node, replica) = (node.clone(), replica.clone());
+            Retention { owner: LedgerOwner, node, replica, archive, window }.run().await;
+        }
+        pending().await
+    };
     tokio::select! {
+        (never, ()) = join(retain, migrate(&replica)) => never,
         fatal = replica.failed() => Err(fatal.into()),
         never = feed::serve(&node.net, &replica, node.genesis.params.chain_id, key) => never,
         never = keep_time(&replica) => never,

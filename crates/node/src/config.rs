@@ -83,7 +83,7 @@ impl Config {
             return Err("provers_per_block: must be 1 or 2");
         }
         if self.archive.is_some() && !self.role.uses_archive() {
-            return Err("archive: only log and rpc nodes have this section");
+            return Err("archive: only log, ledger and rpc nodes have this section");
         }
         if self.reference.is_some() && self.role != Role::Verifier {
             return Err("reference: only verifiers have this key");

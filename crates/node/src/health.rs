@@ -147,9 +147,9 @@ impl Health {
     /// | `incompatible` | any | the nodes that share no protocol version with it, each with a message |
     /// | `falseSources` | any | the nodes that it has caught sending false data, each with what they did |
     /// | `olderLedger`, `olderLog` | builder, verifier, rpc | why it refuses that group, whose generation is lower |
-    /// | `archiveProblem` | log, rpc | why it can archive or drop no more, or what damage it has found |
+    /// | `archiveProblem` | log, ledger, rpc | why it can archive or drop no more, or what damage it has found |
     /// | `snapshotProblem` | log | why it has failed to archive the state, several times in a row |
-    /// | `archiveTailProblem` | log | why a restore from the archive would lack its newest records |
+    /// | `archiveTailProblem` | log, ledger | why a restore from the archive would lack its newest records |
     /// | `timeProblem` | log, ledger | why its group does not take the time from its wall clocks |
     /// | `generation` | any | the generation of its data folder |
     /// | `identity` | log, ledger | its group and generation, once it has them |

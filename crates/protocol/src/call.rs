@@ -38,7 +38,7 @@ impl Role {
 
     /// Whether its config may have the section `[archive]`.
     pub fn uses_archive(self) -> bool {
-        matches!(self, Self::Log | Self::Rpc)
+        matches!(self, Self::Log | Self::Ledger | Self::Rpc)
     }
 }
 

@@ -273,8 +273,11 @@ fn write_call(history: &History, id: EditId, out: &mut Vec<u8>) -> std::io::Resu
         EditKind::WithdrawAcceptance => "withdrawAcceptance",
         EditKind::Revoke => "revokeAllocation",
     };
-    let run = history.setting.run_id;
-    write!(out, r#""method":"harrowgate_{method}","params":[{{"commandId":"{run:x}-{id}""#)?;
+    let (run, issued) = (history.setting.run_id, edit.scheduled.ms());
+    write!(
+        out,
+        r#""method":"harrowgate_{method}","params":[{{"commandId":"@{issued:013}/{run:x}-{id}""#
+    )?;
     if edit.units > 0 {
         write!(out, r#","amount":"{:#x}""#, Amount::from(edit.units) * UNIT)?;
     }

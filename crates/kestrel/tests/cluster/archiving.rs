@@ -1,4 +1,4 @@
-//! The log keeps a window on its own disks, and serves what is older from the archive.
+//! The log and the ledger keep a window on their own disks, and serve what is older from the archive.
 
 use std::{
     fs,
@@ -53,7 +53,7 @@ async fn log_start(net: &Devnet) -> u64 {
 }
 
 async fn until_dropped_everywhere(net: &Devnet) {
-    for replica in net.client.cluster.of_role(Role::Log) {
+    for replica in [Role::Log, Role::Ledger].iter().flat_map(|it| net.client.cluster.of_role(*it)) {
         let is_dropped =
             async || segments(net, &replica.name).first().filter(|it| it.0 > 0).map(drop);
         eventually("the first segment go", is_dropped).await;
@@ -107,6 +107,7 @@ async fn history_outlasts_the_window_and_a_bad_archive_costs_only_disk() {
     net.until_ready("verifier-1").await;
     wipe(&mut net, "builder-1").await;
     wipe(&mut net, "rpc-2").await;
+    wipe(&mut net, "ledger-2").await;
     pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
     assert_eq!(log_start(&net).await, start);
     assert!(!archive.exists());
@@ -235,7 +236,7 @@ async fn a_bucket_serves_what_the_replicas_have_dropped() {
 }
 
 #[tokio::test]
-async fn init_gives_the_archive_to_the_log_replicas_and_takes_no_relative_folder() {
+async fn init_gives_the_archive_to_the_replicas_and_takes_no_relative_folder() {
     let hosts = Hosts::new().await;
     let with = |url| format!("{REPLICAS}\n{WORKERS}\n[archive]\nurl = '{url}'\nretain = '12h'");
     hosts.try_init(&[("only", &with("archive"))], &[]).await.failed_naming(&["[archive] url"]);

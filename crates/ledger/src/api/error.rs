@@ -4,7 +4,10 @@ use jsonrpsee::types::ErrorObjectOwned;
 use serde_json::json;
 
 use super::views::Quantity;
-use crate::rules::{CommandError, Undone};
+use crate::{
+    calls::NoVerdict,
+    rules::{CommandError, Undone},
+};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -29,6 +32,9 @@ pub enum Error {
     OverShare,
     #[error("{0}; a write may or may not have applied, so send it again unchanged, to any replica")]
     Unavailable(kestrel_raft::Error),
+    /// The cause names the operator's own storage, so only the replica's log has it.
+    #[error("the answer is in Harrowgate's archive, which cannot be read now; ask again later")]
+    Archive(#[from] kestrel_archive::Error),
 }
 
 impl Error {
@@ -47,6 +53,15 @@ impl From<kestrel_raft::Error> for Error {
     }
 }
 
+impl From<NoVerdict> for Error {
+    fn from(failure: NoVerdict) -> Self {
+        match failure {
+            NoVerdict::Group(error) => error.into(),
+            NoVerdict::Archive(error) => error.into(),
+        }
+    }
+}
+
 impl From<Error> for ErrorObjectOwned {
     fn from(error: Error) -> Self {
         let (code, reason, field) = match &error {
@@ -58,7 +73,9 @@ impl From<Error> for ErrorObjectOwned {
                     CommandError::Unauthenticated => (-32001, None),
                     CommandError::Forbidden => (-32003, None),
                     CommandError::ClosedForReview => (-32005, None),
-                    CommandError::CommandIdReused => (-32000, Some("commandId")),
+                    CommandError::CommandIdReused | CommandError::CommandExpired => {
+                        (-32000, Some("commandId"))
+                    }
                     CommandError::ExpiryInPast => (-32000, Some("expiresAt")),
                     _ => (-32000, None),
                 };
@@ -67,6 +84,7 @@ impl From<Error> for ErrorObjectOwned {
             Error::Busy => (-32005, "busy", None),
             Error::OverShare => (-32005, "over_share", None),
             Error::Unavailable(_) => (-32010, "unavailable", None),
+            Error::Archive(_) => (-32010, "archive_unavailable", None),
         };
         let mut data = json!({ "reason": reason });
         if let Some(field) = field {

@@ -20,8 +20,8 @@ pub const UPDATES_PER_DEFAULT_PAGE: usize = 1_000;
 pub const UPDATES_PER_NOTIFICATION: usize = 500;
 pub const ALLOCATIONS_PER_PAGE: usize = 1_000;
 pub const ALLOCATIONS_PER_DEFAULT_PAGE: usize = 100;
-/// A filtered listing returns early, with a cursor, after looking at this many.
-pub const ALLOCATIONS_SCANNED_PER_PAGE: usize = 10_000;
+/// A listing returns early, with a cursor, after looking at this many updates.
+pub const UPDATES_SCANNED_PER_LISTING: u64 = 65_536;
 
 /// What an open allocation or deposit takes of a replica's memory, with its indexes and their slack.
 pub const ALLOCATION_BYTES: usize = 512;
@@ -62,6 +62,8 @@ pub const HISTORY_READERS: Shape = Shape {
     reserve: Reserve::NONE,
     longest_wait: LONGEST_WAIT,
 };
+/// Those that wait for the archive at once.
+pub const ARCHIVE_READERS: Shape = Shape { name: "archive", ..HISTORY_READERS };
 /// Only each party's number is bounded.
 pub const SUBSCRIPTIONS: Shape = Shape {
     name: "subscriptions",

@@ -3,6 +3,7 @@
 mod error;
 mod fields;
 mod limits;
+mod listing;
 mod methods;
 mod reads;
 mod server;

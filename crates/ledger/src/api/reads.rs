@@ -1,8 +1,6 @@
 //! The methods that change nothing. Each is linearizable, and shows a bank only its own business.
 
-use alloy_primitives::B256;
 use jsonrpsee::types::Params;
-use serde::Deserialize;
 use serde_json::json;
 
 use super::{
@@ -14,16 +12,8 @@ use super::{
     views::{self, Quantity, render},
 };
 use crate::rules::{
-    Allocation, BankId, CommandError, Ledger, Party, Payee, State, read_context, read_listing,
-    read_submission,
+    BankId, CommandError, Ledger, Party, Payee, read_context, read_settlement, read_submission,
 };
-
-#[derive(Clone, Copy, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Side {
-    Owner,
-    Recipient,
-}
 
 impl Api {
     pub async fn read(&self, method: Read, credential: Credential, params: &Params<'_>) -> Answer {
@@ -55,7 +45,7 @@ impl Api {
             Read::GetBalance => self.get_balance(party, fields),
             Read::GetAllocation => self.get_allocation(party, false, fields),
             Read::GetDeposit => self.get_allocation(party, true, fields),
-            Read::GetWithdrawal => self.get_withdrawal(party, fields),
+            Read::GetWithdrawal => self.get_withdrawal(party, fields).await,
             Read::GetCommit => self.get_commit(fields).await,
             Read::GetUpdates => self.get_updates(party, fields).await,
             Read::ListAllocations => self.list_allocations(party, fields).await,
@@ -73,7 +63,7 @@ impl Api {
         }
     }
 
-    fn subject_bank(&self, caller: Party, fields: &mut Fields) -> Result<BankId, Error> {
+    pub fn subject_bank(&self, caller: Party, fields: &mut Fields) -> Result<BankId, Error> {
         match self.subject(caller, fields)? {
             Party::Bank(bank) => Ok(bank),
             Party::Operator | Party::Builder => Err(Error::invalid("bank", "is missing")),
@@ -104,10 +94,10 @@ impl Api {
         Ok(views::allocation_or_deposit(id, &found, &self.genesis_config))
     }
 
-    fn get_withdrawal(&self, party: Party, mut fields: Fields) -> Answer {
+    async fn get_withdrawal(&self, party: Party, mut fields: Fields<'_>) -> Answer {
         let id = fields.hash("id")?;
         fields.finish()?;
-        let found = self.replica.read(|ledger, tables| ledger.settlement(id, tables));
+        let found = self.history(move |tables, _| read_settlement(id, tables)).await?;
         let found = found.filter(|found| may_see(party, found.owner, found.payee));
         Ok(render(&found.and_then(|found| views::withdrawal(id, &found, &self.genesis_config))))
     }
@@ -120,7 +110,7 @@ impl Api {
             });
         };
         fields.finish()?;
-        let context = self.history(move |view, _| read_context(number, view)).await;
+        let context = self.history(move |view, _| read_context(number, view)).await?;
         Ok(render(&context.map(|then| views::confirmers(then.confirmers_epoch, &then.confirmers))))
     }
 
@@ -130,7 +120,7 @@ impl Api {
         let answer = self.history(move |view, _| {
             render(&read_submission(number, view).as_ref().map(views::commit))
         });
-        Ok(answer.await)
+        answer.await
     }
 
     async fn get_updates(&self, caller: Party, mut fields: Fields<'_>) -> Answer {
@@ -148,43 +138,7 @@ impl Api {
                 last,
             })
         });
-        Ok(answer.await)
-    }
-
-    async fn list_allocations(&self, caller: Party, mut fields: Fields<'_>) -> Answer {
-        let bank = self.subject_bank(caller, &mut fields)?;
-        let state: Option<State> = fields.optional("state", Fields::take)?;
-        let side: Option<Side> = fields.optional("role", Fields::take)?;
-        let (numbering, cursor) = self.resume(Party::Bank(bank), &mut fields, "cursor")?;
-        let limit =
-            fields.limit(limits::ALLOCATIONS_PER_DEFAULT_PAGE, limits::ALLOCATIONS_PER_PAGE)?;
-        fields.finish()?;
-
-        let wanted = move |allocation: &Allocation| {
-            state.is_none_or(|state| allocation.state() == state)
-                && side.is_none_or(|side| match side {
-                    Side::Owner => allocation.owner == bank,
-                    Side::Recipient => allocation.recipient() == Some(bank),
-                })
-        };
-        let replica = self.replica.clone();
-        let answer = self.history(move |view, genesis_config| {
-            let look_up = |id| replica.read(|ledger, tables| ledger.allocation(id, tables));
-            let mut listing = read_listing(bank, cursor, view).peekable();
-            let (mut found, mut cursor) = (Vec::<(B256, Allocation)>::new(), cursor);
-            for (next, id) in listing.by_ref().take(limits::ALLOCATIONS_SCANNED_PER_PAGE) {
-                cursor = next;
-                found.extend(look_up(id).filter(wanted).map(|allocation| (id, allocation)));
-                if found.len() == limit {
-                    break;
-                }
-            }
-            let found =
-                found.iter().map(|(id, found)| views::allocation(*id, found, genesis_config));
-            let cursor = listing.peek().map(|_| Quantity::from(numbering.number(cursor)));
-            render(&json!({ "allocations": found.collect::<Vec<_>>(), "cursor": cursor }))
-        });
-        Ok(answer.await)
+        answer.await
     }
 }
 

@@ -10,11 +10,11 @@ use axum::Router;
 use futures::{FutureExt, future::BoxFuture};
 use jsonrpsee::types::{ErrorObjectOwned, Params};
 use kestrel_admission::{
-    Budget, Caller, Client, Settings,
+    Budget, Caller, Client,
     jsonrpc::{Methods, Service, Tokens},
 };
-use kestrel_net::{Net, blocking};
-use kestrel_raft::{Replica, View};
+use kestrel_node::Node;
+use kestrel_raft::{ReadTables, Replica};
 use metrics::{Histogram, histogram};
 use parking_lot::Mutex;
 use serde_json::value::RawValue;
@@ -23,12 +23,17 @@ use strum::VariantArray;
 use super::{
     error::Error,
     fields::Fields,
-    limits::{ALLOCATION_BYTES, CALLS, HISTORY_READERS, SUBSCRIPTIONS, TRANSPORT, WRITES},
+    limits::{
+        ALLOCATION_BYTES, ARCHIVE_READERS, CALLS, HISTORY_READERS, SUBSCRIPTIONS, TRANSPORT, WRITES,
+    },
     methods::{COMMIT, Change, Read, UPDATES},
     subscription,
     writer::Writer,
 };
-use crate::rules::{CommandError, GenesisConfig, Ledger, Numbering, Party, token_hash};
+use crate::{
+    reader::{Reader, Turns},
+    rules::{CommandError, GenesisConfig, Ledger, Numbering, Party, token_hash},
+};
 
 const TOKEN_MEMORY: Duration = Duration::from_millis(100);
 
@@ -46,14 +51,15 @@ pub struct Api {
     /// Tokens that were valid a moment ago, and when.
     recent_tokens: Mutex<B256Map<(Party, Instant)>>,
     pub subscriptions: Budget,
-    history_readers: Budget,
+    pub reader: Arc<Reader>,
+    turns: Turns,
 }
 
 pub fn router(
-    net: &Net,
-    settings: &Settings,
+    Node { net, limits: settings, .. }: &Node,
     replica: &Replica<Ledger>,
     genesis_config: &Arc<GenesisConfig>,
+    reader: Arc<Reader>,
 ) -> Router {
     let api = Arc::new(Api {
         replica: replica.clone(),
@@ -61,7 +67,8 @@ pub fn router(
         writer: Writer::spawn(net, replica, settings.live_state_bytes() / ALLOCATION_BYTES),
         recent_tokens: Mutex::default(),
         subscriptions: Budget::new(SUBSCRIPTIONS),
-        history_readers: Budget::new(HISTORY_READERS),
+        reader,
+        turns: Turns { disk: Budget::new(HISTORY_READERS), archive: Budget::new(ARCHIVE_READERS) },
     });
     let service =
         Service { methods: methods(&api), limits: TRANSPORT, tokens: Some(api), losable: COMMIT };
@@ -203,10 +210,9 @@ impl Api {
     /// Runs a read that may take long, a few at a time and without holding up the machine.
     pub async fn history<T: Send + 'static>(
         &self,
-        reader: impl FnOnce(&View, &GenesisConfig) -> T + Send + 'static,
-    ) -> T {
-        let turn = self.history_readers.take_patiently(1).await;
-        let (view, genesis_config) = (self.replica.view(), self.genesis_config.clone());
-        blocking(move || (reader(&view, &genesis_config), turn).0).await
+        read: impl Fn(&dyn ReadTables, &GenesisConfig) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let genesis_config = self.genesis_config.clone();
+        Ok(self.reader.read(Some(&self.turns), move |tables| read(tables, &genesis_config)).await?)
     }
 }

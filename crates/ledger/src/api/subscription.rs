@@ -62,7 +62,8 @@ impl Subscription {
                 let updates = match recent.is_in_memory() {
                     true => recent.read(UPDATES_PER_NOTIFICATION, &api.replica.view()),
                     false => {
-                        api.history(|view, _| recent.read(UPDATES_PER_NOTIFICATION, view)).await
+                        api.history(move |view, _| recent.read(UPDATES_PER_NOTIFICATION, view))
+                            .await?
                     }
                 };
                 let message = render(&views::updates(

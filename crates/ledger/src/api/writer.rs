@@ -13,13 +13,12 @@ use super::{
     error::Error,
     limits::{ENTRIES_IN_FLIGHT, EXTRA_ENTRIES_IN_FLIGHT, QUEUED_WRITES, WRITES_PER_ENTRY},
 };
-use crate::rules::{Action, Command, Done, Ledger, Party, Write, Written};
+use crate::rules::{Action, Command, Ledger, Outcome, Party, Write, Written};
 
 /// A queued write applies within a second, unless the group has lost its quorum.
 const QUEUED_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub struct Writer {
-    replica: Replica<Ledger>,
     batcher: Batcher<Write, Result<Written, Error>>,
     edit_waits_ended: watch::Receiver<u64>,
 }
@@ -35,21 +34,24 @@ impl Writer {
         });
         let (ended, edit_waits_ended) = watch::channel(0);
         net.spawn(count_edit_waits(replica.clone(), ended));
-        Self { replica: replica.clone(), batcher, edit_waits_ended }
+        Self { batcher, edit_waits_ended }
     }
 
+    /// Returns `None` once the outcome is to be read from this replica's history.
+    ///
     /// A write that the machine queues waits here, and not in the batcher, so that it does not
     /// hold up the operator's.
-    pub async fn write(&self, write: Write) -> Result<Done, Error> {
-        let wait = match self.batcher.submit(write.clone()).await.map_err(|_| Error::Busy)?? {
-            Written::Applied(outcome) => return Ok(outcome?),
-            Written::Queued { wait } => wait,
-        };
-        let mut ended = self.edit_waits_ended.clone();
-        let _ = timeout(QUEUED_TIMEOUT, ended.wait_for(|ended| *ended >= wait)).await;
-        let outcome =
-            self.replica.read(|ledger, tables| ledger.queued_outcome(wait, &write, tables));
-        Ok(outcome.ok_or(kestrel_raft::Error::InDoubt)??)
+    pub async fn write(&self, write: Write) -> Result<Option<Outcome>, Error> {
+        match self.batcher.submit(write).await.map_err(|_| Error::Busy)?? {
+            Written::Applied(outcome) => return Ok(Some(outcome)),
+            Written::Repeated => {}
+            Written::Queued { wait } => {
+                let mut ended = self.edit_waits_ended.clone();
+                let waited = timeout(QUEUED_TIMEOUT, ended.wait_for(|ended| *ended >= wait)).await;
+                waited.ok().and_then(Result::ok).ok_or(kestrel_raft::Error::InDoubt)?;
+            }
+        }
+        Ok(None)
     }
 }
 
@@ -72,9 +74,9 @@ async fn answer(
         return replicate(replica, writes).await;
     }
     let (over_share, view) = (over_share(&replica, &writes, most_open), replica.view());
-    let at_once = |(write, is_over): (&Write, bool)| match write.first_outcome(&view) {
-        Some(first) => Some(Ok(Written::Applied(first))),
-        None => is_over.then_some(Err(Error::OverShare)),
+    let at_once = |(write, is_over): (&Write, bool)| match write.is_repeat(&view) {
+        true => Some(Ok(Written::Repeated)),
+        false => is_over.then_some(Err(Error::OverShare)),
     };
     let known: Vec<_> = writes.iter().zip(over_share).map(at_once).collect();
     drop(view);
@@ -106,8 +108,16 @@ fn over_share(replica: &Replica<Ledger>, writes: &[Write], most_open: usize) -> 
 
 async fn replicate(replica: Replica<Ledger>, writes: Vec<Write>) -> Vec<Result<Written, Error>> {
     let count = writes.len();
-    match replica.submit(Command::Writes(writes).into()).await {
-        Ok(reply) => reply.written().into_iter().map(Ok).collect(),
-        Err(error) => vec![Err(error.into()); count],
+    let written = async {
+        let written = replica.submit(Command::Writes(writes).into()).await?.written();
+        // The leader may have the first copy before this replica does.
+        if written.contains(&Written::Repeated) {
+            replica.barrier().await.or(Err(kestrel_raft::Error::InDoubt))?;
+        }
+        Ok::<_, Error>(written)
+    };
+    match written.await {
+        Ok(written) => written.into_iter().map(Ok).collect(),
+        Err(error) => vec![Err(error); count],
     }
 }

@@ -38,7 +38,7 @@ impl Api {
 
         let write = Write { party, token_hash: credential.0, command_id, action };
         let genesis_config = &self.genesis_config;
-        Ok(match self.writer.write(write).await? {
+        Ok(match self.write(write).await? {
             Done::Allocation(id, allocation) => {
                 views::allocation_or_deposit(id, &allocation, genesis_config)
             }
@@ -49,6 +49,18 @@ impl Api {
             Done::BarLifted(builder) => render(&json!({ "builder": builder })),
             Done::TokenRotated(party) => render(&json!({ "party": genesis_config.name(party) })),
         })
+    }
+
+    async fn write(&self, write: Write) -> Result<Done, Error> {
+        if let Some(outcome) = self.writer.write(write.clone()).await? {
+            return Ok(outcome?);
+        }
+        let refusal = self.replica.read(|ledger, _| ledger.check_admission(&write));
+        match self.history(move |tables, _| write.first_outcome(tables)).await? {
+            Some(outcome) => Ok(outcome?),
+            // Its token was rotated while it waited, or its result has just been forgotten.
+            None => Err(refusal.map_or_else(Error::from, |()| kestrel_raft::Error::InDoubt.into())),
+        }
     }
 
     pub async fn commit(&self, credential: Credential, params: &Params<'_>) -> Answer {
@@ -64,7 +76,9 @@ impl Api {
         };
         fields.finish()?;
 
-        let verdict = calls::commit(&self.replica, self.genesis_config.clone(), submission).await?;
+        let verdict =
+            calls::commit(&self.replica, &self.reader, self.genesis_config.clone(), submission)
+                .await?;
         Ok(render(&match verdict {
             Verdict::Committed => json!({ "outcome": "committed" }),
             Verdict::Rejected(rejection) => {

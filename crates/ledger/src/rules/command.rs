@@ -6,9 +6,10 @@ use kestrel_protocol::{
     ledger::Verdict,
 };
 use kestrel_raft::Tables;
+use kestrel_retention::Step;
 use serde::{Deserialize, Serialize};
 
-use super::{Examined, Ledger, Write, Written, v1};
+use super::{Examined, Ledger, OldRows, Write, Written, v1};
 
 /// A command as it is stored, under the version of the rules that apply it.
 ///
@@ -52,6 +53,8 @@ pub enum Command {
     },
     /// See [`ProvingLate`](kestrel_protocol::holds::ProvingLate).
     ProvingLate,
+    Retain(Step),
+    Migrate(OldRows),
 }
 
 /// A [`Command`]'s reply is the variant of the same name, if there is one.
@@ -67,6 +70,12 @@ impl Ledger {
     /// Applies a command of this version. The first one ends version 1.
     pub fn execute(&mut self, now_ms: u64, command: Command, tables: &mut dyn Tables) -> Reply {
         self.advance(now_ms, tables);
+        let reply = self.dispatch(command, tables);
+        self.history.end_row(self.root.now_ms, tables);
+        reply
+    }
+
+    fn dispatch(&mut self, command: Command, tables: &mut dyn Tables) -> Reply {
         match command {
             Command::Tick => Reply::Nothing,
             Command::Writes(writes) => Reply::Writes(
@@ -82,6 +91,14 @@ impl Ledger {
                 Reply::Nothing
             }
             Command::Commit(examined) => Reply::Commit(self.commit(*examined, tables)),
+            Command::Retain(step) => {
+                self.history.retain(step, self.root.now_ms, tables);
+                Reply::Nothing
+            }
+            Command::Migrate(rows) => {
+                self.migrate(rows, tables);
+                Reply::Nothing
+            }
             Command::Reopen { generation } => {
                 self.reopen(generation, tables);
                 Reply::Nothing

@@ -10,7 +10,7 @@ use kestrel_raft::{ReadTables, Tables};
 
 use super::{
     About, ChainRecord, Examined, Kind, Ledger, Party, Payee, SettledLeg, Settlement,
-    ValidationContext, blocks::archive, read_context, read_proposal,
+    ValidationContext, read_context, read_proposal,
 };
 
 const LEGS_READ_AHEAD: usize = 64;
@@ -25,7 +25,8 @@ impl Ledger {
         read_context(header.number, tables).expect("each commit has a context")
     }
 
-    fn context(&self) -> ValidationContext {
+    /// What to examine the next block's submission against.
+    pub fn context(&self) -> ValidationContext {
         ValidationContext {
             parent: self.root.record,
             confirmers: self.root.confirmers.clone(),
@@ -137,7 +138,7 @@ impl Ledger {
             settled_at_ms: self.root.now_ms,
             details: leg.details.clone(),
         };
-        self.settled.insert(leg.id, settlement);
+        self.record_settlement(leg.id, &settlement, tables);
         let settled = SettledLeg::new(leg, block_number);
         self.tell_parties(leg.source(), &allocation, (Kind::Settled, leg.amount), settled, tables);
         self.resolve(leg.source(), allocation, false, tables);
@@ -156,6 +157,6 @@ impl Ledger {
         self.book.changes.record(None);
         let moved = self.root.backing.abs_diff(backing_before);
         self.tell(Party::Operator, Kind::Committed, moved, About::Block(number), tables);
-        archive(submission, &context, tables);
+        self.record_block(submission, &context, tables);
     }
 }

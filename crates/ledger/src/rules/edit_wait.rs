@@ -4,10 +4,10 @@
 //! could make it pay that for every transaction. The writes wait inside the machine, and all apply
 //! when the wait ends, so none can miss its turn between two waits.
 
-use kestrel_raft::{ReadTables, Tables};
+use kestrel_raft::Tables;
 use serde::{Deserialize, Serialize};
 
-use super::{CommandError, Ledger, Outcome, Party, Write};
+use super::{Ledger, Outcome, Party, Write};
 
 /// The next command ends a wait that is this old, which keeps every wait under a second.
 pub const LONGEST_EDIT_WAIT_MS: u64 = 900;
@@ -18,7 +18,9 @@ const MAX_QUEUED_WRITES: usize = 16_384;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Written {
     Applied(Outcome),
-    /// It applies when the wait with this number ends: see [`Ledger::queued_outcome`].
+    /// Its command ID has been used, so its answer is [`Write::first_outcome`].
+    Repeated,
+    /// It applies when the wait with this number ends, and is then answered like a repeat.
     Queued {
         wait: u64,
     },
@@ -59,18 +61,6 @@ impl Ledger {
         self.v2.edit_wait.ended
     }
 
-    /// The answer to a write that was queued in wait number `wait`, once that has ended.
-    pub fn queued_outcome(
-        &self,
-        wait: u64,
-        write: &Write,
-        tables: &dyn ReadTables,
-    ) -> Option<Outcome> {
-        // Only a write whose token was rotated meanwhile leaves no result behind.
-        let outcome = || write.first_outcome(tables).unwrap_or(Err(CommandError::Unauthenticated));
-        (self.edit_waits_ended() >= wait).then(outcome)
-    }
-
     pub(super) fn write_or_queue(&mut self, write: Write, tables: &mut dyn Tables) -> Written {
         if self.v2.edit_wait.queued.len() >= MAX_QUEUED_WRITES {
             self.end_edit_wait(tables);
@@ -78,10 +68,10 @@ impl Ledger {
         let must_wait = self.v2.edit_wait.is_on()
             && !self.is_closed()
             && matches!(write.party, Party::Bank(_))
-            && self.authenticate(write.token_hash) == Some(write.party)
-            && write.first_outcome(tables).is_none();
+            && self.check_admission(&write).is_ok()
+            && !self.has_applied(&write, tables);
         if !must_wait {
-            return Written::Applied(self.write(&write, tables));
+            return self.write(&write, tables);
         }
         self.v2.edit_wait.queued.push(write);
         Written::Queued { wait: self.edit_waits_ended() + 1 }

@@ -58,8 +58,13 @@ impl Ledger {
         );
         if let Some(recipient) = allocation.recipient() {
             for party in [allocation.owner, recipient].map(Party::Bank) {
-                let key = party.key(&self.feeds[party.index()].last().to_be_bytes());
-                tables.put(LISTINGS, &key, Bytes::copy_from_slice(id.as_slice()));
+                let place = self.feeds[party.index()].last();
+                if self.v1.is_some() {
+                    let key = party.key(&place.to_be_bytes());
+                    tables.put(LISTINGS, &key, Bytes::copy_from_slice(id.as_slice()));
+                } else {
+                    self.book.list(id, party.index(), place);
+                }
             }
         }
         Ok(Done::Allocation(id, allocation))
@@ -127,7 +132,7 @@ impl Ledger {
     ) -> Result<Allocation, CommandError> {
         let of_deposit = edit == Edit::CancelDeposit;
         // Another bank's allocation is reported just like one that does not exist.
-        let mut allocation = (self.book.find(id, tables))
+        let mut allocation = (self.allocation(id, tables))
             .filter(|found| found.involves(bank) && (found.payee == Payee::Backing) == of_deposit)
             .ok_or(if of_deposit {
                 CommandError::DepositMissing
@@ -204,7 +209,7 @@ impl Ledger {
 
         if just_asked && allocation.state() == State::Closing {
             self.break_holds_for_edit(id, tables);
-            return self.book.find(id, tables).expect("it was just stored");
+            return self.book.latest(id).expect("it was just stored");
         }
         allocation
     }

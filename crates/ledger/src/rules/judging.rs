@@ -20,7 +20,7 @@ struct Exact<'a> {
 
 impl Book for Exact<'_> {
     fn source(&self, id: B256) -> Option<Source> {
-        self.ledger.book.find(id, self.tables).as_ref().map(Allocation::source)
+        self.ledger.allocation(id, self.tables).as_ref().map(Allocation::source)
     }
 
     fn held(&self, source: B256) -> Amount {
@@ -28,7 +28,7 @@ impl Book for Exact<'_> {
     }
 
     fn is_used(&self, id: B256) -> bool {
-        self.ledger.list.holds_id(id) || self.ledger.settled.contains(id, self.tables)
+        self.ledger.list.holds_id(id) || self.ledger.has_settled(id, self.tables)
     }
 
     fn bank(&self, index: u16) -> &Bank {
@@ -46,7 +46,7 @@ struct Public<'a>(Exact<'a>);
 
 impl Book for Public<'_> {
     fn source(&self, id: B256) -> Option<Source> {
-        let allocation = self.0.ledger.book.find(id, self.0.tables)?;
+        let allocation = self.0.ledger.allocation(id, self.0.tables)?;
         let mut source = allocation.source();
         if allocation.drawer.sees_funds {
             // The recipient has not chosen to show anything, so its freeze stays hidden.

@@ -8,13 +8,14 @@ use kestrel_raft::{Machine, ReadTables, Table, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    About, Allocation, BankId, Bar, ChainRecord, Command, Entry, GenesisConfig, Kind, Party, Reply,
-    SettledLeg, Update,
+    About, Allocation, BankId, Bar, ChainRecord, Command, Entry, GenesisConfig, Kind, Migration,
+    Party, Reply, SettledLeg, Update,
     book::Book,
     edit_wait::EditWait,
+    history::{History, Key},
     hold_list::HoldList,
+    migration::OLD_TABLES,
     restores::Restores,
-    settled::Settled,
     sources::Changes,
     tables::{self, ROOT},
     updates::Feed,
@@ -29,8 +30,8 @@ const ROOT_V2_KEY: &[u8] = b"root-2";
 /// at the time for itself, and a leg at its transaction's timestamp, so neither slips in meanwhile.
 const MAX_EXPIRIES_PER_COMMAND: usize = 1024;
 
-/// A commit changes thousands of rows. Writing them in the commands that follow it, this many of
-/// each kind at a time, keeps any one edit from waiting for all of them.
+/// A commit changes thousands of rows. Writing them in the commands that follow it, this many
+/// at a time, keeps any one edit from waiting for all of them.
 const ROWS_SAVED_PER_COMMAND: usize = 256;
 
 /// A bank's cash.
@@ -102,7 +103,7 @@ pub struct Ledger {
     pub(super) v2: RootV2,
     pub(super) book: Book,
     pub(super) list: HoldList,
-    pub(super) settled: Settled,
+    pub(super) history: History,
     /// By [`Party::index`].
     pub(super) feeds: Vec<Feed>,
     /// Version 1's holds, until that version ends.
@@ -113,7 +114,7 @@ impl PartialEq for Ledger {
     fn eq(&self, other: &Self) -> bool {
         (&self.root, &self.v2, &self.book, &self.list)
             == (&other.root, &other.v2, &other.book, &other.list)
-            && (&self.settled, &self.feeds, &self.v1) == (&other.settled, &other.feeds, &other.v1)
+            && (&self.history, &self.feeds, &self.v1) == (&other.history, &other.feeds, &other.v1)
     }
 }
 
@@ -125,6 +126,8 @@ impl Machine for Ledger {
     const FORMAT: u32 = 2;
     const OLDEST_FORMAT: u32 = 1;
     const TABLES: &'static [Table] = tables::ALL;
+    const ADDED_TABLES: usize = tables::ADDED;
+    const SEGMENTED: &'static [Table] = &[kestrel_retention::SEGMENTS];
     const UNORDERED: &'static [Table] = tables::UNORDERED;
 
     fn load(genesis_config: &Arc<GenesisConfig>, tables: &dyn ReadTables) -> Self {
@@ -132,6 +135,8 @@ impl Machine for Ledger {
             Some(row) => decode(&row),
             None => (Root::opening(genesis_config), genesis_config.parties().map(|_| 0).collect()),
         };
+        let root_v2 = tables.get(ROOT, ROOT_V2_KEY);
+        let is_version_1 = root_v2.is_none() && genesis_config.began_in_v1;
         let feeds = genesis_config.parties().zip(last_updates);
         let mut ledger = Self {
             genesis_config: genesis_config.clone(),
@@ -139,15 +144,19 @@ impl Machine for Ledger {
             v2: RootV2::default(),
             book: Book::load(tables),
             list: HoldList::default(),
-            settled: Settled::default(),
-            feeds: feeds.map(|(party, last)| Feed::load(party, last, tables)).collect(),
+            history: History::default(),
+            feeds: feeds
+                .map(|(party, last)| Feed::load(party, last, is_version_1, tables))
+                .collect(),
             v1: None,
         };
-        if let Some(row) = tables.get(ROOT, ROOT_V2_KEY) {
-            let (v2, list, sources_version) = decode(&row);
-            (ledger.v2, ledger.list) = (v2, HoldList::load(list, tables));
+        if let Some(row) = root_v2 {
+            let (list, sources_version);
+            (ledger.v2, list, sources_version, ledger.history) = decode(&row);
+            ledger.list = HoldList::load(list, tables);
             ledger.book.changes = Changes::starting_at(sources_version);
-        } else if genesis_config.began_in_v1 {
+        } else if is_version_1 {
+            ledger.history = History::of_version_1();
             ledger.v1 = Some(v1::Holds::load(tables));
         }
         ledger
@@ -169,10 +178,15 @@ impl Machine for Ledger {
 
     fn go_on_by_force(&mut self, generation: Option<u64>, unix_s: u64, tables: &mut dyn Tables) {
         self.go_on_in(generation.unwrap_or(self.v2.generation), unix_s, tables);
+        self.history.end_row(self.root.now_ms, tables);
+    }
+
+    fn retired(&self) -> &'static [Table] {
+        if *self.migration() == Migration::Done { OLD_TABLES } else { &[] }
     }
 
     fn would_checkpoint_slowly(&self) -> bool {
-        self.settled.unsaved() > ROWS_SAVED_PER_COMMAND
+        self.book.unsaved() > ROWS_SAVED_PER_COMMAND
     }
 
     fn checkpoint(&mut self, tables: &mut dyn Tables) {
@@ -181,19 +195,22 @@ impl Machine for Ledger {
             holds.checkpoint(tables);
         } else {
             self.list.checkpoint(tables);
-            let row = encode(&(&self.v2, &self.list.root, self.sources_version()));
+            let row = encode(&(&self.v2, &self.list.root, self.sources_version(), &self.history));
             tables.put(ROOT, ROOT_V2_KEY, row);
         }
-        self.feeds.iter_mut().for_each(|feed| feed.checkpoint(tables));
+        self.feeds.iter_mut().for_each(|feed| feed.checkpoint(self.v1.is_some(), tables));
         let last_updates: Vec<u64> = self.feeds.iter().map(Feed::last).collect();
         tables.put(ROOT, ROOT_KEY, encode(&(&self.root, last_updates)));
     }
 }
 
 impl Ledger {
-    fn save(&mut self, most: usize, tables: &mut dyn Tables) {
-        self.book.save(most, tables);
-        self.settled.save(most, tables);
+    pub(super) fn save(&mut self, most: usize, tables: &mut dyn Tables) {
+        self.book.save(most, self.v1.is_some(), tables);
+    }
+
+    pub(super) fn record_history(&mut self, key: Key, value: &[u8], tables: &mut dyn Tables) {
+        self.history.put(key, value, self.root.now_ms, tables);
     }
 
     /// Does what has fallen due before a command of version 2.
@@ -202,6 +219,7 @@ impl Ledger {
         if self.v1.is_some() {
             self.leave_v1(tables);
         }
+        self.history.forget_some(tables);
         self.lapse_holds_within(0, tables);
         if self.v2.edit_wait.is_overdue(self.root.now_ms) {
             self.end_edit_wait(tables);
@@ -241,7 +259,7 @@ impl Ledger {
             Party::Operator | Party::Builder => (self.root.backing, 0),
         };
         let update = Update { time_ms: self.root.now_ms, kind, amount, free, allocated, about };
-        self.feeds[party.index()].push(update, tables);
+        self.feeds[party.index()].push(update, &mut self.history, tables);
     }
 
     /// Tells an allocation's owner and recipient what happened to it, and how much cash moved.

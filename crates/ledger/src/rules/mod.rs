@@ -7,14 +7,17 @@
 //! | `hold_list`, `extend`, `cut_back`, `judging` | the hold list, and how it grows and shrinks |
 //! | `examine`, `commit` | committing a block that the list starts with |
 //! | `follow`, `sources` | what followers and builders are sent |
-//! | `allocation`, `book`, `settled`, `updates`, `blocks` | the records, and how they are stored |
+//! | `allocation`, `book`, `closed` | allocations, while they are open and afterwards |
+//! | `history`, `settled`, `updates`, `blocks`, `command_id` | what has happened, and how it is stored |
 //! | `restores` | going on from a backup |
-//! | `v1`, `policies` | the last entries of protocol version 1, and the policies kept for comparison |
+//! | `v1`, `migration`, `policies` | the last entries and the tables of protocol version 1, and the policies kept for comparison |
 
 mod allocation;
 mod blocks;
 mod book;
+mod closed;
 mod command;
+mod command_id;
 mod commit;
 mod cut_back;
 mod edit_wait;
@@ -23,9 +26,11 @@ mod examine;
 mod extend;
 mod follow;
 mod genesis_config;
+mod history;
 mod hold_list;
 mod judging;
 mod ledger;
+mod migration;
 mod policies;
 mod queries;
 mod restores;
@@ -38,7 +43,9 @@ mod writes;
 
 pub use allocation::{Allocation, Closure, Drawer, Payee, State};
 pub use blocks::{read_context, read_proposal, read_settled_ids, read_submission};
+pub use book::SHARDS;
 pub use command::{Command, Entry, Reply};
+pub use command_id::dated_command_id;
 pub use cut_back::Bar;
 pub use edit_wait::{LONGEST_EDIT_WAIT_MS, Written};
 pub use edits::Edit;
@@ -46,10 +53,11 @@ pub use examine::{ChainRecord, Examined, ValidationContext};
 pub use extend::is_within_bounds;
 pub use follow::{MAX_ENTRIES_PER_UPDATE, add_commits};
 pub use genesis_config::{BankId, GenesisConfig, GenesisConfigError, Party, token_hash};
+pub use history::DATED_GRACE_MS;
 pub use ledger::{Account, Ledger};
-pub use queries::read_listing;
+pub use migration::{Migration, OldRows};
 pub use restores::{NUMBERS_PER_GENERATION, Numbering, Undone};
-pub use settled::Settlement;
+pub use settled::{Settlement, read_settlement};
 pub use sources::SourceFeed;
 pub use tables::ROOT;
 pub use updates::{About, Kind, Recent, SettledLeg, Update};

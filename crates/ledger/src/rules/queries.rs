@@ -1,14 +1,13 @@
-//! Reads. Those of history take only tables, so they never hold up the machine.
+//! Reads of the machine. Those of history take only tables, and lie beside their records.
 
 use std::collections::BTreeMap;
 
 use alloy_primitives::B256;
 use kestrel_protocol::{Amount, PublicKey};
 use kestrel_raft::ReadTables;
+use kestrel_retention::Progress;
 
-use super::{
-    Account, Allocation, BankId, ChainRecord, Ledger, Party, Recent, Settlement, tables::LISTINGS,
-};
+use super::{Account, Allocation, BankId, ChainRecord, Ledger, Migration, Party, Recent, closed};
 
 impl Ledger {
     pub fn record(&self) -> ChainRecord {
@@ -34,12 +33,24 @@ impl Ledger {
 
     /// An allocation or deposit, open or ended.
     pub fn allocation(&self, id: B256, tables: &dyn ReadTables) -> Option<Allocation> {
-        self.book.find(id, tables)
+        let has_old_tables = *self.migration() != Migration::Done;
+        let kept = |found: Allocation| if found.ended { closed::as_kept(&found) } else { found };
+        self.book.latest(id).map(kept).or_else(|| closed::get(id, has_old_tables, tables))
     }
 
-    /// How the leg with this ID settled, if it has.
-    pub fn settlement(&self, id: B256, tables: &dyn ReadTables) -> Option<Settlement> {
-        self.settled.find(id, tables)
+    /// The open allocations in one of [`SHARDS`](super::SHARDS) that `bank` owns or receives, each
+    /// with the place of its `created` update. `None` while those places are not all known.
+    pub fn open_listing(
+        &self,
+        bank: BankId,
+        shard: usize,
+    ) -> Option<impl Iterator<Item = (u64, B256, Allocation)>> {
+        self.has_moved_listings().then(|| self.book.listing(bank, shard))
+    }
+
+    /// How far history has been archived and dropped, once there is any.
+    pub fn retention(&self) -> Option<Progress> {
+        self.history.progress()
     }
 
     /// Every open allocation and deposit, in no fixed order.
@@ -68,17 +79,4 @@ impl Ledger {
     pub fn updates(&self, party: Party, after: u64) -> Recent {
         self.feeds[party.index()].recent(after)
     }
-}
-
-/// The IDs of the allocations that `bank` owns or receives, oldest first, past `cursor`. Each comes
-/// with the cursor that continues after it.
-pub fn read_listing(
-    bank: BankId,
-    cursor: u64,
-    tables: &dyn ReadTables,
-) -> impl Iterator<Item = (u64, B256)> {
-    let key = |number: u64| Party::Bank(bank).key(&number.to_be_bytes());
-    let rows = tables.range(LISTINGS, &key(cursor.saturating_add(1)), Some(&key(u64::MAX)));
-    let number = |key: &[u8]| u64::from_be_bytes(*key.last_chunk().expect("keys end in a number"));
-    rows.map(move |(key, id)| (number(&key), B256::from_slice(&id)))
 }

@@ -1,12 +1,14 @@
-//! Every leg that has settled. A commit's own wait in memory, and reach the table a few at a time.
+//! The record of a leg that has settled.
 
-use alloy_primitives::{Address, B256, map::FbBuildHasher};
-use indexmap::IndexMap;
+use alloy_primitives::{Address, B256};
 use kestrel_protocol::{Amount, PaymentDetails};
 use kestrel_raft::{Bytes, ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{BankId, Payee, tables::SETTLED};
+use super::{
+    BankId, Ledger, Payee,
+    history::{Key, Subject},
+};
 
 /// The lasting record of a settled leg.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,32 +36,22 @@ impl Settlement {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Settled {
-    unsaved: IndexMap<B256, Settlement, FbBuildHasher<32>>,
+/// How the leg with this ID settled, if it has.
+pub fn read_settlement(id: B256, tables: &dyn ReadTables) -> Option<Settlement> {
+    Key(Subject::Settlement, id.as_slice()).read(tables).map(|row| Settlement::from_row(&row))
 }
 
-impl Settled {
-    pub fn find(&self, id: B256, tables: &dyn ReadTables) -> Option<Settlement> {
-        let stored = || tables.get(SETTLED, id.as_slice()).map(|row| Settlement::from_row(&row));
-        self.unsaved.get(&id).cloned().or_else(stored)
+impl Ledger {
+    pub(super) fn has_settled(&self, id: B256, tables: &dyn ReadTables) -> bool {
+        self.history.has(Key(Subject::Settlement, id.as_slice()), tables)
     }
 
-    pub fn contains(&self, id: B256, tables: &dyn ReadTables) -> bool {
-        self.unsaved.contains_key(&id) || tables.get(SETTLED, id.as_slice()).is_some()
-    }
-
-    pub fn insert(&mut self, id: B256, settlement: Settlement) {
-        self.unsaved.insert(id, settlement);
-    }
-
-    pub fn unsaved(&self) -> usize {
-        self.unsaved.len()
-    }
-
-    pub fn save(&mut self, most: usize, tables: &mut dyn Tables) {
-        for (id, settlement) in std::iter::from_fn(|| self.unsaved.pop()).take(most) {
-            tables.put(SETTLED, id.as_slice(), settlement.row());
-        }
+    pub(super) fn record_settlement(
+        &mut self,
+        id: B256,
+        settlement: &Settlement,
+        tables: &mut dyn Tables,
+    ) {
+        self.record_history(Key(Subject::Settlement, id.as_slice()), &settlement.row(), tables);
     }
 }

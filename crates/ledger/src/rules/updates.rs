@@ -6,10 +6,14 @@
 
 use alloy_primitives::B256;
 use kestrel_protocol::{Amount, Leg, PaymentDetails};
-use kestrel_raft::{ReadTables, Tables, decode, encode};
+use kestrel_raft::{ReadTables, Table, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{BankId, Party, Payee, State, tables::UPDATES};
+use super::{
+    BankId, Party, Payee, State,
+    history::{History, Key, Subject},
+    tables::{ROOT, UPDATES},
+};
 
 const CHUNK: u64 = 64;
 
@@ -105,27 +109,49 @@ pub(super) struct Feed {
 }
 
 impl Feed {
-    pub fn load(party: Party, last: u64, tables: &dyn ReadTables) -> Self {
-        Self { party, last, unfinished: read_chunk(party, last / CHUNK, tables), unsaved: false }
+    pub fn load(party: Party, last: u64, is_version_1: bool, tables: &dyn ReadTables) -> Self {
+        let mut feed = Self { party, last, unfinished: Vec::new(), unsaved: false };
+        let (table, key) = feed.place_of_unfinished(is_version_1);
+        feed.unfinished = tables.get(table, &key).map(|row| decode(&row)).unwrap_or_default();
+        feed
     }
 
-    pub fn checkpoint(&mut self, tables: &mut dyn Tables) {
-        if std::mem::take(&mut self.unsaved) {
-            let key = chunk_key(self.party, (self.last - 1) / CHUNK);
-            tables.put(UPDATES, &key, encode(&self.unfinished));
+    fn place_of_unfinished(&self, is_version_1: bool) -> (Table, Vec<u8>) {
+        match is_version_1 {
+            true => (UPDATES, chunk_key(self.party, self.last / CHUNK)),
+            false => (ROOT, self.party.key(b"updates")),
         }
+    }
+
+    pub fn checkpoint(&mut self, is_version_1: bool, tables: &mut dyn Tables) {
+        if std::mem::take(&mut self.unsaved) {
+            let (table, key) = self.place_of_unfinished(is_version_1);
+            match self.unfinished.is_empty() {
+                true => tables.delete(table, &key),
+                false => tables.put(table, &key, encode(&self.unfinished)),
+            }
+        }
+    }
+
+    /// Leaves only whole chunks in the old table.
+    pub fn leave_version_1(&mut self, tables: &mut dyn Tables) {
+        let (table, key) = self.place_of_unfinished(true);
+        tables.delete(table, &key);
+        self.unsaved = true;
     }
 
     pub fn last(&self) -> u64 {
         self.last
     }
 
-    pub fn push(&mut self, update: Update, tables: &mut dyn Tables) {
+    pub fn push(&mut self, update: Update, history: &mut History, tables: &mut dyn Tables) {
+        let (now_ms, chunk) = (update.time_ms, self.last / CHUNK);
         self.unfinished.push(update);
         self.last += 1;
         self.unsaved = true;
         if self.last.is_multiple_of(CHUNK) {
-            self.checkpoint(tables);
+            let key = chunk_key(self.party, chunk);
+            history.put(Key(Subject::Updates, &key), &encode(&self.unfinished), now_ms, tables);
             self.unfinished.clear();
         }
     }
@@ -153,18 +179,21 @@ impl Recent {
         self.after / CHUNK >= self.last / CHUNK
     }
 
-    /// Up to `limit` consecutive updates. `tables` must be no older than this value.
-    pub fn read(self, limit: usize, tables: &dyn ReadTables) -> Vec<Update> {
+    /// Up to `limit` consecutive updates. They stop short at a chunk that `tables` lack.
+    pub fn read(&self, limit: usize, tables: &dyn ReadTables) -> Vec<Update> {
+        let skipped = (self.after % CHUNK) as usize;
         let finished = self.after / CHUNK..self.last / CHUNK;
-        let older = finished.flat_map(|chunk| read_chunk(self.party, chunk, tables));
-        older.skip((self.after % CHUNK) as usize).chain(self.newest).take(limit).collect()
+        let wanted = finished.take(limit.saturating_add(skipped).div_ceil(CHUNK as usize));
+        // All are asked for, so that those in the archive are fetched together.
+        let rows: Vec<_> = wanted
+            .map(|chunk| Key(Subject::Updates, &chunk_key(self.party, chunk)).read(tables))
+            .collect();
+        let newest = if rows.iter().all(Option::is_some) { &self.newest[..] } else { &[] };
+        let older = rows.into_iter().map_while(|row| Some(decode::<Vec<Update>>(&row?))).flatten();
+        older.skip(skipped).chain(newest.iter().cloned()).take(limit).collect()
     }
 }
 
 fn chunk_key(party: Party, chunk: u64) -> Vec<u8> {
     party.key(&chunk.to_be_bytes())
-}
-
-fn read_chunk(party: Party, chunk: u64, tables: &dyn ReadTables) -> Vec<Update> {
-    tables.get(UPDATES, &chunk_key(party, chunk)).map(|row| decode(&row)).unwrap_or_default()
 }

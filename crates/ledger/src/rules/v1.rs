@@ -17,7 +17,7 @@ use kestrel_raft::{ReadTables, Table, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Entry, Ledger,
+    Entry, Ledger, Migration,
     sources::Changes,
     tables::{DENIALS, FIRST_KEY, HOLDS},
 };
@@ -158,6 +158,10 @@ impl Ledger {
     pub(super) fn leave_v1(&mut self, tables: &mut dyn Tables) {
         self.release_v1_holds(|_, _| true, tables);
         [HOLDS, DENIALS].into_iter().for_each(|table| delete_rows(table, |_| true, tables));
+        // Replicas have saved different shares of these, and must agree on the old tables.
+        self.save(usize::MAX, tables);
+        self.feeds.iter_mut().for_each(|feed| feed.leave_version_1(tables));
+        self.history.migration = Migration::starting(0);
         self.v1 = None;
         self.v2.first_block = self.root.record.number + 1;
         // Each replica has counted from wherever it was loaded.

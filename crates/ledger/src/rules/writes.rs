@@ -6,7 +6,8 @@ use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    About, Allocation, BankId, Drawer, Edit, Kind, Ledger, Party, Payee, tables::COMMANDS,
+    About, Allocation, BankId, Drawer, Edit, Kind, Ledger, Party, Payee, Written,
+    history::{Key, Subject},
 };
 
 const MAX_CONFIRMERS: usize = 1024;
@@ -133,14 +134,25 @@ pub enum CommandError {
         "Harrowgate has been restored or recovered, and is closed until its operator has reviewed it"
     )]
     ClosedForReview,
+    #[error(
+        "this commandId states a time before the window for which results are kept; this copy \
+         changed nothing, and the party's updates show whether an earlier one applied"
+    )]
+    CommandExpired,
 }
 
 pub type Outcome = Result<Done, CommandError>;
 
 impl Write {
-    /// The answer to this write, if its command ID has been used. It never changes.
+    /// Whether its command ID has a result on record.
+    pub fn is_repeat(&self, tables: &dyn ReadTables) -> bool {
+        Key(Subject::Command, &self.key()).exists(tables)
+    }
+
+    /// The answer to this write, if it is a repeat. It never changes.
     pub fn first_outcome(&self, tables: &dyn ReadTables) -> Option<Outcome> {
-        let (action, outcome): (Action, Outcome) = decode(&tables.get(COMMANDS, &self.key())?);
+        let record = Key(Subject::Command, &self.key()).read(tables)?;
+        let (action, outcome): (Action, Outcome) = decode(&record);
         Some(if action == self.action { outcome } else { Err(CommandError::CommandIdReused) })
     }
 
@@ -150,24 +162,40 @@ impl Write {
 }
 
 impl Ledger {
-    pub(super) fn write(&mut self, write: &Write, tables: &mut dyn Tables) -> Outcome {
-        if self.is_closed() && write.party != Party::Operator {
-            return Err(CommandError::ClosedForReview);
-        }
-        // Before the token, because a forwarded write may arrive twice with a rotation between.
-        if let Some(outcome) = write.first_outcome(tables) {
-            return outcome;
-        }
+    /// Why a write that is not a repeat would be refused without leaving a result.
+    pub fn check_admission(&self, write: &Write) -> Result<(), CommandError> {
         if self.authenticate(write.token_hash) != Some(write.party) {
             return Err(CommandError::Unauthenticated);
+        }
+        if self.history.has_forgotten(&write.command_id) {
+            return Err(CommandError::CommandExpired);
+        }
+        Ok(())
+    }
+
+    pub(super) fn has_applied(&self, write: &Write, tables: &dyn ReadTables) -> bool {
+        self.history.has(Key(Subject::Command, &write.key()), tables)
+    }
+
+    pub(super) fn write(&mut self, write: &Write, tables: &mut dyn Tables) -> Written {
+        if self.is_closed() && write.party != Party::Operator {
+            return Written::Applied(Err(CommandError::ClosedForReview));
+        }
+        // Before the token, because a forwarded write may arrive twice with a rotation between.
+        if self.has_applied(write, tables) {
+            return Written::Repeated;
+        }
+        if let Err(refusal) = self.check_admission(write) {
+            return Written::Applied(Err(refusal));
         }
         let outcome = match write.party {
             Party::Bank(bank) => self.act_for_bank(bank, write, tables),
             Party::Operator => self.act_for_operator(&write.action, tables),
             Party::Builder => Err(CommandError::Forbidden),
         };
-        tables.put(COMMANDS, &write.key(), encode(&(&write.action, &outcome)));
-        outcome
+        let record = encode(&(&write.action, &outcome));
+        self.record_history(Key(Subject::Command, &write.key()), &record, tables);
+        Written::Applied(outcome)
     }
 
     fn act_for_bank(&mut self, bank: BankId, write: &Write, tables: &mut dyn Tables) -> Outcome {

@@ -1,7 +1,7 @@
 //! The commit settles everything or changes nothing.
 
 use alloy_primitives::{Address, B256, Bytes};
-use kestrel_ledger::rules::{Action, ChainRecord, Command, Edit, Reply, State};
+use kestrel_ledger::rules::{Action, ChainRecord, Command, Edit, Reply, State, read_settlement};
 use kestrel_protocol::{
     Amendment, Confirmation, Denial, HoldPoint, Leg, LegKind, Manifest, ManifestV2, PaymentDetails,
     Position, Proof, Reason, Submission,
@@ -54,7 +54,7 @@ fn a_withdrawal_pays_the_recipient_and_the_backing_account_repays_the_owner() {
     let (alder, birch) = (world.account("alder"), world.account("birch"));
     assert_eq!((alder.free, alder.allocated), (OPENING_CASH - 39, 39));
     assert_eq!((birch.free, world.ledger.backing()), (OPENING_CASH + 61, CIRCULATION - 61));
-    assert_eq!(world.ledger.settlement(legs[2].id, &world.tables).unwrap().block_number, 2);
+    assert_eq!(read_settlement(legs[2].id, &world.tables).unwrap().block_number, 2);
     assert_eq!((world.ledger.record().end, world.ledger.held_count()), (Position(7), 0));
 }
 
@@ -219,7 +219,7 @@ fn a_payments_details_are_stored_with_its_settlement() {
     world.settle(&legs);
     world.reload();
     for leg in legs {
-        assert_eq!(world.ledger.settlement(leg.id, &world.tables).unwrap().details, leg.details);
+        assert_eq!(read_settlement(leg.id, &world.tables).unwrap().details, leg.details);
     }
 }
 

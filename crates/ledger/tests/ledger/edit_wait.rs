@@ -37,13 +37,13 @@ fn edits_and_expiries_apply_in_order_once_the_builder_has_caught_up() {
     queue(&mut world, id, Edit::Reduce(12));
     world.pass(200);
     world.reload();
-    assert_eq!(world.ledger.queued_outcome(wait, &top_up, &world.tables), None);
+    assert_eq!(world.queued_outcome(wait, &top_up), None);
     assert_eq!(world.allocation(id).amount, 10);
     assert_eq!(world.allocation(expiring).state(), State::Live);
     assert!(!world.ledger.has_overdue(), "no tick could expire it now");
 
     world.catch_up();
-    let outcome = world.ledger.queued_outcome(wait, &top_up, &world.tables);
+    let outcome = world.queued_outcome(wait, &top_up);
     assert_eq!(made(outcome.unwrap().unwrap()).1.amount, 15);
     assert_eq!(world.allocation(id).amount, 3);
     world.pass(0);
@@ -61,7 +61,7 @@ fn the_operator_and_resends_of_answered_writes_never_wait() {
     let rotation = Action::RotateToken(Party::Bank(world.bank("alder")), token_hash("new"));
     world.write("operator", rotation).unwrap();
     world.catch_up();
-    let outcome = world.ledger.queued_outcome(wait, &write, &world.tables);
+    let outcome = world.queued_outcome(wait, &write);
     assert_eq!(outcome, Some(Err(CommandError::Unauthenticated)));
 }
 

@@ -1,6 +1,7 @@
 //! Three real replicas on loopback, and a plain HTTP client for them.
 
 use std::{
+    path::PathBuf,
     sync::atomic::{AtomicU64, Ordering},
     time::Duration,
 };
@@ -14,7 +15,6 @@ use kestrel_net::Net;
 use kestrel_node::{Node, Secrets, testing::TestCluster};
 use kestrel_protocol::{Answer, Genesis, Leg, Role, genesis};
 use serde_json::{Value, json};
-use tempfile::TempDir;
 
 use crate::{
     blocks::{self, BANKS, key},
@@ -32,7 +32,13 @@ pub struct Group {
     pub nodes: Vec<Node>,
     http: reqwest::Client,
     turn: AtomicU64,
-    _dir: TempDir,
+}
+
+/// A replica that loses its files ends the whole process, and a checkpoint can outlast its test.
+/// So each test has a folder of its own, which only its next run empties.
+pub fn folder() -> PathBuf {
+    let scratch = option_env!("CARGO_TARGET_TMPDIR").map_or_else(std::env::temp_dir, PathBuf::from);
+    scratch.join("ledger-group").join(std::thread::current().name().unwrap())
 }
 
 impl Group {
@@ -47,12 +53,18 @@ impl Group {
     }
 
     pub async fn with(limits: Settings) -> Self {
-        let dir = TempDir::new().unwrap();
+        Self::configured(|node| node.limits = limits.clone()).await
+    }
+
+    pub async fn configured(configure: impl Fn(&mut Node)) -> Self {
+        let dir = folder();
+        std::fs::remove_dir_all(&dir).ok();
+        std::fs::create_dir_all(&dir).unwrap();
         let others =
             [("builder-1", Role::Builder), ("rpc-1", Role::Rpc), ("verifier-1", Role::Verifier)];
         let layout = [&LEDGERS.map(|name| (name, Role::Ledger))[..], &others].concat();
         let genesis = Genesis { version: genesis::FORMAT_VERSION, ..blocks::genesis() };
-        let cluster = TestCluster::new(dir.path(), &genesis, &layout);
+        let cluster = TestCluster::new(&dir, &genesis, &layout);
         let names = BANKS.into_iter().chain(["operator", "builder"]);
         let token_hashes = Some(names.map(|name| (name.to_owned(), token_hash(name))).collect());
         let secrets =
@@ -60,14 +72,14 @@ impl Group {
         let (mut nodes, injector) = (Vec::new(), Injector::default());
         for name in LEDGERS {
             let mut node = cluster.open(name, secrets.clone(), Some(injector.clone())).await;
-            node.limits = limits.clone();
+            configure(&mut node);
             tokio::spawn(kestrel_ledger::run(node.clone()));
             nodes.push(node);
         }
         kestrel_raft::admin::bootstrap_for_test(&cluster, LEDGERS[0]).await;
         until(|| nodes.iter().all(|node| node.health.is_ready())).await;
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
-        Self { injector, cluster, nodes, http, turn: AtomicU64::new(0), _dir: dir }
+        Self { injector, cluster, nodes, http, turn: AtomicU64::new(0) }
     }
 
     pub fn builder(&self) -> Net {

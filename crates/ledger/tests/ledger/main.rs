@@ -1,6 +1,7 @@
 //! Harrowgate's rules in memory, and its services on real replicas.
 
 mod access;
+mod archiving;
 mod bad_input;
 mod blocks;
 mod builder;
@@ -16,5 +17,6 @@ mod migration;
 mod nodes;
 mod properties;
 mod restores;
+mod retention;
 mod service;
 mod world;

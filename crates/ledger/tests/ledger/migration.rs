@@ -3,9 +3,13 @@
 //! `fixtures/record_v1.rs` made the fixture under that release. Never make it with a later one.
 
 use alloy_primitives::{B256, keccak256};
-use kestrel_ledger::rules::{Command, Entry, Kind, Ledger, State, read_proposal, read_submission};
+use kestrel_ledger::rules::{
+    About, Command, Entry, Kind, Ledger, Migration, Party, SHARDS, State, Write, Written,
+    read_context, read_proposal, read_settled_ids, read_settlement, read_submission,
+};
 use kestrel_protocol::{
     LegPolicy,
+    judge::GetSettledIds,
     ledger::{Rejection, Verdict},
 };
 use kestrel_raft::{Bytes, Machine, MemoryTables, ReadTables, Table, Tables, decode, encode};
@@ -156,4 +160,64 @@ fn an_entry_of_a_later_version_does_not_decode() {
     assert!(postcard::from_bytes::<Entry>(&entry).is_ok());
     entry[0] += 1;
     assert!(postcard::from_bytes::<Entry>(&entry).is_err());
+}
+
+/// All that anybody can read of the history, given the rows that the old tables had.
+fn history(world: &World, old: &MemoryTables) -> impl PartialEq + use<> {
+    let (tables, head) = (&world.tables, world.ledger.record().number);
+    let ids = |table| rows(old, Table(table)).into_iter().map(|(id, _)| B256::from_slice(&id));
+    let result = |(key, row): (Bytes, Bytes)| {
+        let party = world.genesis_config.parties().nth(key[1].into()).unwrap();
+        let command_id = String::from_utf8(key[2..].to_vec()).unwrap();
+        let write = Write { party, token_hash: B256::ZERO, command_id, action: decode(&row) };
+        let outcome = write.first_outcome(tables).unwrap();
+        (write, outcome)
+    };
+    let results = Vec::from_iter(rows(old, Table("commands")).into_iter().map(result));
+    let mut resent = world.clone();
+    let mut repeats = results.iter().map(|(write, _)| resent.try_write(write.clone()));
+    assert!(repeats.all(|written| written == Written::Repeated));
+    (
+        Vec::from_iter(world.genesis_config.parties().map(|party| world.updates(party, 0))),
+        Vec::from_iter(ids("settled").map(|id| read_settlement(id, tables).unwrap())),
+        Vec::from_iter(ids("ended").map(|id| world.allocation(id))),
+        Vec::from_iter((1..=head).map(|number| read_context(number, tables).unwrap())),
+        (commits_hash(world, head), read_settled_ids(GetSettledIds { from: 1 }, tables), results),
+    )
+}
+
+#[test]
+fn old_history_moves_into_the_same_segments_on_every_replica_and_reads_the_same_throughout() {
+    for recording in recordings() {
+        let (mut world, mut other) = (replay(&recording, usize::MAX), replay(&recording, 7));
+        [&mut world, &mut other].into_iter().for_each(|world| world.pass(0));
+        let old = world.saved().1;
+        let before = history(&world, &old);
+        while *world.ledger.migration() != Migration::Done {
+            let rows = world.ledger.migration().clone().next_rows(&world.tables).next().unwrap();
+            // A deposed leader's command may come twice.
+            for _ in 0..2 {
+                world.execute(Command::Migrate(rows.clone()));
+                other.execute(Command::Migrate(rows.clone()));
+            }
+            other.reload();
+            assert!(history(&world, &old) == before);
+        }
+        assert_eq!(world.ledger.retention().unwrap(), other.ledger.retention().unwrap());
+        for table in world.ledger.retired() {
+            rows(&old, *table).iter().for_each(|(key, _)| world.tables.delete(*table, key));
+        }
+        world.reload();
+        assert!(history(&world, &old) == before);
+
+        for bank in world.genesis_config.banks() {
+            let updates = world.updates(Party::Bank(bank), 0);
+            let listed = (0..SHARDS).flat_map(|at| world.ledger.open_listing(bank, at).unwrap());
+            for (place, listed, _) in listed {
+                let created = &updates[place as usize - 1];
+                assert_eq!(created.kind, Kind::Created);
+                assert!(matches!(created.about, About::Allocation { id, .. } if id == listed));
+            }
+        }
+    }
 }

@@ -104,6 +104,7 @@ impl Run {
         let write = self.world.command(bank, action);
         match self.world.try_write(write.clone()) {
             Written::Applied(outcome) => return Some(made(outcome.ok()?).0),
+            Written::Repeated => unreachable!("each command has a new ID"),
             Written::Queued { wait } => self.queued.push((wait, write, self.world.now_ms)),
         }
         self.count("queued writes", 1);
@@ -269,9 +270,11 @@ impl Run {
     }
 
     fn check_queued(&mut self) {
-        let World { ledger, tables, now_ms, .. } = &self.world;
-        self.queued
-            .retain(|(wait, write, _)| ledger.queued_outcome(*wait, write, tables).is_none());
+        let (world, now_ms) = (&self.world, &self.world.now_ms);
+        let is_waiting = |wait: &u64| world.ledger.edit_waits_ended() < *wait;
+        let has_applied = |write: &Write| write.is_repeat(&world.tables);
+        assert!(self.queued.iter().all(|(wait, write, _)| is_waiting(wait) != has_applied(write)));
+        self.queued.retain(|(wait, ..)| is_waiting(wait));
         assert!(self.queued.iter().all(|(.., sent_ms)| *now_ms < sent_ms + LONGEST_EDIT_WAIT_MS));
     }
 
@@ -334,5 +337,27 @@ fn a_replica_that_keeps_reloading_ends_with_the_same_state_and_tables() {
             let rows = |run: &Run| run.world.tables.range(table, &[0], None).collect::<Vec<_>>();
             assert!(rows(&steady) == rows(&restarting), "seed {seed}, {table:?}");
         }
+    }
+}
+
+#[test]
+fn a_ledger_whose_history_keeps_being_dropped_decides_everything_alike() {
+    for seed in 0..SEEDS / 8 {
+        let (mut keeping, mut dropping) = (Run::new(seed), Run::new(seed));
+        for step in 0..STEPS {
+            keeping.step();
+            dropping.step();
+            if step % 7 == 0 {
+                keeping.world.pass(0);
+                dropping.world.pass(0);
+                dropping.world.drop_history();
+            }
+        }
+        let state = |Run { world, ids, .. }: &Run| {
+            let allocations = Vec::from_iter(ids.iter().map(|id| world.allocation(*id)));
+            let accounts = BANKS.map(|name| world.account(name));
+            (world.ledger.heartbeat(), world.ledger.holds_tip(), accounts, allocations)
+        };
+        assert_eq!(state(&keeping), state(&dropping), "seed {seed}");
     }
 }

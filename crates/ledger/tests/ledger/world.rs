@@ -5,14 +5,15 @@ use std::sync::Arc;
 use alloy_primitives::B256;
 use kestrel_ledger::rules::{
     Account, Action, Allocation, BankId, Command, CommandError, Done, Edit, Expiry, GenesisConfig,
-    Kind, Ledger, Party, Reply, Update, Write, Written, token_hash,
+    Kind, Ledger, Outcome, Party, Reply, Update, Write, Written, token_hash,
 };
 use kestrel_protocol::{
     Amount, Answer, Genesis, HoldPoint, Leg, Params, Question, Reason, Submission,
     holds::{ExtendHolds, Extended, Object},
     ledger::{FollowLedger, Verdict},
 };
-use kestrel_raft::{Machine, MemoryTables};
+use kestrel_raft::{Machine, MemoryTables, Tables, segment_key};
+use kestrel_retention::{SEGMENTS, Step, sealed};
 
 use crate::{
     blocks::{self, BANKS},
@@ -120,8 +121,31 @@ impl World {
         action: Action,
     ) -> Result<Done, CommandError> {
         let write = Write { command_id: command.to_owned(), ..self.command(name, action) };
-        let Written::Applied(outcome) = self.try_write(write) else { panic!("it was queued") };
-        outcome
+        match self.try_write(write.clone()) {
+            Written::Applied(outcome) => outcome,
+            Written::Repeated => write.first_outcome(&self.tables).unwrap(),
+            Written::Queued { .. } => panic!("it was queued"),
+        }
+    }
+
+    /// The answer to a write that was queued in wait number `wait`, once that has ended.
+    pub fn queued_outcome(&self, wait: u64, write: &Write) -> Option<Outcome> {
+        let refusal = || self.ledger.check_admission(write).unwrap_err();
+        let outcome = || write.first_outcome(&self.tables).unwrap_or_else(|| Err(refusal()));
+        (self.ledger.edit_waits_ended() >= wait).then(outcome)
+    }
+
+    /// Seals, archives and drops all history so far. Its rows are really gone afterwards.
+    pub fn drop_history(&mut self) {
+        let Some(progress) = self.ledger.retention() else { return };
+        self.execute(Command::Retain(Step::Seal(progress.open.first)));
+        for segment in Vec::from_iter(sealed(&self.tables, progress.kept_from)) {
+            self.execute(Command::Retain(Step::Archived(segment.first)));
+            self.execute(Command::Retain(Step::Drop(segment.first)));
+            for (end, _) in Vec::from_iter(segment.rows(&self.tables, segment.first)) {
+                self.tables.delete(SEGMENTS, &segment_key(segment.first.0, end.0));
+            }
+        }
     }
 
     pub fn edit(&mut self, party: &str, id: B256, edit: Edit) -> Result<Allocation, CommandError> {

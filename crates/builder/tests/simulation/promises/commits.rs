@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_chain::{Block, Step, Tx, derive};
-use kestrel_ledger::rules::{Ledger, State};
+use kestrel_ledger::rules::{Ledger, State, read_settlement};
 use kestrel_log::Log;
 use kestrel_protocol::ledger::Verdict;
 use kestrel_protocol::{Answer, LegKind, Position, Proposal, Question, Reason, Submission};
@@ -85,8 +85,7 @@ impl Promises {
     ) {
         for leg in &submission.legs {
             assert!(self.list.settled.insert(leg.id), "P1: a leg settled twice");
-            let settled_in =
-                ledger.machine.settlement(leg.id, &ledger.tables).map(|s| s.block_number);
+            let settled_in = read_settlement(leg.id, &ledger.tables).map(|s| s.block_number);
             let number = submission.header.number;
             assert_eq!(settled_in, Some(number), "P1: a leg did not settle with its block");
             if leg.kind == LegKind::Withdrawal {

@@ -77,6 +77,7 @@ impl World {
         self.promises.list.follow(cause, &self.ledger);
         match written.remove(0) {
             Written::Applied(outcome) => outcome.ok(),
+            Written::Repeated => unreachable!("each command has a new ID"),
             Written::Queued { wait } => {
                 self.promises.on_queued_write(wait, &self.ledger);
                 None

@@ -26,7 +26,7 @@ pub struct Options {
     /// A file that holds your token; or set HARROWGATE_TOKEN [default: the one in cluster.json]
     #[arg(long, global = true, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// Names a change, so that running the command again cannot apply it twice [default: random]
+    /// Names a change, so that running the command again cannot apply it twice [default: a new one]
     #[arg(long, global = true, value_name = "TEXT")]
     command_id: Option<String>,
     /// Print Harrowgate's own JSON, with amounts as hex base units
@@ -66,7 +66,7 @@ impl Session {
             rpc: JsonRpc::new(authority.as_ref().map(String::as_bytes))?,
             urls,
             token,
-            command_id: options.command_id.unwrap_or_else(random_text),
+            command_id: options.command_id.unwrap_or_else(crate::client::new_command_id),
             output: Output { json: options.json },
         })
     }

@@ -1,0 +1,231 @@
+//! What has happened and can no longer change: statements, submissions, settlements and the results
+//! of commands.
+//!
+//! Each is a *record* under a [`Key`]. Records are written once, in the order in which they arise,
+//! to the rows of segments, which are archived and then dropped. An index on this disk gives each
+//! key's row. The machine reads only the index, so it never needs the archive.
+
+use kestrel_protocol::Position;
+use kestrel_raft::{Bytes, ReadTables, Table, Tables, decode, encode};
+use kestrel_retention::{Progress, Segment, Step, holding};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    command_id::issued_ms,
+    migration::Migration,
+    tables::{self, DATED, DIGESTS, NUMBERED},
+};
+
+/// A row is the unit of reading. It ends with its command, or with the record that takes it to this size.
+const ROW_BYTES: usize = 16 << 10;
+/// A segment is sealed at either of these. The second keeps its index small.
+const SEGMENT_BYTES: u64 = 16 << 20;
+const SEGMENT_ROWS: u64 = 4_096;
+/// A dated command is remembered for this long past the window, which covers slow clocks and the
+/// resends that follow an outage, however short the window is.
+pub const DATED_GRACE_MS: u64 = 120_000;
+/// Twice what one entry can add, so that forgetting keeps up.
+const FORGOTTEN_PER_COMMAND: usize = 1_024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Subject {
+    /// Party and chunk number → consecutive updates.
+    Updates,
+    /// Block number → the submission that committed it.
+    Submission,
+    /// Block number → what its submission was examined against.
+    Context,
+    /// Withdrawal or deposit ID → its settlement.
+    Settlement,
+    /// Party and command ID → the action and its first result.
+    Command,
+}
+
+impl Subject {
+    /// Where release 0.1.0 kept these records, under the same keys.
+    pub fn old_table(self) -> Table {
+        match self {
+            Self::Updates => tables::UPDATES,
+            Self::Submission => tables::SUBMISSIONS,
+            Self::Context => tables::BASES,
+            Self::Settlement => tables::SETTLED,
+            Self::Command => tables::COMMANDS,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Key<'a>(pub Subject, pub &'a [u8]);
+
+/// A key of the index. The store keeps one of this size without an allocation.
+struct IndexKey {
+    table: Table,
+    bytes: [u8; 20],
+    len: usize,
+}
+
+impl IndexKey {
+    fn new(table: Table, parts: [&[u8]; 2]) -> Self {
+        let (mut bytes, len) = ([0; 20], parts[0].len() + parts[1].len());
+        bytes[..parts[0].len()].copy_from_slice(parts[0]);
+        bytes[parts[0].len()..len].copy_from_slice(parts[1]);
+        Self { table, bytes, len }
+    }
+
+    fn bytes(&self) -> &[u8] {
+        &self.bytes[..self.len]
+    }
+}
+
+/// Thirteen decimal digits fit in six bytes.
+fn time_prefix(time_ms: u64) -> [u8; 6] {
+    *time_ms.min((1 << 48) - 1).to_be_bytes().last_chunk().expect("a number has eight bytes")
+}
+
+impl Key<'_> {
+    /// A withdrawal's digest is as long as an address. Two commands that shared a shorter one would
+    /// be the same party's doing, and the second would only be refused. The two kinds differ in length.
+    fn in_index(self) -> IndexKey {
+        let Self(subject, key) = self;
+        let digest = || *blake3::hash(key).as_bytes();
+        match subject {
+            Subject::Settlement => IndexKey::new(DIGESTS, [&digest()[..20], &[]]),
+            Subject::Command => match issued_ms(&key[size_of::<u16>()..]) {
+                Some(time_ms) => IndexKey::new(DATED, [&time_prefix(time_ms), &digest()[..14]]),
+                None => IndexKey::new(DIGESTS, [&digest()[..16], &[]]),
+            },
+            _ => IndexKey::new(NUMBERED, [&[subject as u8], key]),
+        }
+    }
+
+    fn row(self, tables: &dyn ReadTables) -> Option<Position> {
+        let key = self.in_index();
+        tables.get(key.table, key.bytes()).map(|row| Position(decode(&row)))
+    }
+
+    fn in_old_table(self, tables: &dyn ReadTables) -> Option<Bytes> {
+        tables.get(self.0.old_table(), self.1)
+    }
+
+    pub fn exists(self, tables: &dyn ReadTables) -> bool {
+        self.row(tables).is_some() || self.in_old_table(tables).is_some()
+    }
+
+    /// Panics if the record has been dropped, unless `tables` stand in for the archive.
+    pub fn read(self, tables: &dyn ReadTables) -> Option<Bytes> {
+        // A view may show an entry of the index that is newer than its rows.
+        let in_segments = || {
+            let position = self.row(tables)?;
+            let segment = holding(tables, position)?;
+            let row = segment.rows(tables, position).next();
+            assert!(row.is_some() || !segment.is_dropped, "a dropped row needs the archive");
+            self.find_in(&row?.1)
+        };
+        in_segments().or_else(|| self.in_old_table(tables))
+    }
+
+    fn find_in(self, row: &Bytes) -> Option<Bytes> {
+        let mut rest = &row[..];
+        while !rest.is_empty() {
+            let (subject, key, value): (Subject, &[u8], &[u8]);
+            ((subject, key, value), rest) = postcard::take_from_bytes(rest).expect("a row decodes");
+            if (subject, key) == (self.0, self.1) {
+                return Some(row.slice_ref(value));
+            }
+        }
+        None
+    }
+}
+
+/// The machine's part.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct History {
+    pub migration: Migration,
+    /// `None` until the first row.
+    progress: Option<Progress>,
+    /// Commands that were issued before this are refused, so their results need not be kept.
+    forgets_before_ms: u64,
+    /// The index has no dated command before this key.
+    forgotten_to: Vec<u8>,
+    /// The records of the row that is being written. There are none between two commands.
+    #[serde(skip)]
+    row: Vec<u8>,
+}
+
+impl History {
+    pub fn of_version_1() -> Self {
+        Self { migration: Migration::NotBegun, ..Self::default() }
+    }
+
+    pub fn progress(&self) -> Option<Progress> {
+        self.progress
+    }
+
+    pub fn has(&self, key: Key, tables: &dyn ReadTables) -> bool {
+        match self.migration {
+            Migration::Done => key.row(tables).is_some(),
+            _ => key.exists(tables),
+        }
+    }
+
+    /// Whether a command with this ID may have been applied and forgotten.
+    pub fn has_forgotten(&self, command_id: &str) -> bool {
+        issued_ms(command_id.as_bytes()).is_some_and(|time_ms| time_ms < self.forgets_before_ms)
+    }
+
+    pub fn put(&mut self, key: Key, value: &[u8], now_ms: u64, tables: &mut dyn Tables) {
+        let Key(subject, bytes) = key;
+        if self.migration == Migration::NotBegun {
+            return tables.put(subject.old_table(), bytes, Bytes::copy_from_slice(value));
+        }
+        // Nobody who wants a small record should have to read a large one.
+        if value.len() >= ROW_BYTES {
+            self.end_row(now_ms, tables);
+        }
+        for (header, part) in [(Some(subject as u8), bytes), (None, value)] {
+            self.row.extend(header);
+            postcard::to_io(&part.len(), &mut self.row).expect("a number encodes");
+            self.row.extend_from_slice(part);
+        }
+        let (index, position) = (key.in_index(), self.progress.map_or(0, |it| it.open.end.0));
+        tables.put(index.table, index.bytes(), encode(&position));
+        if self.row.len() >= ROW_BYTES {
+            self.end_row(now_ms, tables);
+        }
+    }
+
+    pub fn end_row(&mut self, now_ms: u64, tables: &mut dyn Tables) {
+        if self.row.is_empty() {
+            return;
+        }
+        let progress =
+            self.progress.get_or_insert_with(|| Progress::begin(Segment::indexed(), tables));
+        let row = std::mem::replace(&mut self.row, Vec::with_capacity(2 * ROW_BYTES));
+        let open = &mut progress.open;
+        open.add(Position(open.end.0 + 1), row.into(), now_ms, tables);
+        if open.bytes >= SEGMENT_BYTES || open.end.0 - open.first.0 >= SEGMENT_ROWS {
+            progress.seal(tables);
+        }
+    }
+
+    pub fn retain(&mut self, step: Step, now_ms: u64, tables: &mut dyn Tables) {
+        self.end_row(now_ms, tables);
+        if let Some(dropped) = self.progress.as_mut().and_then(|it| it.apply(step, tables)) {
+            self.forgets_before_ms = dropped.last_ms.saturating_sub(DATED_GRACE_MS);
+        }
+    }
+
+    /// Deletes the index's entries for some of the commands that are now refused anyway.
+    pub fn forget_some(&mut self, tables: &mut dyn Tables) {
+        let end = time_prefix(self.forgets_before_ms);
+        if self.forgets_before_ms == 0 || self.forgotten_to == end {
+            return;
+        }
+        let from = self.forgotten_to.as_slice().max(tables::FIRST_KEY);
+        let due = tables.range(DATED, from, Some(&end)).take(FORGOTTEN_PER_COMMAND);
+        let due: Vec<_> = due.map(|(key, _)| key).collect();
+        due.iter().for_each(|key| tables.delete(DATED, key));
+        let last = due.get(FORGOTTEN_PER_COMMAND - 1);
+        self.forgotten_to = last.map_or(&end[..], |key| key).to_vec();
+    }
+}

@@ -1,0 +1,118 @@
+//! A real group whose history goes to the archive, and is served from there.
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use alloy_primitives::B256;
+use kestrel_archive::{Location, Retention, Settings};
+use kestrel_protocol::{Role, ledger::Verdict};
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    group::{Group, TIMEOUT, offer, request, until},
+    world::leg,
+};
+
+type Call = (&'static str, &'static str, Value);
+
+/// From each replica in turn.
+async fn answers(group: &Group, (party, method, params): &Call) -> Vec<Result<Value, Value>> {
+    let mut answers = Vec::new();
+    for _ in &group.nodes {
+        answers.push(group.send(Some(party), method, json!([params])).await);
+    }
+    answers
+}
+
+async fn assert_unavailable(group: &Group, call: &Call) {
+    let answered = async {
+        // A replica drops a segment a moment after the leader does.
+        while answers(group, call).await.iter().any(|answer| {
+            !answer.as_ref().is_err_and(|error| error["reason"] == "archive_unavailable")
+        }) {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(TIMEOUT, answered).await.unwrap_or_else(|_| panic!("{call:?} needs no archive"));
+}
+
+fn objects(folder: PathBuf) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { objects(path) } else { vec![path] }).collect()
+}
+
+/// Whether every replica has deleted its segment files.
+fn has_dropped_all(group: &Group) -> bool {
+    let files = group.nodes.iter().flat_map(|node| objects(node.data_dir.clone()));
+    !files.into_iter().any(|file| file.parent().unwrap().ends_with("segments"))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_history_is_served_from_the_archive_or_not_at_all_and_live_state_never_needs_it() {
+    let home = tempfile::tempdir().unwrap();
+    let [folder, away] = ["archive", "away"].map(|name| home.path().join(name));
+    let retain = Retention(Duration::from_secs(1));
+    let settings = Settings { url: Location::Folder(folder.clone()), retain };
+    let group = Group::configured(|node| node.archive = Some(settings.clone())).await;
+
+    let creates = (0..300).map(|_| request("createAllocation", json!([group.command(offer())])));
+    group.post(Some("alder"), Value::from_iter(creates).to_string()).await.bytes().await.unwrap();
+    let [live, revoked]: [B256; 2] = [group.live().await, group.live().await];
+    let revoke = json!({ "commandId": "once", "id": revoked });
+    group.read("alder", "revokeAllocation", revoke.clone()).await;
+    let settled = leg(1, live, 7);
+    let submission = group.list(std::slice::from_ref(&settled)).await.first_block();
+    let ledger = group.builder().group(Role::Ledger);
+    assert_eq!(ledger.call(&submission, TIMEOUT).await, Ok(Verdict::Committed));
+
+    let old: [Call; 6] = [
+        ("birch", "getUpdates", json!({ "after": "0x3" })),
+        ("alder", "listAllocations", json!({ "limit": "0x3e8" })),
+        ("birch", "getWithdrawal", json!({ "id": settled.id })),
+        ("operator", "getCommit", json!({ "number": "0x1" })),
+        ("operator", "getConfirmers", json!({ "blockNumber": "0x1" })),
+        ("alder", "revokeAllocation", revoke),
+    ];
+    let local: [Call; 3] = [
+        ("alder", "listAllocations", json!({ "state": "offered" })),
+        ("alder", "getAllocation", json!({ "id": revoked })),
+        ("birch", "getWithdrawal", json!({ "id": live })),
+    ];
+    let ask = async |calls: &[Call]| {
+        futures::future::join_all(calls.iter().map(|call| answers(&group, call))).await.concat()
+    };
+    // The folder is not there yet, so nothing can have been dropped.
+    until(|| {
+        group.nodes.iter().any(|it| it.health.status().details.contains_key("archiveProblem"))
+    })
+    .await;
+    let (old_answers, local_answers) = (ask(&old).await, ask(&local).await);
+    assert!(old_answers.iter().all(|answer| answer.as_ref().is_ok_and(|it| !it.is_null())));
+
+    fs::create_dir(&folder).unwrap();
+    until(|| has_dropped_all(&group)).await;
+    assert_eq!(ask(&old).await, old_answers);
+    assert_eq!(ledger.call(&submission, TIMEOUT).await, Ok(Verdict::Committed));
+
+    fs::rename(&folder, &away).unwrap();
+    for call in &old {
+        assert_unavailable(&group, call).await;
+    }
+    assert_eq!(ask(&local).await, local_answers);
+
+    let whole =
+        Vec::from_iter(objects(away.clone()).into_iter().map(|it| (fs::read(&it).unwrap(), it)));
+    for (bytes, path) in &whole {
+        fs::write(path, Vec::from_iter(bytes.iter().map(|byte| byte ^ 1))).unwrap();
+    }
+    fs::rename(&away, &folder).unwrap();
+    for call in &old {
+        assert_unavailable(&group, call).await;
+    }
+    for (bytes, path) in whole {
+        fs::write(folder.join(path.strip_prefix(&away).unwrap()), bytes).unwrap();
+    }
+    assert_eq!(ask(&old).await, old_answers);
+    let topped = group.write("alder", "topUpAllocation", json!({ "id": live, "amount": "0x1" }));
+    assert_eq!(topped.await["amount"], "0x5e");
+}

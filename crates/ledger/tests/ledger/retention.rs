@@ -1,0 +1,111 @@
+//! What the machine still knows once its history has gone to the archive.
+
+use kestrel_ledger::rules::{
+    Action, CommandError, DATED_GRACE_MS, Edit, Ledger, State, Write, Written, dated_command_id,
+    read_settled_ids,
+};
+use kestrel_protocol::{
+    Reason,
+    judge::{GetSettledIds, fingerprint},
+};
+use kestrel_raft::{Machine, ReadTables};
+
+use crate::{
+    feeds::FROM_GENESIS,
+    world::{World, leg, made},
+};
+
+fn named(world: &mut World, command_id: String, action: Action) -> Write {
+    Write { command_id, ..world.command("alder", action) }
+}
+
+#[test]
+fn no_id_is_used_twice_and_no_ended_allocation_is_mistaken_for_a_missing_one() {
+    let mut world = World::new();
+    let [live, revoked] = [(); 2].map(|()| world.live(10, None));
+    let settled = leg(1, live, 1);
+    world.settle(std::slice::from_ref(&settled));
+    let ended = world.edit("alder", revoked, Edit::Revoke).unwrap();
+    let top_up = named(&mut world, "once".into(), Action::Edit(live, Edit::TopUp(1)));
+    world.try_write(top_up.clone());
+    world.pass(100 * DATED_GRACE_MS);
+    world.live(1, None);
+    world.drop_history();
+    world.reload();
+
+    assert_eq!(world.try_write(top_up), Written::Repeated);
+    assert_eq!(world.allocation(live).amount, 10);
+    assert_eq!(world.hold(std::slice::from_ref(&settled)), Err(Reason::AlreadySettled));
+    assert_eq!(world.hold(&[leg(2, revoked, 1)]), Err(Reason::AllocationRevoked));
+    assert_eq!(world.edit("alder", revoked, Edit::TopUp(1)), Err(CommandError::AllocationRevoked));
+    assert_eq!(
+        (ended.state(), world.allocation(revoked).state()),
+        (State::Revoked, State::Revoked)
+    );
+    // Followers and builders need no archive.
+    assert_eq!(world.ledger.ledger_update(&FROM_GENESIS, &world.tables).commits.len(), 1);
+    let ids = read_settled_ids(GetSettledIds { from: 1 }, &world.tables);
+    assert_eq!(ids.fingerprints, [fingerprint(settled.id)]);
+}
+
+#[test]
+fn a_dated_command_is_repeated_until_it_is_refused_by_name_and_never_applies_twice() {
+    let mut world = World::new();
+    let id = world.live(10, None);
+    let (now_ms, top_up) = (world.now_ms, Action::Edit(id, Edit::TopUp(1)));
+    let [prompt, early, unsent] = [(0, "a"), (9 * DATED_GRACE_MS, "a"), (0, "b")]
+        .map(|(ms, name)| named(&mut world, dated_command_id(now_ms + ms, name), top_up.clone()));
+    for write in [&prompt, &early] {
+        assert!(matches!(world.try_write(write.clone()), Written::Applied(Ok(_))));
+    }
+    // Nothing is forgotten with no archive, nor within the grace.
+    world.drop_history();
+    world.pass(2 * DATED_GRACE_MS);
+    world.live(1, None);
+    assert_eq!(world.try_write(prompt.clone()), Written::Repeated);
+
+    world.drop_history();
+    world.reload();
+    for write in [prompt, unsent] {
+        assert_eq!(world.try_write(write), Written::Applied(Err(CommandError::CommandExpired)));
+    }
+    assert_eq!(world.try_write(early), Written::Repeated, "its clock was ahead");
+    assert_eq!(world.allocation(id).amount, 12);
+}
+
+/// The usual mix: a fifth of the edits create an allocation, and 8 legs settle for every 100.
+#[test]
+fn an_edit_leaves_only_a_few_bytes_in_the_tables() {
+    const EDITS: u64 = 5_000;
+    let mut world = World::new();
+    let mut sizes = Vec::new();
+    for round in 0..2 {
+        for serial in (round * EDITS..(round + 1) * EDITS).step_by(25) {
+            let write = |world: &mut World, party, name, action| {
+                let id = dated_command_id(world.now_ms, format_args!("{serial}-{name}"));
+                made(world.write_as(party, &id, action).unwrap()).0
+            };
+            for index in 0..5 {
+                let offer = world.offer(10, Some(world.now_ms + 3_600_000));
+                let id = write(&mut world, "alder", 5 * index, offer);
+                write(&mut world, "birch", 5 * index + 1, Action::Edit(id, Edit::Accept));
+                if index == 0 {
+                    world.settle(&[leg(serial, id, 1), leg(serial + 1, id, 1)]);
+                }
+                for (step, edit) in (2..).zip([Edit::TopUp(1), Edit::Reduce(1), Edit::Revoke]) {
+                    write(&mut world, "alder", 5 * index + step, Action::Edit(id, edit));
+                }
+            }
+        }
+        world.pass(2 * DATED_GRACE_MS);
+        world.freeze("cedar", false);
+        world.drop_history();
+        (0..5).for_each(|_| world.pass(0));
+        let tables = world.saved().1;
+        // A real block has hundreds of times as many transactions for its header.
+        let counted = Ledger::TABLES.iter().filter(|it| !["root", "proposals"].contains(&it.0));
+        let rows = counted.flat_map(|table| tables.range(*table, &[0], None));
+        sizes.push(rows.map(|(key, value)| (key.len() + value.len()) as u64).sum::<u64>());
+    }
+    assert!(sizes[1] - sizes[0] < 15 * EDITS, "{sizes:?}");
+}
