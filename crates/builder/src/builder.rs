@@ -185,7 +185,7 @@ impl Builder {
             }
             Some(_) => WaitingFor::Holds,
             None if !self.chain.predictions().is_empty() => WaitingFor::Holds,
-            None if self.chain.has_work() => WaitingFor::Execution,
+            None if self.chain.is_busy() => WaitingFor::Execution,
             None => WaitingFor::Transactions,
         }
     }

@@ -9,6 +9,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use cpu_time::{ProcessTime, ThreadTime};
@@ -59,7 +60,7 @@ fn decode(
     feed.into_iter().enumerate().for_each(|(at, batch)| shares[at % DECODERS].push(batch));
     let start = |share: Feed| {
         let (decoded, taken) = mpsc::sync_channel(BACKLOG);
-        std::thread::spawn(move || {
+        let thread = std::thread::Builder::new().name("decode".into()).spawn(move || {
             for (first, at_ms, batch) in share {
                 let due = paced_from.map(|start| start + Duration::from_millis(at_ms));
                 std::thread::sleep(due.map_or(Duration::ZERO, |due| due - Instant::now()));
@@ -67,6 +68,7 @@ fn decode(
                     .send((first, Decoded::batch(first, batch.into_records(), Mode::Speculate)));
             }
         });
+        thread.expect("a thread starts");
         taken
     };
     let mut queues = VecDeque::from_iter(shares.into_iter().map(start));
@@ -103,6 +105,7 @@ fn run(
     let (params, last_ms) = (chain.params().clone(), feed[feed.len() - 1].1);
     let mut predictor = HoldsAll(listed.is_none().then(|| params.clone()));
     let mut list = listed.unwrap_or_default();
+    chain.wake_when_sealed(Waker::noop().clone());
     chain.on_holds(HoldUpdate { epoch: 0, after: chain.holds().1, entries: list.clone() });
     let (mut report, mut sealed_ms) = (Report::new(), 0);
     let mut next = decode(feed, is_paced.then_some(report.started));
@@ -175,11 +178,10 @@ fn main() {
     let mut numbers = arguments.iter().filter_map(|argument| argument.parse::<u64>().ok());
     let [wallets, tx_per_s, seconds] =
         [400_000, 50_000, 20].map(|default| numbers.next().unwrap_or(default));
-    let mut params = testing::params();
-    let limits = &mut params.limits;
-    (limits.block_gas, limits.block_bytes, limits.block_legs) = (40_000_000_000, 1 << 30, 1 << 20);
+    let pool = rayon::ThreadPoolBuilder::new().thread_name(|index| format!("compute-{index}"));
+    pool.build_global().expect("rayon has not started");
     let mut traffic = Traffic::among(wallets as usize);
-    let (_, genesis) = testing::genesis(params, &traffic.addresses);
+    let (_, genesis) = testing::genesis(testing::params(), &traffic.addresses);
     let feed = feed(&mut traffic, &genesis.params, tx_per_s, seconds);
     let chain = |executor, keeps_receipts| {
         Chain::with(genesis.clone(), ChainOptions { executor, keeps_receipts })

@@ -12,8 +12,8 @@ use kestrel_protocol::{
     gateway,
 };
 use kestrel_rules::{
-    AccountView, BlockEnv, CrossBlockState, Execution, Parent, PriceFloor, Receipt, Refusal,
-    StateView, Tx, upgrade,
+    AccountView, BlockEnv, Boundary, CrossBlockState, Execution, Parent, PriceFloor, Receipt,
+    Refusal, StateView, Tx, upgrade,
 };
 use kestrel_state::State;
 
@@ -131,62 +131,23 @@ impl Block {
         self.cross_block.tombstone_count()
     }
 
-    /// Starts a child under `version`, and returns the state in which it starts too.
-    pub(crate) fn begin_child(
-        &self,
-        version: u32,
-        kind: ExecutorKind,
-    ) -> (State, Execution<AnyExecutor>) {
-        let (state, parent) = (self.state_for_child(version), self.as_parent());
-        let txs = parent.expected_txs;
-        let executor = |env| AnyExecutor::new(kind, state.clone(), env, txs);
-        let execution = Execution::new(version, parent, executor);
-        (state, execution)
-    }
-
-    pub(crate) fn state_for_child(&self, version: u32) -> State {
+    /// Starts a child under `version`.
+    pub(crate) fn begin_child(&self, version: u32, kind: ExecutorKind) -> Execution<AnyExecutor> {
         let is_upgrade = self.env.is_v1() && version > 1;
-        if is_upgrade { self.state.apply(&upgrade::changes(self)) } else { self.state.clone() }
-    }
-
-    pub(crate) fn as_parent(&self) -> Parent<'_> {
-        Parent {
-            hash: self.hash(),
+        let state =
+            if is_upgrade { self.state.apply(&upgrade::changes(self)) } else { self.state.clone() };
+        let parent = Parent {
+            hash: Arc::new(self.hash().into()),
             env: &self.env,
-            manifest: &self.manifest,
+            end: Boundary::after(&self.manifest, self.env.timestamp),
             cross_block: &self.cross_block,
-            // Blocks resemble their parents, and growing a large list stalls execution.
-            expected_txs: self.txs.len() + self.txs.len() / 8,
-        }
+        };
+        Execution::new(version, parent, |env| AnyExecutor::new(kind, Arc::new(state.into()), env))
     }
 }
 
 /// A call on a block runs after its last transaction, with its number and time.
 impl StateView for Block {
-    fn account(&self, address: Address) -> AccountView {
-        account_in(&self.state, address)
-    }
-
-    fn storage(&self, address: Address, slot: U256) -> U256 {
-        self.state.storage(&address, &slot)
-    }
-
-    fn code_by_hash(&self, hash: B256) -> Bytes {
-        self.state.code(&hash).expect("a state has the code of each of its accounts")
-    }
-
-    fn env(&self) -> &BlockEnv {
-        &self.env
-    }
-}
-
-/// A state, as seen in one block.
-pub(crate) struct StateIn {
-    pub state: State,
-    pub env: BlockEnv,
-}
-
-impl StateView for StateIn {
     fn account(&self, address: Address) -> AccountView {
         account_in(&self.state, address)
     }

@@ -57,7 +57,7 @@ impl Block {
             proposal: self.proposal(),
             start: self.start,
             cross_block: if is_v1 { self.cross_block.as_in_v1() } else { self.cross_block.clone() },
-            ancestors: self.env.ancestors.hashes.to_vec(),
+            ancestors: self.env.ancestors.hashes(),
             params: (!is_v1).then(|| self.params.clone()),
         }
     }
@@ -86,7 +86,7 @@ impl Block {
             version: manifest.version(),
             params: params.unwrap_or_else(|| Arc::new(genesis_params.clone())),
             timestamp: header.timestamp,
-            ancestors: Ancestors { number: header.number, hashes: ancestors.into() },
+            ancestors: Ancestors::new(header.number, ancestors.into()),
         };
         if cross_block.digest(&env) != digest {
             return Err(CheckpointError::CrossBlockState);

@@ -3,61 +3,66 @@
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, Bytes, U256};
-use kestrel_executor::Fast;
-use kestrel_protocol::{Changes, Position};
+use kestrel_executor::{Fast, Tuning, Unhashed, View};
+use kestrel_protocol::Position;
 use kestrel_rules::meter::Work;
 use kestrel_rules::{
     AccountView, BlockEnv, Executed, Executor, NotExecuted, Serial, StateView, Step, Tx,
 };
 use kestrel_state::State;
 
-use crate::block::StateIn;
-
 /// Both give the same blocks. A node on the reference shares no bug of the fast one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ExecutorKind {
     #[default]
     Fast,
+    /// The fast one with other sizes, for tests.
+    Tuned(Tuning),
     Reference,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a block has one")]
 pub(crate) enum AnyExecutor {
     Fast(Fast),
-    Reference(Serial),
+    /// With the state in which the block starts.
+    Reference(Serial, State),
 }
 
 macro_rules! on_either {
     ($any:expr, $executor:ident => $call:expr) => {
         match $any {
             AnyExecutor::Fast($executor) => $call,
-            AnyExecutor::Reference($executor) => $call,
+            AnyExecutor::Reference($executor, _) => $call,
         }
     };
 }
 
 impl AnyExecutor {
-    pub fn new(kind: ExecutorKind, state: State, env: BlockEnv, expected_txs: usize) -> Self {
+    pub fn new(kind: ExecutorKind, parent: Arc<Unhashed>, env: BlockEnv) -> Self {
         match kind {
-            ExecutorKind::Fast => Self::Fast(Fast::new(state, env, expected_txs)),
+            ExecutorKind::Fast => Self::Fast(Fast::new(parent, env, Tuning::default())),
+            ExecutorKind::Tuned(tuning) => Self::Fast(Fast::new(parent, env, tuning)),
             ExecutorKind::Reference => {
-                Self::Reference(Serial::new(Arc::new(StateIn { state, env: env.clone() }), env))
+                let state = parent.state().clone();
+                let trie = View::from(state.clone()).in_block(env.clone());
+                Self::Reference(Serial::new(Arc::new(trie), env), state)
             }
         }
     }
 
     pub fn snapshot(&self, env: BlockEnv) -> PendingState {
         let state: Box<dyn StateView + Send + Sync> = match self {
-            Self::Fast(fast) => Box::new(fast.snapshot(env.clone())),
-            Self::Reference(serial) => Box::new(serial.clone()),
+            Self::Fast(fast) => Box::new(fast.snapshot().in_block(env.clone())),
+            Self::Reference(serial, _) => Box::new(serial.clone()),
         };
         PendingState { state, env }
     }
 
-    pub fn into_changes(self) -> Changes {
+    /// The state after the block. The reference hashes it here, so that its child reads only a trie.
+    pub fn finish(&mut self) -> Arc<Unhashed> {
         match self {
-            Self::Fast(fast) => fast.into_changes(),
-            Self::Reference(serial) => serial.changes(),
+            Self::Fast(fast) => fast.unhashed(),
+            Self::Reference(serial, state) => Arc::new(state.apply(&serial.changes()).into()),
         }
     }
 }

@@ -18,6 +18,7 @@ mod derive;
 mod executors;
 mod genesis;
 mod pending;
+mod roots;
 mod seal;
 #[cfg(feature = "test-utils")]
 pub mod testing;
@@ -31,16 +32,16 @@ pub use checkpoint::{Checkpoint, CheckpointError, CheckpointV1};
 pub use derive::{DeriveError, derive, derive_with};
 pub use executors::{ExecutorKind, PendingState};
 pub use genesis::{GenesisError, genesis_block, token_balance_slot};
-pub use kestrel_executor::STEPS_AHEAD;
+pub use kestrel_executor::{STEPS_AHEAD, Tuning};
 pub use kestrel_rules::legs::{asked_for as leg_asked_for, from_logs as legs_from_logs};
 pub use kestrel_rules::meter;
 pub use kestrel_rules::validate::{ValidationError, max_cost};
 pub use kestrel_rules::{
-    AccountView, Answers, BlockEnv, PriceFloor, Receipt, Refusal, StateView, Step, Stop, Tx,
-    block_timestamp, block_work, next_cut_ms,
+    AccountView, Answers, BlockEnv, Boundary, Chunked, PriceFloor, Receipt, Refusal, StateView,
+    Step, Stop, Tx, block_timestamp, block_work, next_cut_ms,
 };
 pub use pending::PendingBlock;
-pub use seal::{receipts_root, transactions_root};
+pub use roots::{receipts_root, transactions_root};
 pub use tree::{
     Chain, ChainOptions, Decoded, Diverged, Event, MAX_DEPTH, Mode, Predictor, UncommittedBlock,
 };

@@ -6,20 +6,26 @@ use alloy_primitives::Address;
 use kestrel_protocol::{Answer, Denial, Params, Position, Question, TxLegs};
 use kestrel_rules::meter::Work;
 use kestrel_rules::{
-    AccountView, Answers, BlockEnv, Execution, Executor, PriceFloor, Refusal, Step, Stop, Tx,
+    AccountView, Answers, BlockEnv, Boundary, Chunked, Execution, Executor, Outcome, Parent,
+    PriceFloor, Refusal, Step, Stop, Tx,
 };
-use kestrel_state::State;
+use kestrel_state::free_later;
 
 use crate::executors::AnyExecutor;
-use crate::{Block, ExecutorKind, PendingState, seal};
+use crate::roots::Parts;
+use crate::seal::Unsealed;
+use crate::{Block, ExecutorKind, PendingState};
 
 /// The child of one block, executed up to [`PendingBlock::end`]. This is [`Execution`], which
 /// describes each method, on either executor.
 pub struct PendingBlock {
-    parent: Arc<Block>,
-    /// The state in which the block starts.
-    state: State,
+    kind: ExecutorKind,
+    /// `None` while it is being sealed.
+    parent: Option<Arc<Block>>,
     execution: Execution<AnyExecutor>,
+    parts: Parts,
+    /// How many of the transactions' writes have been handed out to be hashed.
+    hashed_txs: usize,
 }
 
 impl PendingBlock {
@@ -30,8 +36,8 @@ impl PendingBlock {
 
     pub fn on(kind: ExecutorKind, parent: Arc<Block>) -> Self {
         let version = if parent.needs_upgrade() { 1 } else { parent.env.version.max(2) };
-        let (state, execution) = parent.begin_child(version, kind);
-        Self { parent, state, execution }
+        let execution = parent.begin_child(version, kind);
+        Self { kind, parent: Some(parent), execution, parts: Parts::default(), hashed_txs: 0 }
     }
 
     /// # Panics
@@ -47,7 +53,7 @@ impl PendingBlock {
         most: usize,
         answers: &mut Answers,
     ) -> Stop {
-        assert!(!self.parent.needs_upgrade(), "version 2 cannot run before the upgrade");
+        assert!(!self.execution.env().is_v1(), "version 2 cannot run before the upgrade");
         self.execution.run_for(work, steps, most, answers)
     }
 
@@ -57,19 +63,68 @@ impl PendingBlock {
 
     pub fn rewind_to_entry(&mut self, index: u64) {
         self.execution.rewind_to_entry(index);
+        self.parts.rewind(self.execution.body());
     }
 
     pub fn rewind(&mut self, to: Position) {
         self.execution.rewind(to);
+        self.parts.rewind(self.execution.body());
     }
 
     /// The block that ends at [`PendingBlock::end`]. It is valid if [`PendingBlock::has_ended`].
-    pub fn seal(self) -> Block {
-        seal::seal(&self.parent, &self.state, self.execution)
+    pub fn seal(mut self) -> Block {
+        let parent = self.parent.expect("only a chain starts a child before its parent is sealed");
+        Unsealed::new(&mut self.execution, self.parts).seal(&parent, true)
     }
 
-    pub fn parent(&self) -> &Arc<Block> {
-        &self.parent
+    /// Ends this block, whose parent is sealed, and becomes its child.
+    pub(crate) fn pass_to_child(&mut self) -> Unsealed {
+        let unsealed = Unsealed::new(&mut self.execution, std::mem::take(&mut self.parts));
+        let kind = self.kind;
+        let Outcome { env, end, cross_block, .. } = &unsealed.outcome;
+        let parent = Parent { hash: unsealed.hash.clone(), env, end: *end, cross_block };
+        let executor = |env| AnyExecutor::new(kind, unsealed.state.clone(), env);
+        free_later(std::mem::replace(
+            &mut self.execution,
+            Execution::new(env.version, parent, executor),
+        ));
+        (self.parent, self.hashed_txs) = (None, 0);
+        unsealed
+    }
+
+    pub(crate) fn set_parent(&mut self, parent: Arc<Block>) {
+        self.parent = Some(parent);
+        // The parent's writes can go, now that a trie has them.
+        if let AnyExecutor::Fast(fast) = self.execution.executor_mut() {
+            fast.is_hashing();
+        }
+    }
+
+    /// Has other threads hash the transactions and receipts so far, which leaves less to the seal.
+    pub fn hash_lists_ahead(&mut self) {
+        self.parts.start(self.execution.body());
+    }
+
+    /// The same for the state so far, unless earlier writes are still being hashed.
+    pub fn hash_state_ahead(&mut self) {
+        if let AnyExecutor::Fast(fast) = self.execution.executor_mut()
+            && !fast.is_hashing()
+        {
+            let (state, thread) =
+                (fast.unhashed(), std::thread::Builder::new().name("seal".into()));
+            // Without a thread, the seal does this too.
+            let _ = thread.spawn(move || _ = state.state());
+            self.hashed_txs = self.txs().len();
+        }
+    }
+
+    pub(crate) fn hashed_txs(&self) -> usize {
+        self.hashed_txs
+    }
+
+    /// Where its parent ends.
+    pub fn start(&self) -> &Boundary {
+        self.execution.start()
     }
 
     /// The rules in force: the parent's, unless the hold list amends them for this block.
@@ -97,12 +152,12 @@ impl PendingBlock {
         self.execution.timestamp_at(now_ms)
     }
 
-    /// The block's part of the hold list, from the index `parent.holds().len` on.
+    /// The block's part of the hold list, from the index `start().entries` on.
     pub fn entries(&self) -> &[(Question, Answer)] {
         &self.execution.body().entries
     }
 
-    pub fn txs(&self) -> &[Arc<Tx>] {
+    pub fn txs(&self) -> &Chunked<Arc<Tx>> {
         &self.execution.body().txs
     }
 
@@ -160,8 +215,7 @@ impl PendingBlock {
 
     /// A copy of the state so far, at the block's own time, or at the earliest that it can have.
     pub fn snapshot(&self) -> PendingState {
-        let parent_end_ms = self.parent.manifest.v2().map_or(0, |manifest| manifest.end_ms);
-        self.snapshot_at(if self.end_ms().is_some() { 0 } else { parent_end_ms })
+        self.snapshot_at(if self.end_ms().is_some() { 0 } else { self.start().end_ms })
     }
 
     /// A copy of the state so far, at the time that a transaction sent at `now_ms` would see.

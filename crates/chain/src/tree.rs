@@ -3,6 +3,8 @@
 //!
 //! [`Chain`] is deterministic. It is fed the log and Harrowgate's feed, and reports [`Event`]s.
 //!
+//! - A block is sealed on another thread while its child executes. The next advance waits for that,
+//!   unless a node has asked to be [woken](Chain::wake_when_sealed) instead.
 //! - Only a commit moves the head, and the head only moves by one.
 //! - A block is sealed only when the hold list has all its entries, so every node seals the same.
 //! - Blocks are lost only when the list is cut back, or a record proves to be forged. Their
@@ -15,10 +17,12 @@ mod event;
 mod hold_list;
 mod pending;
 mod refusals;
+mod sealing;
 mod window;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::task::Waker;
 
 use kestrel_protocol::holds::HoldUpdate;
 use kestrel_protocol::ledger::{Heartbeat, LedgerUpdate};
@@ -32,6 +36,7 @@ pub use window::{Decoded, Mode};
 use crate::{Block, ExecutorKind, PendingBlock, Step};
 use hold_list::HoldList;
 use refusals::Refusals;
+use sealing::Sealing;
 use window::Window;
 
 /// The most sealed blocks past the head. Execution then waits for a commit.
@@ -70,7 +75,10 @@ pub struct Chain {
     head: Arc<Block>,
     /// From the head's child to the tip.
     branch: Vec<UncommittedBlock>,
-    /// The child of the tip.
+    /// The child of the tip, while another thread seals it.
+    sealing: Option<Sealing>,
+    waker: Option<Waker>,
+    /// The child of that block, or else of the tip.
     pending: PendingBlock,
     /// The pending block's entries from this index on are predictions.
     answered: u64,
@@ -78,15 +86,12 @@ pub struct Chain {
     question: Option<Question>,
     /// Whether execution can go no further without new input.
     is_waiting: bool,
-    waits_for_long_transactions: bool,
     window: Window,
     list: HoldList,
     /// Control records not yet acted on, with their positions.
     control_records: VecDeque<(Position, ControlRecord)>,
     /// The proofs in the log past the head. A node that is behind reads them before it seals.
     logged_proofs: VecDeque<(Position, BlockHash, Proof)>,
-    /// Where a prover last announced its work.
-    last_order: Option<Position>,
     /// Commits not yet applied, from the head's child on.
     commits: VecDeque<Proposal>,
     /// The latest committed block in which this node saw a void record.
@@ -105,16 +110,16 @@ impl Chain {
         let mut chain = Self {
             options,
             branch: Vec::new(),
+            sealing: None,
+            waker: None,
             pending: PendingBlock::on(options.executor, head.clone()),
             answered: head.holds().len,
             question: None,
             is_waiting: false,
-            waits_for_long_transactions: true,
             window: Window::new(head.manifest.end()),
             list: HoldList::new(head.holds()),
             control_records: VecDeque::new(),
             logged_proofs: VecDeque::new(),
-            last_order: None,
             commits: VecDeque::new(),
             last_void_block: None,
             ledger: Heartbeat::default(),
@@ -124,12 +129,6 @@ impl Chain {
         };
         chain.note_voids_of_head();
         chain
-    }
-
-    /// Makes [`Chain::advance`] return while a long transaction is still running, so that no commit
-    /// waits for it. The blocks stay the same, but which call reports them then depends on timing.
-    pub fn never_waiting(self) -> Self {
-        Self { waits_for_long_transactions: false, ..self }
     }
 
     /// Takes records that start at `first`. Those that it already has are skipped.
@@ -183,12 +182,15 @@ impl Chain {
     }
 
     /// The same, but past the end of the hold list it goes on with `predictor`'s answers. It asks
-    /// at most one block's questions, so the tip stays the same while it does.
+    /// at most one block's questions.
     pub fn advance_with(&mut self, predictor: &mut dyn Predictor) -> Result<Vec<Event>, Diverged> {
         while let Some((position, control)) = self.control_records.pop_front() {
             self.take_control(position, control);
         }
-        if self.commit_is_ready() && !self.is_executing_next_commit() {
+        if self.waker.is_some() && self.seal_is_due() {
+            // The proof is ordered only once the caller has heard of the block.
+            self.finish_seal();
+        } else if self.commit_is_ready() && !self.is_executing_next_commit() {
             self.finalize_next_commit()?;
         } else {
             self.execute(predictor)?;
@@ -199,14 +201,22 @@ impl Chain {
     /// Whether [`Chain::advance`] has more to do without new input.
     pub fn has_work(&self) -> bool {
         let has_input = !self.events.is_empty() || !self.control_records.is_empty();
-        has_input || self.commit_is_ready() || !self.is_waiting
+        has_input || self.commit_is_ready() || self.seal_is_due() || !self.is_waiting
+    }
+
+    /// Whether it will get further without new input, now or once a block is sealed.
+    pub fn is_busy(&self) -> bool {
+        self.has_work() || self.is_sealing()
     }
 
     /// Whether to read more of the log. While replaying, the log waits for execution.
     pub fn has_capacity(&self) -> bool {
         // The log may hold a full backlog past a head that this node has yet to hear of, and more
         // after an outage. Whatever lies before the next block's end must always fit.
-        let is_stuck = self.is_waiting && self.question.is_none() && self.branch.is_empty();
+        let is_stuck = self.is_waiting
+            && self.question.is_none()
+            && self.branch.is_empty()
+            && !self.is_sealing();
         let has_room = self.window.len() < 3 * self.params().limits.backlog_records;
         !self.commit_is_ready() && (has_room || is_stuck)
     }
@@ -231,7 +241,7 @@ impl Chain {
         &self.branch
     }
 
-    /// The last sealed block, which is the pending block's parent.
+    /// The last sealed block. It is the pending block's parent, unless that [is being sealed](Chain::is_sealing).
     pub fn tip(&self) -> &Arc<Block> {
         self.branch.last().map_or(&self.head, |uncommitted| &uncommitted.block)
     }

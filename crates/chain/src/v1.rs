@@ -7,7 +7,8 @@ use kestrel_protocol::{Answer, Denial, Manifest, Position, Question, v1};
 use kestrel_rules::{CrossBlockState, Step};
 use rayon::prelude::*;
 
-use crate::{Block, DeriveError, ExecutorKind, seal};
+use crate::seal::Unsealed;
+use crate::{Block, DeriveError, ExecutorKind};
 
 /// Executes `steps`, which end where `manifest` does. Its denials stand in for the hold list.
 pub(crate) fn derive(
@@ -23,7 +24,7 @@ pub(crate) fn derive(
     }
     let by_legs = manifest.denials.iter().map(|denial| ((denial.tx, denial.legs), denial));
     let (by_legs, mut used) = (HashMap::<_, _>::from_iter(by_legs), Vec::new());
-    let (state, mut execution) = parent.begin_child(1, kind);
+    let mut execution = parent.begin_child(1, kind);
     execution.run_v1(steps, &mut |_, question| {
         let Question::Legs { legs, .. } = question else { return None };
         let Some(&denial) = by_legs.get(&(legs.tx, legs.digest())) else {
@@ -35,9 +36,9 @@ pub(crate) fn derive(
     if execution.end() < manifest.end {
         return Err(DeriveError::EndsEarlier { at: execution.end() });
     }
-    Ok(seal::seal_with(parent, &state, execution, |outcome| {
+    Ok(Unsealed::new(&mut execution, Default::default()).seal_with(parent, true, |outcome| {
         let carried = outcome.cross_block.digest(&outcome.env);
-        Manifest::V1(v1::Manifest { end: outcome.end, denials: used, carried })
+        Manifest::V1(v1::Manifest { end: outcome.end.position, denials: used, carried })
     }))
 }
 

@@ -1,92 +1,145 @@
 //! The fast executor. It decides no rule, and gives the results of [`kestrel_rules::Serial`].
 //!
-//! [`Fast`] keeps a block's writes in flat tables over its parent's trie. While one thread executes,
-//! rayon's threads read what the next transactions will touch, and run them speculatively.
+//! [`Fast`] keeps a block's writes in layers over a trie. While one thread executes, others run the
+//! next transactions speculatively on all but the newest layers. That thread then only has to look
+//! for each value that was read among the last few thousand writes, which fit in its own cache.
 //!
 //! # Invariants
 //!
-//! - Reading ahead only caches the parent's values, so a wrong guess changes nothing.
+//! - A layer never changes once it is frozen. Merging layers, or hashing them into the trie, changes
+//!   no value that can be read.
 //! - A speculation is used only if every value that it read is still the same.
+//! - So how far other threads have come never changes a result.
 
+mod ahead;
 mod aside;
+mod guesses;
+mod layer;
 mod overlay;
-mod read_ahead;
 mod run;
 mod speculation;
 mod table;
+mod view;
+mod writes;
 
-use alloy_primitives::{Address, B256, Bytes, U256};
-use kestrel_protocol::{Changes, Position};
+use std::sync::Arc;
+
+use alloy_primitives::{Address, U256};
+use kestrel_protocol::Position;
 use kestrel_rules::meter::{LONG, Work};
-use kestrel_rules::{AccountView, BlockEnv, Executed, Executor, NotExecuted, StateView, Step, Tx};
-use kestrel_state::State;
+use kestrel_rules::{AccountView, BlockEnv, Executed, Executor, NotExecuted, Step, Tx};
 
-pub use overlay::account_in;
-pub use read_ahead::STEPS_AHEAD;
+pub use ahead::STEPS_AHEAD;
+pub use view::{Unhashed, View, account_in};
 
+use ahead::Ahead;
 use aside::Aside;
-use overlay::{Overlay, Savepoint};
-use read_ahead::ReadAhead;
 use run::Ran;
 use speculation::Speculations;
+use table::Hashed;
+use writes::Writes;
+
+/// Sizes that change no result. Tests make them small, so that short blocks take every path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tuning {
+    /// A layer is frozen at this size.
+    pub layer_entries: usize,
+    pub batch_steps: usize,
+    /// At most [`STEPS_AHEAD`].
+    pub steps_ahead: usize,
+    /// The executing thread makes every speculation itself, so that a test can repeat them exactly.
+    pub always_speculates: bool,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            layer_entries: 4096,
+            batch_steps: 128,
+            steps_ahead: STEPS_AHEAD,
+            always_speculates: false,
+        }
+    }
+}
 
 pub struct Fast {
     env: BlockEnv,
-    state: Overlay,
-    ahead: ReadAhead,
+    tuning: Tuning,
+    operator: Hashed<Address>,
+    writes: Writes,
+    ahead: Ahead,
+    /// Those of the batch whose turn has come.
     speculations: Speculations,
     /// What the transaction that was executed last pays the operator.
     tip: U256,
-    /// The moment before each commit and credit.
-    savepoints: Vec<Savepoint>,
     /// The next transaction, if it is running on another thread.
     aside: Option<Aside>,
 }
 
 impl Fast {
-    /// An executor over `parent`, with room for about `expected_txs` transactions.
-    pub fn new(parent: State, env: BlockEnv, expected_txs: usize) -> Self {
-        let state = Overlay::new(parent, env.ancestors.clone(), expected_txs);
-        let (ahead, speculations, tip, savepoints) = Default::default();
-        Self { env, state, ahead, speculations, tip, savepoints, aside: None }
+    pub fn new(parent: Arc<Unhashed>, env: BlockEnv, tuning: Tuning) -> Self {
+        let (writes, operator) =
+            (Writes::new(parent, env.ancestors.clone()), env.params.operator.into());
+        let (ahead, speculations, tip) = Default::default();
+        Self { env, tuning, operator, writes, ahead, speculations, tip, aside: None }
     }
 
-    pub fn into_changes(self) -> Changes {
-        self.state.into_changes()
+    /// The state so far. It shares all but the last few thousand writes.
+    pub fn snapshot(&self) -> View {
+        self.writes.snapshot()
     }
 
-    /// A copy of the state so far, for calls in `env`. It costs a `memcpy` of what has been touched.
-    pub fn snapshot(&self, env: BlockEnv) -> PendingState {
-        PendingState { state: self.state.snapshot(), env }
+    /// Frees the writes that have been hashed, and says whether any are still being hashed.
+    pub fn is_hashing(&mut self) -> bool {
+        self.writes.take_results();
+        self.writes.is_hashing()
+    }
+
+    /// The state so far, to hash on any thread. Execution may go on, and a later call then leaves
+    /// only the later writes to hash.
+    pub fn unhashed(&mut self) -> Arc<Unhashed> {
+        self.writes.unhashed()
+    }
+
+    fn forget_speculations(&mut self) {
+        (self.ahead, self.speculations) = Default::default();
     }
 }
 
 impl Executor for Fast {
     fn enter(&mut self, env: &BlockEnv) {
         if *env != self.env {
-            (self.ahead, self.speculations) = Default::default();
-            (self.env, self.state.ancestors) = (env.clone(), env.ancestors.clone());
+            self.forget_speculations();
+            (self.env, self.operator) = (env.clone(), env.params.operator.into());
+            self.writes.overlay.ancestors = env.ancestors.clone();
         }
     }
 
     fn hint(&mut self, position: Position, upcoming: &[&Step]) {
-        self.ahead.look_at(position, upcoming, self.state.parent(), &self.env);
-        while let Some((reads, speculations)) = self.ahead.take_due(position) {
-            self.state.warm(&reads);
+        self.writes.freeze_if_full(&self.tuning);
+        self.ahead.look_at((position, upcoming), &self.writes, (&self.env, &self.tuning));
+        while let Some((speculations, frozen)) = self.ahead.take_due(position, &self.tuning) {
             self.speculations = speculations;
+            self.writes.compare_with(frozen);
         }
+        self.speculations.move_to(position);
     }
 
     fn account(&self, address: Address) -> AccountView {
-        self.state.peek_account(address)
+        match self.speculations.next_sender().filter(|read| read.key.key == address) {
+            Some(read) => self.writes.since(&read.key).unwrap_or(read.found),
+            None => self.writes.overlay.peek_account(&address.into()),
+        }
     }
 
     fn execute(&mut self, tx: &Tx, limit: Work) -> Result<Executed, NotExecuted> {
         self.aside = None;
-        let Ran { executed, tip } = match self.speculations.replay(tx, &mut self.state) {
+        self.writes.overlay.trace.clear();
+        let Ran { executed, tip } = match self.speculations.replay(tx, &mut self.writes) {
             Some(ran) => ran,
             None => {
-                run::run(&self.env, &mut self.state, tx.sender, &tx.validated(&self.env)?, limit)?
+                let envelope = tx.validated(&self.env)?;
+                run::run(&self.env, &mut self.writes.overlay, tx.sender, &envelope, limit)?
             }
         };
         self.tip = tip;
@@ -100,63 +153,37 @@ impl Executor for Fast {
                 return Some(result);
             }
             let envelope = tx.validated(&self.env).expect("it began to run");
-            self.aside = Some(Aside::start(self.snapshot(self.env.clone()), tx.sender, envelope));
+            let state = self.snapshot().in_block(self.env.clone());
+            self.aside = Some(Aside::start(state, tx.sender, envelope));
             return None;
         };
-        let outcome = aside.wait()?;
+        let (outcome, overlay) = (aside.wait()?, &mut self.writes.overlay);
         (self.aside, self.tip) = (None, U256::ZERO);
-        self.state.discard();
+        overlay.trace.clear();
         Some(outcome.map(|(mut executed, loaded)| {
             for (address, account) in loaded.into_iter().filter(|(_, it)| it.is_touched()) {
-                self.state.stage(tx.sender, address, account, &mut executed);
+                overlay.stage(tx.sender, address, account, &mut executed);
             }
             executed
         }))
     }
 
     fn commit(&mut self) {
-        self.savepoints.push(self.state.savepoint());
-        self.state.commit();
-        self.state.credit(self.env.params.operator, self.tip);
+        self.writes.commit();
+        self.writes.credit(self.operator, self.tip);
     }
 
     fn credit(&mut self, address: Address, amount: U256) {
-        self.savepoints.push(self.state.savepoint());
-        self.state.credit(address, amount);
+        self.writes.credit(address.into(), amount);
     }
 
     fn savepoint(&self) -> usize {
-        self.savepoints.len()
+        self.writes.savepoint()
     }
 
     fn rollback(&mut self, to: usize) {
         self.aside = None;
-        if let Some(savepoint) = self.savepoints.drain(to..).next() {
-            self.state.rollback(savepoint);
-        }
-    }
-}
-
-/// A pending block's state at one moment, to read on any thread while execution moves on.
-pub struct PendingState {
-    state: Overlay,
-    env: BlockEnv,
-}
-
-impl StateView for PendingState {
-    fn account(&self, address: Address) -> AccountView {
-        self.state.peek_account(address)
-    }
-
-    fn storage(&self, address: Address, slot: U256) -> U256 {
-        self.state.peek_storage(address, slot)
-    }
-
-    fn code_by_hash(&self, hash: B256) -> Bytes {
-        self.state.peek_code(hash)
-    }
-
-    fn env(&self) -> &BlockEnv {
-        &self.env
+        self.forget_speculations();
+        self.writes.rollback(to);
     }
 }

@@ -1,112 +1,120 @@
-//! A pending block's state: its parent's, with the writes since and the means to undo them.
+//! The state that one thread runs transactions on, and what the present one has read and written.
 
+use std::cell::RefCell;
 use std::convert::Infallible;
+use std::sync::Arc;
 
-use alloy_primitives::map::{AddressMap, B256Map, DefaultHashBuilder, FbBuildHasher};
+use alloy_primitives::map::{AddressMap, B256Map};
 use alloy_primitives::{Address, B256, Bytes, U256};
-use kestrel_protocol::Changes;
 use kestrel_rules::{AccountView, Ancestors, Executed, evm};
-use kestrel_state::{State, Storage};
+use kestrel_state::Storage;
 use revm::Database;
 use revm::state::{Account, AccountInfo, Bytecode};
 
-use crate::read_ahead::Reads;
-use crate::table::Table;
+use crate::layer::{Key, Layer, Slot, latest};
+use crate::table::Hashed;
+use crate::view::{View, account_in};
+
+/// A key is looked for among this many of a transaction's accesses, and otherwise read again.
+const SEARCHED: usize = 24;
+/// A thread forgets the code that it has analysed once that has this many bytes.
+const ANALYSED_BYTES: usize = 4 << 20;
+
+thread_local! {
+    /// With its size. Each thread has its own, since every call counts a reference to the code.
+    static ANALYSED: RefCell<(B256Map<Bytecode>, usize)> = RefCell::default();
+}
+
+/// What one transaction found under a key, and what it is to write there.
+#[derive(Clone, Copy)]
+pub(crate) struct Access<K: Key> {
+    pub key: Hashed<K>,
+    pub found: K::Value,
+    pub written: Option<K::Value>,
+}
+
+/// Accesses in any order. A key may come twice, but is written only once.
+#[derive(Default)]
+pub(crate) struct Trace {
+    pub accounts: Vec<Access<Address>>,
+    pub slots: Vec<Access<Slot>>,
+    pub code: Vec<(B256, Bytes)>,
+}
+
+impl Trace {
+    pub fn clear(&mut self) {
+        self.accounts.clear();
+        self.slots.clear();
+        self.code.clear();
+    }
+
+    /// Keeps what was found, so that a run need not read it again.
+    pub fn forget_writes(&mut self) {
+        self.accounts.iter_mut().for_each(|access| access.written = None);
+        self.slots.iter_mut().for_each(|access| access.written = None);
+        self.code.clear();
+    }
+}
 
 /// The default is an empty placeholder, held by the thread-local EVM between transactions.
 #[derive(Default)]
 pub(crate) struct Overlay {
-    parent: State,
+    view: Arc<View>,
+    /// The writes since `view`. Only the executing thread makes any.
+    pub top: Layer,
     pub ancestors: Ancestors,
-    pub accounts: Table<Address, AccountView, FbBuildHasher<20>>,
-    pub slots: Table<(Address, U256), U256, DefaultHashBuilder>,
-    /// The parent's storage tries, which spares hashing and finding the contract for each slot.
-    parent_storage: AddressMap<Storage>,
-    /// Analysed code. Its key is its hash, so an entry cannot go stale.
-    code: B256Map<Bytecode>,
-    new_code: Vec<Bytes>,
-    /// The code that the present transaction made.
-    uncommitted_code: Vec<(B256, Bytecode)>,
-}
-
-/// A moment that [`Fast`](crate::Fast) can be rolled back to.
-#[derive(Clone, Copy)]
-pub struct Savepoint {
-    accounts: usize,
-    slots: usize,
-    code: usize,
-}
-
-pub fn account_in(state: &State, address: Address) -> AccountView {
-    state.account(&address).map_or_else(AccountView::default, |account| AccountView {
-        nonce: account.nonce,
-        balance: account.balance,
-        code_hash: account.code_hash,
-    })
+    pub trace: Trace,
+    /// Contracts as the view's trie has them, which spares finding one for each call and slot.
+    contracts: AddressMap<(AccountView, Storage)>,
 }
 
 impl Overlay {
-    /// With room for about `txs` transactions.
-    pub fn new(parent: State, ancestors: Ancestors, txs: usize) -> Self {
-        let (accounts, slots) =
-            (Table::with_capacity(2 * txs, 3 * txs), Table::with_capacity(txs, 2 * txs));
-        Self { parent, ancestors, accounts, slots, ..Self::default() }
+    pub fn new(view: Arc<View>, ancestors: Ancestors) -> Self {
+        Self { view, ancestors, ..Self::default() }
     }
 
-    /// A copy to read from, which cannot be rolled back or finished.
-    pub fn snapshot(&self) -> Self {
-        Self {
-            parent: self.parent.clone(),
-            accounts: self.accounts.snapshot(),
-            slots: self.slots.snapshot(),
-            code: self.code.clone(),
-            ..Self::default()
+    pub fn view(&self) -> &Arc<View> {
+        &self.view
+    }
+
+    pub fn set_view(&mut self, view: View) {
+        if view.trie.root() != self.view.trie.root() {
+            self.contracts.clear();
         }
+        self.view = Arc::new(view);
     }
 
-    pub fn parent(&self) -> &State {
-        &self.parent
+    fn written<K: Key>(&self, key: &Hashed<K>) -> Option<K::Value> {
+        K::table(&self.top).get(key).or_else(|| latest(&self.view.layers, key)).copied()
     }
 
-    pub fn peek_account(&self, address: Address) -> AccountView {
-        self.accounts.peek(&address).unwrap_or_else(|| account_in(&self.parent, address))
+    pub fn peek_account(&self, address: &Hashed<Address>) -> AccountView {
+        let contract = || self.contracts.get(&address.key).map(|(account, _)| *account);
+        let found = self.written(address).or_else(contract);
+        found.unwrap_or_else(|| account_in(&self.view.trie, address.key))
     }
 
-    pub fn peek_storage(&self, address: Address, slot: U256) -> U256 {
-        self.slots.peek(&(address, slot)).unwrap_or_else(|| self.parent.storage(&address, &slot))
+    pub fn peek_code(&self, hash: B256) -> Option<Bytes> {
+        self.top.code.get(&hash).cloned().unwrap_or_else(|| self.view.code(hash))
     }
 
-    pub fn peek_code(&self, hash: B256) -> Bytes {
-        let cached = self.code.get(&hash).map(Bytecode::original_bytes);
-        cached.or_else(|| self.parent.code(&hash)).expect("a state has the code of its accounts")
+    /// A contract's storage in the view's trie.
+    pub fn storage_in_trie(&mut self, address: Address) -> &Storage {
+        let trie = &self.view.trie;
+        let read = || (account_in(trie, address), trie.storage_of(&address));
+        &self.contracts.entry(address).or_insert_with(read).1
     }
 
-    /// Caches values of the parent's state.
-    pub fn warm(&mut self, reads: &Reads) {
-        for &(address, account) in &reads.accounts {
-            self.accounts.load(address, || account);
-        }
-        for &(slot, value) in &reads.slots {
-            self.slots.load(slot, || value);
-        }
+    pub fn peek_slot(&mut self, slot: &Hashed<Slot>) -> U256 {
+        self.written(slot).unwrap_or_else(|| self.storage_in_trie(slot.key.0).get(&slot.key.1))
     }
 
-    fn load_account(&mut self, address: Address) -> (usize, AccountView) {
-        self.accounts.load(address, || account_in(&self.parent, address))
-    }
-
-    fn load_slot(&mut self, address: Address, slot: U256) -> (usize, U256) {
-        self.slots.load((address, slot), || {
-            let storage = self.parent_storage.entry(address);
-            storage.or_insert_with(|| self.parent.storage_of(&address)).get(&slot)
+    /// Reads an account for the present transaction, and returns its place in the trace.
+    pub fn read_account(&mut self, address: Address) -> usize {
+        find(&self.trace.accounts, address).unwrap_or_else(|| {
+            let key = address.into();
+            add(key, self.peek_account(&key), &mut self.trace.accounts)
         })
-    }
-
-    /// Reads an account for the present transaction, and returns its index too.
-    pub fn read_account(&mut self, address: Address) -> (usize, AccountView) {
-        let (index, account) = self.load_account(address);
-        self.accounts.access(index, None);
-        (index, account)
     }
 
     /// Notes what `sender`'s transaction is to write to one account, here and in `executed`.
@@ -120,87 +128,63 @@ impl Overlay {
         account: Account,
         executed: &mut Executed,
     ) {
-        let (index, before) = self.load_account(address);
+        let at = self.read_account(address);
+        let Trace { accounts, slots, code } = &mut self.trace;
+        let before = accounts[at].found;
         let after = executed.record(sender, address, before, &account);
-        self.accounts.access(index, Some(after));
+        accounts[at].written = (after != before).then_some(after);
         if account.is_selfdestructed() {
             return;
         }
         for (&slot, value) in account.changed_storage_slots() {
-            let (index, _) = self.load_slot(address, slot);
-            self.slots.access(index, Some(value.present_value));
+            let key = (address, slot);
+            let at =
+                find(slots, key).unwrap_or_else(|| add(key.into(), value.original_value, slots));
+            slots[at].written = Some(value.present_value);
         }
         let is_new = after.code_hash != before.code_hash && after.has_code();
-        let code = account.info.code.filter(|_| is_new);
-        self.uncommitted_code.extend(code.map(|code| (after.code_hash, code)));
+        let made = account.info.code.filter(|_| is_new);
+        code.extend(made.map(|made| (after.code_hash, made.original_bytes())));
     }
+}
 
-    pub fn has_uncommitted_code(&self) -> bool {
-        !self.uncommitted_code.is_empty()
-    }
+fn find<K: Key>(accesses: &[Access<K>], key: K) -> Option<usize> {
+    accesses.iter().take(SEARCHED).position(|access| access.key.key == key)
+}
 
-    /// Forgets the present transaction.
-    pub fn discard(&mut self) {
-        self.accounts.discard();
-        self.slots.discard();
-        self.uncommitted_code.clear();
-    }
-
-    pub fn commit(&mut self) {
-        self.accounts.commit();
-        self.slots.commit();
-        for (hash, code) in self.uncommitted_code.drain(..) {
-            self.new_code.push(code.original_bytes());
-            self.code.insert(hash, code);
-        }
-    }
-
-    pub fn credit(&mut self, address: Address, amount: U256) {
-        let (index, account) = self.load_account(address);
-        self.accounts.write(index, AccountView { balance: account.balance + amount, ..account });
-    }
-
-    pub fn savepoint(&self) -> Savepoint {
-        let (accounts, slots) = (self.accounts.savepoint(), self.slots.savepoint());
-        Savepoint { accounts, slots, code: self.new_code.len() }
-    }
-
-    pub fn rollback(&mut self, to: Savepoint) {
-        self.accounts.rollback(to.accounts);
-        self.slots.rollback(to.slots);
-        self.new_code.truncate(to.code);
-    }
-
-    pub fn into_changes(self) -> Changes {
-        let mut storage = AddressMap::<Vec<(U256, U256)>>::default();
-        for ((address, slot), value) in self.slots.written() {
-            storage.entry(address).or_default().push((slot, value));
-        }
-        let accounts = self.accounts.written().map(|(address, account)| {
-            (address, account.as_change(storage.remove(&address).unwrap_or_default()))
-        });
-        Changes { accounts: accounts.collect(), code: self.new_code }
-    }
+fn add<K: Key>(key: Hashed<K>, found: K::Value, accesses: &mut Vec<Access<K>>) -> usize {
+    accesses.push(Access { key, found, written: None });
+    accesses.len() - 1
 }
 
 impl Database for Overlay {
     type Error = Infallible;
 
     fn basic(&mut self, address: Address) -> Result<Option<AccountInfo>, Infallible> {
-        Ok(evm::account_info(self.read_account(address).1))
+        let at = self.read_account(address);
+        Ok(evm::account_info(self.trace.accounts[at].found))
     }
 
     fn code_by_hash(&mut self, hash: B256) -> Result<Bytecode, Infallible> {
-        if !self.code.contains_key(&hash) {
-            self.code.insert(hash, evm::analyse(self.peek_code(hash)));
-        }
-        Ok(self.code[&hash].clone())
+        Ok(ANALYSED.with_borrow_mut(|(analysed, bytes)| {
+            if let Some(code) = analysed.get(&hash) {
+                return code.clone();
+            }
+            let code = self.peek_code(hash).expect("a state has the code of its accounts");
+            if *bytes >= ANALYSED_BYTES {
+                (*analysed, *bytes) = Default::default();
+            }
+            *bytes += code.len() + size_of::<(B256, Bytecode)>();
+            analysed.entry(hash).or_insert(evm::analyse(code)).clone()
+        }))
     }
 
     fn storage(&mut self, address: Address, slot: U256) -> Result<U256, Infallible> {
-        let (index, value) = self.load_slot(address, slot);
-        self.slots.access(index, None);
-        Ok(value)
+        let at = find(&self.trace.slots, (address, slot)).unwrap_or_else(|| {
+            let key = (address, slot).into();
+            add(key, self.peek_slot(&key), &mut self.trace.slots)
+        });
+        Ok(self.trace.slots[at].found)
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Infallible> {

@@ -13,7 +13,7 @@ use crate::overlay::Overlay;
 thread_local! {
     /// An EVM is costly to build and cannot move between threads, so an executor lends its state to
     /// the one of the thread that it is on.
-    static EVM: RefCell<Evm<Overlay>> = RefCell::new(evm::new(Overlay::default()));
+    static EVM: RefCell<Evm<Box<Overlay>>> = RefCell::new(evm::new(Box::default()));
 }
 
 pub(crate) struct Ran {
@@ -22,15 +22,16 @@ pub(crate) struct Ran {
     pub tip: U256,
 }
 
-/// Runs a valid transaction that has its sender's next nonce, and leaves its writes uncommitted.
+/// Runs a valid transaction that has its sender's next nonce, and leaves its writes in the trace.
+/// What the trace has found before must be what the state holds.
 pub(crate) fn run(
     env: &BlockEnv,
-    state: &mut Overlay,
+    state: &mut Box<Overlay>,
     sender: Address,
     tx: &TxEnvelope,
     limit: Work,
 ) -> Result<Ran, NotExecuted> {
-    state.discard();
+    state.trace.forget_writes();
     let (price, operator) = (tx.effective_gas_price(Some(env.base_fee())), env.params.operator);
     let (mut executed, is_tip_burnt) = match transfer(state, sender, tx, price)? {
         Some(executed) => (executed, false),
@@ -45,7 +46,7 @@ pub(crate) fn run(
 /// Also says whether the transaction destroyed the operator's account, and with it the tip.
 fn on_revm(
     env: &BlockEnv,
-    state: &mut Overlay,
+    state: &mut Box<Overlay>,
     sender: Address,
     tx: &TxEnvelope,
     limit: Work,
@@ -64,6 +65,8 @@ fn on_revm(
         // Draining, where revm's `finalize` would take the map, keeps its memory for the next one.
         let loaded = journal.inner.state.drain();
         let mut executed = result?;
+        // Millions of receipts are kept until their blocks commit.
+        executed.logs.shrink_to_fit();
         let mut is_tip_burnt = false;
         for (address, account) in loaded.filter(|(_, account)| account.is_touched()) {
             is_tip_burnt |= account.is_selfdestructed() && address == env.params.operator;
@@ -81,7 +84,8 @@ fn transfer(
     tx: &TxEnvelope,
     price: u128,
 ) -> Result<Option<Executed>, NotExecuted> {
-    let (payer_index, mut payer) = state.read_account(sender);
+    let payer_index = state.read_account(sender);
+    let mut payer = state.trace.accounts[payer_index].found;
     payer.can_pay_for(tx)?;
     let is_plain = tx.input().is_empty()
         && tx.access_list().is_none_or(|list| list.is_empty())
@@ -91,7 +95,8 @@ fn transfer(
     let Some(to) = tx.to().filter(|to| is_plain && *to != sender && to[..18] != [0; 18]) else {
         return Ok(None);
     };
-    let (payee_index, mut payee) = state.read_account(to);
+    let payee_index = state.read_account(to);
+    let mut payee = state.trace.accounts[payee_index].found;
     if payee.has_code() {
         return Ok(None);
     }
@@ -101,8 +106,8 @@ fn transfer(
     payer.nonce += 1;
     payer.balance -= tx.value() + fee;
     payee.balance += tx.value();
-    state.accounts.access(payer_index, Some(payer));
-    state.accounts.access(payee_index, Some(payee));
+    state.trace.accounts[payer_index].written = Some(payer);
+    state.trace.accounts[payee_index].written = Some(payee);
     executed.record_balance(sender, fee, U256::ZERO);
     Ok(Some(executed))
 }

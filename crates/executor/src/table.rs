@@ -1,120 +1,149 @@
-//! A cache of one kind of value, which also holds a block's writes and one transaction's accesses.
+//! A hash table that only grows, and that is quick to say that it lacks a key.
+//!
+//! A key is looked for in about twenty of these, most of them larger than a core's cache. So each has
+//! a small filter, and every further step of a lookup can be fetched before it is needed.
 
 use std::hash::{BuildHasher, Hash};
+use std::sync::LazyLock;
 
-use indexmap::IndexMap;
+use alloy_primitives::map::DefaultHashBuilder;
+use kestrel_state::prefetch;
 
-/// A value, and how many writes that have not been undone it has had. With none, it only caches the
-/// parent's value, and shows in no block.
-#[derive(Clone, Copy)]
-struct Cached<V> {
-    value: V,
-    writes: u32,
+/// Places in the index for each word of the filter, which gives an entry at least 16 bits.
+const PLACES_PER_WORD: usize = 8;
+
+/// A key is hashed once. The seed is the process's own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Hashed<K> {
+    hash: u64,
+    pub key: K,
 }
 
-/// What one transaction found under a key, and what it wrote there.
-pub(crate) struct Access<K, V> {
-    key: K,
-    found: V,
-    written: Option<V>,
+impl<K: Hash> From<K> for Hashed<K> {
+    fn from(key: K) -> Self {
+        static HASHER: LazyLock<DefaultHashBuilder> = LazyLock::new(Default::default);
+        Self { hash: HASHER.hash_one(&key), key }
+    }
 }
 
-pub(crate) struct Table<K, V, S> {
-    /// Entries lie in the order in which they were read ahead, so execution walks memory forwards.
-    /// None is ever removed, so an index stays good.
-    entries: IndexMap<K, Cached<V>, S>,
-    /// What the present transaction has read, and is to write, by index and with repeats.
-    accesses: Vec<(usize, Option<V>)>,
-    /// What each entry held before each write.
-    undo: Vec<(usize, V)>,
+impl<K> Hashed<K> {
+    /// The four bits that it sets in one word of a filter.
+    #[inline]
+    fn bits(&self) -> u64 {
+        [40, 46, 52, 58].into_iter().fold(0, |bits, at| bits | 1 << ((self.hash >> at) % 64))
+    }
 }
 
-impl<K, V, S: Default> Default for Table<K, V, S> {
+#[derive(Clone)]
+pub(crate) struct Table<K, V> {
+    filter: Box<[u64]>,
+    /// At most half full, and probed linearly. A place holds 0, or one more than an entry's number,
+    /// and in the bits above the index's own length, part of the entry's hash.
+    index: Box<[u32]>,
+    /// In order of arrival.
+    entries: Vec<(Hashed<K>, V)>,
+}
+
+impl<K: Copy + Eq, V> Default for Table<K, V> {
     fn default() -> Self {
-        Self { entries: IndexMap::default(), accesses: Vec::new(), undo: Vec::new() }
+        Self::with_capacity(0)
     }
 }
 
-impl<K: Copy + Eq + Hash, V: Copy + Eq, S: BuildHasher + Clone + Default> Table<K, V, S> {
-    pub fn with_capacity(entries: usize, writes: usize) -> Self {
-        let entries = IndexMap::with_capacity_and_hasher(entries, S::default());
-        Self { entries, accesses: Vec::new(), undo: Vec::with_capacity(writes) }
+impl<K: Copy + Eq, V> Table<K, V> {
+    pub fn with_capacity(entries: usize) -> Self {
+        let places = (2 * entries).next_power_of_two().max(PLACES_PER_WORD);
+        let (filter, index) = (vec![0; places / PLACES_PER_WORD].into(), vec![0; places].into());
+        Self { filter, index, entries: Vec::with_capacity(entries) }
     }
 
-    /// A copy to read from.
-    pub fn snapshot(&self) -> Self {
-        Self { entries: self.entries.clone(), ..Self::default() }
+    pub fn entries(&self) -> &[(Hashed<K>, V)] {
+        &self.entries
     }
 
-    pub fn peek(&self, key: &K) -> Option<V> {
-        self.entries.get(key).map(|cached| cached.value)
+    #[inline]
+    fn home(&self, key: &Hashed<K>) -> usize {
+        key.hash as usize & (self.index.len() - 1)
     }
 
-    /// The index and value of `key`'s entry, which `in_parent` fills if it is new.
-    pub fn load(&mut self, key: K, in_parent: impl FnOnce() -> V) -> (usize, V) {
-        let entry = self.entries.entry(key);
-        (entry.index(), entry.or_insert_with(|| Cached { value: in_parent(), writes: 0 }).value)
+    /// False only if it lacks the key.
+    #[inline]
+    pub fn may_have(&self, key: &Hashed<K>) -> bool {
+        key.bits() & !self.filter[self.home(key) / PLACES_PER_WORD] == 0
     }
 
-    /// Notes that the present transaction depends on an entry, and what it is to write there.
-    pub fn access(&mut self, index: usize, written: Option<V>) {
-        self.accesses.push((index, written));
-    }
-
-    /// Forgets the present transaction.
-    pub fn discard(&mut self) {
-        self.accesses.clear();
-    }
-
-    pub fn commit(&mut self) {
-        for at in 0..self.accesses.len() {
-            if let (index, Some(value)) = self.accesses[at] {
-                self.write(index, value);
+    /// The number of the first entry that may be `key`'s and passes `is_it`. Or else the free place
+    /// for that key, and the part of its hash to put there.
+    #[inline]
+    fn probe(&self, key: &Hashed<K>, is_it: impl Fn(usize) -> bool) -> Result<usize, (usize, u32)> {
+        let mask = (self.index.len() - 1) as u32;
+        let (mut place, tag) = (self.home(key), key.hash as u32 & !mask);
+        loop {
+            match self.index[place] {
+                0 => return Err((place, tag)),
+                held if held & !mask == tag && is_it((held & mask) as usize - 1) => {
+                    return Ok((held & mask) as usize - 1);
+                }
+                _ => place = (place + 1) & mask as usize,
             }
         }
-        self.discard();
     }
 
-    pub fn write(&mut self, index: usize, value: V) {
-        let cached = &mut self.entries[index];
-        cached.writes += 1;
-        self.undo.push((index, std::mem::replace(&mut cached.value, value)));
+    #[inline]
+    pub fn get(&self, key: &Hashed<K>) -> Option<&V> {
+        self.may_have(key).then_some(())?;
+        self.probe(key, |at| self.entries[at].0 == *key).ok().map(|at| &self.entries[at].1)
     }
 
-    pub fn savepoint(&self) -> usize {
-        self.undo.len()
+    pub fn prefetch_place(&self, key: &Hashed<K>) {
+        prefetch(&self.index[self.home(key)]);
     }
 
-    pub fn rollback(&mut self, to: usize) {
-        for (index, value) in self.undo.drain(to..).rev() {
-            let cached = &mut self.entries[index];
-            *cached = Cached { value, writes: cached.writes - 1 };
+    pub fn prefetch_entry(&self, key: &Hashed<K>) {
+        self.probe(key, |_| true).into_iter().for_each(|at| prefetch(&self.entries[at]));
+    }
+
+    #[inline]
+    pub fn insert(&mut self, key: Hashed<K>, value: V) {
+        if 2 * self.entries.len() == self.index.len() {
+            self.grow();
+        }
+        match self.probe(&key, |at| self.entries[at].0 == key) {
+            Ok(at) => self.entries[at].1 = value,
+            Err((place, tag)) => {
+                self.filter[self.home(&key) / PLACES_PER_WORD] |= key.bits();
+                self.entries.push((key, value));
+                self.index[place] = tag | self.entries.len() as u32;
+            }
         }
     }
 
-    pub fn written(&self) -> impl Iterator<Item = (K, V)> {
-        let written = self.entries.iter().filter(|(_, cached)| cached.writes > 0);
-        written.map(|(&key, cached)| (key, cached.value))
+    #[cold]
+    fn grow(&mut self) {
+        let old = std::mem::replace(self, Self::with_capacity(2 * self.entries.len()));
+        old.entries.into_iter().for_each(|(key, value)| self.insert(key, value));
     }
+}
 
-    /// Adds the present transaction's accesses to `trace`, one for each key.
-    pub fn record(&mut self, trace: &mut Vec<Access<K, V>>) {
-        self.accesses.sort_by_key(|(index, _)| *index);
-        trace.extend(self.accesses.chunk_by(|a, b| a.0 == b.0).map(|same| {
-            let (&key, cached) = self.entries.get_index(same[0].0).expect("none is removed");
-            let written = same.iter().rev().find_map(|(_, written)| *written);
-            Access { key, found: cached.value, written }
-        }));
-    }
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
 
-    /// Takes on accesses that were made on the parent's state, and says whether they find the same.
-    pub fn replay(&mut self, accesses: &[Access<K, V>]) -> bool {
-        accesses.iter().all(|&Access { key, found, written }| {
-            let (index, value) = self.load(key, || found);
-            if written.is_some() {
-                self.access(index, written);
+    use super::*;
+
+    #[test]
+    fn it_agrees_with_a_map_however_many_hashes_collide() {
+        for hashes in [1, 7, 1 << 20] {
+            let hashed =
+                |key: u64| Hashed { hash: (key % hashes).wrapping_mul(u64::MAX / 11), key };
+            let (mut table, mut model) = (Table::default(), BTreeMap::new());
+            for value in 0..600u64 {
+                let key = value * value % 401;
+                table.insert(hashed(key), value);
+                model.insert(key, value);
             }
-            value == found
-        })
+            assert_eq!(table.entries().len(), model.len());
+            assert!((0..500).all(|key| table.get(&hashed(key)) == model.get(&key)));
+        }
     }
 }

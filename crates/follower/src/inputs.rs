@@ -1,13 +1,13 @@
 //! The log and the ledger's feed, decoded on arrival and queued for the role's own loop.
 
-use std::{future::pending, sync::Arc};
+use std::{sync::Arc, task::Wake};
 
 use kestrel_chain::{Block, Chain, Decoded, Mode};
 use kestrel_net::Feed;
 use kestrel_node::Node;
 use kestrel_protocol::Position;
 use kestrel_protocol::ledger::{FollowLedger, LedgerUpdate};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::decode::{decode_log, longest_gather};
 use super::replay::upgrade;
@@ -30,6 +30,8 @@ pub enum Input {
     Ledger(LedgerUpdate),
     /// The head, which is the last block of protocol version 1, prepared for version 2.
     Upgraded(Arc<Block>),
+    /// Another thread has sealed a block, which the chain's next advance reports.
+    Sealed,
 }
 
 impl Input {
@@ -38,6 +40,7 @@ impl Input {
             Self::Log(log) => chain.on_log(log.first, log.records),
             Self::Ledger(update) => chain.on_ledger(update),
             Self::Upgraded(head) => chain.upgrade(head),
+            Self::Sealed => {}
         }
     }
 }
@@ -49,7 +52,17 @@ pub struct Inputs {
     /// Takes the head to upgrade, until that has been asked for.
     to_upgrade: Option<oneshot::Sender<Arc<Block>>>,
     upgraded: mpsc::Receiver<Arc<Block>>,
+    sealed: Arc<Sealed>,
     watchdog: Watchdog,
+}
+
+#[derive(Default)]
+struct Sealed(Notify);
+
+impl Wake for Sealed {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
 }
 
 impl Inputs {
@@ -75,7 +88,19 @@ impl Inputs {
                 node.health.set("upgrading", ());
             }
         });
-        Self { log, ledger, to_upgrade: Some(to_upgrade), upgraded, watchdog }
+        Self {
+            log,
+            ledger,
+            to_upgrade: Some(to_upgrade),
+            upgraded,
+            sealed: Arc::default(),
+            watchdog,
+        }
+    }
+
+    /// Lets `chain` go on while other threads work for it, since the end of a seal is now an input.
+    pub fn watch_seals(&self, chain: &mut Chain) {
+        chain.wake_when_sealed(self.sealed.clone().into());
     }
 
     /// Waits for an input that `chain` has room for, the ledger's first. The future is safe to
@@ -89,9 +114,9 @@ impl Inputs {
             tokio::select! {
                 biased;
                 Some(head) = self.upgraded.recv() => Input::Upgraded(head),
+                () = self.sealed.0.notified() => Input::Sealed,
                 Some(update) = self.ledger.recv(), if for_commits => Input::Ledger(update),
                 Some(log) = self.log.recv(), if for_log => Input::Log(log),
-                else => pending().await,
             }
         }
     }

@@ -104,7 +104,7 @@ impl Watchdog {
             && let Targets { ledger: Some(ledger), log: Some(log_end) } = *self.targets.borrow()
         {
             // Execution may wait at a question for as long as no builder runs.
-            let is_waiting = chain.log_end() >= log_end && !chain.has_work();
+            let is_waiting = chain.log_end() >= log_end && !chain.is_busy();
             self.has_caught_up = chain.head().header.number >= ledger.number
                 && (chain.executed_to() >= log_end || is_waiting)
                 && !chain.is_behind_ledger()

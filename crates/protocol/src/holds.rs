@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use alloy_primitives::{B256, Keccak256, keccak256};
+use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 
 use crate::{Params, Position, Reason, Role, TxLegs, call};
@@ -41,7 +41,7 @@ impl Question {
     }
 
     pub fn digest(&self) -> B256 {
-        keccak256(postcard::to_stdvec(self).expect("a question can be encoded"))
+        hash(self)
     }
 }
 
@@ -104,11 +104,14 @@ pub struct HoldPoint {
 
 impl HoldPoint {
     pub fn then(self, entry: &HoldEntry) -> Self {
-        let mut hasher = Keccak256::new();
-        hasher.update(self.hash);
-        hasher.update(postcard::to_stdvec(entry).expect("an entry can be encoded"));
-        Self { len: self.len + 1, hash: hasher.finalize() }
+        Self { len: self.len + 1, hash: hash(&(self.hash, entry)) }
     }
+}
+
+/// Every node hashes each entry on its busiest thread, and BLAKE3 takes a third of Keccak's time.
+fn hash(value: &impl Serialize) -> B256 {
+    let bytes = postcard::to_extend(value, Vec::with_capacity(256)).expect("it can be encoded");
+    blake3::hash(&bytes).as_bytes().into()
 }
 
 /// In `epoch`, the list has `entries` after `after`. Within one epoch it only grows, and each time

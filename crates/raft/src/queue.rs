@@ -11,8 +11,8 @@ use tokio::{
 
 use crate::{Error, types::LogId};
 
-/// The largest encoded command.
-pub const MAX_COMMAND_BYTES: usize = 16 << 20;
+/// The largest encoded command. A full block of legs with the longest texts takes 43 MiB.
+pub const MAX_COMMAND_BYTES: usize = 48 << 20;
 /// With this much unanswered, further commands get [`Error::Busy`].
 const MAX_WAITING_BYTES: usize = 128 << 20;
 /// What a waiting request costs beyond its commands.

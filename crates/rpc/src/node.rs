@@ -42,7 +42,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let options = Options { mode: Mode::Speculate, latest_start: history.last() };
     let Follower { head, mut inputs, checkpoints } =
         kestrel_follower::start(&node, options).await?;
-    let (chain, (pending, questions)) = (Chain::new(head.clone()).never_waiting(), pending::pair());
+    let (chain, (pending, questions)) = (Chain::new(head.clone()), pending::pair());
     let shared = Arc::new(Shared::new(params, node.data.clone(), head, history, pending)?);
     backfill::serve(&node.net, shared.clone());
 

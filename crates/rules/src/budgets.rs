@@ -20,9 +20,10 @@ const GAS_PER_NS: u64 = 2;
 /// all that arrives within it can be released at once.
 const BROUGHT_FOR_MS: u64 = 250;
 
-/// The work at which a block is full.
+/// The work at which a block is full. Payments fill it at about the same time as its gas. A larger
+/// block gives heavy work nothing, since the budgets below follow the log's time.
 pub fn block_work(params: &Params) -> Work {
-    2 * params.block_interval_ms.max(2_000) * MS
+    (2 * params.block_interval_ms.max(2_000) * MS).max(params.limits.block_gas / 2)
 }
 
 /// How long a transaction may stay in the queue. A deferred one always lives to see a cut.

@@ -195,7 +195,7 @@ impl CrossBlockState {
     /// What the manifest commits to. It covers the hashes that `BLOCKHASH` can reach and the
     /// parameters as well, so that one header vouches for a whole checkpoint.
     pub fn digest(&self, env: &BlockEnv) -> B256 {
-        let (mut hasher, ancestors) = (Keccak256::new(), &env.ancestors.hashes);
+        let (mut hasher, ancestors) = (Keccak256::new(), env.ancestors.hashes());
         for count in [ancestors.len(), self.queue.iter().len(), self.sender_limits.len()] {
             hasher.update((count as u64).to_be_bytes());
         }

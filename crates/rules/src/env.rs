@@ -1,6 +1,6 @@
 //! What a transaction can see of its block, and the rules in force there.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use kestrel_protocol::genesis::BASE_FEE;
 use kestrel_protocol::{BlockHash, Params};
@@ -42,22 +42,37 @@ impl BlockEnv {
 pub struct Ancestors {
     pub number: u64,
     /// Oldest first.
-    pub hashes: Arc<[BlockHash]>,
+    hashes: Arc<[BlockHash]>,
+    /// The parent's, which follows `hashes`, if it was still being sealed when the block started.
+    late: Option<Arc<OnceLock<BlockHash>>>,
 }
 
 impl Ancestors {
-    /// What `BLOCKHASH` gives.
-    pub fn hash(&self, number: u64) -> BlockHash {
-        let back = self.number.checked_sub(number).and_then(|back| back.checked_sub(1));
-        back.and_then(|back| self.hashes.iter().nth_back(back as usize))
-            .copied()
-            .unwrap_or_default()
+    /// `hashes` are given oldest first.
+    pub fn new(number: u64, hashes: Arc<[BlockHash]>) -> Self {
+        Self { number, hashes, late: None }
     }
 
-    /// The ancestors of the child of this block, whose hash is `hash`.
-    pub fn of_child(&self, hash: BlockHash) -> Self {
-        let kept = &self.hashes[self.hashes.len().saturating_sub(ANCESTORS - 1)..];
-        Self { number: self.number + 1, hashes: [kept, &[hash]].concat().into() }
+    /// Oldest first. This waits until the parent is sealed.
+    pub fn hashes(&self) -> Vec<BlockHash> {
+        self.hashes.iter().chain(self.late.as_deref().map(OnceLock::wait)).copied().collect()
+    }
+
+    /// What `BLOCKHASH` gives. Only the parent's hash can make it wait.
+    pub fn hash(&self, number: u64) -> BlockHash {
+        let back = self.number.checked_sub(number).and_then(|back| back.checked_sub(1));
+        let back = match (back, &self.late) {
+            (Some(0), Some(late)) => return *late.wait(),
+            (back, late) => back.map(|back| back as usize - usize::from(late.is_some())),
+        };
+        back.and_then(|back| self.hashes.iter().nth_back(back)).copied().unwrap_or_default()
+    }
+
+    /// The ancestors of the child of this block, whose hash is or will be `hash`.
+    pub fn of_child(&self, hash: Arc<OnceLock<BlockHash>>) -> Self {
+        let own = self.hashes();
+        let hashes = own[own.len().saturating_sub(ANCESTORS - 1)..].into();
+        Self { number: self.number + 1, hashes, late: Some(hash) }
     }
 }
 

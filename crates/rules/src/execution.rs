@@ -4,17 +4,19 @@ mod rewind;
 mod transactions;
 mod waiting;
 
+use std::mem::take;
+use std::sync::{Arc, OnceLock};
+
 use alloy_eips::eip4895::{GWEI_TO_WEI, Withdrawal};
-use alloy_primitives::{Address, B256};
-use kestrel_protocol::{
-    Amendment, Answer, BlockHash, HoldPoint, Manifest, Position, Question, VERSION,
-};
+use alloy_primitives::Address;
+use kestrel_protocol::{Amendment, Answer, BlockHash, Manifest, Position, Question, VERSION};
 
 use crate::budgets::{Budgets, block_work};
 use crate::cross_block::Edit;
 use crate::meter::Work;
 use crate::{
-    BlockEnv, Body, CrossBlockState, Executor, Outcome, Step, Tx, block_timestamp, next_cut_ms,
+    BlockEnv, Body, Chunked, CrossBlockState, Executor, Outcome, Step, Tx, block_timestamp,
+    next_cut_ms,
 };
 use rewind::{Asked, Mark};
 use transactions::Ran;
@@ -38,19 +40,41 @@ pub enum Stop {
     UnknownVersion(u32),
 }
 
-/// What a block's child needs of it, besides its state.
+/// What a block's child needs of it, besides its state. It need not be sealed yet.
 pub struct Parent<'a> {
-    pub hash: BlockHash,
+    pub hash: Arc<OnceLock<BlockHash>>,
     pub env: &'a BlockEnv,
-    pub manifest: &'a Manifest,
+    pub end: Boundary,
     pub cross_block: &'a CrossBlockState,
-    /// About how many transactions the child will have.
-    pub expected_txs: usize,
+}
+
+/// Where one block ends and its child starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Boundary {
+    pub position: Position,
+    /// The length of the hold list.
+    pub entries: u64,
+    /// The end that was named for the block. Block 0 and those of version 1 have 0.
+    pub end_ms: u64,
+    /// The block's timestamp.
+    pub timestamp: u64,
+    pub unpaid_fees: u64,
+}
+
+impl Boundary {
+    pub fn after(manifest: &Manifest, timestamp: u64) -> Self {
+        let (end_ms, unpaid_fees) =
+            manifest.v2().map(|it| (it.end_ms, it.unpaid_fees)).unwrap_or_default();
+        let (position, entries) = (manifest.end(), manifest.holds().len);
+        Self { position, entries, end_ms, timestamp, unpaid_fees }
+    }
 }
 
 /// The child of one block, executed up to [`Execution::end`].
 pub struct Execution<E: Executor> {
-    start: Start,
+    start: Boundary,
+    /// The block's own, but with the parent's timestamp and parameters.
+    start_env: BlockEnv,
     env: BlockEnv,
     executor: E,
     cross_block: CrossBlockState,
@@ -62,19 +86,9 @@ pub struct Execution<E: Executor> {
     /// The block's work at which the present run starts no further transaction.
     pause_at: Work,
     /// One for each step begun.
-    step_marks: Vec<Mark>,
+    step_marks: Chunked<Mark>,
     /// One for each of the body's entries.
     asked: Vec<Asked>,
-}
-
-/// What the block takes over from its parent.
-struct Start {
-    /// The block's own, but with the parent's timestamp and parameters.
-    env: BlockEnv,
-    position: Position,
-    holds: HoldPoint,
-    log: B256,
-    unpaid_fees: u64,
 }
 
 /// The scalars of an execution, which a rewind restores by copying.
@@ -115,32 +129,24 @@ impl<E: Executor> Execution<E> {
     pub fn new(version: u32, parent: Parent, executor: impl FnOnce(BlockEnv) -> E) -> Self {
         let ancestors = parent.env.ancestors.of_child(parent.hash);
         let env = BlockEnv { version, ancestors, ..parent.env.clone() };
-        let (manifest, expected) = (parent.manifest, parent.expected_txs);
-        let (log, unpaid_fees) =
-            manifest.v2().map(|it| (it.log, it.unpaid_fees)).unwrap_or_default();
-        let (position, holds) = (manifest.end(), manifest.holds());
         // In version 1 only the manifest says where a block ends.
         let end_ms = env.is_v1().then_some(u64::MAX);
         Self {
-            start: Start { env: env.clone(), position, holds, log, unpaid_fees },
+            start: parent.end,
+            start_env: env.clone(),
             executor: executor(env.clone()),
             cross_block: parent.cross_block.clone(),
             cross_block_undo: Vec::new(),
-            body: Body {
-                txs: Vec::with_capacity(expected),
-                receipts: Vec::with_capacity(expected),
-                records: Vec::with_capacity(expected),
-                ..Body::default()
-            },
+            body: Body::default(),
             progress: Progress {
-                end: position,
+                end: parent.end.position,
                 end_ms,
                 budgets: parent.cross_block.budgets,
                 ..Progress::default()
             },
             pause_at: Work::MAX,
             unanswered: None,
-            step_marks: Vec::with_capacity(expected),
+            step_marks: Chunked::default(),
             asked: Vec::new(),
             env,
         }
@@ -210,7 +216,7 @@ impl<E: Executor> Execution<E> {
         }
         self.add_entry(question, Answer::End { end_ms, amendment }, Vec::new());
         self.progress.end_ms = Some(end_ms);
-        self.env.timestamp = block_timestamp(&self.env.params, self.start.env.timestamp, end_ms);
+        self.env.timestamp = block_timestamp(&self.env.params, self.start.timestamp, end_ms);
         self.executor.enter(&self.env);
         Ok(end_ms)
     }
@@ -265,7 +271,7 @@ impl<E: Executor> Execution<E> {
                 self.complete(step);
                 continue;
             }
-            let timestamp = (step.timestamp_ms() / 1000).max(self.start.env.timestamp);
+            let timestamp = (step.timestamp_ms() / 1000).max(self.start.timestamp);
             if self.body.txs.is_empty() && timestamp != self.env.timestamp {
                 self.env.timestamp = timestamp;
                 self.executor.enter(&self.env);
@@ -275,11 +281,12 @@ impl<E: Executor> Execution<E> {
         }
     }
 
-    /// Pays the operator what the base fee has burnt, in whole gwei, and ends the block.
+    /// Pays the operator what the base fee has burnt, in whole gwei, and ends the block. Only the
+    /// executor is of any use afterwards.
     ///
     /// # Panics
     /// If it is in the middle of a step.
-    pub fn finish(mut self) -> (Outcome, E) {
+    pub fn finish(&mut self) -> Outcome {
         assert!(matches!(self.progress.phase, Phase::NotBegun | Phase::PastEnd));
         let owed = self.start.unpaid_fees + self.env.base_fee() * self.body.gas_used();
         let withdrawal = (owed >= GWEI_TO_WEI).then(|| Withdrawal {
@@ -292,18 +299,16 @@ impl<E: Executor> Execution<E> {
             self.executor.credit(withdrawal.address, withdrawal.amount_wei());
         }
         self.cross_block.budgets = self.progress.budgets;
-        let outcome = Outcome {
-            env: self.env,
-            start: self.start.position,
-            end: self.progress.end,
-            body: self.body,
-            withdrawal,
-            cross_block: self.cross_block,
+        let end = Boundary {
+            position: self.progress.end,
+            entries: self.next_entry(),
+            end_ms: self.progress.end_ms.unwrap_or(0),
+            timestamp: self.env.timestamp,
             unpaid_fees: owed % GWEI_TO_WEI,
-            parent_holds: self.start.holds,
-            parent_log: self.start.log,
         };
-        (outcome, self.executor)
+        let (body, cross_block) = (take(&mut self.body), take(&mut self.cross_block));
+        let (env, start) = (self.env.clone(), self.start.position);
+        Outcome { env, start, end, body, withdrawal, cross_block }
     }
 
     /// Whether the largest transaction allowed might not fit, or the block has done its work.
@@ -323,6 +328,10 @@ impl<E: Executor> Execution<E> {
             Phase::Leftovers | Phase::Arriving | Phase::Releasing => false,
             Phase::PastEnd => true,
         }
+    }
+
+    pub fn start(&self) -> &Boundary {
+        &self.start
     }
 
     /// The position of the first step that has not been executed to its end.
@@ -362,6 +371,11 @@ impl<E: Executor> Execution<E> {
         &self.executor
     }
 
+    /// For what changes no value in the state.
+    pub fn executor_mut(&mut self) -> &mut E {
+        &mut self.executor
+    }
+
     /// The nonce that `sender`'s next transaction needs.
     pub fn nonce(&self, sender: Address) -> u64 {
         self.executor.account(sender).nonce
@@ -379,6 +393,6 @@ impl<E: Executor> Execution<E> {
 
     /// The index in the hold list of the next question.
     fn next_entry(&self) -> u64 {
-        self.start.holds.len + self.body.entries.len() as u64
+        self.start.entries + self.body.entries.len() as u64
     }
 }

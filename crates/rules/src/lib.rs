@@ -20,6 +20,7 @@
 //! - A rewound execution is the execution that never went further.
 
 mod budgets;
+mod chunked;
 mod cross_block;
 mod env;
 pub mod evm;
@@ -36,9 +37,10 @@ pub mod validate;
 mod view;
 
 pub use budgets::block_work;
+pub use chunked::{CHUNK, Chunked};
 pub use cross_block::{CrossBlockState, PriceFloor};
 pub use env::{Ancestors, BlockEnv, block_timestamp, next_cut_ms};
-pub use execution::{Answers, Execution, Parent, Stop};
+pub use execution::{Answers, Boundary, Execution, Parent, Stop};
 pub use executor::{Executed, Executor, NotExecuted};
 pub use outcome::{Body, Outcome, Receipt, Refusal, refusals_root};
 pub use serial::Serial;

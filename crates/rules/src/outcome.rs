@@ -6,13 +6,11 @@ use alloy_eips::eip4895::Withdrawal;
 use alloy_primitives::{B256, Bloom, Log};
 use kestrel_protocol::holds::HoldEntry;
 use kestrel_protocol::result::{self, DeniedLegs, Grounds};
-use kestrel_protocol::{
-    Answer, HoldPoint, ManifestV2, Position, Question, Reason, TxLegs, VERSION,
-};
+use kestrel_protocol::{Answer, Manifest, ManifestV2, Position, Question, Reason, TxLegs, VERSION};
 
 use crate::meter::Work;
 use crate::tx::Summary;
-use crate::{BlockEnv, CrossBlockState, Tx};
+use crate::{BlockEnv, Boundary, Chunked, CrossBlockState, Tx};
 
 /// The outcome of an included transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,9 +59,9 @@ pub fn refusals_root(refusals: &[Refusal]) -> B256 {
 #[derive(Default)]
 pub struct Body {
     /// The included transactions.
-    pub txs: Vec<Arc<Tx>>,
+    pub txs: Chunked<Arc<Tx>>,
     /// One for each of `txs`.
-    pub receipts: Vec<Receipt>,
+    pub receipts: Chunked<Receipt>,
     /// The legs of `txs`. Positions never fall, and several may share one.
     pub legs: Vec<TxLegs>,
     pub refusals: Vec<Refusal>,
@@ -71,7 +69,7 @@ pub struct Body {
     pub entries: Vec<(Question, Answer)>,
     pub voids: Vec<Position>,
     /// One for each step that has been executed to its end.
-    pub(crate) records: Vec<Summary>,
+    pub(crate) records: Chunked<Summary>,
 }
 
 impl Body {
@@ -84,29 +82,26 @@ impl Body {
 pub struct Outcome {
     pub env: BlockEnv,
     pub start: Position,
-    pub end: Position,
+    pub end: Boundary,
     pub body: Body,
     /// Pays the operator what the base fee has burnt.
     pub withdrawal: Option<Withdrawal>,
     pub cross_block: CrossBlockState,
-    pub(crate) unpaid_fees: u64,
-    pub(crate) parent_holds: HoldPoint,
-    pub(crate) parent_log: B256,
 }
 
 impl Outcome {
     /// The manifest of a block past version 1.
-    pub fn manifest(&self) -> ManifestV2 {
+    pub fn manifest(&self, parent: &Manifest) -> ManifestV2 {
         debug_assert!((2..=VERSION).contains(&self.env.version));
         let mut manifest = ManifestV2 {
             version: self.env.version,
-            end: self.end,
+            end: self.end.position,
             voids: self.body.voids.clone(),
-            holds: self.parent_holds,
-            log: self.log_hash(),
+            holds: parent.holds(),
+            log: self.log_hash(parent.v2().map_or(B256::ZERO, |parent| parent.log)),
             refusals: refusals_root(&self.body.refusals),
             carried: self.cross_block.digest(&self.env),
-            unpaid_fees: self.unpaid_fees,
+            unpaid_fees: self.end.unpaid_fees,
             ..ManifestV2::default()
         };
         for (question, answer) in &self.body.entries {
@@ -122,8 +117,9 @@ impl Outcome {
         manifest
     }
 
-    fn log_hash(&self) -> B256 {
-        let mut hasher = blake3::Hasher::new_keyed(&self.parent_log.0);
-        hasher.update(self.body.records.as_flattened()).finalize().as_bytes().into()
+    fn log_hash(&self, parent_log: B256) -> B256 {
+        let mut hasher = blake3::Hasher::new_keyed(&parent_log.0);
+        self.body.records.chunks().for_each(|chunk| _ = hasher.update(chunk.as_flattened()));
+        hasher.finalize().as_bytes().into()
     }
 }

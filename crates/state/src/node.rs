@@ -111,7 +111,7 @@ impl<V> Node<V> {
             Self::Branch { branch, .. } => branch.heap_ptr(),
         };
         for offset in (0..bytes).step_by(64).chain([bytes - 1]) {
-            prefetch(address.cast::<i8>().wrapping_add(offset));
+            prefetch_line(address.cast::<i8>().wrapping_add(offset));
         }
     }
 
@@ -128,9 +128,17 @@ impl<V> Node<V> {
     }
 }
 
+/// Asks the processor for all of `item`, and does not wait for them.
+#[inline]
+pub fn prefetch<T: ?Sized>(item: &T) {
+    let (first, bytes) = (std::ptr::from_ref(item).cast::<i8>(), size_of_val(item));
+    (0..bytes).step_by(64).for_each(|offset| prefetch_line(first.wrapping_add(offset)));
+    prefetch_line(first.wrapping_add(bytes.saturating_sub(1)));
+}
+
 /// Asks the processor for the cache line at `address`, and does not wait for it.
 #[inline]
-pub fn prefetch(address: *const i8) {
+fn prefetch_line(address: *const i8) {
     #[cfg(target_arch = "x86_64")]
     if let Some(sse) = pulp::core_arch::x86::Sse::try_new() {
         sse._mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address);
@@ -252,8 +260,8 @@ impl<V: Value> Node<V> {
         match self.place_of(key) {
             Some((branch, index)) => {
                 let head = branch.heap_ptr().cast::<i8>().wrapping_add(BRANCH_HEAD);
-                prefetch(head.wrapping_sub(1));
-                prefetch(head.wrapping_add(index * size_of::<Self>()));
+                prefetch_line(head.wrapping_sub(1));
+                prefetch_line(head.wrapping_add(index * size_of::<Self>()));
             }
             None => self.prefetch_all(),
         }

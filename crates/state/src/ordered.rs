@@ -6,15 +6,54 @@ use alloy_trie::EMPTY_ROOT_HASH;
 use crate::encoding::{Path, Reference, encode_branch, nibble, runs, shared_nibbles};
 use crate::trie::in_halves;
 
+/// The keys of this many items, from any multiple of it but 0, differ in exactly their last three
+/// nibbles. So they make a subtree whose hash depends on nothing else in the list.
+pub const RUN: usize = 1 << (4 * RUN_NIBBLES);
+const RUN_NIBBLES: usize = 3;
+
+#[derive(Clone, Copy)]
+pub struct RunRoot(Reference);
+
+/// What lies under a key.
+enum Item<'a, T> {
+    One(&'a T),
+    /// The run that starts at the key.
+    Run(RunRoot),
+}
+
 /// The root of the trie that maps each item's RLP-encoded index to what `encode` appends for it,
 /// as a header's transaction and receipt roots do. A long list is hashed in parallel.
 pub fn ordered_root<T: Sync>(items: &[T], encode: impl Fn(&T, &mut Vec<u8>) + Sync) -> B256 {
+    ordered_root_around(items, &[], &[], encode)
+}
+
+/// [`ordered_root`] of `first`, then `runs` and then `last`.
+///
+/// # Panics
+/// If there are runs, and `first` is not one run long.
+pub fn ordered_root_around<T: Sync>(
+    first: &[T],
+    runs: &[RunRoot],
+    last: &[T],
+    encode: impl Fn(&T, &mut Vec<u8>) + Sync,
+) -> B256 {
+    assert!(runs.is_empty() || first.len() == RUN, "runs start at a multiple of their length");
+    let last = (first.len() + runs.len() * RUN..).zip(last.iter().map(Item::One));
+    let runs = (RUN..).step_by(RUN).zip(runs.iter().copied().map(Item::Run));
+    let items = first.iter().map(Item::One).enumerate().chain(runs).chain(last);
+    let mut entries = Vec::from_iter(items.map(|(at, it)| (alloy_rlp::encode_fixed_size(&at), it)));
     // Index 0 encodes as 0x80, so it sorts after 1 to 127.
-    let in_key_order =
-        (0..items.len()).map(|i| alloy_trie::root::adjust_index_for_rlp(i, items.len()));
-    let entries: Vec<_> =
-        in_key_order.map(|index| (alloy_rlp::encode_fixed_size(&index), &items[index])).collect();
-    sorted_root(&entries, |item, out| encode(item, out))
+    let single_bytes = entries.len().min(128);
+    entries[..single_bytes].rotate_left(single_bytes.min(1));
+    root(&entries, &encode)
+}
+
+/// # Panics
+/// If there are not [`RUN`] items.
+pub fn run_root<T: Sync>(items: &[T], encode: impl Fn(&T, &mut Vec<u8>) + Sync) -> RunRoot {
+    assert_eq!(items.len(), RUN);
+    let entries = Vec::from_iter((0u16..).map(u16::to_be_bytes).zip(items.iter().map(Item::One)));
+    RunRoot(references(&[Subtree::new(&entries, 4 - RUN_NIBBLES)], &encode)[0])
 }
 
 /// The root of the trie that maps each key to what `encode` appends for its item.
@@ -27,10 +66,17 @@ pub fn sorted_root<K: AsRef<[u8]> + Sync, T: Sync>(
     encode: impl Fn(&T, &mut Vec<u8>) + Sync,
 ) -> B256 {
     assert!(entries.is_sorted_by(|a, b| a.0.as_ref() < b.0.as_ref()), "keys are out of order");
+    root(&Vec::from_iter(entries.iter().map(|(key, item)| (key, Item::One(item)))), &encode)
+}
+
+fn root<K: AsRef<[u8]> + Sync, T: Sync>(
+    entries: &[(K, Item<T>)],
+    encode: &(impl Fn(&T, &mut Vec<u8>) + Sync),
+) -> B256 {
     if entries.is_empty() {
         return EMPTY_ROOT_HASH;
     }
-    references(&[Subtree::new(entries, 0)], &encode)[0].root()
+    references(&[Subtree::new(entries, 0)], encode)[0].root()
 }
 
 /// The entries under one slot, of which there is at least one.
@@ -38,16 +84,17 @@ struct Subtree<'a, K, T> {
     /// The nibbles that all its keys share.
     path: Path<'a>,
     /// The item whose key ends where the path does, and the entries that go further.
-    here: Option<&'a T>,
-    further: &'a [(K, T)],
+    here: Option<&'a Item<'a, T>>,
+    further: &'a [(K, Item<'a, T>)],
 }
 
 impl<'a, K: AsRef<[u8]>, T> Subtree<'a, K, T> {
-    fn new(entries: &'a [(K, T)], start: usize) -> Self {
+    fn new(entries: &'a [(K, Item<'a, T>)], start: usize) -> Self {
         let (key, item) = (entries[0].0.as_ref(), &entries[0].1);
         let depth = shared_nibbles(key, entries[entries.len() - 1].0.as_ref());
         let here = (2 * key.len() == depth).then_some(item);
         let further = &entries[usize::from(here.is_some())..];
+        let depth = if let Some(Item::Run(_)) = here { depth - RUN_NIBBLES } else { depth };
         Self { path: Path { key, nibbles: start..depth }, here, further }
     }
 
@@ -72,16 +119,24 @@ fn references<K: AsRef<[u8]> + Sync, T: Sync>(
     let (mut made, mut value) = (below.iter().zip(&made), Vec::new());
     let own = Reference::to_each(level, |tree, out| {
         value.clear();
-        tree.here.inspect(|item| encode(item, &mut value));
+        if let Some(Item::One(item)) = tree.here {
+            encode(item, &mut value);
+        }
         if tree.further.is_empty() {
-            return tree.path.encode_leaf(&value, out);
+            // A run's reference is known, so its message stays empty.
+            let is_run = matches!(tree.here, Some(Item::Run(_)));
+            return if !is_run {
+                tree.path.encode_leaf(&value, out)
+            };
         }
         let children = made.by_ref().take(tree.children().count());
         let slot = |child: &Subtree<K, T>| nibble(child.path.key, tree.path.nibbles.end);
         encode_branch(children.map(|(child, reference)| (slot(child), reference)), &value, out);
     });
-    let placed = |(own, tree): (Reference, &Subtree<K, T>)| {
-        if tree.further.is_empty() { own } else { own.behind(&tree.path) }
+    let placed = |(own, tree): (Reference, &Subtree<K, T>)| match tree.here {
+        Some(Item::Run(RunRoot(run))) => run.behind(&tree.path),
+        _ if tree.further.is_empty() => own,
+        _ => own.behind(&tree.path),
     };
     own.into_iter().zip(level).map(placed).collect()
 }

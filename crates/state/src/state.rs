@@ -28,7 +28,9 @@ pub(crate) struct Version {
 
 impl Drop for Version {
     fn drop(&mut self) {
-        reaper::free(std::mem::take(&mut self.accounts));
+        if !self.accounts.is_empty() {
+            reaper::free_later(std::mem::take(&mut self.accounts));
+        }
     }
 }
 

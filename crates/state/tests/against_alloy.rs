@@ -8,7 +8,10 @@ use alloy_trie::proof::verify_proof;
 use alloy_trie::root::{
     ordered_trie_root_with_encoder, state_root_unhashed, storage_root_unhashed,
 };
-use kestrel_state::{Account, AccountChange, Changes, ReadError, State, ordered_root};
+use kestrel_state::{
+    Account, AccountChange, Changes, RUN, ReadError, State, ordered_root, ordered_root_around,
+    run_root,
+};
 use rand::prelude::*;
 
 #[derive(Clone, Default)]
@@ -218,5 +221,18 @@ fn ordered_roots_agree_with_alloy() {
             (0..len).map(|_| vec![rng.random::<u8>(); rng.random_range(1..longest)]).collect();
         let encode = |item: &Vec<u8>, out: &mut Vec<u8>| out.extend_from_slice(item);
         assert_eq!(ordered_root(&items, encode), ordered_trie_root_with_encoder(&items, encode));
+    }
+}
+
+#[test]
+fn a_list_has_the_same_root_when_its_runs_are_hashed_apart() {
+    let encode = |item: &usize, out: &mut Vec<u8>| out.extend(vec![*item as u8; 1 + item % 40]);
+    // Keys grow by a byte at 16 runs, where a run can lie alone behind an extension.
+    for len in [RUN, 2 * RUN, 2 * RUN + 1, 16 * RUN, 16 * RUN + 1, 17 * RUN, 18 * RUN + 300] {
+        let items = Vec::from_iter(0..len);
+        let (runs, last) = items[RUN..].as_chunks::<RUN>();
+        let runs = Vec::from_iter(runs.iter().map(|run| run_root(run, encode)));
+        let root = ordered_root_around(&items[..RUN], &runs, last, encode);
+        assert_eq!(root, ordered_trie_root_with_encoder(&items, encode), "{len} items");
     }
 }

@@ -111,6 +111,7 @@ async fn verify(
         kestrel_follower::start(&node, options).await?;
     let executor = if node.is_reference { ExecutorKind::Reference } else { ExecutorKind::Fast };
     let mut chain = Chain::with(head, ChainOptions { executor, keeps_receipts: false });
+    inputs.watch_seals(&mut chain);
     let (mut turns, mut reporter, started) = (turns(&node), Reporter::default(), Instant::now());
     on_own_thread(async move {
         let (mut has_turn, mut is_ready, mut effort) = (false, false, Effort::new());
@@ -120,8 +121,8 @@ async fn verify(
             }
             // A commit is applied at once, since the log waits behind it.
             has_turn |= !chain.has_capacity() || !inputs.has_caught_up(&chain);
-            has_turn &= chain.has_work();
-            if !has_turn {
+            has_turn &= chain.is_busy();
+            if !has_turn || !chain.has_work() {
                 tokio::select! {
                     biased;
                     _ = turns.tick() => has_turn = true,

@@ -70,7 +70,9 @@ impl Scene {
         let entries = chain.predictions().iter().map(|(q, a)| HoldEntry::new(q, a.clone()));
         let list = HoldUpdate { entries: entries.collect(), ..HoldUpdate::default() };
         chain.on_holds(list.clone());
-        chain.advance().unwrap();
+        while chain.has_work() {
+            chain.advance().unwrap();
+        }
         (list, chain.branch()[0].block.clone())
     }
 

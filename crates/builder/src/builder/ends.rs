@@ -18,7 +18,7 @@ const LATENESS_PER_INTERVAL: u64 = 8;
 /// blocks the same, so naming others would cost a round trip for each.
 pub type LostEnds = BTreeMap<Position, u64>;
 
-/// What bounds the end of the tip's child.
+/// What bounds the end of the pending block.
 #[derive(Clone, Copy, Debug)]
 pub struct Ends {
     interval_ms: u64,
@@ -34,10 +34,11 @@ pub struct Ends {
 impl Ends {
     /// `None` while no block should be opened.
     pub fn new(now_ms: u64, chain: &Chain, provers: &Provers, lost: &LostEnds) -> Option<Self> {
-        let (params, parent, log_ms) = (chain.params(), chain.tip(), chain.log_time_ms());
+        let (params, parent, log_ms) =
+            (chain.pending().params(), chain.pending().start(), chain.log_time_ms());
         let (interval_ms, farthest_ms) = (params.block_interval_ms, log_ms + params.floor_ms());
         // Each block takes a second of its own, so full ones could outrun the clock for ever.
-        if interval_ms >= 1000 && (parent.header.timestamp + 1) * 1000 > farthest_ms {
+        if interval_ms >= 1000 && (parent.timestamp + 1) * 1000 > farthest_ms {
             return None;
         }
         let wait_ms = wait_for_prover_ms(now_ms, chain, provers)?;
@@ -49,10 +50,10 @@ impl Ends {
         Some(Self {
             interval_ms,
             wanted_ms: last_cut(wanted_ms),
-            lost_ms: lost.get(&parent.end()).copied(),
+            lost_ms: lost.get(&parent.position).copied(),
             latest_ms: last_cut(latest_end_ms(params, chain.ledger().time_ms)),
-            parent_end_ms: end_ms(parent),
-            parent_timestamp: parent.header.timestamp,
+            parent_end_ms: parent.end_ms,
+            parent_timestamp: parent.timestamp,
         })
     }
 
@@ -88,5 +89,6 @@ pub fn is_past_ledger_clock(chain: &Chain, first_ms: u64) -> bool {
 /// none. `None` if more of those wait than there are provers, since a further one would only queue.
 fn wait_for_prover_ms(now_ms: u64, chain: &Chain, provers: &Provers) -> Option<u64> {
     let queued = chain.branch().iter().filter(|sealed| !provers.has_started(sealed)).count();
+    let queued = queued + usize::from(chain.is_sealing());
     (queued <= provers.count()).then(|| provers.next_free_in_ms(now_ms, queued))?
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use kestrel_chain::{Chain, Event, Mode, Step};
+use kestrel_chain::{Chain, ChainOptions, Event, Mode, Step};
 use kestrel_follower::{Checkpoints, Follower, Input, Inputs, Options, on_own_thread};
 use kestrel_net::{Feed, NodeInfo, Topology};
 use kestrel_node::Node;
@@ -40,7 +40,8 @@ pub(super) async fn run(
     let (settled, Follower { head, inputs, checkpoints }) = (settled?, follower?);
     let settings =
         Settings { name: node.name.clone(), provers_per_block: node.provers_per_block.into() };
-    let chain = Chain::new(head).never_waiting();
+    let mut chain = Chain::with(head, ChainOptions { keeps_receipts: false, ..Default::default() });
+    inputs.watch_seals(&mut chain);
     let driver = Driver {
         builder: Builder::new(chain, Box::new(settled), settings, &Peers::default()),
         sources: node.net.sources_feed(),

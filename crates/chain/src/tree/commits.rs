@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_protocol::Proposal;
+use kestrel_state::free_later;
 
 use super::{Chain, Diverged, Event};
 use crate::{Block, derive_with};
@@ -40,6 +41,10 @@ impl Chain {
 
     pub(super) fn finalize_next_commit(&mut self) -> Result<(), Diverged> {
         let commit = self.commits.pop_front().expect("a commit is ready");
+        if self.branch.is_empty() {
+            self.finish_seal();
+        }
+        let old_head = self.head.clone();
         if self.branch.first().is_some_and(|first| first.hash() == commit.header.hash()) {
             self.head = self.branch.remove(0).block;
         } else {
@@ -47,7 +52,7 @@ impl Chain {
             self.restart_pending();
         }
         let end = self.head.manifest.end();
-        self.window.forget_before(end);
+        free_later((old_head, self.window.forget_before(end)));
         self.list.forget_before(self.head.holds());
         self.logged_proofs.retain(|(position, ..)| *position >= end);
         self.refusals.settle_before(end, &mut self.events);

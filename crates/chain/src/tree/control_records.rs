@@ -29,7 +29,6 @@ impl Chain {
     pub(super) fn take_control(&mut self, position: Position, control: ControlRecord) {
         match control {
             ControlRecord::Order { block, prover } => {
-                self.last_order = Some(position);
                 let timestamp_ms = self.steps_from(position).next().map_or(0, Step::timestamp_ms);
                 self.events.push(Event::Ordered { block, prover, timestamp_ms });
             }

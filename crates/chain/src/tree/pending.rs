@@ -1,25 +1,19 @@
 //! Running the pending block: answering its questions, undoing it, and sealing it.
 
-use std::sync::Arc;
-
 use kestrel_protocol::holds::Object;
 use kestrel_protocol::{Answer, Position, Question};
 use kestrel_rules::meter::Work;
+use kestrel_state::free_later;
 
 use super::hold_list::HoldList;
 use super::{Chain, Diverged, Event, MAX_DEPTH, UncommittedBlock};
-use crate::{DeriveError, PendingBlock, STEPS_AHEAD, Step, Stop};
+use crate::{DeriveError, PendingBlock, STEPS_AHEAD, Stop};
 
 /// One [`Chain::advance`] starts no further transaction after this much work, so that a commit or an
 /// answer waits for little more than that. A long transaction runs on another thread.
 const WORK_PER_ADVANCE: Work = 20_000_000;
 /// It also stops after this many steps, since some do no work.
 const STEPS_PER_ADVANCE: usize = 2048;
-
-/// A smaller block is sealed in a few milliseconds.
-const LARGE_BLOCK_TXS: usize = 20_000;
-/// The longest that a node waits for the lead builder to order a large block's proof, in log time.
-const LEAD_SEALS_MS: u64 = 500;
 
 /// Guesses Harrowgate's answers, so that a builder need not wait for each of them.
 pub trait Predictor {
@@ -79,7 +73,7 @@ impl Chain {
     /// The pending block's entries that follow [the list's end](Chain::holds), in order.
     pub fn predictions(&self) -> &[(Question, Answer)] {
         let is_at_end = self.answered == self.list.end().len;
-        let first = (self.answered - self.tip().holds().len) as usize;
+        let first = (self.answered - self.pending.start().entries) as usize;
         if is_at_end { &self.pending.entries()[first..] } else { &[] }
     }
 
@@ -96,32 +90,28 @@ impl Chain {
 
     /// How many entries of the hold list execution has gone past, predictions included.
     pub fn next_index(&self) -> u64 {
-        self.tip().holds().len + self.pending.entries().len() as u64
+        self.pending.start().entries + self.pending.entries().len() as u64
     }
 
     pub(super) fn execute(&mut self, predictor: &mut dyn Predictor) -> Result<(), Diverged> {
         self.is_waiting = true;
-        if self.tip().needs_upgrade() || self.branch.len() >= MAX_DEPTH {
-            return Ok(());
-        }
-        if !self.pending.has_ended() {
+        let depth = self.branch.len() + usize::from(self.is_sealing());
+        if !self.tip().needs_upgrade() && depth < MAX_DEPTH && !self.pending.has_ended() {
             self.run(predictor)?;
+            self.pending.hash_lists_ahead();
+            if predictor.leads() {
+                self.hash_state_ahead();
+            }
         }
-        let is_whole = self.pending.has_ended() && self.answered == self.next_index();
-        if is_whole && (predictor.leads() || !self.leaves_cores_to_lead()) {
-            self.seal();
+        if self.seal_is_due() {
+            self.finish_seal();
+        } else if !self.is_sealing()
+            && self.pending.has_ended()
+            && self.answered == self.next_index()
+        {
+            self.start_seal();
         }
         Ok(())
-    }
-
-    /// Sealing a large block takes every core, and only the lead builder's copy holds up the proof.
-    /// So a node that may share its machine lets it go first. One that is behind never waits.
-    fn leaves_cores_to_lead(&self) -> bool {
-        let end = self.pending.end();
-        let ended_ms = self.steps_from(end).next().map(Step::timestamp_ms);
-        self.pending.txs().len() >= LARGE_BLOCK_TXS
-            && self.last_order < Some(end)
-            && ended_ms.is_some_and(|ended_ms| self.log_time_ms() < ended_ms + LEAD_SEALS_MS)
     }
 
     fn run(&mut self, predictor: &mut dyn Predictor) -> Result<(), Diverged> {
@@ -142,12 +132,12 @@ impl Chain {
             let done = (self.pending.end().0 - first) as usize;
             match self.pending.run_for(WORK_PER_ADVANCE, &steps[done..], most - done, &mut answers)
             {
-                Stop::Running if self.waits_for_long_transactions => {}
+                Stop::Running if self.waker.is_none() => {}
                 stop => break stop,
             }
         };
         if let Stop::UnknownVersion(version) = stop {
-            let number = self.tip().header.number + 1;
+            let number = self.tip().header.number + 1 + u64::from(self.is_sealing());
             return Err(Diverged { number, cause: DeriveError::UnknownVersion(version) });
         }
         self.question = unanswered;
@@ -159,23 +149,9 @@ impl Chain {
         Ok(())
     }
 
-    fn seal(&mut self) {
-        let placeholder = PendingBlock::on(self.options.executor, self.tip().clone());
-        let mut block = std::mem::replace(&mut self.pending, placeholder).seal();
-        if !self.options.keeps_receipts {
-            block.receipts = Vec::new();
-        }
-        let block = Arc::new(block);
-        self.refusals.seal_pending();
-        self.events.push(Event::Proposed(block.clone()));
-        self.branch.push(UncommittedBlock { block, proof: None });
-        self.restart_pending();
-        self.take_logged_proofs();
-    }
-
     /// Compares the predictions with the entries that the list now has for them.
     pub(super) fn check_predictions(&mut self) {
-        let first = self.tip().holds().len;
+        let first = self.pending.start().entries;
         while let Some((entry, _)) = self.list.get(self.answered)
             && let Some((question, predicted)) =
                 self.pending.entries().get((self.answered - first) as usize)
@@ -192,6 +168,9 @@ impl Chain {
 
     /// Undoes whatever rests on the hold list's entries from `index` on.
     pub(super) fn undo_entries_from(&mut self, index: u64) {
+        if index <= self.pending.start().entries {
+            self.finish_seal();
+        }
         let kept = self.branch.partition_point(|sealed| sealed.block.holds().len <= index);
         if kept < self.branch.len() || index <= self.tip().holds().len {
             self.drop_blocks_from(kept);
@@ -202,6 +181,9 @@ impl Chain {
 
     /// Undoes whatever rests on the log's records from `position` on.
     pub(super) fn undo_records_from(&mut self, position: Position) {
+        if position < self.pending.start().position {
+            self.finish_seal();
+        }
         let kept = self.branch.partition_point(|sealed| sealed.block.manifest.end() <= position);
         if kept < self.branch.len() {
             self.drop_blocks_from(kept);
@@ -222,6 +204,7 @@ impl Chain {
 
     /// Keeps the branch's first `kept` blocks, and starts the pending block again after them.
     pub(super) fn drop_blocks_from(&mut self, kept: usize) {
+        self.finish_seal();
         for UncommittedBlock { block, .. } in self.branch.drain(kept..).rev() {
             self.refusals.undo(&block.refusals);
             self.events.push(Event::Superseded(block));
@@ -231,7 +214,8 @@ impl Chain {
 
     pub(super) fn restart_pending(&mut self) {
         self.refusals.rewind_pending(0);
-        self.pending = PendingBlock::on(self.options.executor, self.tip().clone());
+        let new = PendingBlock::on(self.options.executor, self.tip().clone());
+        free_later(std::mem::replace(&mut self.pending, new));
         self.answered = self.tip().holds().len;
         (self.question, self.is_waiting) = (None, false);
     }

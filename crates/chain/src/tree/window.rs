@@ -130,14 +130,15 @@ impl Window {
         self.last_void >= Some(self.start)
     }
 
-    pub fn forget_before(&mut self, start: Position) {
+    /// Returns the steps, which take long to free.
+    pub fn forget_before(&mut self, start: Position) -> Vec<Step> {
         let count = (start.0 - self.start.0) as usize;
-        self.steps.drain(..count);
         self.origins.drain(..count);
         self.cut_ends.retain(|end| *end > start);
         self.checked = self.checked.split_off(&start);
         self.unannounced = self.unannounced.split_off(&start);
         self.start = start;
+        self.steps.drain(..count).collect()
     }
 }
 

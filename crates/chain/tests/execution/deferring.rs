@@ -360,7 +360,7 @@ fn order_with(chain: &Harness, cuts: u64) -> Vec<TxHash> {
                 _ => Some(chain.answer(question)),
             }
         });
-        order.extend(hashes(pending.txs()));
+        order.extend(hashes(pending.txs().iter()));
         if stop != Stop::Ended {
             return order;
         }

@@ -98,7 +98,7 @@ fn a_leg_that_waits_for_its_answer_shows_nowhere_and_those_before_it_do() {
     let mut pending = chain.pending();
     let stop = chain.run(&mut pending, 3, |index, it| (index < 3).then(|| chain.answer(it)));
     assert_eq!((stop, pending.end()), (Stop::Unanswered, first.position));
-    assert_eq!(pending.txs(), [first, second]);
+    assert!(pending.txs().iter().eq(&[first, second]));
     assert_eq!(Vec::from_iter(pending.queued()), [&third]);
     assert_eq!(
         (pending.snapshot().account(alice.address).nonce, pending.missing_nonce(&third)),

@@ -4,6 +4,7 @@ mod calls;
 mod carrying;
 mod checkpoints;
 mod deferring;
+mod differential;
 mod fees;
 mod fuzzing;
 mod gateway;

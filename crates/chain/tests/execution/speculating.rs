@@ -3,7 +3,7 @@
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::SolCall;
 use kestrel_chain::testing::{OPERATOR, Wallet, serial_child, unsigned};
-use kestrel_chain::{PendingBlock, Step};
+use kestrel_chain::{ExecutorKind, PendingBlock, Step, Tuning};
 use kestrel_protocol::{Answer, Position, Question, Reason};
 use rand::Rng;
 
@@ -11,15 +11,11 @@ use crate::harness::{Harness, REVOKED, WALLETS, assert_same, refused};
 use crate::probe;
 use crate::traffic::Traffic;
 
-/// Takes one step, and then waits until other threads have done all that it handed out.
+/// Takes one step, on an executor that speculates on every later one.
 fn speculate(chain: &Harness, answer: impl Fn(&Question) -> Answer) -> PendingBlock {
-    let mut pending = chain.pending();
+    let tuning = Tuning { always_speculates: true, ..Tuning::default() };
+    let mut pending = PendingBlock::on(ExecutorKind::Tuned(tuning), chain.head.clone());
     chain.run(&mut pending, 1, |_, question| Some(answer(question)));
-    let (reached, wait) = std::sync::mpsc::channel();
-    rayon::spawn(move || reached.send(()).unwrap());
-    wait.recv().unwrap();
-    // A pool thread comes to this only when it has no other job of its own.
-    rayon::broadcast(|_| ());
     pending
 }
 

@@ -32,6 +32,7 @@ impl Driver {
     pub fn run(mut self, is_wanted: &dyn Fn() -> bool) -> anyhow::Result<()> {
         let timer = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
         let (mut waiting, mut turns) = (None, Turns::default());
+        self.inputs.watch_seals(&mut self.chain);
         while is_wanted() {
             self.feed(waiting.take());
             let events = self.chain.advance()?;
@@ -56,7 +57,7 @@ impl Driver {
             match &input {
                 Input::Log(log) => progress.heard_log(log.end, now),
                 Input::Ledger(update) => progress.heard_harrowgate(update.heartbeat, now),
-                Input::Upgraded(_) => {}
+                Input::Upgraded(_) | Input::Sealed => {}
             }
             input.feed(&mut self.chain);
         }

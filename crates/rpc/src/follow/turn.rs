@@ -59,7 +59,7 @@ impl Turns {
             events,
             proposals,
             queued: waits(pending, queued),
-            applied: if chain.has_work() { chain.executed_to() } else { chain.log_end() },
+            applied: if chain.is_busy() { chain.executed_to() } else { chain.log_end() },
             executed_to: chain.executed_to(),
             reading: read_pending_block(chain),
             has_caught_up,

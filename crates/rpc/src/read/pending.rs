@@ -135,7 +135,7 @@ impl Questions {
 
     fn answer_or_keep(&mut self, question: Question, chain: &Chain) {
         // With no work, execution has either reached the end of the log or waits for Harrowgate.
-        let has_waited = |since: Instant| !chain.has_work() && since.elapsed() >= HOLD_LIST_TIME;
+        let has_waited = |since: Instant| !chain.is_busy() && since.elapsed() >= HOLD_LIST_TIME;
         let end = match has_waited(self.executed.1.min(question.asked_at)) {
             true => chain.log_end(),
             false => chain.executed_to(),
@@ -188,8 +188,7 @@ impl Pending {
     /// The transaction in the pending block that has made leg `id`, after every record before `end`.
     pub async fn maker_of(&self, id: LegId, end: Position) -> Result<Option<(TxHash, Vec<Leg>)>> {
         let read = move |chain: &Chain, _| {
-            let mut all = chain.pending().legs().iter();
-            let found = all.find(|made| has_leg(&made.legs, id));
+            let found = chain.unsealed_legs().find(|made| has_leg(&made.legs, id));
             found.map(|made| (made.tx, made.legs.clone()))
         };
         self.read_at(end, read).await

@@ -69,7 +69,7 @@ impl<E: Executor> Execution<E> {
     /// # Panics
     /// If that is not a denied entry of this block.
     pub fn correct_denial(&mut self, index: u64, denial: Denial) {
-        let own = index.checked_sub(self.start.holds.len).expect("an entry of this block") as usize;
+        let own = index.checked_sub(self.start.entries).expect("an entry of this block") as usize;
         let (_, Answer::Denied(predicted)) = &mut self.body.entries[own] else {
             panic!("entry {index} of the hold list is not a denial");
         };
@@ -82,7 +82,7 @@ impl<E: Executor> Execution<E> {
     /// Goes back to just before the question at `index` of the hold list was asked. An index before
     /// the block's entries counts as its first, and one past them changes nothing.
     pub fn rewind_to_entry(&mut self, index: u64) {
-        if let Some(asked) = self.asked.get(index.saturating_sub(self.start.holds.len) as usize) {
+        if let Some(asked) = self.asked.get(index.saturating_sub(self.start.entries) as usize) {
             self.restore(asked.mark);
         }
     }
@@ -113,7 +113,7 @@ impl<E: Executor> Execution<E> {
         body.voids.retain(|position| *position < end);
         body.records.truncate((end.0 - self.start.position.0) as usize);
         if mark.entries == 0 {
-            self.env = self.start.env.clone();
+            self.env = self.start_env.clone();
         }
     }
 }

@@ -1,0 +1,127 @@
+//! The roots over a block's transactions and receipts, most of which are hashed while it executes.
+
+use std::sync::{Arc, OnceLock};
+
+use alloy_consensus::{Eip658Value, RlpEncodableReceipt};
+use alloy_primitives::{B256, Bloom};
+use kestrel_crypto::keccak_each;
+use kestrel_rules::{Body, CHUNK, Receipt, Tx};
+use kestrel_state::{RUN, RunRoot, ordered_root, ordered_root_around, run_root};
+use rayon::prelude::*;
+
+const _: () = assert!(CHUNK == RUN);
+const RECEIPTS_AT_ONCE: usize = 256;
+
+pub(crate) struct Roots {
+    pub transactions: B256,
+    pub receipts: B256,
+    pub bloom: Bloom,
+}
+
+/// What one full chunk adds to the roots.
+#[derive(Clone)]
+struct Part {
+    transactions: RunRoot,
+    receipts: RunRoot,
+    bloom: Bloom,
+}
+
+/// The parts of a body's full chunks from the second on, each once a thread has made it.
+#[derive(Default)]
+pub(crate) struct Parts(Vec<Arc<OnceLock<Part>>>);
+
+impl Parts {
+    /// Has rayon's threads hash the chunks that have become full.
+    pub fn start(&mut self, body: &Body) {
+        let chunks = body.txs.full_chunks().iter().zip(body.receipts.full_chunks());
+        for (txs, receipts) in chunks.skip(1 + self.0.len()) {
+            let (txs, receipts, part) = (txs.clone(), receipts.clone(), Arc::new(OnceLock::new()));
+            self.0.push(part.clone());
+            rayon::spawn(move || _ = part.set(Part::of(&txs, &receipts)));
+        }
+    }
+
+    /// Forgets those that a rewind has cut into.
+    pub fn rewind(&mut self, body: &Body) {
+        self.0.truncate(body.txs.full_chunks().len().saturating_sub(1));
+    }
+
+    pub fn roots(&self, body: &Body) -> Roots {
+        let mut chunks = Vec::from_iter(body.txs.chunks().zip(body.receipts.chunks()));
+        let first = chunks.remove(0);
+        let last = chunks.pop().unwrap_or_default();
+        let part = |(index, (txs, receipts)): (usize, (&[Arc<Tx>], &[Receipt]))| {
+            let made = self.0.get(index).and_then(|part| part.get());
+            made.cloned().unwrap_or_else(|| Part::of(txs, receipts))
+        };
+        let parts = Vec::from_par_iter(chunks.into_par_iter().enumerate().map(part));
+        let transactions = || {
+            let runs = Vec::from_iter(parts.iter().map(|part| part.transactions));
+            ordered_root_around(first.0, &runs, last.0, encode_tx)
+        };
+        let receipts = || {
+            let [first, last] = [first, last].map(|(txs, receipts)| with_blooms(txs, receipts));
+            let runs = Vec::from_iter(parts.iter().map(|part| part.receipts));
+            let bloom = parts.iter().fold(union(&first) | union(&last), |all, it| all | it.bloom);
+            (ordered_root_around(&first, &runs, &last, encode_receipt), bloom)
+        };
+        let (transactions, (receipts, bloom)) = rayon::join(transactions, receipts);
+        Roots { transactions, receipts, bloom }
+    }
+}
+
+impl Part {
+    fn of(txs: &[Arc<Tx>], receipts: &[Receipt]) -> Self {
+        let items = with_blooms(txs, receipts);
+        let (transactions, receipts) = (run_root(txs, encode_tx), run_root(&items, encode_receipt));
+        Self { transactions, receipts, bloom: union(&items) }
+    }
+}
+
+pub fn transactions_root(txs: &[Arc<Tx>]) -> B256 {
+    ordered_root(txs, encode_tx)
+}
+
+pub fn receipts_root(txs: &[Arc<Tx>], receipts: &[Receipt]) -> (B256, Bloom) {
+    let items = with_blooms(txs, receipts);
+    (ordered_root(&items, encode_receipt), union(&items))
+}
+
+/// A receipt, its transaction's type unless that is legacy, and its bloom.
+type Item<'a> = (&'a Receipt, Option<u8>, Bloom);
+
+fn with_blooms<'a>(txs: &[Arc<Tx>], receipts: &'a [Receipt]) -> Vec<Item<'a>> {
+    let mut items = Vec::with_capacity(txs.len());
+    let kinds = txs.iter().map(|tx| tx.raw.first().copied().filter(|byte| *byte < 0x80));
+    items.extend(receipts.iter().zip(kinds).map(|(receipt, kind)| (receipt, kind, Bloom::ZERO)));
+    items.par_chunks_mut(RECEIPTS_AT_ONCE).for_each(|items| {
+        let logs = items.iter().flat_map(|(receipt, ..)| &receipt.logs);
+        let mut hashes = keccak_each(logs.flat_map(|log| {
+            [log.address.as_slice()].into_iter().chain(log.topics().iter().map(B256::as_slice))
+        }))
+        .into_iter();
+        for (receipt, _, bloom) in items {
+            let count = receipt.logs.iter().map(|log| 1 + log.topics().len()).sum();
+            hashes.by_ref().take(count).for_each(|hash| bloom.m3_2048_hashed(&hash));
+        }
+    });
+    items
+}
+
+fn union(items: &[Item]) -> Bloom {
+    let mut all = Bloom::ZERO;
+    items.iter().filter(|item| !item.0.logs.is_empty()).for_each(|item| all.accrue_bloom(&item.2));
+    all
+}
+
+fn encode_tx(tx: &Arc<Tx>, out: &mut Vec<u8>) {
+    out.extend_from_slice(&tx.raw);
+}
+
+fn encode_receipt((receipt, kind, bloom): &Item, out: &mut Vec<u8>) {
+    out.extend(*kind);
+    let Receipt { success, cumulative_gas_used, ref logs, .. } = **receipt;
+    let (status, logs) = (Eip658Value::Eip658(success), logs.iter().collect());
+    alloy_consensus::Receipt { status, cumulative_gas_used, logs }
+        .rlp_encode_with_bloom(bloom, out);
+}
