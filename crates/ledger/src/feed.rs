@@ -11,19 +11,25 @@ use kestrel_net::{CallError, Caller, Encoded, HEARTBEAT_INTERVAL, Net, blocking}
 use kestrel_protocol::{
     Role, SecretKey,
     judge::{FollowSources, SourceBatch},
-    ledger::{FollowLedger, Heartbeat, SignedUpdate},
+    ledger::{FollowLedger, Heartbeat, LedgerUpdate, SignedUpdate},
 };
 use kestrel_raft::Replica;
 use parking_lot::Mutex;
 use tokio::{
     sync::{OnceCell, watch},
-    time::{MissedTickBehavior, interval, timeout},
+    time::{Instant, MissedTickBehavior, interval, sleep_until, timeout},
 };
 
 use crate::rules::{Ledger, MAX_ENTRIES_PER_UPDATE, SourceFeed, add_commits};
 
 /// Verifiers are many, and none is needed before a block has been proved.
 const VERIFIER_INTERVAL: Duration = Duration::from_millis(50);
+/// Builders are sent the sources once this many have changed, or this long after the last time. Their
+/// wrong predictions grow with the changes that they lack, and the cost with the messages.
+const SOURCES_PER_MESSAGE: u64 = 32;
+const SOURCES_INTERVAL: Duration = Duration::from_millis(10);
+/// A message with no more items than this takes less time to make than to hand to another thread.
+const FEW_ITEMS: usize = 512;
 
 /// The updates made so far, by how far their followers had come.
 type Round = Arc<Mutex<HashMap<(u64, u64, u64), Arc<OnceCell<Shared>>>>>;
@@ -54,10 +60,12 @@ pub async fn serve(net: &Net, replica: &Replica<Ledger>, chain_id: u64, key: Sec
     beat.set_missed_tick_behavior(MissedTickBehavior::Delay);
     pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut sent, mut rounds) = (None, prompt.subscribe());
+    let (mut sources_due, mut has_unsent_sources) = (Instant::now(), false);
     loop {
         let is_due = tokio::select! {
             _ = beat.tick() => true,
             Ok(()) = applied.changed() => false,
+            () = sleep_until(sources_due), if has_unsent_sources => false,
             _ = pace.tick() => {
                 if rounds.has_changed().unwrap_or(false) {
                     rounds.mark_unchanged();
@@ -66,14 +74,20 @@ pub async fn serve(net: &Net, replica: &Replica<Ledger>, chain_id: u64, key: Sec
                 continue;
             }
         };
-        let (news, version) = replica.read(|ledger, _| {
+        let (news, version, edits_wait) = replica.read(|ledger, _| {
             let news = (Heartbeat { time_ms: 0, ..ledger.heartbeat() }, ledger.holds_tip());
-            (news, ledger.sources_version())
+            (news, ledger.sources_version(), ledger.do_edits_wait())
         });
         if sent.replace(news) != Some(news) || is_due {
             prompt.send_replace(Round::default());
         }
-        sources_version.send_if_modified(|old| std::mem::replace(old, version) != version);
+        let (unsent, now) = (version.abs_diff(*sources_version.borrow()), Instant::now());
+        has_unsent_sources = unsent > 0;
+        if has_unsent_sources && (edits_wait || unsent >= SOURCES_PER_MESSAGE || now >= sources_due)
+        {
+            sources_version.send_replace(version);
+            (sources_due, has_unsent_sources) = (now + SOURCES_INTERVAL, false);
+        }
     }
 }
 
@@ -124,7 +138,7 @@ impl Follower {
         let (publisher, position) = (self.publisher.clone(), self.position);
         let key = (position.commit, position.holds_epoch, position.holds_len);
         let cell = self.rounds.borrow_and_update().lock().entry(key).or_default().clone();
-        let shared = cell.get_or_init(|| blocking(move || publisher.update_for(position))).await;
+        let shared = cell.get_or_init(|| publisher.update_for(position)).await;
         self.position = shared.next;
         if shared.has_more {
             self.rounds.mark_changed();
@@ -134,9 +148,25 @@ impl Follower {
 }
 
 impl Publisher {
-    fn update_for(&self, position: FollowLedger) -> Shared {
-        let update = self.replica.read(|ledger, _| ledger.holds_update(&position));
-        let update = add_commits(update, &position, &self.replica.view());
+    async fn update_for(self: Arc<Self>, position: FollowLedger) -> Shared {
+        let small = self.replica.read(|ledger, _| {
+            let (epoch, tip) = ledger.holds_tip();
+            let is_small = position.commit > ledger.record().number
+                && position.holds_epoch == epoch
+                && tip.len <= position.holds_len.saturating_add(FEW_ITEMS as u64);
+            is_small.then(|| ledger.holds_update(&position))
+        });
+        if let Some(update) = small {
+            return self.sign(position, update);
+        }
+        blocking(move || {
+            let update = self.replica.read(|ledger, _| ledger.holds_update(&position));
+            self.sign(position, add_commits(update, &position, &self.replica.view()))
+        })
+        .await
+    }
+
+    fn sign(&self, position: FollowLedger, update: LedgerUpdate) -> Shared {
         let mut next = position;
         let follows = next.advance(&update);
         assert!(follows, "an update starts where its follower stands");
@@ -176,6 +206,12 @@ impl Builder {
         // With nothing new, an empty batch shows that the replica is alive.
         let _ = timeout(HEARTBEAT_INTERVAL, self.version.changed()).await;
         check_source(&self.replica, self.last_resort)?;
+        let small = self.replica.read(|ledger, _| {
+            self.feed.lacks_at_most(FEW_ITEMS as u64, ledger).then(|| self.feed.next(ledger))
+        });
+        if let Some(batch) = small {
+            return Ok((batch, self));
+        }
         let read = move || {
             let batch = self.replica.read(|ledger, _| self.feed.next(ledger));
             if batch.version.is_none() {

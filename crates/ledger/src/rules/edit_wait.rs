@@ -56,6 +56,11 @@ impl EditWait {
 }
 
 impl Ledger {
+    /// Whether edits wait for the builder, which may in turn wait for its copy of the sources.
+    pub fn do_edits_wait(&self) -> bool {
+        self.v2.edit_wait.is_on()
+    }
+
     /// The number of the last wait that has ended.
     pub fn edit_waits_ended(&self) -> u64 {
         self.v2.edit_wait.ended

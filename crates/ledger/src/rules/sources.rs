@@ -109,6 +109,13 @@ impl SourceFeed {
         batch
     }
 
+    /// Whether the next batch is a short one, that makes the builder's copy current.
+    pub fn lacks_at_most(&self, changes: u64, ledger: &Ledger) -> bool {
+        let (kept, newest) = (&ledger.book.changes, ledger.sources_version());
+        let is_near = |version: u64| kept.since(version).is_some() && newest - version <= changes;
+        self.shards == SHARDS && self.version.is_some_and(is_near)
+    }
+
     /// Whether the builder has been sent every change.
     pub fn is_current(&self, ledger: &Ledger) -> bool {
         self.version == Some(ledger.sources_version())
