@@ -26,8 +26,10 @@ mod play;
 pub mod report;
 mod run;
 mod samples;
+mod share;
 mod usage;
 pub mod workload;
 
 pub use flood::{Abuse, Counts, Flood};
 pub use run::{Options, Target, run};
+pub use share::Share;

@@ -80,7 +80,7 @@ fn transfers_only(workload: &Workload) -> anyhow::Result<Workload> {
 
 async fn open(rpc: &Endpoints, clock: Clock, wallets: u32) -> anyhow::Result<History> {
     let quantity = async |method| rpc.read::<U64>(None, method, json!([])).await.map(|n| n.to());
-    let wallets = dev_addresses(wallets);
+    let wallets = dev_addresses(0..wallets);
     let last = json!([wallets.last(), "latest"]);
     if rpc.read::<U256>(None, "eth_getBalance", last).await?.is_zero() {
         anstream::eprintln!("Funding {} wallets with anvil_setBalance", wallets.len());

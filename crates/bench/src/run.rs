@@ -29,10 +29,11 @@ use crate::{
     devnet::Devnet,
     faults::{self, RandomFaults, Runner},
     flood::{Counts, Flood},
-    history::{Clock, History, Listed, Time, TxId},
+    history::{Clock, History, Listed, Setting, Time, TxId},
     peer,
     play::{Banks, Player, dev_addresses},
     report::{Conditions, Report},
+    share::{self, Apart, Share},
     usage::{Meter, Usage},
     workload::{Fault, Workload},
 };
@@ -61,6 +62,8 @@ pub struct Options {
     /// The seed of random faults, played besides the workload's own.
     pub random_faults: Option<u64>,
     pub flood: Flood,
+    /// Play only this part of the workload, from this Unix second, while other generators play the rest.
+    pub share: Option<(Share, u64)>,
 }
 
 /// Plays the workload and checks it. An error means that the run could not be made; a broken
@@ -92,7 +95,10 @@ fn run_on(
     interrupted: Arc<AtomicBool>,
 ) -> anyhow::Result<(Report, History)> {
     let mut cluster = Cluster::read(cluster_file)?;
-    let workload = &fit(options, &cluster)?;
+    let mut workload = fit(options, &cluster)?;
+    let is_refitted = workload != options.workload;
+    let apart = options.share.map(|(share, _)| share.take(&mut workload, &mut cluster));
+    let (workload, apart) = (&workload, apart.transpose()?.unwrap_or_default());
     // The flood has connections of its own, and banks that are in none of the books.
     let flooding = Api::new(cluster.clone(), Clock::start())?;
     cluster.banks.truncate(cluster.banks.len() - options.flood.banks() as usize);
@@ -100,7 +106,7 @@ fn run_on(
     let runner = Arc::new(runtime.block_on(prepare_faults(options, workload, cluster_file))?);
 
     anstream::eprintln!("Reading {} wallets' balances", workload.wallets());
-    let history = runtime.block_on(open_books(&api, workload))?;
+    let history = runtime.block_on(open_books(&api, workload, apart))?;
     let (news, heard) = mpsc::channel();
     let listeners = feeds::listen(&api, &history.opening, news);
     let banks = Banks::new(&api.ledger, &api.cluster.banks, api.clock, workload);
@@ -115,7 +121,7 @@ fn run_on(
     let finished = runtime.block_on(runner.finish());
     let mut conditions = played?;
     conditions.invalid.extend(finished.err().map(describe));
-    if *workload != options.workload {
+    if is_refitted {
         conditions
             .caveats
             .push("The cluster's settings differ from the workload's [system].".into());
@@ -154,6 +160,7 @@ fn start_devnet(
 fn fit(options: &Options, cluster: &Cluster) -> anyhow::Result<Workload> {
     let workload = &options.workload;
     options.flood.check(cluster)?;
+    ensure!(options.share.is_none() || options.flood.abuses.is_empty(), "--share plays no floods");
     for (key, wanted, funded) in [
         ("wallets", workload.wallets() + options.flood.wallets(), cluster.wallets),
         ("banks", workload.population.banks + options.flood.banks(), cluster.banks.len() as u64),
@@ -185,8 +192,9 @@ async fn prepare_faults(
     Runner::new(setup).await.context("the workload's faults cannot be applied")
 }
 
-async fn open_books(api: &Api, workload: &Workload) -> anyhow::Result<History> {
-    let wallets = dev_addresses(workload.wallets());
+async fn open_books(api: &Api, workload: &Workload, apart: Apart) -> anyhow::Result<History> {
+    let Apart { first_wallet, other_banks } = apart;
+    let wallets = dev_addresses(first_wallet..first_wallet + workload.wallets());
     let payout = workload.needs_payout_contract().then_some((payout::ADDRESS, "payout contract"));
     let apps = workload.needs_apps().then_some((apps::NFT, "applications"));
     for (address, name) in payout.into_iter().chain(apps) {
@@ -202,7 +210,7 @@ async fn open_books(api: &Api, workload: &Workload) -> anyhow::Result<History> {
         } else {
             current.rpc.nonces(&wallets).await?
         };
-    let setting = current.setting().await?;
+    let setting = Setting { first_wallet, other_banks, ..current.setting().await? };
     Ok(History { setting, wallets: wallets.into(), nonces, opening, reports, ..History::default() })
 }
 
@@ -235,7 +243,13 @@ fn play(
     options: &Options,
 ) -> anyhow::Result<Conditions> {
     anstream::eprintln!("Creating {} allocations", workload.population.allocations);
-    let ready = player.set_up(workload)?;
+    let mut ready = player.set_up(workload)?;
+    if let Some((_, start_s)) = options.share {
+        let start = Time::from_ms(start_s.saturating_mul(1_000));
+        ensure!(ready <= start, "set-up ended {:.0?} after --start-at", ready - start);
+        player.wait(Time::from_ms(start.ms() - 1_000), |_| false)?;
+        ready = start;
+    }
     let mut meter = Meter::new(api.clone());
     runtime.block_on(meter.read());
     let zero = ready.max(api.clock.now() + Duration::from_millis(5));
@@ -263,6 +277,10 @@ fn play(
     let (usage, drained) = (meter.end(runtime)?, api.clock.now());
 
     anstream::eprintln!("Reconciling");
+    if options.share.is_some() {
+        let others = tokio::spawn(share::until_all_have_drained(api.clone(), deadline));
+        player.wait(Time::MAX, |_| others.is_finished())?;
+    }
     close_books(runtime, api, player, sample)?;
     let (faults, invalid) = faults.end(runtime)?;
     let mut conditions = Conditions { drained, usage, faults, invalid, ..Conditions::at(zero) };

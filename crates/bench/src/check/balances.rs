@@ -20,7 +20,8 @@ fn same(found: &mut Findings, rule: &'static str, held: Amount, expected: Amount
 pub fn of_wallets(history: &History, _: &[Fate], found: &mut Findings) {
     let (opening, closing) = (&history.opening, &history.closing);
     let mut wallets = opening.wallets.clone();
-    let (mut gateway, mut operator) = (opening.gateway, opening.operator);
+    let (mut gateway, mut operator) =
+        (opening.gateway.wrapping_add(history.withdrawn_by_others()), opening.operator);
     for (id, inclusion) in history.blocks.iter().flat_map(|block| block.ours()) {
         let tx = history.tx(id);
         let which = || tx.hash.to_string();
@@ -82,7 +83,7 @@ pub fn of_wallets(history: &History, _: &[Fate], found: &mut Findings) {
 pub fn of_banks(history: &History, fates: &[Fate], found: &mut Findings) {
     let (opening, closing) = (&history.opening, &history.closing);
     let mut totals: Vec<_> = opening.banks.iter().map(|(_, balance)| balance.total()).collect();
-    let mut backing = opening.backing;
+    let mut backing = opening.backing.wrapping_sub(history.withdrawn_by_others());
     for (tx, fate) in history.txs.iter().zip(fates) {
         if let (Payment::Leg { allocation, bad, .. }, Fate::Finalized { .. }) = (tx.payment, fate) {
             let recipient = usize::from(history.allocations[allocation as usize].recipient);

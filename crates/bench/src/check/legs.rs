@@ -20,20 +20,22 @@ pub fn settle_with_their_block(history: &History, _: &[Fate], found: &mut Findin
     for ((block, made), commit) in
         history.blocks.iter().zip(history.made_legs()).zip(&history.commits)
     {
-        let made: Vec<_> = made.into_iter().map(|made| made.leg).collect();
-        let ids = |legs: &[Leg]| legs.iter().map(|leg| leg.id).collect::<B256Set>();
-        let (made_ids, settled_ids) = (ids(&made), ids(&commit.legs));
+        let made: Vec<_> = made.iter().map(|made| &made.leg).collect();
+        let settled =
+            Vec::from_iter(commit.legs.iter().filter(|leg| !history.setting.is_anothers(leg)));
+        let ids = |legs: &[&Leg]| legs.iter().map(|leg| leg.id).collect::<B256Set>();
+        let (made_ids, settled_ids) = (ids(&made), ids(&settled));
         let place = |leg: &Leg| format!("withdrawal {} in block {}", leg.id, block.number);
         for leg in &made {
             let rule = "a finalized transaction's leg settles in its block's commit";
             found.require(settled_ids.contains(&leg.id), P1, rule, || place(leg));
         }
-        for leg in &commit.legs {
+        for leg in &settled {
             let rule = "a settled leg comes from a transaction finalized in that block";
             found.require(made_ids.contains(&leg.id), P1, rule, || place(leg));
         }
         let rule = "a commit's legs have the signed terms, in block order";
-        found.require(made == commit.legs, P5, rule, || format!("block {}", block.number));
+        found.require(made == settled, P5, rule, || format!("block {}", block.number));
     }
 }
 

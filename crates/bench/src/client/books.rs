@@ -76,6 +76,7 @@ impl Api {
             gas_price: self.rpc.read::<U64>(None, "eth_gasPrice", json!([])).await?.to(),
             token: self.cluster.token.context("the cluster has no development token")?,
             banks: self.cluster.banks.iter().map(|bank| bank.name.clone()).collect(),
+            ..Setting::default()
         })
     }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io::Write, sync::Arc};
 
 use alloy_primitives::{Address, B256, U256};
-use kestrel_protocol::{Amount, BlockHash, Reason};
+use kestrel_protocol::{Amount, BlockHash, Leg, Reason};
 use serde::{Deserialize, Serialize};
 
 use super::*;
@@ -25,9 +25,18 @@ pub struct Setting {
     pub gas_price: u64,
     pub token: Address,
     pub banks: Vec<String>,
+    /// The development wallet that is this run's wallet 0.
+    pub first_wallet: u32,
+    /// The banks of the generators that play other shares of the workload.
+    pub other_banks: Vec<String>,
 }
 
 impl Setting {
+    /// Whether another generator must account for this leg.
+    pub fn is_anothers(&self, leg: &Leg) -> bool {
+        self.other_banks.contains(&leg.recipient)
+    }
+
     /// What a transfer moves. No two of a run move the same, so no two have the same hash.
     pub fn transfer_amount(&self, tx: TxId) -> Amount {
         Amount::from(self.run_id % 1_000_000_007) + Amount::from(tx) + 1
@@ -149,6 +158,13 @@ impl History {
             }
         }
         fates
+    }
+
+    /// What the legs of other generators moved.
+    pub fn withdrawn_by_others(&self) -> Amount {
+        let legs = self.commits.iter().flat_map(|commit| &commit.legs);
+        legs.filter(|leg| self.setting.is_anothers(leg))
+            .fold(0, |sum, leg| sum.wrapping_add(leg.amount))
     }
 
     /// The burst that a transaction is part of, if any.

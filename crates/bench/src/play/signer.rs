@@ -33,9 +33,9 @@ pub fn dev_address(wallet: u64) -> Address {
     Address::from_raw_public_key(&point(BulkWallets::dev_key(wallet)))
 }
 
-/// The addresses of the first `count` development wallets.
-pub fn dev_addresses(count: u32) -> Vec<Address> {
-    (0..u64::from(count)).into_par_iter().map(dev_address).collect()
+/// The addresses of these development wallets.
+pub fn dev_addresses(wallets: std::ops::Range<u32>) -> Vec<Address> {
+    wallets.into_par_iter().map(|wallet| dev_address(wallet.into())).collect()
 }
 
 impl Default for Signer {
@@ -75,7 +75,7 @@ mod tests {
     #[test]
     fn a_library_recovers_the_wallet() {
         let (signer, mut raw) = (Signer::default(), Vec::new());
-        for (wallet, address) in (0..).zip(dev_addresses(500)) {
+        for (wallet, address) in (0..).zip(dev_addresses(0..500)) {
             signer.sign(wallet, &TxEip1559 { nonce: wallet, ..Default::default() }, &mut raw);
             let tx = TxEnvelope::decode_2718_exact(&raw).unwrap();
             assert_eq!(tx.recover_signer().unwrap(), address);

@@ -170,8 +170,9 @@ impl Wallets {
 
     pub fn flush_sends(&mut self, history: &mut History, now: Time) {
         let (signer, signed, mut raw) = (self.signer.clone(), self.signed.0.clone(), Vec::new());
+        let first_wallet = history.setting.first_wallet;
         let write = move |id, (sender, tx, is_first): (WalletId, TxEip1559, bool), out: &mut _| {
-            signer.sign(sender.into(), &tx, &mut raw);
+            signer.sign((first_wallet + sender).into(), &tx, &mut raw);
             if is_first {
                 // This fails only when the run is over.
                 signed.send((id, keccak256(&raw))).ok();

@@ -12,7 +12,7 @@ use anstream::{eprintln, print};
 use anyhow::Context;
 use clap::{builder::ArgGroup, value_parser};
 use kestrel_archive::{Location, Retention};
-use kestrel_bench::{Abuse, Flood, Options, Target, workload::Workload};
+use kestrel_bench::{Abuse, Flood, Options, Share, Target, workload::Workload};
 use kestrel_protocol::genesis::LegPolicy;
 
 /// Play a workload against a cluster, check every promise, and report
@@ -42,6 +42,12 @@ pub struct Args {
     /// Use this running cluster (its cluster.json), which nobody else may use meanwhile
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
+    /// Play and check only share K of N, while other generators play the rest
+    #[arg(long, value_name = "K/N", requires_all = ["cluster", "start_at"])]
+    share: Option<Share>,
+    /// The Unix second at which every share starts to play, after all have set up
+    #[arg(long, value_name = "SECOND", requires = "share")]
+    start_at: Option<u64>,
     /// Play native transfers at any Ethereum development node instead, for comparison
     #[arg(long, value_name = "URL", conflicts_with_all = ["random_faults", "flood"])]
     ethereum: Option<String>,
@@ -177,6 +183,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         kestrel_exe: std::env::current_exe()?,
         random_faults: args.random_faults,
         flood: Flood { abuses, per_s: args.flood_per_s, heavy },
+        share: args.share.zip(args.start_at),
     })?;
 
     if let Some(json) = json {

@@ -1,6 +1,9 @@
 //! Playing a workload with `kestrel bench`.
 
-use std::path::Path;
+use std::{
+    path::Path,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
 
 use kestrel_protocol::Role;
 use serde_json::{Value, json};
@@ -51,6 +54,33 @@ async fn the_smoke_workload_passes_while_an_rpc_node_is_killed() {
     let rows = history.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     assert_eq!(report["offered"], rows.filter(|row| row[0] == "tx").count());
     assert_eq!(home.path().read_dir().unwrap().count(), 3, "the cluster's folder is removed");
+}
+
+#[tokio::test]
+async fn generators_that_share_a_workload_each_reconcile_their_part() {
+    let devnet = Devnet::start(&[]).await;
+    let home = devnet.home();
+    let play = async |share: u8, start_s: u64| {
+        let shared = format!("--share {share}/2 --start-at {start_s} --json {share}.json");
+        let args = "bench w.toml --cluster .kestrel".split(' ').chain(shared.split(' '));
+        kestrel(home, &Vec::from_iter(args)).await
+    };
+    std::fs::write(home.join("w.toml"), SMALL).unwrap();
+    play(1, 0).await.failed_naming(&["--share", "contract calls"]);
+    std::fs::write(home.join("w.toml"), SMALL.replace("contract_share = 0.3", "")).unwrap();
+    let started = Instant::now();
+    play(2, 0).await.failed_naming(&["after --start-at"]);
+
+    // That run showed how long set-up takes on this machine.
+    let start = SystemTime::now() + 4 * started.elapsed() + Duration::from_secs(5);
+    let start_s = start.duration_since(UNIX_EPOCH).unwrap().as_secs();
+    let (first, second) = tokio::join!(play(1, start_s), play(2, start_s));
+    for (share, run) in [(1, first), (2, second)] {
+        run.succeeded();
+        let report = std::fs::read(home.join(format!("{share}.json"))).unwrap();
+        let report: Value = serde_json::from_slice(&report).unwrap();
+        assert!(report["legsSettled"].as_u64().unwrap() > 0);
+    }
 }
 
 #[tokio::test]
