@@ -1,6 +1,6 @@
 //! The kinds of fault, and their form in JSON.
 
-use std::{collections::BTreeSet, path::Path};
+use std::{collections::BTreeSet, num::NonZeroU64, path::Path};
 
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,8 @@ pub enum Fault {
         #[serde(default)]
         except: BTreeSet<String>,
     },
+    /// All the node's connections together carry only this much, each way.
+    CappedLink { kbit_s: NonZeroU64 },
     /// This share of these calls takes effect and is never answered. Each is a JSON-RPC method, or
     /// the path of a call between nodes.
     DropReplies { calls: BTreeSet<String>, share: f64 },

@@ -7,9 +7,10 @@ use std::{
     time::Duration,
 };
 
-use tokio::sync::watch;
+use parking_lot::Mutex;
+use tokio::{sync::watch, time::Instant};
 
-use crate::{Fault, Remote};
+use crate::{Fault, Remote, link::Direction};
 
 /// One node's faults. Clones share them.
 #[derive(Clone, Default)]
@@ -19,6 +20,8 @@ struct InForce {
     fault: Fault,
     /// How many syncs it has covered.
     syncs: AtomicU64,
+    /// For each [`Direction`], when a capped link will have carried all that it has been given.
+    free_at: Mutex<[Instant; 2]>,
 }
 
 /// A fault, which ends when this is dropped.
@@ -38,7 +41,8 @@ impl Injector {
     pub fn inject(&self, fault: Fault) -> Injected {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let id = NEXT_ID.fetch_add(1, Relaxed);
-        self.0.send_modify(|faults| drop(faults.insert(id, InForce { fault, syncs: 0.into() })));
+        let in_force = InForce { fault, syncs: 0.into(), free_at: [Instant::now(); 2].into() };
+        self.0.send_modify(|faults| drop(faults.insert(id, in_force)));
         Injected { injector: self.clone(), id }
     }
 
@@ -76,6 +80,18 @@ impl Injector {
         Duration::from_millis(self.0.borrow().values().map(delay_ms).fold(0, u64::saturating_add))
     }
 
+    /// Queues `bytes` behind those of every connection, and says when they have passed each cap.
+    pub(crate) fn pass_caps(&self, direction: Direction, bytes: usize) -> Option<Instant> {
+        let pass = |in_force: &InForce| {
+            let Fault::CappedLink { kbit_s } = in_force.fault else { return None };
+            let free_at = &mut in_force.free_at.lock()[direction as usize];
+            let takes = Duration::from_micros(bytes as u64 * 8_000 / kbit_s);
+            *free_at = Instant::now().max(*free_at) + takes;
+            Some(*free_at)
+        };
+        self.0.borrow().values().filter_map(pass).max()
+    }
+
     pub(crate) fn clock_offset_ms(&self) -> i64 {
         let offset_ms = |in_force: &InForce| match in_force.fault {
             Fault::Clock { offset_ms } => offset_ms,
@@ -87,7 +103,7 @@ impl Injector {
     /// Blocks for as long as a sync of `path` is held up, and returns whether it may then succeed.
     pub(crate) fn admits_sync(&self, path: &Path) -> bool {
         const RECHECK: Duration = Duration::from_millis(5);
-        let hits = |(_, InForce { fault, syncs }): &(&u64, &InForce)| {
+        let hits = |(_, InForce { fault, syncs, .. }): &(&u64, &InForce)| {
             fault
                 .syncs()
                 .is_some_and(|of| of.covers(path) && syncs.fetch_add(1, Relaxed) >= of.after)

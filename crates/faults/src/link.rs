@@ -45,11 +45,11 @@ where
         let (from_node, to_node) = tokio::io::split(ours);
         let link = Link { injector, remote };
         let incoming = async {
-            link.carry(from_socket, to_node).await.ok();
+            link.carry(Direction::In, from_socket, to_node).await.ok();
             std::future::pending().await
         };
         // The socket closes once all that the node wrote before it let go has been sent.
-        tokio::select! { () = incoming => {}, _ = link.carry(from_node, to_socket) => {} }
+        tokio::select! { () = incoming => {}, _ = link.carry(Direction::Out, from_node, to_socket) => {} }
     });
     Either::Right(theirs)
 }
@@ -61,6 +61,12 @@ async fn pause_until(due: Instant) {
     }
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum Direction {
+    In,
+    Out,
+}
+
 struct Link {
     injector: Injector,
     remote: Remote,
@@ -70,6 +76,7 @@ impl Link {
     /// Carries one direction, and then its end, which takes as long as any byte.
     async fn carry(
         &self,
+        direction: Direction,
         mut from: impl AsyncRead + Unpin,
         mut to: impl AsyncWrite + Unpin,
     ) -> io::Result<()> {
@@ -90,6 +97,9 @@ impl Link {
         let write = async {
             while let Some((due, piece, _share)) = pieces.recv().await {
                 pause_until(due).await;
+                if let Some(passed) = self.injector.pass_caps(direction, piece.len()) {
+                    pause_until(passed).await;
+                }
                 timeout(CUT_LIMIT, self.injector.until_reachable(&self.remote)).await?;
                 if piece.is_empty() {
                     break;
@@ -141,6 +151,18 @@ mod tests {
         assert_eq!(round_trips_ms(&mut spared, 1).await, 0);
         drop(slow);
         assert_eq!(round_trips_ms(&mut client, 1).await, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn connections_share_a_capped_link() {
+        let injector = Injector::default();
+        let [mut first, mut second] = [(); 2].map(|()| echo(&injector, Remote::Client));
+        let capped = injector.inject(Fault::CappedLink { kbit_s: 8.try_into().unwrap() });
+        assert_eq!(round_trips_ms(&mut first, 1).await, 2);
+        let both = tokio::join!(round_trips_ms(&mut first, 100), round_trips_ms(&mut second, 100));
+        assert!((200..=400).contains(&both.0.max(both.1)), "{both:?}");
+        drop(capped);
+        assert_eq!(round_trips_ms(&mut first, 100).await, 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,5 +1,8 @@
 //! Gathers calls into batches, and repeats each call elsewhere until it has a definite answer.
 //!
+//! A send does not wait out a slow node: after [`HEDGE_AFTER`] it also goes to a second one, if later
+//! calls are being answered promptly. While every node is slow, a copy would only add to the load.
+//!
 //! A call is only a number here. Its owner writes the JSON each time that it is sent, so a waiting
 //! call costs eight bytes.
 
@@ -11,10 +14,13 @@ use std::{
 };
 
 use serde::de::DeserializeOwned;
+use tokio::{sync::watch, time::sleep};
 
 use super::endpoints::{EndpointHealth, Endpoints, Reply, RpcError};
 use crate::history::{Clock, Time};
 
+/// An answer within this time is prompt.
+const HEDGE_AFTER: Duration = Duration::from_millis(250);
 /// A call with no definite answer for this long is sent again.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// The first copy's answer still counts for this long.
@@ -30,6 +36,8 @@ pub struct CallPolicy {
     pub max_requests: usize,
     /// Whether a call with no definite answer is repeated.
     pub persistent: bool,
+    /// Whether it is repeated early while later calls are answered promptly.
+    pub hedges: bool,
     pub is_definite: fn(&RpcError) -> bool,
 }
 
@@ -62,6 +70,8 @@ pub struct Outbox<T> {
     waiting: VecDeque<Waiting>,
     requests: usize,
     turn: usize,
+    /// When the newest request that was answered promptly was made, if calls are hedged.
+    prompt: watch::Sender<Time>,
     reporter: mpsc::Sender<Report<T>>,
     reports: mpsc::Receiver<Report<T>>,
 }
@@ -69,8 +79,8 @@ pub struct Outbox<T> {
 impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
     pub fn new(endpoints: Arc<Endpoints>, policy: CallPolicy, clock: Clock) -> Self {
         let (reporter, reports) = mpsc::channel();
-        let waiting = VecDeque::new();
-        Self { endpoints, policy, clock, waiting, requests: 0, turn: 0, reporter, reports }
+        let (waiting, prompt) = (VecDeque::new(), watch::Sender::new(Time::MIN));
+        Self { endpoints, policy, clock, waiting, requests: 0, turn: 0, prompt, reporter, reports }
     }
 
     /// Queues a call, for a node other than `avoid` if there is one.
@@ -156,6 +166,7 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
         self.requests += 1;
         let (endpoints, token) = (self.endpoints.clone(), self.policy.token.clone());
         let (reporter, clock, asked) = (self.reporter.clone(), self.clock, self.clock.now());
+        let mut prompt = self.prompt.subscribe();
         // A report fails to send only when the run is over.
         tokio::spawn(async move {
             let mut body = write(&calls);
@@ -163,7 +174,15 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
             let batch = (body.into(), calls.len());
             let mut post =
                 std::pin::pin!(endpoints.post(node, token.as_deref(), batch, GIVE_UP_AFTER));
-            let timely = tokio::time::timeout(RESEND_AFTER, &mut post).await;
+            let overtaken = async {
+                sleep(HEDGE_AFTER).await;
+                prompt.wait_for(|newest| *newest > asked).await.ok();
+            };
+            let timely = tokio::select! {
+                biased;
+                replies = &mut post => Ok(replies),
+                _ = tokio::time::timeout(RESEND_AFTER, overtaken) => Err(()),
+            };
             let overdue = timely.is_err();
             let replies = match timely {
                 Ok(Ok(replies)) => replies,
@@ -178,7 +197,7 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
                         })
                         .ok();
                 }
-                Err(_) => {
+                Err(()) => {
                     reporter
                         .send(Report::Failed {
                             node,
@@ -221,6 +240,9 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
                             }
                         }
                     }
+                    if self.policy.hedges && health == EndpointHealth::Works {
+                        health = self.compare(asked, at);
+                    }
                     // A node that is cut off may answer some queries, but it can take no send.
                     if self.policy.persistent {
                         self.endpoints.judge(node, health);
@@ -228,6 +250,16 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
                 }
             }
         }
+    }
+
+    /// Notes a definite answer. Its node is slow if it came late, and after that of a later request.
+    fn compare(&self, asked: Time, at: Time) -> EndpointHealth {
+        if at - asked < HEDGE_AFTER {
+            self.prompt.send_modify(|newest| *newest = asked.max(*newest));
+        } else if *self.prompt.borrow() > asked + HEDGE_AFTER / 2 {
+            return EndpointHealth::Slow;
+        }
+        EndpointHealth::Works
     }
 
     fn repeat(&mut self, call: u32, node: usize, doubt: bool, hear: &mut impl FnMut(Heard<T>)) {

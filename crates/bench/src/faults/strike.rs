@@ -66,7 +66,7 @@ impl Strike {
     pub async fn play(self) -> Result<(), FaultError> {
         let disks = self.each(|target| self.next_disk(target)).await?;
         sleep_until(self.start + self.fault.at).await;
-        let Fault { delay, leap_ms, drop_share, files, .. } = &self.fault;
+        let Fault { delay, kbit_s, leap_ms, drop_share, files, .. } = &self.fault;
         let (delay_ms, only) = (delay.as_millis() as u64, Syncs::of(files));
         let picked = self.targets.iter().map(|target| target.node.name.clone()).collect();
         match self.fault.action {
@@ -85,6 +85,7 @@ impl Strike {
             Action::SlowCpu => self.throttle().await,
             Action::CutOff => self.inject(Injected::Cut { peers: &self.everyone - &picked }).await,
             Action::SlowLink => self.inject(Injected::SlowLink { delay_ms, except: picked }).await,
+            Action::CappedLink => self.inject(Injected::CappedLink { kbit_s: *kbit_s }).await,
             Action::SlowDisk => self.inject(Injected::SlowSync { delay_ms, only }).await,
             Action::StuckSync => self.inject(Injected::StuckSync { only }).await,
             Action::ClockLeap => self.inject(Injected::Clock { offset_ms: *leap_ms }).await,

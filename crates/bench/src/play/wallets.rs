@@ -107,10 +107,12 @@ impl Wallets {
             token: None,
             max_requests,
             persistent,
+            hedges: false,
             is_definite,
         };
         let refuses: fn(&RpcError) -> bool =
             |e| e.is_verdict() || e.code == RpcError::BUSY || e.is_already_known();
+        let sending = CallPolicy { hedges: true, ..policy(256, true, refuses) };
         Self {
             counts: Counts::default(),
             polling: Polling::new(rng, clock.now()),
@@ -122,7 +124,7 @@ impl Wallets {
             tracked: Vec::with_capacity(history.txs.capacity()),
             by_hash: touched_table(history.txs.capacity()),
             timers: Timers::default(),
-            sends: Outbox::new(rpc.clone(), policy(256, true, refuses), clock),
+            sends: Outbox::new(rpc.clone(), sending, clock),
             resends: Outbox::new(rpc.clone(), policy(32, true, refuses), clock),
             polls: Outbox::new(rpc.clone(), policy(32, false, |_| false), clock),
             inquiries: Outbox::new(rpc.clone(), policy(8, true, |_| false), clock),

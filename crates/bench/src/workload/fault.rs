@@ -1,6 +1,6 @@
 //! The `[[fault]]` tables.
 
-use std::time::Duration;
+use std::{num::NonZeroU64, time::Duration};
 
 use kestrel_protocol::Role;
 use toml::Value;
@@ -9,12 +9,15 @@ use super::section::{ANY_TIME, Integer, Kind, Name, Number, Parsed, SHARE, Secti
 
 const ROLES: Name<Role> =
     Name(&[Role::Ledger, Role::Log, Role::Builder, Role::Prover, Role::Verifier, Role::Rpc]);
+/// In place of a role: the same fault once for each, as on a machine that runs them all.
+const EVERY_ROLE: &str = "every";
 
 /// The keys that only some actions take.
-const OWN_KEYS: [(&str, &[Action]); 7] = [
+const OWN_KEYS: [(&str, &[Action]); 8] = [
     ("disk_age_s", &[Action::RestartOld]),
     ("drop_share", &[Action::DropReplies]),
     ("delay_ms", &[Action::SlowLink]),
+    ("mbit_s", &[Action::CappedLink]),
     ("sync_ms", &[Action::SlowDisk]),
     ("cpu_share", &[Action::SlowCpu]),
     ("leap_s", &[Action::ClockLeap]),
@@ -37,6 +40,7 @@ pub enum Action {
     DropReplies,
     Compete,
     SlowLink,
+    CappedLink,
     SlowDisk,
     SlowCpu,
     FailSync,
@@ -71,6 +75,8 @@ pub struct Fault {
     pub drop_share: f64,
     /// For [`Action::SlowLink`] and [`Action::SlowDisk`].
     pub delay: Duration,
+    /// For [`Action::CappedLink`].
+    pub kbit_s: NonZeroU64,
     /// For [`Action::SlowCpu`].
     pub cpu_share: f64,
     /// For [`Action::ClockLeap`].
@@ -90,6 +96,23 @@ impl Kind for Text {
 
     fn expected(&self) -> String {
         "text".into()
+    }
+}
+
+struct Roles;
+
+impl Kind for Roles {
+    type Value = Vec<Role>;
+
+    fn read(&self, value: &Value) -> Option<Vec<Role>> {
+        match value.as_str() {
+            Some(EVERY_ROLE) => Some(ROLES.0.to_vec()),
+            _ => ROLES.read(value).map(|role| vec![role]),
+        }
+    }
+
+    fn expected(&self) -> String {
+        format!("{}, or \"{EVERY_ROLE}\"", ROLES.expected())
     }
 }
 
@@ -125,13 +148,15 @@ impl Fault {
             picked_before: if action == Action::RestartOld { disk_age } else { Duration::ZERO },
             drop_share: 1.0,
             delay: Duration::from_millis(200),
+            kbit_s: NonZeroU64::new(1_000).expect("it is not zero"),
             cpu_share: 0.1,
             leap_ms: 8 * 3_600_000,
             files: String::new(),
         }
     }
 
-    pub(super) fn read(mut keys: Section) -> Parsed<Self> {
+    /// Gives one fault for each role that the table names.
+    pub(super) fn read(mut keys: Section) -> Parsed<Vec<Self>> {
         let action = keys.get("action", Name::ANY, Action::Kill)?;
         for (key, only) in OWN_KEYS {
             if keys.has(key) && !only.contains(&action) {
@@ -139,7 +164,10 @@ impl Fault {
                 return Err(keys.error(key, format!("applies only to {}", only.join(", "))));
             }
         }
-        let usual = Self::new(action, keys.get("role", ROLES, Role::Builder)?);
+        let usual = Self::new(action, Role::Builder);
+        let roles = keys.get("role", Roles, vec![usual.role])?;
+        let mbit_s =
+            keys.get("mbit_s", Number(0.001..=100_000.0), usual.kbit_s.get() as f64 / 1e3)?;
         let lasts = keys.get("for_s", ANY_TIME, usual.lasts.unwrap_or_default())?;
         let delay_key = if action == Action::SlowDisk { "sync_ms" } else { "delay_ms" };
         let delay_ms = keys.get(delay_key, DELAY_MS, usual.delay.as_millis() as f64)?;
@@ -150,14 +178,16 @@ impl Fault {
             picked_before: keys.get("disk_age_s", ANY_TIME, usual.picked_before)?,
             drop_share: keys.get("drop_share", SHARE, usual.drop_share)?,
             delay: Duration::from_millis(delay_ms.round() as u64),
+            kbit_s: NonZeroU64::new((mbit_s * 1e3).round() as u64).unwrap_or(NonZeroU64::MIN),
             cpu_share: keys.get("cpu_share", Number(0.01..=1.0), usual.cpu_share)?,
             leap_ms: (keys.get("leap_s", LEAP_S, usual.leap_ms as f64 / 1e3)? * 1e3) as i64,
             files: keys.get("files", Text, String::new())?,
             ..usual
         };
-        match fault.contradiction() {
+        let faults: Vec<_> = roles.into_iter().map(|role| Self { role, ..fault.clone() }).collect();
+        match faults.iter().find_map(Self::contradiction) {
             Some((key, problem)) => Err(keys.error(key, problem)),
-            None => keys.finish(fault),
+            None => keys.finish(faults),
         }
     }
 

@@ -171,7 +171,12 @@ impl Workload {
             drain: keys.get("drain_s", ANY_TIME, Duration::from_secs(60))?,
             system: System::read(keys.table("system")?)?,
             phases: phases.collect::<Parsed<_>>()?,
-            faults: keys.tables("fault")?.into_iter().map(Fault::read).collect::<Parsed<_>>()?,
+            faults: keys
+                .tables("fault")?
+                .into_iter()
+                .map(Fault::read)
+                .collect::<Parsed<Vec<_>>>()?
+                .concat(),
             floods: keys.get("floods", List(Name::ANY), Vec::new())?,
             heavy_flood: HeavyFlood::read(keys.table("heavy_flood")?)?,
             population,

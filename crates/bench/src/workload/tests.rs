@@ -41,6 +41,14 @@ fn a_phase_overrides_the_load_for_itself_only() {
 }
 
 #[test]
+fn a_fault_on_every_role_is_one_fault_for_each() {
+    let faults = parse("[[fault]]\nrole = 'every'\npick = 'leader'").unwrap().faults;
+    let roles = [Role::Ledger, Role::Log, Role::Builder, Role::Prover, Role::Verifier, Role::Rpc];
+    let expected = roles.map(|role| Fault { pick: Pick::Leader, ..Fault::new(Action::Kill, role) });
+    assert_eq!(faults, expected);
+}
+
+#[test]
 fn faults_have_defaults_and_may_last_for_ever() {
     let faults = parse("[[fault]]\n[[fault]]\nrole = 'log'\npick = 2\nfor_s = 0").unwrap().faults;
     let summary = |fault: &Fault| (fault.action, fault.role, fault.pick, fault.lasts);
@@ -73,6 +81,8 @@ fn each_mistake_names_its_key() {
         ("[load]\nbad_leg_mix = {}", "load.bad_leg_mix"),
         ("[[phase]]\n[[phase]]\nramp = 1", "phase[2].ramp"),
         ("[[fault]]\nrole = 'operator'", "fault[1].role"),
+        ("[[fault]]\nrole = 'every'\naction = 'compete'", "fault[1].role"),
+        ("[[fault]]\naction = 'capped_link'\nmbit_s = 0", "fault[1].mbit_s"),
         ("[[fault]]\npick = 0", "fault[1].pick"),
         ("[[fault]]\naction = 'restart_old'\nat_s = 19", "fault[1].disk_age_s"),
         ("[[fault]]\naction = 'drop_replies'", "fault[1].role"),
