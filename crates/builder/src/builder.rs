@@ -6,6 +6,7 @@ mod commit;
 mod ends;
 mod holds;
 mod io;
+mod lead;
 mod predictor;
 mod provers;
 mod retry;
@@ -79,7 +80,7 @@ impl Builder {
     ///
     /// `now_ms` is any clock that does not go back; no promise depends on it.
     pub fn step(&mut self, now_ms: u64) -> Result<(Vec<Request>, Vec<Event>), Diverged> {
-        self.turn.update(now_ms, &self.chain, &self.holds, &self.provers);
+        self.turn.update(now_ms, &self.chain, &self.holds, &self.provers, &mut self.requests);
         let extends_list = self.is_turn_to_extend_list(now_ms);
 
         // Execute the log as far as the hold list answers, and in its turn on predictions. The
@@ -124,6 +125,9 @@ impl Builder {
                         self.requests.push(Request::Cancel { prover, call: Cancel { block } });
                     }
                 }
+            }
+            Reply::Pinged { builder, is_answered } => {
+                self.turn.on_ping(now_ms, &builder, is_answered)
             }
             Reply::Cancelled | Reply::ProvingLate => {}
             Reply::Job { prover, answer } => self.provers.on_job(now_ms, &prover, answer),
@@ -272,6 +276,11 @@ impl Builder {
             let header = &sealed.block.header;
             if self.provers.is_proving(header.hash()) {
                 self.provers.watch(now_ms, header, self.turn.is_lead(), &mut self.requests);
+                if self.provers.is_in_doubt(now_ms, header.hash())
+                    && self.turn.is_due(Task::Prove(header.hash()))
+                {
+                    self.provers.add_one(now_ms, header, &mut self.requests);
+                }
             } else if self.turn.is_due(Task::Prove(header.hash())) {
                 let copies = if header.hash() == self.chain.tip().hash() { copies } else { 1 };
                 self.provers.order(now_ms, header, copies, &mut self.requests);

@@ -39,10 +39,6 @@ impl Sources {
         relays.truncate(CHOICES);
         Self { relays, replicas }
     }
-
-    pub fn all(&self) -> impl Iterator<Item = &String> {
-        self.relays.iter().chain(&self.replicas)
-    }
 }
 
 #[derive(Default)]
@@ -130,9 +126,9 @@ mod tests {
     fn load(topology: &Topology, dead: &str) -> HashMap<String, usize> {
         let mut load = HashMap::new();
         for node in topology.nodes.iter().filter(|node| node.role != Role::Log) {
-            let sources = Sources::new(topology, &node.name, Role::Log);
-            *load.entry(sources.all().find(|name| *name != dead).unwrap().clone()).or_default() +=
-                1;
+            let Sources { relays, replicas } = Sources::new(topology, &node.name, Role::Log);
+            let source = relays.into_iter().chain(replicas).find(|name| name != dead);
+            *load.entry(source.unwrap()).or_default() += 1;
         }
         load
     }

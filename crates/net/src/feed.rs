@@ -1,41 +1,43 @@
 //! Following the log or the ledger from whichever replica or relay is healthy.
+//!
+//! A follower reads one stream. When that falls silent it stays open while other sources are tried
+//! beside it, so trying them too soon costs no time. A stream that falls ever further behind is left.
 
 mod followed;
 mod lag;
+mod patience;
+mod search;
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, future::Either};
-use kestrel_protocol::Call;
+use kestrel_protocol::Role;
 use tokio::{
     sync::mpsc,
     task::JoinSet,
-    time::{Instant, sleep, timeout},
+    time::{Instant, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::followed::{BadBatch, Followed, LedgerKey, VerifiedBatch, VerifiedUpdate};
-use self::lag::Lag;
-use crate::{CallError, Net, Replies, codec, fanout::Sources};
+use self::{
+    followed::Timed,
+    lag::Lag,
+    patience::Patience,
+    search::{Reply, Search, Source, Stream},
+};
+use crate::{CallError, Net, fanout::Sources};
 
 /// A source sends something at least this often, if only an empty batch.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A source that is silent this long is left. After a round in which every source was, the limit
-/// doubles, so that a slow link or a busy machine still makes progress. So it does when two sources in
-/// a row fall silent within [`STEADY`], since moving on again would only add to an overload.
-const SILENCE: Duration = Duration::from_millis(500);
-const LONGEST_SILENCE: Duration = Duration::from_secs(4);
-/// After this long on one source, the limit is as it began.
-const STEADY: Duration = Duration::from_secs(5);
-/// How long a follower stays on a replica before it looks for one that comes earlier in its list.
-/// The lists spread followers evenly, so they do not all end on the last replica left standing.
-const REPLICA_STAY: Duration = Duration::from_secs(10);
-const ROUND_PAUSE: Duration = Duration::from_millis(50);
-/// How long a follower stays on a source that it took as a last resort.
-const LAST_RESORT_STAY: Duration = Duration::from_secs(5);
 /// How often a follower looks for a source that it would rather read from.
 const REVIEW: Duration = Duration::from_secs(4);
+/// How soon such a source must show that it serves.
+const REVIEW_LIMIT: Duration = Duration::from_secs(1);
+/// How long the source that last failed comes last, or one that last fell behind. After that the
+/// follower returns to it. Lists spread followers evenly, so they do not all end on one replica.
+const AFTER_FAILING: Duration = Duration::from_secs(10);
+const AFTER_LAGGING: Duration = Duration::from_secs(60);
 /// Batches read ahead of the consumer. When they are full the source waits.
 const READ_AHEAD: usize = 8;
 
@@ -50,7 +52,10 @@ pub struct Feed<C: Followed> {
 impl<C: Followed> Feed<C> {
     pub(crate) fn spawn(net: Net, request: C, key: C::Key) -> Self {
         let (sender, batches) = mpsc::channel(READ_AHEAD);
-        let reader = Reader { net, request, key, sender, silence: SILENCE, lag: Lag::default() };
+        let is_verifier =
+            net.topology().node(net.name()).is_some_and(|me| me.role == Role::Verifier);
+        let (patience, lag, avoided) = (Patience::new(is_verifier), Lag::default(), Vec::new());
+        let reader = Reader { net, request, key, sender, patience, lag, avoided };
         Self {
             batches,
             has_resumed: false,
@@ -90,173 +95,171 @@ struct Reader<C: Followed> {
     key: C::Key,
     /// Each batch goes with whether it is the first of its stream.
     sender: mpsc::Sender<(C::Batch, bool)>,
-    silence: Duration,
+    patience: Patience,
     lag: Lag,
+    /// The sources that come last, each until when. The latest to give trouble is the very last.
+    avoided: Vec<(String, Instant)>,
 }
 
-/// A replica's reply, or a relay's.
-type Reply<C> = Either<<C as Call>::Reply, <<C as Followed>::Relayed as Call>::Reply>;
-
-/// Why a reader left a source that had not failed.
-enum Left {
-    /// A last resort's stay is over, or the topology no longer lists the source for this node.
-    Done,
+/// Why a reader stopped reading a stream.
+enum Left<C: Followed> {
+    /// The stream has been waited for since then, and may yet go on.
+    Silent(Stream<C>, Instant),
+    Failed(CallError),
+    Lagging,
     /// This source comes earlier in the node's list, and serves.
-    For(String),
+    For(Source),
+    /// The topology no longer lists the source for this node.
+    Unlisted,
 }
 
 impl<C: Followed> Reader<C> {
     async fn run(mut self) {
-        let (mut last_resort, mut was_silent) = (false, false);
+        let mut stream = self.search(None, None).await;
         loop {
-            let sources = self.sources();
-            let mut untried: VecDeque<_> = sources.all().cloned().collect();
-            let (mut served, mut all_silent) = (false, true);
-            while let Some(source) = untried.pop_front() {
-                let (mut batches, started) = (0, Instant::now());
-                let is_replica = sources.replicas.contains(&source);
-                let insist = is_replica && (last_resort || sources.replicas.len() == 1);
-                let ended = self.read(&source, is_replica, insist, &mut batches).await;
-                all_silent &= !is_replica || ended.as_ref().is_err_and(CallError::may_have_applied);
-                if batches > 0 {
-                    (served, last_resort) = (true, false);
-                    let is_silent = ended.as_ref().is_err_and(CallError::may_have_applied);
-                    if std::mem::replace(&mut was_silent, is_silent)
-                        && is_silent
-                        && started.elapsed() < STEADY
-                    {
-                        self.silence = LONGEST_SILENCE.min(self.silence * 2);
-                    }
+            let (name, mut silent, mut better) = (stream.source.name.clone(), None, None);
+            match self.read(stream).await {
+                Left::Silent(stream, since) => {
+                    self.patience.ran_out();
+                    silent = Some((stream, since));
                 }
-                match ended {
-                    Ok(Left::For(better)) => untried = [better].into(),
-                    Err(error) if batches > 0 => {
-                        tracing::info!(feed = C::PATH, source, %error, "changing source");
-                        metrics::counter!("kestrel_feed_changes_total", "feed" => C::PATH)
-                            .increment(1);
-                    }
-                    Ok(Left::Done) | Err(_) => {}
+                Left::Failed(error) => self.leave(&name, AFTER_FAILING, error),
+                Left::Lagging => {
+                    self.patience.ran_out();
+                    self.leave(&name, AFTER_LAGGING, "the source has fallen behind");
                 }
+                Left::For(source) => better = Some(source),
+                Left::Unlisted => {}
             }
-            if !served {
-                if all_silent {
-                    self.silence = LONGEST_SILENCE.min(self.silence * 2);
-                }
-                if last_resort {
-                    sleep(ROUND_PAUSE).await;
-                }
-                last_resort = !last_resort;
-            }
+            stream = self.search(silent, better).await;
         }
     }
 
-    fn sources(&self) -> Sources {
-        let mut sources = Sources::new(&self.net.topology(), self.net.name(), C::SOURCE);
-        sources.relays.retain(|relay| !self.net.shuns(relay) && !self.lag.passes_over(relay));
-        sources.replicas.sort_by_key(|replica| self.net.shuns(replica));
+    fn leave(&mut self, source: &str, avoid_for: Duration, why: impl std::fmt::Display) {
+        tracing::info!(feed = C::PATH, source, error = %why, "changing source");
+        metrics::counter!("kestrel_feed_changes_total", "feed" => C::PATH).increment(1);
+        let now = Instant::now();
+        self.avoided.retain(|(name, until)| name != source && *until > now);
+        self.avoided.push((source.to_owned(), now + avoid_for));
+    }
+
+    fn sources(&self) -> Vec<Source> {
+        let mut sources =
+            Source::list(Sources::new(&self.net.topology(), self.net.name(), C::SOURCE));
+        sources.retain(|source| !source.is_relay || !self.net.shuns(&source.name));
+        sources.sort_by_cached_key(|Source { name, .. }| {
+            let is_avoided =
+                |(other, until): &(String, _)| other == name && *until > Instant::now();
+            (self.net.shuns(name), self.avoided.iter().position(is_avoided))
+        });
         sources
     }
 
-    async fn open(
-        &self,
-        source: &str,
-        is_replica: bool,
-        last_resort: bool,
-    ) -> Result<Replies<Reply<C>>, CallError> {
-        let (peer, deadline) = (self.net.peer(source), Instant::now() + self.silence);
-        if is_replica {
-            let replies = peer.open::<C>(codec::encode(&self.request)?, last_resort, deadline);
-            return Ok(replies.await?.map_ok(Either::Left).boxed());
+    /// Waits for as long as no source gives a good batch, and passes that one on.
+    async fn search(
+        &mut self,
+        silent: Option<(Stream<C>, Instant)>,
+        first: Option<Source>,
+    ) -> Stream<C> {
+        self.net.link.contact.lock().fell_silent(C::SOURCE);
+        let mut search =
+            Search::new(self.net.clone(), self.request.clone(), self.patience.stagger());
+        let before = silent.as_ref().map(|(stream, since)| (stream.source.name.clone(), *since));
+        silent.into_iter().for_each(|(stream, _)| search.include(stream));
+        let (stream, (batch, time_ms)) = loop {
+            let sources = || first.iter().cloned().chain(self.sources()).collect();
+            let (stream, reply) = search.next(sources).await;
+            if let Ok(timed) = self.check(&stream.source, reply) {
+                break (stream, timed);
+            }
+        };
+        drop(search);
+        match before {
+            Some((name, since)) if name == stream.source.name => {
+                self.lag.note(since.elapsed(), time_ms, self.patience.lag(stream.source.is_relay));
+            }
+            _ => {
+                before.inspect(|(name, _)| self.leave(name, AFTER_FAILING, "the source is silent"));
+                self.lag.start_on_new_source();
+            }
         }
-        let request = codec::encode(&C::Relayed::from(self.request.clone()))?;
-        Ok(peer.open::<C::Relayed>(request, false, deadline).await?.map_ok(Either::Right).boxed())
+        self.pass_on(batch, true).await;
+        stream
     }
 
-    fn check(
-        &mut self,
-        source: &str,
-        reply: Reply<C>,
-        waited: Duration,
-    ) -> Result<C::Batch, CallError> {
-        let Self { net, request, key, lag, .. } = self;
+    fn check(&mut self, source: &Source, reply: Reply<C>) -> Result<Timed<C::Batch>, CallError> {
+        let Self { net, request, key, .. } = self;
         let checked = match reply {
-            Either::Left(reply) => request.accept(reply, net, key),
-            Either::Right(reply) => {
-                request.accept_relayed(reply, net, key).map(|(batch, sent_ms)| {
-                    lag.note(source, waited, sent_ms);
-                    batch
-                })
-            }
+            Reply::<C>::Left(reply) => request.accept(reply, net, key),
+            Reply::<C>::Right(reply) => request.accept_relayed(reply, net, key),
         };
         checked.map_err(|bad| {
             if bad.is_dishonest() {
-                net.accuse(source, &bad);
+                net.accuse(&source.name, &bad);
             }
             CallError::Invalid(bad.to_string())
         })
     }
 
-    /// Reads from one source until it fails or there is a reason to leave.
-    async fn read(
-        &mut self,
-        source: &str,
-        is_replica: bool,
-        last_resort: bool,
-        batches: &mut u64,
-    ) -> Result<Left, CallError> {
-        let start = Instant::now();
-        let mut replies = self.open(source, is_replica, last_resort).await?;
-        self.lag.start_on_new_source();
-        let mut review_at = start + REVIEW.mul_f64(rand::random_range(0.5..1.0));
-        let mut probes = JoinSet::new();
-        while !last_resort || start.elapsed() < LAST_RESORT_STAY {
-            let asked = Instant::now();
-            let reply = timeout(self.silence, replies.next())
-                .await
-                .map_err(|_| CallError::InDoubt("the source is silent".into()))?
-                .ok_or_else(|| CallError::Unavailable("the source ended the stream".into()))??;
-            let batch = self.check(source, reply, asked.elapsed())?;
-            if asked.elapsed() < SILENCE / 2 && start.elapsed() >= STEADY {
-                self.silence = SILENCE;
-            }
-            *batches += 1;
-            // The feed aborts this task when it drops the receiver.
-            let _ = self.sender.send((batch, *batches == 1)).await;
+    async fn pass_on(&mut self, batch: C::Batch, is_first: bool) {
+        self.net.link.contact.lock().heard(C::SOURCE);
+        // The feed aborts this task when it drops the receiver.
+        let _ = self.sender.send((batch, is_first)).await;
+    }
 
+    /// Reads one stream until there is a reason to look for another.
+    async fn read(&mut self, mut stream: Stream<C>) -> Left<C> {
+        let source = stream.source.clone();
+        let mut review_at = Instant::now() + REVIEW.mul_f64(rand::random_range(0.5..1.0));
+        let mut reviews = JoinSet::new();
+        loop {
+            let (asked, silence) = (Instant::now(), self.patience.silence(source.is_relay));
+            let Ok(reply) = timeout(silence, stream.next()).await else {
+                return Left::Silent(stream, asked);
+            };
+            let waited = asked.elapsed();
+            let (batch, time_ms) = match reply.and_then(|reply| self.check(&source, reply)) {
+                Ok(timed) => timed,
+                Err(error) => return Left::Failed(error),
+            };
+            self.pass_on(batch, false).await;
+
+            self.lag.note(waited, time_ms, self.patience.lag(source.is_relay));
             if self.lag.is_too_long() {
-                return Err(CallError::Unavailable("the relay has fallen behind".into()));
+                return Left::Lagging;
             }
-            let mut found = std::iter::from_fn(|| probes.try_join_next());
-            if let Some(better) = found.find_map(|probe| probe.ok().flatten()) {
-                return Ok(Left::For(better));
+            self.patience.note(waited.max(self.lag.now() / 2));
+            if let Some(Ok(Some(better))) = reviews.try_join_next() {
+                return Left::For(better);
             }
-            if asked >= review_at {
+            if asked >= review_at && reviews.is_empty() {
                 review_at = asked + REVIEW;
-                let sources = self.sources();
-                if !sources.all().any(|listed| listed == source) {
-                    break;
-                }
-                let before = |list: Vec<String>| list.into_iter().take_while(|it| it != source);
-                let relays = before(sources.relays).collect();
-                let request = C::Relayed::from(self.request.clone());
-                probes.spawn(first_serving(self.net.clone(), relays, request));
-                if is_replica && start.elapsed() >= REPLICA_STAY {
-                    let replicas = before(sources.replicas).collect();
-                    probes.spawn(first_serving(self.net.clone(), replicas, self.request.clone()));
-                }
+                let Some(better) = self.better_than(&source) else { return Left::Unlisted };
+                reviews.spawn(first_serving(self.net.clone(), better, self.request.clone()));
             }
         }
-        Ok(Left::Done)
+    }
+
+    /// The sources to move to if they serve. `None` if this one is not listed at all.
+    fn better_than(&self, source: &Source) -> Option<Vec<Source>> {
+        let mut sources = self.sources();
+        let place = sources.iter().position(|listed| listed.name == source.name)?;
+        // Any other is better than a last resort, and so is the same one if it now serves freely.
+        if sources[place] == *source {
+            sources.truncate(place);
+            // Under an overload, moving among the replicas would only add to it.
+            sources.retain(|better| better.is_relay || self.patience.is_calm());
+        }
+        Some(sources)
     }
 }
 
 /// Tries sources beside the stream in use, so that a dead one costs the follower no time.
-async fn first_serving<C: Call>(net: Net, sources: Vec<String>, request: C) -> Option<String> {
+async fn first_serving<C: Followed>(net: Net, sources: Vec<Source>, request: C) -> Option<Source> {
     for source in sources {
-        let first_batch =
-            async { net.peer(&source).stream(&request, SILENCE).await.ok()?.next().await?.ok() };
-        if let Ok(Some(_)) = timeout(SILENCE, first_batch).await {
-            return Some(source);
+        let attempt = source.open(net.clone(), request.clone());
+        if let Ok(Ok((stream, _))) = timeout(REVIEW_LIMIT, attempt).await {
+            return Some(stream.source);
         }
     }
     None

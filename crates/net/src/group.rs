@@ -36,8 +36,18 @@ const LONGEST_FOR_SIZE: Duration = Duration::from_secs(1);
 #[derive(Debug, Default)]
 pub(crate) struct Experience {
     leaders: HashMap<Role, String>,
-    /// By the call's path.
-    hedging: HashMap<&'static str, Hedging>,
+    /// By the group and the call's path.
+    hedging: HashMap<(Role, &'static str), Hedging>,
+}
+
+impl Experience {
+    /// What was usual for a slow leader must not delay the hedges against its successor.
+    fn follow(&mut self, group: Role, leader: String) {
+        if self.leaders.get(&group) != Some(&leader) {
+            self.hedging.retain(|(role, _), _| *role != group);
+            self.leaders.insert(group, leader);
+        }
+    }
 }
 
 /// The log or the ledger, as one callee.
@@ -49,7 +59,7 @@ pub struct Group {
 }
 
 impl Group {
-    /// The replica that last answered.
+    /// The leader, as the replica that last answered has it.
     pub fn leader(&self) -> Option<String> {
         self.experience.lock().leaders.get(&self.role).cloned()
     }
@@ -69,7 +79,8 @@ impl Group {
     ) -> Result<(C::Reply, bool), CallError> {
         let request = codec::encode(request)?;
         let deadline = Instant::now() + limit;
-        let hedging = self.experience.lock().hedging.get(C::PATH).copied().unwrap_or_default();
+        let hedging =
+            self.experience.lock().hedging.get(&(self.role, C::PATH)).copied().unwrap_or_default();
         let mut search = Search::new(self, request.len(), hedging.timeout());
         let (mut attempts, mut launched) = (FuturesUnordered::new(), 0);
         loop {
@@ -91,8 +102,9 @@ impl Group {
                 Some((name, number, sent, result)) = attempts.next() => match result {
                     Ok(reply) => {
                         let mut experience = self.experience.lock();
-                        experience.leaders.insert(self.role, name);
-                        let hedging = experience.hedging.entry(C::PATH).or_default();
+                        let leader = self.net.peer(&name).named_leader().unwrap_or(name);
+                        experience.follow(self.role, leader);
+                        let hedging = experience.hedging.entry((self.role, C::PATH)).or_default();
                         hedging.answered(sent.elapsed(), launched - number);
                         return Ok((reply, search.in_doubt || !attempts.is_empty()));
                     }

@@ -20,6 +20,7 @@ pub mod batcher;
 mod blocking;
 mod clock;
 mod codec;
+mod contact;
 mod error;
 mod fanout;
 mod feed;

@@ -7,6 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryFutureExt};
+use http::HeaderValue;
 use kestrel_faults::Injector;
 use kestrel_protocol::{
     Call, Params, Role,
@@ -21,8 +22,8 @@ use tokio_util::sync::CancellationToken;
 use tonic::metadata::AsciiMetadataValue;
 
 use crate::{
-    CallError, Caller, Encoded, Feed, Group, Peer, SetupError, Topology, server::Routes,
-    signatures::Signatures, suspects::Offence, tls::Identity, versions::Refusals,
+    CallError, Caller, Encoded, Feed, Group, Peer, SetupError, Topology, contact::Contact,
+    server::Routes, signatures::Signatures, suspects::Offence, tls::Identity, versions::Refusals,
 };
 
 /// Serves and makes calls under one identity. Clones share connections and handlers.
@@ -44,6 +45,9 @@ pub(crate) struct Link {
     pub signatures: Signatures,
     pub suspects: Mutex<HashMap<String, Offence>>,
     pub refusals: Refusals,
+    pub contact: Mutex<Contact>,
+    /// The leader of this replica's group, which each of its replies names.
+    pub leader: Mutex<Option<HeaderValue>>,
     /// The only generation of the chain that this node's feeds take, once it has chosen one.
     pub generation: OnceLock<u64>,
     pub group: OnceLock<AsciiMetadataValue>,
@@ -82,6 +86,8 @@ impl Net {
             signatures: Signatures::new(identity)?,
             suspects: Mutex::default(),
             refusals: Refusals::default(),
+            contact: Mutex::default(),
+            leader: Mutex::default(),
             generation: OnceLock::new(),
             group: OnceLock::new(),
         });
@@ -119,6 +125,12 @@ impl Net {
     /// takes effect once.
     pub fn set_group(&self, identity: &str) {
         self.link.group.get_or_init(|| identity.parse().expect("an identity is printable ASCII"));
+    }
+
+    /// Names the leader of this replica's group in each reply, so that a caller whose call was
+    /// passed on goes straight there next time.
+    pub fn name_leader(&self, leader: Option<&str>) {
+        *self.link.leader.lock() = leader.and_then(|name| name.parse().ok());
     }
 
     /// The nodes as of now.

@@ -12,7 +12,10 @@ use futures::{
     future::{BoxFuture, Shared},
     stream::BoxStream,
 };
-use http::uri::{PathAndQuery, Uri};
+use http::{
+    HeaderValue,
+    uri::{PathAndQuery, Uri},
+};
 use hyper::{
     body::Incoming,
     client::conn::http2::{self, SendRequest},
@@ -44,6 +47,7 @@ pub(crate) const FRAME_BYTES: u32 = 256 << 10;
 /// Names HTTP/2 in the handshake of a connection that must stay off a group's thread.
 pub(crate) const BULK: &[u8] = b"kestrel-bulk";
 pub(crate) const GROUP: &str = "kestrel-group";
+pub(crate) const LEADER: &str = "kestrel-leader";
 pub(crate) const LAST_RESORT: &str = "kestrel-last-resort";
 
 /// After a failed dial, calls fail at once for this long.
@@ -69,11 +73,19 @@ pub struct Peer {
     link: Arc<Link>,
     dial: Arc<Mutex<Option<Dial>>>,
     is_bulk: bool,
+    /// The leader that its last reply named.
+    leader: Arc<Mutex<Option<HeaderValue>>>,
 }
 
 impl Peer {
     pub(crate) fn new(name: &str, link: Arc<Link>) -> Self {
-        Self { name: name.into(), link, dial: Arc::default(), is_bulk: false }
+        Self {
+            name: name.into(),
+            link,
+            dial: Arc::default(),
+            is_bulk: false,
+            leader: Arc::default(),
+        }
     }
 
     /// The same node over a new connection, which it never serves on its group's thread. A large
@@ -84,6 +96,10 @@ impl Peer {
 
     pub fn name(&self) -> &str {
         &self.name
+    }
+
+    pub(crate) fn named_leader(&self) -> Option<String> {
+        Some(self.leader.lock().as_ref()?.to_str().ok()?.to_owned())
     }
 
     /// Makes one attempt. While the node is down this fails at once, so a loop around it must pause.
@@ -163,6 +179,7 @@ impl Peer {
     }
 
     fn unless_incompatible(&self, response: http::Response<Incoming>) -> http::Response<Body> {
+        *self.leader.lock() = response.headers().get(LEADER).cloned();
         match self.link.refusals.check(&self.link.name, &self.name, response.headers()) {
             Ok(()) => response.map(Body::new),
             Err(refusal) => Status::from(refusal).into_http(),

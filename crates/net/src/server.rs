@@ -20,7 +20,9 @@ use crate::{
     CallError, MAX_MESSAGE_BYTES, Net, Replies,
     codec::{Encoded, Postcard},
     listen,
-    peer::{BULK, CONNECTION_WINDOW_BYTES, FRAME_BYTES, GROUP, LAST_RESORT, STREAM_WINDOW_BYTES},
+    peer::{
+        BULK, CONNECTION_WINDOW_BYTES, FRAME_BYTES, GROUP, LAST_RESORT, LEADER, STREAM_WINDOW_BYTES,
+    },
     threads, tls, versions,
 };
 
@@ -204,12 +206,16 @@ async fn serve_calls(
             group: request.headers().get(GROUP).cloned(),
             ..caller.clone()
         };
+        let link = net.link.clone();
         async move {
             let mut response = match route {
                 Ok(route) => (route.serve)(caller, request).await,
                 Err(error) => Status::from(error).into_http(),
             };
             versions::state_ours(response.headers_mut());
+            if let Some(leader) = link.leader.lock().clone() {
+                response.headers_mut().insert(LEADER, leader);
+            }
             Ok::<_, Infallible>(response)
         }
     });

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicUsize, Ordering::SeqCst},
     },
     time::Duration,
@@ -22,7 +22,7 @@ use kestrel_protocol::{
 };
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const LONG: Duration = Duration::from_secs(60);
 const SHORT: Duration = Duration::from_millis(300);
@@ -284,4 +284,36 @@ async fn a_feed_has_no_gap_or_repeat_as_its_sources_fail() {
     read_until(&|source| source == 3 - first).await;
     rig.logs[3 - first].0.net.close();
     read_until(&|source| source == 0).await;
+}
+
+#[tokio::test]
+async fn a_feed_leaves_a_source_that_never_falls_silent_but_cannot_keep_up() {
+    let rig = Rig::start().await;
+    let (began, slow) = (Instant::now(), Arc::new(OnceLock::new()));
+    for (index, (node, _)) in rig.logs.iter().enumerate() {
+        let slow = slow.clone();
+        node.net.handle_stream(move |_, FollowLog { from }| {
+            // The log grows by a record every millisecond. The first source to be read sends a tenth.
+            let most = if *slow.get_or_init(|| index) == index { 2 } else { u64::MAX };
+            std::future::ready(Ok(stream::unfold(from, move |first| async move {
+                sleep(Duration::from_millis(20)).await;
+                let end = Position(began.elapsed().as_millis() as u64);
+                let next = Position(end.0.min(first.0.saturating_add(most)));
+                let cut = |timestamp_ms| Record { timestamp_ms, entry: Entry::Cut };
+                let records = (first.0..next.0).map(cut).collect();
+                Some((Ok(LogBatch { first, records, end, generation: 0 }), next))
+            })))
+        });
+    }
+    let mut feed = rig.rpc.feed(FollowLog { from: Position(0) });
+    let catches_up = async { while feed.next().await.records.len() <= 2 {} };
+    timeout(LONG, catches_up).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_caller_goes_to_the_leader_that_a_replica_names_when_it_passes_a_call_on() {
+    let rig = Rig::start().await;
+    rig.logs[0].0.net.name_leader(Some("log-2"));
+    assert_eq!(rig.answerer().await, "log-0");
+    assert_eq!(rig.rpc.group(Role::Log).leader().as_deref(), Some("log-2"));
 }

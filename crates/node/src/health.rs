@@ -22,9 +22,11 @@ const STUCK_AFTER: Duration = Duration::from_secs(5);
 #[serde(rename_all = "snake_case")]
 pub enum Slowness {
     Link,
+    Cpu,
     Disk,
     StuckDisk,
     Behind,
+    CutOff,
 }
 
 impl Slowness {
@@ -32,6 +34,8 @@ impl Slowness {
     pub fn describe(self) -> &'static str {
         match self {
             Self::Link => "answers much later than its peers: its link is slow, or it lacks CPU",
+            Self::Cpu => "lacks CPU: its timers fire late",
+            Self::CutOff => "is cut off: it does not hear the log",
             Self::Disk => "syncs much more slowly than its peers",
             Self::StuckDisk => "has a stuck disk: a sync has not returned for seconds",
             Self::Behind => "is behind its peers",
@@ -60,10 +64,18 @@ pub struct Status {
 pub struct Health {
     status: Arc<Mutex<Status>>,
     awaited: Arc<Mutex<Awaited>>,
+    noticed: Arc<Mutex<Noticed>>,
     /// Set once the alarm is stored, or storing it has failed.
     raised: watch::Sender<Option<Alarm>>,
     /// Where an alarm is stored. Without it, one lasts only as long as the process.
     data_dir: Option<Arc<Path>>,
+}
+
+/// What is noticed in the same way whatever the role.
+#[derive(Clone, Copy, Debug, Default)]
+struct Noticed {
+    pulse: Option<Slowness>,
+    is_cut_off: bool,
 }
 
 impl Health {
@@ -71,7 +83,13 @@ impl Health {
         let (name, pid, details) = (name.to_owned(), std::process::id(), Default::default());
         let status = Status { name, role, pid, ready: false, alarm: None, slow: None, details };
         let (status, raised) = (Arc::new(status.into()), watch::Sender::new(None));
-        let health = Self { status, awaited: Arc::default(), raised, data_dir: None };
+        let health = Self {
+            status,
+            awaited: Arc::default(),
+            noticed: Arc::default(),
+            raised,
+            data_dir: None,
+        };
         health.set("version", crate::RELEASE);
         health.set("protocolVersion", kestrel_protocol::VERSION);
         health
@@ -102,6 +120,14 @@ impl Health {
         let is_behind = self.awaited.lock().is_overdue(own, committed, Instant::now());
         self.set_slow(is_behind.then_some(Slowness::Behind));
         is_behind
+    }
+
+    pub(crate) fn set_pulse(&self, pulse: Option<Slowness>) {
+        self.noticed.lock().pulse = pulse;
+    }
+
+    pub(crate) fn set_cut_off(&self, is_cut_off: bool) {
+        self.noticed.lock().is_cut_off = is_cut_off;
     }
 
     pub fn is_disk_stuck(&self) -> bool {
@@ -172,15 +198,19 @@ impl Health {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.status.lock().ready && !self.is_disk_stuck()
+        let is_cut_off = self.noticed.lock().is_cut_off;
+        self.status.lock().ready && !is_cut_off && !self.is_disk_stuck()
     }
 
     pub fn status(&self) -> Status {
+        let ready = self.is_ready();
+        let Noticed { pulse, is_cut_off } = *self.noticed.lock();
         let status = self.status.lock().clone();
-        match self.is_disk_stuck() {
-            true => Status { ready: false, slow: Some(Slowness::StuckDisk), ..status },
-            false => status,
-        }
+        let slow = (self.is_disk_stuck().then_some(Slowness::StuckDisk))
+            .or(status.slow)
+            .or(is_cut_off.then_some(Slowness::CutOff))
+            .or(pulse);
+        Status { ready, slow, ..status }
     }
 }
 

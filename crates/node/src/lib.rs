@@ -31,11 +31,13 @@ mod behind;
 pub mod cluster;
 pub mod config;
 pub mod data_dir;
+pub mod excess;
 mod health;
 mod node;
 mod ops;
 pub mod parent_pipe;
 pub mod ports;
+mod pulse;
 pub mod survey;
 pub mod testing;
 
@@ -43,6 +45,7 @@ pub use alarm::Alarm;
 pub use config::{Participant, Secrets};
 pub use health::{Health, Slowness, Status};
 pub use node::Node;
+pub use pulse::Ping;
 
 /// This release, as `kestrel --version` gives it.
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");

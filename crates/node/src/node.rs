@@ -22,7 +22,7 @@ use crate::{
     Health, Secrets,
     config::{Config, Keys, genesis_digest},
     data_dir::{self, DataIdentity},
-    ops,
+    ops, pulse,
 };
 
 /// On every response of a public port, so that any client can tell that the chain was restored.
@@ -118,6 +118,7 @@ impl Node {
             net.listen(&keys.identity, calls, group_thread.clone().map(|thread| (role, thread)))?;
         }
         net.spawn(ops::report_peers(net.clone(), health.clone()));
+        net.spawn(pulse::run(net.clone(), health.clone()));
         net.spawn(async move {
             let _lock = lock;
             ops.await

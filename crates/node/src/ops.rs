@@ -47,13 +47,15 @@ pub(crate) fn router(health: &Health) -> Router {
     probes(health).route("/status", get(status).with_state(health.clone()))
 }
 
-/// Keeps the status's lists of the nodes that this one has caught lying, or cannot work with.
+/// Keeps the status's lists of the nodes that this one has caught lying, or cannot work with, and
+/// whether it is cut off.
 pub(crate) async fn report_peers(net: Net, health: Health) {
     loop {
         for (key, nodes) in [("falseSources", net.accused()), ("incompatible", net.incompatible())]
         {
             health.set(key, (!nodes.is_empty()).then_some(nodes));
         }
+        health.set_cut_off(net.is_cut_off());
         tokio::time::sleep(REPORT_INTERVAL).await;
     }
 }

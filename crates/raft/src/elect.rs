@@ -180,6 +180,7 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health) -
         if is_due.is_some() {
             let members =
                 replica.0.raft.server_metrics().borrow_watched().membership_config.clone();
+            net.name_leader(replica.status().borrow().leader.as_deref());
             let voters = members.voter_ids().filter_map(|id| members.get_node(&id));
             let others = voters.filter(|member| member.name != net.name());
             probes.extend(others.map(|member| elections.probe(net, member.name.clone())));

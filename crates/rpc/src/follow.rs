@@ -5,6 +5,7 @@ pub mod doubts;
 pub mod driver;
 pub mod progress;
 pub mod publisher;
+pub mod shedding;
 pub mod syncing;
 pub mod tracker;
 pub mod turn;

@@ -28,7 +28,7 @@ use crate::{
         doubts,
         driver::Driver,
         publisher::{Publisher, QUEUED_TURNS},
-        syncing,
+        shedding, syncing,
     },
     history::{self, backfill, writer},
     read::pending,
@@ -60,7 +60,10 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         // If the driver stops first, its own error is the one to report.
         if ready.await.is_ok() {
             node.serve_public(api::router(shared.clone(), &node.net, &node.limits))?;
-            syncing::watch(&shared, &node.health).await;
+            tokio::select! {
+                never = syncing::watch(&shared, &node.health) => never,
+                never = shedding::watch(&shared, &node.net, &node.health) => never,
+            }
         }
         Ok(())
     };

@@ -51,6 +51,8 @@ pub struct Shared {
     pub health: Mutex<PipelineHealth>,
     pub is_syncing: AtomicBool,
     pub is_disk_stuck: AtomicBool,
+    /// Whether this node is strained, and knows of no other that keeps up.
+    pub is_overload_shared: AtomicBool,
 }
 
 impl Shared {
@@ -80,6 +82,7 @@ impl Shared {
             health: Mutex::default(),
             is_syncing: false.into(),
             is_disk_stuck: false.into(),
+            is_overload_shared: false.into(),
             backoff: Backoff::new(Instant::now()),
             params,
             open,
@@ -103,6 +106,16 @@ impl Shared {
 
     /// Why admission should answer `busy` to a send with this much `shed_draw`, if it should.
     pub fn overload(&self, now: Instant, shed_draw: f64) -> Option<&'static str> {
+        let is_shared = self.is_overload_shared.load(Ordering::Relaxed);
+        is_shared.then(|| self.strain(now, shed_draw))?
+    }
+
+    /// Whether this node, taken alone, finds an overload.
+    pub fn is_strained(&self, now: Instant) -> bool {
+        self.strain(now, 0.0).is_some()
+    }
+
+    fn strain(&self, now: Instant, shed_draw: f64) -> Option<&'static str> {
         // Then its lag and its last reading say nothing about the load.
         if self.is_disk_stuck.load(Ordering::Relaxed) {
             return None;

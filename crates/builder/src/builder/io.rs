@@ -58,6 +58,9 @@ pub enum Request {
     },
     Submit(Box<Submission>),
     ProvingLate,
+    Ping {
+        builder: String,
+    },
 }
 
 /// The reply to the [`Request`] in the same place. `None` means that no answer came; the
@@ -91,6 +94,10 @@ pub enum Reply {
     },
     /// If it was lost, that costs one proof at most.
     ProvingLate,
+    Pinged {
+        builder: String,
+        is_answered: bool,
+    },
 }
 
 impl Request {
@@ -104,6 +111,9 @@ impl Request {
             }
             Self::Cancel { .. } => Reply::Cancelled,
             Self::ProvingLate => Reply::ProvingLate,
+            Self::Ping { builder } => {
+                Reply::Pinged { builder: builder.clone(), is_answered: false }
+            }
             Self::Job { prover } => Reply::Job { prover: prover.clone(), answer: None },
             Self::Confirmers { epoch } => Reply::Confirmers { epoch: *epoch, confirmers: None },
             Self::Confirm { verifier, call } => {

@@ -15,7 +15,7 @@ use kestrel_protocol::proving::{Cancel, Proving};
 use kestrel_protocol::{BlockHash, BlockHeader, Params, Proof};
 
 use super::{Place, Request};
-use slot::{Job, Slot};
+use slot::{Job, Progress, Slot};
 
 /// How often the lead builder asks a working prover whether it is alive, or done.
 const WATCH_MS: u64 = 250;
@@ -24,6 +24,12 @@ const STANDBY_WATCH_MS: u64 = 1_000;
 const NEARLY_DONE_MS: u64 = 500;
 /// A copy this near its end is not cancelled: it will be done before its prover's next order.
 const FINISHING_MS: u64 = 50;
+/// An order that has not been acknowledged in this time and two round trips is also given to another.
+const UNACKNOWLEDGED_MS: u64 = 150;
+/// With this many of them on one block, it is more likely this builder that cannot be heard.
+const MOST_UNACKNOWLEDGED: usize = 3;
+/// A round trip is the median of this many calls.
+const ROUND_TRIPS: usize = 9;
 /// How many blocks that need no proof are remembered, against orders that are announced late.
 const MAX_CLOSED: usize = 512;
 
@@ -37,11 +43,17 @@ pub struct Provers {
     slots: BTreeMap<String, Slot>,
     params: Arc<Params>,
     closed: VecDeque<(BlockHash, Closed)>,
+    round_trips_ms: VecDeque<u64>,
 }
 
 impl Provers {
     pub fn new(params: Arc<Params>) -> Self {
-        Self { slots: BTreeMap::new(), params, closed: VecDeque::new() }
+        Self {
+            slots: BTreeMap::new(),
+            params,
+            closed: VecDeque::new(),
+            round_trips_ms: VecDeque::new(),
+        }
     }
 
     pub fn count(&self) -> usize {
@@ -57,6 +69,27 @@ impl Provers {
 
     pub fn is_proving(&self, block: BlockHash) -> bool {
         self.slots.values().any(|slot| slot.job_on(block).is_some())
+    }
+
+    /// How far this builder is from the rest of the system. Provers are many, and answer from memory.
+    pub fn round_trip_ms(&self) -> u64 {
+        let mut sorted_ms = Vec::from(self.round_trips_ms.clone());
+        sorted_ms.sort_unstable();
+        sorted_ms.get(sorted_ms.len() / 2).copied().unwrap_or(0)
+    }
+
+    /// Whether each of a block's provers has yet to acknowledge its order, or is taking too long.
+    pub fn is_in_doubt(&self, now_ms: u64, block: BlockHash) -> bool {
+        let jobs = || self.slots.values().filter_map(|slot| slot.job_on(block));
+        let is_doubtful = |job: Job| match job.progress {
+            Progress::Ordered => {
+                now_ms >= job.started_ms + UNACKNOWLEDGED_MS + 2 * self.round_trip_ms()
+            }
+            Progress::AtWork => false,
+            Progress::Overdue => true,
+        };
+        let unacknowledged = jobs().filter(|job| job.progress == Progress::Ordered);
+        jobs().all(is_doubtful) && unacknowledged.count() < MOST_UNACKNOWLEDGED
     }
 
     /// Whether a block is proved, or being proved.
@@ -119,15 +152,20 @@ impl Provers {
         copies: usize,
         out: &mut Vec<Request>,
     ) {
-        let working = self.slots.values().filter(|slot| slot.job_on(header.hash()).is_some());
-        let mut places: Vec<_> = working.map(|slot| slot.place.clone()).collect();
-        for copy in places.len()..copies {
-            if copy > 0 && !self.can_spare_one(now_ms) {
-                break;
+        let working = self.slots.values().filter_map(|slot| slot.job_on(header.hash())).count();
+        for copy in working..copies {
+            if copy == 0 || self.can_spare_one(now_ms) {
+                self.add_one(now_ms, header, out);
             }
-            let Some(name) = self.pick(now_ms, header.hash(), &places) else { break };
+        }
+    }
+
+    /// Orders one more proof of a block, if any prover is free.
+    pub fn add_one(&mut self, now_ms: u64, header: &BlockHeader, out: &mut Vec<Request>) {
+        let working = self.slots.values().filter(|slot| slot.job_on(header.hash()).is_some());
+        let places: Vec<_> = working.map(|slot| slot.place.clone()).collect();
+        if let Some(name) = self.pick(now_ms, header.hash(), &places) {
             let slot = self.slots.get_mut(&name).expect("it was just picked");
-            places.push(slot.place.clone());
             out.push(slot.ask(&name, now_ms, header));
         }
     }
@@ -157,7 +195,7 @@ impl Provers {
         let period_ms = if is_lead { WATCH_MS } else { STANDBY_WATCH_MS };
         for (name, slot) in &mut self.slots {
             let Some(job) = slot.job_on(header.hash()) else { continue };
-            if !slot.is_asked && now_ms >= job.heard_ms + period_ms {
+            if slot.asked_ms.is_none() && now_ms >= job.heard_ms + period_ms {
                 out.push(slot.ask(name, now_ms, header));
             }
         }
@@ -177,8 +215,8 @@ impl Provers {
             };
             // A copy that started late is still at work when the block is proved.
             let is_at_work = now_ms + FINISHING_MS < job.started_ms + self.params.proof_ms.1;
-            if *why == Closed::Abandoned || is_at_work {
-                if !may_cancel(block) || slot.is_asked {
+            if *why == Closed::Abandoned || is_at_work || job.progress == Progress::Overdue {
+                if !may_cancel(block) || slot.asked_ms.is_some() {
                     continue; // The cancellation must not overtake the order.
                 }
                 out.push(Request::Cancel { prover: name.clone(), call: Cancel { block } });
@@ -200,7 +238,7 @@ impl Provers {
     /// The log says, at `logged_ms` on its clock, that the prover started.
     pub fn on_order(&mut self, now_ms: u64, prover: &str, block: BlockHash, logged_ms: u64) {
         if let Some(slot) = self.slots.get_mut(prover) {
-            slot.record_job(now_ms, block).logged_ms = Some(logged_ms);
+            slot.acknowledge(now_ms, block).logged_ms = Some(logged_ms);
             slot.last_order_ms = now_ms;
         }
     }
@@ -221,7 +259,8 @@ impl Provers {
         block: BlockHash,
         answer: Option<Proving>,
     ) -> Option<Proof> {
-        self.slots.get_mut(prover)?.on_answer(now_ms, block, answer);
+        self.time_call(now_ms, prover);
+        self.slots.get_mut(prover)?.on_answer(now_ms, block, answer, self.params.proof_ms.1);
         match answer? {
             Proving::Done(proof) => Some(proof),
             Proving::Started | Proving::Busy => None,
@@ -229,8 +268,17 @@ impl Provers {
     }
 
     pub fn on_job(&mut self, now_ms: u64, prover: &str, answer: Option<Option<BlockHash>>) {
+        self.time_call(now_ms, prover);
         if let Some(slot) = self.slots.get_mut(prover) {
             slot.on_probe(now_ms, answer);
+        }
+    }
+
+    /// A call that got no answer counts too, for as long as it was waited for.
+    fn time_call(&mut self, now_ms: u64, prover: &str) {
+        if let Some(asked_ms) = self.slots.get(prover).and_then(|slot| slot.asked_ms) {
+            self.round_trips_ms.truncate(ROUND_TRIPS - 1);
+            self.round_trips_ms.push_front(now_ms - asked_ms);
         }
     }
 
@@ -267,6 +315,26 @@ mod tests {
     use alloy_consensus::Header;
 
     use super::*;
+
+    #[test]
+    fn a_block_is_in_doubt_while_no_prover_has_acknowledged_it_but_gets_few_orders() {
+        let mut provers = Provers::new(kestrel_chain::testing::params().into());
+        provers.set_provers(&(0..9).map(|i| (format!("prover-{i}"), Place::default())).collect());
+        let (header, mut orders) = (BlockHeader::from(Header::default()), vec![]);
+        provers.order(0, &header, 1, &mut orders);
+        let mut hedged_ms = vec![];
+        for now_ms in 0..700 {
+            if provers.is_in_doubt(now_ms, header.hash()) {
+                provers.add_one(now_ms, &header, &mut orders);
+                hedged_ms.push(now_ms);
+            }
+        }
+        assert_eq!((hedged_ms, orders.len()), (vec![150, 300], 3));
+
+        let Request::Prove { prover, .. } = &orders[1] else { panic!("{orders:?}") };
+        provers.on_answer(700, prover, header.hash(), Some(Proving::Started));
+        assert!(!provers.is_in_doubt(5_000, header.hash()));
+    }
 
     #[test]
     fn the_two_provers_of_a_block_are_at_different_sites() {

@@ -2,20 +2,25 @@
 //! ahead of it, and then takes any step that is still not done.
 //!
 //! Rank counts round the ring of builders from the lead, which is the one that wrote the end of the
-//! hold list. So a builder's death costs one stagger once, not once a block.
+//! hold list. So a builder's death costs one stagger once, not once a block. A lead that is
+//! [found dead or slow](super::lead) does not count, so the first standby then waits for nothing.
 
 use std::collections::BTreeMap;
 
 use kestrel_chain::Chain;
 use kestrel_protocol::{BlockHash, NodeTag};
 
+use super::Request;
 use super::holds::Holds;
+use super::lead::LeadWatch;
 use super::provers::Provers;
 
-/// Longer than a healthy builder needs for any step on a small block.
+/// Longer than a healthy builder needs for a step, once a standby has done the same work.
 const STAGGER_MS: u64 = 300;
-/// Large blocks lengthen it. Repeating their steps would double Harrowgate's work on their legs.
-const TXS_PER_STAGGER_MS: usize = 300;
+/// Between distant sites it is this many round trips instead.
+const ROUND_TRIPS: u64 = 5;
+/// Harrowgate takes longer to commit a block with many legs, and a copy would double that work.
+const LEGS_PER_COMMIT_MS: usize = 50;
 
 /// A step that some builder must take.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,11 +36,14 @@ pub enum Task {
 pub struct Turn {
     name: String,
     /// In order of name, and including this builder, which is at `place`.
-    ring: Vec<NodeTag>,
+    ring: Vec<(NodeTag, String)>,
     place: usize,
     /// `None` while this builder is barred.
     rank: Option<u64>,
+    lead: LeadWatch,
     stagger_ms: u64,
+    /// What the stagger of a commit has on top.
+    commit_ms: u64,
     now_ms: u64,
     /// When each task was first found undone: those asked about in this step, and in the last.
     undone: BTreeMap<Task, u64>,
@@ -46,10 +54,12 @@ impl Turn {
     pub fn new(name: &str) -> Self {
         Self {
             name: name.to_owned(),
-            ring: vec![NodeTag::of(name)],
+            ring: vec![(NodeTag::of(name), name.to_owned())],
             place: 0,
             rank: None,
+            lead: LeadWatch::new(),
             stagger_ms: STAGGER_MS,
+            commit_ms: 0,
             now_ms: 0,
             undone: BTreeMap::new(),
             undone_before: BTreeMap::new(),
@@ -61,32 +71,49 @@ impl Turn {
         names.sort();
         names.dedup();
         self.place = names.partition_point(|name| **name < self.name);
-        self.ring = names.into_iter().map(|name| NodeTag::of(name)).collect();
+        self.ring = names.into_iter().map(|name| (NodeTag::of(name), name.clone())).collect();
     }
 
     /// Starts a step. A task that the last step did not ask about is done.
-    pub fn update(&mut self, now_ms: u64, chain: &Chain, holds: &Holds, provers: &Provers) {
+    pub fn update(
+        &mut self,
+        now_ms: u64,
+        chain: &Chain,
+        holds: &Holds,
+        provers: &Provers,
+        out: &mut Vec<Request>,
+    ) {
         self.undone_before = std::mem::take(&mut self.undone);
         self.now_ms = now_ms;
-        let txs = chain.tip().txs.len().max(chain.pending().txs().len());
-        self.stagger_ms = STAGGER_MS + (txs / TXS_PER_STAGGER_MS) as u64;
+        let round_trip_ms = provers.round_trip_ms();
+        self.stagger_ms = STAGGER_MS.max(ROUND_TRIPS * round_trip_ms);
+        let legs = chain.branch().first().map_or(0, |next| next.block.legs.len());
+        self.commit_ms = (legs / LEGS_PER_COMMIT_MS) as u64;
         let lead = if holds.wrote_the_end(chain) {
             self.place
         } else {
-            self.ring.iter().position(|tag| Some(*tag) == chain.ledger().lead).unwrap_or(0)
+            self.ring.iter().position(|(tag, _)| Some(*tag) == chain.ledger().lead).unwrap_or(0)
         };
         // One that cannot reach the provers would name ends as if they were down, so it goes last.
         let count = self.ring.len();
         let ahead =
             (self.place + count - lead) % count + count * usize::from(provers.are_out_of_reach());
-        self.rank = (!holds.is_barred()).then_some(ahead as u64);
+        let watched = (lead != self.place && !holds.is_barred()).then_some(&*self.ring[lead].1);
+        let is_lead_slow = self.lead.is_slow(now_ms, watched, round_trip_ms);
+        self.lead.ping(now_ms, ahead as u64, out);
+        self.rank = (!holds.is_barred()).then_some(ahead as u64 - u64::from(is_lead_slow));
+    }
+
+    pub fn on_ping(&mut self, now_ms: u64, builder: &str, is_answered: bool) {
+        self.lead.on_reply(now_ms, builder, is_answered);
     }
 
     /// Notes that `task` is undone, and says whether this builder should do it.
     pub fn is_due(&mut self, task: Task) -> bool {
         let since_ms = self.undone_before.get(&task).copied().unwrap_or(self.now_ms);
         self.undone.insert(task, since_ms);
-        self.rank.is_some_and(|rank| self.now_ms >= since_ms + rank * self.stagger_ms)
+        let extra_ms = if matches!(task, Task::Commit(_)) { self.commit_ms } else { 0 };
+        self.rank.is_some_and(|rank| self.now_ms >= since_ms + rank * (self.stagger_ms + extra_ms))
     }
 
     pub fn rank(&self) -> Option<u64> {

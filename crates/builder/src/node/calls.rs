@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kestrel_net::{CallError, Net};
+use kestrel_node::Ping;
 use kestrel_protocol::Role;
 use kestrel_protocol::holds::{ProvingLate, Stopped};
 use kestrel_protocol::ledger::{GetConfirmers, Verdict};
@@ -61,6 +62,10 @@ async fn call(net: &Net, request: Request) -> Result<Reply, CallError> {
         Request::Confirm { verifier, call } => {
             let answer = net.peer(&verifier).call(&call, PEER_LIMIT).await?;
             Reply::Confirmed { verifier, block: call.block, answer: Some(answer) }
+        }
+        Request::Ping { builder } => {
+            net.peer(&builder).call(&Ping, GROUP_LIMIT).await?;
+            Reply::Pinged { builder, is_answered: true }
         }
         Request::ProvingLate => {
             ledger.call(&ProvingLate, GROUP_LIMIT).await?;

@@ -57,6 +57,9 @@ pub struct Node {
     pub ledger_cursor: FollowLedger,
     pub sources: SourceStream,
     pub competes: bool,
+    /// What its link adds to each message, and what a prover takes beyond the usual time.
+    pub link_ms: u64,
+    pub extra_proof_ms: u64,
     /// How many requests it has made.
     pub requests: usize,
     pub until: Until,
@@ -72,6 +75,8 @@ impl Node {
             heads: vec![genesis],
             sources: SourceStream::default(),
             competes: false,
+            link_ms: 0,
+            extra_proof_ms: 0,
             requests: 0,
             until: Until::default(),
         }

@@ -4,6 +4,7 @@ mod ends;
 mod legs;
 mod lies;
 mod provers;
+mod slowness;
 mod stragglers;
 
 use std::sync::Arc;

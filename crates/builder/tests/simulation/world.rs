@@ -199,7 +199,7 @@ impl World {
 
     pub fn send(&mut self, message: Message) {
         let delay_ms = self.weather.delay_ms(self.now_ms, &mut self.rng);
-        self.send_after(delay_ms, message);
+        self.send_after(delay_ms + self.link_delay_ms(&message), message);
     }
 
     pub fn send_after(&mut self, delay_ms: u64, message: Message) {

@@ -75,6 +75,45 @@ async fn an_rpc_node_that_is_cut_off_is_not_ready_but_one_without_harrowgate_is(
 }
 
 #[tokio::test]
+async fn followers_that_hear_nothing_are_not_ready_and_an_rpc_node_is_while_the_whole_log_is_away()
+{
+    let devnet = Devnet::start(&["--faults"]).await;
+    let cluster = &devnet.client.cluster;
+    let everyone = Fault::cut(cluster.nodes.iter().map(|it| &it.name));
+    let followers = ["builder-2", "verifier-1", "rpc-1"];
+    for name in followers.into_iter().chain(cluster.of_role(Role::Log).map(|node| &*node.name)) {
+        set_fault(&devnet, name, Some(everyone.clone())).await;
+    }
+    for name in followers {
+        until_shown(&devnet, name, "slow", "cut_off").await;
+        until_shown(&devnet, name, "state", "not_ready").await;
+    }
+    // It hears Harrowgate again, and has not heard the log for seconds.
+    set_fault(&devnet, "rpc-1", None).await;
+    until_shown(&devnet, "rpc-1", "state", "ready").await;
+}
+
+#[tokio::test]
+async fn a_node_of_any_role_is_named_for_a_slow_link_and_a_slow_lead_builder_is_replaced() {
+    let devnet = Devnet::start(&["--faults"]).await;
+    let load = Load::start(&devnet.client).await;
+    let names = ["builder-1", "prover-1", "verifier-1", "rpc-2"];
+    for name in names {
+        set_fault(&devnet, name, Some(Fault::SlowLink { delay_ms: 120, except: [].into() })).await;
+    }
+    for name in names {
+        until_shown(&devnet, name, "slow", "link").await;
+    }
+    let has_taken_over = async || {
+        let status = devnet.status().await;
+        let mut nodes = status["nodes"].as_array()?.iter();
+        nodes.any(|node| node["name"] == "builder-1" && node["details"]["rank"] == 1).then_some(())
+    };
+    eventually("the other builder to lead", has_taken_over).await;
+    load.verify(&devnet.client).await;
+}
+
+#[tokio::test]
 async fn a_builder_and_a_verifier_that_lose_the_log_are_named_and_not_ready_until_they_catch_up() {
     let devnet = Devnet::start(&["--faults"]).await;
     let logs = Fault::cut(devnet.client.cluster.of_role(Role::Log).map(|node| &node.name));

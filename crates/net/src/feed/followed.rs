@@ -23,20 +23,28 @@ pub trait Followed: Call {
     type Relayed: Call + From<Self>;
 
     /// Checks a replica's reply and moves the request past it. An error changes nothing.
-    fn accept(&mut self, reply: Self::Reply, net: &Net, key: &Self::Key) -> Checked<Self::Batch>;
+    fn accept(
+        &mut self,
+        reply: Self::Reply,
+        net: &Net,
+        key: &Self::Key,
+    ) -> Checked<Timed<Self::Batch>>;
 
-    /// The same for a relay's reply, with the time at which its source signed it.
+    /// The same for a relay's reply, whose time is when its source signed it.
     fn accept_relayed(
         &mut self,
         _reply: <Self::Relayed as Call>::Reply,
         _net: &Net,
         _key: &Self::Key,
-    ) -> Checked<(Self::Batch, u64)> {
+    ) -> Checked<Timed<Self::Batch>> {
         Err(BadBatch::Unsigned)
     }
 }
 
 type Checked<T> = Result<T, BadBatch>;
+
+/// A batch, and how far its group's time had got with it, if it tells.
+pub type Timed<T> = (T, Option<u64>);
 
 /// Why a follower leaves a source that is answering.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -71,14 +79,15 @@ impl Followed for FollowLog {
     type Batch = LogBatch;
     type Relayed = FollowSignedLog;
 
-    fn accept(&mut self, mut batch: LogBatch, net: &Net, (): &()) -> Checked<LogBatch> {
+    fn accept(&mut self, mut batch: LogBatch, net: &Net, (): &()) -> Checked<Timed<LogBatch>> {
         check_generation(net, batch.generation)?;
         let known = self.from.0.checked_sub(batch.first.0);
         let known = known.filter(|known| *known <= batch.records.len() as u64);
         batch.records.drain(..known.ok_or(BadBatch::OutOfOrder)? as usize);
         batch.first = self.from;
         self.from.0 += batch.records.len() as u64;
-        Ok(batch)
+        let time_ms = batch.records.last().map(|record| record.timestamp_ms);
+        Ok((batch, time_ms))
     }
 
     fn accept_relayed(
@@ -86,7 +95,7 @@ impl Followed for FollowLog {
         signed: SignedBatch,
         net: &Net,
         (): &(),
-    ) -> Checked<(LogBatch, u64)> {
+    ) -> Checked<Timed<LogBatch>> {
         let message = SignedBatch::message(signed.sent_ms, &signed.encoded);
         let signer = net.link.signatures.signer(&message, &signed.signature);
         let Some((name, Role::Log)) = signer else { return Err(BadBatch::Unsigned) };
@@ -94,7 +103,7 @@ impl Followed for FollowLog {
             return Err(BadBatch::UnlistedSigner(name));
         }
         let batch = postcard::from_bytes(&signed.encoded).map_err(|_| BadBatch::Unsigned)?;
-        Ok((self.accept(batch, net, &())?, signed.sent_ms))
+        Ok((self.accept(batch, net, &())?.0, Some(signed.sent_ms)))
     }
 }
 
@@ -111,11 +120,12 @@ impl Followed for FollowSignedLog {
     type Batch = VerifiedBatch;
     type Relayed = Self;
 
-    fn accept(&mut self, signed: SignedBatch, net: &Net, (): &()) -> Checked<VerifiedBatch> {
+    fn accept(&mut self, signed: SignedBatch, net: &Net, (): &()) -> Checked<Timed<VerifiedBatch>> {
         let mut plain = FollowLog { from: self.from };
         let (batch, _) = plain.accept_relayed(signed.clone(), net, &())?;
         self.from = plain.from;
-        Ok(VerifiedBatch { batch, signed })
+        let time_ms = batch.records.last().map(|record| record.timestamp_ms);
+        Ok((VerifiedBatch { batch, signed }, time_ms))
     }
 }
 
@@ -125,9 +135,9 @@ impl Followed for FollowSources {
     type Batch = SourceBatch;
     type Relayed = Self;
 
-    fn accept(&mut self, batch: SourceBatch, _: &Net, (): &()) -> Checked<SourceBatch> {
+    fn accept(&mut self, batch: SourceBatch, _: &Net, (): &()) -> Checked<Timed<SourceBatch>> {
         self.advance(&batch);
-        Ok(batch)
+        Ok((batch, None))
     }
 }
 
@@ -159,7 +169,12 @@ impl Followed for FollowLedger {
     type Batch = VerifiedUpdate;
     type Relayed = Self;
 
-    fn accept(&mut self, signed: SignedUpdate, net: &Net, key: &LedgerKey) -> Checked<Self::Batch> {
+    fn accept(
+        &mut self,
+        signed: SignedUpdate,
+        net: &Net,
+        key: &LedgerKey,
+    ) -> Checked<Timed<Self::Batch>> {
         let mut update = signed.open(key.chain_id, &key.key).ok_or(BadBatch::Unsigned)?;
         check_generation(net, update.heartbeat.generation)?;
         let needed = self.commit;
@@ -167,7 +182,9 @@ impl Followed for FollowLedger {
             return Err(BadBatch::OutOfOrder);
         }
         update.commits.retain(|commit| commit.header.number >= needed);
-        Ok(VerifiedUpdate { update, signed })
+        net.link.contact.lock().saw_hold_list(self.holds_epoch, self.holds_len);
+        let time_ms = Some(update.heartbeat.time_ms);
+        Ok((VerifiedUpdate { update, signed }, time_ms))
     }
 
     fn accept_relayed(
@@ -175,9 +192,7 @@ impl Followed for FollowLedger {
         signed: SignedUpdate,
         net: &Net,
         key: &LedgerKey,
-    ) -> Checked<(Self::Batch, u64)> {
-        let verified = self.accept(signed, net, key)?;
-        let sent_ms = verified.update.heartbeat.time_ms;
-        Ok((verified, sent_ms))
+    ) -> Checked<Timed<Self::Batch>> {
+        self.accept(signed, net, key)
     }
 }

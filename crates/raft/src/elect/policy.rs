@@ -1,6 +1,8 @@
 //! When a replica stands for election, and when it stops listening to a slow leader. It is a pure
 //! state machine: time, measurements and chance are its inputs.
 
+use kestrel_node::excess::{Tolerance, excess_ms};
+
 use super::peers::{LONGEST_MS, Peers};
 use crate::types::LeaderId;
 
@@ -14,19 +16,8 @@ const TURN_MS: u64 = 40;
 const TURNS_FOR_QUICKER: u64 = 5;
 /// The wait for an election doubles with each ballot that gives no leader, up to this many times.
 const MOST_DOUBLINGS: u32 = 3;
-/// A leader is slow by as much as it exceeds twice its best rival's time, plus this.
-const MARGIN_MS: u64 = 40;
-/// It is opposed once that excess, summed over time, comes to this: 100 ms for 0.8 s, for example.
+/// A leader is opposed once its excess, summed over time, comes to this: 100 ms for 0.8 s, for example.
 const TOLERANCE_MS2: u64 = 80_000;
-/// Without an excess the sum fades at this pace, so one late reply from a rival does not clear it.
-const FORGOTTEN_IN_MS: u64 = 250;
-/// Each replacement multiplies the tolerance, since a successor that is slow too shows that the
-/// load is to blame. It halves for each [`CALM_MS`] with a leader that is not slow.
-const TOLERANCE_GROWTH: u64 = 4;
-const MOST_TOLERANCE: u64 = 1_024;
-const CALM_MS: u64 = 5_000;
-/// A longer gap between steps means that this process stalled, and its measurements with it.
-const LONGEST_STEP_MS: u64 = 50;
 
 /// What this replica knows of the highest ballot that it has seen.
 #[derive(Default)]
@@ -38,8 +29,6 @@ struct Ballot {
     stood_ms: Option<u64>,
     /// When it first granted a pre-vote in this silence.
     deferred_ms: Option<u64>,
-    /// The leader's excess, summed over the time for which it has been slow.
-    excess_ms2: u64,
     /// Since when it has ignored the leader.
     deserted_ms: Option<u64>,
 }
@@ -52,8 +41,7 @@ pub struct Policy {
     has_stood: bool,
     /// From 0 to 1, drawn afresh for each attempt.
     chance: f64,
-    tolerance: u64,
-    calm_ms: u64,
+    tolerance: Tolerance,
     stepped_ms: u64,
 }
 
@@ -67,8 +55,7 @@ impl Policy {
             failed: 0,
             has_stood: false,
             chance,
-            tolerance: 1,
-            calm_ms: 0,
+            tolerance: Tolerance::new(TOLERANCE_MS2),
             stepped_ms: 0,
         }
     }
@@ -78,6 +65,7 @@ impl Policy {
         if Some(ballot) > self.ballot.id {
             self.failed += u32::from(self.ballot.id.is_some() && !self.ballot.has_leader);
             self.ballot = Ballot { id: Some(ballot), heard_ms: now_ms, ..Ballot::default() };
+            self.tolerance.clear();
             self.peers.own.opposes = None;
         }
     }
@@ -181,15 +169,15 @@ impl Policy {
         if let Some(deserted_ms) = self.ballot.deserted_ms {
             // No successor has come of it, and a slow leader is better than none.
             if now_ms > deserted_ms + 4 * self.election_ms() {
-                (self.ballot.deserted_ms, self.ballot.excess_ms2) = (None, 0);
-                self.peers.own.opposes = None;
+                (self.ballot.deserted_ms, self.peers.own.opposes) = (None, None);
+                self.tolerance.clear();
             }
             return false;
         }
-        self.judge(leader, step_ms.min(LONGEST_STEP_MS));
+        self.judge(leader, step_ms);
         let deserts = self.peers.majority_opposes(leader, now_ms);
         if deserts {
-            self.tolerance = MOST_TOLERANCE.min(self.tolerance * TOLERANCE_GROWTH);
+            self.tolerance.grow();
             if leader.node_id != self.peers.me {
                 self.peers.own.opposes = Some(leader);
             }
@@ -203,20 +191,7 @@ impl Policy {
         let leader_ms = self.peers.commit_ms(leader.node_id);
         let best_ms = self.peers.rivals(leader.node_id).map(|(_, rival_ms)| rival_ms).min();
         let excess_ms = best_ms.map_or(0, |best_ms| excess_ms(leader_ms, best_ms));
-        if excess_ms > 0 {
-            self.ballot.excess_ms2 += excess_ms * step_ms;
-        } else {
-            self.ballot.excess_ms2 -= self.ballot.excess_ms2 * step_ms / FORGOTTEN_IN_MS;
-            self.calm_ms += step_ms;
-            if self.calm_ms >= CALM_MS {
-                (self.tolerance, self.calm_ms) = (self.tolerance.div_ceil(2), 0);
-            }
-        }
-        let is_too_slow = excess_ms > 0 && self.ballot.excess_ms2 >= TOLERANCE_MS2 * self.tolerance;
+        let is_too_slow = self.tolerance.is_exceeded(excess_ms, step_ms);
         self.peers.own.opposes = (is_too_slow && !is_own).then_some(leader);
     }
-}
-
-fn excess_ms(time_ms: u64, rival_ms: u64) -> u64 {
-    time_ms.saturating_sub(2 * rival_ms + MARGIN_MS)
 }

@@ -51,7 +51,7 @@ impl Publisher {
             let is_starting = self.caught_up.is_some();
             if is_starting && reading.harrowgate_reachable && turn.has_caught_up {
                 let waited = now - *caught_up_at.get_or_insert(now);
-                if waited >= OPENING_TIMEOUT || !self.shared.is_busy(now) {
+                if waited >= OPENING_TIMEOUT || !self.shared.is_strained(now) {
                     tracker.is_live = true;
                     self.caught_up.take().map(|caught_up| caught_up.send(()));
                 }

@@ -209,6 +209,36 @@ async fn a_node_that_has_not_read_the_log_denies_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_is_behind_sheds_only_once_no_other_keeps_up() {
+    #[derive(Clone, serde::Serialize, serde::Deserialize)]
+    struct KeepsUp;
+    kestrel_protocol::call!(KeepsUp => bool, "/rpc/KeepsUp", &[kestrel_protocol::Role::Rpc]);
+
+    let (world, rpc) = World::start().await;
+    let peer = world.open("rpc-2").await;
+    let asked = tokio::sync::watch::Sender::new(0);
+    let count = asked.clone();
+    peer.net.handle(move |_, KeepsUp| {
+        count.send_modify(|count| *count += 1);
+        std::future::ready(Ok(true))
+    });
+    let end = world.stores().end();
+    world.stores().feed_stops_at = Some(end);
+    let unread = alice().pay(0, PAYEE, 1);
+    world.stores().append(unread.clone());
+    // This tells it where the log ends.
+    rpc.error("kestrel_getTransactionStatus", json!([unread.hash])).await;
+    // By then it has lagged for so long that alone it would turn every send away.
+    until(async || *asked.borrow() > 25).await;
+    let payment = bob().pay(0, PAYEE, 1);
+    let _answer = rpc.try_send(&payment).await;
+    assert!(world.stores().has(payment.hash));
+
+    peer.net.handle(|_, KeepsUp| std::future::ready(Ok(false)));
+    rpc.wait_for("kestrel_getPipeline", json!([]), |pipeline| pipeline["busy"] == true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_send_with_no_answer_from_the_log_is_in_doubt_and_never_rejected() {
     let (world, rpc) = World::start().await;
     let (lost, unfunded) = (alice().pay(0, PAYEE, 1), Wallet::new(99).pay(0, PAYEE, 1));

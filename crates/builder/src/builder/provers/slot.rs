@@ -11,6 +11,10 @@ const BUSY_REST_MS: u64 = 100;
 const GARBAGE_REST_MS: u64 = 60_000;
 /// How long after that garbage still has it picked last, and not counted on.
 const SUSPECT_MS: u64 = 20_000;
+/// A prover that is still at work this long after the longest proof is slow. It is then suspect for
+/// [`SLOW_PROOFS`] such proofs, so that few blocks find out whether it still is.
+const OVERDUE_MS: u64 = 250;
+const SLOW_PROOFS: u64 = 20;
 /// How soon a silent prover is asked again whether it is there. This is a heartbeat, so it never slows.
 const PROBE_MS: u64 = 250;
 /// How long a silent prover gets no order. After that it gets one if no other is free.
@@ -23,8 +27,8 @@ const RETURN_REST_MS: u64 = 1_000;
 pub struct Slot {
     pub place: Place,
     pub job: Option<Job>,
-    /// Whether a call awaits its answer. There is one at a time.
-    pub is_asked: bool,
+    /// When the call that awaits its answer was made. There is one at a time.
+    pub asked_ms: Option<u64>,
     silence: Option<Silence>,
     /// When the log last said that it had started a job.
     pub last_order_ms: u64,
@@ -40,6 +44,14 @@ pub struct Job {
     pub heard_ms: u64,
     /// When it started on the log's clock, once the log has said so.
     pub logged_ms: Option<u64>,
+    pub progress: Progress,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Progress {
+    Ordered,
+    AtWork,
+    Overdue,
 }
 
 /// A prover did not answer. Either it or this builder may be the one that is away.
@@ -59,7 +71,9 @@ impl Slot {
 
     pub fn is_free(&self, now_ms: u64) -> bool {
         let silent_until_ms = self.silence.as_ref().map_or(0, |s| s.failed_ms + SILENT_REST_MS);
-        self.job.is_none() && !self.is_asked && now_ms >= self.rests_until_ms.max(silent_until_ms)
+        self.job.is_none()
+            && self.asked_ms.is_none()
+            && now_ms >= self.rests_until_ms.max(silent_until_ms)
     }
 
     /// The higher, the later it is picked. A prover is counted on only at zero.
@@ -88,20 +102,39 @@ impl Slot {
         self.job.or(self.silence.as_ref().and_then(|silence| silence.job))
     }
 
-    pub fn record_job(&mut self, now_ms: u64, block: BlockHash) -> &mut Job {
-        let new = Job { block, started_ms: now_ms, heard_ms: now_ms, logged_ms: None };
+    fn record_job(&mut self, now_ms: u64, block: BlockHash) -> &mut Job {
+        let new = Job {
+            block,
+            started_ms: now_ms,
+            heard_ms: now_ms,
+            logged_ms: None,
+            progress: Progress::Ordered,
+        };
         let job = self.job_on(block).unwrap_or(new);
         self.job.insert(Job { heard_ms: now_ms, ..job })
     }
 
+    /// It has said that it is working on this block.
+    pub fn acknowledge(&mut self, now_ms: u64, block: BlockHash) -> &mut Job {
+        let job = self.record_job(now_ms, block);
+        job.progress = job.progress.max(Progress::AtWork);
+        job
+    }
+
     pub fn ask(&mut self, name: &str, now_ms: u64, header: &BlockHeader) -> Request {
         self.record_job(now_ms, header.hash());
-        self.is_asked = true;
+        self.asked_ms = Some(now_ms);
         Request::Prove { prover: name.to_owned(), call: Prove { header: header.clone() } }
     }
 
-    pub fn on_answer(&mut self, now_ms: u64, block: BlockHash, answer: Option<Proving>) {
-        self.is_asked = false;
+    pub fn on_answer(
+        &mut self,
+        now_ms: u64,
+        block: BlockHash,
+        answer: Option<Proving>,
+        longest_ms: u64,
+    ) {
+        let asked_ms = self.asked_ms.take().unwrap_or(now_ms);
         let ended = self.job.take_if(|job| job.block == block && answer != Some(Proving::Started));
         self.silence = answer.is_none().then_some(Silence {
             since_ms: self.silence.as_ref().map_or(now_ms, |silence| silence.since_ms),
@@ -111,7 +144,16 @@ impl Slot {
         });
         let busy_since_ms = self.busy_since_ms.take().unwrap_or(now_ms);
         match answer {
-            Some(Proving::Started) => self.suspect_until_ms = 0,
+            Some(Proving::Started) => {
+                self.suspect_until_ms = 0;
+                if let Some(job) = self.job.as_mut().filter(|job| job.block == block) {
+                    job.progress = Progress::AtWork;
+                    if asked_ms > job.started_ms + longest_ms + OVERDUE_MS {
+                        job.progress = Progress::Overdue;
+                        self.suspect_until_ms = now_ms + SLOW_PROOFS * longest_ms;
+                    }
+                }
+            }
             Some(Proving::Busy) => {
                 self.busy_since_ms = Some(busy_since_ms);
                 self.rest(now_ms + pause_ms(now_ms, busy_since_ms, BUSY_REST_MS));
@@ -124,20 +166,20 @@ impl Slot {
     pub fn probe(&mut self, name: &str, now_ms: u64, job_ms: u64) -> Option<Request> {
         let silent_ms = self.silence.as_ref().map(|silence| silence.probe_at_ms);
         let due_ms = silent_ms.or(self.job.map(|job| job.heard_ms + job_ms))?;
-        (!self.is_asked && now_ms >= due_ms).then(|| {
-            self.is_asked = true;
+        (self.asked_ms.is_none() && now_ms >= due_ms).then(|| {
+            self.asked_ms = Some(now_ms);
             Request::Job { prover: name.to_owned() }
         })
     }
 
     pub fn on_probe(&mut self, now_ms: u64, answer: Option<Option<BlockHash>>) {
-        self.is_asked = false;
+        self.asked_ms = None;
         let (job, silence) = (self.last_job(), self.silence.take());
         self.job = None;
         match answer {
             Some(Some(block)) => {
                 self.job = job;
-                self.record_job(now_ms, block);
+                self.acknowledge(now_ms, block);
             }
             Some(None) if silence.is_some() => self.rest(now_ms + RETURN_REST_MS),
             Some(None) => {}

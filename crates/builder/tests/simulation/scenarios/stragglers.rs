@@ -4,6 +4,7 @@ use kestrel_protocol::Submission;
 use kestrel_protocol::ledger::{Rejection, Verdict};
 
 use super::*;
+use crate::clients::WALLETS;
 
 /// Runs until the first builder has sent a submission, which stays in the network like all its
 /// later ones.
@@ -125,7 +126,11 @@ fn a_block_that_is_slow_to_execute_on_every_node_is_waited_for_and_proved_once()
         }
     }
     // Builders and rpc nodes execute it on arrival, and verifiers once the hold list has it.
-    let mut world = running(16);
+    let mut world = World::new(1, Shape { wallets: WALLETS + 1, ..shape(3, 16) });
+    world.run_with_load(10_500);
+    // Without a leg, which the random load may lack, verifiers could seal the open block at once.
+    let id = lasting_allocation(&mut world, 1);
+    world.post(0, Wallet::new(WALLETS).withdraw(0, B256::ZERO, id, BANKS[0], 1));
     slow_down(&mut world, false);
     world.run_with_load(SLOW_MS);
     slow_down(&mut world, true);

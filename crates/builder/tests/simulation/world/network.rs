@@ -14,7 +14,7 @@ use rand::Rng;
 
 use super::World;
 use crate::lies::FORGER;
-use crate::nodes::Process;
+use crate::nodes::{Node, Process};
 
 const TIMEOUT_MS: u64 = 750;
 
@@ -108,6 +108,26 @@ impl World {
         }
     }
 
+    /// What the slow links at its ends add to a message.
+    pub(super) fn link_delay_ms(&self, message: &Message) -> u64 {
+        let end = match message {
+            Message::Request { from, .. }
+            | Message::Publish { from, .. }
+            | Message::Object { from, .. } => from,
+            Message::Reply { to, .. }
+            | Message::Log { to, .. }
+            | Message::Ledger { to, .. }
+            | Message::Sources { to, .. } => to,
+            Message::Transaction { .. } => return 0,
+        };
+        let pinged = |node: &&Node| match message {
+            Message::Request { request: Request::Ping { builder }, .. }
+            | Message::Reply { reply: Reply::Pinged { builder, .. }, .. } => *builder == node.name,
+            _ => false,
+        };
+        self.nodes[*end].link_ms + self.nodes.iter().find(pinged).map_or(0, |node| node.link_ms)
+    }
+
     pub(super) fn deliver(&mut self, message: Message) {
         let now_ms = self.now_ms;
         if let Message::Reply { to, life, .. }
@@ -193,6 +213,10 @@ impl World {
                 let builder = self.nodes[from].name.clone();
                 Reply::Extended(Some(self.extend(&builder, (*call).clone())))
             }
+            Request::Ping { builder } => {
+                self.reach(&builder)?;
+                Reply::Pinged { builder, is_answered: true }
+            }
             Request::ProvingLate => {
                 ledger_is_up?;
                 self.proving_late();
@@ -225,6 +249,7 @@ impl World {
             Request::Prove { prover, call } => {
                 let block = call.header.hash();
                 let done_ms = now_ms + self.stand_in.latency_ms(block);
+                let done_ms = done_ms + self.node(&prover).extra_proof_ms;
                 let Process::Prover(machine, job) = self.reach(&prover)? else { return None };
                 let (answer, is_new) = machine.order(block);
                 if is_new {

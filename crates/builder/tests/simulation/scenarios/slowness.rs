@@ -1,0 +1,52 @@
+//! Builders and provers that work, but slowly.
+
+use super::*;
+
+fn rank(world: &mut World, name: &str) -> Option<u64> {
+    world.node(name).builder().expect("it is alive").rank()
+}
+
+#[test]
+fn a_lead_on_a_slow_link_is_replaced_and_costs_about_a_stagger() {
+    for link_ms in [60, 100, 140, 400, 1_000] {
+        let mut world = running(16);
+        world.node("builder-0").link_ms = link_ms;
+        let mut world = finish(world);
+        assert_eq!(rank(&mut world, "builder-1"), Some(0), "with a link of {link_ms} ms");
+        assert_waits_at_most(&world, FLOOR_MS + SLACK_MS + 300);
+    }
+}
+
+#[test]
+fn builders_that_are_all_far_away_keep_their_lead_and_repeat_no_step() {
+    let mut world = idle(16);
+    (0..3).for_each(|n| world.node(&format!("builder-{n}")).link_ms = 150);
+    world.run_with_load(10_000);
+    let lead = world.ledger.machine.heartbeat().lead;
+    for _ in 0..200 {
+        world.run_with_load(100);
+        assert_eq!(world.ledger.machine.heartbeat().lead, lead);
+    }
+    assert_eq!(finish(world).promises.count(Rejected), 0);
+}
+
+#[test]
+fn a_standby_takes_over_from_a_dead_lead_before_any_step_is_due() {
+    let mut world = idle(16);
+    world.run_idle(3_300);
+    kill(&mut world, "builder-0");
+    world.run_idle(400);
+    assert_eq!(["builder-1", "builder-2"].map(|name| rank(&mut world, name)), [Some(0), Some(1)]);
+}
+
+#[test]
+fn a_block_whose_provers_are_all_slow_gets_another_once_its_proof_is_overdue() {
+    let mut world = running(20);
+    for extra_ms in [10 * PROOF_MS, 0] {
+        (0..20).for_each(|n| world.node(&format!("prover-{n}")).extra_proof_ms = extra_ms);
+        world.run_with_load(1_000);
+    }
+    let world = finish(world);
+    assert!(world.promises.observer.longest_wait_ms > 2 * PROOF_MS);
+    assert_waits_at_most(&world, FLOOR_MS + PROOF_MS + 550 + SLACK_MS);
+}

@@ -1,0 +1,52 @@
+//! Whether an overload is the cluster's, or only this node's.
+//!
+//! A node that is slow, or is catching up after a fault, sees what an overload looks like. Turning
+//! its wallets away would help nobody, so it first asks whether any other rpc node keeps up. A peer
+//! that lies can only make it shed as it would alone, or leave that to the log's own limit.
+
+use std::{
+    future::ready,
+    sync::{Arc, atomic::Ordering},
+    time::{Duration, Instant},
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use kestrel_net::Net;
+use kestrel_node::Health;
+use kestrel_protocol::{Role, call};
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+
+use crate::{follow::driver::TICK, shared::Shared};
+
+const PEERS_ASKED: usize = 3;
+/// It covers a link of a second each way.
+const ANSWER_LIMIT: Duration = Duration::from_millis(2_500);
+
+/// Asks whether a node follows both groups, and finds no overload.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct KeepsUp;
+call!(KeepsUp => bool, "/rpc/KeepsUp", &[Role::Rpc]);
+
+/// Keeps [`Shared::is_overload_shared`] current, and answers the peers that ask.
+pub async fn watch(shared: &Arc<Shared>, net: &Net, health: &Health) -> ! {
+    let (own, health) = (shared.clone(), health.clone());
+    net.handle(move |_, KeepsUp| {
+        let follows = health.is_ready() && own.harrowgate_reachable();
+        ready(Ok(follows && !own.is_strained(Instant::now())))
+    });
+    loop {
+        let is_shared = shared.is_strained(Instant::now()) && !some_peer_keeps_up(net).await;
+        shared.is_overload_shared.store(is_shared, Ordering::Relaxed);
+        tokio::time::sleep(TICK).await;
+    }
+}
+
+async fn some_peer_keeps_up(net: &Net) -> bool {
+    let topology = net.topology();
+    let others = topology.of_role(Role::Rpc).filter(|node| node.name != net.name());
+    let peers = others.map(|node| &node.name).choose_multiple(&mut rand::rng(), PEERS_ASKED);
+    let ask = async |name: String| net.peer(&name).call(&KeepsUp, ANSWER_LIMIT).await;
+    let answers: FuturesUnordered<_> = peers.into_iter().cloned().map(ask).collect();
+    answers.any(|answer| ready(answer == Ok(true))).await
+}
