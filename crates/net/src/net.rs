@@ -51,6 +51,8 @@ pub(crate) struct Link {
     /// The only generation of the chain that this node's feeds take, once it has chosen one.
     pub generation: OnceLock<u64>,
     pub group: OnceLock<AsciiMetadataValue>,
+    /// This replica's role, and the thread for its connections with the others that have it.
+    pub group_thread: OnceLock<(Role, Handle)>,
 }
 
 /// Runs HTTP/2's own tasks, which hold the sockets, until the node closes.
@@ -90,6 +92,7 @@ impl Net {
             leader: Mutex::default(),
             generation: OnceLock::new(),
             group: OnceLock::new(),
+            group_thread: OnceLock::new(),
         });
         Ok(Self {
             link,
@@ -99,13 +102,16 @@ impl Net {
         })
     }
 
-    /// Serves calls on `listener`. Those from nodes of `group`'s role run on its thread.
+    /// Serves calls on `listener`. Calls from and to nodes of `group`'s role run on its thread.
     pub fn listen(
         &self,
         identity: &Identity,
         listener: TcpListener,
         group: Option<(Role, Handle)>,
     ) -> Result<(), SetupError> {
+        if let Some(group) = &group {
+            self.link.group_thread.get_or_init(|| group.clone());
+        }
         let server = crate::server::serve(self.clone(), listener, identity.acceptor()?, group);
         self.spawn(server);
         Ok(())

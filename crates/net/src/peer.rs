@@ -26,6 +26,7 @@ use kestrel_protocol::Call;
 use parking_lot::Mutex;
 use tokio::{
     net::TcpStream,
+    runtime::Handle,
     time::{Instant, timeout, timeout_at},
 };
 use tokio_rustls::rustls::pki_types::ServerName;
@@ -190,6 +191,15 @@ impl Peer {
         CallError::InDoubt(format!("{} did not answer in time", self.name))
     }
 
+    /// Where the connection lives. One to the same group belongs on the group's thread whoever calls
+    /// first, or each of Raft's messages would pass between threads twice.
+    fn runtime(&self) -> Handle {
+        let role = self.link.topology.borrow().node(&self.name).map(|node| node.role);
+        let own =
+            self.link.group_thread.get().filter(|(own, _)| Some(*own) == role && !self.is_bulk);
+        own.map_or_else(Handle::current, |(_, thread)| thread.clone())
+    }
+
     async fn connection(&self) -> Result<SendRequest<Body>, String> {
         let dial = {
             let mut slot = self.dial.lock();
@@ -200,9 +210,10 @@ impl Peer {
             });
             slot.get_or_insert_with(|| {
                 let dial = dial(self.link.clone(), self.name.clone(), self.is_bulk);
+                // It carries on when its callers give up, so short calls still get a connection.
+                let dial = self.runtime().spawn(dial).map(|ended| ended?);
                 let dial = dial.map(|result| result.map_err(|e| (Instant::now(), e.to_string())));
                 let dial = dial.boxed().shared();
-                // It carries on when its callers give up, so short calls still get a connection.
                 tokio::spawn(dial.clone());
                 dial
             })

@@ -317,3 +317,22 @@ async fn a_caller_goes_to_the_leader_that_a_replica_names_when_it_passes_a_call_
     assert_eq!(rig.answerer().await, "log-0");
     assert_eq!(rig.rpc.group(Role::Log).leader().as_deref(), Some("log-2"));
 }
+
+#[tokio::test]
+async fn calls_within_a_group_need_only_its_threads_whoever_made_the_first() {
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Ping;
+    call!(Ping => (), "/test/Ping", &[Role::Log]);
+
+    let rig = Rig::start().await;
+    let (caller, callee) = (&rig.logs[0].0, &rig.logs[1].0);
+    callee.net.handle(|_: Caller, _: Ping| std::future::ready(Ok(())));
+    let peer = caller.net.peer("log-1");
+    peer.call(&Ping, LONG).await.unwrap();
+
+    let (answer, answered) = std::sync::mpsc::channel();
+    let thread = caller.group_thread.as_ref().unwrap();
+    thread.spawn(async move { answer.send(peer.call(&Ping, LONG).await) });
+    // This blocks the only other thread that either node has.
+    answered.recv().unwrap().unwrap();
+}
