@@ -18,7 +18,7 @@ mod subscriptions;
 
 use std::{future::Future, sync::Arc};
 
-use alloy_primitives::{Address, Bytes, U64};
+use alloy_primitives::{Address, Bytes, U64, hex::FromHex};
 use axum::{Router, middleware::from_fn};
 use kestrel_admission::{
     Budget, Permit, Settings,
@@ -173,19 +173,22 @@ impl Methods {
         field: &'static str,
         method: fn(Arc<Api>, Vec<Param>) -> Replying,
     ) where
-        Param: DeserializeOwned + 'static,
+        Param: DeserializeOwned + FromHex + 'static,
         Reply: Serialize,
         Replying: Future<Output = Vec<Result<Reply>>> + Send + 'static,
     {
         let api = self.api.clone();
         self.table.add_grouped(name, move |calls| {
             let mut good = Vec::with_capacity(calls.len());
-            let parse = |params| Args::new(params).required(field).map(|it| good.push(it)).err();
+            let parse =
+                |params| Args::only_hex(params, field).map(|it| good.push(it)).err().map(Box::new);
             let flaws: Vec<_> = calls.iter().map(parse).collect();
             let replying = method(api.clone(), good);
             async move {
                 let mut replies = replying.await.into_iter();
-                let reply = |flaw: Option<Error>| flaw.map(Err).or_else(|| replies.next());
+                let reply = |flaw: Option<Box<Error>>| {
+                    flaw.map(|flaw| Err(*flaw)).or_else(|| replies.next())
+                };
                 flaws.into_iter().filter_map(reply).map(answer).collect()
             }
         });

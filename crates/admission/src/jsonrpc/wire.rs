@@ -1,12 +1,12 @@
 //! The text of requests and replies.
 
-use std::{borrow::Cow, fmt};
+use std::{borrow::Cow, fmt, marker::PhantomData};
 
 use bytes::Bytes;
 use jsonrpsee::types::{ErrorCode, ErrorObject, ErrorObjectOwned, Params, TwoPointZero};
 use serde::{
     Deserialize, Deserializer,
-    de::{IgnoredAny, SeqAccess, Visitor},
+    de::{IgnoredAny, MapAccess, SeqAccess, Visitor, value::MapAccessDeserializer},
 };
 use serde_json::{json, value::RawValue};
 
@@ -62,10 +62,14 @@ impl<'a> Request<'a> {
             let item = serde_json::from_str(text).or(Err(ErrorCode::ParseError))?;
             return Ok(Self { is_batch: false, calls: Vec::from_iter(Call::parse(item)) });
         }
-        let mut json = serde_json::Deserializer::from_str(text);
-        let items = json.deserialize_seq(FirstItems(most_calls + 1));
-        let items = items.and_then(|items| json.end().map(|()| items));
-        let items = items.or(Err(ErrorCode::ParseError))?;
+        // A batch of well-formed calls is read in one pass. Any other has its items read singly.
+        let whole = first_items(text, most_calls + 1).ok().and_then(|items| {
+            items.into_iter().map(|Object(fields)| Call::from_fields(fields)).collect()
+        });
+        let singly = || {
+            first_items(text, most_calls + 1).map(|it| it.into_iter().map(Call::parse).collect())
+        };
+        let items: Vec<_> = whole.map_or_else(singly, Ok).or(Err(ErrorCode::ParseError))?;
         if items.len() > most_calls {
             return Err(over_limit(format!("a batch may hold {most_calls} calls")));
         }
@@ -74,23 +78,23 @@ impl<'a> Request<'a> {
         {
             return Err(ErrorCode::InvalidRequest.into());
         }
-        Ok(Self { is_batch: true, calls: items.into_iter().filter_map(Call::parse).collect() })
+        Ok(Self { is_batch: true, calls: items.into_iter().flatten().collect() })
     }
 }
 
 impl<'a> Call<'a> {
+    /// `None` for a notification.
     fn parse(item: &'a RawValue) -> Option<Self> {
-        let is_id = |id: &&RawValue| !id.get().starts_with(['[', '{', 't', 'f']);
         let object = Some(item.get()).filter(|text| text.starts_with('{')).unwrap_or_default();
-        match serde_json::from_str(object) {
-            Ok(Fields { id, method, params, .. }) if id.as_ref().is_none_or(is_id) => {
-                Some(Self { id: id?, method: Some(method), params })
-            }
-            _ => {
-                let id = serde_json::from_str(object).ok().map(|OnlyId { id }| id).filter(is_id);
-                Some(Self { id: id.unwrap_or(RawValue::NULL), method: None, params: None })
-            }
-        }
+        serde_json::from_str(object).ok().and_then(Self::from_fields).unwrap_or_else(|| {
+            let id = serde_json::from_str(object).ok().map(|OnlyId { id }| id).filter(is_id);
+            Some(Self { id: id.unwrap_or(RawValue::NULL), method: None, params: None })
+        })
+    }
+
+    /// What [`Self::parse`] gives, if the ID is well formed.
+    fn from_fields(Fields { id, method, params, .. }: Fields<'a>) -> Option<Option<Self>> {
+        id.as_ref().is_none_or(is_id).then(|| Some(Self { id: id?, method: Some(method), params }))
     }
 
     pub fn params(&self) -> Params<'a> {
@@ -98,11 +102,42 @@ impl<'a> Call<'a> {
     }
 }
 
-/// Keeps only so many items of a list, however long it is.
-struct FirstItems(usize);
+fn is_id(id: &&RawValue) -> bool {
+    !id.get().starts_with(['[', '{', 't', 'f'])
+}
 
-impl<'a> Visitor<'a> for FirstItems {
-    type Value = Vec<&'a RawValue>;
+/// Fields that were written as an object. serde would also take a list of their values.
+struct Object<'a>(Fields<'a>);
+
+impl<'a> Deserialize<'a> for Object<'a> {
+    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
+        struct OnlyObject;
+        impl<'a> Visitor<'a> for OnlyObject {
+            type Value = Fields<'a>;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+                formatter.write_str("an object")
+            }
+
+            fn visit_map<A: MapAccess<'a>>(self, map: A) -> Result<Self::Value, A::Error> {
+                Fields::deserialize(MapAccessDeserializer::new(map))
+            }
+        }
+        from.deserialize_map(OnlyObject).map(Self)
+    }
+}
+
+/// Keeps only so many items of a list, however long it is.
+fn first_items<'a, T: Deserialize<'a>>(text: &'a str, most: usize) -> serde_json::Result<Vec<T>> {
+    let mut json = serde_json::Deserializer::from_str(text);
+    let items = json.deserialize_seq(FirstItems(most, PhantomData))?;
+    json.end().map(|()| items)
+}
+
+struct FirstItems<T>(usize, PhantomData<T>);
+
+impl<'a, T: Deserialize<'a>> Visitor<'a> for FirstItems<T> {
+    type Value = Vec<T>;
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str("a list")

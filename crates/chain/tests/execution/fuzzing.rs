@@ -71,7 +71,7 @@ proptest! {
     #[test]
     fn an_admitted_transaction_has_one_encoding(raw in damaged(&CORPUS.txs)) {
         if let Ok(admitted) = admit(&testing::params(), raw.clone().into()) {
-            prop_assert_eq!(admitted.envelope.encoded_2718(), raw);
+            prop_assert_eq!(kestrel_protocol::tx::decode(&admitted.tx.raw).unwrap().encoded_2718(), raw);
         }
     }
 

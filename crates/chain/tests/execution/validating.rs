@@ -116,7 +116,7 @@ fn mangled_bytes_are_refused_or_are_the_one_encoding_of_some_transaction() {
             }
         }
         if let Ok(admitted) = admit(&params, raw.clone().into()) {
-            assert_eq!(admitted.envelope.encoded_2718(), raw);
+            assert_eq!(kestrel_protocol::tx::decode(&admitted.tx.raw).unwrap().encoded_2718(), raw);
         }
     }
 }

@@ -8,7 +8,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_net::{CallError, Group};
+use kestrel_net::{
+    CallError, Group,
+    batcher::{Batcher, Shape},
+};
 use kestrel_protocol::{
     Position,
     batch::PackedTxs,
@@ -16,14 +19,16 @@ use kestrel_protocol::{
 };
 use parking_lot::Mutex;
 
-use super::backoff::LetIn;
+use super::{QUEUED_GROUPS, backoff::LetIn, in_groups};
 use crate::{
     limits::{CATCH_UP_TIME, REPEAT_TIME, SEND_TIME},
     shared::Shared,
 };
 
+/// Up to 1,024 groups leave for the log together.
+const SHAPE: Shape = Shape { queue: QUEUED_GROUPS, batch: 1_024, slots: 4 };
 /// Enough for sends to keep leaving while every reply is lost, until the oldest give up.
-pub const EXTRA_SLOTS: usize = 128;
+const EXTRA_SLOTS: usize = 128;
 /// The most transaction bytes in one call, well under the log's limit for one entry.
 const CALL_BYTES: usize = 4 << 20;
 /// Clocks drift apart, so an older reading of the log's is not used.
@@ -69,20 +74,23 @@ pub struct Appender {
 }
 
 impl Appender {
-    pub fn new(shared: Arc<Shared>, log: Group) -> Arc<Self> {
-        Arc::new(Self {
-            shared,
-            log,
-            next_id: rand::random::<u32>().into(),
-            reading: Mutex::default(),
+    /// Takes groups of requests, and answers each request.
+    pub fn spawn(shared: Arc<Shared>, log: Group) -> Batcher<Vec<Request>, Vec<Answer>> {
+        let (next_id, reading) = (rand::random::<u32>().into(), Mutex::default());
+        let appender = Arc::new(Self { shared, log, next_id, reading });
+        Batcher::spawn_overtaking(SHAPE, EXTRA_SLOTS, move |groups| {
+            let (appender, (requests, regroup)) = (appender.clone(), in_groups(groups));
+            async move { regroup(appender.append_all(requests).await) }
         })
     }
 
-    pub async fn append_all(self: Arc<Self>, requests: Vec<Request>) -> Vec<Answer> {
+    async fn append_all(&self, requests: Vec<Request>) -> Vec<Answer> {
         let mut answers = Vec::with_capacity(requests.len());
         let mut requests = requests.into_iter().peekable();
         while let Some(first) = requests.next() {
-            let (mut bytes, mut call) = (first.tx.raw.len(), vec![first]);
+            let mut call = Vec::with_capacity(PackedTxs::MAX_COUNT.min(requests.len() + 1));
+            let mut bytes = first.tx.raw.len();
+            call.push(first);
             while call.len() < PackedTxs::MAX_COUNT
                 && let Some(next) = requests.next_if(|next| bytes + next.tx.raw.len() <= CALL_BYTES)
             {

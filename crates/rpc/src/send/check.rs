@@ -3,10 +3,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use alloy_consensus::Transaction;
-use alloy_primitives::{Bytes, U256};
+use alloy_primitives::{B512, Bytes, U256};
 use kestrel_chain::{AccountView, Admitted, Block, StateView, Tx, ValidationError, admit_all};
-use kestrel_protocol::{Position, log::SignedTx};
+use kestrel_protocol::{NodeTag, Position, TxHash, log::SignedTx};
 
 use super::{
     backoff::{Applicant, LetIn},
@@ -32,10 +31,11 @@ const TRANSFER_GAS: u64 = 21_000;
 pub type Check = Result<Checked>;
 
 /// A transaction that passed the stateless checks.
+#[derive(Clone)]
 pub struct Checked {
-    pub tx: SignedTx,
     /// As execution will see it, but for its place in the log.
-    record: Tx,
+    pub record: Tx,
+    key: B512,
     max_cost: U256,
     gas_limit: u64,
     /// Its sender's nonce at the tip.
@@ -44,10 +44,10 @@ pub struct Checked {
 }
 
 /// How a transaction stands against this node's state, which may be out of date.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
     /// The log already has it.
-    Known(Known),
+    Known(Box<Known>),
     Clear,
     /// It passes at the tip, but its sender's later transactions may have taken its nonce or funds.
     Doubtful,
@@ -57,8 +57,18 @@ pub enum Verdict {
 }
 
 impl Checked {
+    pub fn hash(&self) -> TxHash {
+        self.record.hash
+    }
+
+    /// What to append to the log.
+    pub fn into_signed(self) -> SignedTx {
+        let Tx { hash, sender, raw, .. } = self.record;
+        SignedTx { hash, sender, key: self.key, raw, origin: NodeTag::default() }
+    }
+
     pub fn against(&self, shared: &Shared, pending: &PendingAccount) -> Result<()> {
-        self.against_sender(shared, pending, shared.open.sender(self.tx.sender))?;
+        self.against_sender(shared, pending, shared.open.sender(self.record.sender))?;
         let floor = floor_over(&shared.view().tip().block, &self.record);
         floor.map_or(Ok(()), |floor| Err(Error::under(floor)))
     }
@@ -86,22 +96,23 @@ impl Checked {
     pub async fn known(&self, shared: &Arc<Shared>) -> Result<Option<Known>> {
         let record = self.record.clone();
         let known = shared.read(move |shared: &Shared| find(shared, &record)).await;
-        known.map_err(|_| Error::InDoubt(self.tx.hash))
+        known.map_err(|_| Error::InDoubt(self.record.hash))
     }
 
     /// The verdict from this node's memory, so that no send waits for another's look at the history.
     fn judge(&self, shared: &Shared, tip: &Block, account: AccountView) -> Verdict {
-        let may_be_known = shared.open.read(self.tx.hash, |_| ()).is_some()
+        let may_be_known = shared.open.read(self.record.hash, |_| ()).is_some()
             || may_have_ended(tip, &self.record, account.nonce);
         match if may_be_known { find(shared, &self.record) } else { Ok(None) } {
-            Ok(known) => known.map_or_else(|| self.at_tip(shared, tip, account), Verdict::Known),
+            Ok(Some(known)) => Verdict::Known(known.into()),
+            Ok(None) => self.at_tip(shared, tip, account),
             Err(_) => Verdict::Old,
         }
     }
 
     /// Judges without the pending block, so that few sends cost the driver anything.
     fn at_tip(&self, shared: &Shared, tip: &Block, account: AccountView) -> Verdict {
-        let sender = shared.open.sender(self.tx.sender);
+        let sender = shared.open.sender(self.record.sender);
         let is_clear_of = |sender: Sender| {
             sender.latest < tip.manifest.end()
                 || (self.record.nonce > sender.top_nonce
@@ -125,7 +136,7 @@ impl Checked {
         let (nonce, max_cost) = (&self.record.nonce, &self.max_cost);
         let quota = shared.params.limits.sender_open;
         let (reason, message) = if *nonce < account.nonce {
-            let finalized = shared.view().head().block.account(self.tx.sender);
+            let finalized = shared.view().head().block.account(self.record.sender);
             taken_nonce(*nonce, finalized.nonce, account.nonce)
         } else if *max_cost > account.balance && !is_partial {
             let figures = format!("have {} want {max_cost}", account.balance);
@@ -167,17 +178,16 @@ pub fn check_all(shared: &Shared, raws: Vec<Bytes>) -> Vec<Check> {
     let mut accounts =
         accounts_in(&tip, admitted.iter().flatten().map(|it| it.tx.sender)).into_iter();
     let judge = |admitted: Result<Admitted, ValidationError>| {
-        let Admitted { tx, envelope, max_cost } = admitted.map_err(|error| Error::Rejected {
-            reason: error.code(),
-            message: error.to_string(),
+        let Admitted { tx, nonce, gas_limit, max_cost } = admitted.map_err(|error| {
+            Error::Rejected { reason: error.code(), message: error.to_string() }
         })?;
-        let (hash, sender, nonce, raw) = (tx.hash, tx.sender, envelope.nonce(), tx.raw.clone());
+        let SignedTx { hash, sender, key, raw, .. } = tx;
         let record = Tx { hash, sender, nonce, position: Position(0), timestamp_ms: 0, raw };
         let account = accounts.next().expect("each admitted transaction has an account");
-        let (gas_limit, sealed_nonce) = (envelope.gas_limit(), account.nonce);
-        let checked =
-            Checked { tx, record, max_cost, gas_limit, sealed_nonce, verdict: Verdict::Clear };
-        Ok(Checked { verdict: checked.judge(shared, &tip, account), ..checked })
+        let (sealed_nonce, verdict) = (account.nonce, Verdict::Clear);
+        let mut checked = Checked { record, key, max_cost, gas_limit, sealed_nonce, verdict };
+        checked.verdict = checked.judge(shared, &tip, account);
+        Ok(checked)
     };
     admitted.into_iter().map(judge).collect()
 }
@@ -191,7 +201,7 @@ pub async fn settle_doubts(shared: &Shared, checks: &mut [Check]) {
     if unclear.is_empty() {
         return;
     }
-    let senders = unclear.iter().map(|checked| checked.tx.sender).collect();
+    let senders = unclear.iter().map(|checked| checked.record.sender).collect();
     let accounts = shared.pending.try_accounts(senders, PENDING_TIMEOUT).await;
     for (checked, account) in unclear.into_iter().zip(accounts.unwrap_or_default()) {
         checked.verdict =
