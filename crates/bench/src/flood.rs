@@ -3,6 +3,7 @@
 //! They use wallets outside the population and pay nobody in it, so its books still reconcile.
 
 mod allocations;
+mod bulk;
 mod heavy;
 mod ports;
 mod reads;
@@ -93,6 +94,8 @@ pub enum Abuse {
     HeavyPaid,
     /// One honest bank's 50 calls, each of which pays 400 new wallets
     Payouts,
+    /// One honest bank's 20,000 transfers, in nonce order
+    Payroll,
 }
 
 impl Abuse {
@@ -123,10 +126,11 @@ impl Flood {
         self.abuses.iter().map(|abuse| abuse.wallets(self.per_s, self.heavy)).sum()
     }
 
-    /// Whether it may be dropped. Only the payouts have an end to wait for.
+    /// Whether it may be dropped. Only an honest bank's payments have an end to wait for.
     pub(crate) fn may_stop(&self, counts: &Counts) -> bool {
-        !self.abuses.contains(&Abuse::Payouts)
-            || counts.lock().contains_key("flood of payouts: ended")
+        let mut honest =
+            self.abuses.iter().filter(|it| matches!(it, Abuse::Payouts | Abuse::Payroll));
+        honest.all(|it| counts.lock().contains_key(&format!("flood of {it}: ended")))
     }
 
     /// How many banks it needs after the population's.
@@ -221,8 +225,8 @@ impl Flooder<'_> {
             Abuse::ManyAllocations => self.create_allocations().await,
             Abuse::HeavyUnpaid => self.send_heavy(false).await,
             Abuse::HeavyPaid => self.send_heavy(true).await,
-            Abuse::Payouts => {
-                self.pay_out().await.unwrap_or_else(|_| self.count("a read failed"));
+            Abuse::Payouts | Abuse::Payroll => {
+                self.pay_in_bulk().await.unwrap_or_else(|_| self.count("a read failed"));
                 self.count("ended");
             }
             // These are up to a thousand times the size of the others.

@@ -42,6 +42,8 @@ pub struct Usage {
     pub peak_rss_mib_by_role: BTreeMap<String, f64>,
     /// The most that any one process of each role had.
     pub largest_rss_mib_by_role: BTreeMap<String, f64>,
+    /// The longest that a restarted process of each role took until a round found it ready.
+    pub slowest_restart_s_by_role: BTreeMap<String, f64>,
     pub samples: Vec<Sample>,
     pub blocks_discarded: u64,
     pub proofs_started: u64,
@@ -77,6 +79,9 @@ pub struct Meter {
     own_cpu_before: f64,
     peak_rss_mib: BTreeMap<String, f64>,
     largest_rss_mib: BTreeMap<String, f64>,
+    /// When each node's process started, as of the last round that found it ready.
+    ready_since: Vec<Option<f64>>,
+    slowest_restart_s: BTreeMap<String, f64>,
     /// When the first round was read, which is just before time 0.
     started: Instant,
     samples: Vec<Sample>,
@@ -91,6 +96,8 @@ impl Meter {
         Self {
             api,
             is_reference: vec![false; cpu.len()],
+            ready_since: vec![None; cpu.len()],
+            slowest_restart_s: BTreeMap::new(),
             cpu,
             own_cpu_before: own_cpu_seconds(),
             peak_rss_mib: BTreeMap::new(),
@@ -115,14 +122,22 @@ impl Meter {
         let scrapes: Vec<_> = nodes.iter().map(|node| scrape(&self.api, node)).collect();
         let scraped: Vec<_> = futures::stream::iter(scrapes).buffered(AT_ONCE).collect().await;
         let mut rss_mib = BTreeMap::<String, f64>::new();
-        for (at, (node, scraped)) in nodes.iter().zip(scraped).enumerate() {
-            let Some((cpu_seconds, rss_bytes, is_reference)) = scraped else { continue };
-            self.cpu[at].observe(cpu_seconds);
-            self.is_reference[at] = is_reference;
-            let mib = rss_bytes / f64::from(1 << 20);
-            *rss_mib.entry(node.role.to_string()).or_default() += mib;
-            let largest = self.largest_rss_mib.entry(node.role.to_string()).or_default();
-            *largest = largest.max(mib.round());
+        for (index, (node, scraped)) in nodes.iter().zip(scraped).enumerate() {
+            let Some(Scraped { cpu_seconds, mib, started_s, age_s, is_ready, is_reference }) =
+                scraped
+            else {
+                continue;
+            };
+            let role = node.role.to_string();
+            self.cpu[index].observe(cpu_seconds);
+            self.is_reference[index] = is_reference;
+            *rss_mib.entry(role.clone()).or_default() += mib;
+            raise(&mut self.largest_rss_mib, &role, mib.round());
+            let since = &mut self.ready_since[index];
+            if since.is_some_and(|since| since != started_s) {
+                raise(&mut self.slowest_restart_s, &role, age_s);
+            }
+            *since = Some(started_s).filter(|_| is_ready).or(*since);
         }
         let at = self.started.elapsed();
         if at >= SAMPLE_INTERVAL * self.samples.len() as u32 {
@@ -131,8 +146,7 @@ impl Meter {
             self.samples.push(Sample { at_s: at.as_secs_f64(), rss_mib_by_role, disk_mib_by_role });
         }
         for (role, now) in rss_mib {
-            let peak = self.peak_rss_mib.entry(role).or_default();
-            *peak = peak.max(now.round());
+            raise(&mut self.peak_rss_mib, &role, now.round());
         }
 
         let asks: Vec<_> = (0..self.work.len()).map(|node| pipeline(&self.api, node)).collect();
@@ -175,6 +189,7 @@ impl Meter {
             peak_rss_mib_by_role: self.peak_rss_mib,
             largest_rss_mib_by_role: self.largest_rss_mib,
             cpu_seconds_by_role,
+            slowest_restart_s_by_role: self.slowest_restart_s,
             samples: self.samples,
         }
     }
@@ -186,18 +201,36 @@ fn own_cpu_seconds() -> f64 {
     getrusage(UsageWho::RUSAGE_SELF).map_or(0, micros) as f64 / 1e6
 }
 
-/// A node's CPU seconds and resident bytes, and whether it is a reference verifier.
-async fn scrape(api: &Api, node: &ClusterNode) -> Option<(f64, f64, bool)> {
+fn raise(most: &mut BTreeMap<String, f64>, role: &str, value: f64) {
+    let most = most.entry(role.to_owned()).or_default();
+    *most = most.max(value);
+}
+
+struct Scraped {
+    cpu_seconds: f64,
+    mib: f64,
+    /// Unix time, in whole seconds.
+    started_s: f64,
+    age_s: f64,
+    is_ready: bool,
+    /// Whether it is a reference verifier.
+    is_reference: bool,
+}
+
+async fn scrape(api: &Api, node: &ClusterNode) -> Option<Scraped> {
     let request = api.http.get(format!("{}/metrics", node.ops)).timeout(TIMEOUT);
     let text = request.send().await.ok()?.text().await.ok()?;
     let value =
         |name: &str| text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
-    let is_reference = value("kestrel_verifier_reference ") == Some(1.0);
-    Some((
-        value("process_cpu_seconds_total ")?,
-        value("process_resident_memory_bytes ")?,
-        is_reference,
-    ))
+    let started_s: f64 = value("process_start_time_seconds ").unwrap_or_default();
+    Some(Scraped {
+        cpu_seconds: value("process_cpu_seconds_total ")?,
+        mib: value("process_resident_memory_bytes ")? / f64::from(1 << 20),
+        started_s,
+        age_s: kestrel_net::unix_ms().saturating_sub(started_s as u64 * 1000) as f64 / 1e3,
+        is_ready: value("kestrel_ready ") == Some(1.0),
+        is_reference: value("kestrel_verifier_reference ") == Some(1.0),
+    })
 }
 
 async fn pipeline(api: &Api, node: usize) -> Option<Pipeline> {

@@ -1,25 +1,18 @@
-//! Floods of heavy work, and an honest bank's bulk payouts.
+//! Floods of heavy work.
 
-use std::{ops::Range, time::Duration};
+use std::ops::Range;
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, B256, TxKind, U64, U256, hex, keccak256};
-use alloy_sol_types::SolCall;
 use futures::{FutureExt, StreamExt};
-use kestrel_protocol::apps;
 use parking_lot::Mutex;
-use serde_json::{Value, json};
-use tokio::time::sleep;
+use serde_json::json;
 
 use super::{BATCHES_PER_S, Flooder, beats};
-use crate::{client::CallError, history::Receipt, play::dev_address};
+use crate::{client::CallError, play::dev_address};
 
 /// How often a flood reads its nonces again, since refusals free them.
 const NONCE_READ_BEATS: u64 = 5 * BATCHES_PER_S as u64;
-const PAYOUTS: u64 = 50;
-const PAYEES: u64 = 400;
-const NEW_PAYEE_GAS: u64 = 37_000;
-const POLL: Duration = Duration::from_millis(250);
 
 /// The generator of BLS12-381's G1, which is a well-formed commitment and proof, and its versioned hash.
 const POINT: [u8; 48] = hex!(
@@ -75,52 +68,9 @@ impl Flooder<'_> {
         beats(60 * per_s).for_each_concurrent(None, send).boxed().await;
     }
 
-    async fn pending_nonces(&self, wallets: &[Address]) -> Result<Vec<u64>, CallError> {
+    pub(super) async fn pending_nonces(&self, wallets: &[Address]) -> Result<Vec<u64>, CallError> {
         let params = |wallet: &Address| json!([wallet, "pending"]);
         let read = self.api.rpc.read_each::<_, U64>("eth_getTransactionCount", wallets, params);
         Ok(read.await?.into_iter().map(|nonce| nonce.unwrap_or_default().to()).collect())
-    }
-
-    /// Makes its calls at once, and counts how each ended and how many payees have their coin.
-    pub(super) async fn pay_out(&self) -> Result<(), CallError> {
-        let first = self.pending_nonces(&[dev_address(self.wallet)]).await?[0];
-        let payee = |number| Address::from_word(keccak256(self.unique(number)));
-        let payees = Vec::from_iter((0..PAYOUTS * PAYEES).map(payee));
-        let call = |(index, payees): (u64, &[Address])| {
-            let input = apps::payAllCall { payees: payees.to_vec() }.abi_encode().into();
-            let (to, value) = (apps::BULK_PAYER.into(), U256::from(PAYEES));
-            let gas_limit = 100_000 + PAYEES * NEW_PAYEE_GAS;
-            let tx = TxEip1559 { to, value, gas_limit, input, ..self.blank(first + index) };
-            self.signed(index, self.wallet, &tx)
-        };
-        let calls: Vec<Value> = (0..).zip(payees.chunks(PAYEES as usize)).map(call).collect();
-        let hash = |call: &Value| {
-            keccak256(
-                hex::decode(call["params"][0].as_str().expect("it is hex")).expect("it is hex"),
-            )
-        };
-        let (hashes, sent_at) = (Vec::from_iter(calls.iter().map(hash)), self.api.clock.now());
-        self.send(0, calls).await;
-        let receipts: Vec<Receipt> = loop {
-            sleep(POLL).await;
-            if let Some(all) = self.api.receipts(&hashes).await?.into_iter().collect() {
-                break all;
-            }
-        };
-        let waited_s = (self.api.clock.now() - sent_at).as_secs_f64();
-        self.count(&format!("all were final after {waited_s:.1} s"));
-        for receipt in receipts {
-            let ended = if receipt.status == 1 { "paid" } else { "reverted" };
-            self.count(receipt.refusal_reason.map_or(ended, |reason| reason.code()));
-        }
-        let latest = |payee: &Address| json!([payee, "latest"]);
-        for balance in self.api.rpc.read_each::<_, U256>("eth_getBalance", &payees, latest).await? {
-            self.count(if balance == Some(U256::ONE) {
-                "a payee has its coin"
-            } else {
-                "a payee has none"
-            });
-        }
-        Ok(())
     }
 }
