@@ -153,6 +153,11 @@ impl Budget {
 }
 
 impl Permit {
+    /// Whether its connection has lately kept within [`Reserve::longest_use`].
+    pub fn is_light(&self) -> bool {
+        self.budget.0.lock().is_light(&self.caller)
+    }
+
     /// Whether others wait while this one's client has at least an even share.
     pub(crate) fn is_contended(&self) -> bool {
         !self.is_reserved && self.budget.0.lock().is_contended(self.caller.client)

@@ -3,9 +3,10 @@
 
 use std::{sync::LazyLock, time::Duration};
 
-use kestrel_admission::{Budget, Reserve, Shape};
+use kestrel_admission::{Budget, Permit, Reserve, Shape};
 use kestrel_history::Reach;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::{
     error::{Error, Result},
@@ -35,6 +36,8 @@ pub struct Workers(Budget);
 
 impl Workers {
     pub fn new() -> Self {
+        // A thread inherits its priority, so a heavy read must not be the one to start these.
+        spread(|| ());
         let threads = quarter_of_cores();
         Self(Budget::new(Shape {
             name: "workers",
@@ -66,20 +69,38 @@ impl Workers {
 
 /// The turn moves to the thread, so a client that hangs up does not free it early.
 async fn take_turn<T: Send + 'static>(
-    turn: impl Send + 'static,
+    turn: Permit,
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    off_thread(move || {
-        let _turn = turn;
+    let own = Handle::current();
+    let threads = if turn.is_light() { own.clone() } else { YIELDING.handle().clone() };
+    run_on(&threads, move || {
+        let _held = (turn, own.enter());
         work()
     })
     .await
 }
 
+/// Threads for the connections that read much. They yield to the machine's other work.
+static YIELDING: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut threads = Builder::new_current_thread();
+    // Only Linux gives each thread a priority of its own. A failure leaves it as it was.
+    #[cfg(target_os = "linux")]
+    threads.on_thread_start(|| _ = rustix::process::nice(5));
+    threads.thread_name("heavy-read").build().expect("it needs nothing of the system")
+});
+
 /// Runs `work` at once on a thread of its own, where it may read the disk. The caller bounds how many do.
 pub async fn off_thread<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    let done = tokio::task::spawn_blocking(|| reach::with(Reach::Disk, work)).await;
+    run_on(&Handle::current(), work).await
+}
+
+async fn run_on<T: Send + 'static>(
+    threads: &Handle,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let done = threads.spawn_blocking(|| reach::with(Reach::Disk, work)).await;
     done.map_err(|error| Error::Unavailable(format!("the read failed: {error}")))?
 }

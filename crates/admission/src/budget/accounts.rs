@@ -8,7 +8,7 @@ use std::{
 
 use tokio::{sync::oneshot, time::Instant};
 
-use super::{Permit, Shape};
+use super::{Permit, Reserve, Shape};
 use crate::{Caller, Client, connections::Connection};
 
 /// Past use fades by a factor of e in this time.
@@ -83,6 +83,13 @@ impl Usage {
     }
 }
 
+impl ConnectionAccount {
+    fn is_light(&self, reserve: Reserve, now: Instant) -> bool {
+        let most = |longest: Duration| reserve.per_connection as f64 * longest.as_secs_f64();
+        reserve.longest_use.is_none_or(|longest| self.usage.past(now) <= most(longest))
+    }
+}
+
 impl ClientAccount {
     /// Where its next waiter stands.
     fn next(&self, now: Instant) -> Option<(Place, usize)> {
@@ -110,14 +117,11 @@ impl Accounts {
             && fits(held, units, capacity)
             && fits(client.usage.held, units, client_share);
         let own = &client.connections[&caller.connection.id];
-        let is_light = |longest: Duration| {
-            own.usage.past(now) <= reserve.per_connection as f64 * longest.as_secs_f64()
-        };
         let has_claim = || {
             own.usage.held + own.waiting + units <= reserve.per_connection
                 && reserved + units <= reserve.capacity
                 && client.reserved + units <= reserve.capacity / 2
-                && reserve.longest_use.is_none_or(is_light)
+                && own.is_light(reserve, now)
         };
         (has_room || has_claim()).then(|| self.charge(caller, units, !has_room))?;
         Some(!has_room)
@@ -199,6 +203,11 @@ impl Accounts {
             a.0.total_cmp(&b.0).then(a.1.1.cmp(&b.1.1))
         };
         ready.min_by(by_load_and_arrival).map(|(_, next)| next)
+    }
+
+    pub fn is_light(&mut self, caller: &Caller) -> bool {
+        let reserve = self.shape.reserve;
+        self.open(caller).connections[&caller.connection.id].is_light(reserve, Instant::now())
     }
 
     pub fn is_contended(&self, client: Client) -> bool {
