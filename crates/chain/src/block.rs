@@ -118,6 +118,11 @@ impl Block {
         self.cross_block.queued()
     }
 
+    /// A running total, which shows how long the blocks between two take to replay.
+    pub fn heavy_work(&self) -> crate::meter::Work {
+        self.cross_block.heavy_work()
+    }
+
     /// Whether this transaction has been refused, and its nonce is still unspent.
     pub fn is_tombstoned(&self, tx: &Tx) -> bool {
         self.cross_block.is_tombstoned(tx.sender, tx.nonce, tx.hash)

@@ -173,8 +173,8 @@ impl PendingBlock {
         self.execution.cross_block().queued()
     }
 
-    pub fn queued_by(&self, sender: Address) -> impl Iterator<Item = &Arc<Tx>> {
-        self.execution.cross_block().queued_by(sender)
+    pub fn first_gap(&self, sender: Address, nonce: u64) -> u64 {
+        self.execution.cross_block().first_gap(sender, nonce)
     }
 
     pub fn is_queued(&self, position: Position) -> bool {

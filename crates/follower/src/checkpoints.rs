@@ -3,15 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_chain::Block;
+use kestrel_chain::{Block, meter::Work};
 use kestrel_net::blocking;
 use tokio::sync::{broadcast, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::store::Store;
 
-/// A checkpoint is due once a restart would replay this many records, or after this many block intervals.
+/// A checkpoint is due once a restart would replay this many records or this much heavy work, or
+/// after this many block intervals.
 const DUE_RECORDS: u64 = 100_000;
+const DUE_WORK: Work = 1_000_000_000;
 const DUE_INTERVALS: f64 = 15.0;
 /// The rest after each. Blocks change many of the same nodes, so one delta for three is cheaper.
 const REST_INTERVALS: f64 = 2.5;
@@ -113,9 +115,13 @@ async fn keep_saving(
     // Each wait is drawn afresh, so that nodes drift apart.
     let about = |intervals: f64| block_interval.mul_f64(intervals * rand::random_range(0.5..1.5));
     let mut saved_end = newest.borrow().manifest.end();
+    let mut saved_work = newest.borrow().heavy_work();
     loop {
         if store.has_base() {
-            let is_due = |block: &Arc<Block>| block.manifest.end().0 - saved_end.0 >= DUE_RECORDS;
+            let is_due = |block: &Arc<Block>| {
+                block.manifest.end().0 - saved_end.0 >= DUE_RECORDS
+                    || block.heavy_work().wrapping_sub(saved_work) >= DUE_WORK
+            };
             let _ = timeout(about(DUE_INTERVALS), newest.wait_for(is_due)).await;
             let _ = newest.wait_for(|block| block.manifest.end() > saved_end).await;
         }
@@ -123,12 +129,12 @@ async fn keep_saving(
             return;
         }
         let (block, began) = (newest.borrow().clone(), Instant::now());
-        let (number, end) = (block.header.number, block.manifest.end());
+        let (number, end, work) = (block.header.number, block.manifest.end(), block.heavy_work());
         let result;
         (result, store) = blocking(move || (store.save(&block), store)).await;
         match result {
             Ok(()) => {
-                saved_end = end;
+                (saved_end, saved_work) = (end, work);
                 saved.send_replace(Some(Saved { number, bytes: store.bytes() }));
                 metrics::gauge!("kestrel_checkpoint_block").set(number as f64);
                 metrics::histogram!("kestrel_checkpoint_seconds").record(began.elapsed());

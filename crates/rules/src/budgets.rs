@@ -15,10 +15,12 @@ const MOST_PER_MS: Work = MS / 2;
 /// This much paid gas earns a nanosecond. Ordinary contracts run faster than that, and so keep the
 /// income up. The slowest operations earn a sixtieth of their work.
 const GAS_PER_NS: u64 = 2;
-/// A queued transaction keeps the work that it brought for this long, so that two payments that
-/// overtake each other on their way to the log are not deferred behind a flood. It is short because
-/// all that arrives within it can be released at once.
+/// A queued transaction always keeps the work that it brought for this long, so that batches which
+/// overtake each other on their way to the log cost nothing. It is short because all that arrives
+/// within it can be released at once.
 const BROUGHT_FOR_MS: u64 = 250;
+/// Those that have waited longer keep it at this rate, which no flood of heavy work can take.
+const RELEASED_PER_MS: Work = MS / 4;
 
 /// The work at which a block is full. Payments fill it at about the same time as its gas. A larger
 /// block gives heavy work nothing, since the budgets below follow the log's time.
@@ -41,19 +43,16 @@ fn debt_limit(params: &Params) -> Work {
 pub(crate) enum Funding {
     /// The work that it brought, and then the debt.
     Own,
+    /// The same, for a transaction that has long been queued. What it brought is rationed.
+    Released,
     Debt,
     /// The budget for deferred work.
     Deferred,
 }
 
 impl Funding {
-    /// For a queued transaction whose nonce has been reached.
-    pub fn after_waiting(waited_ms: u64) -> Self {
-        if waited_ms < BROUGHT_FOR_MS { Self::Own } else { Self::Debt }
-    }
-
     fn brought(self) -> Work {
-        if self == Self::Own { SMALL } else { 0 }
+        if matches!(self, Self::Own | Self::Released) { SMALL } else { 0 }
     }
 }
 
@@ -67,12 +66,16 @@ pub(crate) struct Budgets {
     earned: Work,
     /// The work of transactions that ran at once, beyond what they brought.
     debt: Work,
+    /// What [`Funding::Released`] has lately paid for.
+    released: Work,
     /// The income that has been put by for the next cut.
     saved: Work,
     /// What deferred transactions may still spend since the last cut.
     pub deferred: Work,
     /// What they have spent past their budgets. Later budgets pay it back.
     overdraft: Work,
+    /// All the heavy work that the chain has done.
+    pub spent: Work,
     /// Whether the first deferred sender has been served since it came to the front.
     pub is_turn_begun: bool,
 }
@@ -87,6 +90,7 @@ impl Budgets {
         let income = elapsed_ms * FREE_PER_MS + earned;
         let repaid = self.debt.min(income / 4 * 3);
         let restored = self.overdraft.min(income - repaid);
+        self.released = self.released.saturating_sub(elapsed_ms * RELEASED_PER_MS);
         self.earned -= earned;
         self.debt -= repaid;
         self.overdraft -= restored;
@@ -104,6 +108,17 @@ impl Budgets {
         self.deferred = std::mem::take(&mut self.saved);
     }
 
+    /// For a queued transaction whose nonce has been reached.
+    pub fn funding_after_waiting(&self, params: &Params, accepted_ms: u64) -> Funding {
+        if self.clock_ms.saturating_sub(accepted_ms) < BROUGHT_FOR_MS {
+            Funding::Own
+        } else if self.released < debt_limit(params) {
+            Funding::Released
+        } else {
+            Funding::Debt
+        }
+    }
+
     /// The most work that the next transaction may do. A deferred one always runs to its end.
     pub fn limit(&self, params: &Params, funding: Funding) -> Work {
         match funding {
@@ -114,6 +129,10 @@ impl Budgets {
     }
 
     pub fn spend(&mut self, params: &Params, funding: Funding, work: Work) {
+        self.spent = self.spent.wrapping_add(work.saturating_sub(funding.brought()));
+        if funding == Funding::Released {
+            self.released += work.min(SMALL);
+        }
         if funding == Funding::Deferred {
             let work = if work > LONG { work + LONG } else { work };
             self.overdraft += work.saturating_sub(self.deferred);

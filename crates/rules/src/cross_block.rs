@@ -14,6 +14,7 @@ use kestrel_protocol::{Params, Position, TxHash};
 use serde::{Deserialize, Serialize};
 
 use crate::budgets::Budgets;
+use crate::meter::Work;
 use crate::sender_limits::SenderLimit;
 use crate::{BlockEnv, Tx};
 use queue::Queue;
@@ -61,9 +62,9 @@ impl CrossBlockState {
         self.queue.iter()
     }
 
-    /// One sender's queued transactions, by nonce.
-    pub fn queued_by(&self, sender: Address) -> impl Iterator<Item = &Arc<Tx>> {
-        self.queue.of_sender(sender, 0)
+    /// The first nonce from `nonce` up that `sender` does not have queued.
+    pub fn first_gap(&self, sender: Address, nonce: u64) -> u64 {
+        self.queue.first_gap(sender, nonce)
     }
 
     /// Whether the transaction accepted at `position` is queued.
@@ -83,6 +84,11 @@ impl CrossBlockState {
 
     pub fn price_floor(&self, sender: Address) -> Option<PriceFloor> {
         self.tombstones.floor(sender)
+    }
+
+    /// All the work that transactions have done beyond what they brought, modulo 2^64.
+    pub fn heavy_work(&self) -> Work {
+        self.budgets.spent
     }
 
     pub fn tombstone_count(&self) -> usize {

@@ -97,6 +97,32 @@ impl Bench {
         Timing { ns, work, gas: if is_success { block.header.gas_used as f64 } else { f64::NAN } }
     }
 
+    /// Transactions that have no funds or an early nonce, and are refused among 100,000 tombstones.
+    fn time_refusals(&self) -> Timing {
+        let (mut traffic, mut log) = (Traffic::among(STATE_SIZE), Log::default());
+        let (_, mut head) = testing::genesis(testing::params(), &[]);
+        let mut refuse = |count| {
+            (0..count).for_each(|_| drop(log.append(traffic.next_tx())));
+            log.cut(head.params.carry_ms);
+            log.cut(0);
+            let (steps, params) = (Vec::from_iter(log.from(head.end())), head.params.clone());
+            let (started, mut work) = (ThreadTime::now(), 0.0);
+            while head.end().0 < log.steps.len() as u64 {
+                let steps = &steps[steps.len() - log.from(head.end()).len()..];
+                let mut pending = PendingBlock::new(head.clone());
+                pending.run(steps, steps.len(), &mut |_, it| Some(hold_all(&params, it)));
+                work += pending.work() as f64;
+                head = pending.seal().into();
+            }
+            Timing { ns: started.elapsed().as_nanos() as f64, work, gas: 0.0 }
+        };
+        refuse(100_000);
+        (0..5)
+            .map(|_| refuse(20_000))
+            .min_by(|a, b| a.ratio().total_cmp(&b.ratio()))
+            .expect("it ran")
+    }
+
     fn time_case(&mut self, index: usize, case: &Case, gas: u64, runs: usize) -> Timing {
         let run = |_| {
             self.salt += 1;
@@ -144,6 +170,7 @@ fn check(filter: &str) -> bool {
     let fastest = timings.min_by(|a, b| a.ns.total_cmp(&b.ns)).expect("it ran");
     let each = format!("{:.0} ns of work each", fastest.work / mix.len() as f64);
     let mut is_sound = report("the reference mix", &each, fastest);
+    is_sound &= report("refusals", "", bench.time_refusals());
     let cases = Vec::from_iter(cases.iter().enumerate());
     for cases in cases.chunk_by(|a, b| a.1.operation == b.1.operation) {
         let (case, timing) = bench.search(cases);

@@ -79,7 +79,7 @@ fn ten_thousand_wallets_get_only_the_work_that_they_bring_and_are_refused_for_fr
     let payment = chain.send(alice.pay_token(0, PAYEES, 1));
     let (block, work) = block_with_work(&mut chain);
     assert_eq!((included(&block), block.queued().count()), (vec![payment.hash], 10_000));
-    assert!(work < 50 * MS + LARGE + 10_001 * (SMALL + 4_000), "{work} ns");
+    assert!(work < 50 * MS + LARGE + 10_001 * (SMALL + 6_000), "{work} ns");
 
     chain.log.cut(28_000);
     let block = chain.commit(chain.build().seal());
@@ -219,12 +219,15 @@ fn large_payments_run_at_once_and_their_bytes_add_to_the_debt() {
 
 #[test]
 fn two_payments_that_overtake_each_other_are_not_deferred_under_a_flood() {
-    let (mut chain, (alice, mallory)) = (Harness::new(), alice_and_bob());
-    let second = chain.send(alice.pay(1, PAYEES, 1));
-    chain.log.now_ms += 20;
-    run_up_debt(&mut chain, mallory);
-    let first = chain.send(alice.pay(0, PAYEES, 1));
-    assert!(included(&chain.block()).ends_with(&[first.hash, second.hash]));
+    for late_ms in [20, 1_000, 20_000] {
+        let (mut chain, (alice, mallory)) = (Harness::new(), alice_and_bob());
+        let second = chain.send(alice.pay(1, PAYEES, 1));
+        (0..late_ms / 2_000).for_each(|_| drop(chain.block()));
+        chain.log.now_ms += late_ms % 2_000;
+        run_up_debt(&mut chain, mallory);
+        let first = chain.send(alice.pay(0, PAYEES, 1));
+        assert!(included(&chain.block()).ends_with(&[first.hash, second.hash]), "{late_ms} ms");
+    }
 }
 
 #[test]
@@ -235,7 +238,7 @@ fn nonces_that_are_released_at_once_run_up_the_debt_and_finish_after_the_cut() {
     (0..3).for_each(|_| drop(chain.block()));
     chain.send(alice.pay(0, PAYEES, 1));
     let (block, work) = block_with_work(&mut chain);
-    assert!(block.txs.len() > 500 && work < 5 * MS + 2 * SMALL, "{work} ns");
+    assert!(block.txs.len() > 500 && work < 10 * MS + 3 * SMALL, "{work} ns");
     assert_eq!(block.txs.len() + chain.block().txs.len(), 3_000);
 }
 

@@ -260,11 +260,10 @@ fn read_accounts(chain: &Chain, addresses: &[Address], reach: Reach) -> Vec<Pend
         let mut account = pending.account(*address);
         let deferred_from = pending.is_deferred(*address).then_some(account.nonce);
         // Queued and deferred transactions count too, once those before them fill the gap.
-        let mut queued = pending.queued_by(*address).map(|tx| tx.nonce).peekable();
         loop {
-            while queued.next_if(|nonce| *nonce < account.nonce).is_some() {}
+            account.nonce = pending.first_gap(*address, account.nonce);
             let is_unjudged = nonces.get(address).is_some_and(|it| it.contains(&account.nonce));
-            if !is_unjudged && queued.peek() != Some(&account.nonce) {
+            if !is_unjudged {
                 let price_floor = pending.price_floor(*address);
                 return PendingAccount { account, is_partial, deferred_from, price_floor };
             }

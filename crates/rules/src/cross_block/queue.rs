@@ -18,7 +18,26 @@ const MIN_WEIGHT_BYTES: usize = 256;
 #[derive(Clone, Debug, Default)]
 struct SenderQueue {
     by_nonce: BTreeSet<(u64, Position)>,
+    /// Each queued nonce whose successor is not queued, so that no query has to walk a long run.
+    run_ends: BTreeSet<u64>,
     weight: usize,
+}
+
+impl SenderQueue {
+    fn has(&self, nonce: u64) -> bool {
+        self.by_nonce.range((nonce, Position(0))..).next().is_some_and(|(next, _)| *next == nonce)
+    }
+
+    /// Brings `run_ends` up to date after `nonce` has come or gone.
+    fn mend_runs(&mut self, nonce: u64) {
+        for nonce in nonce.saturating_sub(1)..=nonce {
+            if self.has(nonce) && nonce.checked_add(1).is_none_or(|next| !self.has(next)) {
+                self.run_ends.insert(nonce);
+            } else {
+                self.run_ends.remove(&nonce);
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -41,6 +60,7 @@ impl Queue {
         self.hashes.insert((tx.sender, tx.hash));
         self.edit_sender(tx.sender, |queue| {
             queue.by_nonce.insert((tx.nonce, tx.position));
+            queue.mend_runs(tx.nonce);
             queue.weight += weight(&tx);
         });
         self.txs.insert(tx.position, tx);
@@ -52,6 +72,7 @@ impl Queue {
         self.hashes.remove(&(tx.sender, tx.hash));
         self.edit_sender(tx.sender, |queue| {
             queue.by_nonce.remove(&(tx.nonce, position));
+            queue.mend_runs(tx.nonce);
             queue.weight -= weight(&tx);
         });
         (tx, self.ready.remove(&position))
@@ -92,6 +113,13 @@ impl Queue {
         keys.map(|(_, position)| &self.txs[position])
     }
 
+    /// The first nonce from `nonce` up that `sender` does not have queued.
+    pub fn first_gap(&self, sender: Address, nonce: u64) -> u64 {
+        let queue = self.senders.get(&sender).filter(|queue| queue.has(nonce));
+        let end = queue.and_then(|queue| queue.run_ends.range(nonce..).next());
+        end.map_or(nonce, |end| end.saturating_add(1))
+    }
+
     pub fn first_ready(&self) -> Option<&Arc<Tx>> {
         self.ready.first().map(|position| &self.txs[position])
     }
@@ -111,4 +139,31 @@ impl Queue {
 
 fn weight(tx: &Tx) -> usize {
     tx.raw.len().max(MIN_WEIGHT_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_gap_is_the_one_that_a_walk_finds() {
+        let (mut queue, sender) = (Queue::default(), Address::ZERO);
+        // Each of 24 transactions comes and goes, and two have each nonce.
+        for draw in (0..2_000_u64).map(|it| alloy_primitives::keccak256(it.to_be_bytes())[0] % 24) {
+            let (position, nonce) = (Position(draw.into()), u64::from(draw / 2));
+            if queue.at(position).is_some() {
+                queue.remove(position);
+            } else {
+                let (hash, raw) = (TxHash::with_last_byte(draw), Default::default());
+                queue.insert(
+                    Tx { hash, sender, nonce, position, timestamp_ms: 0, raw }.into(),
+                    false,
+                );
+            }
+            for from in 0..13 {
+                let walked = (from..).find(|nonce| queue.iter().all(|tx| tx.nonce != *nonce));
+                assert_eq!(Some(queue.first_gap(sender, from)), walked);
+            }
+        }
+    }
 }

@@ -36,8 +36,8 @@ impl<E: Executor> Execution<E> {
     fn next_waiting(&self) -> Option<(Arc<Tx>, Funding)> {
         let budgets = &self.progress.budgets;
         if let Some(tx) = self.cross_block.queue.first_ready() {
-            let waited_ms = budgets.clock_ms.saturating_sub(tx.timestamp_ms);
-            return Some((tx.clone(), Funding::after_waiting(waited_ms)));
+            let funding = budgets.funding_after_waiting(&self.env.params, tx.timestamp_ms);
+            return Some((tx.clone(), funding));
         }
         let sender = (budgets.deferred > 0).then(|| self.cross_block.turns.first())??;
         Some((self.queued_at_next_nonce(sender)?.clone(), Funding::Deferred))
@@ -152,13 +152,6 @@ impl<E: Executor> Execution<E> {
 
     /// The first nonce of `sender` that no transaction has used, or waits to use without a gap.
     pub fn first_free_nonce(&self, sender: Address) -> u64 {
-        let mut free = self.nonce(sender);
-        for queued in self.cross_block.queue.of_sender(sender, free) {
-            if queued.nonce > free {
-                break;
-            }
-            free = queued.nonce + 1;
-        }
-        free
+        self.cross_block.first_gap(sender, self.nonce(sender))
     }
 }

@@ -14,9 +14,10 @@ use super::Work;
 const TRANSACTION: Work = 1_500;
 const TRANSACTION_BYTE: Work = 4;
 /// Putting a transaction in the queue, and taking it out again.
-pub(crate) const QUEUEING: Work = 1_000;
-pub(crate) const REFUSAL: Work = 1_000;
-pub(crate) const TOMBSTONE: Work = 3_000;
+pub(crate) const QUEUEING: Work = 3_000;
+pub(crate) const REFUSAL: Work = 2_000;
+/// It is new state on every follower, in maps that each block copies in part.
+pub(crate) const TOMBSTONE: Work = 12_000;
 /// Reading a leg from its event, judging it and adding it to the hold list.
 pub(crate) const LEG: Work = 1_000;
 
