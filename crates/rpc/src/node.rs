@@ -43,12 +43,12 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let Follower { head, mut inputs, checkpoints } =
         kestrel_follower::start(&node, options).await?;
     let (chain, (pending, questions)) = (Chain::new(head.clone()), pending::pair());
-    let shared = Arc::new(Shared::new(params, node.data.clone(), head, history, pending)?);
+    let (doubted, doubts) = tokio::sync::mpsc::channel(doubts::QUEUED_DOUBTS);
+    let shared = Arc::new(Shared::new(params, node.data.clone(), head, history, pending, doubted)?);
     backfill::serve(&node.net, shared.clone());
 
     // Each stage is a thread, with a bounded queue to the next.
-    let (doubted, doubts) = tokio::sync::mpsc::channel(doubts::QUEUED_DOUBTS);
-    let arrivals = Arrivals::before(&mut inputs.log, shared.clone(), node.net.name(), doubted);
+    let arrivals = Arrivals::before(&mut inputs.log, shared.clone(), node.net.name());
     let (turns, taken) = mpsc::sync_channel(QUEUED_TURNS);
     let driver = Driver { shared: shared.clone(), chain, inputs, questions, turns };
     let (writer, writing) = writer::pair(shared.clone(), checkpoints);

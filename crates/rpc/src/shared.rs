@@ -9,12 +9,12 @@ use std::{
 };
 
 use kestrel_admission::Budget;
-use kestrel_chain::Block;
+use kestrel_chain::{Block, Tx};
 use kestrel_history::{History, HistoryError, Times};
 use kestrel_node::data_dir::DataIdentity;
 use kestrel_protocol::Params;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use crate::{
     follow::progress::Progress,
@@ -23,7 +23,7 @@ use crate::{
     limits::ARCHIVE_READS,
     read::{
         live_block::{BlockStage, LiveBlock},
-        open::{Novelty, OpenTxs},
+        open::OpenTxs,
         pending::Pending,
         view::View,
     },
@@ -41,6 +41,8 @@ pub struct Shared {
     pub data: DataIdentity,
     pub views: watch::Sender<Arc<View>>,
     pub open: OpenTxs,
+    /// The records that only the archive can tell from copies.
+    pub doubts: mpsc::Sender<Arc<Tx>>,
     pub backoff: Backoff,
     pub history: Arc<History>,
     pub workers: Workers,
@@ -63,13 +65,15 @@ impl Shared {
         head: Arc<Block>,
         history: Arc<History>,
         pending: Pending,
+        doubts: mpsc::Sender<Arc<Tx>>,
     ) -> Result<Self, HistoryError> {
         let live = LiveBlock::new(head.clone(), BlockStage::Proved, Times::default());
         if head.header.number == 0 {
             writer::store(&history, &live)?;
         }
         let open = OpenTxs::new();
-        head.queued().for_each(|tx| open.accept(tx, Novelty::Certain, Instant::now()));
+        open.accept(head.queued().map(|tx| (tx, false)), Instant::now());
+        head.queued().for_each(|tx| open.mark_certain(tx));
         Ok(Self {
             generation: data.generation(),
             data,
@@ -86,6 +90,7 @@ impl Shared {
             backoff: Backoff::new(Instant::now()),
             params,
             open,
+            doubts,
             history,
             pending,
         })

@@ -151,6 +151,24 @@ impl Watchers {
         Ok(Watch { watchers: self.clone(), watcher, changes })
     }
 
+    /// Those of `txs` whose change to `stage` anybody would hear of. It does not read them if nobody listens.
+    pub fn wanted<T: AsRef<Tx>>(&self, stage: Stage, txs: impl Iterator<Item = T>) -> Vec<T> {
+        let index = self.0.read();
+        let has_listener = |list: &Vec<Arc<Watcher>>| list.iter().any(|it| it.wants(stage));
+        let is_listed = |tx: &T| {
+            let Tx { hash, sender, .. } = tx.as_ref();
+            [index.by_hash.get(hash), index.by_sender.get(sender)]
+                .into_iter()
+                .flatten()
+                .any(has_listener)
+        };
+        match (has_listener(&index.unfiltered), index.terms) {
+            (true, _) => txs.collect(),
+            (false, 0) => Vec::new(),
+            (false, _) => txs.filter(is_listed).collect(),
+        }
+    }
+
     /// Publishes changes that are all to `stage`, and does not even read them if nobody listens.
     /// They must already show in status queries, so that a new subscriber misses none.
     pub fn publish(&self, stage: Stage, changes: impl Iterator<Item = Change>) {

@@ -5,18 +5,13 @@
 
 use std::{sync::Arc, time::Instant};
 
-use kestrel_chain::{Decoded, Tx};
+use kestrel_chain::Decoded;
 use kestrel_follower::LogInput;
-use kestrel_history::Reach;
 use kestrel_protocol::{NodeTag, Position};
 use tokio::sync::mpsc;
 
 use crate::{
-    read::{
-        first::{accounts_in, may_have_ended},
-        open::{Novelty, weight},
-        reach,
-    },
+    read::{novelty::Novelty, open::weight},
     shared::Shared,
     status::Status,
     watchers::Change,
@@ -33,20 +28,14 @@ pub struct Arrivals {
     origin: NodeTag,
     from_log: mpsc::Receiver<LogInput>,
     to_driver: mpsc::Sender<LogInput>,
-    doubts: mpsc::Sender<Arc<Tx>>,
 }
 
 impl Arrivals {
     /// Puts itself in front of whoever reads `log`.
-    pub fn before(
-        log: &mut mpsc::Receiver<LogInput>,
-        shared: Arc<Shared>,
-        name: &str,
-        doubts: mpsc::Sender<Arc<Tx>>,
-    ) -> Self {
+    pub fn before(log: &mut mpsc::Receiver<LogInput>, shared: Arc<Shared>, name: &str) -> Self {
         let (to_driver, noted) = mpsc::channel(QUEUED_INPUTS);
         let from_log = std::mem::replace(log, noted);
-        Self { shared, origin: NodeTag::of(name), from_log, to_driver, doubts }
+        Self { shared, origin: NodeTag::of(name), from_log, to_driver }
     }
 
     /// Runs until the driver stops.
@@ -75,57 +64,18 @@ impl Arrivals {
     }
 
     fn note(&self, input: &LogInput) {
-        let (shared, now, mut new) = (&self.shared, Instant::now(), Vec::new());
-        let (txs, head) =
-            (input.records.iter().filter_map(Decoded::tx), shared.view().head().clone());
-        let senders = accounts_in(&head.block, txs.clone().map(|(tx, _)| tx.sender));
-        for ((tx, origin), sender) in txs.zip(senders) {
+        let (shared, txs) = (&self.shared, input.records.iter().filter_map(Decoded::tx));
+        let with_origin = txs.clone().map(|(tx, origin)| (tx, origin == self.origin));
+        for copy in shared.open.accept(with_origin, Instant::now()) {
             // The log stores every copy, and only one can pay.
-            let charge_copy = || shared.backoff.charge(tx.sender, weight(tx), tx.nonce);
-            if self.is_followed(tx) {
-                charge_copy();
-                continue;
-            }
-            // An entry is closed only after the head has passed it, so the head is checked second.
-            let may_have_ended = match shared.head_number() == head.id().number {
-                true => may_have_ended(&head.block, tx, sender.nonce),
-                false => shared.may_have_ended(tx),
-            };
-            let is_own = origin == self.origin;
-            let novelty = match may_have_ended {
-                true => self.novelty_in_history(tx),
-                false => Some(if is_own { Novelty::Certain } else { Novelty::Presumed }),
-            };
-            let Some(novelty) = novelty else {
-                charge_copy();
-                continue;
-            };
-            shared.open.accept(tx, novelty, now);
-            match novelty {
-                Novelty::Doubted => drop(self.doubts.try_send(tx.clone())),
-                _ => new.push(tx),
-            }
+            shared.backoff.charge(copy.sender, weight(copy), copy.nonce);
         }
         shared.progress.set_read(Position(input.first.0 + input.records.len() as u64));
+
         let status = Status::Accepted.reported(shared.harrowgate_reachable());
-
-        shared.watchers.publish(status.stage(), new.into_iter().map(|tx| Change::new(tx, status)));
-    }
-
-    /// Whether an open entry already stands for this hash. Two records that share a hash and differ
-    /// cannot both be true, and a forged one gives way.
-    fn is_followed(&self, tx: &Tx) -> bool {
-        let open = self.shared.open.read(tx.hash, Clone::clone);
-        open.is_some_and(|open| open.is_copy_of(tx.sender, &tx.raw) || open.tx.is_authentic())
-    }
-
-    /// `None` if its hash has an outcome on this node's disk.
-    fn novelty_in_history(&self, tx: &Tx) -> Option<Novelty> {
-        let gap = self.shared.history_gap();
-        match (reach::with(Reach::Disk, || self.shared.stored(tx.hash)), gap) {
-            (Ok(Some(_)), _) => None,
-            (Ok(None), Ok(())) => Some(Novelty::Certain),
-            _ => Some(Novelty::Doubted),
-        }
+        let mut wanted = shared.watchers.wanted(status.stage(), txs.map(|(tx, _)| tx));
+        shared.vet(wanted.iter().copied());
+        wanted.retain(|tx| shared.open.novelty(tx).is_some_and(Novelty::may_be_pushed));
+        shared.watchers.publish(status.stage(), wanted.iter().map(|tx| Change::new(tx, status)));
     }
 }

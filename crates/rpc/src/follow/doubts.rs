@@ -1,5 +1,5 @@
-//! Looks in the archive for the arrivals that may repeat an old transaction, since the thread that
-//! notes them must not wait for it. Until then subscribers hear nothing of them.
+//! Looks in the archive for the records that may repeat an old transaction, since the threads that
+//! follow the chain must not wait for it. Until then subscribers hear nothing of them.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,10 +7,7 @@ use futures::{StreamExt, stream};
 use kestrel_chain::Tx;
 use tokio::sync::mpsc;
 
-use crate::{
-    read::{first::First, open::weight},
-    shared::Shared,
-};
+use crate::{read::novelty::Novelty, shared::Shared};
 
 /// Past this, a doubt is settled only if a client asks about the transaction.
 pub const QUEUED_DOUBTS: usize = 4_096;
@@ -23,14 +20,10 @@ pub async fn settle(shared: &Arc<Shared>, mut doubts: mpsc::Receiver<Arc<Tx>>) {
 }
 
 async fn settle_one(shared: &Arc<Shared>, tx: Arc<Tx>) {
-    let hash = tx.hash;
-    while shared.open.read(hash, |open| open.tx.position) == Some(tx.position) {
-        match shared.read(move |shared| shared.first(hash)).await {
-            Ok(Some(First::Stored(_))) => {
-                return shared.backoff.charge(tx.sender, weight(&tx), tx.nonce);
-            }
-            Ok(_) => return,
-            Err(_) => tokio::time::sleep(RETRY_AFTER).await,
+    while shared.open.novelty(&tx) == Some(Novelty::Doubted) {
+        let tx = tx.clone();
+        if shared.read(move |shared: &Shared| shared.settle_doubt(&tx)).await.is_err() {
+            tokio::time::sleep(RETRY_AFTER).await;
         }
     }
 }

@@ -15,8 +15,9 @@ use crate::{
     follow::turn::{Proposed, Turn},
     health::Reading,
     read::{
+        first::may_refuse_copy,
         live_block::{BlockStage, LiveBlock},
-        open::{Novelty, OpenTx},
+        open::OpenTx,
         view::View,
     },
     shared::Shared,
@@ -54,9 +55,15 @@ impl Tracker {
     /// Applies events in order, and returns the blocks that they finalized.
     pub fn apply(&mut self, turn: &Turn) -> Vec<Arc<LiveBlock>> {
         let mut finalized = Vec::new();
+        // Any other change shows by itself that the record is no copy of an ended transaction.
+        let refused = turn.events.iter().filter_map(|event| match event {
+            Event::Refusing(refusal) if may_refuse_copy(refusal.reason) => Some(&refusal.tx),
+            _ => None,
+        });
+        self.shared.vet(refused.chain(turn.queued.iter().map(|(tx, _)| tx)));
         for event in &turn.events {
             match event {
-                Event::Voided { tx, .. } => self.shared.open.remove(tx),
+                Event::Voided { tx, .. } => drop(self.shared.open.remove(tx)),
                 Event::Refusing(refusal) => self.set_refusing(&refusal.tx, Some(refusal)),
                 Event::Reopened(tx) => self.set_refusing(tx, None),
                 Event::Proposed(block) => self.propose(block, turn.proposals[&block.hash()]),
@@ -193,9 +200,11 @@ impl Tracker {
             false => &[Stage::Unknown],
         };
         for stage in stages {
+            let txs = self.shared.open.read_all(|open| open.tx.clone());
+            self.shared.vet(self.shared.watchers.wanted(*stage, txs).iter());
             let change = |open: &OpenTx| {
                 let status = open.status(head).reported(reachable);
-                (open.novelty != Novelty::Doubted).then(|| Change::new(&open.tx, status))
+                open.novelty.may_be_pushed().then(|| Change::new(&open.tx, status))
             };
             let all = self.shared.open.read_all(change).flatten();
             self.shared

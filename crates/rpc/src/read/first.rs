@@ -12,7 +12,7 @@ use kestrel_protocol::{Reason, TxHash, result::Outcome, tx::decode};
 
 use crate::{
     error::Result,
-    read::open::{Novelty, OpenTx},
+    read::{novelty::Novelty, open::OpenTx},
     shared::Shared,
     status::Status,
 };
@@ -58,14 +58,13 @@ pub fn floor_over(block: &Block, tx: &Tx) -> Option<PriceFloor> {
     floor.covers(tx.nonce, tx.envelope()?.priority_fee_or_price()).then_some(floor)
 }
 
-/// Whether execution gives this ending to a copy of a transaction that already has an outcome.
+/// Whether execution gives this reason to a copy of a transaction that already has an outcome.
+pub fn may_refuse_copy(reason: Reason) -> bool {
+    matches!(reason, Reason::NonceUsed | Reason::PriceFloor | Reason::InvalidTransaction)
+}
+
 fn may_be_repeat(outcome: &Outcome) -> bool {
-    outcome.ending.refusal().is_some_and(|(grounds, _)| {
-        matches!(
-            grounds.reason,
-            Reason::NonceUsed | Reason::PriceFloor | Reason::InvalidTransaction
-        )
-    })
+    outcome.ending.refusal().is_some_and(|(grounds, _)| may_refuse_copy(grounds.reason))
 }
 
 impl Shared {
@@ -105,21 +104,6 @@ impl Shared {
         })
     }
 
-    /// Checks the senders of the open records among these that are only presumed new, which makes
-    /// the true ones certain without a look at the history. Returns the forged ones.
-    pub fn authenticate(&self, hashes: impl Iterator<Item = TxHash>) -> Vec<TxHash> {
-        let presumed = |open: &OpenTx| (open.novelty == Novelty::Presumed).then(|| open.tx.clone());
-        let txs: Vec<_> = hashes.filter_map(|hash| self.open.read(hash, presumed)?).collect();
-        let mut forged = Vec::new();
-        for (tx, signer) in txs.iter().zip(signers(txs.iter().map(|tx| &tx.raw))) {
-            match signer == Some(tx.sender) && keccak256(&tx.raw) == tx.hash {
-                true => self.open.mark_certain(tx),
-                false => forged.push(tx.hash),
-            }
-        }
-        forged
-    }
-
     /// Whether the outcome at `place`, in a finalized block, is its hash's first.
     pub fn is_first(&self, outcome: &Outcome, place: Place) -> Result<bool> {
         if !may_be_repeat(outcome) {
@@ -128,9 +112,7 @@ impl Shared {
         Ok(Some(place)
             == self.first(outcome.hash)?.and_then(|first| match first {
                 First::Stored(place) => Some(place),
-                First::Open(open) => {
-                    open.place.map(|(live, index)| Place { number: live.id().number, index })
-                }
+                First::Open(open) => open.placed_at(),
             }))
     }
 

@@ -16,10 +16,7 @@ use crate::{
     error::{Error, Result},
     limits::{CATCH_UP_TIME, LOOKUP_TIME, MISSING_NONCE_TIME, QUEUED_LOOKUPS},
     read::{
-        first::First,
-        lookup::FoundTx,
-        open::{Novelty, OpenTx},
-        pending::PendingAccount,
+        first::First, lookup::FoundTx, novelty::Novelty, open::OpenTx, pending::PendingAccount,
         reach::Read,
     },
     shared::Shared,

@@ -5,9 +5,10 @@
 //!
 //! An entry names the sealed block that ends it. The entry is final once the head reaches that
 //! block, so finalizing 100,000 transactions changes nothing here.
+//!
+//! Entries lie in log order. Only an arrival and a client's question find one by its hash.
 
 use std::{
-    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -20,21 +21,26 @@ use alloy_primitives::{
     Address, U256,
     map::{DefaultHashBuilder, HashSet},
 };
-use dashmap::DashMap;
+use dashmap::{DashMap, Entry};
 use kestrel_chain::{Block, Refusal, Tx, max_cost};
+use kestrel_history::Place;
 use kestrel_protocol::{Position, TxHash, gateway};
-use parking_lot::Mutex;
 
-use crate::{limits::QUOTA_UNIT_BYTES, read::live_block::LiveBlock, status::Status};
+use crate::{
+    limits::QUOTA_UNIT_BYTES,
+    read::{first::may_refuse_copy, live_block::LiveBlock, novelty::Novelty, slots::Slots},
+    status::Status,
+};
 
 /// Enough that growing one shard never holds up the other threads for long.
 const SHARDS: usize = 256;
 
 pub struct OpenTxs {
-    txs: DashMap<TxHash, OpenTx, DefaultHashBuilder>,
+    entries: Slots<OpenTx>,
+    /// It may also lead to an entry that has gone, until the next block is closed.
+    positions: DashMap<TxHash, Position, DefaultHashBuilder>,
     senders: DashMap<Address, Sender, DefaultHashBuilder>,
-    /// Every entry's transaction in log order, and some that have been removed.
-    in_order: Mutex<VecDeque<Arc<Tx>>>,
+    count: AtomicU64,
     /// What all entries weigh beyond one each.
     extra_weight: AtomicU64,
 }
@@ -44,6 +50,8 @@ pub struct OpenTx {
     pub tx: Arc<Tx>,
     /// When this node read it from the log.
     pub read_at: Instant,
+    /// Whether this node appended it, and so has checked its sender.
+    is_own: bool,
     pub novelty: Novelty,
     pub calls_gateway: bool,
     /// Whether execution has ever queued it.
@@ -51,16 +59,6 @@ pub struct OpenTx {
     pub refusing: Option<Arc<Refusal>>,
     /// The block that ends it, and its index among that block's outcomes.
     pub place: Option<(Arc<LiveBlock>, u32)>,
-}
-
-/// How sure this node is that an entry's hash has no outcome from an earlier copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Novelty {
-    Certain,
-    /// It has none unless the record is forged, which its signature would show.
-    Presumed,
-    /// It may have one, in the archive or in a block that this node has yet to fetch.
-    Doubted,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -88,6 +86,10 @@ impl OpenTx {
         self.place.as_ref().filter(|(live, _)| live.block.header.number <= head_number)
     }
 
+    pub fn placed_at(&self) -> Option<Place> {
+        self.place.as_ref().map(|(live, index)| Place { number: live.id().number, index: *index })
+    }
+
     pub fn status(&self, head_number: u64) -> Status {
         let Some((live, index)) = &self.place else {
             return self
@@ -112,15 +114,16 @@ impl OpenTx {
 impl OpenTxs {
     pub fn new() -> Self {
         Self {
-            txs: DashMap::with_hasher_and_shard_amount(Default::default(), SHARDS),
+            entries: Slots::new(),
+            positions: DashMap::with_hasher_and_shard_amount(Default::default(), SHARDS),
             senders: DashMap::with_hasher_and_shard_amount(Default::default(), SHARDS),
-            in_order: Mutex::default(),
+            count: 0.into(),
             extra_weight: 0.into(),
         }
     }
 
     pub fn count(&self) -> usize {
-        self.txs.len()
+        self.count.load(Relaxed) as usize
     }
 
     pub fn extra_weight(&self) -> u64 {
@@ -128,24 +131,66 @@ impl OpenTxs {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.in_order.lock().is_empty()
+        self.count() == 0
     }
 
     /// Reads an entry. `read` holds a lock, so it must be brief.
     pub fn read<T>(&self, hash: TxHash, read: impl FnOnce(&OpenTx) -> T) -> Option<T> {
-        self.txs.get(&hash).map(|entry| read(&entry))
+        let position = *self.positions.get(&hash)?;
+        self.entries.read(position, read)
     }
 
     pub fn read_all<T>(&self, read: impl Fn(&OpenTx) -> T) -> impl Iterator<Item = T> {
-        self.txs.iter().map(move |entry| read(&entry))
+        self.entries.read_all(read)
+    }
+
+    /// `None` unless an entry follows this very record.
+    pub fn novelty(&self, tx: &Tx) -> Option<Novelty> {
+        self.entries.read(tx.position, |entry| entry.novelty)
     }
 
     pub fn sender(&self, sender: Address) -> Option<Sender> {
         self.senders.get(&sender).map(|entry| *entry)
     }
 
-    /// Follows `tx`, in place of any other record with its hash. Records come in log order.
-    pub fn accept(&self, tx: &Arc<Tx>, novelty: Novelty, read_at: Instant) {
+    /// Follows records, which come in log order, each with whether this node appended it. Returns
+    /// those that it does not, since an entry already stands for their hash.
+    pub fn accept<'a>(
+        &self,
+        txs: impl Iterator<Item = (&'a Arc<Tx>, bool)>,
+        read_at: Instant,
+    ) -> Vec<&'a Arc<Tx>> {
+        let (mut new, mut copies) = (Vec::new(), Vec::new());
+        let store = |new: &mut Vec<OpenTx>| {
+            self.count.fetch_add(new.len() as u64, Relaxed);
+            self.entries.insert_all(new.drain(..).map(|entry| (entry.tx.position, entry)));
+        };
+        for (tx, is_own) in txs {
+            if let Entry::Vacant(vacant) = self.positions.entry(tx.hash) {
+                vacant.insert(tx.position);
+                new.push(self.count_in(tx, is_own, read_at));
+                continue;
+            }
+            store(&mut new);
+            // Two records that share a hash and differ cannot both be true, and a forged one gives way.
+            let other = self.read(tx.hash, Clone::clone);
+            if other
+                .as_ref()
+                .is_some_and(|it| it.is_copy_of(tx.sender, &tx.raw) || it.tx.is_authentic())
+            {
+                copies.push(tx);
+                continue;
+            }
+            store(&mut vec![self.count_in(tx, is_own, read_at)]);
+            self.positions.insert(tx.hash, tx.position);
+            other.inspect(|forged| _ = self.remove(&forged.tx));
+        }
+        store(&mut new);
+        copies
+    }
+
+    /// Counts a record against its sender, and makes its entry.
+    fn count_in(&self, tx: &Arc<Tx>, is_own: bool, read_at: Instant) -> OpenTx {
         let envelope = tx.envelope();
         let cost_bits = envelope.as_ref().map_or(0, |it| max_cost(it).bit_len() as u16);
         let calls_gateway = envelope.is_some_and(|it| it.to() == Some(gateway::ADDRESS));
@@ -156,45 +201,50 @@ impl OpenTxs {
             top_nonce: sender.top_nonce.max(tx.nonce),
             cost_bits: sender.cost_bits.max(cost_bits),
         };
-        drop(sender);
         if let extra @ 1.. = weight(tx) - 1 {
             self.extra_weight.fetch_add(extra.into(), Relaxed);
         }
+        let (tx, novelty) = (tx.clone(), Novelty::Unchecked);
         let (was_queued, refusing, place) = Default::default();
-        let entry =
-            OpenTx { tx: tx.clone(), read_at, novelty, calls_gateway, was_queued, refusing, place };
-        if let Some(replaced) = self.txs.insert(tx.hash, entry) {
-            self.discount(&replaced.tx);
-        }
-        self.in_order.lock().push_back(tx.clone());
+        OpenTx { tx, read_at, is_own, novelty, calls_gateway, was_queued, refusing, place }
+    }
+
+    fn with_slot<T>(
+        &self,
+        tx: &Tx,
+        mut edit: impl FnMut(&mut Option<OpenTx>) -> Option<T>,
+    ) -> Option<T> {
+        let mut result = None;
+        self.entries.edit_all([(tx.position, ())].into_iter(), |slot, ()| result = edit(slot));
+        result
     }
 
     /// Edits the entry that follows this very record. Returns whether there is one that clients may
     /// be told about.
-    pub fn edit(&self, tx: &Tx, edit: impl FnOnce(&mut OpenTx)) -> bool {
-        let entry = self.txs.get_mut(&tx.hash).filter(|entry| entry.tx.position == tx.position);
-        entry.is_some_and(|mut entry| {
-            edit(&mut entry);
-            entry.novelty != Novelty::Doubted
-        })
+    pub fn edit(&self, tx: &Tx, mut edit: impl FnMut(&mut OpenTx)) -> bool {
+        let edited = self.with_slot(tx, |slot| {
+            edit(slot.as_mut()?);
+            slot.as_ref().map(|entry| entry.novelty)
+        });
+        edited.is_some_and(|novelty| novelty != Novelty::Doubted)
     }
 
-    /// Also tells `live` which of its outcomes are those of later copies.
-    pub fn place_in(&self, live: &Arc<LiveBlock>) {
-        for (index, tx) in (0..).zip(live.txs()) {
-            let entry = self.txs.get_mut(&tx.hash);
-            let Some(mut entry) = entry.filter(|entry| entry.tx.position == tx.position) else {
-                live.mark_repeat(index);
-                continue;
+    /// Gives an unchecked record its novelty, and returns that. The head allows that it `may_have_ended`
+    /// also if it has just ended itself.
+    pub fn judge(&self, tx: &Tx, head_number: u64, may_have_ended: bool) -> Option<Novelty> {
+        self.with_slot(tx, |slot| {
+            let entry = slot.as_mut().filter(|entry| entry.novelty == Novelty::Unchecked)?;
+            let ends_as_new =
+                entry.place.as_ref().is_some_and(|(live, at)| !may_be_copy(live, *at));
+            // Verifiers have checked the senders in a final block.
+            let is_authentic = entry.is_own || entry.final_place(head_number).is_some();
+            entry.novelty = match (may_have_ended && !ends_as_new, is_authentic) {
+                (true, _) => Novelty::Doubted,
+                (false, true) => Novelty::Certain,
+                (false, false) => Novelty::Presumed,
             };
-            entry.place = Some((live.clone(), index));
-            match (entry.novelty, live.refusal(index)) {
-                // No earlier outcome lets a transaction run.
-                (Novelty::Doubted, None) => entry.novelty = Novelty::Presumed,
-                (Novelty::Doubted, Some(_)) => live.mark_repeat(index),
-                _ => {}
-            }
-        }
+            Some(entry.novelty)
+        })
     }
 
     /// Notes that this very record repeats nothing.
@@ -207,45 +257,63 @@ impl OpenTxs {
         });
     }
 
-    pub fn take_out_of(&self, live: &LiveBlock) {
-        for tx in live.txs() {
-            self.edit(tx, |entry| entry.place = None);
-        }
+    /// Also tells `live` which of its outcomes are those of later copies.
+    pub fn place_in(&self, live: &Arc<LiveBlock>) {
+        let indexed = live.txs().map(|tx| tx.position).zip(0..);
+        self.entries.edit_all(indexed, |slot, index| {
+            let Some(entry) = slot else { return live.mark_repeat(index) };
+            entry.place = Some((live.clone(), index));
+            if entry.novelty == Novelty::Doubted {
+                match may_be_copy(live, index) {
+                    true => live.mark_repeat(index),
+                    false => entry.novelty = Novelty::Presumed,
+                }
+            }
+        });
     }
 
-    /// Forgets this very record.
-    pub fn remove(&self, tx: &Tx) {
-        if self.txs.remove_if(&tx.hash, |_, entry| entry.tx.position == tx.position).is_some() {
-            self.discount(tx);
-        }
+    pub fn take_out_of(&self, live: &LiveBlock) {
+        self.entries.edit_all(live.txs().map(|tx| (tx.position, ())), |slot, ()| {
+            slot.iter_mut().for_each(|entry| entry.place = None);
+        });
+    }
+
+    /// Forgets this very record. Returns whether it had an entry.
+    pub fn remove(&self, tx: &Tx) -> bool {
+        let removed = self.with_slot(tx, Option::take);
+        self.discount(removed.as_slice());
+        removed.is_some()
     }
 
     /// Forgets all that a finalized block covers and does not leave queued. The history must
     /// already have the block.
     pub fn close(&self, block: &Block) {
         let queued: HashSet<Position> = block.queued().map(|tx| tx.position).collect();
-        let covered: Vec<_> = {
-            let mut in_order = self.in_order.lock();
-            let count = in_order.partition_point(|tx| tx.position < block.manifest.end());
-            in_order.drain(..count).collect()
-        };
-        for tx in covered.into_iter().rev() {
-            match queued.contains(&tx.position) {
-                true => self.in_order.lock().push_front(tx),
-                false => self.remove(&tx),
-            }
+        let end = block.manifest.end();
+        for closed in self.entries.take_before(end, |at| queued.contains(&at)) {
+            self.discount(&closed);
         }
+        // One pass over the whole table costs less than finding each hash in it.
+        self.positions.retain(|_, at| *at >= end || queued.contains(at));
     }
 
-    fn discount(&self, tx: &Tx) {
-        if let extra @ 1.. = weight(tx) - 1 {
-            self.extra_weight.fetch_sub(extra.into(), Relaxed);
+    fn discount(&self, closed: &[OpenTx]) {
+        for OpenTx { tx, .. } in closed {
+            if let extra @ 1.. = weight(tx) - 1 {
+                self.extra_weight.fetch_sub(extra.into(), Relaxed);
+            }
+            self.senders.remove_if_mut(&tx.sender, |_, sender| {
+                sender.open -= weight(tx);
+                sender.open == 0
+            });
         }
-        self.senders.remove_if_mut(&tx.sender, |_, sender| {
-            sender.open -= weight(tx);
-            sender.open == 0
-        });
+        self.count.fetch_sub(closed.len() as u64, Relaxed);
     }
+}
+
+/// No other outcome can follow an earlier one.
+fn may_be_copy(live: &LiveBlock, index: u32) -> bool {
+    live.refusal(index).is_some_and(|refusal| may_refuse_copy(refusal.reason))
 }
 
 /// Refused transactions are free, and the log's backlog is also limited in bytes. If each counted

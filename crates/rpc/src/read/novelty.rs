@@ -1,0 +1,117 @@
+//! Whether an open record is its hash's first copy.
+//!
+//! Nearly all are, and most are never asked about before they are included, which proves it. So a
+//! record is checked only when a client is about to hear of it: against the head's state, which
+//! shows that most have no outcome, and then by its signature, unless this node admitted it.
+
+use std::sync::Arc;
+
+use alloy_primitives::keccak256;
+use kestrel_chain::Tx;
+use kestrel_history::{Place, Reach};
+use kestrel_protocol::TxHash;
+
+use crate::{
+    error::Result,
+    read::{
+        first::{accounts_in, may_have_ended, signers},
+        open::{OpenTx, weight},
+        reach,
+    },
+    shared::Shared,
+};
+
+/// How sure this node is that an entry's hash has no outcome from an earlier copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Novelty {
+    Unchecked,
+    /// It has none unless the record is forged, which its signature would show.
+    Presumed,
+    /// It may have one, in the archive or in a block that this node has yet to fetch.
+    Doubted,
+    Certain,
+}
+
+impl Novelty {
+    /// A subscriber's own task leaves out what is forged.
+    pub fn may_be_pushed(self) -> bool {
+        matches!(self, Self::Presumed | Self::Certain)
+    }
+}
+
+impl Shared {
+    /// For the threads that follow the chain, before they tell subscribers of these records. It
+    /// forgets those that repeat an outcome on this node's disk.
+    pub fn vet<'a>(&self, txs: impl Iterator<Item = &'a Arc<Tx>>) {
+        let (mut unchecked, mut doubted) = (Vec::new(), Vec::new());
+        for tx in txs {
+            match self.open.novelty(tx) {
+                Some(Novelty::Unchecked) => unchecked.push(tx.clone()),
+                Some(Novelty::Doubted) => doubted.push(tx.clone()),
+                _ => {}
+            }
+        }
+        doubted.extend(self.check_at_head(unchecked));
+        for tx in doubted {
+            // Whatever needs the archive is settled in the background.
+            reach::with(Reach::Disk, || self.settle_doubt(&tx)).ok();
+        }
+    }
+
+    /// For readers. It makes certain all that memory can among these hashes, and returns those whose
+    /// records are forged.
+    pub fn authenticate(&self, hashes: impl Iterator<Item = TxHash>) -> Vec<TxHash> {
+        let uncertain = |open: &OpenTx| {
+            matches!(open.novelty, Novelty::Unchecked | Novelty::Presumed)
+                .then(|| (open.tx.clone(), open.novelty))
+        };
+        let found: Vec<_> = hashes.filter_map(|hash| self.open.read(hash, uncertain)?).collect();
+        let unchecked = found.iter().filter(|(_, novelty)| *novelty == Novelty::Unchecked);
+        self.check_at_head(unchecked.map(|(tx, _)| tx.clone()).collect());
+        let txs = found.iter().map(|(tx, _)| tx);
+        let txs = Vec::from_iter(txs.filter(|tx| self.open.novelty(tx) == Some(Novelty::Presumed)));
+        let mut forged = Vec::new();
+        for (tx, signer) in txs.iter().zip(signers(txs.iter().map(|tx| &tx.raw))) {
+            match signer == Some(tx.sender) && keccak256(&tx.raw) == tx.hash {
+                true => self.open.mark_certain(tx),
+                false => forged.push(tx.hash),
+            }
+        }
+        forged
+    }
+
+    /// Returns the records that become doubted, which it also queues. An earlier copy's entry is closed only after the head
+    /// has passed it, so the head is read after theirs.
+    fn check_at_head(&self, mut txs: Vec<Arc<Tx>>) -> Vec<Arc<Tx>> {
+        if txs.is_empty() {
+            return txs;
+        }
+        let head = self.view().head().block.clone();
+        let mut senders = accounts_in(&head, txs.iter().map(|tx| tx.sender)).into_iter();
+        txs.retain(|tx| {
+            let next_nonce = senders.next().expect("each has a sender").nonce;
+            self.open.judge(tx, head.header.number, may_have_ended(&head, tx, next_nonce))
+                == Some(Novelty::Doubted)
+        });
+        txs.iter().for_each(|tx| drop(self.doubts.try_send(tx.clone())));
+        txs
+    }
+
+    /// Searches the history for a doubted record's hash, and forgets the record if it is a copy.
+    pub fn settle_doubt(&self, tx: &Tx) -> Result<()> {
+        let (gap, head_number) = (self.history_gap(), self.head_number());
+        // After a restart the history is ahead of the head, and has this very record's outcome.
+        let is_own = |place: Place| {
+            place.number > head_number
+                || self.open.read(tx.hash, OpenTx::placed_at) == Some(Some(place))
+        };
+        if self.stored(tx.hash)?.is_none_or(|(place, _)| is_own(place)) {
+            gap?;
+            self.open.mark_certain(tx);
+        } else if self.open.remove(tx) {
+            // The log stores every copy, and only one can pay.
+            self.backoff.charge(tx.sender, weight(tx), tx.nonce);
+        }
+        Ok(())
+    }
+}

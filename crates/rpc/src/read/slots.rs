@@ -1,0 +1,124 @@
+//! Values by their position in the log. Records arrive, are placed in blocks and are closed in about
+//! that order, so each of those passes walks through memory instead of jumping about in it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use kestrel_protocol::Position;
+use parking_lot::RwLock;
+
+/// The positions that share a lock.
+const CHUNK: u64 = 512;
+
+type Chunk<T> = RwLock<Vec<Option<T>>>;
+
+pub struct Slots<T>(RwLock<BTreeMap<u64, Arc<Chunk<T>>>>);
+
+impl<T> Slots<T> {
+    pub fn new() -> Self {
+        Self(RwLock::default())
+    }
+
+    fn chunk(&self, at: Position) -> Option<Arc<Chunk<T>>> {
+        self.0.read().get(&(at.0 / CHUNK)).cloned()
+    }
+
+    pub fn read<R>(&self, at: Position, read: impl FnOnce(&T) -> R) -> Option<R> {
+        self.chunk(at)?.read()[(at.0 % CHUNK) as usize].as_ref().map(read)
+    }
+
+    /// Reads every value, holding one chunk's lock at a time.
+    pub fn read_all<R>(&self, read: impl Fn(&T) -> R) -> impl Iterator<Item = R> {
+        let chunks = Vec::from_iter(self.0.read().values().cloned());
+        chunks.into_iter().flat_map(move |it| Vec::from_iter(it.read().iter().flatten().map(&read)))
+    }
+
+    /// Positions come in order.
+    pub fn insert_all(&self, values: impl Iterator<Item = (Position, T)>) {
+        let chunk = |at: Position| {
+            let empty = || Arc::new(RwLock::new((0..CHUNK).map(|_| None).collect()));
+            self.chunk(at)
+                .or_else(|| Some(self.0.write().entry(at.0 / CHUNK).or_insert_with(empty).clone()))
+        };
+        in_runs(values, chunk, |slot, value| *slot = Some(value));
+    }
+
+    /// Visits the slot of each item, which is empty if it has never had a value.
+    pub fn edit_all<Item>(
+        &self,
+        items: impl Iterator<Item = (Position, Item)>,
+        edit: impl FnMut(&mut Option<T>, Item),
+    ) {
+        in_runs(items, |at| self.chunk(at), edit);
+    }
+
+    /// Takes out the values before `end` that do not stay, a chunk at a time. Nothing may be inserted
+    /// there any more.
+    pub fn take_before(
+        &self,
+        end: Position,
+        stays: impl Fn(Position) -> bool,
+    ) -> impl Iterator<Item = Vec<T>> {
+        let chunks = self.0.read();
+        let before =
+            Vec::from_iter(chunks.range(..end.0.div_ceil(CHUNK)).map(|(at, it)| (*at, it.clone())));
+        drop(chunks);
+        before.into_iter().map(move |(number, chunk)| {
+            let mut slots = chunk.write();
+            let positions = (number * CHUNK..end.0).map(Position);
+            let taken =
+                slots.iter_mut().zip(positions).filter_map(|(it, at)| it.take_if(|_| !stays(at)));
+            let taken = taken.collect();
+            if (number + 1) * CHUNK <= end.0 && slots.iter().all(Option::is_none) {
+                self.0.write().remove(&number);
+            }
+            taken
+        })
+    }
+}
+
+/// Takes a chunk's lock once for each run of items that lie in it.
+fn in_runs<T, Item>(
+    items: impl Iterator<Item = (Position, Item)>,
+    chunk: impl Fn(Position) -> Option<Arc<Chunk<T>>>,
+    mut visit: impl FnMut(&mut Option<T>, Item),
+) {
+    let mut items = items.peekable();
+    while let Some((first, _)) = items.peek() {
+        let (number, chunk) = (first.0 / CHUNK, chunk(*first));
+        let mut slots = chunk.as_ref().map(|chunk| chunk.write());
+        while let Some((at, item)) = items.next_if(|(at, _)| at.0 / CHUNK == number) {
+            match &mut slots {
+                Some(slots) => visit(&mut slots[(at.0 % CHUNK) as usize], item),
+                None => visit(&mut None, item),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_that_stays_keeps_only_its_own_chunk() {
+        let slots = Slots::new();
+        slots.insert_all((3..4 * CHUNK).map(|at| (Position(at), at)));
+        let (end, stays) = (Position(3 * CHUNK + 1), Position(CHUNK + 7));
+        let taken: Vec<_> = slots.take_before(end, |at| at == stays).flatten().collect();
+        assert_eq!(taken, Vec::from_iter((3..end.0).filter(|at| *at != stays.0)));
+        assert_eq!(Vec::from_iter(slots.0.read().keys().copied()), [1, 3]);
+        assert_eq!(
+            (slots.read(stays, |it| *it), slots.read(Position(3), |it| *it)),
+            (Some(stays.0), None)
+        );
+
+        let mut seen = Vec::new();
+        let items = [end, Position(3), stays].map(|at| (at, ()));
+        slots.edit_all(items.into_iter(), |slot, ()| seen.push(slot.take()));
+        assert_eq!(seen, [Some(end.0), None, Some(stays.0)]);
+        assert_eq!(
+            slots.read_all(|it| *it).collect::<Vec<_>>(),
+            Vec::from_iter(end.0 + 1..4 * CHUNK)
+        );
+    }
+}
