@@ -30,6 +30,8 @@ use crate::{
 
 /// Outcomes in a chunk: few enough to unpack for one receipt, and enough to compress.
 pub(crate) const CHUNK: u32 = 128;
+/// About what an outcome takes in a file besides its transaction.
+const EXTRA_BYTES: usize = 160;
 /// More than any tail takes, with its length and its hash.
 const TAIL_BYTES: u64 = 512;
 
@@ -78,25 +80,24 @@ pub(crate) struct BlockKeys {
     pub entries: Vec<Entry>,
 }
 
-pub(crate) struct Encoded {
-    pub file: Vec<u8>,
-    pub keys: BlockKeys,
+/// A block that is ready to be stored.
+pub struct Encoded {
+    pub(crate) file: Vec<u8>,
+    pub(crate) keys: BlockKeys,
 }
 
 impl Encoded {
-    pub fn new(
+    pub(crate) fn new(
         summary: &Summary,
         outcomes: impl Iterator<Item = Outcome>,
-        state_diff: Option<&[u8]>,
+        state_diff: impl FnOnce() -> Option<Bytes>,
         more_keys: &MoreKeys,
     ) -> Result<Self> {
         let (header, count) = (&summary.header, summary.outcomes() as usize);
         let (number, block_hash) = (header.number, header.hash());
         let mut entries = Vec::with_capacity(1 + count + count / 4);
         entries.push(Key::block(block_hash).entry(Place { number, index: 0 }));
-        let mut file = Vec::with_capacity(
-            summary.size_bytes as usize + 64 * count + state_diff.map_or(0, <[u8]>::len),
-        );
+        let mut file = Vec::with_capacity(summary.size_bytes as usize + EXTRA_BYTES * count);
         let mut head =
             postcard::to_stdvec(&Summary { times: Times::default(), ..summary.clone() })?;
         let (mut chunk, mut seen) = (Vec::new(), 0);
@@ -119,7 +120,7 @@ impl Encoded {
         entries.dedup();
         let keys: Vec<_> = entries.iter().map(|entry| entry.to_be_bytes()).collect();
         let keys = Page::append(0, &mut file, keys.as_flattened());
-        let state_diff = state_diff.map(|diff| Page::append(0, &mut file, diff));
+        let state_diff = state_diff().map(|diff| Page::append(0, &mut file, &diff));
         let (timestamp, times) = (header.timestamp, summary.times);
         let tail = Tail { record, block_hash, timestamp, times, keys, state_diff };
         let bytes = postcard::to_stdvec(&tail)?;

@@ -40,8 +40,8 @@ use std::{
     sync::{Arc, atomic::AtomicU64},
 };
 
-pub use block::StoredBlock;
-use block::{Encoded, Tail};
+use block::Tail;
+pub use block::{Encoded, StoredBlock};
 use bytes::Bytes;
 use catalog::Contents;
 pub use error::HistoryError;
@@ -99,16 +99,24 @@ impl History {
         self.contents.read().contains(number)
     }
 
-    /// Stores and syncs a block, unless it is stored already. Blocks may come in any order.
-    pub fn put(
+    /// Makes a block's file in memory. It asks for the state diff last, so that can be made meanwhile.
+    pub fn encode(
         &self,
         summary: &Summary,
         outcomes: impl Iterator<Item = Outcome>,
-        state_diff: Option<&[u8]>,
-    ) -> Result<()> {
-        let Encoded { file, keys } =
-            Encoded::new(summary, outcomes, state_diff, &*self.setup.more_keys)?;
-        let (mut changes, number) = (self.changes()?, summary.header.number);
+        state_diff: impl FnOnce() -> Option<Bytes>,
+    ) -> Result<Encoded> {
+        Encoded::new(summary, outcomes, state_diff, &*self.setup.more_keys)
+    }
+
+    /// Stores a block that has no state diff.
+    pub fn put(&self, summary: &Summary, outcomes: impl Iterator<Item = Outcome>) -> Result<()> {
+        self.store(self.encode(summary, outcomes, || None)?)
+    }
+
+    /// Stores and syncs a block, unless it is stored already. Blocks may come in any order.
+    pub fn store(&self, Encoded { file, keys }: Encoded) -> Result<()> {
+        let (mut changes, number) = (self.changes()?, keys.tail.record.number);
         if !self.contains(number) {
             self.storage.write(&self.storage.block_path(number), &file)?;
             self.add_block(&mut changes, keys)?;

@@ -87,7 +87,7 @@ fn size(number: u64) -> u32 {
 
 fn try_put(history: &History, number: u64) -> Result<()> {
     let outcomes = (0..size(number)).map(|index| outcome(number, index));
-    history.put(&summary(number, size(number)), outcomes, None)
+    history.put(&summary(number, size(number)), outcomes)
 }
 
 fn put(history: &History, numbers: impl IntoIterator<Item = u64>) {
@@ -197,7 +197,7 @@ fn a_hash_leads_to_its_earliest_outcome_and_a_leg_to_its_latest() {
     {
         // They fill several pages of the index.
         let outcomes = [outcome(number, 0)].into_iter().chain(vec![repeated.clone(); 99]);
-        history.put(&summary(number, 100), outcomes, None).unwrap();
+        history.put(&summary(number, 100), outcomes).unwrap();
         let found = earliest(&history, repeated.hash, Reach::Disk).unwrap();
         assert_eq!(found, Some(Place { number: first, index: 1 }));
         assert_eq!(latest().unwrap(), Some(Place { number: last, index: 99 }));
@@ -242,7 +242,7 @@ fn a_block_keeps_its_times_and_its_state_diff_on_this_disk() {
     let history = History::open(site.without_archive("a")).unwrap();
     let timed =
         Summary { times: Times { proved_ms: Some(5), ..Times::default() }, ..summary(0, 0) };
-    history.put(&timed, [].into_iter(), Some(b"diff")).unwrap();
+    history.store(history.encode(&timed, [].into_iter(), || Some("diff".into())).unwrap()).unwrap();
     put(&history, 1..9);
     assert_eq!(history.block(0, Reach::Disk).unwrap().summary, timed);
     assert_eq!(history.state_diff(0).unwrap(), Some("diff".into()));

@@ -75,7 +75,7 @@ impl History {
                 let row = store.get(&at, OUTCOMES, &key)?.ok_or(HistoryError::Missing(number))?;
                 outcomes.extend(postcard::from_bytes::<Vec<Outcome>>(&row)?);
             }
-            self.put(&summary, outcomes.into_iter(), None)?;
+            self.put(&summary, outcomes.into_iter())?;
             if number.is_multiple_of(1_024) {
                 tracing::info!(number, "moving the history of release 0.1.0 into files");
             }

@@ -7,7 +7,7 @@
 //!              +-- reads, pushes <-- open transactions <- publisher --> view of recent blocks
 //!              |                                          |
 //!              |                                          v
-//!              +-- reads <------------------- history <-- writer, and backfill <-- other rpc nodes
+//!              +-- reads <------------------- history <-- encoder, and backfill <-- other rpc nodes
 //!                                               ^
 //!                                               +--> ARCHIVE: what is older than the window
 //! ```
@@ -51,7 +51,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let arrivals = Arrivals::before(&mut inputs.log, shared.clone(), node.net.name());
     let (turns, taken) = mpsc::sync_channel(QUEUED_TURNS);
     let driver = Driver { shared: shared.clone(), chain, inputs, questions, turns };
-    let (writer, writing) = writer::pair(shared.clone(), checkpoints);
+    let (writer, encoding, storing) = writer::stages(shared.clone(), checkpoints);
     let (caught_up, ready) = oneshot::channel();
     let (health, caught_up) = (node.health.clone(), Some(caught_up));
     let publisher = Publisher { shared: shared.clone(), writer, health, caught_up };
@@ -68,16 +68,14 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         Ok(())
     };
     tokio::try_join!(
-        spawn_thread("arrivals", move |_| {
-            block_on(arrivals.run());
-            Ok(())
-        })?,
+        spawn_thread("arrivals", move |_| block_on(arrivals.run().map(Ok)))?,
         spawn_thread("driver", move |is_wanted| driver.run(is_wanted))?,
         spawn_thread("publisher", move |_| {
             publisher.run(taken);
             Ok(())
         })?,
-        spawn_thread("history", move |_| writing.run().context("cannot write the history"))?,
+        spawn_thread("encoder", move |_| Ok(encoding.run()?))?,
+        spawn_thread("history", move |_| storing.run().context("cannot write the history"))?,
         backfill::fill(&node, &shared),
         history::report(&upkeep, &node.health),
         doubts::settle(&shared, doubts).map(Ok),

@@ -54,7 +54,7 @@ fn two_nodes_share_one_copy_whatever_else_they_keep() {
         let times = Times { finalized_ms: Some(number), ..Times::default() };
         let outcomes = (0..size(number)).map(|index| outcome(number, index));
         let summary = Summary { times, ..summary(number, size(number)) };
-        history.put(&summary, outcomes, Some(b"diff")).unwrap();
+        history.store(history.encode(&summary, outcomes, || Some("diff".into())).unwrap()).unwrap();
     }
     until_settled(&history, 170, &[64, 64, 8, 8, 8, 8, 8]);
     assert_eq!(blocks(), before);

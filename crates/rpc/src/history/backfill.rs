@@ -188,7 +188,7 @@ async fn take_from(
     let stored = blocking(move || {
         let result = fetched?;
         let summary = verify(&result, &commit)?;
-        Ok::<_, Forgery>(shared.history.put(&summary, result.outcomes.into_iter(), None))
+        Ok::<_, Forgery>(shared.history.put(&summary, result.outcomes.into_iter()))
     });
     match stored.await {
         Ok(stored) => stored.map(|()| true),

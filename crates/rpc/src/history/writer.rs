@@ -1,4 +1,5 @@
-//! Writes finalized blocks to the history on a thread of its own, and frees old ones there too.
+//! Takes finalized blocks to the history. At the highest rates no one thread could keep up, so one
+//! encodes each block while another stores the last.
 
 use std::{
     sync::{
@@ -6,11 +7,12 @@ use std::{
         atomic::{AtomicU64, Ordering},
         mpsc,
     },
+    thread,
     time::Instant,
 };
 
 use kestrel_follower::Checkpoints;
-use kestrel_history::{History, HistoryError};
+use kestrel_history::{Encoded, History, HistoryError};
 
 use crate::{
     read::{live_block::LiveBlock, open::weight},
@@ -22,7 +24,7 @@ const QUEUED_BLOCKS: usize = 16;
 
 struct Job {
     block: Arc<LiveBlock>,
-    _evicted: Vec<Arc<LiveBlock>>,
+    evicted: Vec<Arc<LiveBlock>>,
 }
 
 /// The publisher's end.
@@ -31,21 +33,29 @@ pub struct Writer {
     written_below: Arc<AtomicU64>,
 }
 
-/// The thread's end.
-pub struct Writing {
+pub struct Encoding {
+    history: Arc<History>,
+    jobs: mpsc::Receiver<Job>,
+    encoded: mpsc::SyncSender<(Arc<LiveBlock>, Option<Encoded>)>,
+}
+
+pub struct Storing {
     shared: Arc<Shared>,
     checkpoints: Checkpoints,
-    jobs: mpsc::Receiver<Job>,
+    /// With no file for a block that an earlier run stored.
+    encoded: mpsc::Receiver<(Arc<LiveBlock>, Option<Encoded>)>,
     written_below: Arc<AtomicU64>,
 }
 
 pub struct Stopped;
 
-pub fn pair(shared: Arc<Shared>, checkpoints: Checkpoints) -> (Writer, Writing) {
+pub fn stages(shared: Arc<Shared>, checkpoints: Checkpoints) -> (Writer, Encoding, Storing) {
     let (sender, jobs) = mpsc::sync_channel(QUEUED_BLOCKS);
+    let (encoded, to_store) = mpsc::sync_channel(0);
     let written_below = Arc::new(AtomicU64::new(shared.started_from + 1));
     let writer = Writer { jobs: sender, written_below: written_below.clone() };
-    (writer, Writing { shared, checkpoints, jobs, written_below })
+    let encoding = Encoding { history: shared.history.clone(), jobs, encoded };
+    (writer, encoding, Storing { shared, checkpoints, encoded: to_store, written_below })
 }
 
 impl Writer {
@@ -59,39 +69,60 @@ impl Writer {
         block: Arc<LiveBlock>,
         evicted: Vec<Arc<LiveBlock>>,
     ) -> Result<(), Stopped> {
-        self.jobs.send(Job { block, _evicted: evicted }).map_err(|_| Stopped)
+        self.jobs.send(Job { block, evicted }).map_err(|_| Stopped)
     }
 }
 
-impl Writing {
+impl Encoding {
+    /// Runs until the stage on either side stops, and leaves it to that one to report why.
     pub fn run(self) -> Result<(), HistoryError> {
-        while let Ok(first) = self.jobs.recv() {
-            let mut newest = first.block.block.clone();
-            for job in [first].into_iter().chain(self.jobs.try_iter().take(QUEUED_BLOCKS)) {
-                if store(&self.shared.history, &job.block)? {
-                    count(&job.block);
-                }
-                // A refusal becomes a debt before it stops being open, so it always counts as one.
-                settle_debts(&self.shared, &job.block);
-                self.shared.open.close(&job.block.block);
-                self.written_below.store(job.block.id().number + 1, Ordering::Release);
-                newest = job.block.block.clone();
+        for Job { block, evicted } in self.jobs {
+            let encoded = thread::scope(|scope| {
+                scope.spawn(|| drop(evicted));
+                encode(&self.history, &block)
+            });
+            if self.encoded.send((block, encoded?)).is_err() {
+                break;
             }
-            self.checkpoints.offer(newest);
         }
         Ok(())
     }
 }
 
-/// Stores a block, unless an earlier run did. Returns whether it was new.
-pub fn store(history: &History, live: &LiveBlock) -> Result<bool, HistoryError> {
-    let is_new = !history.contains(live.id().number);
-    if is_new {
+impl Storing {
+    pub fn run(self) -> Result<(), HistoryError> {
+        for (live, encoded) in self.encoded {
+            if let Some(encoded) = encoded {
+                self.shared.history.store(encoded)?;
+                count(&live);
+            }
+            // A refusal becomes a debt before it stops being open, so it always counts as one.
+            settle_debts(&self.shared, &live);
+            self.shared.open.close(&live.block);
+            self.written_below.store(live.id().number + 1, Ordering::Release);
+            self.checkpoints.offer(live.block.clone());
+        }
+        Ok(())
+    }
+}
+
+/// `None` if the block is stored already.
+fn encode(history: &History, live: &LiveBlock) -> Result<Option<Encoded>, HistoryError> {
+    if history.contains(live.id().number) {
+        return Ok(None);
+    }
+    thread::scope(|scope| {
+        let state_diff = scope.spawn(|| live.block.state_diff().0);
+        let state_diff = || Some(state_diff.join().expect("a diff does not panic"));
         let summary = live.summary();
         let outcomes = (0..summary.outcomes()).map(|index| live.outcome(index));
-        history.put(&summary, outcomes, Some(&live.block.state_diff()))?;
-    }
-    Ok(is_new)
+        history.encode(&summary, outcomes, state_diff).map(Some)
+    })
+}
+
+/// Both stages at once, for a block that did not come through the publisher.
+pub fn store(history: &History, live: &LiveBlock) -> Result<(), HistoryError> {
+    encode(history, live)?.map_or(Ok(()), |encoded| history.store(encoded))
 }
 
 fn settle_debts(shared: &Shared, live: &LiveBlock) {

@@ -75,6 +75,22 @@ async fn later_copies_change_no_status_receipt_push_or_list() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_refusal_that_a_restarted_node_replays_is_not_taken_for_a_copy_of_itself() {
+    let (world, rpc) = World::start().await;
+    rpc.send(&alice().pay(0, PAYEE, 1)).await;
+    world.checkpoint(&rpc).await;
+    let rival = alice().pay(0, PAYEE, 2);
+    world.stores().append(rival.clone());
+    let number = world.finalize(&rpc).await.header.number;
+    rpc.wait_until_none_is_open().await;
+    rpc.stop().await;
+
+    let rpc = world.launch("rpc-1").await.ready().await;
+    let mut outcomes = rpc.subscribe("kestrel", json!(["outcomes", { "from": hex(number) }])).await;
+    assert_eq!(outcomes.next().await["refused"][0]["hash"], json!(rival.hash));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_forged_record_does_not_swallow_the_true_transaction() {
     let (world, rpc) = World::start().await;
     let (sent, unsent) = (alice().pay(0, PAYEE, 1), alice().pay(1, PAYEE, 1));
