@@ -87,7 +87,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [cost-of-an-entry](cost-of-an-entry.md) | What a Raft entry costs, and how that cost and the tail of an answer were cut. | |
 | [tail-of-an-answer](tail-of-an-answer.md) | The tail of an answer came from threads waking together, not from the disk. | |
 | [rows-with-random-keys](rows-with-random-keys.md) | Rows with random keys gather in a buffer before they are sorted into a table. | For the log: [log-without-an-index](log-without-an-index.md) |
-| [bytes-written](bytes-written.md) | Write fewer bytes, since Raft's syncs queue behind them. | For the log: [segment-files](segment-files.md) |
+| [bytes-written](bytes-written.md) | Write fewer bytes, since Raft's syncs queue behind them. | For the log: [segment-files](segment-files.md). For the history: [history-in-files](history-in-files.md) |
 | [ledger-leaving-version-1](ledger-leaving-version-1.md) | The ledger applies old entries exactly as 0.1.0 did, until an upgrade entry. | |
 
 ## The log and its followers
@@ -114,7 +114,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | Entry | Decision | Overturned by |
 | --- | --- | --- |
 | [what-a-send-promises](what-a-send-promises.md) | Every error of a send but "in doubt" means "not accepted". | How a node knows: [first-outcomes](first-outcomes.md). Two answers: [repeated-sends](repeated-sends.md) |
-| [first-outcomes](first-outcomes.md) | An rpc node reports only a hash's first outcome, with no index in the log. | |
+| [first-outcomes](first-outcomes.md) | An rpc node reports only a hash's first outcome, with no index in the log. | When it looks a hash up: [history-in-files](history-in-files.md) |
 | [repeated-sends](repeated-sends.md) | A quick repeat of a send gets `already known`, not its hash. | How a node knows: [repeats-named-by-the-log](repeats-named-by-the-log.md) |
 | [repeats-named-by-the-log](repeats-named-by-the-log.md) | The log remembers a few seconds of fingerprints, so a send waits for no feed. | |
 | [paying-once](paying-once.md) | A payment keeps its nonce until every copy is finally refused. | |
@@ -123,6 +123,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [suggested-prices](suggested-prices.md) | Suggested prices change with time, so a payment that is signed again has a new hash. | |
 | [rpc-reads-and-the-driver](rpc-reads-and-the-driver.md) | Reads are served without holding up the thread that executes. | Hashes in a gap of the history: [first-outcomes](first-outcomes.md) |
 | [rpc-cost](rpc-cost.md) | Where an rpc node's time goes, and which savings were kept. | |
+| [history-in-files](history-in-files.md) | An rpc node keeps a window of block files, and reads the rest from the archive against hashes that it computed itself. | |
 | [closing-the-door](closing-the-door.md) | Under overload, admission turns away a growing share of sends. | Resting after a rewind: [hold-list](hold-list.md) |
 | [turned-away-under-faults](turned-away-under-faults.md) | Why wallets were turned away or refused after faults, and which of that was right. | |
 | [backlog-of-resends](backlog-of-resends.md) | Banks take turns, and the newest request goes first once the line is stale. | Now part of [one-admission-layer](one-admission-layer.md) |
