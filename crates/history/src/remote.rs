@@ -9,6 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use kestrel_archive::{Archive, Error};
+use rustix::process::{getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{
@@ -35,15 +36,17 @@ pub(crate) struct Remote {
     is_away: AtomicBool,
 }
 
-/// Lets the threads that serve requests and follow the chain go before this one.
-pub(crate) fn yield_to_others() {
-    rustix::process::nice(NICENESS).ok();
+/// Gives what a new thread calls to let those that serve requests and follow the chain go first. A
+/// thread inherits its priority, so the aim is fixed here. Only Linux gives each thread its own.
+pub(crate) fn yielding() -> impl Fn() + Send + Sync + 'static {
+    let own = getpriority_process(None).ok().filter(|_| cfg!(target_os = "linux"));
+    move || _ = own.map(|own| setpriority_process(None, own + NICENESS))
 }
 
 impl Remote {
     pub fn new(bulk: Archive) -> std::io::Result<Self> {
-        let mut runtime = Builder::new_multi_thread();
-        runtime.worker_threads(2).thread_name("archive").on_thread_start(|| {
+        let (mut runtime, yield_to_others) = (Builder::new_multi_thread(), yielding());
+        runtime.worker_threads(2).thread_name("archive").on_thread_start(move || {
             yield_to_others();
             kestrel_faults::leave_syncs_unwatched();
         });

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::{Condvar, Mutex};
 
 use self::{retention::Retention, scrub::Scrub};
-use crate::{History, HistoryError, Reach, error::Result, remote::yield_to_others};
+use crate::{History, HistoryError, Reach, error::Result, remote::yielding};
 
 /// The pause of a job that has nothing to do, or has failed.
 const ROUND: Duration = Duration::from_millis(if cfg!(test) { 10 } else { 500 });
@@ -58,7 +58,8 @@ impl Upkeep {
         aim: &'static str,
         mut step: impl FnMut(&History, &Jobs) -> Result<Duration> + Send + 'static,
     ) -> Result<()> {
-        let (history, jobs) = (self.history.clone(), self.jobs.clone());
+        let (history, jobs, yield_to_others) =
+            (self.history.clone(), self.jobs.clone(), yielding());
         let run = move || {
             yield_to_others();
             loop {
