@@ -48,6 +48,6 @@ pub use inputs::{Input, Inputs, LogInput};
 pub use mirror::{Mirror, share_checkpoints};
 pub use replay::{Replay, Replayed};
 pub use snapshot::{archive_states, archived_state};
-pub use start::{Follower, Options, StartError, load_genesis, start};
+pub use start::{Follower, Options, StartError, load_genesis, start, stored_bytes};
 pub use thread::on_own_thread;
 pub use watchdog::until_restored;

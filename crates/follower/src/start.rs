@@ -69,8 +69,7 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
         Store::open(folder, &genesis.params, latest, || load_genesis(&genesis, &genesis_dir))
     };
     let (store, mut head) = blocking(open).await?;
-    let wallets = node.genesis.wallets.as_ref().map_or(0, |bulk| bulk.count);
-    let store = store.with_genesis_bytes(wallets * WALLET_BYTES);
+    let store = store.with_genesis_bytes(genesis_bytes(node));
     tracing::info!(seconds = began.elapsed().as_secs_f32(), "loaded the state");
 
     node.health.set("waitingFor", "Harrowgate");
@@ -92,6 +91,17 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
     snapshot::serve(&node.net, generation, checkpoints.offered());
     let inputs = Inputs::spawn(node, &head, options.mode, watchdog);
     Ok(Follower { head, inputs, checkpoints })
+}
+
+/// About how large the state that [`start`] will load is, as a checkpoint.
+pub fn stored_bytes(node: &Node) -> u64 {
+    let files = store::list(&store::folder(node)).unwrap_or_default();
+    let sizes = files.iter().filter_map(|path| Some(path.metadata().ok()?.len()));
+    sizes.fold(genesis_bytes(node), u64::max)
+}
+
+fn genesis_bytes(node: &Node) -> u64 {
+    node.genesis.wallets.as_ref().map_or(0, |bulk| bulk.count) * WALLET_BYTES
 }
 
 /// Which snapshots would be a better start than `head`, if the chain has come far enough for any.

@@ -25,6 +25,8 @@ mod deploy;
 mod devnet;
 #[cfg(target_os = "linux")]
 mod headroom;
+#[cfg(target_os = "linux")]
+mod huge_pages;
 mod report;
 mod scheduling;
 pub mod wallet;

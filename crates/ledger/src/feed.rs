@@ -9,7 +9,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use futures::stream;
 use kestrel_net::{CallError, Caller, Encoded, HEARTBEAT_INTERVAL, Net, blocking};
 use kestrel_protocol::{
-    Role, SecretKey,
+    Params, Role, SecretKey,
     judge::{FollowSources, SourceBatch},
     ledger::{FollowLedger, Heartbeat, LedgerUpdate, SignedUpdate},
 };
@@ -22,8 +22,6 @@ use tokio::{
 
 use crate::rules::{Ledger, MAX_ENTRIES_PER_UPDATE, SourceFeed, add_commits};
 
-/// Verifiers are many, and none is needed before a block has been proved.
-const VERIFIER_INTERVAL: Duration = Duration::from_millis(50);
 /// Builders are sent the sources once this many have changed, or this long after the last time. Their
 /// wrong predictions grow with the changes that they lack, and the cost with the messages.
 const SOURCES_PER_MESSAGE: u64 = 32;
@@ -48,7 +46,9 @@ struct Publisher {
     key: SecretKey,
 }
 
-pub async fn serve(net: &Net, replica: &Replica<Ledger>, chain_id: u64, key: SecretKey) -> ! {
+pub async fn serve(net: &Net, replica: &Replica<Ledger>, params: &Params, key: SecretKey) -> ! {
+    let (chain_id, for_verifiers) =
+        (params.chain_id, Duration::from_millis(params.verifier_feed_ms()));
     let [prompt, paced] = [(); 2].map(|()| watch::Sender::new(Round::default()));
     let sources_version = watch::Sender::new(0);
     let publisher = Arc::new(Publisher { replica: replica.clone(), chain_id, key });
@@ -56,7 +56,7 @@ pub async fn serve(net: &Net, replica: &Replica<Ledger>, chain_id: u64, key: Sec
     serve_sources(net, replica.clone(), sources_version.subscribe());
 
     let mut applied = replica.applied();
-    let [mut beat, mut pace] = [HEARTBEAT_INTERVAL, VERIFIER_INTERVAL].map(interval);
+    let [mut beat, mut pace] = [HEARTBEAT_INTERVAL, for_verifiers].map(interval);
     beat.set_missed_tick_behavior(MissedTickBehavior::Delay);
     pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut sent, mut rounds) = (None, prompt.subscribe());

@@ -55,7 +55,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     tokio::select! {
         (never, ()) = join(retain, migrate(&replica)) => never,
         fatal = replica.failed() => Err(fatal.into()),
-        never = feed::serve(&node.net, &replica, node.genesis.params.chain_id, key) => never,
+        never = feed::serve(&node.net, &replica, &node.genesis.params, key) => never,
         never = keep_time(&replica) => never,
         never = report(&replica, &node.health) => never,
     }

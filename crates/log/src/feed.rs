@@ -19,8 +19,10 @@ use crate::{history::Frame, reader::Reader, tail::Tail};
 
 const HEARTBEAT: Duration = Duration::from_millis(100);
 
-/// Verifiers have a whole proof's time to execute a block.
-const RELAXED_GAP: Duration = Duration::from_millis(50);
+/// Verifiers have a whole proof's time to execute a block. But so many records are sent without waiting
+/// for the rest of their gap, once this long has passed, or they would leave in bursts.
+const RELAXED_RECORDS: u64 = 1024;
+const SHORTEST_RELAXED_GAP: Duration = Duration::from_millis(50);
 
 /// Keeps the prompt stream to about 4,000 messages a second, until [`LONGEST_PROMPT_GAP`].
 const PROMPT_GAP_PER_FOLLOWER: Duration = Duration::from_micros(250);
@@ -34,6 +36,7 @@ pub(crate) struct Feed {
     reader: Arc<Reader>,
     status: watch::Receiver<Status>,
     generation: u64,
+    relaxed_gap: Duration,
     /// The position up to which each stream's followers have been told to read.
     prompt: watch::Sender<Position>,
     relaxed: watch::Sender<Position>,
@@ -45,9 +48,10 @@ impl Feed {
         reader: Arc<Reader>,
         status: watch::Receiver<Status>,
         generation: u64,
+        relaxed_gap: Duration,
     ) -> Self {
         let (prompt, relaxed) = Default::default();
-        Self { tail, reader, status, generation, prompt, relaxed }
+        Self { tail, reader, status, generation, relaxed_gap, prompt, relaxed }
     }
 
     pub fn in_touch(&self) -> bool {
@@ -79,8 +83,13 @@ impl Feed {
 
     async fn pace_relaxed(&self) {
         loop {
-            self.release(&self.relaxed).await;
-            sleep(RELAXED_GAP).await;
+            let (end, began) = (self.release(&self.relaxed).await, Instant::now());
+            while began.elapsed() < self.relaxed_gap {
+                sleep(SHORTEST_RELAXED_GAP).await;
+                if self.tail.end().0 >= end.0 + RELAXED_RECORDS {
+                    break;
+                }
+            }
         }
     }
 
@@ -99,8 +108,15 @@ impl Feed {
         role: Role,
         from: Position,
     ) -> impl Stream<Item = Bytes> + Send + use<> {
-        let stream = if role == Role::Verifier { &self.relaxed } else { &self.prompt }.subscribe();
-        let follower = Follower { feed: self, stream, next: from, heartbeat_at: Instant::now() };
+        let (stream, heartbeat) = match role {
+            // Just after the gap, so that a heartbeat is sent only when no records are.
+            Role::Verifier => {
+                (&self.relaxed, HEARTBEAT.max(self.relaxed_gap + SHORTEST_RELAXED_GAP / 2))
+            }
+            _ => (&self.prompt, HEARTBEAT),
+        };
+        let (stream, heartbeat_at) = (stream.subscribe(), Instant::now());
+        let follower = Follower { feed: self, stream, next: from, heartbeat, heartbeat_at };
         stream::unfold(follower, |mut follower| async {
             Some((follower.next_batch().await, follower))
         })
@@ -116,6 +132,7 @@ struct Follower {
     feed: Arc<Feed>,
     stream: watch::Receiver<Position>,
     next: Position,
+    heartbeat: Duration,
     heartbeat_at: Instant,
 }
 
@@ -127,7 +144,7 @@ impl Follower {
                 .await
                 .is_err();
             let frame = self.frame().await;
-            self.heartbeat_at = Instant::now() + HEARTBEAT;
+            self.heartbeat_at = Instant::now() + self.heartbeat;
             match frame {
                 Some(frame) => {
                     self.next = frame.next;

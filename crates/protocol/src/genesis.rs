@@ -127,6 +127,11 @@ impl Params {
     pub fn floor_ms(&self) -> u64 {
         self.block_interval_ms + self.proof_ms.1
     }
+
+    /// How often a feed sends to verifiers. They are many, and none is needed before a block has been proved.
+    pub fn verifier_feed_ms(&self) -> u64 {
+        (self.proof_ms.0 / 50).clamp(50, 200)
+    }
 }
 
 /// How Harrowgate treats a leg between the builder's question and the commit.

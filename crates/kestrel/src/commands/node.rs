@@ -69,6 +69,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             std::process::exit(0);
         });
         let node = Node::open(&config, injector)?;
+        #[cfg(target_os = "linux")]
+        crate::huge_pages::use_when_large(&node);
         let (role, chain) = (node.role, node.genesis.hash);
         tracing::info!(name = node.name, %role, %chain, version = env!("CARGO_PKG_VERSION"), "starting");
         tokio::select! {

@@ -28,7 +28,8 @@ impl Served {
         let disk = log.clone();
         let tables: ViewTables = Arc::new(move || Box::new(disk.lock().tables.clone()));
         let reader = Arc::new(Reader::new(tables, None));
-        let feed = Arc::new(Feed::new(log.lock().config.tail.clone(), reader, watched, 0));
+        let gap = Duration::from_millis(200);
+        let feed = Arc::new(Feed::new(log.lock().config.tail.clone(), reader, watched, 0, gap));
         let paced = feed.clone();
         tokio::spawn(async move { paced.pace().await });
         Self { log, feed, status }
@@ -77,7 +78,9 @@ async fn transactions_share_messages_and_control_records_do_not_wait() {
     assert_eq!(next(&mut rpcs[0]).await, Some((1, 2, 10)));
     served.log.lock().publish(1, order());
     assert_eq!(next(&mut rpcs[0]).await, Some((3, 1, 0)));
-    assert_eq!(next(&mut verifier).await, Some((1, 3, 40)));
+    assert_eq!(next(&mut verifier).await, Some((1, 3, 190)));
+    served.append(3..3 + RELAXED_RECORDS, 9);
+    assert_eq!(next(&mut verifier).await, Some((4, RELAXED_RECORDS as usize, 50)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,36 @@
+//! Gives a node transparent huge pages only if it is large.
+//!
+//! Each thread's heap touches a little of many 2 MiB pages, which cost a small node over 100 MiB for
+//! nothing. A large one hardly notices that, and loads and reads its state faster with them. See
+//! `journal/idle-cost.md`.
+
+use std::time::Duration;
+
+use kestrel_node::Node;
+use kestrel_protocol::Role;
+use nix::sys::prctl::set_thp_disable;
+
+const LARGE_NODE_BYTES: u64 = 1 << 30;
+/// A state that takes this much in checkpoints takes about three times as much in memory.
+const LARGE_CHECKPOINT_BYTES: u64 = 200 << 20;
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A failure changes only speed or size.
+pub fn use_when_large(node: &Node) {
+    let will_be_large = Role::FOLLOWERS.contains(&node.role)
+        && kestrel_follower::stored_bytes(node) >= LARGE_CHECKPOINT_BYTES;
+    set_thp_disable(!will_be_large).ok();
+    if !will_be_large {
+        tokio::spawn(async {
+            while resident_bytes() < LARGE_NODE_BYTES {
+                tokio::time::sleep(CHECK_INTERVAL).await;
+            }
+            set_thp_disable(false).ok();
+        });
+    }
+}
+
+fn resident_bytes() -> u64 {
+    let memory = procfs::process::Process::myself().and_then(|process| process.statm());
+    memory.map_or(0, |pages| pages.resident * procfs::page_size())
+}
