@@ -11,6 +11,7 @@
 //! header, and derives every later block from the log and Harrowgate's commits.
 
 mod admit;
+mod authentic;
 mod block;
 mod call;
 mod checkpoint;
@@ -26,6 +27,7 @@ mod tree;
 mod v1;
 
 pub use admit::{Admitted, admit, admit_all};
+pub use authentic::are_all_authentic;
 pub use block::Block;
 pub use call::{Accessed, CallError, CallOutput, CallRequest, access_list, call, estimate_gas};
 pub use checkpoint::{Checkpoint, CheckpointError, CheckpointV1};

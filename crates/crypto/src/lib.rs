@@ -14,4 +14,4 @@ mod signatures;
 pub use choice::use_only_libraries;
 pub use keccak::{Messages, keccak_each};
 pub use recovery::{Signed, recover_key, recover_keys};
-pub use signatures::are_all_authentic;
+pub use signatures::{Claim, are_all_true};

@@ -1,4 +1,4 @@
-//! Checks many transactions' signatures at once, for a small part of the cost of recovering each.
+//! Checks many signatures at once, for a small part of the cost of recovering each.
 //!
 //! A signature `(r, s, parity)` on the digest `z` names one point `R`, and recovers to the key `Q`
 //! exactly when `R - (z/s)·G - (r/s)·Q` is zero. The log carries `Q`. So a verifier gives each
@@ -6,38 +6,33 @@
 //! of the curve arithmetic. The group has prime order, so a sum with any wrong term is zero with
 //! probability 2⁻¹²⁷. The sum is compared with a random multiple of `G` that the library works out,
 //! so a fault in this crate's own arithmetic fails a batch, and does not pass one.
-//!
-//! The logged key is only a hint. It never decides that a transaction is forged: when a sum fails,
-//! the caller recovers each sender.
 
 #[cfg(target_arch = "x86_64")]
 mod lanes;
 mod sum;
 
-use alloy_consensus::{SignableTransaction, crypto::SECP256K1N_HALF};
-use alloy_primitives::{Address, B512, Signature, U256};
+use alloy_consensus::crypto::SECP256K1N_HALF;
+use alloy_primitives::{B256, B512, Signature, U256};
 use ark_ec::PrimeGroup;
 use ark_ff::{BigInt, BigInteger, Field, MontFp, PrimeField, Zero, batch_inversion};
 use ark_secp256k1::{Affine, Fq, Fr, Projective};
-use kestrel_protocol::log::SignedTx;
-use kestrel_protocol::tx::decode;
 use secp256k1::PublicKey;
 
-use crate::keccak_each;
 use crate::recovery::guess_roots;
 
-/// Transactions that are decoded and hashed together.
-const READ_AT_ONCE: usize = 256;
+/// That a signature on a digest recovers to a key, which is `x ‖ y`.
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub signature: Signature,
+    pub digest: B256,
+    pub key: B512,
+}
 
-/// True only if every transaction's logged hash and sender are those of its bytes.
-/// False says nothing about any one of them.
-pub fn are_all_authentic<'a>(txs: impl Iterator<Item = &'a SignedTx>) -> bool {
-    if !crate::choice::allows_own_code() {
-        return false;
-    }
-    let txs: Vec<_> = txs.collect();
-    let equations = txs.chunks(READ_AT_ONCE).map(Equation::of_each).collect::<Option<Vec<_>>>();
-    equations.is_some_and(|equations| sum_is_zero(&equations.concat()))
+/// True only if every claim is. False says nothing about any one of them, and is all that a process
+/// which [uses only libraries](crate::use_only_libraries) ever gets.
+pub fn are_all_true(claims: &[Claim]) -> bool {
+    crate::choice::allows_own_code()
+        && Equation::of_each(claims).is_some_and(|all| sum_is_zero(&all))
 }
 
 /// `R - (z/s)·G - (r/s)·Q = 0`, where `R` is `one_time_key` and `Q` is `key`.
@@ -52,31 +47,21 @@ struct Equation {
 
 impl Equation {
     /// Checks all that recovery would, but for the equations themselves.
-    fn of_each(txs: &[&SignedTx]) -> Option<Vec<Self>> {
-        let hashes = keccak_each(txs.iter().map(|tx| &tx.raw));
-        let senders = keccak_each(txs.iter().map(|tx| tx.key)).into_iter().map(Address::from_word);
-        if !txs.iter().map(|tx| (tx.hash, tx.sender)).eq(hashes.into_iter().zip(senders)) {
-            return None;
-        }
-        let split = |tx: &&SignedTx| {
-            let envelope = decode(&tx.raw).ok()?;
-            let signature = Some(*envelope.signature()).filter(|sig| sig.s() <= SECP256K1N_HALF)?;
-            Some((signature, envelope.into_typed_transaction().encoded_for_signing()))
-        };
-        let (signatures, signed): (Vec<_>, Vec<_>) =
-            txs.iter().map(split).collect::<Option<_>>()?;
-        let (digests, one_time_keys) = (keccak_each(signed), one_time_keys(&signatures)?);
+    fn of_each(claims: &[Claim]) -> Option<Vec<Self>> {
+        let signatures = Vec::from_iter(claims.iter().map(|claim| claim.signature));
         let scalar = |value| element::<Fr>(value).filter(|scalar| !scalar.is_zero());
-        let equation = |at: usize| {
-            Some(Self {
-                one_time_key: one_time_keys[at],
-                key: point(txs[at].key)?,
-                r: scalar(signatures[at].r())?,
-                s: scalar(signatures[at].s())?,
-                z: element(digests[at].into())?,
-            })
-        };
-        (0..txs.len()).map(equation).collect()
+        let mut equations = Vec::with_capacity(claims.len());
+        for (claim, one_time_key) in claims.iter().zip(one_time_keys(&signatures)?) {
+            let Claim { signature, digest, key } = *claim;
+            equations.push(Self {
+                one_time_key,
+                key: point(key)?,
+                r: scalar(signature.r())?,
+                s: scalar(signature.s()).filter(|_| signature.s() <= SECP256K1N_HALF)?,
+                z: element(digest.into())?,
+            });
+        }
+        Some(equations)
     }
 }
 

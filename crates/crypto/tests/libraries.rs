@@ -1,8 +1,8 @@
 //! The switch is for a whole process, so it has a test program of its own.
 
 use alloy_primitives::{Address, keccak256};
-use kestrel_chain::testing::Wallet;
-use kestrel_crypto::{are_all_authentic, keccak_each, recover_keys, use_only_libraries};
+use kestrel_chain::{are_all_authentic, testing::Wallet};
+use kestrel_crypto::{keccak_each, recover_keys, use_only_libraries};
 use kestrel_protocol::tx::decode;
 
 #[test]

@@ -3,7 +3,8 @@
 //! An rpc node packs its transactions once. The log reads only how many there are and their size,
 //! and each reader unpacks them.
 
-use alloy_primitives::{Address, B512, Bytes, keccak256};
+use alloy_primitives::{Address, B256, B512, Bytes};
+use kestrel_crypto::keccak_each;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -110,8 +111,11 @@ impl PackedTxs {
                 &signatures.split_off(..SIGNATURE_BYTES)?[SIGNATURE_BYTES.saturating_sub(length)..];
             let key = B512::from_slice(signatures.split_off(..KEY_BYTES)?);
             let raw = Bytes::from([unsigned, signature].concat());
-            let sender = Address::from_raw_public_key(key.as_slice());
-            txs.push(SignedTx { hash: keccak256(&raw), sender, key, raw, origin });
+            txs.push(SignedTx { hash: B256::ZERO, sender: Address::ZERO, key, raw, origin });
+        }
+        let hashes = keccak_each(txs.iter().flat_map(|tx| [&tx.raw[..], &tx.key[..]]));
+        for (tx, [hash, of_key]) in txs.iter_mut().zip(hashes.as_chunks().0) {
+            (tx.hash, tx.sender) = (*hash, Address::from_word(*of_key));
         }
         (bytes_left == 0 && body.is_empty() && signatures.is_empty()).then_some(txs)
     }
@@ -169,6 +173,8 @@ impl From<LogBatch> for EncodedLogBatch {
 
 #[cfg(test)]
 mod tests {
+    use alloy_primitives::keccak256;
+
     use super::*;
 
     fn tx(id: u8, bytes: usize) -> SignedTx {

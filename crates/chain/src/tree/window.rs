@@ -3,11 +3,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use kestrel_crypto::are_all_authentic;
 use kestrel_protocol::log::{ControlRecord, Entry, Record};
 use kestrel_protocol::{NodeTag, Position};
 
-use crate::{Step, Tx};
+use crate::{Step, Tx, are_all_authentic};
 
 /// How a node follows the chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +27,7 @@ pub struct Decoded {
 }
 
 /// Fewer signatures than this are cheaper to check one by one.
-const SMALLEST_BATCH: usize = 32;
+const SMALLEST_BATCH: usize = 24;
 
 impl Decoded {
     /// As [`Decoded::new`] for each of the records from `first` on, with one check for all their
@@ -45,13 +44,17 @@ impl Decoded {
     }
 
     pub fn new(position: Position, record: Record, mode: Mode) -> Self {
-        let step = Step::decode(position, &record);
-        let is_forged = mode == Mode::Verify && matches!(&step, Step::Tx(tx) if !tx.is_authentic());
-        let (origin, control) = match record.entry {
-            Entry::Transaction(tx) => (tx.origin, None),
-            Entry::Control(control) => (NodeTag::default(), Some(control)),
-            Entry::Cut => (NodeTag::default(), None),
+        let timestamp_ms = record.timestamp_ms;
+        // The bytes are moved, since their first clone would allocate.
+        let (step, origin, control) = match record.entry {
+            Entry::Transaction(tx) => {
+                let origin = tx.origin;
+                (Step::Tx(Arc::new(Tx::new(position, timestamp_ms, tx))), origin, None)
+            }
+            Entry::Control(it) => (Step::Control { timestamp_ms }, NodeTag::default(), Some(it)),
+            Entry::Cut => (Step::Cut { timestamp_ms }, NodeTag::default(), None),
         };
+        let is_forged = mode == Mode::Verify && matches!(&step, Step::Tx(tx) if !tx.is_authentic());
         Self { step, origin, control, is_forged }
     }
 

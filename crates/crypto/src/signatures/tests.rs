@@ -1,9 +1,9 @@
 use alloy_consensus::{SignableTransaction, TxEip1559, TxLegacy};
 use alloy_eips::Encodable2718;
-use alloy_primitives::{Bytes, keccak256};
+use alloy_primitives::{Address, Bytes, keccak256};
 use ark_ec::{CurveGroup, VariableBaseMSM};
-use kestrel_chain::{Tx, testing::Wallet};
-use kestrel_protocol::Position;
+use kestrel_chain::{Tx, are_all_authentic, testing::Wallet};
+use kestrel_protocol::{Position, log::SignedTx, tx::decode};
 use rand::prelude::*;
 
 use super::*;
@@ -89,7 +89,9 @@ fn nobody_signs_for_the_zero_point() {
 #[test]
 fn two_errors_that_cancel_each_other_fail() {
     let off_by = |error: Fr| {
-        let equation = Equation::of_each(&[&honest()[0]]).unwrap().remove(0);
+        let (key, tx) = (honest()[0].key, decode(&honest()[0].raw).unwrap());
+        let claim = Claim { signature: *tx.signature(), digest: tx.signature_hash(), key };
+        let equation = Equation::of_each(&[claim]).unwrap().remove(0);
         Equation { z: equation.z + error, ..equation }
     };
     assert!(sum_is_zero(&[off_by(Fr::zero()), off_by(Fr::zero())]));
