@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use alloy_primitives::B256;
 use kestrel_protocol::{BlockHash, Manifest, Params, Position, Proposal, v1};
-use kestrel_rules::{Ancestors, BlockEnv, CrossBlockState};
+use kestrel_rules::{Ancestors, BlockEnv, CrossBlockState, TombstoneChanges};
 use kestrel_state::State;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,23 @@ pub struct CheckpointV1 {
 impl From<CheckpointV1> for Checkpoint {
     fn from(CheckpointV1 { proposal, start, cross_block, ancestors }: CheckpointV1) -> Self {
         Self { proposal: proposal.into(), start, cross_block, ancestors, params: None }
+    }
+}
+
+impl Checkpoint {
+    /// Removes the tombstones, and returns how they differ from those of an earlier checkpoint.
+    pub fn take_tombstones(&mut self, base: &Self) -> TombstoneChanges {
+        self.cross_block.take_tombstones(&base.cross_block)
+    }
+
+    /// Undoes [`Checkpoint::take_tombstones`].
+    pub fn with_tombstones(
+        mut self,
+        base: &Self,
+        changes: TombstoneChanges,
+    ) -> Result<Self, CheckpointError> {
+        let fits = self.cross_block.put_tombstones(&base.cross_block, changes);
+        fits.then_some(self).ok_or(CheckpointError::CrossBlockState)
     }
 }
 

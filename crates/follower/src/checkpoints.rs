@@ -130,6 +130,7 @@ async fn keep_saving(
         }
         let (block, began) = (newest.borrow().clone(), Instant::now());
         let (number, end, work) = (block.header.number, block.manifest.end(), block.heavy_work());
+        metrics::gauge!("kestrel_tombstones").set(block.tombstone_count() as f64);
         let result;
         (result, store) = blocking(move || (store.save(&block), store)).await;
         match result {

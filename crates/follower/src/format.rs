@@ -7,8 +7,8 @@
 use std::io::{self, Read, Write};
 
 use alloy_primitives::{B256, keccak256};
-use kestrel_chain::{Block, Checkpoint, CheckpointError, CheckpointV1};
-use kestrel_protocol::{BlockHash, Params};
+use kestrel_chain::{Block, Checkpoint, CheckpointError, CheckpointV1, TombstoneChanges};
+use kestrel_protocol::{BlockHash, Params, Proposal};
 use kestrel_state::State;
 use serde::{Deserialize, Serialize};
 
@@ -38,21 +38,23 @@ pub(super) enum FormatError {
 /// A block that a later one can be written as a difference from.
 #[derive(Clone)]
 pub(super) struct Base {
-    pub hash: BlockHash,
+    pub checkpoint: Checkpoint,
     pub state: State,
 }
 
 impl From<&Block> for Base {
     fn from(block: &Block) -> Self {
-        Self { hash: block.hash(), state: block.state.clone() }
+        Self { checkpoint: block.checkpoint(), state: block.state.clone() }
     }
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Summary {
     /// With none, the whole state follows.
-    pub base: Option<BlockHash>,
-    pub checkpoint: Checkpoint,
+    base: Option<BlockHash>,
+    /// With a base, it has no tombstones.
+    checkpoint: Checkpoint,
+    tombstones: TombstoneChanges,
 }
 
 /// Writes a block with its whole state.
@@ -66,7 +68,9 @@ pub fn read_snapshot(params: &Params, mut input: impl Read) -> anyhow::Result<Bl
 }
 
 pub(super) fn write(block: &Block, base: Option<&Base>, mut out: impl Write) -> io::Result<()> {
-    let summary = Summary { base: base.map(|base| base.hash), checkpoint: block.checkpoint() };
+    let (mut checkpoint, before) = (block.checkpoint(), base.map(|base| &base.checkpoint));
+    let tombstones = before.map(|before| checkpoint.take_tombstones(before)).unwrap_or_default();
+    let summary = Summary { base: before.map(hash_of), checkpoint, tombstones };
     let summary = postcard::to_stdvec(&summary).map_err(io::Error::other)?;
     let len = u32::try_from(summary.len()).map_err(io::Error::other)?;
     let front = [&MAGIC[..], &VERSION.to_le_bytes(), &len.to_le_bytes(), &summary].concat();
@@ -89,8 +93,13 @@ impl Summary {
         }
         let summary = match (version, &front[PREFIX_BYTES..]) {
             (VERSION, bytes) => postcard::from_bytes(bytes),
-            (OLD_VERSION, bytes) => postcard::from_bytes::<(_, CheckpointV1)>(bytes)
-                .map(|(base, old)| Self { base, checkpoint: old.into() }),
+            (OLD_VERSION, bytes) => {
+                postcard::from_bytes::<(_, CheckpointV1)>(bytes).map(|(base, old)| Self {
+                    base,
+                    checkpoint: old.into(),
+                    tombstones: Default::default(),
+                })
+            }
             _ => return Err(FormatError::UnknownVersion(version)),
         };
         summary.map_err(|_| FormatError::Summary)
@@ -103,11 +112,25 @@ impl Summary {
         base: Option<&Base>,
         input: impl Read,
     ) -> Result<Block, FormatError> {
-        if self.base != base.map(|base| base.hash) {
-            return Err(FormatError::WrongBase);
-        }
-        Ok(Block::from_checkpoint(params, self.checkpoint, state_of(base).read_delta(input)?)?)
+        let checkpoint = self.checkpoint_after(base.map(|base| &base.checkpoint))?;
+        Ok(Block::from_checkpoint(params, checkpoint, state_of(base).read_delta(input)?)?)
     }
+
+    pub fn proposal(&self) -> &Proposal {
+        &self.checkpoint.proposal
+    }
+
+    pub fn checkpoint_after(self, base: Option<&Checkpoint>) -> Result<Checkpoint, FormatError> {
+        match base {
+            _ if self.base != base.map(hash_of) => Err(FormatError::WrongBase),
+            Some(base) => Ok(self.checkpoint.with_tombstones(base, self.tombstones)?),
+            None => Ok(self.checkpoint),
+        }
+    }
+}
+
+fn hash_of(checkpoint: &Checkpoint) -> BlockHash {
+    checkpoint.proposal.header.hash()
 }
 
 fn state_of(base: Option<&Base>) -> State {

@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
 
-use kestrel_chain::{Block, Checkpoint};
+use kestrel_chain::Block;
 use kestrel_net::SetupError;
 use kestrel_node::Node;
 use kestrel_protocol::Params;
@@ -194,18 +194,14 @@ fn read_together(
     params: &Params,
     deltas: &[&PathBuf],
 ) -> Result<Option<Block>, FormatError> {
-    let mut last: Option<Checkpoint> = None;
+    let mut last = base.checkpoint();
     let state = base.state.read_deltas(deltas.iter().map(|path| {
         let mut input = BufReader::new(File::open(path)?);
-        let summary = Summary::read(&mut input).map_err(io::Error::other)?;
-        let before = last.as_ref().map_or(base.hash(), |last| last.proposal.header.hash());
-        if summary.base != Some(before) {
-            return Err(io::Error::other(FormatError::WrongBase));
-        }
-        last = Some(summary.checkpoint);
+        let next = Summary::read(&mut input).and_then(|it| it.checkpoint_after(Some(&last)));
+        last = next.map_err(io::Error::other)?;
         Ok(input)
     }))?;
-    Ok(last.map(|last| Block::from_checkpoint(params, last, state)).transpose()?)
+    Ok((!deltas.is_empty()).then(|| Block::from_checkpoint(params, last, state)).transpose()?)
 }
 
 /// A file's block and size, or `None` if it is of no use. Another release's file is an error.

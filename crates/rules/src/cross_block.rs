@@ -1,6 +1,7 @@
 //! What passes from block to block besides the state: queued transactions, tombstones, blocked
 //! and deferred senders, and the budgets for work.
 
+mod changes;
 mod queue;
 mod tombstones;
 mod turns;
@@ -17,6 +18,7 @@ use crate::budgets::Budgets;
 use crate::meter::Work;
 use crate::sender_limits::SenderLimit;
 use crate::{BlockEnv, Tx};
+pub use changes::TombstoneChanges;
 use queue::Queue;
 pub use tombstones::PriceFloor;
 use tombstones::{Tombstone, Tombstones};

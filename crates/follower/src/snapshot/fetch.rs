@@ -238,7 +238,7 @@ async fn read(
     let (summary, input) = blocking(move || (Summary::read(&mut input), input)).await;
     let summary = summary?;
 
-    let proposal = &summary.checkpoint.proposal;
+    let proposal = summary.proposal();
     let (number, hash) = (proposal.header.number, proposal.header.hash());
     if number == 0 || !wanted.accepts(number, proposal.manifest.end()) {
         return Err(FetchError::Unwanted(number));

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 
 use alloy_primitives::keccak256;
 use kestrel_chain::Block;
+use kestrel_chain::testing::{self, Log, Wallet};
 use kestrel_net::SetupError;
+use kestrel_protocol::tx::decode;
 use tempfile::TempDir;
 
 use super::History;
@@ -145,4 +147,41 @@ fn a_later_format_is_refused_and_kept() {
     let refusal = disk.try_open(u64::MAX).err();
     assert!(matches!(refusal, Some(StartError::File(SetupError::Version { found: 3, .. }))));
     assert_eq!(disk.files(), 2);
+}
+
+#[test]
+fn a_delta_lists_only_the_tombstones_and_floors_that_changed() {
+    let [rich, poor] = [0, 1].map(Wallet::new);
+    let mut params = testing::params();
+    params.limits.sender_open = 3;
+    let (genesis, first) = testing::genesis(params, &[rich.address]);
+    let crowd = (2..500).map(|index| Wallet::new(index).pay(0, rich.address, 1));
+    let unpaid = (1..6).map(|amount| poor.pay(0, rich.address, amount));
+    let funding = rich.pay(0, poor.address, testing::BALANCE / 2);
+    let mut dearer =
+        decode(&poor.pay(0, rich.address, 9).raw).unwrap().as_eip1559().unwrap().tx().clone();
+    dearer.max_priority_fee_per_gas += 1;
+    dearer.max_fee_per_gas += 1;
+    let spending = poor.sign(dearer);
+
+    let (dir, mut log, mut head) = (TempDir::new().unwrap(), Log::default(), first.clone());
+    let open =
+        || Store::open(dir.path().into(), &genesis.params, u64::MAX, || Ok((*first).clone()));
+    let mut seen = Vec::new();
+    for txs in [Vec::from_iter(crowd), unpaid.collect(), vec![funding, spending], Vec::new()] {
+        log.cut(2_000);
+        txs.into_iter().for_each(|tx| drop(log.append(tx)));
+        head = testing::child_with(head.clone(), log.from(head.end())).into();
+        let mut store = open().unwrap().0;
+        let before = store.bytes();
+        store.save(&head).unwrap();
+        let read = open().unwrap().1;
+        assert_eq!(read.hash(), head.hash());
+        let is_small = store.bytes() - before < 5_000;
+        seen.push((read.tombstone_count(), read.price_floor(poor.address).is_some(), is_small));
+    }
+    assert_eq!(
+        seen,
+        [(498, false, false), (501, true, true), (498, false, true), (498, false, true)]
+    );
 }

@@ -5,7 +5,7 @@
 //! than a logarithm: copies share their maps, and the digest is kept up to date with each edit.
 
 use alloy_primitives::{Address, B256, map::FbBuildHasher};
-use imbl::{GenericHashMap, OrdMap, OrdSet, shared_ptr::DefaultSharedPtr};
+use imbl::{GenericHashMap, OrdMap, OrdSet, ordmap::DiffItem, shared_ptr::DefaultSharedPtr};
 use kestrel_protocol::TxHash;
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +98,28 @@ impl Tombstones {
 
     pub fn has(&self, sender: Address, nonce: u64, hash: TxHash) -> bool {
         self.by_nonce.contains_key(&(sender, nonce, hash))
+    }
+
+    pub fn has_exactly(&self, Tombstone { sender, nonce, hash, price }: &Tombstone) -> bool {
+        self.by_nonce.get(&(*sender, *nonce, *hash)) == Some(price)
+    }
+
+    /// Those that only `base` has, and those that only this has. What they share in memory is skipped.
+    pub fn diff(&self, base: &Self) -> (Vec<Tombstone>, Vec<Tombstone>) {
+        let whole =
+            |&(sender, nonce, hash): &_, &price: &_| Tombstone { sender, nonce, hash, price };
+        let (mut removed, mut added) = (Vec::new(), Vec::new());
+        for item in base.by_nonce.diff(&self.by_nonce) {
+            match item {
+                DiffItem::Remove(key, price) => removed.push(whole(key, price)),
+                DiffItem::Add(key, price) => added.push(whole(key, price)),
+                DiffItem::Update { old, new } => {
+                    removed.push(whole(old.0, old.1));
+                    added.push(whole(new.0, new.1));
+                }
+            }
+        }
+        (removed, added)
     }
 
     pub fn floor(&self, sender: Address) -> Option<PriceFloor> {
