@@ -116,6 +116,13 @@ groups:
         annotations:
           summary: The log or the ledger is not being archived and dropped, so its disks grow. See `kestrel status`.
 
+      - alert: RestoreWouldLoseMore
+        expr: max(kestrel_log_archive_tail_failing) == 1 or max(kestrel_ledger_archive_tail_failing) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: The archive is not within seconds of the log or the ledger. See `kestrel status`.
+
       - alert: StateNotArchived
         expr: max(kestrel_state_archive_failing) == 1
         for: 10m

@@ -16,18 +16,34 @@ mod settings;
 #[cfg(test)]
 mod tests;
 
-use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    path::PathBuf,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 pub use large::PART_BYTES;
 use object_store::{ObjectStore, ObjectStoreExt, local::LocalFileSystem, path::Path};
 pub use s3::S3Access;
 pub use settings::{Location, Retention, Settings};
-use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    sync::Semaphore,
+    task::spawn_blocking,
+    time::timeout,
+};
 
 /// For one call, its wait for a turn included.
 const TIMEOUT: Duration = Duration::from_secs(60);
 const CALLS_AT_ONCE: usize = 8;
+
+static APART: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut runtime = Builder::new_multi_thread();
+    runtime.worker_threads(1).thread_name("archive").enable_all();
+    runtime.on_thread_start(kestrel_faults::leave_syncs_unwatched).build().expect("a thread starts")
+});
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -57,6 +73,7 @@ pub struct Archive {
     prefix: String,
     turns: Arc<Semaphore>,
     timeout: Duration,
+    is_apart: bool,
 }
 
 impl Archive {
@@ -82,7 +99,14 @@ impl Archive {
             prefix,
             turns: Arc::new(Semaphore::new(CALLS_AT_ONCE)),
             timeout: TIMEOUT,
+            is_apart: false,
         })
+    }
+
+    /// Makes its calls on threads that do nothing else, so that a sync which hangs in the archive is
+    /// not taken for one of the node's own disk.
+    pub fn apart(self) -> Self {
+        Self { is_apart: true, ..self }
     }
 
     /// The same archive, with bounds of its own.
@@ -189,7 +213,8 @@ impl Archive {
         let (backend, path) = (self.backend.clone(), self.path(name));
         let call = async {
             let turn = self.turns.clone().acquire_owned().await.map_err(unavailable)?;
-            let task = tokio::spawn(async move {
+            let runtime = if self.is_apart { APART.handle().clone() } else { Handle::current() };
+            let task = runtime.spawn(async move {
                 let _turn = turn;
                 work(backend.open().await?, path.clone()).await.map_err(|error| match error {
                     object_store::Error::NotFound { .. } => Error::Missing(path.to_string()),

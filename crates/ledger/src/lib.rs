@@ -23,6 +23,7 @@
 //! the Raft log from there, and answers nobody until it has rejoined its group.
 
 mod api;
+pub mod backup;
 mod calls;
 mod feed;
 mod node;

@@ -12,7 +12,7 @@ use metrics::gauge;
 use tokio::time::sleep;
 
 use crate::{
-    api, calls, feed,
+    api, backup, calls, feed,
     reader::Reader,
     retention::{LedgerOwner, migrate},
     rules::{Command, GenesisConfig, Ledger},
@@ -47,8 +47,13 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     }
     let retain = async {
         if let Some((archive, window)) = uploads {
+            let backing_up = backup::keep_current(&node, &replica, archive.clone());
             let (node, replica) = (node.clone(), replica.clone());
-            Retention { owner: LedgerOwner, node, replica, archive, window }.run().await;
+            join(
+                Retention { owner: LedgerOwner, node, replica, archive, window }.run(),
+                backing_up,
+            )
+            .await;
         }
         pending().await
     };

@@ -120,6 +120,10 @@ impl<M: Machine> Applier<M> {
         Ok(Self { state: RwLock::new(state), applied, folder, clock, config, writer, log, quorum })
     }
 
+    pub fn log(&self) -> Log {
+        self.log.clone()
+    }
+
     pub fn disk(&self) -> Arc<Disk> {
         self.state.read().tables.disk().clone()
     }

@@ -11,14 +11,14 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, FuturesUnordered},
 };
-use kestrel_archive::{Archive, Error};
+use kestrel_archive::{Archive, Error, Location};
 use kestrel_net::blocking;
 use kestrel_node::Node;
-use kestrel_protocol::{Position, Role, call};
+use kestrel_protocol::{BlockHash, Position, Role, call};
 use kestrel_raft::{Machine, Replica};
 use metrics::{Gauge, counter, gauge};
 use serde::{Deserialize, Serialize};
-use tokio::{runtime::Handle, time::sleep};
+use tokio::time::sleep;
 
 use crate::{Progress, Segment, Step, segments};
 
@@ -53,8 +53,12 @@ pub trait Owner {
 /// The part of the archive that belongs to this node's group, and its window, if it has an archive.
 pub fn open_archive(node: &Node) -> Result<Option<(Archive, Duration)>, Error> {
     let Some(settings) = &node.archive else { return Ok(None) };
-    let prefix = format!("{:x}/{}", node.genesis.hash, node.role);
-    Ok(Some((Archive::open(&settings.url, &prefix)?, settings.retain.0)))
+    Ok(Some((group_archive(&settings.url, node.genesis.hash, node.role)?, settings.retain.0)))
+}
+
+/// The part of an archive that belongs to one group of one chain.
+pub fn group_archive(url: &Location, genesis: BlockHash, role: Role) -> Result<Archive, Error> {
+    Archive::open(url, &format!("{genesis:x}/{role}")).map(Archive::apart)
 }
 
 pub struct Retention<O: Owner> {
@@ -69,12 +73,10 @@ impl<O: Owner> Retention<O> {
     pub async fn run(&self) {
         // An alert sees a counter rise only from a value that it has seen before.
         counter!(format!("kestrel_{}_archive_read_failures_total", self.node.role)).increment(0);
-        // Calls from replicas come on the group's thread, where no connection to the archive may live.
-        let (archive, runtime) = (self.archive.clone(), Handle::current());
+        let archive = self.archive.clone();
         self.node.net.handle(move |_, FindArchived(name)| {
             let archive = archive.clone();
-            let size = runtime.spawn(async move { archive.size(&name).await.ok() });
-            async { Ok(size.await.ok().flatten()) }
+            async move { Ok(archive.size(&name).await.ok()) }
         });
         tokio::join!(self.work(), self.report());
     }

@@ -17,6 +17,6 @@ mod segments;
 mod tail;
 
 pub use index::Index;
-pub use leader::{Owner, Retention, open_archive};
+pub use leader::{Owner, Retention, group_archive, open_archive};
 pub use segments::{Progress, SEGMENT_LIST, SEGMENTS, Segment, Step, holding, sealed};
 pub use tail::{Archived, Tail};

@@ -209,16 +209,20 @@ impl Progress {
             Step::Archived(first) if first == self.archived_end => {
                 self.archived_end = sealed(tables, first).next()?.end;
             }
-            Step::Drop(first) if first == self.kept_from && first < self.archived_end => {
-                let segment = Segment { is_dropped: true, ..sealed(tables, first).next()? };
-                segment.store(segment.end.0, tables);
-                tables.delete(SEGMENTS, &first.0.to_be_bytes());
-                self.kept_from = segment.end;
-                return Some(segment);
-            }
+            Step::Drop(first) if first == self.kept_from => return self.drop_oldest(tables),
             Step::Seal(_) | Step::Archived(_) | Step::Drop(_) => {}
         }
         None
+    }
+
+    /// Drops and returns the oldest segment on this disk, if it has been archived.
+    pub fn drop_oldest(&mut self, tables: &mut dyn Tables) -> Option<Segment> {
+        let oldest = sealed(tables, self.kept_from).next().filter(|it| it.end <= self.archived_end);
+        let segment = Segment { is_dropped: true, ..oldest? };
+        segment.store(segment.end.0, tables);
+        tables.delete(SEGMENTS, &segment.first.0.to_be_bytes());
+        self.kept_from = segment.end;
+        Some(segment)
     }
 
     /// Seals the open segment, unless it is empty.

@@ -83,7 +83,10 @@ pub(crate) struct Slots(pub Archive);
 impl Slots {
     pub fn open(node: &Node) -> Result<Option<Self>, Error> {
         let prefix = format!("{:x}/state", node.genesis.hash);
-        node.archive.as_ref().map(|it| Archive::open(&it.url, &prefix).map(Self)).transpose()
+        node.archive
+            .as_ref()
+            .map(|it| Archive::open(&it.url, &prefix).map(Archive::apart).map(Self))
+            .transpose()
     }
 
     /// A slot whose label is damaged counts as empty.

@@ -7,9 +7,12 @@ use std::{
 };
 
 use alloy_primitives::B128;
-use anstream::println;
+use anstream::{eprintln, println};
 use anyhow::{Context, ensure};
-use kestrel_ledger::rules::{self, GenesisConfig, Ledger};
+use kestrel_ledger::{
+    backup::Restored,
+    rules::{self, GenesisConfig, Ledger},
+};
 use kestrel_log::Log;
 use kestrel_net::files;
 use kestrel_node::config::Config;
@@ -18,6 +21,7 @@ use kestrel_raft::{
     BackupId, Machine,
     admin::{self, Contents, Origin},
 };
+use kestrel_retention::{Archived, group_archive};
 use tempfile::TempPath;
 
 use super::cluster_arg::ClusterArg;
@@ -37,21 +41,26 @@ pub struct BackupArgs {
     cluster: ClusterArg,
 }
 
-/// Fill one log or ledger node's empty data folder from a backup. LOSES ALL THAT CAME AFTER IT
+/// Fill one log or ledger node's empty data folder from a backup or from the archive. LOSES ALL THAT CAME AFTER IT
 ///
 /// Stop every log and ledger node, and move their data folders aside. Restore one of each from the
 /// same backup, start them all, and run `kestrel bootstrap`. The other nodes copy or recompute
-/// their data. Each of the two hosts needs the backup's whole folder.
+/// their data. Each of the two hosts needs the backup's whole folder. The archive is only a few
+/// seconds behind, so prefer it to a backup.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
-  kestrel restore backups/monday --config nodes/log-1/config.toml
-  kestrel restore backups/monday --config nodes/ledger-1/config.toml
+  kestrel restore --from-archive --config nodes/log-1/config.toml     # or: restore backups/monday
+  kestrel restore --from-archive --config nodes/ledger-1/config.toml
   kestrel bootstrap --cluster deployment      # once every node runs; a devnet does this itself
   kestrel operator --cluster deployment reopen    # once you have reviewed tokens and freezes")]
 pub struct RestoreArgs {
     /// The folder that `kestrel backup` wrote
-    folder: PathBuf,
+    #[arg(required_unless_present = "from_archive")]
+    folder: Option<PathBuf>,
+    /// Take the newest of what the archive in the node's config holds, instead of a backup
+    #[arg(long, conflicts_with = "folder")]
+    from_archive: bool,
     /// The config of the node to restore
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
@@ -101,8 +110,7 @@ impl Checked {
 
 impl std::fmt::Display for Checked {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let at = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(self.at_ms));
-        let Self { id, head, .. } = self;
+        let (Self { id, head, .. }, at) = (self, date(self.at_ms));
         write!(f, "{id}, of generation {} at block {head}, as of {at}", id.of.generation)
     }
 }
@@ -136,25 +144,69 @@ pub async fn backup(BackupArgs { folder, cluster }: BackupArgs) -> anyhow::Resul
     Ok(())
 }
 
-pub fn restore(RestoreArgs { folder, config }: RestoreArgs) -> anyhow::Result<()> {
-    let Config { name, role, data_dir, genesis, .. } = Config::read(&config)?;
+pub fn restore(RestoreArgs { folder, config, .. }: RestoreArgs) -> anyhow::Result<()> {
+    let config = Config::read(&config)?;
+    let Config { name, role, .. } = &config;
     ensure!(
-        ROLES.contains(&role),
+        ROLES.contains(role),
         "{name} is a {role} node; it needs no backup, so start it with an empty folder"
     );
-    let (genesis, [ledger, log]) = (read_genesis(&genesis)?, ROLES.map(|role| file(&folder, role)));
-    for path in [&ledger, &log] {
-        ensure!(path.exists(), "{} is missing, so this is not a whole backup", path.display());
-    }
-    let checked = Checked::read(&ledger, &log, &genesis)?;
-    let source = (Origin { role, genesis: genesis.hash }, checked.id);
-    match role {
-        Role::Ledger => admin::restore::<Ledger>(&ledger, source, &name, &data_dir)?,
-        _ => admin::restore::<Log>(&log, source, &name, &data_dir)?,
-    }
+    let genesis = read_genesis(&config.genesis)?;
+    let source = match folder {
+        Some(folder) => from_backup(&folder, &config, &genesis)?.to_string(),
+        None => tokio::runtime::Runtime::new()?.block_on(from_archive(&config, &genesis))?,
+    };
     println!(
-        "Restored {name} from {checked}.\nOnce one log node and one ledger node hold it, start \
+        "Restored {name} from {source}.\nOnce one log node and one ledger node hold it, start \
          every node and run `kestrel bootstrap`."
     );
     Ok(())
+}
+
+fn from_backup(folder: &Path, config: &Config, genesis: &Genesis) -> anyhow::Result<Checked> {
+    let Config { name, role, data_dir, .. } = config;
+    let [ledger, log] = ROLES.map(|role| file(folder, role));
+    for path in [&ledger, &log] {
+        ensure!(path.exists(), "{} is missing, so this is not a whole backup", path.display());
+    }
+    let checked = Checked::read(&ledger, &log, genesis)?;
+    let source = (Origin { role: *role, genesis: genesis.hash }, checked.id);
+    match role {
+        Role::Ledger => admin::restore::<Ledger>(&ledger, source, name, data_dir)?,
+        _ => admin::restore::<Log>(&log, source, name, data_dir)?,
+    }
+    Ok(checked)
+}
+
+/// Both hosts name what they restore by the archived log's hash. So `kestrel bootstrap` refuses the
+/// pair if a log that is still running has added to the archive between the two commands.
+async fn from_archive(config: &Config, genesis: &Genesis) -> anyhow::Result<String> {
+    let Config { name, role, data_dir, archive, .. } = config;
+    let url = &archive.as_ref().with_context(|| format!("{name}'s config has no [archive]"))?.url;
+    let log = Archived::find(&group_archive(url, genesis.hash, Role::Log)?).await?;
+    let log = log.with_context(|| format!("{url} holds no log of chain {}", genesis.hash))?;
+    let id =
+        BackupId { id: B128::from_slice(&log.digest()[..B128::len_bytes()]), of: log.identity };
+    if *role == Role::Log {
+        let tables = kestrel_log::restored_tables(&log, genesis.params.clone());
+        let now_ms =
+            Log::load(&kestrel_log::Config::new(genesis.params.clone()), &tables).next_cut_ms();
+        let origin = Origin { role: *role, genesis: genesis.hash };
+        admin::restore_tables::<Log>((&tables, now_ms), (origin, id), name, data_dir)?;
+        return Ok(format!(
+            "the archive: {id}, with {} records, as of {}",
+            log.end().0,
+            date(now_ms)
+        ));
+    }
+    let archive = group_archive(url, genesis.hash, Role::Ledger)?;
+    let restored =
+        kestrel_ledger::backup::restore(&archive, genesis, (id, log.end()), (name, data_dir));
+    let Restored { head, now_ms, warnings } = restored.await?;
+    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    Ok(format!("the archive: {}", Checked { id, head, at_ms: now_ms }))
+}
+
+fn date(unix_ms: u64) -> humantime::Rfc3339Timestamp {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms))
 }

@@ -22,6 +22,7 @@ mod leaving_version_1;
 mod limping;
 mod load;
 mod losing_disks;
+mod losing_every_disk;
 mod losing_history;
 mod mistakes;
 mod old_history;

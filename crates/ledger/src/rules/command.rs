@@ -1,7 +1,7 @@
 //! What the Raft log holds, and what each command replies.
 
 use kestrel_protocol::{
-    Submission,
+    Position, Submission,
     holds::{ExtendHolds, Extended, Object},
     ledger::Verdict,
 };
@@ -28,6 +28,16 @@ pub enum Entry {
 impl From<Command> for Entry {
     fn from(command: Command) -> Self {
         Self::V2(command)
+    }
+}
+
+impl Entry {
+    /// How much of the log the ledger may depend on after this entry.
+    pub fn log_needed(&self) -> Position {
+        match self {
+            Self::V2(Command::Commit(examined)) => examined.submission.manifest.end(),
+            _ => Position(0),
+        }
     }
 }
 

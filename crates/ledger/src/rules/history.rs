@@ -215,6 +215,10 @@ impl History {
         }
     }
 
+    pub fn drop_archived(&mut self, tables: &mut dyn Tables) {
+        while self.progress.as_mut().and_then(|it| it.drop_oldest(tables)).is_some() {}
+    }
+
     /// Deletes the index's entries for some of the commands that are now refused anyway.
     pub fn forget_some(&mut self, tables: &mut dyn Tables) {
         let end = time_prefix(self.forgets_before_ms);

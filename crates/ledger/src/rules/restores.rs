@@ -97,6 +97,11 @@ impl Ledger {
         self.v2.restores.is_closed
     }
 
+    /// For a restore from the archive, whose snapshots leave out the segments that it has anyway.
+    pub fn drop_archived(&mut self, tables: &mut dyn Tables) {
+        self.history.drop_archived(tables);
+    }
+
     /// Does nothing unless the operator has reviewed this very generation.
     pub(super) fn reopen(&mut self, generation: u64, tables: &mut dyn Tables) {
         if self.is_closed() && generation == self.v2.generation {

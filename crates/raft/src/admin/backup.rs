@@ -31,7 +31,9 @@ const SILENCE: Duration = Duration::from_secs(15);
 /// A replica's side of a backup.
 pub(crate) fn rows(disk: Arc<Disk>) -> impl Stream<Item = Chunk> {
     let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
-    spawn_blocking(move || disk.export(|chunk| sender.blocking_send(chunk).map_err(drop)));
+    spawn_blocking(move || {
+        disk.export(&disk.snapshot(), None, |chunk| sender.blocking_send(chunk).map_err(drop))
+    });
     ReceiverStream::new(chunks)
 }
 
@@ -71,7 +73,7 @@ pub async fn backup<M: Machine>(
     while let Some(chunk) = chunks.try_next().await? {
         file.frame(&chunk).map_err(failed)?;
         if let Chunk::End(_) = chunk {
-            return file.finish().map_err(failed);
+            return file.sync().map_err(failed);
         }
     }
     Err(AdminError::backup(path, "the copy broke off"))

@@ -33,16 +33,27 @@ pub struct Origin {
     pub genesis: BlockHash,
 }
 
-pub struct Writer {
-    file: BufWriter<File>,
+pub struct Writer<W> {
+    file: W,
     digest: Xxh3,
 }
 
-impl Writer {
+impl Writer<BufWriter<File>> {
     pub fn create(path: &Path, schema: Schema, origin: Origin, id: BackupId) -> io::Result<Self> {
         let file =
             File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
-        let mut writer = Self { file: BufWriter::new(file), digest: Xxh3::new() };
+        Self::new(BufWriter::new(file), schema, origin, id)
+    }
+
+    /// Ends the file after its last chunk, and syncs it.
+    pub fn sync(self) -> io::Result<()> {
+        self.finish()?.into_inner()?.sync_all()
+    }
+}
+
+impl<W: Write> Writer<W> {
+    pub fn new(file: W, schema: Schema, origin: Origin, id: BackupId) -> io::Result<Self> {
+        let mut writer = Self { file, digest: Xxh3::new() };
         writer.file.write_all(MAGIC)?;
         writer.frame(&schema.formats())?;
         writer.frame(&origin)?;
@@ -59,17 +70,17 @@ impl Writer {
         self.file.write_all(&bytes)
     }
 
-    /// Ends the file after its last chunk, and syncs it.
-    pub fn finish(mut self) -> io::Result<()> {
+    /// Ends it after its last chunk.
+    pub fn finish(mut self) -> io::Result<W> {
         self.frame(&self.digest.digest128())?;
-        self.file.into_inner()?.sync_all()
+        Ok(self.file)
     }
 }
 
-pub struct Reader {
+pub struct Reader<R> {
     /// None in a file from before identities.
     pub id: Option<BackupId>,
-    file: BufReader<File>,
+    file: R,
     digest: Xxh3,
 }
 
@@ -77,11 +88,17 @@ fn damaged() -> io::Error {
     io::Error::other("the backup is damaged or cut short")
 }
 
-impl Reader {
-    /// Opens a file, unless it is of another origin or in a format that this release cannot read.
+impl Reader<BufReader<File>> {
     pub fn open(path: &Path, schema: Schema, origin: Origin) -> Result<Self, AdminError> {
+        let file = File::open(path).map_err(|error| AdminError::backup(path, error))?;
+        Self::new(BufReader::new(file), path, schema, origin)
+    }
+}
+
+impl<R: Read> Reader<R> {
+    /// Fails if the file is of another origin, or in a format that this release cannot read.
+    pub fn new(file: R, path: &Path, schema: Schema, origin: Origin) -> Result<Self, AdminError> {
         let failed = |error| AdminError::backup(path, error);
-        let file = BufReader::new(File::open(path).map_err(failed)?);
         let (mut reader, mut magic) =
             (Self { id: None, file, digest: Xxh3::new() }, [0; MAGIC.len()]);
         if reader.file.read_exact(&mut magic).is_err() || magic != MAGIC {

@@ -8,6 +8,7 @@ mod error;
 pub(crate) mod halt;
 pub(crate) mod members;
 mod recover;
+mod replay;
 
 pub use backup::{Contents, backup, restore, restore_tables};
 pub use backup_file::Origin;
@@ -16,6 +17,7 @@ pub use error::AdminError;
 pub use halt::{GroupSurvey, Inspection};
 pub use members::{ListMembers, MemberState, Replace, Replacing};
 pub use recover::{Holding, force_recovery, holding};
+pub use replay::{Entries, Export, Replay};
 
 pub use crate::{
     clock::confirm_time,

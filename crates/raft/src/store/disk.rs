@@ -225,13 +225,19 @@ impl Disk {
         swept.map_err(|error| fatal(self.path(), error))
     }
 
-    /// Hands `sink` a copy of the last checkpoint, until it returns an error. If a row cannot be
-    /// read, the copy breaks off before its end.
-    pub fn export<E>(&self, mut sink: impl FnMut(Chunk) -> Result<(), E>) -> Result<(), E> {
-        let at = self.snapshot();
+    /// Hands `sink` a copy of the checkpoint `at`, until it returns an error. If a row cannot be read,
+    /// the copy breaks off before its end. One table may start `partly`, at some key.
+    pub fn export<E>(
+        &self,
+        at: &Snapshot,
+        partly: Option<(usize, &[u8])>,
+        mut sink: impl FnMut(Chunk) -> Result<(), E>,
+    ) -> Result<(), E> {
         for table in self.backed_up() {
+            let from = partly.filter(|(place, _)| *place == table);
+            let from = from.map_or(Bound::Unbounded, |(_, key)| Bound::Included(key));
             let (mut rows, mut bytes) = (Vec::new(), 0);
-            for row in self.store.rows(&at, table, (Bound::Unbounded, Bound::Unbounded)) {
+            for row in self.store.rows(at, table, (from, Bound::Unbounded)) {
                 let row = self.or_decline(row);
                 let row = row.inspect_err(|error| tracing::warn!(%error, "a backup breaks off"));
                 let Ok((key, value)) = row else { return Ok(()) };
@@ -246,7 +252,7 @@ impl Disk {
                 sink(Chunk::Rows { table, rows })?;
             }
         }
-        sink(Chunk::End(self.checkpoint(&at)))
+        sink(Chunk::End(self.checkpoint(at)))
     }
 
     /// Fills empty tables from a copy. `None` if the copy breaks off before its end.

@@ -97,7 +97,9 @@ fn unordered_tables_read_like_plain_ones_through_crashes_around_filing_and_throu
         if crashes && round % 3 == 0 {
             home = dir.path().join(round.to_string());
             let (sink, chunks) = std::sync::mpsc::channel();
-            live.disk().export(move |chunk| sink.send(chunk).map_err(drop)).unwrap();
+            live.disk()
+                .export(&live.disk().snapshot(), None, move |chunk| sink.send(chunk).map_err(drop))
+                .unwrap();
             open(&home, &[]).disk().import(chunks.into_iter()).unwrap().unwrap();
         }
         if crashes {

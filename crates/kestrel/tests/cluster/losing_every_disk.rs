@@ -1,0 +1,134 @@
+//! With every data folder destroyed, the chain comes back from the archive alone.
+
+use std::fs;
+
+use alloy_primitives::{Address, U64};
+use kestrel::wallet::DEV_KEYS;
+use kestrel_protocol::Role;
+use serde_json::{Value, json};
+
+use crate::{
+    archiving::files_under,
+    harness::{Devnet, Ran, coins, eventually, outcome, pay},
+    load::Load,
+    restoring::{ask, updates},
+};
+
+async fn destroy(net: &mut Devnet) {
+    net.stop().await;
+    net.client.cluster.nodes.iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
+}
+
+async fn restore(net: &Devnet, name: &str) -> Ran {
+    let config = net.node(name).config.to_str().unwrap();
+    net.run(&["restore", "--from-archive", "--config", config]).await
+}
+
+/// The objects whose path has this part, the last first.
+fn objects(net: &Devnet, part: &str) -> Vec<std::path::PathBuf> {
+    let all = files_under(&net.home().join(".kestrel/archive")).into_iter().rev();
+    all.filter(|path| path.to_str().is_some_and(|it| it.contains(part) && !it.contains('#')))
+        .collect()
+}
+
+/// Each group stores one piece after another, so the second from now was begun after this call. The
+/// third makes that one safe to rely on when the last is damaged.
+async fn until_archived(net: &Devnet) {
+    for part in ["/log/tail/", "/ledger/entries/"] {
+        for _ in 0..3 {
+            let newest =
+                || objects(net, part).iter().flat_map(|it| it.metadata()?.modified()).max();
+            let before = newest();
+            eventually("another piece", async || (newest() > before).then_some(())).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_archive_alone_brings_back_all_but_the_last_seconds_and_clients_can_tell() {
+    let mut net = Devnet::start(&["--retain", "30s"]).await;
+    let client = net.client.clone();
+    let (payer, operator) = (&client.cluster.banks[0].token, &client.cluster.operator_token);
+    let load = Load::start(&client).await;
+    let allocation = client.live_allocation(0, 1, coins(10)).await.unwrap();
+    // The entries of two leaders join up.
+    eventually("a snapshot", async || objects(&net, "/ledger/snapshots/").pop()).await;
+    let leader = net.leader(Role::Ledger).await;
+    net.kill(&leader).await;
+    let (hash, leg) = client.withdraw(DEV_KEYS[0], allocation, "bank-02", coins(1)).await.unwrap();
+    assert_eq!(outcome(&client, hash).await.status, "finalized");
+    let top_up = json!({ "commandId": "once", "id": allocation, "amount": "0x1" });
+    let first = ask(&client, payer, "harrowgate_topUpAllocation", top_up.clone()).await.unwrap();
+    let statement = updates(&client, payer, &json!("0x0")).await.unwrap();
+    until_archived(&net).await;
+    destroy(&mut net).await;
+    drop(load);
+
+    for name in ["ledger-2", "log-3"] {
+        let restored = restore(&net, name).await;
+        assert_eq!(restored.stderr, "");
+        restored.succeeded();
+    }
+    restore(&net, "ledger-2").await.failed_naming(&["move it aside"]);
+    net.resume(&[]).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+    let client = net.client.clone();
+    let head = ask(&client, operator, "harrowgate_getHead", json!({})).await.unwrap();
+    assert_eq!(head["generation"], "0x1");
+    assert_eq!(client.rpc::<U64>("kestrel_getGeneration", json!([])).await.unwrap(), U64::ONE);
+    let since = updates(&client, payer, &json!("0x0")).await.unwrap();
+    assert_eq!(since[..statement.len()], statement);
+    assert!(since.iter().any(|update| update["kind"] == "restored"));
+    assert_eq!(ask(&client, payer, "harrowgate_topUpAllocation", top_up).await, Ok(first));
+    let settled = ask(&client, payer, "harrowgate_getWithdrawal", json!({ "id": leg })).await;
+    assert_ne!(settled.unwrap(), Value::Null);
+    assert_eq!(outcome(&client, hash).await.status, "finalized");
+    let paid = pay(&client, DEV_KEYS[1], Address::repeat_byte(1)).await;
+    net.run(&["audit"]).await.succeeded();
+
+    // The new generation is archived in its turn. A damaged piece costs only what follows it.
+    eventually("a snapshot", async || objects(&net, "/ledger/snapshots/").into_iter().nth(1)).await;
+    until_archived(&net).await;
+    destroy(&mut net).await;
+    let last = objects(&net, "/ledger/entries/").remove(0);
+    fs::write(&last, vec![7; last.metadata().unwrap().len() as usize]).unwrap();
+    let restored = restore(&net, "ledger-1").await;
+    assert!(restored.code == Some(0) && restored.stderr.contains("is damaged"), "{restored:?}");
+    restore(&net, "log-1").await.succeeded();
+    net.resume(&[]).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+    assert_eq!(outcome(&net.client, paid).await.status, "finalized");
+    assert_eq!(net.status().await["generation"], 2);
+    net.run(&["audit"]).await.succeeded();
+}
+
+#[tokio::test]
+async fn a_ledger_is_restored_no_further_than_the_archived_log_reaches() {
+    let mut net = Devnet::start(&[]).await;
+    eventually("a snapshot", async || objects(&net, "/ledger/snapshots/").pop()).await;
+    let kept = pay(&net.client, DEV_KEYS[0], Address::repeat_byte(1)).await;
+    until_archived(&net).await;
+    let pieces = objects(&net, "/log/tail/");
+    pay(&net.client, DEV_KEYS[1], Address::repeat_byte(2)).await;
+    until_archived(&net).await;
+    destroy(&mut net).await;
+    let later = objects(&net, "/log/tail/").into_iter().filter(|piece| !pieces.contains(piece));
+    later.for_each(|piece| fs::remove_file(piece).unwrap());
+
+    let restored = restore(&net, "ledger-1").await;
+    assert!(restored.code == Some(0) && restored.stderr.contains("archived log"), "{restored:?}");
+    restore(&net, "log-1").await.succeeded();
+    net.resume(&[]).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+    assert_eq!(outcome(&net.client, kept).await.status, "finalized");
+    pay(&net.client, DEV_KEYS[2], Address::repeat_byte(3)).await;
+    net.run(&["audit"]).await.succeeded();
+
+    destroy(&mut net).await;
+    for snapshot in objects(&net, "/ledger/snapshots/") {
+        let mut bytes = fs::read(&snapshot).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(snapshot, bytes).unwrap();
+    }
+    restore(&net, "ledger-1").await.failed_naming(&["no usable snapshot"]);
+}

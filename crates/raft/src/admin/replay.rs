@@ -1,0 +1,206 @@
+//! A backup that never ends: a copy of the tables now and then, and every entry after it.
+//!
+//! A running replica gives out both. [`Replay`] fills an empty folder from them.
+
+use std::{
+    fs::File,
+    io::{self, Read, Write},
+    path::Path,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use kestrel_disk::Snapshot;
+use kestrel_node::{Health, data_dir};
+use openraft::{EntryPayload, RaftLogReader};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    AdminError, Origin,
+    backup_file::{Reader, Writer},
+};
+use crate::{
+    BackupId, Error, Fatal, Machine, Replica, Table, Tables, forced,
+    store::{
+        disk::{Checkpoint, Chunk, Disk},
+        folder::Folder,
+        view::LiveTables,
+    },
+    types::{Entry, LogId},
+};
+
+/// A replay writes a checkpoint when it has this much unwritten.
+const CHECKPOINT_BYTES: usize = 32 << 20;
+
+/// Consecutive entries that a group has committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entries {
+    before: LogId,
+    /// Each with its leader's clock and its commands.
+    entries: Vec<(LogId, u64, Vec<Bytes>)>,
+}
+
+impl Entries {
+    /// The index that they follow, and that of the last.
+    pub fn span(&self) -> (u64, u64) {
+        (self.before.index, self.entries.last().map_or(self.before, |(id, ..)| *id).index)
+    }
+}
+
+impl<M: Machine> Replica<M> {
+    /// The entries that have been applied since entry `index`, until they have `most_bytes`.
+    /// `None` if the Raft log does not have that entry.
+    pub async fn entries_after(&self, index: u64, most_bytes: usize) -> Option<Entries> {
+        let (mut log, end) = (self.0.applier.log(), self.applied().borrow().index + 1);
+        let mut read = async |from: u64| {
+            let found = log.limited_get_log_entries(from, end).await.ok()?;
+            (found.first()?.log_id.index == from).then_some(found)
+        };
+        let (mut found, mut bytes) = (read(index).await?, 0);
+        let mut all = Entries { before: found.remove(0).log_id, entries: Vec::new() };
+        loop {
+            for Entry { log_id, payload } in found {
+                let (clock_ms, commands) = match payload {
+                    EntryPayload::Normal(batch) => (batch.clock_ms, batch.commands),
+                    EntryPayload::Blank | EntryPayload::Membership(_) => (0, Vec::new()),
+                };
+                bytes += commands.iter().map(Bytes::len).sum::<usize>();
+                all.entries.push((log_id, clock_ms, commands));
+            }
+            let next = all.span().1 + 1;
+            if bytes >= most_bytes || next >= end {
+                return Some(all);
+            }
+            found = read(next).await?;
+        }
+    }
+
+    /// A checkpoint that has all that this replica has applied so far.
+    pub async fn export(&self) -> Result<Export, Error> {
+        let index = self.applied().borrow().index;
+        let disk = self.disk_with(index).await?;
+        let at = disk.snapshot();
+        let Checkpoint { applied, now_ms, .. } = disk.checkpoint(&at);
+        let applied = applied.ok_or(Error::Recovering)?;
+        let forced_s = forced::unix_s(applied.leader_id.term);
+        Ok(Export { index: applied.index, forced_s, now_ms, disk, at })
+    }
+}
+
+/// The tables after one entry. Holding it keeps old rows on disk.
+pub struct Export {
+    pub index: u64,
+    /// As [`Replica::forced_s`], at that entry.
+    pub forced_s: u64,
+    pub now_ms: u64,
+    disk: Arc<Disk>,
+    at: Snapshot,
+}
+
+impl Export {
+    /// Writes them as a group's file of a backup, without the rows of `table` that lie before `from`.
+    pub fn write<W: Write>(
+        &self,
+        out: W,
+        (origin, id): (Origin, BackupId),
+        (table, from): (Table, &[u8]),
+    ) -> io::Result<W> {
+        let (schema, mut is_whole) = (self.disk.schema, false);
+        let mut file = Writer::new(out, schema, origin, id)?;
+        self.disk.export(&self.at, Some((schema.place(table), from)), |chunk| {
+            is_whole = matches!(chunk, Chunk::End(_));
+            file.frame(&chunk)
+        })?;
+        if is_whole { file.finish() } else { Err(io::Error::other("the tables cannot be read")) }
+    }
+}
+
+/// A machine that is being rebuilt. Unless it is finished, its folder stays unused.
+pub struct Replay<M: Machine> {
+    pub machine: M,
+    tables: LiveTables,
+    at: Checkpoint,
+    folder: Folder,
+    origin: Origin,
+    _claim: File,
+}
+
+impl<M: Machine> Replay<M> {
+    /// Starts from what [`Export::write`] wrote, in the empty `data_dir` of the node `name`.
+    /// Errors call the input `source`.
+    pub fn begin(
+        config: &M::Config,
+        (input, source): (impl Read, &Path),
+        origin: Origin,
+        (name, data_dir): (&str, &Path),
+    ) -> Result<Self, AdminError> {
+        let folder = Folder::of::<M>(data_dir);
+        if folder.is_used() {
+            return Err(AdminError::NotEmpty(data_dir.to_owned()));
+        }
+        let mut file = Reader::new(input, source, folder.schema, origin)?;
+        let (_claim, _) =
+            data_dir::claim(data_dir, origin.genesis, &Health::new(name, origin.role))?;
+        let (disk, mut read_error) = (folder.stage()?, None);
+        let chunks = std::iter::from_fn(|| file.chunk().map_err(|e| read_error = Some(e)).ok());
+        let Some(at) = disk.import(chunks.fuse())? else {
+            let error = read_error.unwrap_or_else(|| io::Error::other("chunks are out of order"));
+            return Err(AdminError::backup(source, error));
+        };
+        let tables = LiveTables::new(Arc::new(disk), M::UNORDERED);
+        Ok(Self { machine: M::load(config, &tables), tables, at, folder, origin, _claim })
+    }
+
+    /// The index of the last entry that has been applied, and the group's time there.
+    pub fn position(&self) -> (u64, u64) {
+        (self.at.applied.map_or(0, |id| id.index), self.at.now_ms)
+    }
+
+    /// Applies those of `entries` that are new. Returns false, and goes no further, if they are of
+    /// another history or one of them has a command that is not `wanted`.
+    pub fn apply(
+        &mut self,
+        Entries { mut before, entries }: Entries,
+        wanted: impl Fn(&M::Command) -> bool,
+    ) -> Result<bool, Fatal> {
+        for (id, clock_ms, commands) in entries {
+            let before = std::mem::replace(&mut before, id);
+            if id.index <= self.position().0 {
+                continue;
+            }
+            let decode = |raw: &Bytes| postcard::from_bytes(raw);
+            let commands: Result<Vec<M::Command>, _> = commands.iter().map(decode).collect();
+            let commands = commands.map_err(|_| Fatal::UnknownCommand { index: id.index })?;
+            if Some(before) != self.at.applied || !commands.iter().all(&wanted) {
+                return Ok(false);
+            }
+            let Self { machine, tables, at, .. } = self;
+            if forced::lies_between(before, id) {
+                machine.go_on_by_force(None, forced::unix_s(id.leader_id.term), tables);
+            }
+            (at.applied, at.now_ms) = (Some(id), at.now_ms.max(clock_ms));
+            commands.into_iter().for_each(|command| _ = machine.apply(at.now_ms, command, tables));
+            if tables.open_bytes() >= CHECKPOINT_BYTES {
+                self.checkpoint()?;
+            }
+        }
+        Ok(true)
+    }
+
+    fn checkpoint(&mut self) -> Result<(), Fatal> {
+        self.machine.checkpoint(&mut self.tables);
+        let layer = self.tables.seal();
+        self.tables.disk().write(&layer, &self.at)
+    }
+
+    /// Lets `last` change the machine, and makes the folder one that was restored from the backup `id`.
+    pub fn finish(
+        mut self,
+        id: BackupId,
+        last: impl FnOnce(&mut M, &mut dyn Tables),
+    ) -> Result<(), Fatal> {
+        last(&mut self.machine, &mut self.tables);
+        self.checkpoint()?;
+        self.folder.select_restored(self.tables.disk(), id, self.origin.genesis)
+    }
+}
