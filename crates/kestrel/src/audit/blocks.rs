@@ -3,12 +3,13 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use alloy_primitives::{
-    U64, U256,
+    Address, U64, U256,
     map::{B256Map, B256Set},
 };
 use kestrel_chain::{Block, StateView, Step};
 use kestrel_protocol::{Genesis, Leg, Submission, gateway, genesis::TOTAL_SUPPLY};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use super::records::Confirmers;
 use super::report::{Check, Report};
@@ -16,24 +17,42 @@ use super::report::{Check, Report};
 /// Each leg of a committed block by its ID, with that block's number.
 pub type CommittedLegs = B256Map<(u64, Leg)>;
 
-pub struct Blocks {
+/// What the checks of later blocks need to know of earlier ones, besides the state.
+#[derive(Serialize, Deserialize)]
+pub struct Carried {
     /// The participants that the last block faced.
     confirmers: Confirmers,
+    /// The refused transactions, with their senders and nonces, that no spent nonce keeps from running.
+    refused: B256Map<(Address, u64)>,
+}
+
+impl Carried {
+    pub fn at_genesis(genesis: &Genesis) -> Self {
+        let confirmers = Confirmers { epoch: U64::ZERO, confirmers: genesis.confirmers.clone() };
+        Self { confirmers, refused: B256Map::default() }
+    }
+}
+
+pub struct Blocks {
+    carried: Carried,
     pub head: Arc<Block>,
+    /// Those since this audit's first block.
     pub legs: CommittedLegs,
     accepted: B256Set,
     open: B256Set,
 }
 
 impl Blocks {
-    pub fn new(genesis: &Genesis, first: Arc<Block>) -> Self {
-        Self {
-            confirmers: Confirmers { epoch: U64::ZERO, confirmers: genesis.confirmers.clone() },
-            head: first,
-            legs: CommittedLegs::default(),
-            accepted: B256Set::default(),
-            open: B256Set::default(),
-        }
+    pub fn new(carried: Carried, head: Arc<Block>) -> Self {
+        let open: B256Set = head.queued().map(|tx| tx.hash).collect();
+        let accepted = open.iter().chain(carried.refused.keys()).copied().collect();
+        Self { carried, head, legs: CommittedLegs::default(), accepted, open }
+    }
+
+    pub fn finish(self) -> (Carried, Arc<Block>) {
+        let Self { mut carried, head, .. } = self;
+        carried.refused.retain(|_, (sender, nonce)| head.account(*sender).nonce <= *nonce);
+        (carried, head)
     }
 
     /// The coin outside the gateway, at the head.
@@ -59,11 +78,11 @@ impl Blocks {
 
     /// The participants differ from genesis only by changes that Harrowgate has counted.
     fn take_confirmers(&mut self, number: u64, faced: Confirmers, report: &mut Report) {
-        if faced.epoch <= self.confirmers.epoch && faced != self.confirmers {
+        if faced.epoch <= self.carried.confirmers.epoch && faced != self.carried.confirmers {
             let message = format!("block {number} faced other participants, with no change");
             report.find(Check::Signatures, message);
         }
-        self.confirmers = faced;
+        self.carried.confirmers = faced;
     }
 
     fn check_signatures(&self, block: &Block, commit: &Submission, report: &mut Report) {
@@ -72,7 +91,7 @@ impl Blocks {
         if !proof.proves(chain, header.parent_hash, hash, &block.params.prover_key) {
             report.find(Check::Signatures, format!("block {number} has no valid proof"));
         }
-        let confirmers = &self.confirmers.confirmers;
+        let confirmers = &self.carried.confirmers.confirmers;
         let confirmed: BTreeSet<_> = confirmations
             .par_iter()
             .filter(|each| {
@@ -104,13 +123,15 @@ impl Blocks {
         for tx in block.txs.iter().filter(|tx| !self.open.remove(&tx.hash)) {
             report.find(Check::Outcomes, format!("{} has a second outcome", tx.hash));
         }
-        let refused = block.refusals.iter().filter(|refusal| self.open.remove(&refusal.tx.hash));
-        report.refused += refused.count() as u64;
+        for refusal in block.refusals.iter().filter(|refusal| self.open.remove(&refusal.tx.hash)) {
+            self.carried.refused.insert(refusal.tx.hash, (refusal.tx.sender, refusal.tx.nonce));
+            report.counts.refused += 1;
+        }
         let parked: B256Set = block.queued().map(|tx| tx.hash).collect();
         for lost in self.open.difference(&parked) {
             report.find(Check::Outcomes, format!("block {} lost {lost}", block.header.number));
         }
-        report.included += block.txs.len() as u64;
+        report.counts.included += block.txs.len() as u64;
         report.parked = parked.len() as u64;
         self.open = parked;
     }
@@ -122,7 +143,7 @@ impl Blocks {
             report.find(Check::Legs, format!("block {number} made other legs than its commit's"));
         }
         for leg in made() {
-            report.legs += 1;
+            report.counts.legs += 1;
             if let Some((earlier, _)) = self.legs.insert(leg.id, (number, leg.clone())) {
                 let message = format!("leg {} is in blocks {earlier} and {number}", leg.id);
                 report.find(Check::Settlements, message);

@@ -1,11 +1,13 @@
 //! Checks the promises against the records: the log, Harrowgate's commits and the banks' statements.
 //!
 //! `records` fetches, and `blocks` and `statements` judge without any input or output of their own.
+//! `point` keeps what the next audit needs in order to go on from this one.
 
 mod blocks;
+mod point;
 mod records;
 mod report;
 mod run;
 mod statements;
 
-pub use run::audit;
+pub use run::{Resume, audit};

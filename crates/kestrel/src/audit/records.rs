@@ -7,10 +7,10 @@ use anyhow::Context;
 use futures::{Stream, StreamExt, stream};
 use kestrel_net::Net;
 use kestrel_protocol::{Position, PublicKey, Role, Submission, log::GetLogEnd};
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-use crate::client::Client;
+use crate::client::{Client, ClientError};
 
 /// How long a store may take to give its next record.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
@@ -38,7 +38,7 @@ pub struct Books {
 }
 
 /// The confirming participants, and how often they have changed since genesis.
-#[derive(PartialEq, Eq, Deserialize)]
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
 pub struct Confirmers {
     pub epoch: U64,
     pub confirmers: BTreeMap<String, PublicKey>,
@@ -117,15 +117,16 @@ impl Records {
         Ok(commit.map(|commit| commit.submission).zip(faced))
     }
 
-    /// A bank's statement, at least as far as the `last` of its first page.
+    /// A bank's statement past update `from`, at least as far as the `last` of its first page.
     pub async fn statement(
         &self,
         bank: &str,
+        from: u64,
     ) -> anyhow::Result<impl Stream<Item = anyhow::Result<UpdatePage>>> {
         let UpdatePage { last, base, .. } = self.updates(bank, u64::MAX).await?;
         let (last, base) = (last.to::<u64>(), base.to::<u64>());
         // Where the numbers before a jump end is not known, so their pages come one by one.
-        let earlier = stream::try_unfold(0, move |after| async move {
+        let earlier = stream::try_unfold(from, move |after| async move {
             if after >= base {
                 return Ok(None);
             }
@@ -134,12 +135,37 @@ impl Records {
             page.updates.retain(|update| update.seq.to::<u64>() < base);
             Ok(Some((page, end)))
         });
-        let starts = (base..last).step_by(UPDATES_PAGE as usize);
+        let starts = (base.max(from)..last).step_by(UPDATES_PAGE as usize);
         let latest = stream::iter(starts).map(async |after| {
             let (this, bank) = (self.clone(), bank.to_owned());
             tokio::spawn(async move { this.updates(&bank, after).await }).await?
         });
         Ok(earlier.chain(latest.buffered(PAGES_AHEAD)))
+    }
+
+    /// The number past which updates have no gaps.
+    pub async fn numbers_base(&self) -> anyhow::Result<u64> {
+        let params = json!({ "after": U64::MAX });
+        Ok(self.ledger::<UpdatePage>("harrowgate_getUpdates", params).await?.base.to())
+    }
+
+    /// Whether a restore or a recovery has undone this update.
+    pub async fn is_undone(&self, bank: &str, seq: U64) -> anyhow::Result<bool> {
+        let params = json!({ "bank": bank, "after": seq, "limit": U64::ONE });
+        let Err(error) = self.ledger::<Value>("harrowgate_getUpdates", params).await else {
+            return Ok(false);
+        };
+        match error.downcast_ref() {
+            Some(ClientError::Refused(refusal)) if refusal.data["reason"] == "history_restored" => {
+                Ok(true)
+            }
+            _ => Err(error),
+        }
+    }
+
+    /// The hash of a committed block.
+    pub async fn hash(&self, number: u64) -> anyhow::Result<Option<B256>> {
+        Ok(self.commit(number).await?.map(|(commit, _)| commit.header.hash()))
     }
 
     async fn updates(&self, bank: &str, after: u64) -> anyhow::Result<UpdatePage> {

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use alloy_primitives::B256;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// The findings that are listed. One cause can make millions, and the rest are only counted.
 const LISTED: usize = 100;
@@ -42,16 +42,25 @@ struct Finding {
     message: String,
 }
 
+/// Since genesis.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Counts {
+    pub included: u64,
+    pub refused: u64,
+    pub legs: u64,
+}
+
 #[derive(Default, Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Report {
+    /// The block that an earlier audit had reached, or 0.
+    pub resumed_at: u64,
     /// The last block that was replayed.
     pub blocks: u64,
     pub head: B256,
-    pub included: u64,
-    pub refused: u64,
+    #[serde(flatten)]
+    pub counts: Counts,
     pub parked: u64,
-    pub legs: u64,
     pub updates: u64,
     broken: Vec<Check>,
     finding_count: u64,
@@ -81,8 +90,16 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { blocks, head, included, refused, parked, legs, updates, .. } = self;
-        writeln!(f, "Replayed from genesis to block {blocks} {head}")?;
+        let Self {
+            blocks, head, counts: Counts { included, refused, legs }, parked, updates, ..
+        } = self;
+        match self.resumed_at {
+            0 => writeln!(f, "Replayed from genesis to block {blocks} {head}")?,
+            from => writeln!(
+                f,
+                "Replayed from block {from}, where the last audit ended, to block {blocks} {head}"
+            )?,
+        }
         writeln!(f, "Transactions: {included} included, {refused} refused, {parked} parked")?;
         writeln!(f, "Legs: {legs}. Rows of banks' statements: {updates}\n")?;
         for (check, promise) in Check::PROMISES {

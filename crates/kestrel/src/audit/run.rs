@@ -1,18 +1,25 @@
 //! The order of an audit. The chain may keep running: everything is checked up to one head.
 
-use std::{path::Path, pin::pin, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    pin::pin,
+    sync::Arc,
+};
 
 use alloy_primitives::U256;
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
+use kestrel_chain::Block;
 use kestrel_follower::{Replay, Replayed, load_genesis};
 use kestrel_net::files;
 use kestrel_protocol::{BlockHash, Genesis, Position, Submission};
 
 use super::{
-    blocks::Blocks,
-    records::{Books, Records, TIMEOUT},
-    report::{Check, Report},
+    blocks::{Blocks, Carried},
+    point::{self, Summary, shorten},
+    records::{Books, Records, ReportedHead, TIMEOUT},
+    report::{Check, Counts, Report},
     statements::{Settlements, Statement},
 };
 use crate::client::Client;
@@ -20,62 +27,134 @@ use crate::client::Client;
 /// Commits that are fetched at once.
 const FETCH_AHEAD: usize = 8;
 
-/// A block's hash, and the coin in circulation after it.
-type Height = (BlockHash, U256);
+/// Each block's hash and the coin in circulation after it, by number, from the audit's first.
+type Heights = BTreeMap<u64, (BlockHash, U256)>;
+
+/// Where an audit leaves its point for the next.
+pub struct Resume {
+    pub path: PathBuf,
+    /// Whether to ignore the point that is there.
+    pub from_genesis: bool,
+}
 
 /// Fails if the records cannot be read. A broken promise is a finding in the report.
-pub async fn audit(client: Client, progress: impl FnMut(u64, u64)) -> anyhow::Result<Report> {
-    let cluster = client.cluster.clone();
-    let genesis: Genesis = files::read_genesis(&cluster.genesis)?;
-    let first = load_genesis(&genesis, cluster.genesis.parent().unwrap_or(Path::new("")))?;
-    let records = Records::new(client)?;
-    let mut report = Report::default();
-    report.head = first.hash();
+pub async fn audit(
+    client: Client,
+    resume: Resume,
+    progress: impl FnMut(u64, u64),
+) -> anyhow::Result<Report> {
+    let genesis: Genesis = files::read_genesis(&client.cluster.genesis)?;
+    let (cluster, records) = (client.cluster.clone(), Records::new(client)?);
+    let (mut report, numbers_base) = (Report::default(), records.numbers_base().await?);
+    let saved = if resume.from_genesis { None } else { point::read(&resume.path, &genesis)? };
+    let saved = still_standing(saved, numbers_base, &records, &mut report).await?;
+    let earlier = saved.is_some().then_some(resume.path.as_path());
+    let (Summary { counts, carried, statements, .. }, first) = match saved {
+        Some(saved) => saved,
+        None => at_genesis(&genesis, cluster.genesis.parent().unwrap_or(Path::new("")))?,
+    };
+    (report.resumed_at, report.blocks) = (first.header.number, first.header.number);
+    (report.head, report.counts, report.parked) =
+        (first.hash(), counts, first.queued().count() as u64);
 
     // The rpc nodes are asked first, so none that is right can be ahead of Harrowgate's answer.
     let asks = cluster.rpc.iter().map(|url| records.reported_head(url));
     let reported = futures::future::join_all(asks).await;
     let books = records.books().await?;
 
-    let mut blocks = Blocks::new(&genesis, Arc::new(first));
-    let head = books.after.block_number.to();
+    let (mut blocks, head) = (Blocks::new(carried, first), books.after.block_number.to());
     let heights = replay_to(head, &mut blocks, &records, &mut report, progress).await?;
     report.complete = report.blocks == head;
     if !report.complete {
         report.unchecked.push(format!("blocks after {}, and the statements", report.blocks));
         return Ok(report);
     }
-
-    for (url, reported) in cluster.rpc.iter().zip(reported) {
-        let Some(head) = reported else {
-            report.unchecked.push(format!("the head of {url}, which did not answer"));
-            continue;
-        };
-        if heights.get(head.number.to::<usize>()).is_none_or(|(hash, _)| *hash != head.hash) {
-            let message = format!("{url} calls block {} {} final", head.number, head.hash);
-            report.find(Check::Finality, message);
-        }
+    for reported in cluster.rpc.iter().zip(reported) {
+        check_finality(reported, (&genesis, &heights), &records, &mut report).await?;
     }
     check_cash(&genesis, &books, &heights, &mut report);
-    check_statements(&genesis, &blocks, &records, &mut report).await?;
+    let statements = check_statements(statements, &blocks, &records, &mut report).await?;
+    let mut ids = Vec::from_iter(blocks.legs.keys().copied().map(shorten));
+    ids.sort_unstable();
+    let mut last = None;
+    point::merge_ids(earlier, &ids, |id| {
+        if last.replace(id) == Some(id) {
+            report.find(
+                Check::Settlements,
+                format!("leg {id}… had settled before this audit's first block"),
+            );
+        }
+        Ok(())
+    })?;
+
+    if report.is_clean() {
+        let ((carried, head), counts) = (blocks.finish(), report.counts);
+        let summary = Summary { genesis: genesis.hash, numbers_base, counts, carried, statements };
+        if let Err(error) = point::write(&resume.path, (&summary, &head), (earlier, &ids)) {
+            let path = resume.path.display();
+            anstream::eprintln!(
+                "warning: the next audit cannot go on from this one: {path}: {error:#}"
+            );
+        }
+    }
     Ok(report)
 }
 
-/// Replays as far as it can, and returns each height from genesis.
+fn at_genesis(genesis: &Genesis, folder: &Path) -> anyhow::Result<(Summary, Arc<Block>)> {
+    let opening = |(bank, cash): (&String, &U256)| (bank.clone(), Statement::new(bank, *cash));
+    let summary = Summary {
+        genesis: genesis.hash,
+        numbers_base: 0,
+        counts: Counts::default(),
+        carried: Carried::at_genesis(genesis),
+        statements: genesis.banks.iter().map(opening).collect(),
+    };
+    Ok((summary, Arc::new(load_genesis(genesis, folder)?)))
+}
+
+/// The saved point, unless history has been undone behind it. Only a restore or a forced recovery
+/// may do that, and both make the updates' numbers jump.
+async fn still_standing(
+    saved: Option<(Summary, Arc<Block>)>,
+    numbers_base: u64,
+    records: &Records,
+    report: &mut Report,
+) -> anyhow::Result<Option<(Summary, Arc<Block>)>> {
+    let Some((summary, block)) = &saved else { return Ok(None) };
+    let (number, hash) = (block.header.number, block.hash());
+    if number > 0 && records.hash(number).await? != Some(hash) {
+        if summary.numbers_base == numbers_base {
+            report.find(
+                Check::Chain,
+                format!("block {number} was {hash} at the last audit, and is not now"),
+            );
+        }
+        return Ok(None);
+    }
+    for (bank, statement) in &summary.statements {
+        if records.is_undone(bank, statement.seq).await? {
+            return Ok(None);
+        }
+    }
+    Ok(saved)
+}
+
+/// Replays as far as it can.
 async fn replay_to(
     head: u64,
     blocks: &mut Blocks,
     records: &Records,
     report: &mut Report,
     mut progress: impl FnMut(u64, u64),
-) -> anyhow::Result<Vec<Height>> {
-    let mut heights = vec![(blocks.head.hash(), blocks.circulation())];
+) -> anyhow::Result<Heights> {
+    let first = blocks.head.header.number;
+    let mut heights = Heights::from([(first, (blocks.head.hash(), blocks.circulation()))]);
     let log_end = records.log_end().await?;
     let mut replay = Replay::new(&records.net, blocks.head.clone());
-    let commits = stream::iter(1..=head).map(|number| records.commit(number));
+    let commits = stream::iter(first + 1..=head).map(|number| records.commit(number));
     let mut commits = pin!(commits.buffered(FETCH_AHEAD));
     while let Some(commit) = commits.try_next().await? {
-        let (number, parent) = (heights.len() as u64, blocks.head.hash());
+        let (number, parent) = (blocks.head.header.number + 1, blocks.head.hash());
         let child =
             commit.filter(|(c, _)| (c.header.number, c.header.parent_hash) == (number, parent));
         let Some((commit, confirmers)) = child else {
@@ -92,7 +171,7 @@ async fn replay_to(
         tokio::task::block_in_place(|| {
             blocks.advance((block, &steps), &commit, confirmers, report)
         });
-        heights.push((blocks.head.hash(), blocks.circulation()));
+        heights.insert(number, (blocks.head.hash(), blocks.circulation()));
         progress(number, head);
     }
     Ok(heights)
@@ -120,41 +199,77 @@ async fn derive(
     })
 }
 
-fn check_cash(genesis: &Genesis, books: &Books, heights: &[Height], report: &mut Report) {
+async fn check_finality(
+    (url, reported): (&String, Option<ReportedHead>),
+    (genesis, heights): (&Genesis, &Heights),
+    records: &Records,
+    report: &mut Report,
+) -> anyhow::Result<()> {
+    let Some(ReportedHead { number, hash }) = reported else {
+        report.unchecked.push(format!("the head of {url}, which did not answer"));
+        return Ok(());
+    };
+    let committed = match number.to() {
+        0 => Some(genesis.hash),
+        earlier if earlier < report.resumed_at => records.hash(earlier).await?,
+        number => heights.get(&number).map(|(hash, _)| *hash),
+    };
+    if committed != Some(hash) {
+        report.find(Check::Finality, format!("{url} calls block {number} {hash} final"));
+    }
+    Ok(())
+}
+
+fn check_cash(genesis: &Genesis, books: &Books, heights: &Heights, report: &mut Report) {
     for backing in [books.before, books.after] {
         let (balance, number) = (backing.balance, backing.block_number);
-        if heights.get(number.to::<usize>()).is_none_or(|(_, coin)| *coin != balance) {
+        if heights.get(&number.to()).is_none_or(|(_, coin)| *coin != balance) {
             let message = format!("the backing, {balance}, is not the coin at block {number}");
             report.find(Check::Cash, message);
         }
     }
     let opening: U256 = genesis.circulation() + genesis.banks.values().sum::<U256>();
     let in_banks: U256 = books.banks.iter().map(|bank| bank.free + bank.allocated).sum();
-    let mut meanwhile = heights.iter().skip(books.before.block_number.to());
-    if !meanwhile.any(|(_, coin)| in_banks + coin == opening) {
+    let mut meanwhile = heights.range(books.before.block_number.to::<u64>()..);
+    if !meanwhile.any(|(_, (_, coin))| in_banks + coin == opening) {
         let message = format!("the banks' {in_banks} and the backing do not add up to {opening}");
         report.find(Check::Cash, message);
     }
 }
 
+/// Returns each as it was before its first leg of a block past the head, which the next audit checks.
 async fn check_statements(
-    genesis: &Genesis,
+    mut statements: BTreeMap<String, Statement>,
     blocks: &Blocks,
     records: &Records,
     report: &mut Report,
-) -> anyhow::Result<()> {
-    let mut settlements = Settlements::new(&blocks.legs, report.blocks);
-    for (bank, opening_cash) in &genesis.banks {
-        let mut statement = Statement::new(bank, *opening_cash);
-        let (mut pages, mut last) = (pin!(records.statement(bank).await?), None);
+) -> anyhow::Result<BTreeMap<String, Statement>> {
+    let head = report.blocks;
+    let mut settlements = Settlements::new(&blocks.legs, head);
+    for (bank, statement) in &mut statements {
+        let mut pages = pin!(records.statement(bank, statement.seq.to()).await?);
+        let (mut last, mut at_head) = (None, None);
         while let Some(page) = pages.try_next().await? {
             last.get_or_insert(page.last);
-            page.updates.iter().for_each(|update| statement.read(update, &mut settlements, report));
+            for update in &page.updates {
+                if update
+                    .leg
+                    .and(update.block_number)
+                    .is_some_and(|number| number.to::<u64>() > head)
+                {
+                    at_head.get_or_insert_with(|| statement.clone());
+                }
+                statement.read(update, &mut settlements, report);
+            }
         }
         if let Some(last) = last.filter(|last| statement.seq < *last) {
             report.find(Check::Cash, format!("{bank}'s updates stop before number {last}"));
         }
+        report.updates += statement.rows;
+        if let Some(at_head) = at_head {
+            *statement = at_head;
+        }
     }
     settlements.finish(report);
-    Ok(())
+    Ok(statements)
 }

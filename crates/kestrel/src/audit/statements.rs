@@ -5,6 +5,7 @@ use alloy_primitives::{
     map::{B256Map, B256Set},
 };
 use kestrel_protocol::{Leg, LegKind};
+use serde::{Deserialize, Serialize};
 
 use super::{
     blocks::CommittedLegs,
@@ -13,18 +14,21 @@ use super::{
 };
 
 /// One bank's statement, as far as it has been read.
-pub struct Statement<'a> {
-    bank: &'a str,
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Statement {
+    bank: String,
     pub seq: U64,
+    pub rows: u64,
     /// Free plus allocated. Only a leg changes it.
     cash: U256,
     /// The allocations and deposits that were last reported as able to pay.
     payable: B256Set,
 }
 
-impl<'a> Statement<'a> {
-    pub fn new(bank: &'a str, opening_cash: U256) -> Self {
-        Self { bank, seq: U64::ZERO, cash: opening_cash, payable: B256Set::default() }
+impl Statement {
+    pub fn new(bank: &str, opening_cash: U256) -> Self {
+        let (bank, payable) = (bank.to_owned(), B256Set::default());
+        Self { bank, seq: U64::ZERO, rows: 0, cash: opening_cash, payable }
     }
 
     pub fn read(&mut self, update: &Update, legs: &mut Settlements, report: &mut Report) {
@@ -32,7 +36,7 @@ impl<'a> Statement<'a> {
         if update.previous.unwrap_or(update.seq.saturating_sub(U64::ONE)) != self.seq {
             report.find(Check::Cash, format!("{row} follows {}", self.seq));
         }
-        let is_recipient = update.recipient.as_deref() == Some(self.bank);
+        let is_recipient = update.recipient.as_ref() == Some(&self.bank);
         let expected = match update.kind.as_str() {
             "settled" if is_recipient => self.cash.saturating_add(update.amount),
             "deposit_claimed" => self.cash.saturating_sub(update.amount),
@@ -51,10 +55,10 @@ impl<'a> Statement<'a> {
                 report.find(Check::Allocations, format!("{row} draws on {id}, which was not live"));
             }
         }
-        if update.leg.is_some() && !legs.record(self.bank, update) {
+        if update.leg.is_some() && !legs.record(&self.bank, update) {
             report.find(Check::Settlements, format!("{row} settles a leg that no block made"));
         }
-        report.updates += 1;
+        self.rows += 1;
         (self.seq, self.cash) = (update.seq, cash);
     }
 }

@@ -1,15 +1,20 @@
 //! `kestrel audit`.
 
-use std::{io::IsTerminal, process::ExitCode};
+use std::{io::IsTerminal, path::PathBuf, process::ExitCode};
 
 use super::cluster_arg::ClusterArg;
-use crate::{audit::audit, client::Client};
+use crate::{
+    audit::{Resume, audit},
+    client::Client,
+};
 use anstream::{eprint, eprintln, print, println};
 
-/// Replay the log against Harrowgate's commits from genesis, and check the promises
+/// Replay the log against Harrowgate's commits, and check the promises
 ///
 /// It derives every committed block again, checks every signature, and reconciles the legs with
-/// each bank's statement. It changes nothing, and the chain may keep running. It exits with 1 on a
+/// each bank's statement. It goes on from the last audit that had no finding. It changes nothing
+/// in the cluster, and the chain may keep running.
+/// It exits with 1 on a
 /// finding, and with 2 if it could not read the records.
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -19,6 +24,12 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArg,
+    /// Where a clean audit leaves its point for the next [default: audit.point, beside genesis.json]
+    #[arg(long, value_name = "FILE")]
+    point: Option<PathBuf>,
+    /// Check everything again, whatever an earlier audit has checked
+    #[arg(long)]
+    from_genesis: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -37,7 +48,9 @@ pub fn run(args: Args) -> ExitCode {
 
 fn is_clean(args: Args) -> anyhow::Result<bool> {
     let client = Client::new(args.cluster.read()?)?;
-    let report = tokio::runtime::Runtime::new()?.block_on(audit(client, show_progress))?;
+    let path = args.point.unwrap_or_else(|| client.cluster.genesis.with_file_name("audit.point"));
+    let resume = Resume { path, from_genesis: args.from_genesis };
+    let report = tokio::runtime::Runtime::new()?.block_on(audit(client, resume, show_progress))?;
     if args.json {
         println!("{}", serde_json::to_string_pretty(&report)?);
     } else {

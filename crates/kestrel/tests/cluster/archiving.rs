@@ -118,7 +118,7 @@ async fn history_outlasts_the_window_and_a_bad_archive_costs_only_disk() {
         until_logged(&net, &["log-1", "log-2", "log-3"], "in the archive is damaged").await;
         fs::write(&first, whole).unwrap();
     };
-    tokio::join!(net.run(&["audit"]), mend).0.succeeded();
+    tokio::join!(net.run(&["audit", "--from-genesis"]), mend).0.succeeded();
     eventually("more to be dropped", async || (log_start(&net).await > start).then_some(())).await;
 
     // A backup has the window, and the hashes of what is before it. The others copy that window.
@@ -127,7 +127,7 @@ async fn history_outlasts_the_window_and_a_bad_archive_costs_only_disk() {
     net.run(&["operator", "reopen"]).await.succeeded();
     pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
     assert!(["log-1", "log-2", "log-3"].iter().all(|name| segments(&net, name)[0].0 > start));
-    net.run(&["audit"]).await.succeeded();
+    net.run(&["audit", "--from-genesis"]).await.succeeded();
 }
 
 #[tokio::test]
@@ -169,7 +169,7 @@ async fn a_flipped_bit_in_a_segment_that_nobody_reads_stops_its_replica_which_is
     until_logged(&net, &["log-2"], "does not match its checksum").await;
     wipe(&mut net, "log-2").await;
     load.verify(&net.client).await;
-    net.run(&["audit"]).await.succeeded();
+    net.run(&["audit", "--from-genesis"]).await.succeeded();
 }
 
 #[tokio::test]
@@ -202,7 +202,7 @@ async fn nothing_is_dropped_until_most_replicas_share_the_archive() {
     let is_dropped = async || segments(&net, "log-1").first().filter(|it| it.0 > 0).map(drop);
     eventually("the first segment go", is_dropped).await;
     net.signal("log-3", Signal::SIGCONT);
-    net.run(&["audit"]).await.succeeded();
+    net.run(&["audit", "--from-genesis"]).await.succeeded();
 }
 
 #[tokio::test]
@@ -221,7 +221,7 @@ async fn a_bucket_serves_what_the_replicas_have_dropped() {
     let mut net = Devnet::start(&["--retain", "30s", "--archive", "s3://kestrel/devnet"]).await;
     Load::start(&net.client).await.verify(&net.client).await;
     until_dropped_everywhere(&net).await;
-    net.run(&["audit"]).await.succeeded();
+    net.run(&["audit", "--from-genesis"]).await.succeeded();
 
     let server = std::env::var("S3_SERVER_PID").unwrap().parse().map(Pid::from_raw).unwrap();
     kill(server, Signal::SIGSTOP).unwrap();
@@ -232,7 +232,7 @@ async fn a_bucket_serves_what_the_replicas_have_dropped() {
     assert_eq!(log_start(&net).await, start);
     kill(server, Signal::SIGCONT).unwrap();
     eventually("more to be dropped", async || (log_start(&net).await > start).then_some(())).await;
-    net.run(&["audit"]).await.succeeded();
+    net.run(&["audit", "--from-genesis"]).await.succeeded();
 }
 
 #[tokio::test]

@@ -65,11 +65,20 @@ async fn broken_by(
     method: &'static str,
     lie: impl Fn(&mut Value) + Clone + Send + Sync + 'static,
 ) -> Value {
+    broken_with(net, "--from-genesis", method, lie).await
+}
+
+async fn broken_with(
+    net: &Devnet,
+    flag: &str,
+    method: &'static str,
+    lie: impl Fn(&mut Value) + Clone + Send + Sync + 'static,
+) -> Value {
     let mut cluster = (*net.client.cluster).clone();
     cluster.ledger = vec![liar(cluster.ledger[0].clone(), method, lie.clone()).await];
     cluster.rpc = vec![liar(cluster.rpc[0].clone(), method, lie).await];
     std::fs::write(net.home().join("lying.json"), json!(cluster).to_string()).unwrap();
-    let ran = net.run(&["audit", "--json", "--cluster", "lying.json"]).await;
+    let ran = net.run(&["audit", flag, "--json", "--cluster", "lying.json"]).await;
     let mut report: Value =
         serde_json::from_str(&ran.stdout).unwrap_or_else(|_| panic!("{ran:#?}"));
     assert_eq!(ran.code, Some(i32::from(report["broken"] != json!([]))), "{ran:#?}");
@@ -159,4 +168,59 @@ async fn each_block_is_checked_against_the_confirmers_of_its_time() {
         let broken = broken_without(participant, block).await;
         assert_eq!(broken, json!(["signatures"]), "{participant} in block {block}");
     }
+}
+
+#[tokio::test]
+async fn an_audit_goes_on_from_the_last_clean_one_and_ends_as_one_from_genesis_does() {
+    let (net, _) = chain_with_history(&[]).await;
+    let (client, point) = (&net.client, "--point=mine");
+    let audit = async |flag| -> Value {
+        serde_json::from_str(&net.run(&["audit", "--json", flag]).await.succeeded()).unwrap()
+    };
+    // Legs settle all the while, so statements run past each audit's head.
+    let allocation = client.live_allocation(0, 1, coins(100)).await.unwrap();
+    let withdraw = async || {
+        let (hash, _) =
+            client.withdraw(DEV_KEYS[1], allocation, "bank-02", U256::ONE).await.unwrap();
+        outcome(client, hash).await.block_number.unwrap()
+    };
+    let audits = async {
+        let mut reached = json!(0);
+        for _ in 0..4 {
+            let mut report = audit(point).await;
+            assert_eq!(report["resumedAt"], reached);
+            reached = report["blocks"].take();
+        }
+        reached
+    };
+    let (reached, ()) = tokio::join!(audits, async {
+        for _ in 0..4 {
+            withdraw().await;
+        }
+    });
+    withdraw().await;
+
+    // A finding leaves the point where it was, so it is found again.
+    for (check, method, lie) in
+        LIES.iter().filter(|(check, ..)| ["legs", "settlements"].contains(check))
+    {
+        assert_eq!(broken_with(&net, point, method, *lie).await, json!([check]), "{method}");
+    }
+    let rewritten = reached.as_u64().map(|number| json!(format!("{number:#x}"))).unwrap();
+    let rewrite = move |commit: &mut Value| {
+        if commit["number"] == rewritten {
+            *commit = Value::Null;
+        }
+    };
+    assert_eq!(broken_with(&net, point, "harrowgate_getCommit", rewrite).await, json!(["chain"]));
+    let (resumed, whole) = (audit(point).await, audit("--from-genesis").await);
+    assert_eq!((&resumed["resumedAt"], &whole["resumedAt"]), (&reached, &json!(0)));
+    for count in ["included", "refused", "legs", "updates"] {
+        assert_eq!(resumed[count], whole[count], "{count}");
+    }
+
+    let mut bytes = std::fs::read(net.home().join("mine")).unwrap();
+    bytes[60] ^= 1;
+    std::fs::write(net.home().join("mine"), bytes).unwrap();
+    net.run(&["audit", point]).await.failed_naming(&["mine", "--from-genesis"]);
 }

@@ -1,0 +1,140 @@
+//! The point that the last clean audit reached, in a file.
+//!
+//! The file has four parts: a summary, the ID of every leg so far in order, a hash of those two, and
+//! the block with its state. The IDs are only ever streamed, so their number costs no memory.
+
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::{BufReader, BufWriter, Read, Write},
+    path::Path,
+    sync::Arc,
+};
+
+use alloy_primitives::{B256, FixedBytes, Keccak256};
+use anyhow::{Context, ensure};
+use kestrel_chain::Block;
+use kestrel_follower::{read_snapshot, write_snapshot};
+use kestrel_protocol::{BlockHash, Genesis};
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use super::{blocks::Carried, report::Counts, statements::Statement};
+
+const MAGIC: &[u8] = b"kestrel audit point 1\n";
+
+/// As much of an ID as an address has of its hash.
+type ShortId = FixedBytes<20>;
+
+pub fn shorten(id: B256) -> ShortId {
+    ShortId::from_slice(&id[..ShortId::len_bytes()])
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Summary {
+    pub genesis: BlockHash,
+    /// It rises with each restore or forced recovery of Harrowgate.
+    pub numbers_base: u64,
+    /// `counts.legs` is also the number of IDs that follow.
+    pub counts: Counts,
+    pub carried: Carried,
+    /// Each as far as it had come before the first leg of a later block.
+    pub statements: BTreeMap<String, Statement>,
+}
+
+/// A file's first two parts.
+struct Front {
+    file: BufReader<File>,
+    hasher: Keccak256,
+    ids_left: u64,
+}
+
+impl Front {
+    fn open(path: &Path) -> anyhow::Result<(Self, Summary)> {
+        let file = BufReader::new(File::open(path)?);
+        let mut front = Self { file, hasher: Keccak256::new(), ids_left: 0 };
+        ensure!(front.take(MAGIC.len() as u64)? == MAGIC, "it is not a point of this release");
+        let length = u64::from_be_bytes(front.take(8)?[..].try_into()?);
+        let summary: Summary = postcard::from_bytes(&front.take(length)?)?;
+        front.ids_left = summary.counts.legs;
+        Ok((front, summary))
+    }
+
+    fn take(&mut self, length: u64) -> anyhow::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        let found = self.file.by_ref().take(length).read_to_end(&mut bytes)?;
+        ensure!(found as u64 == length, "it is cut short");
+        self.hasher.update(&bytes);
+        Ok(bytes)
+    }
+
+    fn next_id(&mut self) -> anyhow::Result<Option<ShortId>> {
+        let Some(left) = self.ids_left.checked_sub(1) else { return Ok(None) };
+        self.ids_left = left;
+        Ok(Some(ShortId::from_slice(&self.take(ShortId::len_bytes() as u64)?)))
+    }
+
+    /// Checks the hash, and returns the rest of the file.
+    fn finish(mut self) -> anyhow::Result<BufReader<File>> {
+        while self.next_id()?.is_some() {}
+        let hash = self.hasher.clone().finalize();
+        ensure!(self.take(32)? == hash[..], "it is damaged");
+        Ok(self.file)
+    }
+}
+
+fn unusable(path: &Path) -> String {
+    format!("cannot go on from {}; --from-genesis replaces it", path.display())
+}
+
+/// `None` if there is no such file, or it is of another chain.
+pub fn read(path: &Path, genesis: &Genesis) -> anyhow::Result<Option<(Summary, Arc<Block>)>> {
+    let read = || {
+        let (front, summary) = Front::open(path)?;
+        let rest = front.finish()?;
+        let is_ours = summary.genesis == genesis.hash;
+        let block = is_ours.then(|| read_snapshot(&genesis.params, rest)).transpose()?;
+        anyhow::Ok(block.map(|block| (summary, Arc::new(block))))
+    };
+    if path.exists() { read().with_context(|| unusable(path)) } else { Ok(None) }
+}
+
+/// Hands `each` the IDs of the point at `earlier`, if there is one, and the `new` ones, in order.
+pub fn merge_ids(
+    earlier: Option<&Path>,
+    new: &[ShortId],
+    mut each: impl FnMut(ShortId) -> std::io::Result<()>,
+) -> anyhow::Result<()> {
+    let mut new = new.iter().copied().peekable();
+    if let Some(path) = earlier {
+        let (mut front, _) = Front::open(path)?;
+        while let Some(old) = front.next_id()? {
+            std::iter::from_fn(|| new.next_if(|id| *id < old)).try_for_each(&mut each)?;
+            each(old)?;
+        }
+        front.finish().with_context(|| unusable(path))?;
+    }
+    Ok(new.try_for_each(each)?)
+}
+
+/// Replaces the file in one step. The IDs are as for [`merge_ids`].
+pub fn write(
+    path: &Path,
+    (summary, block): (&Summary, &Block),
+    (earlier, new): (Option<&Path>, &[ShortId]),
+) -> anyhow::Result<()> {
+    let path = std::path::absolute(path)?;
+    let mut out = BufWriter::new(NamedTempFile::new_in(path.parent().unwrap_or(&path))?);
+    let (summary, mut hasher) = (postcard::to_stdvec(summary)?, Keccak256::new());
+    let mut put = |bytes: &[u8]| {
+        hasher.update(bytes);
+        out.write_all(bytes)
+    };
+    put(&[MAGIC, &(summary.len() as u64).to_be_bytes(), &summary].concat())?;
+    merge_ids(earlier, new, |id| put(id.as_slice()))?;
+    out.write_all(hasher.finalize().as_slice())?;
+    write_snapshot(block, &mut out)?;
+    let file = out.into_inner()?;
+    file.as_file().sync_all()?;
+    Ok(file.persist(path).map(drop)?)
+}
