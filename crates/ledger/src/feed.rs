@@ -93,11 +93,7 @@ pub async fn serve(net: &Net, replica: &Replica<Ledger>, params: &Params, key: S
 
 /// A heartbeat says that Harrowgate is alive, so only a replica that knows it may send one.
 fn check_source(replica: &Replica<Ledger>, last_resort: bool) -> Result<(), CallError> {
-    let status = replica.status().borrow().clone();
-    let problem = match status.in_touch {
-        true => status.drawback().filter(|_| !last_resort),
-        false => Some("this replica is not in touch with a leader"),
-    };
+    let problem = replica.status().borrow().reason_not_to_feed(last_resort);
     problem.map_or(Ok(()), |problem| Err(CallError::Unavailable(problem.into())))
 }
 

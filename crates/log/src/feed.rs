@@ -54,12 +54,8 @@ impl Feed {
         Self { tail, reader, status, generation, relaxed_gap, prompt, relaxed }
     }
 
-    pub fn in_touch(&self) -> bool {
-        self.status.borrow().in_touch
-    }
-
-    pub fn drawback(&self) -> Option<&'static str> {
-        self.status.borrow().drawback()
+    pub fn status(&self) -> watch::Ref<'_, Status> {
+        self.status.borrow()
     }
 
     pub fn followers(&self) -> usize {
@@ -161,7 +157,7 @@ impl Follower {
     async fn frame(&self) -> Option<Frame> {
         let end = self.feed.tail.end();
         if self.next >= end {
-            let current = self.next == end && self.feed.in_touch();
+            let current = self.next == end && self.feed.status().in_touch;
             return current.then(|| Frame::join(end, &[], end, self.feed.generation));
         }
         match self.feed.tail.frame(self.next, self.feed.generation) {

@@ -129,15 +129,12 @@ fn follow(
     caller: Caller,
     from: Position,
 ) -> Result<impl Stream<Item = Bytes> + use<>, CallError> {
-    let drawback = move |feed: &Feed| feed.drawback().filter(|_| !caller.last_resort);
-    if !feed.in_touch() {
-        return Err(CallError::Unavailable("this replica is not in touch with a leader".into()));
+    if let Some(reason) = feed.status().reason_not_to_feed(caller.last_resort) {
+        return Err(CallError::Unavailable(reason.into()));
     }
-    if let Some(drawback) = drawback(feed) {
-        return Err(CallError::Unavailable(drawback.into()));
-    }
+    // A replica that loses touch goes on sending what it has, but no heartbeat.
     let (batches, feed) = (feed.clone().follow(caller.role, from), feed.clone());
-    Ok(batches.take_while(move |_| ready(drawback(&feed).is_none())))
+    Ok(batches.take_while(move |_| ready(caller.last_resort || feed.status().drawback().is_none())))
 }
 
 /// While this replica leads, sends a tick at each grid point.

@@ -73,6 +73,14 @@ impl Status {
         }
     }
 
+    /// Why this replica may not feed a follower, which may have nowhere else to go.
+    pub fn reason_not_to_feed(&self, is_last_resort: bool) -> Option<&'static str> {
+        match self.in_touch {
+            true => self.drawback().filter(|_| !is_last_resort),
+            false => Some("this replica is not in touch with a leader"),
+        }
+    }
+
     fn judge(
         raft: &RaftMetrics<Types>,
         own: Sender,
