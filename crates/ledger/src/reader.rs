@@ -3,7 +3,7 @@
 //! A read runs on the tables, and notes each row that has been dropped. Those are fetched, and it
 //! runs again. So no thread, view or turn is held while the archive is waited for.
 
-use std::{cell::RefCell, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, iter::Peekable, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use indexmap::IndexMap;
@@ -21,6 +21,8 @@ use crate::rules::Ledger;
 /// Each takes at most 230 KB.
 const CACHED_INDEXES: usize = 64;
 const ROWS_AT_ONCE: usize = 8;
+/// To skip this many rows costs about as much as to start reading anew.
+const NEAR_ROWS: u64 = 32;
 /// For all that one run of a read lacks, its wait for a turn included.
 const FETCH_LIMIT: Duration = Duration::from_secs(10);
 
@@ -42,6 +44,11 @@ impl Reader {
         Self { replica, archive, indexes: Mutex::default() }
     }
 
+    /// Runs `read` once, on this disk alone. It finds no record in a row that has been dropped.
+    pub fn read_here<T>(&self, read: impl FnOnce(&dyn ReadTables) -> T) -> T {
+        read(&WithFetched::new(&self.replica.view(), &BTreeMap::new()))
+    }
+
     /// Until its last run, `read` finds no record in a row that is yet to be fetched.
     pub async fn read<T: Send + 'static>(
         &self,
@@ -54,10 +61,11 @@ impl Reader {
                 (take(turns.map(|turns| &turns.disk)).await, self.replica.clone());
             let (answer, lacking);
             (state, answer, lacking) = blocking(move || {
-                let (_turn, (read, fetched)) = (turn, &state);
-                let tables =
-                    WithFetched { view: replica.view(), fetched, lacking: RefCell::default() };
-                let (answer, lacking) = (read(&tables), tables.lacking.into_inner());
+                let (_turn, view) = (turn, replica.view());
+                let (answer, lacking) = {
+                    let tables = WithFetched::new(&view, &state.1);
+                    (state.0(&tables), tables.lacking.take())
+                };
                 (state, answer, lacking)
             })
             .await;
@@ -109,11 +117,46 @@ async fn take(budget: Option<&Budget>) -> Option<Permit> {
     Some(budget?.take_patiently(1).await)
 }
 
-/// The tables, in which a dropped row is its fetched copy, or else is empty.
+/// The tables, for reading single rows of segments. A dropped row is its fetched copy, or else empty.
 struct WithFetched<'a> {
-    view: View,
+    view: &'a View,
     fetched: &'a BTreeMap<Position, Bytes>,
     lacking: RefCell<BTreeMap<Position, Segment>>,
+    /// The row on this disk that was read last, and those after it. The disk is read many rows at a
+    /// time, and the next record is often in one of them.
+    cursor: RefCell<Option<Peekable<SegmentRows<'a>>>>,
+}
+
+type SegmentRows<'a> = Box<dyn Iterator<Item = (Position, Bytes)> + 'a>;
+
+impl<'a> WithFetched<'a> {
+    fn new(view: &'a View, fetched: &'a BTreeMap<Position, Bytes>) -> Self {
+        Self { view, fetched, lacking: RefCell::default(), cursor: RefCell::default() }
+    }
+
+    fn row(&self, position: Position) -> Option<Bytes> {
+        if let Some(row) = self.near_cursor(position) {
+            return Some(row);
+        }
+        let segment = holding(self.view, position)?;
+        if !segment.is_dropped {
+            let rows: SegmentRows = Box::new(segment.rows(self.view, position));
+            self.cursor.replace(Some(rows.peekable()));
+            return self.near_cursor(position);
+        }
+        Some(self.fetched.get(&position).cloned().unwrap_or_else(|| {
+            self.lacking.borrow_mut().insert(position, segment);
+            Bytes::new()
+        }))
+    }
+
+    fn near_cursor(&self, position: Position) -> Option<Bytes> {
+        let mut cursor = self.cursor.borrow_mut();
+        let rows = cursor.as_mut()?;
+        let ahead = (position.0 + 1).checked_sub(rows.peek()?.0.0).filter(|it| *it <= NEAR_ROWS)?;
+        rows.by_ref().take(ahead as usize).for_each(drop);
+        Some(rows.peek()?.1.clone())
+    }
 }
 
 impl ReadTables for WithFetched<'_> {
@@ -123,17 +166,10 @@ impl ReadTables for WithFetched<'_> {
 
     fn range(&self, table: Table, from: &[u8], to: Option<&[u8]>) -> Rows<'_> {
         // A row's key ends with the position after it.
-        let end =
-            from.last_chunk().filter(|_| table == SEGMENTS).map(|end| u64::from_be_bytes(*end));
-        let dropped = end.and_then(|end| {
-            let position = Position(end.checked_sub(1)?);
-            Some((position, holding(&self.view, position).filter(|it| it.is_dropped)?))
-        });
-        let Some((position, segment)) = dropped else { return self.view.range(table, from, to) };
-        let row = self.fetched.get(&position).cloned().unwrap_or_else(|| {
-            self.lacking.borrow_mut().insert(position, segment);
-            Bytes::new()
-        });
-        Box::new(std::iter::once((Bytes::copy_from_slice(from), row)))
+        let Some(end) = from.last_chunk().filter(|_| table == SEGMENTS) else {
+            return self.view.range(table, from, to);
+        };
+        let row = self.row(Position(u64::from_be_bytes(*end) - 1));
+        Box::new(row.map(|row| (Bytes::copy_from_slice(from), row)).into_iter())
     }
 }

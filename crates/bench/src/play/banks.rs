@@ -168,6 +168,10 @@ impl Banks {
             if history.edits[edit as usize].answer.is_some() {
                 continue;
             }
+            if result.as_ref().is_err_and(|error| error.reason() == Some("command_expired")) {
+                history.note("an edit expired unanswered, and may have applied", 1);
+                continue;
+            }
             let reply = result.unwrap_or_else(|error| {
                 let why = error.reason().unwrap_or(&error.message);
                 history.note(&format!("an edit was refused: {why}"), 1);

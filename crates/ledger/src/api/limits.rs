@@ -34,6 +34,9 @@ pub const WRITES_PER_ENTRY: usize = 512;
 pub const ENTRIES_IN_FLIGHT: usize = 8;
 /// More, for when the leader is far away.
 pub const EXTRA_ENTRIES_IN_FLIGHT: usize = 4;
+/// The first results of repeated writes are read this many at a time, on this many threads.
+pub const REPEATS_PER_READ: usize = 256;
+pub const REPEAT_READERS: usize = 2;
 /// After this in line, the answer is `busy`.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 

@@ -64,7 +64,12 @@ pub fn router(
     let api = Arc::new(Api {
         replica: replica.clone(),
         genesis_config: genesis_config.clone(),
-        writer: Writer::spawn(net, replica, settings.live_state_bytes() / ALLOCATION_BYTES),
+        writer: Writer::spawn(
+            net,
+            replica,
+            reader.clone(),
+            settings.live_state_bytes() / ALLOCATION_BYTES,
+        ),
         recent_tokens: Mutex::default(),
         subscriptions: Budget::new(SUBSCRIPTIONS),
         reader,

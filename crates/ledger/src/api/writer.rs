@@ -1,48 +1,70 @@
 //! Gets the writes of this replica's clients into Raft entries, and their results back.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use kestrel_net::{
     Net,
     batcher::{Batcher, Shape},
+    blocking,
 };
 use kestrel_raft::Replica;
 use tokio::{sync::watch, time::timeout};
 
 use super::{
     error::Error,
-    limits::{ENTRIES_IN_FLIGHT, EXTRA_ENTRIES_IN_FLIGHT, QUEUED_WRITES, WRITES_PER_ENTRY},
+    limits::{
+        ENTRIES_IN_FLIGHT, EXTRA_ENTRIES_IN_FLIGHT, QUEUED_WRITES, REPEAT_READERS,
+        REPEATS_PER_READ, WRITES_PER_ENTRY,
+    },
 };
-use crate::rules::{Action, Command, Ledger, Outcome, Party, Write, Written};
+use crate::{
+    reader::Reader,
+    rules::{Action, Command, Ledger, Outcome, Party, Write, Written},
+};
 
 /// A queued write applies within a second, unless the group has lost its quorum.
 const QUEUED_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub struct Writer {
     batcher: Batcher<Write, Result<Written, Error>>,
+    /// Reads first results. After a failover thousands come at once, and most share their rows.
+    repeats: Batcher<Write, Option<Outcome>>,
     edit_waits_ended: watch::Receiver<u64>,
 }
 
 impl Writer {
     /// All banks together may have `most_open` allocations and deposits.
-    pub fn spawn(net: &Net, replica: &Replica<Ledger>, most_open: usize) -> Self {
+    pub fn spawn(
+        net: &Net,
+        replica: &Replica<Ledger>,
+        reader: Arc<Reader>,
+        most_open: usize,
+    ) -> Self {
         let shape =
             Shape { queue: QUEUED_WRITES, batch: WRITES_PER_ENTRY, slots: ENTRIES_IN_FLIGHT };
         let answering = replica.clone();
         let batcher = Batcher::spawn_overtaking(shape, EXTRA_ENTRIES_IN_FLIGHT, move |writes| {
             answer(answering.clone(), writes, most_open)
         });
+        let shape = Shape { queue: QUEUED_WRITES, batch: REPEATS_PER_READ, slots: REPEAT_READERS };
+        let repeats = Batcher::spawn(shape, move |writes: Vec<Write>| {
+            let reader = reader.clone();
+            blocking(move || {
+                reader
+                    .read_here(|tables| writes.iter().map(|it| it.first_outcome(tables)).collect())
+            })
+        });
         let (ended, edit_waits_ended) = watch::channel(0);
         net.spawn(count_edit_waits(replica.clone(), ended));
-        Self { batcher, edit_waits_ended }
+        Self { batcher, repeats, edit_waits_ended }
     }
 
-    /// Returns `None` once the outcome is to be read from this replica's history.
+    /// Returns `None` if the write is a repeat, or has waited, and this disk has no result for it.
     ///
     /// A write that the machine queues waits here, and not in the batcher, so that it does not
     /// hold up the operator's.
     pub async fn write(&self, write: Write) -> Result<Option<Outcome>, Error> {
-        match self.batcher.submit(write).await.map_err(|_| Error::Busy)?? {
+        match self.batcher.submit(write.clone()).await.map_err(|_| Error::Busy)?? {
             Written::Applied(outcome) => return Ok(Some(outcome)),
             Written::Repeated => {}
             Written::Queued { wait } => {
@@ -51,7 +73,8 @@ impl Writer {
                 waited.ok().and_then(Result::ok).ok_or(kestrel_raft::Error::InDoubt)?;
             }
         }
-        Ok(None)
+        // The write may have applied just now, so even a full queue leaves it to the caller.
+        Ok(self.repeats.submit(write).await.ok().flatten())
     }
 }
 

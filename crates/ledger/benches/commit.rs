@@ -1,6 +1,6 @@
-//! Times the machine alone on commits of 8,000 held legs, which is how long banks' edits stall.
+//! Times the machine alone on commits of 64,000 held legs, which is how long banks' edits stall.
 //!
-//! `cargo run --release -p kestrel-ledger --example commit`
+//! `cargo bench -p kestrel-ledger --bench commit`
 
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/ledger/blocks.rs"]
@@ -24,9 +24,9 @@ use crate::world::{World, leg};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const ALLOCATIONS: usize = 200_000;
-const LEGS: u64 = 8_000;
-const BLOCKS: u64 = 48;
+const ALLOCATIONS: usize = 1_000_000;
+const LEGS: u64 = 64_000;
+const BLOCKS: u64 = 24;
 const BLOCKS_IN_FLIGHT: u64 = 8;
 
 fn main() {

@@ -1,6 +1,6 @@
 //! Times banks' edits on a real group of three while a builder holds and commits legs, with no EVM.
 //!
-//! `cargo run --release -p kestrel-ledger --example ledger_load -- ALLOCATIONS EDITS_PER_S LEGS_PER_BLOCK SECONDS`
+//! `cargo bench -p kestrel-ledger --bench ledger_load -- ALLOCATIONS EDITS_PER_S LEGS_PER_BLOCK SECONDS`
 
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/ledger/blocks.rs"]
@@ -36,7 +36,7 @@ const BLOCKS_IN_FLIGHT: usize = 4;
 
 #[tokio::main(worker_threads = 8)]
 async fn main() {
-    let numbers: Vec<usize> = std::env::args().skip(1).map(|arg| arg.parse().unwrap()).collect();
+    let numbers: Vec<usize> = std::env::args().flat_map(|arg| arg.parse()).collect();
     let [allocations, edits_per_s, legs_per_block, seconds] = numbers[..] else {
         panic!("give ALLOCATIONS EDITS_PER_S LEGS_PER_BLOCK SECONDS");
     };
