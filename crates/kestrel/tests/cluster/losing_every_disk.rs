@@ -66,7 +66,8 @@ async fn the_archive_alone_brings_back_all_but_the_last_seconds_and_clients_can_
 
     for name in ["ledger-2", "log-3"] {
         let restored = restore(&net, name).await;
-        assert_eq!(restored.stderr, "");
+        // With proofs this quick, the ledger's last piece may be ahead of the log's.
+        assert!(restored.stderr.lines().all(|it| it.contains("archived log")), "{restored:?}");
         restored.succeeded();
     }
     restore(&net, "ledger-2").await.failed_naming(&["move it aside"]);
