@@ -101,6 +101,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | [the-log-from-the-archive](the-log-from-the-archive.md) | The open segment goes to the archive every 2 s, and segments' names form a chain. | |
 | [segment-files](segment-files.md) | Records lie in compressed batches, in segment files that are written when entries apply. | |
 | [retention](retention.md) | A segment is dropped only when the archive is known to hold it. | |
+| [ledger-history](ledger-history.md) | The ledger archives its history as one stream of records, and keeps only digests. A command states its time in its ID. | |
+| [the-ledger-from-the-archive](the-ledger-from-the-archive.md) | A snapshot and the Raft entries after it rebuild the ledger, and an audit goes on from the last. | |
 | [fan-out](fan-out.md) | In a large cluster, one level of rpc nodes relays the feeds. | Trust in relays: [signed-feeds](signed-feeds.md) |
 | [signed-feeds](signed-feeds.md) | A follower takes nothing from a relay that its source did not sign. | |
 | [checkpoints](checkpoints.md) | Followers restart from their own checkpoints, and join from a peer's snapshot. | |
