@@ -18,13 +18,13 @@ pub struct Storage(pub(crate) Trie<U256>);
 
 impl Storage {
     pub fn get(&self, slot: &U256) -> U256 {
-        self.0.get(&slot_key(slot)).copied().unwrap_or_default()
+        self.0.get(&slot_key(slot)).map_or(U256::ZERO, |value| *value)
     }
 
     /// [`Storage::get`] for many slots, at a fraction of the cost for each.
     pub fn get_each(&self, slots: &[U256]) -> Vec<U256> {
         let keys = keccak_each(slots.iter().map(U256::to_be_bytes::<32>));
-        self.0.get_each(&keys).into_iter().map(|value| value.copied().unwrap_or_default()).collect()
+        self.0.get_each(&keys).map(|value| value.map_or(U256::ZERO, |value| *value)).collect()
     }
 
     pub fn root(&self) -> B256 {
@@ -46,7 +46,7 @@ fn slot_key(slot: &U256) -> B256 {
     keccak256(slot.to_be_bytes::<32>())
 }
 
-/// An account as the trie keeps it. A plain wallet pays 8 bytes for having no code or storage.
+/// An account as the trie keeps it. A plain wallet is packed as the RLP of its nonce and balance.
 #[derive(Clone)]
 pub(crate) struct AccountLeaf {
     pub nonce: u64,
@@ -89,34 +89,97 @@ pub(crate) fn storage_of(account: Option<&AccountLeaf>) -> Storage {
     account.and_then(AccountLeaf::storage).cloned().unwrap_or_default()
 }
 
-impl Value for AccountLeaf {
-    fn with_bytes(&self, use_bytes: impl FnOnce(&[u8])) {
-        let Account { nonce, balance, storage_root, code_hash } = self.account();
+/// Lends an account's RLP, given that of its nonce and balance.
+fn with_account_bytes<R>(
+    numbers: &[u8],
+    hashes: [B256; 2],
+    use_bytes: impl FnOnce(&[u8]) -> R,
+) -> R {
+    let mut rlp = Backwards::default();
+    for hash in hashes.iter().rev() {
+        rlp.put(&hash.0, 32);
+        rlp.put(&[EMPTY_STRING_CODE + 32], 1);
+    }
+    rlp.start -= numbers.len();
+    rlp.buffer[rlp.start..][..numbers.len()].copy_from_slice(numbers);
+    // The list is always between 56 and 255 bytes long.
+    rlp.put(&[EMPTY_LIST_CODE + 56, rlp.bytes().len() as u8], 2);
+    use_bytes(rlp.bytes())
+}
+
+impl AccountLeaf {
+    fn numbers(&self) -> Backwards {
         let mut rlp = Backwards::default();
-        for hash in [code_hash, storage_root] {
-            rlp.put(&hash.0, 32);
-            rlp.put(&[EMPTY_STRING_CODE + 32], 1);
-        }
-        rlp.put_number(&balance);
-        rlp.put_number(&U256::from(nonce));
-        // The list is always between 56 and 255 bytes long.
-        rlp.put(&[EMPTY_LIST_CODE + 56, rlp.bytes().len() as u8], 2);
-        use_bytes(rlp.bytes());
+        rlp.put_number(&self.balance);
+        rlp.put_number(&U256::from(self.nonce));
+        rlp
     }
 }
 
+impl Value for AccountLeaf {
+    fn with_bytes<R>(&self, use_bytes: impl FnOnce(&[u8]) -> R) -> R {
+        let Account { storage_root, code_hash, .. } = self.account();
+        with_account_bytes(self.numbers().bytes(), [storage_root, code_hash], use_bytes)
+    }
+
+    fn pack(&self, use_packed: impl FnOnce(&[u8])) -> Option<()> {
+        self.contract.is_none().then(|| use_packed(self.numbers().bytes()))
+    }
+
+    fn unpack(mut packed: &[u8]) -> Self {
+        let (nonce, balance) = (take_number(&mut packed).to(), take_number(&mut packed));
+        Self { nonce, balance, contract: None }
+    }
+
+    fn with_packed_bytes(packed: &[u8], use_bytes: impl FnOnce(&[u8])) {
+        with_account_bytes(packed, [EMPTY_ROOT_HASH, KECCAK256_EMPTY], use_bytes);
+    }
+}
+
+/// A slot is packed as its RLP.
 impl Value for U256 {
-    fn with_bytes(&self, use_bytes: impl FnOnce(&[u8])) {
+    fn with_bytes<R>(&self, use_bytes: impl FnOnce(&[u8]) -> R) -> R {
         let mut rlp = Backwards::default();
         rlp.put_number(self);
-        use_bytes(rlp.bytes());
+        use_bytes(rlp.bytes())
+    }
+
+    fn pack(&self, use_packed: impl FnOnce(&[u8])) -> Option<()> {
+        self.with_bytes(use_packed);
+        Some(())
+    }
+
+    fn unpack(mut packed: &[u8]) -> Self {
+        take_number(&mut packed)
+    }
+
+    fn with_packed_bytes(packed: &[u8], use_bytes: impl FnOnce(&[u8])) {
+        use_bytes(packed);
     }
 }
 
 impl Value for Bytes {
-    fn with_bytes(&self, use_bytes: impl FnOnce(&[u8])) {
-        use_bytes(self);
+    fn with_bytes<R>(&self, use_bytes: impl FnOnce(&[u8]) -> R) -> R {
+        use_bytes(self)
     }
+
+    fn pack(&self, _: impl FnOnce(&[u8])) -> Option<()> {
+        None
+    }
+
+    fn unpack(_: &[u8]) -> Self {
+        unreachable!("code is never packed")
+    }
+}
+
+/// Reads what [`Backwards::put_number`] wrote.
+fn take_number(rlp: &mut &[u8]) -> U256 {
+    let (digits, rest) = match rlp[0].checked_sub(EMPTY_STRING_CODE) {
+        Some(len) => rlp[1..].split_at(len.into()),
+        None => rlp.split_at(1),
+    };
+    *rlp = rest;
+    B256::left_padding_from(digits).into()
 }
 
 /// RLP written from its end, so that every copy has a known size.

@@ -13,8 +13,11 @@
 //! [`State::read_delta`] recomputes the root, so a damaged stream cannot yield a state.
 
 mod account;
+mod bucket;
 mod delta;
+mod diff;
 mod encoding;
+mod leaves;
 mod node;
 mod ordered;
 mod reaper;

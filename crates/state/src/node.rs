@@ -3,23 +3,36 @@
 //! There are no extension nodes. A branch records the depth at which it forks, a lookup skips to
 //! that nibble, and the leaf's whole key settles the matter. The extension that Ethereum would
 //! have there exists only in the branch's hash and in proofs.
+//!
+//! Small values lie in [buckets](crate::bucket). Only a contract or its code has a leaf of its own.
 
 use alloy_primitives::{B256, Bytes};
 use triomphe::{Arc, ThinArc};
 
+use crate::bucket::{self, Leaves};
 use crate::encoding::{Path, Reference, encode_branch, nibble};
 
 /// Nibbles in a key.
 pub(crate) const KEY_NIBBLES: usize = 64;
 
-/// The bytes before a branch's children: its count of owners, its reference and its length. Only
+/// The bytes before a branch's children or a bucket's leaves: its count of owners, its reference and its length. Only
 /// prefetching relies on it.
 const BRANCH_HEAD: usize = size_of::<(usize, Reference, usize)>();
 
 /// What a trie stores.
 pub(crate) trait Value: Clone + Send + Sync {
     /// Lends the bytes that the leaf commits to.
-    fn with_bytes(&self, use_bytes: impl FnOnce(&[u8]));
+    fn with_bytes<R>(&self, use_bytes: impl FnOnce(&[u8]) -> R) -> R;
+
+    /// Lends its form in a bucket, which is under 256 bytes, if it has one.
+    fn pack(&self, use_packed: impl FnOnce(&[u8])) -> Option<()>;
+
+    fn unpack(packed: &[u8]) -> Self;
+
+    /// [`Value::with_bytes`] for a packed value.
+    fn with_packed_bytes(packed: &[u8], use_bytes: impl FnOnce(&[u8])) {
+        Self::unpack(packed).with_bytes(use_bytes);
+    }
 }
 
 /// The reference comes first, beside the count of owners: copying a parent needs those two alone.
@@ -37,6 +50,7 @@ pub(crate) struct Leaf<V> {
 #[derive(Clone)]
 pub(crate) enum Node<V> {
     Leaf { start: u8, leaf: Arc<Leaf<V>> },
+    Bucket { start: u8, depth: u8, bytes: u16, bucket: ThinArc<Reference, u8> },
     Branch { start: u8, depth: u8, mask: u16, branch: ThinArc<Reference, Node<V>> },
 }
 
@@ -75,7 +89,8 @@ pub(crate) struct Slots<'a, V> {
 }
 
 impl<'a, V: Value> Slots<'a, V> {
-    /// `node` seen as a branch at `depth`: its children if it forks there, else itself alone.
+    /// `node` seen as a branch at `depth`: its children if it forks there, else itself alone. A
+    /// bucket must fork lower.
     pub fn of(node: Option<&'a Node<V>>, depth: usize) -> Self {
         let (mask, nodes) = match node {
             None => (0, &[][..]),
@@ -108,6 +123,7 @@ impl<V> Node<V> {
     fn prefetch(&self, bytes: usize) {
         let address = match self {
             Self::Leaf { leaf, .. } => leaf.heap_ptr(),
+            Self::Bucket { bucket, .. } => bucket.heap_ptr(),
             Self::Branch { branch, .. } => branch.heap_ptr(),
         };
         for offset in (0..bytes).step_by(64).chain([bytes - 1]) {
@@ -123,6 +139,7 @@ impl<V> Node<V> {
     pub fn prefetch_all(&self) {
         self.prefetch(match self {
             Self::Leaf { .. } => size_of::<(usize, Leaf<V>)>(),
+            Self::Bucket { bytes, .. } => BRANCH_HEAD + usize::from(*bytes),
             Self::Branch { mask, .. } => BRANCH_HEAD + Mask(*mask).len() * size_of::<Self>(),
         });
     }
@@ -153,6 +170,13 @@ impl<V: Value> Node<V> {
         Self::Leaf { start: start as u8, leaf }
     }
 
+    /// The same for a bucket.
+    pub fn bucket(start: usize, leaves: &[u8]) -> Self {
+        let (depth, bytes) = (Leaves(leaves).depth() as u8, leaves.len() as u16);
+        let bucket = ThinArc::from_header_and_slice(Reference::BLANK, leaves);
+        Self::Bucket { start: start as u8, depth, bytes, bucket }
+    }
+
     /// The node at `start` whose children, one for each slot of `mask`, differ at nibble `depth`.
     /// It is yet to go through [`Node::hash_new`].
     pub fn join(
@@ -171,19 +195,25 @@ impl<V: Value> Node<V> {
     /// Hashes together those that were just made. Their children must have been hashed.
     pub fn hash_new(nodes: &mut [Option<Self>]) {
         let new = nodes.iter_mut().flatten().filter(|node| node.reference().is_blank());
-        let new = Vec::from_iter(new);
-        let references = Reference::to_each(&new, |node, out| node.encode(out));
-        new.into_iter().zip(references).for_each(|(node, own)| node.set_reference(own));
+        let (buckets, others): (Vec<_>, Vec<_>) = new.partition(|node| node.packed().is_some());
+        let packed = buckets.iter().filter_map(|node| Some((node.start(), node.packed()?)));
+        let references = bucket::references::<V>(&Vec::from_iter(packed));
+        buckets.into_iter().zip(references).for_each(|(node, it)| node.set_reference(it));
+        let references = Reference::to_each(&others, |node, out| node.encode(out));
+        for (node, own) in others.into_iter().zip(references) {
+            node.set_reference(node.extension().map_or(own, |path| own.behind(&path)));
+        }
     }
 
-    fn set_reference(&mut self, own: Reference) {
+    fn set_reference(&mut self, reference: Reference) {
         const UNSHARED: &str = "a node is hashed before it is shared";
-        let reference = self.extension().map_or(own, |path| own.behind(&path));
+        fn set<T>(node: &mut ThinArc<Reference, T>, reference: Reference) {
+            node.with_arc_mut(|node| *Arc::get_mut(node).expect(UNSHARED).header_mut() = reference);
+        }
         match self {
             Self::Leaf { leaf, .. } => Arc::get_mut(leaf).expect(UNSHARED).reference = reference,
-            Self::Branch { branch, .. } => branch.with_arc_mut(|branch| {
-                *Arc::get_mut(branch).expect(UNSHARED).header_mut() = reference;
-            }),
+            Self::Bucket { bucket, .. } => set(bucket, reference),
+            Self::Branch { branch, .. } => set(branch, reference),
         }
     }
 
@@ -197,6 +227,7 @@ impl<V: Value> Node<V> {
     fn moved_to(&self, start: usize) -> Self {
         let mut moved = [match self {
             Self::Leaf { leaf, .. } => Some(Self::leaf(start, leaf.key, leaf.value.clone())),
+            Self::Bucket { bucket, .. } => Some(Self::bucket(start, &bucket.slice)),
             Self::Branch { mask, branch, .. } => {
                 Self::join(start, self.depth(), Mask(*mask), branch.slice.iter().cloned())
             }
@@ -206,7 +237,8 @@ impl<V: Value> Node<V> {
     }
 
     pub fn start(&self) -> usize {
-        let (Self::Leaf { start, .. } | Self::Branch { start, .. }) = self;
+        let (Self::Leaf { start, .. } | Self::Bucket { start, .. } | Self::Branch { start, .. }) =
+            self;
         usize::from(*start)
     }
 
@@ -214,28 +246,36 @@ impl<V: Value> Node<V> {
     pub fn depth(&self) -> usize {
         match self {
             Self::Leaf { .. } => KEY_NIBBLES,
-            Self::Branch { depth, .. } => usize::from(*depth),
+            Self::Bucket { depth, .. } | Self::Branch { depth, .. } => usize::from(*depth),
         }
     }
 
     pub fn reference(&self) -> &Reference {
         match self {
             Self::Leaf { leaf, .. } => &leaf.reference,
+            Self::Bucket { bucket, .. } => &bucket.header.header,
             Self::Branch { branch, .. } => &branch.header.header,
         }
     }
 
-    pub fn as_leaf(&self) -> Option<&Leaf<V>> {
-        match self {
-            Self::Leaf { leaf, .. } => Some(leaf),
-            Self::Branch { .. } => None,
-        }
+    pub fn is_branch(&self) -> bool {
+        matches!(self, Self::Branch { .. })
+    }
+
+    /// Such a node has no children to give until it is [opened](crate::leaves::opened).
+    pub fn is_bucket_of_several(&self) -> bool {
+        !self.is_branch() && self.depth() < KEY_NIBBLES
+    }
+
+    fn packed(&self) -> Option<Leaves<'_>> {
+        if let Self::Bucket { bucket, .. } = self { Some(Leaves(&bucket.slice)) } else { None }
     }
 
     /// Whether both point at the same memory, which this does not touch.
     pub fn is(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Leaf { leaf: a, .. }, Self::Leaf { leaf: b, .. }) => Arc::ptr_eq(a, b),
+            (Self::Bucket { bucket: a, .. }, Self::Bucket { bucket: b, .. }) => a.ptr() == b.ptr(),
             (Self::Branch { branch: a, .. }, Self::Branch { branch: b, .. }) => a.ptr() == b.ptr(),
             _ => false,
         }
@@ -245,6 +285,7 @@ impl<V: Value> Node<V> {
     pub fn any_key(&self) -> &B256 {
         match self {
             Self::Leaf { leaf, .. } => &leaf.key,
+            Self::Bucket { bucket, .. } => (&bucket.slice.as_chunks::<32>().0[0]).into(),
             Self::Branch { branch, .. } => branch.slice[0].any_key(),
         }
     }
@@ -255,7 +296,7 @@ impl<V: Value> Node<V> {
         Some(&branch.slice[index])
     }
 
-    /// Fetches what [`Node::child`] will read, or the whole of a leaf.
+    /// Fetches what [`Node::child`] will read, or the whole of any other node.
     pub fn prefetch_toward(&self, key: &B256) {
         match self.place_of(key) {
             Some((branch, index)) => {
@@ -275,16 +316,18 @@ impl<V: Value> Node<V> {
 
     /// The nibbles that a branch skips, if there are any.
     fn extension(&self) -> Option<Path<'_>> {
-        (self.as_leaf().is_none() && self.start() < self.depth())
+        (self.is_branch() && self.start() < self.depth())
             .then(|| Path { key: &self.any_key().0, nibbles: self.start()..self.depth() })
     }
 
-    /// Leaves out the extension.
+    /// Leaves out the extension. A bucket must have only one leaf.
     fn encode(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Leaf { leaf, .. } => {
-                let path = Path { key: &leaf.key.0, nibbles: self.start()..KEY_NIBBLES };
-                leaf.value.with_bytes(|bytes| path.encode_leaf(bytes, out));
+            Self::Leaf { .. } | Self::Bucket { .. } => {
+                for (key, stored) in crate::leaves::of(Some(self)) {
+                    let path = Path { key: &key.0, nibbles: self.start()..KEY_NIBBLES };
+                    stored.value().with_bytes(|bytes| path.encode_leaf(bytes, out));
+                }
             }
             Self::Branch { mask, branch, .. } => {
                 encode_branch(Mask(*mask).zip(branch.slice.iter().map(Self::reference)), &[], out);

@@ -1,5 +1,6 @@
 //! The world state.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256, keccak256};
@@ -9,10 +10,12 @@ use rayon::prelude::*;
 use crate::account::{Account, AccountLeaf, Storage, storage_of};
 use crate::reaper;
 use crate::trie::{PARALLEL_CHANGES, Trie};
-use crate::{AccountChange, Changes};
+use crate::{AccountChange, Changes, prefetch};
 
 /// Fewer keys than this are sorted on one thread.
 const PARALLEL_SORT: usize = 4096;
+/// How many items early the processor is asked for the next in the keys' order.
+const GATHERED_AHEAD: usize = 16;
 
 /// Every account, slot and piece of code at one moment. Cloning copies a pointer, and dropping
 /// the last clone frees its memory in the background. The default is the empty state.
@@ -40,29 +43,36 @@ impl State {
     }
 
     pub fn account(&self, address: &Address) -> Option<Account> {
-        self.leaf(address).map(AccountLeaf::account)
+        self.leaf(address).map(|leaf| leaf.account())
     }
 
     /// Many accounts' nonces, balances and code hashes, at a fraction of [`State::account`]'s cost.
     pub fn wallets(&self, addresses: &[Address]) -> Vec<Option<(u64, U256, B256)>> {
-        let leaves = self.0.accounts.get_each(&keccak_each(addresses)).into_iter();
+        let keys = keccak_each(addresses);
+        let leaves = self.0.accounts.get_each(&keys);
         leaves.map(|leaf| leaf.map(|leaf| (leaf.nonce, leaf.balance, leaf.code_hash()))).collect()
     }
 
     /// A slot's value, which is zero if the slot or the account does not exist.
     pub fn storage(&self, address: &Address, slot: &U256) -> U256 {
-        let storage = self.leaf(address).and_then(AccountLeaf::storage);
-        storage.map_or(U256::ZERO, |storage| storage.get(slot))
+        let leaf = self.leaf(address);
+        leaf.as_deref()
+            .and_then(AccountLeaf::storage)
+            .map_or(U256::ZERO, |storage| storage.get(slot))
     }
 
     /// An account's whole storage, for many reads or a proof. It is empty if there is no account.
     pub fn storage_of(&self, address: &Address) -> Storage {
-        storage_of(self.leaf(address))
+        storage_of(self.leaf(address).as_deref())
     }
 
     /// The code with this hash. The hash of no code gives empty bytes.
     pub fn code(&self, hash: &B256) -> Option<Bytes> {
-        if *hash == KECCAK256_EMPTY { Some(Bytes::new()) } else { self.0.code.get(hash).cloned() }
+        if *hash == KECCAK256_EMPTY {
+            Some(Bytes::new())
+        } else {
+            self.0.code.get(hash).map(Cow::into_owned)
+        }
     }
 
     /// The RLP nodes from the root toward `address`, which prove its account or its absence.
@@ -75,9 +85,12 @@ impl State {
     /// An account exists until it is deleted, however empty: EIP-161 is the caller's rule.
     #[must_use]
     pub fn apply(&self, changes: &Changes) -> Self {
-        let accounts = by_key(&changes.accounts, |(address, change)| (address, change));
-        let accounts = self.0.accounts.update(&accounts, |old, change| {
-            change.as_ref().map(|change| changed_account(old, change))
+        let accounts = by_key(&changes.accounts, |(address, change)| (address, Change::of(change)));
+        let accounts = self.0.accounts.update(&accounts, |old, change| match *change {
+            Change::Wallet(nonce, balance) => {
+                Some(AccountLeaf::new(nonce, balance, KECCAK256_EMPTY, storage_of(old)))
+            }
+            Change::Other(change) => change.map(|change| changed_account(old, change)),
         });
         Self(Arc::new(Version { accounts, code: self.code_with(&changes.code) }))
     }
@@ -98,7 +111,7 @@ impl State {
         self.0.code.update(&code, |_, code| Some(Bytes::copy_from_slice(code)))
     }
 
-    fn leaf(&self, address: &Address) -> Option<&AccountLeaf> {
+    fn leaf(&self, address: &Address) -> Option<Cow<'_, AccountLeaf>> {
         self.0.accounts.get(&keccak256(address))
     }
 }
@@ -106,6 +119,26 @@ impl State {
 impl std::fmt::Debug for State {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_tuple("State").field(&self.root()).finish()
+    }
+}
+
+/// The usual change is copied while it is sorted, so that the update need not go back for it.
+#[derive(Clone, Copy)]
+enum Change<'a> {
+    Wallet(u64, U256),
+    Other(Option<&'a AccountChange>),
+}
+
+impl<'a> Change<'a> {
+    fn of(change: &'a Option<AccountChange>) -> Self {
+        match change {
+            Some(AccountChange { nonce, balance, code_hash, wipe_storage: false, storage })
+                if *code_hash == KECCAK256_EMPTY && storage.is_empty() =>
+            {
+                Self::Wallet(*nonce, *balance)
+            }
+            _ => Self::Other(change.as_ref()),
+        }
     }
 }
 
@@ -139,6 +172,12 @@ fn by_key<'a, T: Sync, N: AsRef<[u8]>, C: Send>(
         _ => order.par_sort_unstable_by(compare),
     }
     order.dedup_by(|a, b| a.0 == b.0 && keys[a.1] == keys[b.1]);
-    let order = order.par_iter().with_min_len(PARALLEL_SORT);
-    order.map(|&(_, at)| (keys[at], named(&items[at]).1)).collect()
+    let gather = |(index, &(_, at)): (usize, &(u64, usize))| {
+        if let Some(&(_, later)) = order.get(index + GATHERED_AHEAD) {
+            prefetch(&keys[later]);
+            prefetch(&items[later]);
+        }
+        (keys[at], named(&items[at]).1)
+    };
+    order.par_iter().enumerate().with_min_len(PARALLEL_SORT).map(gather).collect()
 }

@@ -1,16 +1,18 @@
 //! An immutable Merkle-Patricia trie with 32-byte keys.
 
+use std::borrow::Cow;
+
 use alloy_primitives::{B256, Bytes};
 use alloy_trie::EMPTY_ROOT_HASH;
 
+use crate::bucket::MOST_LEAVES;
+use crate::diff::{Pair, diff};
 use crate::encoding::{nibble, runs, shared_nibbles};
-use crate::node::{KEY_NIBBLES, Mask, Node, Slots, Value};
+use crate::leaves::{self, opened};
+use crate::node::{Mask, Node, Slots, Value};
 
 /// Fewer changes than this stay on one thread: handing them out would cost more than they do.
 pub(crate) const PARALLEL_CHANGES: usize = 512;
-
-/// Nodes that two tries' comparison fetches together.
-const PAIRS_AT_ONCE: usize = 32;
 
 #[derive(Clone)]
 pub(crate) struct Trie<V>(Option<Node<V>>);
@@ -30,18 +32,17 @@ impl<V: Value> Trie<V> {
         self.0.as_ref().map_or(EMPTY_ROOT_HASH, |top| top.reference().root())
     }
 
-    pub fn get(&self, key: &B256) -> Option<&V> {
+    pub fn get(&self, key: &B256) -> Option<Cow<'_, V>> {
         let mut node = self.0.as_ref()?;
-        loop {
-            match node.as_leaf() {
-                Some(leaf) => return (leaf.key == *key).then_some(&leaf.value),
-                None => node = node.child(key)?,
-            }
+        while node.is_branch() {
+            node = node.child(key)?;
+            node.prefetch_toward(key);
         }
+        leaves::find(Some(node), key)
     }
 
     /// [`Trie::get`] for many keys. They descend together, so that their cache misses overlap.
-    pub fn get_each(&self, keys: &[B256]) -> Vec<Option<&V>> {
+    pub fn get_each(&self, keys: &[B256]) -> impl Iterator<Item = Option<Cow<'_, V>>> {
         let mut nodes = vec![self.0.as_ref(); keys.len()];
         let mut is_descending = true;
         while std::mem::take(&mut is_descending) {
@@ -52,8 +53,7 @@ impl<V: Value> Trie<V> {
                 }
             }
         }
-        let leaves = nodes.into_iter().map(|node| node.and_then(Node::as_leaf));
-        leaves.zip(keys).map(|(leaf, key)| Some(&leaf.filter(|l| l.key == *key)?.value)).collect()
+        nodes.into_iter().zip(keys).map(|(node, key)| leaves::find(node, key))
     }
 
     /// A trie in which each changed key holds `change(old value, its change)`. The keys must
@@ -77,8 +77,9 @@ impl<V: Value> Trie<V> {
     /// or that it has none.
     pub fn proof(&self, key: &B256) -> Vec<Bytes> {
         let mut proof = Vec::new();
-        let mut next = self.0.as_ref();
+        let mut next = self.0.clone();
         while let Some(node) = next {
+            let node = opened(&node).unwrap_or(node);
             let (extension, own) = node.rlp();
             if let Some(extension) = extension {
                 proof.push(extension);
@@ -87,7 +88,7 @@ impl<V: Value> Trie<V> {
                 }
             }
             proof.push(own);
-            next = node.child(key);
+            next = node.child(key).cloned();
         }
         // A node shorter than a hash is written out inside its parent.
         let hashed = proof.iter().skip(1).take_while(|rlp| rlp.len() >= 32).count();
@@ -95,8 +96,8 @@ impl<V: Value> Trie<V> {
         proof
     }
 
-    /// Calls `visit(key, value in base, value here)`, in key order, for every leaf that the two
-    /// tries do not share in memory. That includes every key whose value differs.
+    /// Calls `visit(key, value in base, value here)`, in key order, for every key whose value
+    /// differs.
     pub fn diff<E>(
         &self,
         base: &Self,
@@ -116,6 +117,17 @@ struct Subtree<'a, V, C> {
     old: Option<&'a Node<V>>,
     start: usize,
     changes: &'a [(B256, C)],
+}
+
+/// How a subtree is made again.
+#[derive(Clone, Copy)]
+enum Shape {
+    /// From its few values.
+    Values,
+    /// From the branch that its bucket stands for, since it has too many changes.
+    Opened,
+    /// As a branch at this depth, from new children in these slots.
+    Fork(usize, Mask),
 }
 
 impl<V: Value, C> Subtree<'_, V, C> {
@@ -167,36 +179,46 @@ fn update<V: Value, C: Sync>(
         (Vec::with_capacity(2 * level.len()), Vec::with_capacity(level.len()));
     let mut old_children = 0;
     for tree in level {
-        let (depth, mut changed) = (tree.depth(), Mask(0));
-        if depth < KEY_NIBBLES {
-            let slots = Slots::of(tree.old, depth);
-            old_children += slots.nodes.len();
-            slots.nodes.iter().for_each(Node::prefetch_reference);
-            for changes in runs(tree.changes, |(key, _)| nibble(&key.0, depth)) {
-                let slot = nibble(&changes[0].0.0, depth);
-                changed.0 |= 1 << slot;
-                let old = slots.get(slot).inspect(|old| old.prefetch_all());
-                below.push(Subtree { old, start: depth + 1, changes });
-            }
+        if tree.changes.len() <= MOST_LEAVES && !tree.old.is_some_and(Node::is_branch) {
+            shapes.push(Shape::Values);
+            continue;
+        } else if tree.old.is_some_and(Node::is_bucket_of_several) {
+            shapes.push(Shape::Opened);
+            continue;
         }
-        shapes.push((depth, changed));
+        let (depth, mut changed) = (tree.depth(), Mask(0));
+        let slots = Slots::of(tree.old, depth);
+        old_children += slots.nodes.len();
+        slots.nodes.iter().for_each(Node::prefetch_reference);
+        for changes in runs(tree.changes, |(key, _)| nibble(&key.0, depth)) {
+            let slot = nibble(&changes[0].0.0, depth);
+            changed.0 |= 1 << slot;
+            let old = slots.get(slot).inspect(|old| old.prefetch_all());
+            below.push(Subtree { old, start: depth + 1, changes });
+        }
+        shapes.push(Shape::Fork(depth, changed));
     }
     let mut made = update(&below, change).into_iter();
     // Counting a node's new owner waits for every earlier write, and a write to a new node is a
     // cache miss. So all the counting comes first.
     let mut children = Vec::with_capacity(old_children + below.len());
-    for (tree, shape) in level.iter().zip(&mut shapes).filter(|(_, shape)| shape.0 < KEY_NIBBLES) {
-        shape.1 = tree.children(*shape, &mut made, &mut children);
-    }
-    let mut children = children.into_iter();
-    let nodes = level.iter().zip(shapes).map(|(tree, (depth, mask))| {
-        if depth < KEY_NIBBLES {
-            return Node::join(tree.start, depth, mask, children.by_ref().take(mask.len()));
+    for (tree, shape) in level.iter().zip(&mut shapes) {
+        if let Shape::Fork(depth, slots) = shape {
+            *slots = tree.children((*depth, *slots), &mut made, &mut children);
         }
-        let (key, only) = &tree.changes[0];
-        let value = change(tree.old.and_then(Node::as_leaf).map(|leaf| &leaf.value), only)?;
-        Some(Node::leaf(tree.start, *key, value))
-    });
+    }
+    let (mut children, mut buffer) = (children.into_iter(), Vec::new());
+    let nodes =
+        level.iter().zip(shapes).map(|(&Subtree { old, start, changes }, shape)| match shape {
+            Shape::Values => leaves::rewrite((old, start), changes, change, &mut buffer),
+            Shape::Opened => {
+                let branch = old.and_then(opened);
+                update(&[Subtree { old: branch.as_ref(), start, changes }], change).remove(0)
+            }
+            Shape::Fork(depth, mask) => {
+                Node::join(start, depth, mask, children.by_ref().take(mask.len()))
+            }
+        });
     let mut nodes = Vec::from_iter(nodes);
     Node::hash_new(&mut nodes);
     nodes
@@ -218,62 +240,4 @@ pub(crate) fn in_halves<T: Sync, R: Send>(
     let (mut made, rest) = rayon::join(|| work(left), || work(right));
     made.extend(rest);
     Some(made)
-}
-
-/// What two tries have under one slot, where they do not share it.
-#[derive(Clone)]
-struct Pair<'a, V> {
-    old: Option<&'a Node<V>>,
-    new: Option<&'a Node<V>>,
-    start: usize,
-}
-
-impl<'a, V: Value> Pair<'a, V> {
-    fn new(old: Option<&'a Node<V>>, new: Option<&'a Node<V>>, start: usize) -> Option<Self> {
-        if old.zip(new).map_or(old.or(new).is_none(), |(old, new)| old.is(new)) {
-            return None;
-        }
-        old.into_iter().chain(new).for_each(Node::prefetch_all);
-        Some(Self { old, new, start })
-    }
-
-    /// The nibble at which their keys first differ.
-    fn depth(&self) -> usize {
-        let Some((old, new)) = self.old.zip(self.new) else {
-            return self.old.or(self.new).map_or(KEY_NIBBLES, Node::depth);
-        };
-        match old.depth().min(new.depth()) {
-            depth if depth == self.start => depth,
-            depth => depth.min(shared_nibbles(&old.any_key().0, &new.any_key().0)),
-        }
-    }
-}
-
-/// Opens a few pairs at a time, so that their children are fetched together.
-fn diff<V: Value, E>(
-    pairs: &[Pair<V>],
-    visit: &mut impl FnMut(&B256, Option<&V>, Option<&V>) -> Result<(), E>,
-) -> Result<(), E> {
-    let mut below = Vec::new();
-    for pairs in pairs.chunks(PAIRS_AT_ONCE) {
-        below.clear();
-        for pair in pairs {
-            match pair.depth() {
-                // A leaf waits its turn behind the branches that come before it.
-                KEY_NIBBLES if !below.is_empty() => below.push(pair.clone()),
-                KEY_NIBBLES => {
-                    let [old, new] = [pair.old, pair.new].map(|node| node.and_then(Node::as_leaf));
-                    let key = &new.or(old).expect("a pair has a node").key;
-                    visit(key, old.map(|leaf| &leaf.value), new.map(|leaf| &leaf.value))?;
-                }
-                depth => {
-                    let (old, new) = (Slots::of(pair.old, depth), Slots::of(pair.new, depth));
-                    let pair = |slot| Pair::new(old.get(slot), new.get(slot), depth + 1);
-                    below.extend(Mask(old.mask.0 | new.mask.0).filter_map(pair));
-                }
-            }
-        }
-        diff(&below, visit)?;
-    }
-    Ok(())
 }

@@ -73,7 +73,9 @@ fn random_changes(rng: &mut StdRng, space: u64, count: u64) -> Changes {
     let mut changes = Changes::default();
     for index in 0..count {
         let index = if index == 0 { 0 } else { rng.random_range(1..space) };
-        let slots = if index == 0 { count } else { *[0, 0, 1, 3].choose(rng).unwrap() };
+        // Wallets share buckets, which a contract among them splits.
+        let contracts = u64::from(space.is_multiple_of(2) || rng.random_ratio(1, 40));
+        let slots = if index == 0 { count } else { *[0, 0, 1, 3].choose(rng).unwrap() * contracts };
         let mut change = AccountChange {
             nonce: rng.random::<u64>() >> rng.random_range(0..64),
             balance: word(rng),
@@ -83,7 +85,7 @@ fn random_changes(rng: &mut StdRng, space: u64, count: u64) -> Changes {
                 .collect(),
             ..AccountChange::default()
         };
-        if rng.random_ratio(1, 5) {
+        if rng.random_ratio(contracts as u32, 5) {
             let code = Bytes::from(vec![rng.random(); rng.random_range(1..50)]);
             change.code_hash = keccak256(&code);
             changes.code.push(code);
@@ -136,11 +138,12 @@ fn random_history(seed: u64, space: u64, steps: usize) {
 #[test]
 fn small_histories_agree_with_alloy() {
     (0..300).for_each(|seed| random_history(seed, 2 + seed % 40, 20));
+    (0..40).for_each(|seed| random_history(seed, 101 + 20 * seed, 12));
 }
 
 #[test]
 fn parallel_histories_agree_with_alloy() {
-    (0..4).for_each(|seed| random_history(seed, 5_000, 10));
+    (0..4).for_each(|seed| random_history(seed, 5_000 + seed, 10));
 }
 
 /// Leaves this deep are shorter than a hash, so they lie inside their parent.
