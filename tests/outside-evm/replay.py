@@ -7,6 +7,7 @@ compares the state, transaction and receipt roots, the bloom and the gas used.
 import dataclasses
 import json
 import sys
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -57,8 +58,8 @@ def is_rejected(chain: BlockChain, block: Block) -> bool:
     return False
 
 
-def main() -> None:
-    sample = json.loads(Path(sys.argv[1]).read_text())
+def replay(sample: dict[str, Any]) -> float:
+    """Checks one chain, and returns the share of the gas target that its fullest block used."""
     chain = read_genesis(sample)
     fullest = 0.0
     for entry in sample["blocks"]:
@@ -71,16 +72,23 @@ def main() -> None:
                 sys.exit("the specification took a wrong state root")
         state_transition(chain, block)
         fullest = max(fullest, 2 * int(block.header.gas_used) / int(block.header.gas_limit))
+    return fullest
 
-    transactions = sum(len(entry["transactions"]) for entry in sample["blocks"])
-    legs = sum(entry["legs"] for entry in sample["blocks"])
-    drops = sum(entry["drops"] for entry in sample["blocks"])
-    empty = sum(not entry["transactions"] for entry in sample["blocks"])
-    paying = sum(entry["withdrawals"] != EMPTY_LIST for entry in sample["blocks"])
+
+def main() -> None:
+    chains = json.loads(Path(sys.argv[1]).read_text())
+    with ProcessPoolExecutor(len(chains)) as pool:
+        fullest = max(pool.map(replay, chains))
+    blocks = [entry for chain in chains for entry in chain["blocks"]]
+    transactions = sum(len(entry["transactions"]) for entry in blocks)
+    legs = sum(entry["legs"] for entry in blocks)
+    drops = sum(entry["drops"] for entry in blocks)
+    empty = sum(not entry["transactions"] for entry in blocks)
+    paying = sum(entry["withdrawals"] != EMPTY_LIST for entry in blocks)
     if not (legs and drops and empty and paying and fullest > NEARLY_FULL):
         sys.exit("the sample lacks legs, drops, a withdrawal, an empty block or a nearly full one")
     print(
-        f"the specification agrees on {len(sample['blocks'])} blocks: "
+        f"the specification agrees on {len(blocks)} blocks of {len(chains)} chains: "
         f"{transactions} transactions, {legs} legs, {drops} drops, {empty} empty blocks, "
         f"{paying} with a withdrawal, and one at {fullest:.0%} of the gas target"
     )

@@ -55,7 +55,7 @@ fn feed(traffic: &mut Traffic, params: &Params, tx_per_s: u64, seconds: u64) -> 
 fn decode(
     feed: Feed,
     paced_from: Option<Instant>,
-) -> impl FnMut(bool) -> Option<(Position, Vec<Decoded>)> {
+) -> impl FnMut() -> Option<(Position, Vec<Decoded>)> {
     let mut shares = vec![Feed::new(); DECODERS];
     feed.into_iter().enumerate().for_each(|(at, batch)| shares[at % DECODERS].push(batch));
     let start = |share: Feed| {
@@ -72,9 +72,8 @@ fn decode(
         taken
     };
     let mut queues = VecDeque::from_iter(shares.into_iter().map(start));
-    move |waits| {
-        let wait = Duration::from_millis(waits.into());
-        let batch = queues[0].recv_timeout(wait).ok()?;
+    move || {
+        let batch = queues[0].try_recv().ok()?;
         queues.rotate_left(1);
         Some(batch)
     }
@@ -110,8 +109,11 @@ fn run(
     let (mut report, mut sealed_ms) = (Report::new(), 0);
     let mut next = decode(feed, is_paced.then_some(report.started));
     while sealed_ms + params.block_interval_ms <= last_ms {
+        if !chain.has_work() && chain.predictions().is_empty() {
+            std::thread::sleep(Duration::from_micros(200));
+        }
         while chain.log_end().0 < chain.executed_to().0 + 20_000
-            && let Some((first, records)) = next(!chain.has_work())
+            && let Some((first, records)) = next()
         {
             chain.on_log(first, records);
         }

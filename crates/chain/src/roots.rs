@@ -6,11 +6,11 @@ use alloy_consensus::{Eip658Value, RlpEncodableReceipt};
 use alloy_primitives::{B256, Bloom};
 use kestrel_crypto::keccak_each;
 use kestrel_rules::{Body, CHUNK, Receipt, Tx};
-use kestrel_state::{RUN, RunRoot, ordered_root, ordered_root_around, run_root};
+use kestrel_state::{RUN, RunHasher, RunRoot, ordered_root, ordered_root_around, prefetch};
 use rayon::prelude::*;
 
 const _: () = assert!(CHUNK == RUN);
-const RECEIPTS_AT_ONCE: usize = 256;
+const AT_ONCE: usize = 128;
 
 pub(crate) struct Roots {
     pub transactions: B256,
@@ -72,9 +72,14 @@ impl Parts {
 
 impl Part {
     fn of(txs: &[Arc<Tx>], receipts: &[Receipt]) -> Self {
-        let items = with_blooms(txs, receipts);
-        let (transactions, receipts) = (run_root(txs, encode_tx), run_root(&items, encode_receipt));
-        Self { transactions, receipts, bloom: union(&items) }
+        let (mut of_txs, mut of_receipts, mut bloom) = <(RunHasher, RunHasher, Bloom)>::default();
+        for (txs, receipts) in txs.chunks(AT_ONCE).zip(receipts.chunks(AT_ONCE)) {
+            let items = with_blooms(txs, receipts);
+            of_txs.add(txs, encode_tx);
+            of_receipts.add(&items, encode_receipt);
+            bloom |= union(&items);
+        }
+        Self { transactions: of_txs.finish(), receipts: of_receipts.finish(), bloom }
     }
 }
 
@@ -91,20 +96,25 @@ pub fn receipts_root(txs: &[Arc<Tx>], receipts: &[Receipt]) -> (B256, Bloom) {
 type Item<'a> = (&'a Receipt, Option<u8>, Bloom);
 
 fn with_blooms<'a>(txs: &[Arc<Tx>], receipts: &'a [Receipt]) -> Vec<Item<'a>> {
+    let logs = || receipts.iter().flat_map(|receipt| &receipt.logs);
+    // Other cores wrote all of this, and each pointer leads to another.
+    txs.iter().for_each(|tx| prefetch(&tx.raw));
+    logs().for_each(prefetch);
+    txs.iter().for_each(|tx| prefetch(&tx.raw[..tx.raw.len().min(256)]));
+    logs().for_each(|log| prefetch(log.topics()));
+    logs().filter_map(|log| log.data.data.first()).for_each(prefetch);
+
+    let mut hashes = keccak_each(logs().flat_map(|log| {
+        [log.address.as_slice()].into_iter().chain(log.topics().iter().map(B256::as_slice))
+    }))
+    .into_iter();
     let mut items = Vec::with_capacity(txs.len());
-    let kinds = txs.iter().map(|tx| tx.raw.first().copied().filter(|byte| *byte < 0x80));
-    items.extend(receipts.iter().zip(kinds).map(|(receipt, kind)| (receipt, kind, Bloom::ZERO)));
-    items.par_chunks_mut(RECEIPTS_AT_ONCE).for_each(|items| {
-        let logs = items.iter().flat_map(|(receipt, ..)| &receipt.logs);
-        let mut hashes = keccak_each(logs.flat_map(|log| {
-            [log.address.as_slice()].into_iter().chain(log.topics().iter().map(B256::as_slice))
-        }))
-        .into_iter();
-        for (receipt, _, bloom) in items {
-            let count = receipt.logs.iter().map(|log| 1 + log.topics().len()).sum();
-            hashes.by_ref().take(count).for_each(|hash| bloom.m3_2048_hashed(&hash));
-        }
-    });
+    for (tx, receipt) in txs.iter().zip(receipts) {
+        let (count, mut bloom) =
+            (receipt.logs.iter().map(|log| 1 + log.topics().len()), Bloom::ZERO);
+        hashes.by_ref().take(count.sum()).for_each(|hash| bloom.m3_2048_hashed(&hash));
+        items.push((receipt, tx.raw.first().copied().filter(|byte| *byte < 0x80), bloom));
+    }
     items
 }
 

@@ -32,6 +32,8 @@ impl Messages {
             write(item, &mut bytes);
             ends.push(bytes.len());
         }
+        #[cfg(target_arch = "x86_64")]
+        bytes.extend_from_slice(&[0; lanes::SLACK]);
         Self { ends, bytes }
     }
 
@@ -45,7 +47,7 @@ impl Messages {
         if let Some(simd) = pulp::x86::V4::try_new()
             .filter(|_| self.ends.len() > 1 && crate::choice::allows_own_code())
         {
-            return lanes::hash_all(simd, self.iter(), self.ends.len());
+            return lanes::hash_all(simd, &self.bytes, &self.ends);
         }
         self.iter().map(keccak256).collect()
     }

@@ -20,7 +20,14 @@ pub(crate) struct Guess {
     /// The sender, and the recipient unless that is a token.
     pub accounts: [Option<Access<Address>>; 2],
     /// Both balances of a token transfer.
-    pub slots: Option<[Access<Slot>; 2]>,
+    pub balances: Option<[Balance; 2]>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Balance {
+    /// What Solidity hashes to find the slot.
+    pub preimage: [u8; 64],
+    pub access: Access<Slot>,
 }
 
 pub(crate) fn read(state: &mut Overlay, txs: &[(&Tx, TxEnvelope)]) -> Vec<Guess> {
@@ -44,13 +51,13 @@ pub(crate) fn read(state: &mut Overlay, txs: &[(&Tx, TxEnvelope)]) -> Vec<Guess>
     let mut found = found.map(|(found, key)| Access { key, found, written: None });
     let guess = |has_recipient: bool| Guess {
         accounts: [found.next(), has_recipient.then(|| found.next()).flatten()],
-        slots: None,
+        balances: None,
     };
     let mut guesses = Vec::from_iter(has_recipient.into_iter().map(guess));
     for (token, (indices, holders)) in transfers {
         for (index, both) in indices.into_iter().zip(balances(state, token, &holders).as_chunks().0)
         {
-            guesses[index].slots = Some(*both);
+            guesses[index].balances = Some(*both);
         }
     }
     guesses
@@ -58,7 +65,7 @@ pub(crate) fn read(state: &mut Overlay, txs: &[(&Tx, TxEnvelope)]) -> Vec<Guess>
 
 /// Solidity keeps a mapping's entry at the hash of its key and the variable's number. The balances
 /// are taken to be the first mapping in which the first of `holders`, a payer, has an entry.
-fn balances(state: &mut Overlay, token: Address, holders: &[Address]) -> Vec<Access<Slot>> {
+fn balances(state: &mut Overlay, token: Address, holders: &[Address]) -> Vec<Balance> {
     let entry = |holder: &Address, variable: u8| {
         let mut words = [0; 64];
         words[12..32].copy_from_slice(holder.as_slice());
@@ -78,5 +85,9 @@ fn balances(state: &mut Overlay, token: Address, holders: &[Address]) -> Vec<Acc
     let slots = Vec::from_iter(slots.map(|slot| Hashed::<Slot>::from((token, slot.into()))));
     let view = state.view().clone();
     let found = view.slots(state.storage_in_trie(token), &slots).into_iter().zip(slots);
-    found.map(|(found, key)| Access { key, found, written: None }).collect()
+    let balance = |((found, key), holder)| Balance {
+        preimage: entry(holder, variable),
+        access: Access { key, found, written: None },
+    };
+    found.zip(holders).map(balance).collect()
 }

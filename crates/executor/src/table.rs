@@ -9,8 +9,8 @@ use std::sync::LazyLock;
 use alloy_primitives::map::DefaultHashBuilder;
 use kestrel_state::prefetch;
 
-/// Places in the index for each word of the filter, which gives an entry at least 16 bits.
-const PLACES_PER_WORD: usize = 8;
+/// Places in the index for each word of the filter, which gives an entry at least 8 bits.
+const PLACES_PER_WORD: usize = 16;
 
 /// A key is hashed once. The seed is the process's own.
 #[derive(Clone, Copy, PartialEq, Eq)]

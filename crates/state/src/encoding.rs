@@ -9,12 +9,14 @@ use kestrel_crypto::Messages;
 /// The most bytes that a branch's children take.
 const MAX_SLOTS_BYTES: usize = 16 * 33;
 
+#[inline]
 pub(crate) fn nibble(key: &[u8], depth: usize) -> usize {
     let byte = key[depth / 2];
     usize::from(if depth.is_multiple_of(2) { byte >> 4 } else { byte & 0xf })
 }
 
 /// How many nibbles two keys share at their start.
+#[inline]
 pub(crate) fn shared_nibbles(a: &[u8], b: &[u8]) -> usize {
     match a.iter().zip(b).position(|(a, b)| a != b) {
         Some(byte) => 2 * byte + usize::from(a[byte] >> 4 == b[byte] >> 4),
@@ -74,6 +76,7 @@ impl Reference {
     }
 
     /// The reference to this branch from the start of `path`, which leads to it.
+    #[inline]
     pub fn behind(self, path: &Path) -> Self {
         if path.nibbles.is_empty() {
             self
@@ -111,6 +114,7 @@ pub(crate) struct Path<'a> {
 
 impl Path<'_> {
     /// Writes a leaf at the end of this path, which runs to the end of its key.
+    #[inline]
     pub fn encode_leaf(&self, value: &[u8], out: &mut Vec<u8>) {
         encode_header(EMPTY_LIST_CODE, self.length() + value.length(), out);
         let mut rest = self.encode_flags(0x20, out);
@@ -127,6 +131,7 @@ impl Path<'_> {
     }
 
     /// Starts the hex-prefix string, and returns the even run of nibbles that is left to write.
+    #[inline]
     fn encode_flags(&self, flags: u8, out: &mut Vec<u8>) -> Range<usize> {
         let Range { start, end } = self.nibbles;
         if self.nibbles.len() > 1 {
@@ -170,6 +175,7 @@ pub(crate) fn encode_branch<'a>(
 }
 
 /// alloy's encoders write through a trait object, which cost more than hashing the node.
+#[inline]
 fn encode_header(code: u8, len: usize, out: &mut Vec<u8>) {
     match len {
         ..56 => out.push(code + len as u8),
@@ -182,6 +188,7 @@ fn encode_header(code: u8, len: usize, out: &mut Vec<u8>) {
     }
 }
 
+#[inline]
 fn encode_string(bytes: &[u8], out: &mut Vec<u8>) {
     if !matches!(bytes, [..EMPTY_STRING_CODE]) {
         encode_header(EMPTY_STRING_CODE, bytes.len(), out);

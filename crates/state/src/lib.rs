@@ -30,6 +30,6 @@ pub use account::{Account, Storage};
 pub use delta::ReadError;
 pub use kestrel_protocol::{AccountChange, Changes};
 pub use node::prefetch;
-pub use ordered::{RUN, RunRoot, ordered_root, ordered_root_around, run_root, sorted_root};
+pub use ordered::{RUN, RunHasher, RunRoot, ordered_root, ordered_root_around, sorted_root};
 pub use reaper::free_later;
 pub use state::State;

@@ -48,12 +48,32 @@ pub fn ordered_root_around<T: Sync>(
     root(&entries, &encode)
 }
 
-/// # Panics
-/// If there are not [`RUN`] items.
-pub fn run_root<T: Sync>(items: &[T], encode: impl Fn(&T, &mut Vec<u8>) + Sync) -> RunRoot {
-    assert_eq!(items.len(), RUN);
-    let entries = Vec::from_iter((0u16..).map(u16::to_be_bytes).zip(items.iter().map(Item::One)));
-    RunRoot(references(&[Subtree::new(&entries, 4 - RUN_NIBBLES)], &encode)[0])
+/// Every branch of a run is full, and no key has a nibble left at its leaf.
+#[derive(Default)]
+pub struct RunHasher(Vec<Reference>);
+
+impl RunHasher {
+    /// Adds the next items. A few hundred at a time stay in the processor's cache.
+    pub fn add<T>(&mut self, items: &[T], encode: impl Fn(&T, &mut Vec<u8>)) {
+        let mut value = Vec::new();
+        self.0.extend(Reference::to_each(items, |item, out| {
+            value.clear();
+            encode(item, &mut value);
+            Path { key: &[], nibbles: 0..0 }.encode_leaf(&value, out);
+        }));
+    }
+
+    /// # Panics
+    /// If it has not had [`RUN`] items.
+    pub fn finish(mut self) -> RunRoot {
+        assert_eq!(self.0.len(), RUN);
+        for _ in 0..RUN_NIBBLES {
+            self.0 = Reference::to_each(self.0.chunks(16), |children, out| {
+                encode_branch(children.iter().enumerate(), &[], out);
+            });
+        }
+        RunRoot(self.0[0])
+    }
 }
 
 /// The root of the trie that maps each key to what `encode` appends for its item.

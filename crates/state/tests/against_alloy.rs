@@ -9,8 +9,8 @@ use alloy_trie::root::{
     ordered_trie_root_with_encoder, state_root_unhashed, storage_root_unhashed,
 };
 use kestrel_state::{
-    Account, AccountChange, Changes, RUN, ReadError, State, ordered_root, ordered_root_around,
-    run_root,
+    Account, AccountChange, Changes, RUN, ReadError, RunHasher, State, ordered_root,
+    ordered_root_around,
 };
 use rand::prelude::*;
 
@@ -234,7 +234,11 @@ fn a_list_has_the_same_root_when_its_runs_are_hashed_apart() {
     for len in [RUN, 2 * RUN, 2 * RUN + 1, 16 * RUN, 16 * RUN + 1, 17 * RUN, 18 * RUN + 300] {
         let items = Vec::from_iter(0..len);
         let (runs, last) = items[RUN..].as_chunks::<RUN>();
-        let runs = Vec::from_iter(runs.iter().map(|run| run_root(run, encode)));
+        let runs = Vec::from_iter(runs.iter().map(|run| {
+            let mut hasher = RunHasher::default();
+            run.chunks(300).for_each(|items| hasher.add(items, encode));
+            hasher.finish()
+        }));
         let root = ordered_root_around(&items[..RUN], &runs, last, encode);
         assert_eq!(root, ordered_trie_root_with_encoder(&items, encode), "{len} items");
     }

@@ -20,6 +20,7 @@ use kestrel_protocol::{Answer, Denial, Position, Question, Reason};
 use rand::prelude::*;
 
 pub use history::History;
+pub use programs::{CONTRACTS, contract};
 
 use crate::harness::assert_same;
 

@@ -1,6 +1,7 @@
 //! Writes blocks for `tests/outside-evm`, where Ethereum's executable specification runs them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use alloy_eips::eip7002::WITHDRAWAL_REQUEST_PREDEPLOY_ADDRESS;
 use alloy_eips::eip7251::CONSOLIDATION_REQUEST_PREDEPLOY_ADDRESS;
@@ -11,44 +12,63 @@ use kestrel_protocol::genesis::BulkWallets;
 use kestrel_protocol::{apps, gateway, payout};
 use serde_json::{Value, json};
 
+use crate::differential::{self, CONTRACTS, History, contract};
 use crate::harness::{Harness, WALLETS, denials};
 use crate::traffic::Traffic;
+
+/// The cuts of each chain of random contracts, and about how many transactions lie between two.
+const RANDOM_CHAINS: [(usize, usize); 5] = [(270, 4), (60, 25), (60, 25), (60, 25), (15, 100)];
 
 #[test]
 #[ignore = "writes the file that KESTREL_SAMPLE names; tests/outside-evm/run calls it"]
 fn write() {
+    let random = RANDOM_CHAINS.into_iter().zip(0..).map(|((cuts, txs), seed)| {
+        let history = History::new(seed, cuts, txs);
+        differential::compare(seed, &history);
+        describe(&history.blocks, &history.funded)
+    });
+    let chains = Vec::from_iter(random.chain([chain_of_every_kind()]));
+    std::fs::write(std::env::var("KESTREL_SAMPLE").unwrap(), json!(chains).to_string()).unwrap();
+}
+
+fn chain_of_every_kind() -> Value {
     // Small enough that one block comes near the gas target.
     let mut chain = Harness::with(|params| {
         (params.limits.tx_gas, params.limits.block_gas) = (1_000_000, 200_000_000)
     });
-    let genesis = chain.head.clone();
     let mut traffic = Traffic::new(7, &mut chain);
     // The specification runs in Python, which would take many minutes over the usual loops.
     traffic.rounds = &[20, 50, 500, 9_000];
-    let mut blocks = Vec::new();
+    let mut blocks = vec![chain.head.clone()];
     // The block of 600 takes the transaction trie past its one-byte keys.
     for count in [40; 30].into_iter().chain([0, 0, 600, 1, 40]) {
         traffic.play(&mut chain, count);
         if count == 1 {
             burn_gas(&mut chain);
         }
-        let block = chain.block();
-        blocks.push(json!({
+        blocks.push(chain.block());
+    }
+    describe(&blocks, &WALLETS.map(|wallet| wallet.address))
+}
+
+/// `blocks` start with block 0, which funds `wallets`.
+fn describe(blocks: &[Arc<Block>], wallets: &[Address]) -> Value {
+    let describe = |block: &Arc<Block>| {
+        json!({
             "header": block.header,
             "hash": block.hash(),
             "transactions": block.txs.iter().map(|tx| &tx.raw).collect::<Vec<_>>(),
             "legs": block.legs.iter().map(|tx| tx.legs.len()).sum::<usize>(),
-            "drops": denials(&block),
+            "drops": denials(block),
             "withdrawals": Bytes::from(alloy_rlp::encode(Vec::from_iter(block.withdrawal))),
-        }));
-    }
-    let sample = json!({
-        "chainId": chain.params.chain_id,
-        "genesis": genesis.header,
-        "accounts": accounts(&genesis),
-        "blocks": blocks,
-    });
-    std::fs::write(std::env::var("KESTREL_SAMPLE").unwrap(), sample.to_string()).unwrap();
+        })
+    };
+    json!({
+        "chainId": blocks[0].params.chain_id,
+        "genesis": blocks[0].header,
+        "accounts": accounts(&blocks[0], wallets),
+        "blocks": Vec::from_iter(blocks[1..].iter().map(describe)),
+    })
 }
 
 /// Uses nine tenths of a block's gas, whose base fee comes to more than a gwei.
@@ -64,9 +84,9 @@ fn burn_gas(chain: &mut Harness) {
 }
 
 /// The state keeps no preimages, so this names them. The reader checks the list against the root.
-fn accounts(genesis: &Block) -> BTreeMap<Address, Value> {
-    let wallets = WALLETS.map(|wallet| wallet.address);
-    let slots = [[U256::ZERO, U256::ONE].as_slice(), &wallets.map(token_balance_slot)].concat();
+fn accounts(genesis: &Block, wallets: &[Address]) -> BTreeMap<Address, Value> {
+    let balances = wallets.iter().copied().map(token_balance_slot);
+    let slots = Vec::from_iter((0..20).map(U256::from).chain(balances));
     let contracts = [
         gateway::ADDRESS,
         BulkWallets::TOKEN,
@@ -80,12 +100,18 @@ fn accounts(genesis: &Block) -> BTreeMap<Address, Value> {
     let describe = |address| {
         let account = genesis.account(address);
         let storage = slots.iter().map(|&slot| (B256::from(slot), genesis.storage(address, slot)));
-        let storage: BTreeMap<_, _> = storage.collect();
+        let storage: BTreeMap<_, _> = storage.filter(|(_, value)| !value.is_zero()).collect();
         let code = genesis.code(address);
         (
             address,
             json!({ "nonce": account.nonce, "balance": account.balance, "code": code, "storage": storage }),
         )
     };
-    wallets.into_iter().chain(contracts).chain(apps::POOLS).map(describe).collect()
+    let all = wallets
+        .iter()
+        .copied()
+        .chain(contracts)
+        .chain(apps::POOLS)
+        .chain((0..CONTRACTS).map(contract));
+    all.filter(|address| genesis.state.account(address).is_some()).map(describe).collect()
 }

@@ -21,6 +21,7 @@ use crate::harness::{Harness, LIVE, REVOKED};
 const HOT_WALLETS: usize = 12;
 
 pub struct History {
+    pub funded: Vec<Address>,
     pub log: Log,
     /// From block 0 on.
     pub blocks: Vec<Arc<Block>>,
@@ -56,7 +57,7 @@ impl History {
                 }
             }
         }
-        Self { log: chain.log, blocks, entries }
+        Self { funded, log: chain.log, blocks, entries }
     }
 }
 
