@@ -3,18 +3,19 @@
 //! Each scalar is split into two of 128 bits, so the four share half as many doublings. One inversion
 //! serves every `r` of the batch, and one every result.
 
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 
 use alloy_primitives::{B512, U256, U512, uint};
-use ark_ec::{AffineRepr, CurveGroup};
+use ark_ec::{AffineRepr, CurveGroup, PrimeGroup};
 use ark_ff::{BigInt, Field, MontFp, PrimeField, Zero, batch_inversion};
 use ark_secp256k1::{Affine, Fq, Fr, Projective};
 
 use super::Signed;
-use super::field::{Ifma, LANES, Limbs, Numbers, limbs, roots};
-use super::points::{Point, Points, Term, sum};
+use super::field::{Ifma, LANES, Limbs, Numbers, from_limbs, limbs, roots};
+use super::points::{ONE, Packed, Points, Read, Term, sum};
 use crate::signatures::element;
 
+const ORDER: U256 = U256::from_limbs(Fr::MODULUS.0);
 /// Multiplying a point by `LAMBDA` multiplies its `x` by `BETA`.
 const LAMBDA: Fr = MontFp!("0x5363ad4cc05c30e0a5261c028812645a122e22ea20816678df02967c1b23bd72");
 const BETA: U256 = uint!(0x7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee_U256);
@@ -22,8 +23,7 @@ const BETA: U256 = uint!(0x7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396
 const MINUS_B1: u128 = 0xe4437ed6010e88286f547fa90abfe4c3;
 const B2: u128 = 0x3086d221a7d46bcde86c90e49284eb15;
 
-const ONE: Limbs = [1, 0, 0, 0, 0];
-const CURVE_B: Fq = MontFp!("7");
+const CURVE_B: Limbs = [7, 0, 0, 0, 0];
 /// The multiples of `R` are made for each signature, and those of `G` once.
 const MULTIPLES_OF_R: usize = 16;
 const MULTIPLES_OF_G: usize = 1_024;
@@ -33,10 +33,10 @@ const ROOTS_AT_ONCE: usize = 2;
 /// What one lane works on. The default gives no key.
 #[derive(Clone, Copy, Default)]
 struct Job {
-    x: Fq,
+    x: U256,
     is_y_odd: bool,
-    of_r: Fr,
-    of_g: Fr,
+    of_r: U256,
+    of_g: U256,
 }
 
 /// `None` says nothing about a signature.
@@ -45,9 +45,9 @@ pub fn recover(simd: Ifma, all: &[Signed]) -> Vec<Option<B512>> {
         all.iter().map(|(signature, _)| element(signature.r()).unwrap_or_default()).collect();
     batch_inversion(&mut inverses);
     let job = |((signature, digest), inverse): (&Signed, Fr)| {
-        let of_r = Some(element::<Fr>(signature.s())? * inverse).filter(|of_r| !of_r.is_zero())?;
-        let of_g = -element::<Fr>((*digest).into())? * inverse;
-        Some(Job { x: element(signature.r())?, is_y_odd: signature.v(), of_r, of_g })
+        let of_r = Some(times(signature.s(), inverse)?).filter(|of_r| !of_r.is_zero())?;
+        let of_g = times((*digest).into(), -inverse)?;
+        Some(Job { x: signature.r(), is_y_odd: signature.v(), of_r, of_g })
     };
     let jobs: Vec<Job> =
         all.iter().zip(inverses).map(|pair| job(pair).unwrap_or_default()).collect();
@@ -57,9 +57,11 @@ pub fn recover(simd: Ifma, all: &[Signed]) -> Vec<Option<B512>> {
         let sets: [[Job; LANES]; ROOTS_AT_ONCE] = std::array::from_fn(|set| {
             std::array::from_fn(|lane| jobs.get(set * LANES + lane).copied().unwrap_or_default())
         });
-        let ys = roots(sets.map(|set| numbers(simd, set.map(|job| y_squared(job.x)))));
-        for (set, y) in sets.into_iter().zip(ys).take(jobs.len().div_ceil(LANES)) {
-            keys.extend(recover_lanes(simd, set, y));
+        let xs = sets.map(|set| numbers(simd, set.map(|job| job.x)));
+        let squares = xs.map(y_squared);
+        let ys = roots(squares);
+        for set in 0..jobs.len().div_ceil(LANES) {
+            keys.extend(recover_lanes(sets[set], [xs[set], ys[set], squares[set]]));
         }
     }
     let coordinates = |key: Affine| {
@@ -72,51 +74,61 @@ pub fn recover(simd: Ifma, all: &[Signed]) -> Vec<Option<B512>> {
 pub fn guess_roots(simd: Ifma, squares: &[Fq]) -> Vec<Fq> {
     let some = |squares: &[Fq]| {
         let square = |at: usize| squares.get(at).copied().unwrap_or_default();
-        let set = |set| numbers(simd, std::array::from_fn(|lane| square(set * LANES + lane)));
+        let set =
+            |set| numbers(simd, std::array::from_fn(|lane| integer(square(set * LANES + lane))));
         let ys = roots::<ROOTS_AT_ONCE>(std::array::from_fn(set));
-        (0..squares.len()).map(move |at| from_limbs(ys[at / LANES].lane(at % LANES)))
+        (0..squares.len()).map(move |at| coordinate(ys[at / LANES].lane(at % LANES)))
     };
     squares.chunks(LANES * ROOTS_AT_ONCE).flat_map(some).collect()
 }
 
-/// `y` may be either root, or no root at all.
-fn recover_lanes(simd: Ifma, jobs: [Job; LANES], y: Numbers) -> [Projective; LANES] {
-    let of_r = std::array::from_fn(|lane| {
-        let (job, y) = (jobs[lane], from_limbs(y.lane(lane)));
-        let of_r = if integer(y).bit(0) == job.is_y_odd { job.of_r } else { -job.of_r };
-        split(of_r).filter(|_| y.square() == y_squared(job.x))
-    });
-    let of_g = jobs.map(|job| integer(job.of_g));
-
-    let r = Points { x: numbers(simd, jobs.map(|job| job.x)), y, z: Numbers::splat(simd, ONE) };
-    let mut multiples = r.multiples(MULTIPLES_OF_R);
-    let plain = by_lane(&multiples);
-    let beta = Numbers::splat(simd, limbs(BETA));
-    simd.run(
+/// `y` may be either root of `square`, or no root at all.
+fn recover_lanes(jobs: [Job; LANES], [x, y, square]: [Numbers; 3]) -> [Projective; LANES] {
+    let simd = x.simd;
+    let multiples = Points::multiples(x, y, MULTIPLES_OF_R);
+    let (z, mut table) = (multiples[0].z, [[Packed::default(); MULTIPLES_OF_R]; LANES]);
+    let (miss, to_table) = simd.run(
         #[inline(always)]
         || {
-            for points in &mut multiples {
-                points.x = points.x * beta;
+            let beta = Numbers::splat(simd, limbs(BETA));
+            for (at, points) in multiples.iter().enumerate() {
+                let lanes = Points { z: points.x * beta, ..*points }.pack();
+                for (table, packed) in table.iter_mut().zip(lanes) {
+                    table[at] = packed;
+                }
             }
+            let zz = z.square();
+            ((y.times_itself().fold() - square.loose()).carry(), [zz, zz * z])
         },
     );
-    let tables = [plain, by_lane(&multiples)];
+    let of_r: [_; LANES] = std::array::from_fn(|lane| {
+        let Job { is_y_odd, of_r, .. } = jobs[lane];
+        let is_opposite = from_limbs(y.lane(lane)).bit(0) != is_y_odd;
+        let halves = split(of_r).filter(|_| from_limbs(miss.lane(lane)).is_zero())?;
+        Some(halves.map(|half| Half { is_negative: half.is_negative != is_opposite, ..half }))
+    });
 
-    let half_of_r = |half: usize| {
+    let half_of_r = |half: usize, read| {
         let halves = of_r.map(|halves| halves.unwrap_or_default()[half]);
         let negative = (0..LANES).map(|lane| u8::from(halves[lane].is_negative) << lane).sum();
-        let multiples = tables[half].each_ref().map(|table| table.as_slice());
-        Term { scalars: halves.map(|half| half.size), negative, multiples }
+        let multiples = table.each_ref().map(|table| table.as_slice());
+        Term { scalars: halves.map(|half| half.size), negative, multiples, read }
     };
     let half_of_g = |half: usize| Term {
-        scalars: of_g.map(|scalar| (scalar >> (128 * half)).wrapping_to()),
+        scalars: jobs.map(|job| (job.of_g >> (128 * half)).wrapping_to()),
         negative: 0,
         multiples: [&multiples_of_g(simd)[half]; LANES],
+        read: Read::Scaled(&to_table),
     };
-    let keys = sum(simd, &[half_of_r(0), half_of_r(1), half_of_g(0), half_of_g(1)]);
+    let terms = [half_of_r(0, Read::Plain), half_of_r(1, Read::OtherX), half_of_g(0), half_of_g(1)];
+    let mut keys = sum(simd, &terms);
+    simd.run(
+        #[inline(always)]
+        || keys.z = keys.z * z,
+    );
     std::array::from_fn(|lane| {
-        let [x, y, z] = keys.lane(lane).map(from_limbs);
-        of_r[lane].map_or(Projective::zero(), |_: [Half; 2]| Projective::new_unchecked(x, y, z))
+        let [x, y, z] = keys.lane(lane).map(coordinate);
+        of_r[lane].map_or(Projective::zero(), |_| Projective::new_unchecked(x, y, z))
     })
 }
 
@@ -128,51 +140,64 @@ struct Half {
 
 /// Finds `a` and `b` with `scalar = a + b·LAMBDA`. Since `a` is worked out from `b`, a poor `b` could
 /// only make them too large.
-fn split(scalar: Fr) -> Option<[Half; 2]> {
-    let (wide, order) = (U512::from(integer(scalar)), U512::from(U256::from_limbs(Fr::MODULUS.0)));
-    let rounded = |factor: u128| {
-        let quotient: U512 = (wide * U512::from(factor) + (order >> 1)) / order;
-        Fr::from(quotient.wrapping_to::<u128>())
-    };
-    let b = rounded(B2) * Fr::from(MINUS_B1) - rounded(MINUS_B1) * Fr::from(B2);
-    let half = |value: Fr| match u128::try_from(integer(value)) {
+fn split(scalar: U256) -> Option<[Half; 2]> {
+    /// Each constant over the order, times 2³⁸⁴.
+    static RATIOS: LazyLock<[U256; 2]> = LazyLock::new(|| {
+        [B2, MINUS_B1].map(|it| ((U512::from(it) << 384_usize) / U512::from(ORDER)).to())
+    });
+    let [c1, c2] = RATIOS.map(|ratio| {
+        let product: U512 = scalar.widening_mul(ratio);
+        ((product + (U512::ONE << 383_usize)) >> 384_usize).to::<U256>()
+    });
+    let b = (c1 * U256::from(MINUS_B1)).wrapping_sub(c2 * U256::from(B2));
+    let b = if b.bit(255) { b.wrapping_add(ORDER) } else { b };
+    let (a, is_short) = scalar.overflowing_sub(times(b, LAMBDA)?);
+    let half = |value: U256| match u128::try_from(value) {
         Ok(size) => Some(Half { size, is_negative: false }),
-        Err(_) => Some(Half { size: integer(-value).try_into().ok()?, is_negative: true }),
+        Err(_) => Some(Half { size: (ORDER - value).try_into().ok()?, is_negative: true }),
     };
-    Some([half(scalar - b * LAMBDA)?, half(b)?])
+    Some([half(if is_short { a.wrapping_add(ORDER) } else { a })?, half(b)?])
+}
+
+/// `None` unless `number` is below the order. The library keeps each value multiplied by a constant,
+/// which a product loses once. So a plain number needs no conversion, and gives a plain result.
+fn times(number: U256, factor: Fr) -> Option<U256> {
+    let product = || Fr::new_unchecked(BigInt(number.into_limbs())) * factor;
+    (number < ORDER).then(|| U256::from_limbs(product().0.0))
 }
 
 /// Those of `G`, and those of `2¹²⁸·G`.
-fn multiples_of_g(simd: Ifma) -> &'static [Vec<Point>; 2] {
-    static TABLES: OnceLock<[Vec<Point>; 2]> = OnceLock::new();
+fn multiples_of_g(simd: Ifma) -> &'static [Vec<Packed>; 2] {
+    static TABLES: OnceLock<[Vec<Packed>; 2]> = OnceLock::new();
     TABLES.get_or_init(|| {
         [Fr::ONE, Fr::from(2).pow([128])].map(|factor| {
-            let base = (Affine::generator() * factor).into_affine();
-            let base = [limbs(integer(base.x)), limbs(integer(base.y)), ONE];
-            let multiples = Points::new(simd, [&base; LANES]).multiples(MULTIPLES_OF_G);
-            multiples.iter().map(|points| points.lane(0)).collect()
+            let base = Projective::generator() * factor;
+            let all = std::iter::successors(Some(base), |last| Some(*last + base));
+            let pack = |Affine { x, y, .. }| {
+                let point = [limbs(integer(x)), limbs(integer(y)), ONE];
+                Points::new(simd, [&point; LANES]).pack()[0]
+            };
+            let all = Vec::from_iter(all.take(MULTIPLES_OF_G));
+            Projective::normalize_batch(&all).into_iter().map(pack).collect()
         })
     })
 }
 
-fn by_lane(multiples: &[Points]) -> [[Point; MULTIPLES_OF_R]; LANES] {
-    std::array::from_fn(|lane| std::array::from_fn(|at| multiples[at].lane(lane)))
-}
-
-fn y_squared(x: Fq) -> Fq {
-    x.square() * x + CURVE_B
+fn y_squared(x: Numbers) -> Numbers {
+    x.simd.run(
+        #[inline(always)]
+        || (x.square().times(x).fold() + Numbers::splat(x.simd, CURVE_B).loose()).carry(),
+    )
 }
 
 pub fn integer(value: impl PrimeField<BigInt = BigInt<4>>) -> U256 {
     U256::from_limbs(value.into_bigint().0)
 }
 
-fn numbers(simd: Ifma, lanes: [Fq; LANES]) -> Numbers {
-    Numbers::new(simd, lanes.map(|value| limbs(integer(value))).each_ref())
+fn numbers(simd: Ifma, lanes: [U256; LANES]) -> Numbers {
+    Numbers::new(simd, lanes.map(limbs).each_ref())
 }
 
-pub fn from_limbs([a, b, c, d, top]: Limbs) -> Fq {
-    const TOP_WEIGHT: Fq = MontFp!("0x10000000000000000000000000000000000000000000000000000");
-    let low = BigInt([a | b << 52, b >> 12 | c << 40, c >> 24 | d << 28, d >> 36]);
-    Fq::new(low) + Fq::from(top) * TOP_WEIGHT
+pub fn coordinate(limbs: Limbs) -> Fq {
+    Fq::new(BigInt(from_limbs(limbs).into_limbs()))
 }

@@ -2,9 +2,12 @@
 //!
 //! A number is five limbs. The multiplier reads only 52 bits of each, so every operation leaves the
 //! first four below 2⁵², and the last below 2⁴⁸ + 2¹². The number may then exceed the prime a little.
+//!
+//! Bringing limbs back to that size costs a fifth of a multiplication. So a formula can stop short, at
+//! a [`Product`] or at [`Loose`] limbs, and add up several of those before it pays.
 
 use std::arch::x86_64::__m512i;
-use std::ops::{Add, Mul, Sub};
+use std::ops::{Add, Mul, Neg, Sub};
 
 use alloy_primitives::U256;
 use pulp::cast;
@@ -22,8 +25,9 @@ const LIMB_MASK: u64 = (1 << 52) - 1;
 const TOP_MASK: u64 = (1 << 48) - 1;
 /// 2²⁵⁶ modulo the prime.
 const WRAP: u64 = 0x1_0000_03d1;
-const TWICE_PRIME: Limbs =
-    [2 * ((1 << 52) - WRAP), 2 * LIMB_MASK, 2 * LIMB_MASK, 2 * LIMB_MASK, 2 * TOP_MASK];
+const PRIME: Limbs = [(1 << 52) - WRAP, LIMB_MASK, LIMB_MASK, LIMB_MASK, TOP_MASK];
+/// Subtracting adds 2 to this power times the prime, so that no limb goes below zero.
+const BIAS_BITS: u32 = 10;
 
 /// One number, lowest limb first.
 pub type Limbs = [u64; 5];
@@ -32,11 +36,35 @@ pub fn limbs(number: U256) -> Limbs {
     std::array::from_fn(|at| (number >> (52 * at)).as_limbs()[0] & LIMB_MASK)
 }
 
+/// The number below the prime that these limbs stand for.
+pub fn from_limbs([a, b, c, d, top]: Limbs) -> U256 {
+    let low =
+        U256::from_limbs([a | b << 52, b >> 12 | c << 40, c >> 24 | d << 28, d >> 36 | top << 16]);
+    let wrap = U256::from(WRAP);
+    let (less_prime, is_past_prime) = low.overflowing_add(wrap);
+    if top > TOP_MASK || is_past_prime { less_prime } else { low }
+}
+
 /// The operations are fast only when inlined into [`Ifma::run`].
 #[derive(Clone, Copy)]
 pub struct Numbers {
     pub simd: Ifma,
     pub(super) limbs: [__m512i; 5],
+}
+
+/// The ten columns of a product, or of a sum of up to three.
+#[derive(Clone, Copy)]
+pub struct Product {
+    simd: Ifma,
+    columns: [__m512i; 10],
+}
+
+/// Five limbs that may be too large to multiply. Those of one [`Product`] are below 11 × 2⁵², and those
+/// of three below 2⁵⁷. What is subtracted must stay below 63 × 2⁵², and only once before a carry.
+#[derive(Clone, Copy)]
+pub struct Loose {
+    simd: Ifma,
+    limbs: [__m512i; 5],
 }
 
 impl Ifma {
@@ -79,49 +107,66 @@ impl Ifma {
         columns[at] = self.ifma._mm512_madd52lo_epu64(columns[at], a, b);
         columns[at + 1] = self.ifma._mm512_madd52hi_epu64(columns[at + 1], a, b);
     }
+}
 
+impl Product {
+    /// Adds `a·b`.
     #[inline(always)]
-    fn product(self, a: [__m512i; 5], b: [__m512i; 5]) -> [__m512i; 10] {
-        let mut columns = [self.splat(0); 10];
-        for (i, a) in a.into_iter().enumerate() {
-            for (j, b) in b.into_iter().enumerate() {
-                self.add_product(&mut columns, i + j, a, b);
+    pub fn plus(mut self, a: Numbers, b: Numbers) -> Self {
+        for (i, a) in a.limbs.into_iter().enumerate() {
+            for (j, b) in b.limbs.into_iter().enumerate() {
+                self.simd.add_product(&mut self.columns, i + j, a, b);
             }
         }
-        columns
+        self
     }
 
-    /// Moves all but 52 bits of each limb into the next.
     #[inline(always)]
-    fn carry(self, mut limbs: [__m512i; 5]) -> [__m512i; 5] {
-        for at in 0..4 {
-            limbs[at + 1] = self.add(limbs[at + 1], self.avx._mm512_srli_epi64::<52>(limbs[at]));
-            limbs[at] = self.avx._mm512_and_si512(limbs[at], self.splat(LIMB_MASK));
+    pub fn twice(mut self) -> Self {
+        for column in &mut self.columns {
+            *column = self.simd.add(*column, *column);
         }
-        limbs
+        self
     }
 
-    /// Takes limbs below 2⁶³.
+    /// Moves the upper five columns, which have the weight 2²⁶⁰, into the lower.
     #[inline(always)]
-    fn numbers(self, mut limbs: [__m512i; 5]) -> Numbers {
-        let wraps = self.avx._mm512_srli_epi64::<48>(limbs[4]);
-        limbs[4] = self.avx._mm512_and_si512(limbs[4], self.splat(TOP_MASK));
-        limbs[0] = self.ifma._mm512_madd52lo_epu64(limbs[0], wraps, self.splat(WRAP));
-        Numbers { simd: self, limbs: self.carry(limbs) }
-    }
-
-    /// Takes the columns of a product. The upper five have the weight 2²⁶⁰.
-    #[inline(always)]
-    fn reduce(self, mut columns: [__m512i; 10]) -> Numbers {
-        let upper = self.carry([columns[5], columns[6], columns[7], columns[8], columns[9]]);
-        let weight = self.splat(WRAP << 4);
-        columns[5] = self.splat(0);
+    pub fn fold(self) -> Loose {
+        let Self { simd, mut columns } = self;
+        // The multiplier ignores the bits that have been carried, so they need not be cleared.
+        let mut upper = [columns[5], columns[6], columns[7], columns[8], columns[9]];
+        for at in 0..4 {
+            upper[at + 1] = simd.add(upper[at + 1], simd.avx._mm512_srli_epi64::<52>(upper[at]));
+        }
+        let weight = simd.splat(WRAP << 4);
+        columns[5] = simd.splat(0);
         for (at, limb) in upper.into_iter().enumerate() {
-            self.add_product(&mut columns, at, limb, weight);
+            simd.add_product(&mut columns, at, limb, weight);
         }
         let left_over = columns[5];
-        self.add_product(&mut columns, 0, left_over, weight);
-        self.numbers([columns[0], columns[1], columns[2], columns[3], columns[4]])
+        simd.add_product(&mut columns, 0, left_over, weight);
+        Loose { simd, limbs: [columns[0], columns[1], columns[2], columns[3], columns[4]] }
+    }
+}
+
+impl Loose {
+    #[inline(always)]
+    pub fn twice(self) -> Self {
+        self + self
+    }
+
+    /// Takes limbs below 2⁶³, and moves all but 52 bits of each into the next.
+    #[inline(always)]
+    pub fn carry(self) -> Numbers {
+        let Self { simd, mut limbs } = self;
+        let wraps = simd.avx._mm512_srli_epi64::<48>(limbs[4]);
+        limbs[4] = simd.avx._mm512_and_si512(limbs[4], simd.splat(TOP_MASK));
+        limbs[0] = simd.ifma._mm512_madd52lo_epu64(limbs[0], wraps, simd.splat(WRAP));
+        for at in 0..4 {
+            limbs[at + 1] = simd.add(limbs[at + 1], simd.avx._mm512_srli_epi64::<52>(limbs[at]));
+            limbs[at] = simd.avx._mm512_and_si512(limbs[at], simd.splat(LIMB_MASK));
+        }
+        Numbers { simd, limbs }
     }
 }
 
@@ -161,17 +206,18 @@ impl Numbers {
         self
     }
 
-    /// Multiplies by 2 to the power `BITS`, which is below 11.
     #[inline(always)]
-    pub fn shifted<const BITS: u32>(mut self) -> Self {
-        for limb in &mut self.limbs {
-            *limb = self.simd.avx._mm512_slli_epi64::<BITS>(*limb);
-        }
-        self.simd.numbers(self.limbs)
+    pub fn loose(self) -> Loose {
+        Loose { simd: self.simd, limbs: self.limbs }
     }
 
     #[inline(always)]
-    pub fn square(self) -> Self {
+    pub fn times(self, other: Self) -> Product {
+        Product { simd: self.simd, columns: [self.simd.splat(0); 10] }.plus(self, other)
+    }
+
+    #[inline(always)]
+    pub fn times_itself(self) -> Product {
         let Self { simd, limbs } = self;
         let mut columns = [simd.splat(0); 10];
         for i in 0..5 {
@@ -179,13 +225,16 @@ impl Numbers {
                 simd.add_product(&mut columns, i + j, limbs[i], limbs[j]);
             }
         }
-        for column in &mut columns {
-            *column = simd.add(*column, *column);
-        }
+        let mut product = Product { simd, columns }.twice();
         for (at, limb) in limbs.into_iter().enumerate() {
-            simd.add_product(&mut columns, 2 * at, limb, limb);
+            simd.add_product(&mut product.columns, 2 * at, limb, limb);
         }
-        simd.reduce(columns)
+        product
+    }
+
+    #[inline(always)]
+    pub fn square(self) -> Self {
+        self.times_itself().fold().carry()
     }
 }
 
@@ -224,7 +273,7 @@ fn extend<const N: usize>(mut all: [Numbers; N], bits: u32, tails: &[Numbers; N]
     )
 }
 
-impl Add for Numbers {
+impl Add for Loose {
     type Output = Self;
 
     #[inline(always)]
@@ -232,22 +281,37 @@ impl Add for Numbers {
         for (limb, other) in self.limbs.iter_mut().zip(other.limbs) {
             *limb = self.simd.add(*limb, other);
         }
-        self.simd.numbers(self.limbs)
+        self
     }
 }
 
-impl Sub for Numbers {
+impl Neg for Loose {
     type Output = Self;
 
-    /// Adds twice the prime first, so that no limb goes below zero.
+    #[inline(always)]
+    fn neg(mut self) -> Self {
+        for (limb, prime) in self.limbs.iter_mut().zip(PRIME) {
+            *limb = self.simd.avx._mm512_sub_epi64(self.simd.splat(prime << BIAS_BITS), *limb);
+        }
+        self
+    }
+}
+
+impl Sub for Loose {
+    type Output = Self;
+
     #[inline(always)]
     fn sub(self, other: Self) -> Self {
-        let Self { simd, mut limbs } = self;
-        for at in 0..5 {
-            let raised = simd.add(limbs[at], simd.splat(TWICE_PRIME[at]));
-            limbs[at] = simd.avx._mm512_sub_epi64(raised, other.limbs[at]);
-        }
-        simd.numbers(limbs)
+        self + -other
+    }
+}
+
+impl Neg for Numbers {
+    type Output = Self;
+
+    #[inline(always)]
+    fn neg(self) -> Self {
+        (-self.loose()).carry()
     }
 }
 
@@ -256,6 +320,6 @@ impl Mul for Numbers {
 
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
-        self.simd.reduce(self.simd.product(self.limbs, other.limbs))
+        self.times(other).fold().carry()
     }
 }

@@ -7,6 +7,8 @@ use pulp::cast;
 
 use super::field::{Ifma, LANES, Limbs, Numbers};
 
+pub const ONE: Limbs = [1, 0, 0, 0, 0];
+
 /// One lane's coordinates.
 pub type Point = [Limbs; 3];
 
@@ -27,8 +29,19 @@ pub struct Term<'a> {
     pub scalars: [u128; LANES],
     /// One bit for each lane whose scalar is negative.
     pub negative: u8,
-    /// Each lane's [multiples](Points::multiples). More of them mean fewer additions.
-    pub multiples: [&'a [Point]; LANES],
+    /// 1, 2, … times each lane's point, with `z` taken to be 1. More of them mean fewer additions.
+    pub multiples: [&'a [Packed]; LANES],
+    pub read: Read<'a>,
+}
+
+/// How a [`Term`] gets `x` and `y` out of one of its multiples.
+#[derive(Clone, Copy)]
+pub enum Read<'a> {
+    Plain,
+    /// The place for `z` holds the `x` to use.
+    OtherX,
+    /// They are multiplied by these.
+    Scaled(&'a [Numbers; 2]),
 }
 
 impl Points {
@@ -70,38 +83,63 @@ impl Points {
     /// [`Points::add`] for points whose `z` is 1.
     #[inline(always)]
     pub fn add_affine(&self, x: Numbers, y: Numbers) -> Self {
+        self.add_affine_with_run(x, y).0
+    }
+
+    /// Also gives the factor by which `z` grew.
+    #[inline(always)]
+    fn add_affine_with_run(&self, x: Numbers, y: Numbers) -> (Self, Numbers) {
         let (zz, yz) = (self.z.square(), y * self.z);
-        let (run, rise) = (x * zz - self.x, yz * zz - self.y);
-        let (run2, rise2, z) = (run.square(), rise.square(), self.z * run);
-        let (run3, base) = (run2 * run, run2 * self.x);
-        let x = rise2 - run3 - base.shifted::<1>();
-        Self { x, y: rise * (base - x) - self.y * run3, z }
+        let run = (x.times(zz).fold() - self.x.loose()).carry();
+        let rise = (yz.times(zz).fold() - self.y.loose()).carry();
+        (self.along(run, rise), run)
     }
 
-    /// 1, 2, … `count` times these points.
-    pub fn multiples(&self, count: usize) -> Vec<Self> {
-        let mut all = Vec::with_capacity(count);
-        all.push(*self);
-        for times in 2..=count {
-            let is_even = times.is_multiple_of(2);
-            all.push(if is_even { all[times / 2 - 1].double() } else { all[times - 2].add(self) });
-        }
-        all
+    /// The sum with a point that has the same `z`, and whose `x` and `y` are greater by this much.
+    #[inline(always)]
+    fn along(&self, run: Numbers, rise: Numbers) -> Self {
+        let (run2, z) = (run.square(), self.z * run);
+        let (run3, base) = (run2 * run, run2.times(self.x).fold());
+        let x = (rise.times_itself().fold() - (run3.loose() + base.twice())).carry();
+        let minus_y = rise.times((x.loose() - base).carry()).plus(self.y, run3);
+        Self { x, y: (-minus_y.fold()).carry(), z }
     }
 
-    #[inline(never)]
-    fn double(&self) -> Self {
-        let Self { x, y, z } = *self;
+    /// 1, 2, … `count` times the points `(x, y)`, all with the same `z`. Taken as affine, they lie on
+    /// another curve that has the same formulas. A sum there needs its own `z` multiplied by theirs.
+    pub fn multiples(x: Numbers, y: Numbers, count: usize) -> Vec<Self> {
         x.simd.run(
             #[inline(always)]
             || {
-                let (xx, yy, yz) = (x.square(), y.square(), y * z);
-                let (slope, xyy, yyyy) = (xx.shifted::<1>() + xx, x * yy, yy.square());
-                let x = slope.square() - xyy.shifted::<3>();
-                let y = slope * (xyy.shifted::<2>() - x) - yyyy.shifted::<3>();
-                Self { x, y, z: yz.shifted::<1>() }
+                let first = Self { x, y, z: Numbers::splat(x.simd, ONE) };
+                let (mut all, mut growth) = (Vec::with_capacity(count), Vec::with_capacity(count));
+                all.extend([first, first.double()]);
+                growth.push(all[1].z);
+                while all.len() < count {
+                    let (next, run) = all[all.len() - 1].add_affine_with_run(x, y);
+                    all.push(next);
+                    growth.push(run);
+                }
+                let (z, mut lacking) = (all[count - 1].z, first.z);
+                for (points, growth) in all.iter_mut().zip(growth).rev() {
+                    lacking = lacking * growth;
+                    let squared = lacking.square();
+                    *points = Self { x: points.x * squared, y: points.y * lacking * squared, z };
+                }
+                all
             },
         )
+    }
+
+    #[inline(always)]
+    fn double(&self) -> Self {
+        let Self { x, y, z } = *self;
+        let xx = x.times_itself().fold();
+        let (slope, yy2) = ((xx.twice() + xx).carry(), y.times_itself().fold().twice().carry());
+        let (base, z) = (x.times(yy2).fold().twice(), y.times(z).fold().twice().carry());
+        let x = (slope.times_itself().fold() - base.twice()).carry();
+        let minus_y = yy2.times_itself().twice().plus(slope, (x.loose() - base).carry());
+        Self { x, y: (-minus_y.fold()).carry(), z }
     }
 
     #[inline(never)]
@@ -110,14 +148,10 @@ impl Points {
             #[inline(always)]
             || {
                 let (zz1, zz2) = (self.z.square(), other.z.square());
-                let (x1, x2, zzz1, zzz2) =
-                    (self.x * zz2, other.x * zz1, zz1 * self.z, zz2 * other.z);
-                let (y1, y2) = (self.y * zzz2, other.y * zzz1);
-                let (run, rise, zz) = (x2 - x1, y2 - y1, self.z * other.z);
-                let (run2, rise2, z) = (run.square(), rise.square(), zz * run);
-                let (run3, base) = (run2 * run, run2 * x1);
-                let x = rise2 - run3 - base.shifted::<1>();
-                Self { x, y: rise * (base - x) - y1 * run3, z }
+                let (zzz1, zzz2) = (zz1 * self.z, zz2 * other.z);
+                let level = Self { x: self.x * zz2, y: self.y * zzz2, z: self.z * other.z };
+                let run = (other.x.times(zz1).fold() - level.x.loose()).carry();
+                level.along(run, (other.y.times(zzz1).fold() - level.y.loose()).carry())
             },
         )
     }
@@ -137,18 +171,22 @@ impl Term<'_> {
 
     /// The multiples for the digit that starts at `bit`, and the lanes in which that digit is not 0.
     #[inline(always)]
-    fn pick(&self, simd: Ifma, bit: u32) -> (Points, u8) {
+    fn pick(&self, simd: Ifma, bit: u32) -> (Numbers, Numbers, u8) {
         let (mut used, mut negative, width) = (0, self.negative, self.width());
-        let mut picked = [&self.multiples[0][0]; LANES];
+        let mut picked = [Packed::default(); LANES];
         for (lane, picked) in picked.iter_mut().enumerate() {
             let digit = signed_digit(self.scalars[lane], bit, width);
             used |= u8::from(digit != 0) << lane;
             negative ^= u8::from(digit < 0) << lane;
-            *picked = &self.multiples[lane][(digit.unsigned_abs() as usize).saturating_sub(1)];
+            *picked = self.multiples[lane][(digit.unsigned_abs() as usize).saturating_sub(1)];
         }
-        let points = Points::new(simd, picked);
-        let y = points.y.or_in(negative, Numbers::splat(simd, [0; 5]) - points.y);
-        (Points { y, ..points }, used)
+        let Points { x, y, z } = Points::unpack(simd, &picked);
+        let (x, y) = match self.read {
+            Read::Plain => (x, y),
+            Read::OtherX => (z, y),
+            Read::Scaled([of_x, of_y]) => (x * *of_x, y * *of_y),
+        };
+        (x, y.or_in(negative, -y), used)
     }
 }
 
@@ -172,8 +210,12 @@ pub fn sum(simd: Ifma, terms: &[Term]) -> Points {
                     sum = sum.double();
                 }
                 for term in terms.iter().filter(|term| bit % term.width() == 0) {
-                    let (points, used) = term.pick(simd, bit);
-                    sum = sum.or_in(used, &sum.add(&points).or_in(!started, &points));
+                    let (x, y, used) = term.pick(simd, bit);
+                    let mut next = sum.add_affine(x, y);
+                    if started != u8::MAX {
+                        next = next.or_in(!started, &Points { x, y, z: Numbers::splat(simd, ONE) });
+                    }
+                    sum = sum.or_in(used, &next);
                     started |= used;
                 }
             }

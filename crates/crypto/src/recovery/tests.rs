@@ -72,18 +72,28 @@ fn extreme_scalars_and_colliding_points_give_the_librarys_keys() {
 #[cfg(target_arch = "x86_64")]
 #[test]
 fn arithmetic_is_right_for_the_fullest_and_emptiest_limbs() {
-    use batch::from_limbs;
+    use ark_ff::{AdditiveGroup, Field};
     use field::{Ifma, Limbs, Numbers};
+
+    let value = |limbs: Limbs| {
+        limbs.iter().rfold(Fq::ZERO, |sum, limb| sum * Fq::from(1u64 << 52) + Fq::from(*limb))
+    };
 
     let Some(simd) = Ifma::try_new() else { return eprintln!("skipped: no AVX-512 IFMA") };
     let fullest: Limbs =
         [(1 << 52) - 1, (1 << 52) - 1, (1 << 52) - 1, (1 << 52) - 1, (1 << 48) + 4095];
     let pattern = |bits: usize| std::array::from_fn(|at| fullest[at] * (bits >> at & 1) as u64);
     for (a, b) in (0..32).flat_map(|a| (0..32).map(move |b| (pattern(a), pattern(b)))) {
-        let ([x, y], [p, q]) = ([a, b].map(|n| Numbers::splat(simd, n)), [a, b].map(from_limbs));
-        let eight = from_limbs([8, 0, 0, 0, 0]);
-        let results = [x + y, x - y, x * y, x.square(), x.shifted::<3>()].map(|all| all.lane(7));
-        assert_eq!(results.map(from_limbs), [p + q, p - q, p * q, p * p, p * eight]);
+        let ([x, y], [p, q]) = ([a, b].map(|n| Numbers::splat(simd, n)), [a, b].map(value));
+        // These are the largest sums and differences that the formulas for points make.
+        let (product, three) = (x.times(y).fold(), x.times_itself().twice().plus(x, y).fold());
+        let differences = [y.loose() - product.twice().twice(), product - x.loose(), -three];
+        let results = [x * y, x.square(), -x].into_iter().chain(differences.map(|it| it.carry()));
+        let results = Vec::from_iter(results.map(|all| all.lane(7)));
+        let (pq, pp) = (p * q, p.square());
+        let expected = [pq, pp, -p, q - pq.double().double(), pq - p, -pp.double() - pq];
+        assert!(results.iter().copied().map(value).eq(expected));
+        assert!(results.iter().chain([&a]).all(|limbs| batch::coordinate(*limbs) == value(*limbs)));
         assert!(results.iter().all(|limbs| limbs.iter().zip(fullest).all(|(n, most)| *n <= most)));
     }
 }

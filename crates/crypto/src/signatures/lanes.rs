@@ -14,7 +14,7 @@ use ark_ec::{CurveGroup, PrimeGroup};
 use ark_ff::{AdditiveGroup, BigInt, PrimeField, Zero};
 use ark_secp256k1::{Affine, Fr, Projective};
 
-use crate::recovery::batch::{from_limbs, integer};
+use crate::recovery::batch::{coordinate, integer};
 use crate::recovery::field::{Ifma, LANES, Limbs, Numbers, limbs};
 use crate::recovery::points::{Packed, Points};
 
@@ -74,7 +74,7 @@ pub(super) fn weighted_sum(simd: Ifma, terms: &[(Affine, BigInt<4>)]) -> Option<
         fill(simd, &mut buckets, &terms, group);
         let totals = total(simd, &buckets);
         for lane in (0..LANES).rev() {
-            let [x, y, z] = totals.lane(lane).map(from_limbs);
+            let [x, y, z] = totals.lane(lane).map(coordinate);
             let total = Some(Projective::new_unchecked(x, y, z)).filter(|_| !z.is_zero())?;
             sum = (0..u8::BITS).fold(sum, |sum, _| sum.double()) + total - start.total;
         }
@@ -96,7 +96,7 @@ fn fill(simd: Ifma, buckets: &mut [[Packed; LANES]], terms: &[Term], group: usiz
                     picked[lane] = buckets[sizes[lane]][lane];
                 }
                 let (x, y) = (Numbers::splat(simd, term.x), Numbers::splat(simd, term.y));
-                let y = y.or_in(negative, Numbers::splat(simd, [0; 5]) - y);
+                let y = y.or_in(negative, -y);
                 let sums = Points::unpack(simd, &picked).add_affine(x, y).pack();
                 for (lane, sum) in sums.into_iter().enumerate() {
                     buckets[sizes[lane]][lane] = sum;
