@@ -47,6 +47,8 @@ pub struct Usage {
     pub samples: Vec<Sample>,
     pub blocks_discarded: u64,
     pub proofs_started: u64,
+    /// By how many terms each Raft group moved on.
+    pub elections: BTreeMap<String, u64>,
 }
 
 /// The growth of a counter that goes back to zero when its process restarts.
@@ -76,6 +78,8 @@ pub struct Meter {
     api: Api,
     cpu: Vec<Growth>,
     is_reference: Vec<bool>,
+    /// The first and the highest term seen in each group.
+    terms: BTreeMap<String, (u64, u64)>,
     own_cpu_before: f64,
     peak_rss_mib: BTreeMap<String, f64>,
     largest_rss_mib: BTreeMap<String, f64>,
@@ -98,6 +102,7 @@ impl Meter {
             is_reference: vec![false; cpu.len()],
             ready_since: vec![None; cpu.len()],
             slowest_restart_s: BTreeMap::new(),
+            terms: BTreeMap::new(),
             cpu,
             own_cpu_before: own_cpu_seconds(),
             peak_rss_mib: BTreeMap::new(),
@@ -123,12 +128,17 @@ impl Meter {
         let scraped: Vec<_> = futures::stream::iter(scrapes).buffered(AT_ONCE).collect().await;
         let mut rss_mib = BTreeMap::<String, f64>::new();
         for (index, (node, scraped)) in nodes.iter().zip(scraped).enumerate() {
-            let Some(Scraped { cpu_seconds, mib, started_s, age_s, is_ready, is_reference }) =
+            let Some(Scraped { cpu_seconds, mib, started_s, age_s, is_ready, is_reference, term }) =
                 scraped
             else {
                 continue;
             };
             let role = node.role.to_string();
+            if let Some(term) = term {
+                // A replica that restarts on an old disk shows an earlier term.
+                let (_, highest) = self.terms.entry(role.clone()).or_insert((term, term));
+                *highest = term.max(*highest);
+            }
             self.cpu[index].observe(cpu_seconds);
             self.is_reference[index] = is_reference;
             *rss_mib.entry(role.clone()).or_default() += mib;
@@ -186,6 +196,11 @@ impl Meter {
             reference_participants: participants.into_keys().collect(),
             blocks_discarded: most(0).unwrap_or(0),
             proofs_started: most(1).unwrap_or(0),
+            elections: self
+                .terms
+                .into_iter()
+                .map(|(group, (first, last))| (group, last - first))
+                .collect(),
             peak_rss_mib_by_role: self.peak_rss_mib,
             largest_rss_mib_by_role: self.largest_rss_mib,
             cpu_seconds_by_role,
@@ -215,6 +230,8 @@ struct Scraped {
     is_ready: bool,
     /// Whether it is a reference verifier.
     is_reference: bool,
+    /// A replica's.
+    term: Option<u64>,
 }
 
 async fn scrape(api: &Api, node: &ClusterNode) -> Option<Scraped> {
@@ -230,6 +247,7 @@ async fn scrape(api: &Api, node: &ClusterNode) -> Option<Scraped> {
         age_s: kestrel_net::unix_ms().saturating_sub(started_s as u64 * 1000) as f64 / 1e3,
         is_ready: value("kestrel_ready ") == Some(1.0),
         is_reference: value("kestrel_verifier_reference ") == Some(1.0),
+        term: value("kestrel_raft_term ").map(|term| term as u64),
     })
 }
 

@@ -121,6 +121,9 @@ impl Report {
             f,
             "Participants on the reference executor and library cryptography: {reference}"
         )?;
+        let elections =
+            usage.elections.iter().map(|(group, count)| format!("{count} in the {group}"));
+        writeln!(f, "Elections: {}", elections.collect::<Vec<_>>().join(", "))?;
         let title = format!("{} processes", usage.processes);
         writeln!(f, "\n{title:<20}{:>10}{:>16}{:>12}", "CPU s", "µs a finalized", "peak MiB")?;
         for (role, cpu_s) in &usage.cpu_seconds_by_role {
