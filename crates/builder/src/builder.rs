@@ -163,6 +163,12 @@ impl Builder {
         self.turn.rank()
     }
 
+    /// How long to wait for a prover or a verifier. They answer from memory, so silence means that
+    /// they are gone.
+    pub fn peer_limit_ms(&self) -> u64 {
+        self.provers.distance.limit_ms()
+    }
+
     /// Whether it could take over: it has a copy of Harrowgate's sources, and is not barred.
     pub fn can_lead(&self) -> bool {
         self.book.version().is_some() && !self.holds.is_barred()

@@ -4,6 +4,7 @@
 //! provers for a block. A builder talks only to the provers of blocks in flight, and to
 //! those that have stopped answering it.
 
+mod distance;
 mod slot;
 
 use std::cmp::Reverse;
@@ -15,6 +16,7 @@ use kestrel_protocol::proving::{Cancel, Proving};
 use kestrel_protocol::{BlockHash, BlockHeader, Params, Proof};
 
 use super::{Place, Request};
+use distance::Distance;
 use slot::{Job, Progress, Slot};
 
 /// How often the lead builder asks a working prover whether it is alive, or done.
@@ -28,8 +30,6 @@ const FINISHING_MS: u64 = 50;
 const UNACKNOWLEDGED_MS: u64 = 150;
 /// With this many of them on one block, it is more likely this builder that cannot be heard.
 const MOST_UNACKNOWLEDGED: usize = 3;
-/// A round trip is the median of this many calls.
-const ROUND_TRIPS: usize = 9;
 /// How many blocks that need no proof are remembered, against orders that are announced late.
 const MAX_CLOSED: usize = 512;
 
@@ -43,7 +43,7 @@ pub struct Provers {
     slots: BTreeMap<String, Slot>,
     params: Arc<Params>,
     closed: VecDeque<(BlockHash, Closed)>,
-    round_trips_ms: VecDeque<u64>,
+    pub distance: Distance,
 }
 
 impl Provers {
@@ -52,7 +52,7 @@ impl Provers {
             slots: BTreeMap::new(),
             params,
             closed: VecDeque::new(),
-            round_trips_ms: VecDeque::new(),
+            distance: Distance::default(),
         }
     }
 
@@ -68,22 +68,21 @@ impl Provers {
     }
 
     pub fn is_proving(&self, block: BlockHash) -> bool {
-        self.slots.values().any(|slot| slot.job_on(block).is_some())
+        self.jobs_on(block).next().is_some()
     }
 
-    /// How far this builder is from the rest of the system. Provers are many, and answer from memory.
-    pub fn round_trip_ms(&self) -> u64 {
-        let mut sorted_ms = Vec::from(self.round_trips_ms.clone());
-        sorted_ms.sort_unstable();
-        sorted_ms.get(sorted_ms.len() / 2).copied().unwrap_or(0)
+    fn jobs_on(&self, block: BlockHash) -> impl Iterator<Item = Job> {
+        self.slots
+            .values()
+            .filter_map(move |slot| slot.presumed_job().filter(|job| job.block == block))
     }
 
     /// Whether each of a block's provers has yet to acknowledge its order, or is taking too long.
     pub fn is_in_doubt(&self, now_ms: u64, block: BlockHash) -> bool {
-        let jobs = || self.slots.values().filter_map(|slot| slot.job_on(block));
+        let jobs = || self.jobs_on(block);
         let is_doubtful = |job: Job| match job.progress {
             Progress::Ordered => {
-                now_ms >= job.started_ms + UNACKNOWLEDGED_MS + 2 * self.round_trip_ms()
+                now_ms >= job.started_ms + UNACKNOWLEDGED_MS + 2 * self.distance.round_trip_ms()
             }
             Progress::AtWork => false,
             Progress::Overdue => true,
@@ -92,9 +91,10 @@ impl Provers {
         jobs().all(is_doubtful) && unacknowledged.count() < MOST_UNACKNOWLEDGED
     }
 
-    /// Whether a block is proved, or being proved.
+    /// Whether a block is proved, or being proved by a prover that answers.
     pub fn has_started(&self, uncommitted: &UncommittedBlock) -> bool {
-        uncommitted.proof.is_some() || self.is_proving(uncommitted.hash())
+        let is_on_it = |slot: &Slot| slot.job_on(uncommitted.hash()).is_some();
+        uncommitted.proof.is_some() || self.slots.values().any(is_on_it)
     }
 
     /// How long until a prover should be free, once `queued` blocks have each had one. `None` if
@@ -138,7 +138,7 @@ impl Provers {
 
     /// Whether a block has fewer than `copies` provers, and enough proving left to be worth another.
     pub fn lacks_a_copy(&self, now_ms: u64, block: BlockHash, copies: usize) -> bool {
-        let jobs = || self.slots.values().filter_map(|slot| slot.job_on(block));
+        let jobs = || self.jobs_on(block);
         jobs().count() < copies
             && jobs().all(|job| now_ms + NEARLY_DONE_MS < job.started_ms + self.params.proof_ms.1)
     }
@@ -152,8 +152,7 @@ impl Provers {
         copies: usize,
         out: &mut Vec<Request>,
     ) {
-        let working = self.slots.values().filter_map(|slot| slot.job_on(header.hash())).count();
-        for copy in working..copies {
+        for copy in self.jobs_on(header.hash()).count()..copies {
             if copy == 0 || self.can_spare_one(now_ms) {
                 self.add_one(now_ms, header, out);
             }
@@ -259,8 +258,9 @@ impl Provers {
         block: BlockHash,
         answer: Option<Proving>,
     ) -> Option<Proof> {
-        self.time_call(now_ms, prover);
-        self.slots.get_mut(prover)?.on_answer(now_ms, block, answer, self.params.proof_ms.1);
+        let longest_ms = self.params.proof_ms.1;
+        self.replied(now_ms, prover, answer.is_some())?
+            .on_answer(now_ms, block, answer, longest_ms);
         match answer? {
             Proving::Done(proof) => Some(proof),
             Proving::Started | Proving::Busy => None,
@@ -268,18 +268,15 @@ impl Provers {
     }
 
     pub fn on_job(&mut self, now_ms: u64, prover: &str, answer: Option<Option<BlockHash>>) {
-        self.time_call(now_ms, prover);
-        if let Some(slot) = self.slots.get_mut(prover) {
+        if let Some(slot) = self.replied(now_ms, prover, answer.is_some()) {
             slot.on_probe(now_ms, answer);
         }
     }
 
-    /// A call that got no answer counts too, for as long as it was waited for.
-    fn time_call(&mut self, now_ms: u64, prover: &str) {
-        if let Some(asked_ms) = self.slots.get(prover).and_then(|slot| slot.asked_ms) {
-            self.round_trips_ms.truncate(ROUND_TRIPS - 1);
-            self.round_trips_ms.push_front(now_ms - asked_ms);
-        }
+    fn replied(&mut self, now_ms: u64, prover: &str, is_answered: bool) -> Option<&mut Slot> {
+        let slot = self.slots.get_mut(prover)?;
+        slot.is_excused = self.distance.note(now_ms, slot.asked_ms.unwrap_or(now_ms), is_answered);
+        Some(slot)
     }
 
     /// The prover returned a proof that does not verify.
@@ -334,6 +331,27 @@ mod tests {
         let Request::Prove { prover, .. } = &orders[1] else { panic!("{orders:?}") };
         provers.on_answer(700, prover, header.hash(), Some(Proving::Started));
         assert!(!provers.is_in_doubt(5_000, header.hash()));
+    }
+
+    #[test]
+    fn provers_keep_their_jobs_when_all_calls_time_out_at_once_but_not_when_only_one_does() {
+        for is_alone in [false, true] {
+            let mut provers = Provers::new(kestrel_chain::testing::params().into());
+            provers.set_provers(&["a", "b"].map(|name| (name.into(), Place::default())).into());
+            let headers =
+                [1, 2].map(|number| BlockHeader::from(Header { number, ..Header::default() }));
+            for ((prover, header), asked_ms) in ["a", "b"].into_iter().zip(&headers).zip([300, 400])
+            {
+                provers.on_order(0, prover, header.hash(), 0);
+                provers.watch(asked_ms, header, true, &mut vec![]);
+            }
+            if is_alone {
+                provers.on_answer(401, "b", headers[1].hash(), Some(Proving::Started));
+            }
+            provers.on_answer(1_050, "a", headers[0].hash(), None);
+            assert_eq!(provers.is_proving(headers[0].hash()), !is_alone);
+            assert_eq!(provers.distance.limit_ms(), if is_alone { 750 } else { 3_000 });
+        }
     }
 
     #[test]

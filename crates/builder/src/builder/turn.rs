@@ -85,7 +85,7 @@ impl Turn {
     ) {
         self.undone_before = std::mem::take(&mut self.undone);
         self.now_ms = now_ms;
-        let round_trip_ms = provers.round_trip_ms();
+        let round_trip_ms = provers.distance.round_trip_ms();
         self.stagger_ms = STAGGER_MS.max(ROUND_TRIPS * round_trip_ms);
         let legs = chain.branch().first().map_or(0, |next| next.block.legs.len());
         self.commit_ms = (legs / LEGS_PER_COMMIT_MS) as u64;

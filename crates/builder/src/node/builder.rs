@@ -98,7 +98,10 @@ impl Driver {
             let (requests, events) = self.builder.step(self.now_ms())?;
             for request in requests {
                 let (net, reply_to) = (self.node.net.clone(), reply_to.clone());
-                tokio::spawn(async move { reply_to.send(calls::perform(&net, request).await) });
+                let limit = Duration::from_millis(self.builder.peer_limit_ms());
+                tokio::spawn(
+                    async move { reply_to.send(calls::perform(&net, request, limit).await) },
+                );
             }
             events.into_iter().for_each(|event| self.record(event));
             if reported.elapsed() >= STATUS_INTERVAL {

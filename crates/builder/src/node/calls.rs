@@ -13,18 +13,16 @@ use crate::{Reply, Request};
 
 /// Long enough for the ledger to elect a leader. The builder asks again after it.
 const GROUP_LIMIT: Duration = Duration::from_secs(3);
-/// Provers and verifiers answer from memory, so silence means that they are gone.
-const PEER_LIMIT: Duration = Duration::from_millis(750);
 
-pub async fn perform(net: &Net, request: Request) -> Reply {
+pub async fn perform(net: &Net, request: Request, peer_limit: Duration) -> Reply {
     let unanswered = request.unanswered();
-    call(net, request).await.unwrap_or_else(|error| {
+    call(net, request, peer_limit).await.unwrap_or_else(|error| {
         tracing::debug!(%error, ?unanswered, "no answer");
         unanswered
     })
 }
 
-async fn call(net: &Net, request: Request) -> Result<Reply, CallError> {
+async fn call(net: &Net, request: Request, peer_limit: Duration) -> Result<Reply, CallError> {
     let ledger = net.group(Role::Ledger);
     Ok(match request {
         Request::Extend(call) => {
@@ -44,15 +42,15 @@ async fn call(net: &Net, request: Request) -> Result<Reply, CallError> {
             Reply::SettledIds(Some(ledger.call(&call, GROUP_LIMIT).await?))
         }
         Request::Prove { prover, call } => {
-            let answer = Some(net.peer(&prover).call(&call, PEER_LIMIT).await?);
+            let answer = Some(net.peer(&prover).call(&call, peer_limit).await?);
             Reply::Proving { prover, block: call.header.hash(), answer }
         }
         Request::Cancel { prover, call } => {
-            net.peer(&prover).call(&call, PEER_LIMIT).await?;
+            net.peer(&prover).call(&call, peer_limit).await?;
             Reply::Cancelled
         }
         Request::Job { prover } => {
-            let answer = Some(net.peer(&prover).call(&GetJob, PEER_LIMIT).await?);
+            let answer = Some(net.peer(&prover).call(&GetJob, peer_limit).await?);
             Reply::Job { prover, answer }
         }
         Request::Confirmers { epoch } => {
@@ -60,7 +58,7 @@ async fn call(net: &Net, request: Request) -> Result<Reply, CallError> {
             Reply::Confirmers { epoch, confirmers }
         }
         Request::Confirm { verifier, call } => {
-            let answer = net.peer(&verifier).call(&call, PEER_LIMIT).await?;
+            let answer = net.peer(&verifier).call(&call, peer_limit).await?;
             Reply::Confirmed { verifier, block: call.block, answer: Some(answer) }
         }
         Request::Ping { builder } => {

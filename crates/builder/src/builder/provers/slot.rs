@@ -29,6 +29,8 @@ pub struct Slot {
     pub job: Option<Job>,
     /// When the call that awaits its answer was made. There is one at a time.
     pub asked_ms: Option<u64>,
+    /// Whether its last call timed out along with all the others.
+    pub is_excused: bool,
     silence: Option<Silence>,
     /// When the log last said that it had started a job.
     pub last_order_ms: u64,
@@ -100,6 +102,13 @@ impl Slot {
     /// Its job, which a silent prover may still be working on.
     pub fn last_job(&self) -> Option<Job> {
         self.job.or(self.silence.as_ref().and_then(|silence| silence.job))
+    }
+
+    /// Its job, or the one that it had when every call began to time out. A builder whose own link
+    /// has failed would otherwise give each running proof to another prover, and leave none spare.
+    pub fn presumed_job(&self) -> Option<Job> {
+        let is_running = |job: &Job| self.is_excused && job.progress != Progress::Ordered;
+        self.job.or(self.last_job().filter(is_running))
     }
 
     fn record_job(&mut self, now_ms: u64, block: BlockHash) -> &mut Job {
