@@ -109,7 +109,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | [archived-state](archived-state.md) | A log replica archives the state when two followers' copies agree, under twenty names that it reuses. | |
 | [followers-and-lost-history](followers-and-lost-history.md) | A follower keeps checking that both groups still have what it has read. | |
 | [execute-or-receive](execute-or-receive.md) | An rpc node executes the chain itself, instead of receiving results. | |
-| [health-and-hedges](health-and-hedges.md) | A node that is behind or stuck is not ready, and hedged calls have a budget. | |
+| [health-and-hedges](health-and-hedges.md) | A node that is behind or stuck is not ready, and hedged calls have a budget. | Builders, feeds and readiness: [judging-against-peers](judging-against-peers.md) |
+| [judging-against-peers](judging-against-peers.md) | Feeds race their sources, a standby pings the lead, and an rpc node sheds only if no peer keeps up. | |
 
 ## Wallets and the public ports
 
