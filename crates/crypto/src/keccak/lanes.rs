@@ -119,6 +119,19 @@ fn transposed(simd: V4, mut rows: [__m512i; LANES]) -> [__m512i; LANES] {
     rows
 }
 
+/// A loop from 0 to 4. The compiler does not always unroll these, and then takes twice as long.
+macro_rules! each_of_five {
+    ($name:ident, $body:block) => {
+        each_of_five!($name, $body, 0 1 2 3 4)
+    };
+    ($name:ident, $body:block, $($value:literal)*) => {
+        $({
+            let $name: usize = $value;
+            $body
+        })*
+    };
+}
+
 /// One round, in the names of FIPS 202. Word `x + 5 * y` is the standard's `A[x, y]`.
 #[inline(always)]
 fn round(simd: V4, a: &mut [__m512i; 25], constant: u64) {
@@ -128,25 +141,25 @@ fn round(simd: V4, a: &mut [__m512i; 25], constant: u64) {
     let avx = simd.avx512f;
 
     let mut parity = [a[0]; 5];
-    for x in 0..5 {
+    each_of_five!(x, {
         let three = avx._mm512_ternarylogic_epi64::<XOR>(a[x], a[x + 5], a[x + 10]);
         parity[x] = avx._mm512_ternarylogic_epi64::<XOR>(three, a[x + 15], a[x + 20]);
-    }
+    });
     let mut b = *a;
-    for x in 0..5 {
+    each_of_five!(x, {
         let (left, right) = (parity[(x + 4) % 5], avx._mm512_rol_epi64::<1>(parity[(x + 1) % 5]));
-        for y in 0..5 {
+        each_of_five!(y, {
             let theta = avx._mm512_ternarylogic_epi64::<XOR>(a[x + 5 * y], left, right);
             let rho = avx._mm512_rolv_epi64(theta, cast([ROTATIONS[x + 5 * y]; LANES]));
             b[y + 5 * ((2 * x + 3 * y) % 5)] = rho;
-        }
-    }
-    for y in [0, 5, 10, 15, 20] {
-        for x in 0..5 {
-            let (next, after) = (b[y + (x + 1) % 5], b[y + (x + 2) % 5]);
-            a[x + y] = avx._mm512_ternarylogic_epi64::<CHI>(b[x + y], next, after);
-        }
-    }
+        });
+    });
+    each_of_five!(y, {
+        each_of_five!(x, {
+            let (next, after) = (b[5 * y + (x + 1) % 5], b[5 * y + (x + 2) % 5]);
+            a[x + 5 * y] = avx._mm512_ternarylogic_epi64::<CHI>(b[x + 5 * y], next, after);
+        });
+    });
     a[0] = avx._mm512_xor_si512(a[0], cast([constant; LANES]));
 }
 
