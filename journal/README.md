@@ -99,7 +99,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | [log-without-an-index](log-without-an-index.md) | The log takes any number of copies and cuts for ever; old entries keep their old rules. | |
 | [read-index](read-index.md) | A linearizable read asks a vouching majority for its ballots, and writes nothing. | |
 | [the-log-from-the-archive](the-log-from-the-archive.md) | The open segment goes to the archive every 2 s, and segments' names form a chain. | |
-| [segment-files](segment-files.md) | Records lie in compressed batches, in segment files that are written when entries apply. | |
+| [segment-files](segment-files.md) | Records lie in compressed batches, in segment files that are written when entries apply. | The second write: [written-once](written-once.md) |
+| [written-once](written-once.md) | Segments point into the Raft log's files, and large appends travel on several connections. | |
 | [retention](retention.md) | A segment is dropped only when the archive is known to hold it. | |
 | [ledger-history](ledger-history.md) | The ledger archives its history as one stream of records, and keeps only digests. A command states its time in its ID. | |
 | [the-ledger-from-the-archive](the-ledger-from-the-archive.md) | A snapshot and the Raft entries after it rebuild the ledger, and an audit goes on from the last. | |

@@ -73,8 +73,8 @@ It needs no patch. Answers are still held back from it, and these facts in its s
 - It syncs a vote before it sends a request or a reply, and answers an append only after the log's callback. So a mark written in those two places precedes every answer.
 - It commits only its own leader's entries by counting, so acknowledgements of inherited entries need no holding.
 - A follower's progress, once shown, stays until a conflict resets it. That is the model's "a vouched answer stays good".
-- A vote's `committed` flag, the news that its ballot has won, is written without a sync of its own, which saves one in each election. It goes to the same file before the
-  leader's entries, so their sync covers it. If it is lost, three things that read it at a start change. `Engine::startup` renews no lease, and no read here uses one. A former leader
+- A vote's `committed` flag, the news that its ballot has won, is written without a sync of its own, which saves one in each election. If it is lost,
+  three things that read it at a start change. `Engine::startup` renews no lease, and no read here uses one. A former leader
   is not restored, which is off anyway. And `update_vote` would grant that ballot again, which rule 4 forbids. openraft also takes a saved vote to mean that every earlier write is synced
   (`run_save_vote`). That holds, since the ballot itself was synced after them, and nothing is appended between a ballot and its flag. A unit test pins that order.
 - A leader's own sync cannot be held back. So nothing is shown early unless the leader vouches too.

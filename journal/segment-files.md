@@ -7,7 +7,7 @@ were opaque, had taken the leader from 17.5 to 2.5 µs a record, and a record fr
 
 ## Are the segments the Raft log?
 
-Not yet. They are written when entries are applied.
+Not at this point: they were written when entries were applied. [written-once](written-once.md) has the next step.
 
 | | Segments are the Raft log | Segments are written at apply (chosen) |
 | --- | --- | --- |

@@ -45,7 +45,8 @@ fn by_folder(files: &Pinned) -> impl Iterator<Item = (&'static str, &Vec<(u64, F
     let folders = [
         (ROWS, Some(&files.rows)),
         (BLOBS, files.blobs.as_ref()),
-        (segments::FOLDER, files.segments.as_ref()),
+        (segments::FOLDER, files.segments.as_ref().map(|[segments, _]| segments)),
+        (segments::LINKS, files.segments.as_ref().map(|[_, links]| links)),
     ];
     folders.into_iter().filter_map(|(name, files)| Some((name, files?)))
 }

@@ -1,5 +1,5 @@
-//! The files that hold a store's rows. None changes once it is written, except that a segment may
-//! grow past the length by which it is named here.
+//! The files that hold a store's rows. None changes once it is written, except that a segment or a
+//! linked file may grow past the length by which it is named here.
 
 use std::any::Any;
 use std::collections::HashMap;
@@ -18,8 +18,8 @@ const PIECE_BYTES: u64 = 256 << 10;
 /// Names a file by its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId {
-    /// Of the whole file, taken as it was written.
-    pub(crate) checksum: u128,
+    /// The XXH3 of the whole file, taken as it was written.
+    pub checksum: u128,
     pub bytes: u64,
 }
 
@@ -30,8 +30,8 @@ pub(crate) struct Pinned {
     pub rows: Vec<(u64, FileId)>,
     /// `None` unless the table was made append-only.
     pub blobs: Option<Vec<(u64, FileId)>>,
-    /// `None` unless the table is segmented.
-    pub segments: Option<Vec<(u64, FileId)>>,
+    /// `None` unless the table is segmented. The segments, and then the files that they point into.
+    pub segments: Option<[Vec<(u64, FileId)>; 2]>,
 }
 
 /// Files that stay on disk for as long as this lives, even if the store has done with them.
@@ -72,10 +72,10 @@ impl Files {
         &mut self,
         store: &Store,
         table: &Segments,
-    ) -> Result<Vec<(u64, FileId)>, Error> {
+    ) -> Result<[Vec<(u64, FileId)>; 2], Error> {
         let at = store.snapshot();
         let files = table.files(&at.rows)?;
-        self.paths.extend(files.iter().map(|(segment, id)| (*id, table.path(*segment))));
+        self.paths.extend(table.paths(&files));
         self.pins.push(Box::new(at.readers));
         Ok(files)
     }

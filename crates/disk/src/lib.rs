@@ -46,7 +46,7 @@ pub use fjall::Slice;
 pub use pool::{Arriving, Pool};
 pub use reopen::{rewrite, sync_folder};
 use segments::{Changes, Readers, Segments};
-pub use segments::{parse_segment, push_segment_row, segment_key};
+pub use segments::{Loan, parse_segment, push_segment_row, segment_key};
 pub use table::{Kind, Table};
 
 /// Bounds what a start has to read back.
@@ -215,9 +215,15 @@ impl Batch<'_> {
     pub fn insert(&mut self, table: usize, key: Slice, value: Slice) {
         self.is_touched[table] = true;
         match self.store.segments.contains_key(&table) {
-            true => self.segments.entry(table).or_default().append(&key, value),
+            true => self.segments.entry(table).or_default().append(&key, value, None),
             false => self.writes.insert(&self.store.tables[table], key, value),
         }
+    }
+
+    /// Adds a row to a segmented table, without writing the end of it that `loan` has.
+    pub fn insert_lent(&mut self, table: usize, key: &[u8], value: Slice, loan: Loan) {
+        self.is_touched[table] = true;
+        self.segments.entry(table).or_default().append(key, value, Some(loan));
     }
 
     pub fn remove(&mut self, table: usize, key: Slice) {

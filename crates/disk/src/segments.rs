@@ -7,11 +7,16 @@
 //! A batch appends to the files and syncs them before it commits. What it commits, in the table's
 //! own keyspace, is each file's new length and checksum, and the place and checksum of each new
 //! *extent*, which is the unit of reading. Bytes past a file's committed length are never read.
+//!
+//! The end of a row may lie in another file, and the segment then has a pointer: see `links`.
+
+mod appender;
+mod links;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::ops::{Bound, RangeBounds};
+use std::io;
+use std::ops::{Bound, RangeBounds, RangeInclusive};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -20,16 +25,21 @@ use std::sync::{Arc, OnceLock};
 use fjall::{Keyspace, OwnedWriteBatch, Readable};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Error, FileId, FileReader, Slice, Snapshot, sync_folder};
+use crate::{Error, FileId, Slice, Snapshot, sync_folder};
+use appender::Appender;
+pub(crate) use links::FOLDER as LINKS;
+pub use links::Loan;
+use links::{Linking, Links};
 
 pub(crate) const FOLDER: &str = "segments";
-/// An extent is closed by the row that takes it to this size, or by the end of its batch.
-const EXTENT_BYTES: usize = 256 << 10;
-/// The keyspace's two kinds of key: a segment's number, and the key of an extent's last row.
+/// The keyspace's kinds of key: a segment's number, the key of an extent's last row, and a link's number.
 const FILE: u8 = 0;
 const EXTENT: u8 = 1;
+const LINK: u8 = 2;
+/// Added to the number of a row whose value starts with a pointer to its end. Rows' own are lower.
+const HAS_POINTER: u64 = 1 << 63;
 
 /// The key of a row of a segmented table.
 pub fn segment_key(segment: u64, row: u64) -> [u8; 16] {
@@ -60,17 +70,21 @@ struct Extent {
     checksum: u64,
 }
 
+/// A row's key and value as its segment has them, and whether that starts with a pointer.
+type Stored = (Slice, Slice, bool);
+
 /// What one batch does to a segmented table.
 #[derive(Default)]
 pub(crate) struct Changes {
-    appended: BTreeMap<u64, Vec<(u64, Slice)>>,
+    appended: BTreeMap<u64, Vec<(u64, Slice, Option<Loan>)>>,
     dropped: Vec<u64>,
 }
 
 impl Changes {
-    pub fn append(&mut self, key: &[u8], value: Slice) {
+    pub fn append(&mut self, key: &[u8], value: Slice, loan: Option<Loan>) {
         let key = u128::from_be_bytes(key.try_into().expect("a row's key is two numbers"));
-        self.appended.entry((key >> 64) as u64).or_default().push((key as u64, value));
+        assert!((key as u64) < HAS_POINTER, "a row's number has 63 bits");
+        self.appended.entry((key >> 64) as u64).or_default().push((key as u64, value, loan));
     }
 
     pub fn drop_segment(&mut self, key: &[u8]) {
@@ -81,6 +95,7 @@ impl Changes {
 pub(crate) struct Segments {
     folder: PathBuf,
     index: Keyspace,
+    links: Links,
     /// The highest segment that this process has appended to.
     newest: Mutex<Option<Appender>>,
     bytes: AtomicU64,
@@ -89,23 +104,26 @@ pub(crate) struct Segments {
 impl Segments {
     /// Checks that every committed file is there, and deletes any other.
     pub fn open(index: Keyspace, at: &fjall::Snapshot) -> Result<Self, Error> {
-        let folder = index.path().join(FOLDER);
-        fs::create_dir_all(&folder)?;
+        let folders = [FOLDER, LINKS].map(|name| index.path().join(name));
+        folders.iter().try_for_each(fs::create_dir_all)?;
         sync_folder(index.path())?;
-        let segments = Self { folder, index, newest: Mutex::default(), bytes: 0.into() };
+        let (folder, links) =
+            (folders[0].clone(), Links { folder: folders[1].clone(), index: index.clone() });
+        let segments = Self { folder, index, links, newest: Mutex::default(), bytes: 0.into() };
         let mut kept = std::collections::HashSet::new();
-        for (segment, id) in segments.files(at)? {
-            let path = segments.path(segment);
+        for (id, path) in segments.paths(&segments.files(at)?) {
             if path.metadata().map_err(naming(&path))?.len() < id.bytes {
                 return Err(Error::Damaged(format!("{} is cut short", path.display())));
             }
             segments.bytes.fetch_add(id.bytes, Relaxed);
             kept.insert(path);
         }
-        for entry in fs::read_dir(&segments.folder)? {
-            let path = entry?.path();
-            if !kept.contains(&path) {
-                remove(&path)?;
+        for folder in folders {
+            for entry in fs::read_dir(folder)? {
+                let path = entry?.path();
+                if !kept.contains(&path) {
+                    remove(&path)?;
+                }
             }
         }
         Ok(segments)
@@ -119,12 +137,19 @@ impl Segments {
         self.bytes.load(Relaxed)
     }
 
-    pub fn files(&self, at: &fjall::Snapshot) -> Result<Vec<(u64, FileId)>, Error> {
+    /// The segments, and then the files that they point into.
+    pub fn files(&self, at: &fjall::Snapshot) -> Result<[Vec<(u64, FileId)>; 2], Error> {
         let file = |row: fjall::Guard| {
             let (key, id) = row.into_inner()?;
-            Ok((segment_in(&key), decode(&id)?))
+            Ok((number_in(&key), decode(&id)?))
         };
-        at.prefix(&self.index, [FILE]).map(file).collect()
+        let segments = at.prefix(&self.index, [FILE]).map(file).collect::<Result<_, Error>>()?;
+        Ok([segments, self.links.files(at)?])
+    }
+
+    pub fn paths(&self, [segments, links]: &[Vec<(u64, FileId)>; 2]) -> Vec<(FileId, PathBuf)> {
+        let segments = segments.iter().map(|(number, id)| (*id, self.path(*number)));
+        segments.chain(links.iter().map(|(number, id)| (*id, self.links.path(*number)))).collect()
     }
 
     pub fn range(
@@ -146,23 +171,30 @@ impl Segments {
             }
         });
         let within = |bounds: (Bound<Slice>, Bound<Slice>)| {
-            move |row: &Result<(Slice, Slice), Error>| {
-                row.as_ref().map_or(true, |(key, _)| bounds.contains(key))
+            move |row: &Result<Stored, Error>| {
+                row.as_ref().map_or(true, |(key, ..)| bounds.contains(key))
             }
         };
         let rows = rows.filter(within((from.map(Slice::from), Bound::Unbounded)));
-        rows.take_while(within((Bound::Unbounded, to.map(Slice::from))))
+        rows.take_while(within((Bound::Unbounded, to.map(Slice::from)))).map(|row| match row? {
+            (key, value, false) => Ok((key, value)),
+            (key, value, true) => {
+                let (pointer, head) = postcard::take_from_bytes(&value).map_err(undecodable)?;
+                Ok((key, self.links.read(head, pointer)?))
+            }
+        })
     }
 
-    fn read(&self, extent: fjall::Guard) -> Result<Vec<(Slice, Slice)>, Error> {
+    fn read(&self, extent: fjall::Guard) -> Result<Vec<Stored>, Error> {
         let (key, extent) = extent.into_inner()?;
-        let (segment, extent): (_, Extent) = (segment_in(&key), decode(&extent)?);
+        let (segment, extent): (_, Extent) = (number_in(&key), decode(&extent)?);
         let (path, mut bytes) = (self.path(segment), vec![0; extent.bytes]);
         let read = File::open(&path).and_then(|file| file.read_exact_at(&mut bytes, extent.offset));
         read.map_err(naming(&path))?;
         let rows = (xxh3_64(&bytes) == extent.checksum).then(|| parse_segment(&bytes)).flatten();
         let rows = rows.ok_or_else(|| Error::checksum(&path))?.into_iter();
-        Ok(rows.map(|(row, value)| (segment_key(segment, row).into(), value.into())).collect())
+        let key = |row| segment_key(segment, row & !HAS_POINTER).into();
+        Ok(rows.map(|(row, value)| (key(row), value.into(), row >= HAS_POINTER)).collect())
     }
 
     /// Makes the new rows durable, and adds to `writes` what commits them. Returns the files that
@@ -174,8 +206,10 @@ impl Segments {
     ) -> Result<Vec<PathBuf>, Error> {
         let Changes { mut appended, dropped } = changes;
         appended.retain(|segment, _| !dropped.contains(segment));
-        let mut newest = self.newest.lock();
+        let (mut newest, mut linking) = (self.newest.lock(), self.links.begin()?);
         for (segment, rows) in appended {
+            let rows = rows.into_iter().map(|row| with_pointer(segment, row, &mut linking));
+            let rows = rows.collect::<Result<Vec<_>, Error>>()?;
             let committed = self.committed(segment)?;
             let is_current =
                 |file: &mut Appender| file.segment == segment && Some(file.id()) == committed;
@@ -200,7 +234,21 @@ impl Segments {
                 writes.remove(&self.index, extent.key()?);
             }
         }
-        Ok(dropped.into_iter().map(|segment| self.path(segment)).collect())
+        let is_any_left = |segments: RangeInclusive<u64>| {
+            let keys = prefixed(FILE, *segments.start())..=prefixed(FILE, *segments.end());
+            let is_left = |file: fjall::Guard| Ok(!dropped.contains(&number_in(&file.key()?)));
+            self.index
+                .range(keys)
+                .map(is_left)
+                .find(|left| !matches!(left, Ok(false)))
+                .unwrap_or(Ok(false))
+        };
+        let (mut files, growth) =
+            linking.finish(dropped.iter().max().copied(), is_any_left, writes)?;
+        // It wraps round if they have shrunk.
+        self.bytes.fetch_add(growth as u64, Relaxed);
+        files.extend(dropped.iter().map(|segment| self.path(*segment)));
+        Ok(files)
     }
 
     fn committed(&self, segment: u64) -> Result<Option<FileId>, Error> {
@@ -208,62 +256,16 @@ impl Segments {
     }
 }
 
-/// A file that this process made, and has synced after every write.
-struct Appender {
+/// A row as its segment is to have it.
+fn with_pointer(
     segment: u64,
-    file: File,
-    bytes: u64,
-    hasher: Box<Xxh3Default>,
-}
-
-impl Appender {
-    /// Replaces the file with a checked copy of what is committed of it. That sheds a torn end and
-    /// the pages of a failed sync, and parts it from any link that a copy of the store has made.
-    fn open(path: &Path, segment: u64, committed: Option<FileId>) -> Result<Self, Error> {
-        let temporary = path.with_extension("tmp");
-        let file = File::create(&temporary)?;
-        let mut appender = Self { segment, file, bytes: 0, hasher: Box::default() };
-        if let Some(id) = committed {
-            let mut old = FileReader::open(path, id)?;
-            while let Some(piece) = old.next_piece()? {
-                appender.write(&piece)?;
-            }
-            appender.file.sync_data()?;
-        }
-        fs::rename(temporary, path)?;
-        sync_folder(path.parent().unwrap_or(path))?;
-        Ok(appender)
-    }
-
-    fn append(
-        &mut self,
-        rows: &[(u64, Slice)],
-        mut wrote: impl FnMut(u64, Extent),
-    ) -> io::Result<()> {
-        let mut extent = Vec::new();
-        for (index, (row, value)) in rows.iter().enumerate() {
-            push_segment_row(&mut extent, *row, value);
-            if extent.len() >= EXTENT_BYTES || index + 1 == rows.len() {
-                wrote(
-                    *row,
-                    Extent { offset: self.bytes, bytes: extent.len(), checksum: xxh3_64(&extent) },
-                );
-                self.write(&extent)?;
-                extent.clear();
-            }
-        }
-        self.file.sync_data()
-    }
-
-    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.hasher.update(bytes);
-        self.bytes += bytes.len() as u64;
-        self.file.write_all(bytes)
-    }
-
-    fn id(&self) -> FileId {
-        FileId { checksum: self.hasher.digest128(), bytes: self.bytes }
-    }
+    (row, value, loan): (u64, Slice, Option<Loan>),
+    linking: &mut Linking,
+) -> Result<(u64, Slice), Error> {
+    let Some(loan) = loan else { return Ok((row, value)) };
+    let (head, lent) = value.split_at(value.len() - (loan.place.end - loan.place.start) as usize);
+    let pointer = encode(&linking.point(segment, &loan, lent)?);
+    Ok((row | HAS_POINTER, [&pointer, head].concat().into()))
 }
 
 /// Shared by all that read the store between two batches that drop segments. The later batch's files
@@ -308,8 +310,8 @@ fn prefixed(kind: u8, segment: u64) -> Vec<u8> {
     [&[kind][..], &segment.to_be_bytes()].concat()
 }
 
-fn segment_in(key: &[u8]) -> u64 {
-    u64::from_be_bytes(*key[1..].first_chunk().expect("each key has a segment's number"))
+fn number_in(key: &[u8]) -> u64 {
+    u64::from_be_bytes(*key[1..].first_chunk().expect("each key has a number"))
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
@@ -317,5 +319,9 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
-    postcard::from_bytes(bytes).map_err(|error| Error::Damaged(error.to_string()))
+    postcard::from_bytes(bytes).map_err(undecodable)
+}
+
+fn undecodable(error: postcard::Error) -> Error {
+    Error::Damaged(error.to_string())
 }

@@ -1,4 +1,5 @@
 mod blobs;
+mod links;
 mod power_cuts;
 mod segments;
 

@@ -127,14 +127,14 @@ pub enum Batch {
     /// Cuts, control records, and everything of protocol version 1.
     Records(Vec<Record>),
     /// The log sets the time and the origin, whatever the caller is.
-    Transactions { timestamp_ms: u64, origin: NodeTag, txs: PackedTxs, id: u32 },
+    Transactions { timestamp_ms: u64, origin: NodeTag, id: u32, txs: PackedTxs },
 }
 
 /// How an encoded [`Batch`] starts.
 #[derive(Serialize, Deserialize)]
 pub enum BatchHeader {
     Records { count: u64 },
-    Transactions { timestamp_ms: u64, origin: NodeTag, count: u32, raw_bytes: u32 },
+    Transactions { timestamp_ms: u64, origin: NodeTag, id: u32, count: u32, raw_bytes: u32 },
 }
 
 impl Batch {

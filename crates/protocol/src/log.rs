@@ -123,13 +123,14 @@ impl Record {
 /// Transactions to append. The log takes any number of copies, and execution skips them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
-    pub txs: PackedTxs,
     /// The end of the sender's committed head. The log measures its backlog from the highest it has heard.
     pub settled: Position,
     /// The sender's own number for this call, which is the same in each attempt.
     pub id: u32,
     /// How far back, on the log's clock, to look for [repeats](Repeat).
     pub since_ms: u64,
+    /// Last, here and in the stored batch, so that a replica writes these bytes only once.
+    pub txs: PackedTxs,
 }
 
 impl Append {
@@ -155,8 +156,8 @@ pub struct Repeat {
 /// is still on its way can no longer land. Served by the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AppendBy {
-    pub append: Append,
     pub by_ms: u64,
+    pub append: Append,
 }
 call!(AppendBy => AppendReply, "/log/Append", &[Role::Rpc]);
 

@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::{
     EntryPayload, RaftSnapshotBuilder, Snapshot, SnapshotMeta,
@@ -27,9 +28,9 @@ use crate::{
         disk::{Checkpoint, Disk},
         folder::Folder,
         log::Log,
-        view::LiveTables,
+        view::{InEntry, LiveTables},
     },
-    types::{Entry, LogId, Replies, StoredMembership, Types},
+    types::{Entry, LogId, Replies, StoredMembership, Types, command_bytes},
 };
 
 /// Drawn for each checkpoint, so that replicas do not all sync theirs at once.
@@ -135,12 +136,14 @@ impl<M: Machine> Applier<M> {
     }
 
     pub fn apply(&self, entry: Entry) -> Replies {
-        let commands: Vec<M::Command> = match &entry.payload {
+        let commands: Vec<(M::Command, _)> = match &entry.payload {
             EntryPayload::Normal(batch) => {
-                batch.commands.iter().map(|raw| decode_command(raw, entry.log_id)).collect()
+                let decoded = |raw: &Bytes| (decode_command(raw, entry.log_id), raw.clone());
+                batch.commands.iter().map(decoded).collect()
             }
             _ => Vec::new(),
         };
+        let (index, mut bytes_after) = (entry.log_id.index, command_bytes(&entry));
         let mut state = self.state.write();
         let State { machine, tables, at } = &mut *state;
         let before = at.applied.replace(entry.log_id);
@@ -161,8 +164,13 @@ impl<M: Machine> Applier<M> {
             }
         }
         self.quorum.applied(at, &boot_ids);
-        let replies = commands.into_iter().map(|command| machine.apply(at.now_ms, command, tables));
+        let replies = commands.into_iter().map(|(command, raw)| {
+            bytes_after -= raw.len();
+            tables.command = Some((raw.clone(), InEntry { index, bytes: raw.len(), bytes_after }));
+            machine.apply(at.now_ms, command, tables)
+        });
         let replies = Replies::new(replies.collect());
+        tables.command = None;
         let applied = Applied::from(&*at);
         drop(state);
         self.publish(applied);
@@ -209,7 +217,7 @@ impl<M: Machine> Applier<M> {
         drop(state);
         let applied = at.applied;
         let thread = std::thread::spawn(move || {
-            disk.write(&layer, &at).unwrap_or_else(|fatal| fatal.stop());
+            disk.write(&layer, &at, Some(&log)).unwrap_or_else(|fatal| fatal.stop());
             log.vouch_for(Applied::from(&at).index);
         });
         *writer = Writer::new(applied, Some(thread));

@@ -16,7 +16,7 @@ mod simulation;
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use kestrel_net::Net;
+use kestrel_net::{Net, Peer};
 use kestrel_node::{Health, Slowness};
 use kestrel_protocol::{Role, call};
 use openraft::{async_runtime::WatchReceiver, raft::TransferLeaderRequest};
@@ -98,10 +98,10 @@ impl Elections {
         }
     }
 
-    async fn probe(&self, net: &Net, member: String) {
+    async fn probe(&self, peer: Peer) {
         let (own, asked_ms) = self.with(|policy, now_ms| (policy.peers.own.clone(), now_ms));
-        if let Ok(report) = net.peer(&member).call(&Probe(own), CALL_LIMIT).await {
-            let from = member_id(&member);
+        if let Ok(report) = peer.call(&Probe(own), CALL_LIMIT).await {
+            let from = member_id(peer.name());
             self.with(|policy, now_ms| policy.peers.hear(from, report, Some(asked_ms), now_ms));
         }
     }
@@ -183,7 +183,10 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health) -
             net.name_leader(replica.status().borrow().leader.as_deref());
             let voters = members.voter_ids().filter_map(|id| members.get_node(&id));
             let others = voters.filter(|member| member.name != net.name());
-            probes.extend(others.map(|member| elections.probe(net, member.name.clone())));
+            probes
+                .extend(others.map(|member| {
+                    elections.probe(replica.0.carriers.like_an_append(&member.name))
+                }));
         }
     }
 }

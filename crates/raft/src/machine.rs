@@ -31,6 +31,9 @@ pub trait Machine: Sized + Send + Sync + 'static {
     const APPEND_ONLY: &'static [Table] = &[];
     /// Those that are kept as segment files, and read only by range. Their [keys](crate::segment_key)
     /// rise within each segment. Deleting a segment's number drops its file, some time later.
+    ///
+    /// If a row ends with the same bytes as the encoded command that writes it, those bytes are kept
+    /// in the Raft log's file, and not written again. So put the bulk of such a command last.
     const SEGMENTED: &'static [Table] = &[];
 
     /// Rebuilds the machine from a checkpoint, at start and after a snapshot arrives. The tables

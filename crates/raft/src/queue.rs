@@ -17,9 +17,9 @@ pub const MAX_COMMAND_BYTES: usize = 48 << 20;
 const MAX_WAITING_BYTES: usize = 128 << 20;
 /// What a waiting request costs beyond its commands.
 const REQUEST_BYTES: usize = 512;
-/// The size at which a batch is closed.
-const BATCH_BYTES: usize = 1 << 20;
-const MAX_BATCHES_IN_FLIGHT: usize = 32;
+/// The size at which a batch is closed. A slow connection carries that in 8 ms.
+const BATCH_BYTES: usize = 256 << 10;
+const MAX_BATCHES_IN_FLIGHT: usize = 128;
 /// How far apart batches start, however urgent. A command that finds the queue idle does not wait.
 const URGENT_SPACING: Duration = Duration::from_millis(1);
 

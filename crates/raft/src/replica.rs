@@ -18,6 +18,7 @@ use crate::{
     read_index::Reads,
     store::disk::Disk,
     types::Types,
+    wire::parcels::Carriers,
 };
 
 /// How long a checkpoint is waited for before one is forced, which holds up applying.
@@ -32,6 +33,7 @@ pub struct Parts<M: Machine> {
     pub proposer: Proposer<M>,
     pub reads: Reads,
     pub history: Arc<HistoryCheck<M>>,
+    pub carriers: Carriers,
     pub quorum: QuorumTracker,
     pub elections: Elections,
     pub status: watch::Receiver<Status>,

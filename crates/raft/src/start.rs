@@ -28,7 +28,7 @@ use crate::{
     scrub, status,
     store::{folder::Folder, log::Log},
     types::{Position, Vote, member_id},
-    wire::{client::Network, server},
+    wire::{client::Network, parcels::Carriers, server},
 };
 
 /// The least of the Raft log that is kept, however small the tables.
@@ -88,8 +88,13 @@ impl<M: Machine> Replica<M> {
         consult_mark(node, identity, log.clone(), &applier, &quorum).await?;
 
         let elections = Elections::new(id);
-        let network =
-            Network { net: node.net.clone(), quorum: quorum.clone(), elections: elections.clone() };
+        let (net, carriers) = (node.net.clone(), Carriers::new(node.net.clone()));
+        let network = Network {
+            net,
+            quorum: quorum.clone(),
+            elections: elections.clone(),
+            carriers: carriers.clone(),
+        };
         let machine = StateMachine(applier.clone());
         let thread = node.group_thread.as_ref().expect("a replica is a log or a ledger");
         // Raft's tasks, and the connections that they make, stay where they are started.
@@ -120,6 +125,7 @@ impl<M: Machine> Replica<M> {
             proposer,
             reads,
             history,
+            carriers,
             quorum,
             elections,
             status,

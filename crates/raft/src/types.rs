@@ -3,7 +3,7 @@
 use std::{any::Any, fmt};
 
 use bytes::Bytes;
-use openraft::type_config::alias;
+use openraft::{EntryPayload, type_config::alias};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -49,6 +49,13 @@ pub struct Batch {
     pub commands: Vec<Bytes>,
     /// Those of the boots that begin an incarnation. An entry of format 2 ends before this.
     pub incarnations: Incarnations,
+}
+
+pub fn command_bytes(entry: &Entry) -> usize {
+    match &entry.payload {
+        EntryPayload::Normal(batch) => batch.commands.iter().map(Bytes::len).sum(),
+        _ => 0,
+    }
 }
 
 impl fmt::Display for Batch {

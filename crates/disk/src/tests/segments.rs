@@ -7,18 +7,19 @@ use std::time::{Duration, Instant};
 
 use kestrel_faults::{Fault, Injector, Syncs};
 
+use super::links::append_lent;
 use super::*;
 use crate::{Snapshot, parse_segment, segment_key};
 
-const SEGMENTED: [Table; 2] = [Table::segmented("bulk"), Table::plain("small")];
+pub const SEGMENTED: [Table; 2] = [Table::segmented("bulk"), Table::plain("small")];
 const ROWS_PER_SEGMENT: u64 = 10;
 
-fn open(path: &Path) -> Result<Store, Error> {
+pub fn open(path: &Path) -> Result<Store, Error> {
     Store::open(path, &SEGMENTED, 1 << 20)
 }
 
 /// Each segment has several extents, and its rows end in zeros.
-fn row(number: u64) -> (Slice, Slice) {
+pub fn row(number: u64) -> (Slice, Slice) {
     let mut value = vec![0; 60_000];
     StdRng::seed_from_u64(number).fill(&mut value[..50_000]);
     (segment_key(number / ROWS_PER_SEGMENT, number).into(), value.into())
@@ -30,7 +31,7 @@ fn append(store: &Store, numbers: Range<u64>) -> Result<(), Error> {
     batch.commit()
 }
 
-fn drop_segment(store: &Store, segment: u64) -> Result<(), Error> {
+pub fn drop_segment(store: &Store, segment: u64) -> Result<(), Error> {
     let mut batch = store.batch();
     batch.remove(BULK, segment.to_be_bytes().into());
     batch.commit()
@@ -45,15 +46,15 @@ fn read_at(store: &Store, at: &Snapshot) -> Result<Range<u64>, Error> {
     Ok(numbers)
 }
 
-fn read(store: &Store) -> Result<Range<u64>, Error> {
+pub fn read(store: &Store) -> Result<Range<u64>, Error> {
     read_at(store, &store.snapshot())
 }
 
-fn file(store: &Store, segment: u64) -> PathBuf {
+pub fn file(store: &Store, segment: u64) -> PathBuf {
     store.segments[&BULK].path(segment)
 }
 
-fn until(what: &str, mut holds: impl FnMut() -> bool) {
+pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
     let started = Instant::now();
     while !holds() {
         assert!(started.elapsed() < Duration::from_secs(120), "never saw {what}");
@@ -191,8 +192,9 @@ fn live(path: &Path, durable: &mut u64) -> Result<(), Error> {
     let found = read(&store).unwrap();
     assert!(found.end >= *durable, "{found:?} is left of {durable}");
     *durable = found.end;
-    for rows in [3, 3, 6] {
-        append(&store, *durable..*durable + rows)?;
+    for (rows, is_lent) in [(3, false), (2, true), (3, false), (6, false), (3, true)] {
+        let numbers = *durable..*durable + rows;
+        if is_lent { append_lent(&store, numbers, true) } else { append(&store, numbers) }?;
         *durable += rows;
     }
     drop_segment(&store, 0)
@@ -233,7 +235,8 @@ fn a_power_cut_after_any_failed_sync_keeps_every_durable_row_with_or_without_a_r
 fn a_copy_outlasts_a_power_cut() {
     let (dir, injector) = (tempfile::tempdir().unwrap(), Injector::default());
     let (source, home) = (open(&dir.path().join("source")).unwrap(), dir.path().join("data"));
-    append(&source, 0..15).unwrap();
+    append(&source, 0..12).unwrap();
+    append_lent(&source, 12..15, false).unwrap();
     fs::create_dir(&home).unwrap();
     let disk = injector.catch_syncs(&home, &dir.path().join("record")).unwrap();
     drop(copy_into(&SEGMENTED, &source.file_snapshot().unwrap(), &Files::default(), &home));

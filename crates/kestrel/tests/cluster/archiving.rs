@@ -95,7 +95,6 @@ async fn history_outlasts_the_window_and_a_bad_archive_costs_only_disk() {
             .await;
     let first = files_under(first.parent().unwrap()).into_iter().find(is_whole).unwrap();
     let whole = fs::read(&first).unwrap();
-    assert!(whole == fs::read(&segments(&net, "log-2")[0].1).unwrap(), "it is the replicas' file");
     flip_a_bit(&first);
     until_dropped_everywhere(&net).await;
     assert!(fs::read(&first).unwrap() == whole);

@@ -190,7 +190,7 @@ impl<M: Machine> Replay<M> {
     fn checkpoint(&mut self) -> Result<(), Fatal> {
         self.machine.checkpoint(&mut self.tables);
         let layer = self.tables.seal();
-        self.tables.disk().write(&layer, &self.at)
+        self.tables.disk().write(&layer, &self.at, None)
     }
 
     /// Lets `last` change the machine, and makes the folder one that was restored from the backup `id`.

@@ -13,7 +13,7 @@ use kestrel_disk::{
 use kestrel_net::CallError;
 use serde::{Deserialize, Serialize};
 
-use super::{folder::Schema, sweep::Sweep, view::Layer};
+use super::{folder::Schema, log::Log, sweep::Sweep, view::Layer};
 use crate::{
     Fatal, decode, encode,
     evidence::Authors,
@@ -201,13 +201,22 @@ impl Disk {
         self.store.rows(at, table, bounds).map(|row| self.or_stop(row))
     }
 
-    /// Writes and syncs a checkpoint, whole or not at all.
-    pub fn write(&self, layer: &Layer, checkpoint: &Checkpoint) -> Result<(), Fatal> {
+    /// Writes and syncs a checkpoint, whole or not at all. What the `log` has is not written again.
+    pub fn write(
+        &self,
+        layer: &Layer,
+        checkpoint: &Checkpoint,
+        log: Option<&Log>,
+    ) -> Result<(), Fatal> {
         let mut batch = self.store.batch();
         for (table, key, value) in layer.writes() {
-            match value {
-                Some(value) => batch.insert(table, key.clone(), value.clone()),
-                None => batch.remove(table, key.clone()),
+            let loan = log
+                .filter(|_| !layer.in_log.is_empty())
+                .and_then(|log| log.lend(*layer.in_log.get(&(table, key.clone()))?));
+            match (value, loan) {
+                (Some(value), Some(loan)) => batch.insert_lent(table, key, value.clone(), loan),
+                (Some(value), None) => batch.insert(table, key.clone(), value.clone()),
+                (None, _) => batch.remove(table, key.clone()),
             }
         }
         let own = self.schema.own_place();
@@ -270,7 +279,7 @@ impl Disk {
             self.store.ingest(index, rows).map_err(|error| fatal(self.path(), error))?;
         }
         let Some(Chunk::End(checkpoint)) = chunks.next() else { return Ok(None) };
-        self.write(&Layer::default(), &checkpoint)?;
+        self.write(&Layer::default(), &checkpoint, None)?;
         Ok(Some(checkpoint))
     }
 }

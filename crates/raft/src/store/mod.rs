@@ -3,7 +3,6 @@
 pub mod disk;
 pub mod folder;
 pub mod log;
-mod log_files;
 mod staged;
 mod sweep;
 pub mod view;

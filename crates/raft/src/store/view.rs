@@ -1,6 +1,9 @@
 //! The tables as a machine sees them: recent writes in memory, laid over the last checkpoint.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use imbl::OrdMap;
@@ -17,6 +20,18 @@ use crate::{ReadTables, Rows, Table, Tables, tables::bounds};
 pub type Write = Option<Slice>;
 type Stored<'a> = Box<dyn Iterator<Item = (Slice, Slice)> + 'a>;
 
+/// A row is not written a second time if it ends with this much of its command.
+const LEAST_LENT_BYTES: usize = 128;
+
+/// Bytes among the commands of a Raft entry.
+#[derive(Clone, Copy, Debug)]
+pub struct InEntry {
+    pub index: u64,
+    pub bytes: usize,
+    /// How much of the commands follows them.
+    pub bytes_after: usize,
+}
+
 /// Writes that the disk may not have yet. A clone shares them, so a reader takes one in O(1).
 #[derive(Clone, Default)]
 pub struct Layer {
@@ -25,6 +40,8 @@ pub struct Layer {
     pub full: Vec<(usize, Shared)>,
     /// Tables whose rows on disk can be deleted once the rest is on disk.
     pub retired: Vec<usize>,
+    /// The ends of segments' rows that the Raft log has already.
+    pub in_log: HashMap<(usize, Slice), InEntry>,
 }
 
 impl Layer {
@@ -114,6 +131,9 @@ impl ReadTables for View {
 pub struct LiveTables {
     view: View,
     open_bytes: usize,
+    /// The command that is being applied, and where it is.
+    pub command: Option<(Bytes, InEntry)>,
+    in_log: HashMap<(usize, Slice), InEntry>,
 }
 
 impl LiveTables {
@@ -126,7 +146,7 @@ impl LiveTables {
             let pages = view.disk.range(&view.at, view.disk.pages(), bounds(&from, Some(&to)));
             view.staged.insert(table, Staged::load(table, pages));
         }
-        Self { view, open_bytes: 0 }
+        Self { view, open_bytes: 0, command: None, in_log: HashMap::new() }
     }
 
     pub fn view(&self) -> &View {
@@ -145,7 +165,7 @@ impl LiveTables {
     pub fn seal(&mut self) -> Layer {
         let View { open, sealed, staged, at, disk, .. } = &mut self.view;
         (*at, *sealed, self.open_bytes) = (disk.snapshot(), std::mem::take(open), 0);
-        let mut layer = sealed.clone();
+        let mut layer = Layer { in_log: std::mem::take(&mut self.in_log), ..sealed.clone() };
         for (table, staged) in staged {
             let full = staged.seal(|key, write| layer.set(disk.pages(), key, write));
             layer.full.extend(full.map(|full| (*table, full)));
@@ -183,12 +203,28 @@ impl ReadTables for LiveTables {
 
 impl Tables for LiveTables {
     fn put(&mut self, table: Table, key: &[u8], value: Bytes) {
+        if let Some((command, place)) = &self.command
+            && self.view.disk.schema.segmented.contains(&table)
+            && let bytes @ LEAST_LENT_BYTES.. = common_end(command, &value)
+        {
+            self.in_log.insert((self.view.index(table), key.into()), InEntry { bytes, ..*place });
+        }
         self.set(table, key, Some(&value));
     }
 
     fn delete(&mut self, table: Table, key: &[u8]) {
         self.set(table, key, None);
     }
+}
+
+/// How many bytes the two end with alike.
+fn common_end(one: &[u8], other: &[u8]) -> usize {
+    let alike = |step, before| {
+        let [one, other] =
+            [one, other].map(|bytes| bytes[..bytes.len() - before].rchunks_exact(step));
+        before + step * one.zip(other).take_while(|(one, other)| one == other).count()
+    };
+    alike(1, alike(256, 0))
 }
 
 #[cfg(test)]

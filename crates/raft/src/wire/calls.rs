@@ -28,8 +28,17 @@ pub struct Answer<T> {
 
 /// Entries or a commit index. They flow in order on one stream, without waiting for replies.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Append(pub AppendEntriesRequest<Types>);
+pub enum Append {
+    Here(AppendEntriesRequest<Types>),
+    /// Stands for the [`Parcel`] with this ticket.
+    Ticket(u64),
+}
 call!(Append => Answer<Appended>, "/raft/Append", REPLICAS);
+
+/// A large append, and its ticket. The reply comes once the stream has reached it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Parcel(pub u64, pub AppendEntriesRequest<Types>);
+call!(Parcel => (), "/raft/Parcel", REPLICAS);
 
 /// Sent beside the stream of appends, so that it never waits behind them.
 #[derive(Clone, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! openraft's network: what a leader or candidate sends, and which answers it gets to see.
 
 use std::{
+    future::ready,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -15,10 +16,12 @@ use openraft::{
     type_config::alias::SnapshotOf,
 };
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::{
-    calls::{Answer, Append, Appended, AskVote, Heartbeat, OrderCopy},
+    calls::{Answer, Appended, AskVote, Heartbeat, OrderCopy},
     notices,
+    parcels::{Carrier, Carriers},
 };
 use crate::{
     apply::Arrived,
@@ -61,6 +64,7 @@ pub struct Network {
     pub net: Net,
     pub quorum: QuorumTracker,
     pub elections: Elections,
+    pub carriers: Carriers,
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -68,7 +72,8 @@ impl RaftNetworkFactory<Types> for Network {
 
     async fn new_client(&mut self, id: MemberId, member: &Member) -> Link {
         let (quorum, elections) = (self.quorum.clone(), self.elections.clone());
-        Link { id, peer: self.net.peer(&member.name), quorum, elections, heartbeats: false }
+        let (peer, carrier) = (self.net.peer(&member.name), self.carriers.to(&member.name));
+        Link { id, peer, carrier, quorum, elections, heartbeats: false }
     }
 
     async fn new_heartbeat_client(&mut self, id: MemberId, member: &Member) -> Link {
@@ -80,6 +85,7 @@ impl RaftNetworkFactory<Types> for Network {
 pub struct Link {
     id: MemberId,
     peer: Peer,
+    carrier: Arc<Carrier>,
     quorum: QuorumTracker,
     elections: Elections,
     heartbeats: bool,
@@ -126,12 +132,21 @@ impl Link {
         requests: impl Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     ) -> Sent<BoxStream<'_, Sent<AppendResult<Types>>>> {
         let leader = Arc::new(OnceLock::new());
-        let first = leader.clone();
-        let appends = notices::without_needless(requests).map(move |request| {
+        let (first, carrier, stream) =
+            (leader.clone(), self.carrier.clone(), CancellationToken::new());
+        let (lost, open) = (stream.clone().cancelled_owned(), stream.clone().drop_guard());
+        let appends = notices::without_needless(requests).then(move |request| {
             first.get_or_init(|| request.vote.leader_id);
-            Append(request)
+            carrier.clone().send(request, stream.clone())
         });
         let answers = self.peer.duplex(appends, CALL_LIMIT).await.map_err(unreachable)?;
+        let unless_lost = async move {
+            let is_lost = open.token().is_cancelled();
+            drop(open);
+            is_lost.then(|| Err(CallError::Unavailable("a parcel was lost".into())))
+        };
+        let answers =
+            answers.take_until(lost).chain(unless_lost.into_stream().filter_map(ready)).boxed();
         let counted = unless_silent(answers, SYNC_LIMIT).then(move |answer| {
             let leader = leader.get().copied();
             async move {
@@ -141,9 +156,8 @@ impl Link {
         });
         // openraft drains the stream of a former leader, so it has to end at the first error.
         let mut failed = false;
-        let until_error = move |result: &Sent<_>| {
-            std::future::ready(!std::mem::replace(&mut failed, result.is_err()))
-        };
+        let until_error =
+            move |result: &Sent<_>| ready(!std::mem::replace(&mut failed, result.is_err()));
         Ok(counted.take_while(until_error).boxed())
     }
 }

@@ -3,4 +3,5 @@
 pub mod calls;
 pub mod client;
 mod notices;
+pub mod parcels;
 pub mod server;

@@ -14,6 +14,7 @@ use super::calls::{
     Answer, Append, Appended, AskVote, FetchFile, FetchTables, Forward, Heartbeat, KeepLog,
     OrderCopy, PinFiles, RollCall, Survey,
 };
+use super::parcels::Arrivals;
 use crate::{
     Machine, Replica,
     admin::{ListMembers, backup, halt, members},
@@ -41,14 +42,15 @@ struct Server<M: Machine> {
     history: Arc<HistoryCheck<M>>,
     /// Votes are judged one at a time, so that no ballot is found new twice.
     voting: Mutex<()>,
+    parcels: Arc<Arrivals>,
 }
 
 pub fn serve<M: Machine>(replica: Replica<M>, node: &Node, copies: Copies) {
     let history = replica.0.history.clone();
     let (net, role, voting) = (&node.net, node.role, Mutex::default());
     let gate = Gate::new(node, replica.identity());
-    let server =
-        Arc::new(Server { replica, net: net.clone(), role, gate, copies, history, voting });
+    let (net, parcels) = (net.clone(), Arc::default());
+    let server = Arc::new(Server { replica, net, role, gate, copies, history, voting, parcels });
     server.handle(|server, _, asked: AskVote| async move { server.vote(asked).await });
     server.handle(|server, caller, probe| async move {
         Ok(server.replica.0.elections.answer(&caller.name, probe))
@@ -84,8 +86,12 @@ pub fn serve<M: Machine>(replica: Replica<M>, node: &Node, copies: Copies) {
     server.handle(|server, _, ReadClock| async move {
         Ok(server.replica.0.applier.clock.reading(server.replica.0.raft.is_leader()))
     });
+    server.handle(|server, _, parcel| async move {
+        server.parcels.keep(parcel).await;
+        Ok(())
+    });
     let appender = server.clone();
-    net.handle_duplex(move |caller, appends| {
+    node.net.handle_duplex(move |caller, appends| {
         std::future::ready(appender.admit(&caller).map(|()| appender.append(appends)))
     });
     serve_copies(&server);
@@ -182,8 +188,13 @@ impl<M: Machine> Server<M> {
         // Raft answers each request once and in order, and takes only a bounded number ahead.
         let (before, senders) = mpsc::unbounded_channel();
         let (history, elections) = (self.history.clone(), self.replica.0.elections.clone());
-        let requests = tokio_stream::StreamExt::map_while(appends, move |append| {
-            let Append(request) = append.ok()?;
+        let parcels = self.parcels.clone();
+        let opened = appends.then(move |append| {
+            let parcels = parcels.clone();
+            async move { parcels.open(append.ok()?).await }
+        });
+        let requests = tokio_stream::StreamExt::map_while(opened, move |request| {
+            let request = request?;
             elections.listens_to(request.vote.leader_id).then_some(())?;
             history.append(&request).ok()?;
             before.send(history.quorum.sender()).ok()?;

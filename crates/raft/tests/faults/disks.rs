@@ -153,6 +153,11 @@ async fn a_flipped_bit_in_a_segment_is_found() {
     a_flipped_bit_in_a_copied_file_is_found("/segments/").await;
 }
 
+#[tokio::test]
+async fn a_flipped_bit_in_a_file_that_segments_point_into_is_found() {
+    a_flipped_bit_in_a_copied_file_is_found("/links/").await;
+}
+
 /// A limit on file size stands in for a full disk, since it needs no root.
 #[tokio::test]
 async fn a_full_disk_stops_the_replica_by_name_and_loses_nothing() {

@@ -23,7 +23,7 @@ pub const BALLAST_BYTES: usize = 1_000_000;
 const PLACES: Table = Table("places");
 const HISTORY: Table = Table("history");
 const BALLAST: Table = Table("ballast");
-/// The IDs again, so that every test is one of segment files too.
+/// The commands again, so that every test is one of segments, and of the files that they borrow.
 const SEGMENTS: Table = Table("segments");
 pub const COUNTERS: Table = Table("counters");
 
@@ -96,7 +96,7 @@ impl Machine for Numbering {
             }
         }
         tables.put(HISTORY, &self.next.to_be_bytes(), encode(&put));
-        tables.put(SEGMENTS, &segment_key(self.next / 128, self.next), encode(&put.id));
+        tables.put(SEGMENTS, &segment_key(self.next / 128, self.next), encode(&put));
         self.next += 1;
         self.next - 1
     }
@@ -136,7 +136,7 @@ async fn run(path: &Path) -> Result<(), Box<dyn std::error::Error>> {
             let view = this.view();
             let ids = view.range(HISTORY, &[], None).map(|(_, put)| decode::<Put>(&put).id);
             let ids: Vec<_> = ids.collect();
-            let again = view.range(SEGMENTS, &[], None).map(|(_, id)| decode::<u64>(&id));
+            let again = view.range(SEGMENTS, &[], None).map(|(_, put)| decode::<Put>(&put).id);
             assert_eq!(ids, Vec::from_iter(again));
             Ok(ids)
         }

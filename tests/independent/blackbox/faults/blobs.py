@@ -10,7 +10,7 @@ from blackbox.load.books import reach
 from blackbox.recorder import PATIENCE_S, TRANSPORT_ERRORS, StallError, now, request
 
 # For each role, its files, and a size that only bulky or whole ones have.
-WHOLE = {"rpc": ("history/blocks/*/*[0-9]", 2**18), "log": ("segments/*[0-9]", 16 * 2**20)}
+WHOLE = {"rpc": ("history/blocks/*/*[0-9]", 2**18), "log": ("links/*[0-9]", 6 * 2**20)}
 # A start checks an rpc node's newest files, and fetches a damaged one again.
 CHECKED_BLOCKS = 16
 

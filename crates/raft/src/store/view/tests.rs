@@ -64,7 +64,7 @@ fn layers_read_like_plain_tables_and_a_view_never_changes() {
             0..45 => change(&mut rng, [&mut live, &mut expected]),
             45 => held = (live.view().clone(), expected.clone()),
             _ => match unwritten.take() {
-                Some(layer) => live.disk().write(&layer, &Default::default()).unwrap(),
+                Some(layer) => live.disk().write(&layer, &Default::default(), None).unwrap(),
                 None => unwritten = Some(live.seal()),
             },
         }
@@ -93,7 +93,7 @@ fn unordered_tables_read_like_plain_ones_through_crashes_around_filing_and_throu
             layer.full.truncate(rng.random_range(0..3));
         }
         filed += layer.full.len();
-        live.disk().write(&layer, &Default::default()).unwrap();
+        live.disk().write(&layer, &Default::default(), None).unwrap();
         if crashes && round % 3 == 0 {
             home = dir.path().join(round.to_string());
             let (sink, chunks) = std::sync::mpsc::channel();
@@ -119,7 +119,7 @@ fn play(live: &mut LiveTables, rounds: std::ops::Range<u64>) {
         let rng = &mut StdRng::seed_from_u64(round);
         (0..20).for_each(|_| change(rng, [live, &mut MemoryTables::default()]));
         let (layer, at) = (live.seal(), Checkpoint { now_ms: round + 1, ..Default::default() });
-        live.disk().write(&layer, &at).unwrap();
+        live.disk().write(&layer, &at, None).unwrap();
     }
 }
 
@@ -192,13 +192,13 @@ fn a_retired_table_is_emptied_through_restarts_and_the_other_is_kept() {
         TABLES.iter().for_each(|table| live.put(*table, &[key], vec![key].into()));
         if key % 10 == 9 {
             let layer = live.seal();
-            live.disk().write(&layer, &Default::default()).unwrap();
+            live.disk().write(&layer, &Default::default(), None).unwrap();
         }
     }
     for _ in 0..3 {
         for _ in 0..9 {
             let layer = live.seal_retiring(&[retired]);
-            live.disk().write(&layer, &Default::default()).unwrap();
+            live.disk().write(&layer, &Default::default(), None).unwrap();
         }
         drop(live);
         live = open(dir.path(), TABLES);

@@ -1,0 +1,258 @@
+use std::{
+    fs,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use kestrel_faults::{Fault, Injector, Syncs};
+use openraft::EntryPayload;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tempfile::tempdir;
+
+use super::{files::Files, *};
+use crate::{
+    queue::Priority,
+    rejoin::BootId,
+    types::{Batch, LeaderId},
+};
+
+/// Its last command ends in zeros.
+fn entry(term: u64, index: u64) -> Entry {
+    let mut noise = vec![0; 20 + index as usize * 37 % 200];
+    StdRng::seed_from_u64(term << 32 | index).fill(&mut noise[..]);
+    let (commands, (rejoining, incarnations)) =
+        (vec![noise.into(), vec![0; 30].into()], Default::default());
+    let batch =
+        Batch { clock_ms: index, priority: Priority::Routine, rejoining, commands, incarnations };
+    Entry {
+        log_id: LogId::new(LeaderId { term, node_id: 7 }, index),
+        payload: EntryPayload::Normal(batch),
+    }
+}
+
+fn encoded(entries: &[Entry]) -> Vec<Bytes> {
+    entries.iter().map(crate::encode).collect()
+}
+
+fn open(folder: &Path) -> Result<Log, Fatal> {
+    Log::open(folder.into(), QuorumTracker::new(0, BootId(0)))
+}
+
+async fn append(log: &Log, entries: impl IntoIterator<Item = Entry>) {
+    log.push(Vec::from_iter(entries));
+    log.synced().await.unwrap();
+}
+
+/// The paths of its files of entries.
+async fn filled(folder: &Path, indexes: Range<u64>) -> Vec<PathBuf> {
+    let mut log = open(folder).unwrap();
+    if let Some(before) = indexes.start.checked_sub(1) {
+        log.purge(entry(1, before).log_id).await.unwrap();
+    }
+    append(&log, indexes.map(|index| entry(1, index))).await;
+    files::list(folder).unwrap().into_iter().map(|number| files::path(folder, number)).collect()
+}
+
+#[tokio::test]
+async fn any_history_of_writes_restarts_and_power_cuts_reads_back() {
+    for seed in 0..8 {
+        let [folder, record] = [(); 2].map(|()| tempdir().unwrap());
+        let (injector, mut rng) = (Injector::default(), StdRng::seed_from_u64(seed));
+        let machine = injector.catch_syncs(folder.path(), record.path()).unwrap();
+        let (mut log, mut expected) = (open(folder.path()).unwrap(), Vec::<Entry>::new());
+        let (mut term, mut vote) = (1, None);
+        for _ in 0..40 {
+            let Range { start, end } = log.span();
+            let id = |index| expected.iter().map(|it| it.log_id).find(|id| id.index == index);
+            match rng.random_range(0..8) {
+                0 if start < end => {
+                    let last = id(rng.random_range(start..end));
+                    log.truncate_after(last).await.unwrap();
+                    expected.retain(|entry| Some(entry.log_id) <= last);
+                    term += 1;
+                    vote = Some(Vote::new(term, 7));
+                    log.save_vote(&vote.unwrap()).await.unwrap();
+                }
+                1 => {
+                    let index = rng.random_range(start..end + 3);
+                    log.purge(id(index).unwrap_or(entry(term, index).log_id)).await.unwrap();
+                }
+                2 | 3 => {
+                    drop(log);
+                    machine.cut_power().unwrap();
+                    log = open(folder.path()).unwrap();
+                    assert!(log.span().start <= start && log.span().end == end, "seed {seed}");
+                }
+                _ => {
+                    let new = (end..end + rng.random_range(1..30)).map(|index| entry(term, index));
+                    expected.extend(new.clone());
+                    append(&log, new).await;
+                }
+            }
+            let from = expected.partition_point(|entry| entry.log_id.index < log.span().start);
+            let found = log.try_get_log_entries(..).await.unwrap();
+            assert_eq!(encoded(&found), encoded(&expected[from..]), "seed {seed}");
+            assert_eq!(
+                log.last(),
+                found.last().map(|it| it.log_id).or(log.newest.lock().state.purged)
+            );
+            assert_eq!(log.read_vote().await.unwrap(), vote);
+        }
+    }
+}
+
+#[tokio::test]
+async fn replicas_write_the_same_files_wherever_they_began_and_whatever_they_truncated() {
+    let [steady, late] = [(); 2].map(|()| tempdir().unwrap());
+    let steady = filled(steady.path(), 0..900).await;
+    filled(late.path(), 5..50).await;
+    for indexes in [50..400, 400..900] {
+        let mut log = open(late.path()).unwrap();
+        append(&log, indexes.clone().take(40).map(|index| entry(2, index))).await;
+        log.truncate_after(Some(entry(1, indexes.start - 1).log_id)).await.unwrap();
+        append(&log, indexes.map(|index| entry(1, index))).await;
+    }
+    assert!(steady.len() > 40);
+    for path in &steady[20..] {
+        assert!(fs::read(path).ok() == fs::read(late.path().join(path.file_name().unwrap())).ok());
+    }
+}
+
+#[tokio::test]
+async fn a_torn_end_loses_only_the_entries_that_it_cuts_into() {
+    let folder = tempdir().unwrap();
+    let path = filled(folder.path(), 0..3).await.remove(0);
+    let whole = Bytes::from(fs::read(&path).unwrap());
+    let lengths: Vec<_> = records::split(&whole, false).unwrap().iter().map(Bytes::len).collect();
+    for (kept, zeros) in (0..whole.len()).step_by(5).flat_map(|kept| [(kept, 0), (kept, 4_096)]) {
+        fs::write(&path, [&whole[..kept], &vec![0; zeros]].concat()).unwrap();
+        let expected = (1..=3).filter(|count| lengths[..*count].iter().sum::<usize>() <= kept);
+        assert_eq!(open(folder.path()).unwrap().span().end, expected.count() as u64, "{kept}");
+    }
+}
+
+#[tokio::test]
+async fn a_flipped_bit_a_zeroed_block_and_a_missing_or_short_file_are_refused() {
+    let folder = tempdir().unwrap();
+    let mut paths = filled(folder.path(), 0..50).await;
+    let mut log = open(folder.path()).unwrap();
+    for term in 1..4 {
+        log.save_vote(&Vote::new(term, 7)).await.unwrap();
+    }
+    drop(log);
+    let (last, state) = (paths.pop().unwrap(), folder.path().join(files::STATE));
+    let is_refused = || matches!(open(folder.path()), Err(Fatal::Damaged { .. }));
+    // A start rewrites the state, so that goes first.
+    for path in [&state, &paths[0], &paths[1], &last] {
+        let whole = fs::read(path).unwrap();
+        let flips = (0..whole.len()).step_by(13).map(|place| (place..place + 1, whole[place] ^ 4));
+        for (places, value) in flips.chain([(0..16, 0)]) {
+            let mut bytes = whole.clone();
+            bytes[places.clone()].fill(value);
+            fs::write(path, bytes).unwrap();
+            assert!(is_refused(), "{places:?} of {path:?}");
+        }
+        if *path != last {
+            fs::write(path, &whole[..if *path == state { 3 } else { whole.len() - 1 }]).unwrap();
+            assert!(is_refused(), "{path:?} cut short");
+            fs::remove_file(path).unwrap();
+            assert!(is_refused(), "{path:?} missing");
+        }
+        fs::write(path, whole).unwrap();
+    }
+    assert_eq!(open(folder.path()).unwrap().span(), 0..50);
+}
+
+#[test]
+fn after_any_failed_sync_and_a_power_cut_all_that_was_synced_is_there() {
+    for (after, restarts_first) in (0..).flat_map(|after| [(after, false), (after, true)]) {
+        let [folder, record] = [(); 2].map(|()| tempdir().unwrap());
+        let injector = Injector::default();
+        let machine = injector.catch_syncs(folder.path(), record.path()).unwrap();
+        let failing =
+            injector.inject(Fault::FailSync { only: Syncs { after, ..Syncs::default() } });
+        let (mut synced_end, mut synced_vote) = (0, None);
+        let mut live = || {
+            let (mut files, _) = Files::open(folder.path())?;
+            for end in [10, 20, 30, 40] {
+                (synced_end..end + 5).try_for_each(|index| files.append(entry(1, index)))?;
+                files.sync()?;
+                synced_end = end;
+                files.truncate(end)?;
+                files.save(State { vote: Some(Vote::new(end, 7)), ..files.state }, true)?;
+                synced_vote = files.state.vote;
+                files.purge(entry(1, end - 9).log_id)?;
+            }
+            io::Result::Ok(())
+        };
+        let has_lived = live().is_ok();
+        drop(failing);
+        if restarts_first {
+            let (files, last) = Files::open(folder.path()).unwrap();
+            (synced_end, synced_vote) = (last.map_or(0, |last| last.index + 1), files.state.vote);
+        }
+        machine.cut_power().unwrap();
+        let (files, last) = Files::open(folder.path()).unwrap();
+        assert!(last.map_or(0, |last| last.index + 1) >= synced_end, "sync {after}");
+        assert!(files.state.vote >= synced_vote, "sync {after}");
+        if has_lived {
+            return assert!(after > 15);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_loan_is_of_the_commands_bytes_and_of_a_file_that_holds_them() {
+    let folder = tempdir().unwrap();
+    let log = open(folder.path()).unwrap();
+    for index in 0..40 {
+        log.push(vec![entry(1, index)]);
+        let EntryPayload::Normal(batch) = entry(1, index).payload else { unreachable!() };
+        let Loan { path, prefix, place, .. } =
+            log.lend(InEntry { index, bytes: 15, bytes_after: 30 }).unwrap();
+        let file = fs::read(path).unwrap();
+        assert!(batch.commands[0].ends_with(&file[place.start as usize..place.end as usize]));
+        assert_eq!(xxhash_rust::xxh3::xxh3_128(&file[..prefix.bytes as usize]), prefix.checksum);
+    }
+}
+
+#[tokio::test]
+async fn a_new_ballot_is_synced_with_all_before_it_and_the_news_that_it_won_is_not() {
+    let [folder, record] = [(); 2].map(|()| tempdir().unwrap());
+    let injector = Injector::default();
+    let machine = injector.catch_syncs(folder.path(), record.path()).unwrap();
+    let mut log = open(folder.path()).unwrap();
+    log.push(vec![entry(1, 0)]);
+    for vote in [Vote::new(2, 7), Vote::new_committed(2, 7)] {
+        log.save_vote(&vote).await.unwrap();
+        // Replication reads the vote back, and stops unless it has won.
+        assert_eq!(log.read_vote().await.unwrap(), Some(vote));
+    }
+    drop(log);
+    machine.cut_power().unwrap();
+    let mut log = open(folder.path()).unwrap();
+    assert_eq!((log.span(), log.read_vote().await.unwrap()), (0..1, Some(Vote::new(2, 7))));
+}
+
+#[tokio::test]
+async fn appends_that_queue_behind_a_sync_share_the_next() {
+    let folder = tempdir().unwrap();
+    let log = open(folder.path()).unwrap();
+    let [(entered, has_entered), (release, slow_disk)] =
+        [(); 2].map(|()| std::sync::mpsc::channel());
+    log.writer.queue(Write::Then(Box::new(move || {
+        entered.send(()).unwrap();
+        slow_disk.recv().unwrap();
+    })));
+    has_entered.recv().unwrap();
+    let shared = Arc::new(AtomicUsize::new(0));
+    for index in 0..5 {
+        let (shared, synced) = (shared.clone(), log.writer.index.clone());
+        log.push(vec![entry(1, index)]);
+        let note = move || _ = shared.fetch_add((synced.lock().end() == 5).into(), Relaxed);
+        log.writer.queue(Write::Then(Box::new(note)));
+    }
+    release.send(()).unwrap();
+    log.synced().await.unwrap();
+    assert_eq!(shared.load(Relaxed), 5);
+}

@@ -1,0 +1,150 @@
+//! Carries large appends beside their stream.
+//!
+//! One connection cannot carry the log's full rate between machines, and Raft's thread has no time to
+//! encode and encrypt it for every follower. So a large append travels as a *parcel*, on the least
+//! busy of several connections, which the node's pool serves. The stream carries a ticket in its
+//! place, and so keeps the order.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use kestrel_net::{Net, Peer};
+use openraft::raft::AppendEntriesRequest;
+use parking_lot::Mutex;
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, Semaphore, oneshot},
+    time::timeout,
+};
+use tokio_util::sync::CancellationToken;
+
+use super::calls::{Append, Parcel};
+use crate::types::{Types, command_bytes};
+
+/// For less, waking two more threads costs more than it saves.
+const LEAST_PARCEL_BYTES: usize = 64 << 10;
+const CONNECTIONS: usize = 4;
+/// For each follower. It covers 300 ms at 100 MB/s.
+const BYTES_IN_FLIGHT: usize = 32 << 20;
+/// For a parcel to arrive and be taken.
+const PARCEL_LIMIT: Duration = Duration::from_secs(10);
+
+type Request = AppendEntriesRequest<Types>;
+
+/// The leader's side. Clones share the connections.
+#[derive(Clone)]
+pub struct Carriers {
+    net: Net,
+    pool: Handle,
+    by_member: Arc<Mutex<HashMap<String, Arc<Carrier>>>>,
+}
+
+/// The connections to one member, each made when it is first needed, with its bytes in flight.
+pub struct Carrier {
+    connections: [(Peer, AtomicUsize); CONNECTIONS],
+    room: Arc<Semaphore>,
+    pool: Handle,
+}
+
+impl Carriers {
+    /// Parcels are sent from the caller's runtime.
+    pub fn new(net: Net) -> Self {
+        Self { net, pool: Handle::current(), by_member: Arc::default() }
+    }
+
+    pub fn to(&self, member: &str) -> Arc<Carrier> {
+        let new = || Carrier {
+            connections: std::array::from_fn(|_| (self.net.peer(member).for_bulk(), 0.into())),
+            room: Semaphore::new(BYTES_IN_FLIGHT).into(),
+            pool: self.pool.clone(),
+        };
+        self.by_member.lock().entry(member.to_owned()).or_insert_with(|| new().into()).clone()
+    }
+
+    /// The connection on which a call to `member` waits as long as the next append would.
+    pub fn like_an_append(&self, member: &str) -> Peer {
+        let carrier = self.by_member.lock().get(member).cloned();
+        let busy = carrier.and_then(|carrier| {
+            let (peer, bytes) = &carrier.connections[carrier.least_busy()];
+            (bytes.load(Relaxed) > 0).then(|| peer.clone())
+        });
+        busy.unwrap_or_else(|| self.net.peer(member))
+    }
+}
+
+impl Carrier {
+    fn least_busy(&self) -> usize {
+        (0..CONNECTIONS).min_by_key(|place| self.connections[*place].1.load(Relaxed)).unwrap_or(0)
+    }
+
+    /// What the stream carries for `request`. A parcel that is lost cancels the `stream`, and the
+    /// stream's end calls its parcels back.
+    pub async fn send(self: Arc<Self>, request: Request, stream: CancellationToken) -> Append {
+        let bytes: usize = request.entries.iter().map(command_bytes).sum();
+        if bytes < LEAST_PARCEL_BYTES {
+            return Append::Here(request);
+        }
+        let room = self.room.clone().acquire_many_owned(bytes.min(BYTES_IN_FLIGHT) as u32).await;
+        let (ticket, place) = (rand::random(), self.least_busy());
+        self.connections[place].1.fetch_add(bytes, Relaxed);
+        self.pool.clone().spawn(async move {
+            let ((peer, in_flight), parcel) = (&self.connections[place], Parcel(ticket, request));
+            if let Some(Err(_)) = stream.run_until_cancelled(peer.call(&parcel, PARCEL_LIMIT)).await
+            {
+                stream.cancel();
+            }
+            in_flight.fetch_sub(bytes, Relaxed);
+            drop(room);
+        });
+        Append::Ticket(ticket)
+    }
+}
+
+/// The follower's side: parcels that wait for their turn in a stream.
+#[derive(Default)]
+pub struct Arrivals {
+    waiting: Mutex<HashMap<u64, (Request, oneshot::Sender<()>)>>,
+    arrived: Notify,
+}
+
+struct Waiting<'a>(&'a Arrivals, u64);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.waiting.lock().remove(&self.1);
+    }
+}
+
+impl Arrivals {
+    /// Keeps a parcel until it is taken, or its sender gives up. So the sender's bound holds here.
+    pub async fn keep(&self, Parcel(ticket, request): Parcel) {
+        let ((taken, is_taken), _waiting) = (oneshot::channel(), Waiting(self, ticket));
+        self.waiting.lock().insert(ticket, (request, taken));
+        self.arrived.notify_waiters();
+        is_taken.await.ok();
+    }
+
+    /// `None` if its parcel does not come in time.
+    pub async fn open(&self, append: Append) -> Option<Request> {
+        let ticket = match append {
+            Append::Here(request) => return Some(request),
+            Append::Ticket(ticket) => ticket,
+        };
+        let take = async {
+            loop {
+                let arrived = self.arrived.notified();
+                if let Some((request, _taken)) = self.waiting.lock().remove(&ticket) {
+                    return request;
+                }
+                arrived.await;
+            }
+        };
+        timeout(PARCEL_LIMIT, take).await.ok()
+    }
+}
