@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kestrel_protocol::{
     Params, Position,
-    batch::Batch,
+    batch::{Batch, PackedTxs},
     log::{Append, Appended, Entry, LogBatch, Record},
 };
 use kestrel_raft::{Machine, MemoryTables, ReadTables, Table, Tables, decode, encode};
@@ -33,6 +33,11 @@ const NEXT_CUT_KEY: &[u8] = b"next cut";
 const SEGMENTS_KEY: &[u8] = b"segments";
 /// Where the appends start that [`Recent`] is made from, if there are any.
 const RECENT_KEY: &[u8] = b"recent";
+
+/// Payments, token transfers and withdrawals together average less than this.
+const ORDINARY_TX_BYTES: u64 = 256;
+/// How much more than that the backlog may hold in all.
+const MOST_EXCESS_BYTES: u64 = 1 << 30;
 
 pub struct Config {
     params: Params,
@@ -178,7 +183,7 @@ impl Log {
             Request::Append(origin, call) if now_ms <= call.by_ms => {
                 let Append { txs, settled, id, since_ms } = call.append;
                 answer = Some(Appended::Busy);
-                if self.has_room(settled, tables) {
+                if self.has_room(settled, tables) && !self.has_enough_like(&txs) {
                     let taken =
                         Taken { first: self.end(), timestamp_ms: now_ms, call: (origin, id) };
                     answer =
@@ -240,6 +245,14 @@ impl Log {
             self.marks.settled = Mark { position: settled, tx_bytes: batch.tx_bytes_before };
         }
         !is_full(&self.params, self.marks.settled, self.marks.end)
+    }
+
+    /// Whether `txs` are large, and the backlog has all the room that such transactions get. So limits
+    /// that suit a high rate of ordinary ones give a flood of large ones no more.
+    fn has_enough_like(&self, txs: &PackedTxs) -> bool {
+        let excess = |(count, bytes): (u64, u64)| bytes.saturating_sub(count * ORDINARY_TX_BYTES);
+        excess((txs.count.into(), txs.raw_bytes.into())) > 0
+            && excess(backlog(self.marks.settled, self.marks.end)) >= MOST_EXCESS_BYTES
     }
 
     fn apply_v1(&mut self, now_ms: u64, old: Command, tables: &mut dyn Tables) -> Vec<StoredBatch> {

@@ -1,15 +1,18 @@
 //! The newest records, in memory: where the machine's output meets the tasks that serve it.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use kestrel_protocol::Position;
 use parking_lot::RwLock;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 
 use crate::history::{self, Frame, StoredBatch};
 
-/// About three seconds at 100,000 transactions a second. A follower further behind reads the disk.
-const KEPT_BYTES: usize = 48 << 20;
+/// A follower that is further behind than memory reaches reads the disk. Between the two sizes, a
+/// batch is kept for this long, so that a follower's pause at the full rate does not send it there.
+const LEAST_KEPT_BYTES: usize = 16 << 20;
+const MOST_KEPT_BYTES: usize = 256 << 20;
+const KEPT_FOR: Duration = Duration::from_secs(3);
 
 /// How far the log has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,7 +35,7 @@ pub(crate) struct Tail {
 #[derive(Default)]
 struct Recent {
     /// Consecutive, and ending at `end`.
-    batches: VecDeque<StoredBatch>,
+    batches: VecDeque<(StoredBatch, Instant)>,
     end: Position,
     bytes: usize,
 }
@@ -47,10 +50,13 @@ impl Tail {
     pub fn extend(&self, batches: Vec<StoredBatch>, progress: Progress) {
         let mut recent = self.recent.write();
         recent.bytes += batches.iter().map(footprint).sum::<usize>();
-        recent.batches.extend(batches);
+        let now = Instant::now();
+        recent.batches.extend(batches.into_iter().map(|batch| (batch, now)));
         recent.end = progress.end;
-        while recent.bytes > KEPT_BYTES
-            && let Some(oldest) = recent.batches.pop_front()
+        while let bytes @ LEAST_KEPT_BYTES.. = recent.bytes
+            && let Some((oldest, _)) = recent
+                .batches
+                .pop_front_if(|(_, at)| bytes > MOST_KEPT_BYTES || now - *at > KEPT_FOR)
         {
             recent.bytes -= footprint(&oldest);
         }
@@ -69,15 +75,17 @@ impl Tail {
     /// The next message for a follower at `from`, unless that record is not in memory.
     pub fn frame(&self, from: Position, generation: u64) -> Option<Frame> {
         let recent = self.recent.read();
-        let start = recent.batches.partition_point(|batch| batch.end <= from);
-        recent.batches.get(start).filter(|batch| batch.first <= from)?;
-        let (batches, end) =
-            (history::one_frame(recent.batches.range(start..).cloned()), recent.end);
+        let start = recent.batches.partition_point(|(batch, _)| batch.end <= from);
+        recent.batches.get(start).filter(|(batch, _)| batch.first <= from)?;
+        let (batches, end) = (
+            history::one_frame(recent.batches.range(start..).map(|(batch, _)| batch.clone())),
+            recent.end,
+        );
         drop(recent);
         Some(Frame::join(from, &batches, end, generation))
     }
 }
 
 fn footprint(batch: &StoredBatch) -> usize {
-    size_of::<StoredBatch>() + batch.row.len()
+    size_of::<(StoredBatch, Instant)>() + batch.row.len()
 }

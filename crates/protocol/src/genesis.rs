@@ -183,7 +183,8 @@ pub struct Limits {
     pub backlog_bytes: u64,
 }
 
-/// They carry 400,000 transactions a second of the reference mix, with a quarter to spare.
+/// They carry 400,000 transactions a second of the reference mix, with a quarter to spare in a block,
+/// and for 40 s past the head.
 impl Default for Limits {
     fn default() -> Self {
         Self {
@@ -195,8 +196,8 @@ impl Default for Limits {
             block_legs: 98_304,
             sender_open: 65_536,
             bank_open: 1_000_000,
-            backlog_records: 10_000_000,
-            backlog_bytes: 2 << 30,
+            backlog_records: 16_000_000,
+            backlog_bytes: 3 << 30,
         }
     }
 }

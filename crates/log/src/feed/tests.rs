@@ -90,6 +90,7 @@ async fn a_stalled_follower_delays_nobody_and_then_catches_up_from_disk() {
     for round in 0..64 {
         served.append(round * 8..round * 8 + 8, 120_000);
         assert!(matches!(next(&mut prompt).await, Some((first, 8, ..=2)) if first == round * 8));
+        sleep(Duration::from_millis(60)).await;
     }
     assert!(served.feed.tail.frame(Position(3), 0).is_none());
     let mut records = Vec::new();

@@ -125,6 +125,30 @@ fn a_backlog_of_control_records_is_followed_by_a_cut_and_ends_when_the_head_pass
 }
 
 #[test]
+fn large_transactions_fill_only_a_part_of_the_backlog_and_ordinary_ones_then_go_on() {
+    let mut log = InMemory::before_the_first_cut(params());
+    let mut is_taken = |raw_bytes, settled| {
+        // The log goes by what a batch states.
+        let txs = PackedTxs { count: 64, raw_bytes, bytes: Default::default() };
+        let call = AppendBy { append: Append::new(txs, Position(settled)), by_ms: u64::MAX };
+        log.apply(1, Command::append(RPC, call).unwrap()) != Some(Busy)
+    };
+    assert_eq!((0..).take_while(|_| is_taken(8 << 20, 0)).count(), 129);
+    assert!(is_taken(64 * 200, 0) && !is_taken(64 * 300, 0) && is_taken(8 << 20, 128));
+}
+
+#[test]
+fn a_stored_batch_ends_as_its_command_does_so_its_bytes_are_written_once() {
+    let mut log = InMemory::before_the_first_cut(params());
+    let txs = PackedTxs::pack(&[tx(1, 110)]);
+    let call = AppendBy { append: Append::new(txs.clone(), Position(0)), by_ms: u64::MAX };
+    let command = Command::append(RPC, call).unwrap();
+    assert!(encode(&command).ends_with(&txs.bytes));
+    log.apply(1, command);
+    assert!(history::find(&log.tables, Position(0)).first().unwrap().row.ends_with(&txs.bytes));
+}
+
+#[test]
 fn each_role_publishes_only_its_own_kinds_of_record() {
     let proof = ControlRecord::Proof { block: BlockHash::ZERO, proof: Proof(Default::default()) };
     let forged = |count| ControlRecord::Forged(vec![Position(0); count]);
