@@ -49,3 +49,7 @@ The price is that a replica's files are no longer the archive's objects, and tha
 Entries now close at 256 KiB and not 1 MiB, so that one slow connection holds up the stream for 8 ms. The slow-leader policy sees a capped link only because its probes queue behind appends,
 so a probe follows them onto those connections when all four are busy.
 
+A feed has the same problem in the other direction, and the same kind of answer. Having each follower open four streams of its own, each for a share of the positions, would have put
+four sources' health and lag into every choice of source. So the striping lies under the feed: the source invites a follower to open more connections once it has sent 16 MiB in a second,
+and its first stream says which has the next message.
+

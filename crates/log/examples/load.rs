@@ -5,7 +5,7 @@
 //! The replicas share this process, each with its own sockets and folder under `TMPDIR`. It reads
 //! what they cost from `/proc`.
 
-use std::{fs, time::Duration};
+use std::{fs, path::Path, time::Duration};
 
 use alloy_primitives::{Bytes, keccak256};
 use anyhow::{Context, ensure};
@@ -33,17 +33,21 @@ const KEY_BYTES: usize = 64;
 const OPEN_BATCHES: usize = 400;
 const LIMIT: Duration = Duration::from_secs(60);
 
-#[tokio::main]
-async fn main() -> anyhow::Result<()> {
+fn main() -> anyhow::Result<()> {
+    // The folder must outlive the replicas, which end with the runtime.
+    let dir = tempfile::tempdir()?;
+    tokio::runtime::Runtime::new()?.block_on(run(dir.path()))
+}
+
+async fn run(dir: &Path) -> anyhow::Result<()> {
     let numbers: Vec<u64> =
         std::env::args().skip(1).map(|a| a.parse()).collect::<Result<_, _>>()?;
     let [replicas, millions, per_s, tx_bytes] =
         numbers[..].try_into().context("give REPLICAS MILLIONS PER_SECOND TX_BYTES")?;
-    let dir = tempfile::tempdir()?;
     let names: Vec<_> = (1..=replicas).map(|number| format!("log-{number}")).collect();
     let mut members: Vec<_> = names.iter().map(|name| (name.as_str(), Role::Log)).collect();
     members.push(("rpc-1", Role::Rpc));
-    let cluster = TestCluster::new(dir.path(), &empty_genesis().0, &members);
+    let cluster = TestCluster::new(dir, &empty_genesis().0, &members);
     for name in &names {
         tokio::spawn(kestrel_log::run(cluster.open(name, Secrets::default(), None).await));
     }

@@ -32,6 +32,7 @@ mod peer;
 mod relay;
 mod server;
 mod signatures;
+mod stripes;
 mod suspects;
 pub mod threads;
 pub mod tls;

@@ -37,7 +37,7 @@ use crate::{
     codec::{self, Postcard},
     listen::HANDSHAKE_TIMEOUT,
     net::{Link, Tasks},
-    versions,
+    stripes, versions,
 };
 
 /// A stream's window covers 100 ms at 80 MB/s. A connection's is far larger, so that a stream that
@@ -74,6 +74,7 @@ pub struct Peer {
     link: Arc<Link>,
     dial: Arc<Mutex<Option<Dial>>>,
     is_bulk: bool,
+    stripe: Option<String>,
     /// The leader that its last reply named.
     leader: Arc<Mutex<Option<HeaderValue>>>,
 }
@@ -85,6 +86,7 @@ impl Peer {
             link,
             dial: Arc::default(),
             is_bulk: false,
+            stripe: None,
             leader: Arc::default(),
         }
     }
@@ -93,6 +95,11 @@ impl Peer {
     /// transfer there holds up no other call.
     pub fn for_bulk(&self) -> Self {
         Self { dial: Arc::default(), is_bulk: true, ..self.clone() }
+    }
+
+    /// The same connection, with this [`stripes::HEADER`] on each call.
+    pub(crate) fn with_stripe(&self, header: String) -> Self {
+        Self { stripe: Some(header), ..self.clone() }
     }
 
     pub fn name(&self) -> &str {
@@ -168,6 +175,9 @@ impl Peer {
         let mut request = tonic::Request::new(requests);
         if last_resort {
             request.metadata_mut().insert(LAST_RESORT, MetadataValue::from_static("1"));
+        }
+        if let Some(stripe) = self.stripe.as_ref().and_then(|stripe| stripe.parse().ok()) {
+            request.metadata_mut().insert(stripes::HEADER, stripe);
         }
         if let Some(group) = self.link.group.get() {
             request.metadata_mut().insert(GROUP, group.clone());

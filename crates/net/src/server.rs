@@ -23,6 +23,7 @@ use crate::{
     peer::{
         BULK, CONNECTION_WINDOW_BYTES, FRAME_BYTES, GROUP, LAST_RESORT, LEADER, STREAM_WINDOW_BYTES,
     },
+    stripes::{self, Invited},
     threads, tls, versions,
 };
 
@@ -40,6 +41,7 @@ pub struct Caller {
     /// away, with any error, unless this is set.
     pub last_resort: bool,
     group: Option<http::HeaderValue>,
+    stripe: Option<http::HeaderValue>,
 }
 
 impl Caller {
@@ -89,15 +91,22 @@ impl Routes {
         F: Future<Output = Result<S, CallError>> + Send + 'static,
         S: Stream<Item = Result<Encoded<C::Reply>, CallError>> + Send + 'static,
     {
-        let handler = Arc::new(handler);
-        self.duplex(move |caller, mut requests: Replies<C>| {
-            let handler = handler.clone();
+        let (handler, invited) = (Arc::new(handler), Invited::default());
+        self.duplex(move |mut caller: Caller, mut requests: Replies<C>| {
+            let (handler, invited) = (handler.clone(), invited.clone());
             async move {
                 let request = requests.next().await;
                 let request = request.ok_or_else(|| CallError::Invalid("no request".into()))??;
                 // Reading on to the end closes the stream; dropping it sooner would reset it.
                 requests.next().await;
-                handler(caller, request).await
+                let Some(stripe) = caller.stripe.take() else {
+                    return Ok(handler(caller, request).await?.left_stream());
+                };
+                let (name, stripe) = (caller.name.clone(), stripe.to_str().unwrap_or_default());
+                Ok(invited
+                    .serve(name, stripe, move || handler(caller, request))
+                    .await?
+                    .right_stream())
             }
         });
     }
@@ -189,7 +198,8 @@ async fn serve_calls(
         role == Role::Operator || topology.node(&name).is_some_and(|node| node.role == role)
     };
     let admitted = is_member(&topology.borrow());
-    let caller = Caller { name: name.as_str().into(), role, last_resort: false, group: None };
+    let caller =
+        Caller { name: name.as_str().into(), role, last_resort: false, group: None, stripe: None };
     let service = hyper::service::service_fn(move |request: Request| {
         let path = request.uri().path().strip_prefix(versions::PATH_PREFIX).unwrap_or_default();
         let route = match admitted {
@@ -204,6 +214,7 @@ async fn serve_calls(
         let caller = Caller {
             last_resort: request.headers().contains_key(LAST_RESORT),
             group: request.headers().get(GROUP).cloned(),
+            stripe: request.headers().get(stripes::HEADER).cloned(),
             ..caller.clone()
         };
         let link = net.link.clone();

@@ -17,7 +17,7 @@ use kestrel_protocol::Call;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{Followed, patience};
-use crate::{CallError, Net, Replies, codec, fanout::Sources};
+use crate::{CallError, Net, Replies, codec, fanout::Sources, stripes};
 
 /// How long an attempt stays open with nothing to show.
 const ATTEMPT_LIMIT: Duration = patience::LONGEST.saturating_mul(2);
@@ -51,10 +51,11 @@ impl Source {
         let replies = async {
             if self.is_relay {
                 let request = codec::encode(&C::Relayed::from(request))?;
-                let replies = peer.open::<C::Relayed>(request, false, deadline).await?;
+                let replies = stripes::open::<C::Relayed>(peer, request, false, deadline).await?;
                 return Ok(replies.map_ok(Either::Right).boxed());
             }
-            let replies = peer.open::<C>(codec::encode(&request)?, self.is_last_resort, deadline);
+            let replies =
+                stripes::open::<C>(peer, codec::encode(&request)?, self.is_last_resort, deadline);
             Ok(replies.await?.map_ok(Either::Left).boxed())
         };
         match replies.await {
