@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kestrel_chain::{Block, meter::Work};
 use kestrel_net::blocking;
 use tokio::sync::{broadcast, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::store::Store;
+use super::store::{Offer, Store};
 
 /// A checkpoint is due once a restart would replay this many records or this much heavy work, or
 /// after this many block intervals.
@@ -27,6 +28,7 @@ pub struct Checkpoints {
     newest: watch::Sender<Arc<Block>>,
     /// It keeps a block only while somebody is waiting for one.
     each: broadcast::Sender<Arc<Block>>,
+    to_save: watch::Sender<Offer>,
     saved: watch::Sender<Option<Saved>>,
 }
 
@@ -64,18 +66,20 @@ impl Offered {
 }
 
 impl Checkpoints {
-    pub(super) fn spawn(store: Store, head: &Arc<Block>, block_interval: Duration) -> Self {
-        let checkpoints = Self::unsaved(head.clone());
-        let (newest, saved) = (checkpoints.newest.subscribe(), checkpoints.saved.clone());
-        let number = head.header.number;
-        saved.send_replace(store.has_base().then(|| Saved { number, bytes: store.bytes() }));
-        tokio::spawn(keep_saving(store, newest, saved, block_interval));
+    /// `head` is what `store` leads to, if anything.
+    pub(super) fn spawn(store: Store, head: Offer, block_interval: Duration) -> Self {
+        let checkpoints = Self::unsaved(head.block.clone());
+        checkpoints.to_save.send_replace(head);
+        let (to_save, saved) = (checkpoints.to_save.subscribe(), checkpoints.saved.clone());
+        saved.send_replace(store.saved());
+        tokio::spawn(keep_saving(store, to_save, saved, block_interval));
         checkpoints
     }
 
     pub(super) fn unsaved(head: Arc<Block>) -> Self {
         let (each, saved) = (broadcast::Sender::new(OFFERS_AT_ONCE), watch::Sender::new(None));
-        Self { newest: watch::Sender::new(head), each, saved }
+        let to_save = watch::Sender::new(head.clone().into());
+        Self { newest: watch::Sender::new(head), each, to_save, saved }
     }
 
     /// `None` until a node that started from a snapshot has written it.
@@ -87,6 +91,9 @@ impl Checkpoints {
     /// block offered is written in the background when one is due.
     pub fn offer(&self, mut block: Arc<Block>) {
         self.each.send(block.clone()).ok();
+        if block.header.number > self.to_save.borrow().block.header.number {
+            self.to_save.send_replace(block.clone().into());
+        }
         self.newest.send_if_modified(|newest| {
             let is_newer = block.header.number > newest.header.number;
             if is_newer {
@@ -94,6 +101,15 @@ impl Checkpoints {
             }
             is_newer
         });
+    }
+
+    /// Has the last sealed block saved in place of the committed one, which is block `committed`. A
+    /// start from it is [provisional](crate::Fate), and gets `note` back.
+    pub fn offer_tip(&self, tip: &Arc<Block>, committed: u64, note: impl FnOnce() -> Bytes) {
+        let is_same = |old: &Offer| (old.block.hash(), old.committed) == (tip.hash(), committed);
+        if !is_same(&self.to_save.borrow()) {
+            self.to_save.send_replace(Offer { block: tip.clone(), committed, note: note() });
+        }
     }
 
     #[cfg(test)]
@@ -108,35 +124,36 @@ impl Checkpoints {
 
 async fn keep_saving(
     mut store: Store,
-    mut newest: watch::Receiver<Arc<Block>>,
+    mut newest: watch::Receiver<Offer>,
     saved: watch::Sender<Option<Saved>>,
     block_interval: Duration,
 ) {
     // Each wait is drawn afresh, so that nodes drift apart.
     let about = |intervals: f64| block_interval.mul_f64(intervals * rand::random_range(0.5..1.5));
-    let mut saved_end = newest.borrow().manifest.end();
-    let mut saved_work = newest.borrow().heavy_work();
+    let mut saved_end = newest.borrow().block.end();
+    let mut saved_work = newest.borrow().block.heavy_work();
     loop {
-        if store.has_base() {
-            let is_due = |block: &Arc<Block>| {
-                block.manifest.end().0 - saved_end.0 >= DUE_RECORDS
+        if store.saved().is_some() {
+            let is_due = |Offer { block, .. }: &Offer| {
+                block.end().0 >= saved_end.0 + DUE_RECORDS
                     || block.heavy_work().wrapping_sub(saved_work) >= DUE_WORK
             };
             let _ = timeout(about(DUE_INTERVALS), newest.wait_for(is_due)).await;
-            let _ = newest.wait_for(|block| block.manifest.end() > saved_end).await;
+            let _ = newest.wait_for(|offer| offer.block.end() > saved_end).await;
         }
         if newest.has_changed().is_err() {
             return;
         }
-        let (block, began) = (newest.borrow().clone(), Instant::now());
-        let (number, end, work) = (block.header.number, block.manifest.end(), block.heavy_work());
+        let (offer, began) = (newest.borrow().clone(), Instant::now());
+        let block = &offer.block;
+        let (number, end, work) = (block.header.number, block.end(), block.heavy_work());
         metrics::gauge!("kestrel_tombstones").set(block.tombstone_count() as f64);
         let result;
-        (result, store) = blocking(move || (store.save(&block), store)).await;
+        (result, store) = blocking(move || (store.save(&offer), store)).await;
+        saved.send_replace(store.saved());
         match result {
             Ok(()) => {
                 (saved_end, saved_work) = (end, work);
-                saved.send_replace(Some(Saved { number, bytes: store.bytes() }));
                 metrics::gauge!("kestrel_checkpoint_block").set(number as f64);
                 metrics::histogram!("kestrel_checkpoint_seconds").record(began.elapsed());
             }

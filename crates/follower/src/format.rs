@@ -7,6 +7,7 @@
 use std::io::{self, Read, Write};
 
 use alloy_primitives::{B256, keccak256};
+use bytes::Bytes;
 use kestrel_chain::{Block, Checkpoint, CheckpointError, CheckpointV1, TombstoneChanges};
 use kestrel_protocol::{BlockHash, Params, Proposal};
 use kestrel_state::State;
@@ -55,11 +56,13 @@ pub(super) struct Summary {
     /// With a base, it has no tombstones.
     checkpoint: Checkpoint,
     tombstones: TombstoneChanges,
+    /// Whatever a role needs, besides the block, to start from a provisional checkpoint.
+    pub note: Bytes,
 }
 
 /// Writes a block with its whole state.
 pub fn write_snapshot(block: &Block, out: impl Write) -> io::Result<()> {
-    write(block, None, out)
+    write(block, None, Bytes::new(), out)
 }
 
 /// Reads what [`write_snapshot`] wrote, and checks it against its own header. `params` are those of genesis.
@@ -67,10 +70,15 @@ pub fn read_snapshot(params: &Params, mut input: impl Read) -> anyhow::Result<Bl
     Ok(Summary::read(&mut input)?.read_block(params, None, input)?)
 }
 
-pub(super) fn write(block: &Block, base: Option<&Base>, mut out: impl Write) -> io::Result<()> {
+pub(super) fn write(
+    block: &Block,
+    base: Option<&Base>,
+    note: Bytes,
+    mut out: impl Write,
+) -> io::Result<()> {
     let (mut checkpoint, before) = (block.checkpoint(), base.map(|base| &base.checkpoint));
     let tombstones = before.map(|before| checkpoint.take_tombstones(before)).unwrap_or_default();
-    let summary = Summary { base: before.map(hash_of), checkpoint, tombstones };
+    let summary = Summary { base: before.map(hash_of), checkpoint, tombstones, note };
     let summary = postcard::to_stdvec(&summary).map_err(io::Error::other)?;
     let len = u32::try_from(summary.len()).map_err(io::Error::other)?;
     let front = [&MAGIC[..], &VERSION.to_le_bytes(), &len.to_le_bytes(), &summary].concat();
@@ -98,6 +106,7 @@ impl Summary {
                     base,
                     checkpoint: old.into(),
                     tombstones: Default::default(),
+                    note: Bytes::new(),
                 })
             }
             _ => return Err(FormatError::UnknownVersion(version)),

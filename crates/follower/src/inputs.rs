@@ -7,9 +7,10 @@ use kestrel_net::Feed;
 use kestrel_node::Node;
 use kestrel_protocol::Position;
 use kestrel_protocol::ledger::{FollowLedger, LedgerUpdate};
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::decode::{decode_log, longest_gather};
+use super::provisional::{Fate, Guard};
 use super::replay::upgrade;
 use super::watchdog::{Watchdog, Witness};
 
@@ -54,6 +55,7 @@ pub struct Inputs {
     upgraded: mpsc::Receiver<Arc<Block>>,
     sealed: Arc<Sealed>,
     watchdog: Watchdog,
+    fate: watch::Receiver<Fate>,
 }
 
 #[derive(Default)]
@@ -66,9 +68,14 @@ impl Wake for Sealed {
 }
 
 impl Inputs {
-    pub(super) fn spawn(node: &Node, head: &Block, mode: Mode, watchdog: Watchdog) -> Self {
+    pub(super) fn spawn(
+        node: &Node,
+        head: &Block,
+        fate: Fate,
+        mode: Mode,
+        watchdog: Watchdog,
+    ) -> Self {
         let (net, params, witness) = (&node.net, &node.genesis.params, &watchdog.witness);
-        witness.start_from(head);
 
         let (decoded, log) = mpsc::channel(QUEUE);
         let feed = witness.follow_log(head.manifest.end());
@@ -76,8 +83,11 @@ impl Inputs {
         tokio::spawn(decode_log(feed, mode, gather_time, committed, decoded));
 
         let (updates, ledger) = mpsc::channel(QUEUE);
-        let feed = net.ledger_feed(FollowLedger::after(&head.proposal()), params);
-        tokio::spawn(pass_on_updates(feed, witness.clone(), updates));
+        let guard = (fate == Fate::InFlight).then(|| Guard::new(&head.proposal()));
+        let mut from = FollowLedger::after(&head.proposal());
+        from.commit -= u64::from(guard.is_some());
+        let (feed, (judged, fate)) = (net.ledger_feed(from, params), watch::channel(fate));
+        tokio::spawn(pass_on_updates(feed, witness.clone(), guard, judged, updates));
 
         let ((to_upgrade, last), (done, upgraded)) = (oneshot::channel(), mpsc::channel(1));
         let node = node.clone();
@@ -95,7 +105,13 @@ impl Inputs {
             upgraded,
             sealed: Arc::default(),
             watchdog,
+            fate,
         }
+    }
+
+    /// What has become of the block that the node started from.
+    pub fn fate_of_start(&self) -> watch::Receiver<Fate> {
+        self.fate.clone()
     }
 
     /// Lets `chain` go on while other threads work for it, since the end of a seal is now an input.
@@ -136,6 +152,8 @@ impl Inputs {
 async fn pass_on_updates(
     mut feed: Feed<FollowLedger>,
     witness: Witness,
+    mut guard: Option<Guard>,
+    fate: watch::Sender<Fate>,
     out: mpsc::Sender<LedgerUpdate>,
 ) {
     loop {
@@ -143,7 +161,15 @@ async fn pass_on_updates(
             () = out.closed() => return,
             verified = feed.next() => verified.update,
         };
-        if !witness.accepts(&update) || out.send(update).await.is_err() {
+        if !witness.accepts(&update) {
+            return;
+        }
+        let judged = guard.as_mut().map(|guard| guard.judge(&update));
+        if let Some(settled) = judged.filter(|judged| *judged != Fate::InFlight) {
+            guard = None;
+            fate.send_replace(settled);
+        }
+        if judged == Some(Fate::Lost) || out.send(update).await.is_err() {
             return;
         }
     }

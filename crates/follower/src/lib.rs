@@ -5,7 +5,7 @@
 //! # use kestrel_follower::{Follower, Options};
 //! # async fn run(node: kestrel_node::Node) -> Result<(), Box<dyn std::error::Error>> {
 //! let options = Options { mode: Mode::Verify, latest_start: None };
-//! let Follower { head, mut inputs, checkpoints } = kestrel_follower::start(&node, options).await?;
+//! let Follower { head, mut inputs, checkpoints, .. } = kestrel_follower::start(&node, options).await?;
 //! let mut chain = Chain::new(head);
 //! loop {
 //!     inputs.next(&chain).await.feed(&mut chain);
@@ -21,7 +21,8 @@
 //! # }
 //! ```
 //!
-//! A follower only ever starts from a committed block: its own checkpoint, a snapshot from a peer or
+//! Apart from a verifier that saves its tip (see `provisional`), a follower starts from a committed
+//! block: its own checkpoint, a snapshot from a peer or
 //! the archive that matches Harrowgate's header, or genesis. Losing or damaging checkpoints costs time and nothing else.
 //!
 //! It follows one generation of the chain, and stops on evidence that either group has lost history:
@@ -32,6 +33,7 @@ mod decode;
 mod format;
 mod inputs;
 mod mirror;
+mod provisional;
 mod replay;
 mod snapshot;
 mod start;
@@ -46,8 +48,10 @@ pub use decode::longest_gather;
 pub use format::{read_snapshot, write_snapshot};
 pub use inputs::{Input, Inputs, LogInput};
 pub use mirror::{Mirror, share_checkpoints};
+pub use provisional::Fate;
 pub use replay::{Replay, Replayed};
 pub use snapshot::{archive_states, archived_state};
 pub use start::{Follower, Options, StartError, load_genesis, start, stored_bytes};
+pub use store::discard_provisional;
 pub use thread::on_own_thread;
 pub use watchdog::until_restored;

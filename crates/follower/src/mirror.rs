@@ -21,7 +21,7 @@ use tokio::sync::Mutex;
 use tokio::time::timeout;
 use tokio_util::io::ReaderStream;
 
-use super::store::{self, SYNC_BYTES};
+use super::store::{self, PROVISIONAL, SYNC_BYTES};
 
 const PART_BYTES: usize = 256 << 10;
 const STALL: Duration = Duration::from_secs(5);
@@ -60,7 +60,10 @@ pub fn share_checkpoints(
         let (path, admitted) = (path_of(&folder, &name), admit(&caller));
         async move {
             admitted?;
-            let file = tokio::fs::File::open(path.map_err(unavailable)?).await;
+            // It may have lost its suffix since it was listed.
+            let path = path.map_err(unavailable)?;
+            let open = move || File::open(&path).or_else(|_| File::open(path.with_extension("")));
+            let file = blocking(open).await.map(tokio::fs::File::from_std);
             let parts = ReaderStream::with_capacity(file.map_err(unavailable)?, PART_BYTES);
             Ok(parts.map_err(unavailable))
         }
@@ -85,13 +88,19 @@ impl Mirror {
         let folder = self.folder.clone();
         let had =
             blocking(move || fs::create_dir_all(&folder).and_then(|()| list(&folder))).await?;
-        let mut arrived = Vec::new();
+        let (mut arrived, mut renamed) = (Vec::new(), Vec::new());
         for file in wanted.iter().filter(|file| !had.contains(file)) {
-            arrived.push((path_of(&self.folder, &file.name)?, self.fetch(source, file).await?));
+            let path = path_of(&self.folder, &file.name)?;
+            let provisional = Listed { name: file.name.clone() + PROVISIONAL, ..*file };
+            match had.contains(&provisional) {
+                true => renamed.push((self.folder.join(provisional.name), path)),
+                false => arrived.push((path, self.fetch(source, file).await?)),
+            }
         }
         let (folder, switching) = (self.folder.clone(), self.switching.clone().lock_owned().await);
         blocking(move || {
             let _switching = switching;
+            renamed.into_iter().try_for_each(|(from, to)| fs::rename(from, to))?;
             arrived.into_iter().try_for_each(|(path, temporary)| temporary.persist(path))?;
             File::open(&folder)?.sync_all()?;
             let mut paths = store::list(&folder)?;

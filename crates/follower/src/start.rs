@@ -5,17 +5,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::Address;
+use bytes::Bytes;
 use kestrel_chain::{Block, GenesisError, Mode, genesis_block};
 use kestrel_net::{SetupError, blocking};
 use kestrel_node::Node;
 use kestrel_protocol::genesis::BulkWallets;
 use kestrel_protocol::{BlockHash, Genesis, Position, Role, log::GetLogStart};
-use tokio::time::timeout;
+use tokio::{sync::watch, time::timeout};
 
+use super::checkpoints::Offered;
 use super::snapshot::{self, GetSnapshot, Wanted};
-use super::store::{self, Store};
+use super::store::{self, Offer, Store};
 use super::watchdog::{Watchdog, ask};
-use super::{Checkpoints, Inputs};
+use super::{Checkpoints, Fate, Inputs};
 
 /// A node that is further behind than this many records looks for a snapshot.
 const LONGEST_REPLAY: u64 = 300_000;
@@ -35,8 +37,11 @@ pub struct Options {
 }
 
 pub struct Follower {
-    /// A committed block. Unless it is block 0, it may lack its transactions and receipts.
+    /// A committed block, unless the role [saves its tip](Checkpoints::offer_tip). It may lack its
+    /// transactions and receipts.
     pub head: Arc<Block>,
+    /// What was saved with that tip.
+    pub note: Bytes,
     /// The log and the commits from `head` on.
     pub inputs: Inputs,
     pub checkpoints: Checkpoints,
@@ -66,31 +71,50 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
         (store::folder(node), node.genesis.clone(), node.genesis_dir.clone());
     let began = Instant::now();
     let open = move || {
-        Store::open(folder, &genesis.params, latest, || load_genesis(&genesis, &genesis_dir))
+        let genesis_block = || load_genesis(&genesis, &genesis_dir);
+        let (store, head) = Store::open(folder.clone(), &genesis.params, latest, genesis_block)?;
+        let provisional = store.provisional_start().map_err(SetupError::io(&folder))?;
+        Ok::<_, StartError>((store, head, provisional))
     };
-    let (store, mut head) = blocking(open).await?;
-    let store = store.with_genesis_bytes(genesis_bytes(node));
+    let (store, mut head, mut provisional) = blocking(open).await?;
+    let mut store = store.with_genesis_bytes(genesis_bytes(node));
     tracing::info!(seconds = began.elapsed().as_secs_f32(), "loaded the state");
 
     node.health.set("waitingFor", "Harrowgate");
-    let mut watchdog = Watchdog::spawn(node, &head);
-    let mut is_stored = true;
+    let known = provisional.as_ref().map_or(Some(head.proposal()), |it| it.committed.clone());
+    let mut watchdog = Watchdog::spawn(node, known.as_ref());
     if let Some(wanted) = wanted_snapshot(node, &mut watchdog, &head, &store, latest).await {
         node.health.set("waitingFor", "a snapshot");
         if let Some(block) = snapshot::fetch(&node.net, &node.genesis.params, &wanted).await {
-            (head, is_stored) = (block, false);
+            watchdog.witness.start_from(&block);
+            (head, store, provisional) = (block, store.without_base(), None);
         }
     }
     node.health.set("waitingFor", ());
     tracing::info!(number = head.header.number, position = %head.manifest.end(), "following");
 
     let head = Arc::new(head);
-    let store = if is_stored { store } else { store.without_base() };
+    let (fate, committed) = match provisional {
+        Some(_) => (Fate::InFlight, known.map_or(0, |it| it.header.number)),
+        None => (Fate::Committed, head.header.number),
+    };
+    let note = provisional.map(|it| it.note).unwrap_or_default();
     let block_interval = Duration::from_millis(node.genesis.params.block_interval_ms);
-    let checkpoints = Checkpoints::spawn(store, &head, block_interval);
-    snapshot::serve(&node.net, generation, checkpoints.offered());
-    let inputs = Inputs::spawn(node, &head, options.mode, watchdog);
-    Ok(Follower { head, inputs, checkpoints })
+    let offer = Offer { block: head.clone(), committed, note: note.clone() };
+    let checkpoints = Checkpoints::spawn(store, offer, block_interval);
+    let inputs = Inputs::spawn(node, &head, fate, options.mode, watchdog);
+    serve_once_committed(node, inputs.fate_of_start(), checkpoints.offered());
+    Ok(Follower { head, note, inputs, checkpoints })
+}
+
+/// A peer would take a block that is then lost for a lie.
+fn serve_once_committed(node: &Node, mut fate: watch::Receiver<Fate>, offered: Offered) {
+    let (net, generation) = (node.net.clone(), node.data.generation());
+    node.net.spawn(async move {
+        if fate.wait_for(|fate| *fate == Fate::Committed).await.is_ok() {
+            snapshot::serve(&net, generation, offered);
+        }
+    });
 }
 
 /// About how large the state that [`start`] will load is, as a checkpoint.

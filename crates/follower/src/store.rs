@@ -3,18 +3,25 @@
 //! With no snapshot, the chain starts at genesis. Each file appears in one step, and a snapshot is
 //! on disk before the files that it replaces are removed, so a crash leaves a chain that can be
 //! read.
+//!
+//! The chain may end with *provisional* files, whose blocks were in flight. Each is renamed once its
+//! block is committed, and removed if that is lost. A provisional snapshot replaces nothing yet.
 
+use std::borrow::Cow;
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use kestrel_chain::Block;
+use bytes::Bytes;
+use kestrel_chain::{Block, StateView};
 use kestrel_net::SetupError;
 use kestrel_node::Node;
-use kestrel_protocol::Params;
+use kestrel_protocol::{BlockHash, Params, Proposal};
 
-use super::StartError;
 use super::format::{self, Base, FormatError, Summary, VERSION};
+use super::{Saved, StartError};
 
 /// A new snapshot is written when the deltas reach this share of the last, give or take a third so
 /// that nodes do not all write theirs at once. Less would shorten a start, and write more.
@@ -27,6 +34,7 @@ pub(super) const SYNC_BYTES: u64 = 4 << 20;
 
 const SNAPSHOT: &str = "image";
 const DELTA: &str = "delta";
+pub(super) const PROVISIONAL: &str = ".provisional";
 
 pub(super) fn folder(node: &Node) -> PathBuf {
     node.data_dir.join("checkpoints")
@@ -39,12 +47,62 @@ pub(super) fn is_checkpoint(name: &str) -> bool {
 
 pub(super) struct Store {
     folder: PathBuf,
-    /// The newest block that the folder leads to. With none, the next file is a snapshot.
+    last: Last,
+    /// Oldest first.
+    provisional: VecDeque<Provisional>,
+}
+
+/// Where the chain of files ends.
+#[derive(Clone)]
+struct Last {
+    /// With none, the next file is a snapshot.
     base: Option<Base>,
     snapshot_bytes: u64,
     delta_bytes: u64,
     deltas: u64,
     jitter: f64,
+}
+
+impl Last {
+    fn new() -> Self {
+        let jitter = rand::random_range(0.67..1.33);
+        Self { base: None, snapshot_bytes: 0, delta_bytes: 0, deltas: 0, jitter }
+    }
+
+    fn count_delta(&mut self, bytes: u64) {
+        self.deltas += 1;
+        self.delta_bytes += bytes;
+    }
+}
+
+struct Provisional {
+    path: PathBuf,
+    number: u64,
+    hash: BlockHash,
+    /// Where the chain ends without it.
+    before: Last,
+}
+
+/// A block to save.
+#[derive(Clone)]
+pub(super) struct Offer {
+    pub block: Arc<Block>,
+    /// The last committed block among it and its ancestors.
+    pub committed: u64,
+    pub note: Bytes,
+}
+
+impl From<Arc<Block>> for Offer {
+    fn from(block: Arc<Block>) -> Self {
+        Self { committed: block.header.number, block, note: Bytes::new() }
+    }
+}
+
+/// What goes with a start from a provisional file.
+pub(super) struct ProvisionalStart {
+    pub note: Bytes,
+    /// The block of the last file that is not provisional.
+    pub committed: Option<Proposal>,
 }
 
 impl Store {
@@ -67,7 +125,7 @@ impl Store {
         let mut snapshot = None;
         for (_, path) in numbered(SNAPSHOT).rev() {
             if let Some((block, bytes)) = read(path, params, None)? {
-                (snapshot, store.snapshot_bytes) = (Some(block), bytes);
+                (snapshot, store.last.snapshot_bytes) = (Some(block), bytes);
                 used.push(path);
                 break;
             }
@@ -89,9 +147,20 @@ impl Store {
             }
         }
         for path in deltas.iter().filter(|path| used.contains(path)) {
-            store.count_delta(path.metadata().map_err(SetupError::io(path))?.len());
+            store.last.count_delta(path.metadata().map_err(SetupError::io(path))?.len());
         }
-        for path in files.iter().filter(|path| !used.contains(path)) {
+        for path in used.iter().filter(|path| is_provisional(path)) {
+            let header = summary(path).map_err(SetupError::io(path))?.proposal().header.clone();
+            let (path, number, hash) = (path.to_path_buf(), header.number, header.hash());
+            store.provisional.push_back(Provisional { path, number, hash, before: Last::new() });
+        }
+        // What a provisional snapshot is to replace stays until then.
+        let kept_before =
+            store.provisional.front().filter(|it| it.number == first).map(|it| &it.path);
+        let is_kept = |path: &&PathBuf| {
+            used.contains(path) || Some(*path) < kept_before && is_checkpoint(&name(path))
+        };
+        for path in files.iter().filter(|path| !is_kept(path)) {
             fs::remove_file(path).map_err(SetupError::io(path))?;
         }
         if !used.is_empty() {
@@ -101,13 +170,12 @@ impl Store {
                 "resuming from a checkpoint"
             );
         }
-        store.base = Some(Base::from(&head));
+        store.last.base = Some(Base::from(&head));
         Ok((store, head))
     }
 
     fn new(folder: PathBuf) -> Self {
-        let jitter = rand::random_range(0.67..1.33);
-        Self { folder, base: None, snapshot_bytes: 0, delta_bytes: 0, deltas: 0, jitter }
+        Self { folder, last: Last::new(), provisional: VecDeque::new() }
     }
 
     /// For a node that starts from a block which did not come from here.
@@ -116,62 +184,119 @@ impl Store {
     }
 
     /// Counts genesis as a snapshot of this size, if the chain of deltas starts there.
-    pub fn with_genesis_bytes(self, bytes: u64) -> Self {
-        Self {
-            snapshot_bytes: if self.snapshot_bytes == 0 { bytes } else { self.snapshot_bytes },
-            ..self
+    pub fn with_genesis_bytes(mut self, bytes: u64) -> Self {
+        if self.last.snapshot_bytes == 0 {
+            self.last.snapshot_bytes = bytes;
         }
+        self
     }
 
     pub fn snapshot_bytes(&self) -> u64 {
-        self.snapshot_bytes
+        self.last.snapshot_bytes
     }
 
-    /// What a start would read.
-    pub fn bytes(&self) -> u64 {
-        self.snapshot_bytes + self.delta_bytes
+    /// What a start would reach and read.
+    pub fn saved(&self) -> Option<Saved> {
+        let number = self.last.base.as_ref()?.checkpoint.proposal.header.number;
+        Some(Saved { number, bytes: self.last.snapshot_bytes + self.last.delta_bytes })
     }
 
-    pub fn has_base(&self) -> bool {
-        self.base.is_some()
+    /// `None` unless the chain ends with a provisional file.
+    pub fn provisional_start(&self) -> io::Result<Option<ProvisionalStart>> {
+        let Some(last) = self.provisional.back() else { return Ok(None) };
+        let files = list(&self.folder)?.into_iter().rev().filter(|path| !is_provisional(path));
+        let committed = files.filter_map(|path| summary(&path).ok()).next();
+        let committed = committed.map(|summary| summary.proposal().clone());
+        Ok(Some(ProvisionalStart { note: summary(&last.path)?.note, committed }))
     }
 
     /// Makes a later block the one that [`Store::open`] gives. After an error, it gives that block
-    /// or the one before.
-    pub fn save(&mut self, block: &Block) -> io::Result<()> {
-        let budget = self.snapshot_bytes.max(LEAST_SNAPSHOT_BYTES) as f64 * DELTA_SHARE;
+    /// or an earlier one.
+    pub fn save(&mut self, offer: &Offer) -> io::Result<()> {
+        self.settle(offer)?;
+        let (block, last) = (&*offer.block, &self.last);
+        let number = block.header.number;
+        if self.saved().is_some_and(|saved| saved.number >= number) {
+            return Ok(());
+        }
+        let budget = last.snapshot_bytes.max(LEAST_SNAPSHOT_BYTES) as f64 * DELTA_SHARE;
         let spent =
-            f64::max(self.delta_bytes as f64 / budget, self.deltas as f64 / MAX_DELTAS as f64);
-        let base = self.base.as_ref().filter(|_| spent < self.jitter);
+            f64::max(last.delta_bytes as f64 / budget, last.deltas as f64 / MAX_DELTAS as f64);
+        let base = last.base.as_ref().filter(|_| spent < last.jitter);
         let kind = if base.is_some() { DELTA } else { SNAPSHOT };
-        let path = self.folder.join(format!("{:020}.{kind}", block.header.number));
+        let is_committed = number <= offer.committed;
+        let suffix = if is_committed { "" } else { PROVISIONAL };
+        let path = self.folder.join(format!("{number:020}.{kind}{suffix}"));
 
         // The temporary file is removed when it is dropped, so a full disk gets its space back.
         let temporary = tempfile::NamedTempFile::new_in(&self.folder)?;
         let mut writer = SyncingWriter { file: temporary.as_file(), bytes: 0 };
-        format::write(block, base, &mut writer)?;
+        format::write(block, base, offer.note.clone(), &mut writer)?;
         let bytes = writer.bytes;
         temporary.persist(&path)?;
         File::open(&self.folder)?.sync_all()?;
         metrics::counter!("kestrel_checkpoint_bytes_total", "kind" => kind).increment(bytes);
 
-        if kind == DELTA {
-            self.base = Some(block.into());
-            self.count_delta(bytes);
+        let before = self.last.clone();
+        match kind {
+            DELTA => self.last.count_delta(bytes),
+            _ => self.last = Last { snapshot_bytes: bytes, ..Last::new() },
+        }
+        self.last.base = Some(block.into());
+        if !is_committed {
+            self.provisional.push_back(Provisional { path, number, hash: block.hash(), before });
             return Ok(());
         }
-        *self = Self {
-            base: Some(block.into()),
-            snapshot_bytes: bytes,
-            ..Self::new(self.folder.clone())
-        };
-        list(&self.folder)?.into_iter().filter(|old| *old != path).try_for_each(fs::remove_file)
+        self.remove_replaced_by(&path)
     }
 
-    fn count_delta(&mut self, bytes: u64) {
-        self.deltas += 1;
-        self.delta_bytes += bytes;
+    /// Removes the provisional files that do not lead to `offer`, and renames those that are committed.
+    fn settle(&mut self, Offer { block, committed, .. }: &Offer) -> io::Result<()> {
+        let leads = |it: &Provisional| {
+            [block.hash(), block.env().ancestors.hash(it.number)].contains(&it.hash)
+        };
+        while let Some(lost) = self.provisional.back().filter(|it| !leads(it)) {
+            fs::remove_file(&lost.path)?;
+            self.last = lost.before.clone();
+            self.provisional.pop_back();
+        }
+        while let Some(first) = self.provisional.front().filter(|it| it.number <= *committed) {
+            let path = first.path.with_extension("");
+            fs::rename(&first.path, &path)?;
+            self.provisional.pop_front();
+            File::open(&self.folder)?.sync_all()?;
+            self.remove_replaced_by(&path)?;
+        }
+        Ok(())
     }
+
+    /// If `path` is a snapshot, removes all but it and the provisional files that follow it.
+    fn remove_replaced_by(&self, path: &Path) -> io::Result<()> {
+        if number(path, SNAPSHOT).is_none() {
+            return Ok(());
+        }
+        let is_kept =
+            |old: &PathBuf| old == path || self.provisional.iter().any(|it| it.path == *old);
+        list(&self.folder)?.into_iter().filter(|old| !is_kept(old)).try_for_each(fs::remove_file)
+    }
+}
+
+/// Leaves only the files of committed blocks.
+pub fn discard_provisional(node: &Node) -> io::Result<()> {
+    let paths = list(&folder(node))?.into_iter().rev();
+    paths.filter(|path| is_provisional(path)).try_for_each(fs::remove_file)
+}
+
+fn name(path: &Path) -> Cow<'_, str> {
+    path.file_name().unwrap_or_default().to_string_lossy()
+}
+
+fn is_provisional(path: &Path) -> bool {
+    name(path).ends_with(PROVISIONAL)
+}
+
+fn summary(path: &Path) -> io::Result<Summary> {
+    Summary::read(BufReader::new(File::open(path)?)).map_err(io::Error::other)
 }
 
 /// The folder's files, oldest block first.
@@ -184,7 +309,13 @@ pub(super) fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 fn number(path: &Path, kind: &str) -> Option<u64> {
-    path.file_name()?.to_str()?.strip_suffix(kind)?.strip_suffix('.')?.parse().ok()
+    let name = name(path);
+    name.strip_suffix(PROVISIONAL)
+        .unwrap_or(&name)
+        .strip_suffix(kind)?
+        .strip_suffix('.')?
+        .parse()
+        .ok()
 }
 
 /// The block that all of `deltas` lead to. It is much faster than reading one at a time, but an

@@ -16,7 +16,7 @@ use kestrel_chain::{Block, Chain};
 use kestrel_net::Feed;
 use kestrel_node::{Alarm, Node};
 use kestrel_protocol::{
-    BlockHash, Call, Position, Role,
+    BlockHash, Call, Position, Proposal, Role,
     ledger::{GetHead, Heartbeat, LedgerUpdate},
     log::{CheckLog, FollowLog, LogBatch, LogChecked, Record},
 };
@@ -71,8 +71,10 @@ pub(super) struct Watchdog {
 }
 
 impl Watchdog {
-    pub fn spawn(node: &Node, head: &Block) -> Self {
-        let witness = Witness { node: node.clone(), read: Arc::new(Mutex::new(Read::of(head))) };
+    /// `known` is the last block that this node knows to be committed, if any is past genesis.
+    pub fn spawn(node: &Node, known: Option<&Proposal>) -> Self {
+        let read = known.map_or_else(|| Read::new(0, node.genesis.hash, Position(0)), Read::of);
+        let witness = Witness { node: node.clone(), read: Arc::new(Mutex::new(read)) };
         let (found, targets) = watch::channel(Targets::default());
         let asker = witness.clone();
         node.net.spawn(async move {
@@ -115,9 +117,12 @@ impl Watchdog {
 }
 
 impl Read {
-    fn of(head: &Block) -> Self {
-        let (number, committed_end) = (head.header.number, head.manifest.end());
-        Self { number, hash: head.hash(), committed_end, record: None, seams: VecDeque::new() }
+    fn new(number: u64, hash: BlockHash, committed_end: Position) -> Self {
+        Self { number, hash, committed_end, record: None, seams: VecDeque::new() }
+    }
+
+    fn of(Proposal { header, manifest }: &Proposal) -> Self {
+        Self::new(header.number, header.hash(), manifest.end())
     }
 
     /// `hash` is what Harrowgate says that block `number` is.
@@ -197,7 +202,7 @@ impl WitnessedLog {
 impl Witness {
     /// For a node that goes on from a peer's snapshot.
     pub fn start_from(&self, head: &Block) {
-        *self.read.lock() = Read::of(head);
+        *self.read.lock() = Read::of(&head.proposal());
     }
 
     pub fn follow_log(&self, from: Position) -> WitnessedLog {

@@ -40,7 +40,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let params = Arc::new(node.genesis.params.clone());
     let (history, upkeep) = history::open(&node).await?;
     let options = Options { mode: Mode::Speculate, latest_start: history.last() };
-    let Follower { head, mut inputs, checkpoints } =
+    let Follower { head, mut inputs, checkpoints, .. } =
         kestrel_follower::start(&node, options).await?;
     let (chain, (pending, questions)) = (Chain::new(head.clone()), pending::pair());
     let (doubted, doubts) = tokio::sync::mpsc::channel(doubts::QUEUED_DOUBTS);

@@ -12,12 +12,13 @@
 //!
 //! # Crash recovery
 //!
-//! It keeps nothing that cannot be recomputed. A restarted verifier derives the blocks in flight
-//! again.
+//! It keeps nothing that cannot be recomputed. Its checkpoints are of blocks in flight, with their
+//! verdicts, unless proofs are short. It goes back to a committed one if such a block is lost.
 
 mod effort;
 mod keys;
 mod node;
+mod provisional;
 mod reports;
 mod standby;
 mod twin;

@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use crate::effort::Effort;
+use crate::provisional;
 use crate::standby::{Progress, Standby};
 use crate::twin::{self, Watcher};
 use crate::{Report, Reporter, Verifier};
@@ -49,7 +50,8 @@ impl Shared {
     }
 }
 
-/// Returns `Ok` once the verifier could stand by again. Its process then starts over, which frees the state.
+/// Returns `Ok` when the process should start over: to stand by again, which frees the state, or to
+/// leave a provisional start.
 pub async fn run(node: Node) -> anyhow::Result<()> {
     let participant = node.secrets.participant.clone().context("a verifier needs a participant")?;
     if node.is_reference {
@@ -74,8 +76,9 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
 
     let params = &node.genesis.params;
     let lag = turn_period(params) + longest_gather(params);
-    let watcher =
-        Watcher::new(&node, &shared, Standby::new(params, lag, rayon::current_num_threads()));
+    let standby = Standby::new(params, lag, rayon::current_num_threads());
+    let saves_tip = standby.is_possible();
+    let watcher = Watcher::new(&node, &shared, standby);
     metrics::gauge!("kestrel_verifier_standby").set(1);
     let need = watcher.stand_by(&has_key).await;
     tracing::info!("verifying, because {need}");
@@ -93,7 +96,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         }
     });
     tokio::select! {
-        ended = verify(node, shared, has_key) => ended,
+        ended = verify(node, shared, has_key, saves_tip) => ended,
         () = watcher.until_spare() => {
             tracing::info!("the twin is well again; standing by");
             Ok(())
@@ -101,14 +104,32 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     }
 }
 
+/// With `saves_tip`, its checkpoints are of blocks in flight, so that a start need not execute those.
 async fn verify(
     node: Node,
     shared: Arc<Shared>,
     has_key: watch::Receiver<bool>,
+    saves_tip: bool,
 ) -> anyhow::Result<()> {
     let options = Options { mode: Mode::Verify, latest_start: None };
-    let Follower { head, mut inputs, checkpoints } =
-        kestrel_follower::start(&node, options).await?;
+    let follower = kestrel_follower::start(&node, options).await?;
+    let regret = provisional::watch(&node, &shared, &follower, has_key.clone());
+    tokio::select! {
+        ended = derive(node.clone(), shared.clone(), follower, has_key, saves_tip) => ended,
+        why = regret => {
+            tracing::warn!("starting again from a committed block, because {why}");
+            Ok(kestrel_follower::discard_provisional(&node)?)
+        }
+    }
+}
+
+async fn derive(
+    node: Node,
+    shared: Arc<Shared>,
+    Follower { head, mut inputs, checkpoints, .. }: Follower,
+    has_key: watch::Receiver<bool>,
+    saves_tip: bool,
+) -> anyhow::Result<()> {
     let executor = if node.is_reference { ExecutorKind::Reference } else { ExecutorKind::Fast };
     let mut chain = Chain::with(head, ChainOptions { executor, keeps_receipts: false });
     inputs.watch_seals(&mut chain);
@@ -145,6 +166,9 @@ async fn verify(
                 }
             }
             shared.verifier.write().learn(&chain);
+            if saves_tip {
+                provisional::offer(&chain, &shared, &checkpoints);
+            }
             if inputs.has_caught_up(&chain) {
                 let is_behind =
                     node.health.note_heads(chain.head().header.number, chain.ledger().number);

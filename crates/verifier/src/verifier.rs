@@ -24,7 +24,7 @@ pub struct Verifier {
     key: SecretKey,
     /// Oldest first.
     own: Vec<Verdict>,
-    /// What another verifier of the participant has signed, by block number.
+    /// What another verifier of the participant has signed, or this one before a restart, by block number.
     twins: BTreeMap<u64, Verdict>,
 }
 
@@ -66,6 +66,23 @@ impl Verifier {
         while self.twins.len() > MAX_DEPTH {
             self.twins.pop_first();
         }
+    }
+
+    /// The verdicts that a start from `chain`'s tip would need: one for each block after `committed`.
+    pub fn in_flight(&self, chain: &Chain, committed: u64) -> Vec<&Verdict> {
+        let taken = self.twins.range(committed + 1..).map(|(_, verdict)| verdict);
+        taken.take_while(|it| it.number <= chain.head().header.number).chain(&self.own).collect()
+    }
+
+    /// Whether every block from after `committed` to `last` has a verdict that was taken, under the
+    /// key that this verifier now signs with.
+    pub fn has_taken(&self, committed: u64, last: &Block) -> bool {
+        let (key, mut block) = (self.key.public(), last.hash());
+        (committed + 1..=last.header.number).rev().all(|number| {
+            let verdict = self.twins.get(&number).filter(|it| it.block == block);
+            let verdict = verdict.filter(|it| it.confirmation.confirms(it.chain_id, block, &key));
+            verdict.inspect(|it| block = it.parent).is_some()
+        })
     }
 
     pub fn twin_confirms(&self, block: BlockHash) -> bool {

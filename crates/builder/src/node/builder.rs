@@ -37,7 +37,7 @@ pub(super) async fn run(
     let settled = kestrel_net::blocking(move || DiskFingerprints::open(&path));
     let options = Options { mode: Mode::Speculate, latest_start: None };
     let (settled, follower) = tokio::join!(settled, kestrel_follower::start(&node, options));
-    let (settled, Follower { head, inputs, checkpoints }) = (settled?, follower?);
+    let (settled, Follower { head, inputs, checkpoints, .. }) = (settled?, follower?);
     let settings =
         Settings { name: node.name.clone(), provers_per_block: node.provers_per_block.into() };
     let mut chain = Chain::with(head, ChainOptions { keeps_receipts: false, ..Default::default() });

@@ -62,7 +62,7 @@ fn parts(
     let out = PacedWriter { sender, runtime: Handle::current(), next_at: Instant::now() };
     let written = tokio::task::spawn_blocking(move || {
         let _turn = turn;
-        format::write(&block, None, out)
+        format::write_snapshot(&block, out)
             .inspect_err(|error| tracing::info!(%error, "a peer stopped reading a snapshot"))
     });
     // Only a whole snapshot ends well.

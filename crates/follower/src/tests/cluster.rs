@@ -213,5 +213,5 @@ pub async fn saved(node: &Node, kind: &str) {
 pub fn store(node: &Node, history: &History, number: usize) {
     let (folder, genesis) = (node.data_dir.join("checkpoints"), (*history.blocks[0]).clone());
     let (mut store, _) = Store::open(folder, &node.genesis.params, 0, || Ok(genesis)).unwrap();
-    store.save(&history.blocks[number]).unwrap();
+    store.save(&history.blocks[number].clone().into()).unwrap();
 }

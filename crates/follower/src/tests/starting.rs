@@ -7,7 +7,8 @@ use kestrel_protocol::{Position, genesis::BulkWallets};
 
 use super::History;
 use super::cluster::{Cluster, OPTIONS, saved};
-use crate::{Checkpoints, Options, StartError, snapshot};
+use crate::store::{self, Offer, Store};
+use crate::{Checkpoints, Fate, Options, StartError, snapshot};
 
 /// Enough records that a new builder prefers a snapshot.
 pub const LONG: u64 = 300_000;
@@ -90,4 +91,28 @@ async fn an_edited_genesis_is_refused() {
     std::fs::write(cluster.dir.path().join(BulkWallets::FILE), Vec::from_iter(100..160)).unwrap();
     let refusal = crate::start(&cluster.open("new").await, OPTIONS).await.err();
     assert!(matches!(refusal, Some(StartError::GenesisHash { .. })));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_start_from_a_block_in_flight_is_told_its_fate_and_is_no_evidence_against_harrowgate() {
+    for (idle_cuts, expected) in [(0, Fate::Committed), (1, Fate::Lost)] {
+        let cluster = Cluster::new(History::new(0).up_to(3)).await;
+        let (node, sealed) = (cluster.open("new").await, History::new(idle_cuts).blocks);
+        let (folder, params) = (store::folder(&node), &node.genesis.params);
+        let (mut saved, _) = Store::open(folder, params, 0, || Ok((*sealed[0]).clone())).unwrap();
+        saved.save(&sealed[1].clone().into()).unwrap();
+        saved.save(&Offer { block: sealed[5].clone(), committed: 1, note: "note".into() }).unwrap();
+
+        let follower = crate::start(&node, OPTIONS).await.unwrap();
+        assert_eq!((follower.head.hash(), &follower.note[..]), (sealed[5].hash(), &b"note"[..]));
+        let mut fate = follower.inputs.fate_of_start();
+        assert_eq!(*fate.borrow(), Fate::InFlight);
+        cluster.replace(History::new(0), 0);
+        assert_eq!(*fate.wait_for(|fate| *fate != Fate::InFlight).await.unwrap(), expected);
+        assert_eq!(node.health.alarm(), None);
+
+        drop(follower);
+        crate::discard_provisional(&node).unwrap();
+        assert_eq!(cluster.catch_up(&node, OPTIONS).await.0, 1);
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use alloy_primitives::keccak256;
 use kestrel_chain::Block;
@@ -12,7 +13,7 @@ use tempfile::TempDir;
 
 use super::History;
 use crate::StartError;
-use crate::store::Store;
+use crate::store::{Offer, Store};
 
 struct Disk {
     history: History,
@@ -25,11 +26,13 @@ impl Disk {
         let disk = Self { history: History::new(0), dir: TempDir::new().unwrap() };
         let mut store = disk.try_open(u64::MAX).unwrap().0;
         if let Some(number) = snapshot {
-            store.save(&disk.history.blocks[1]).unwrap();
+            store.save(&disk.history.blocks[1].clone().into()).unwrap();
             store = store.without_base();
-            store.save(&disk.history.blocks[number]).unwrap();
+            store.save(&disk.history.blocks[number].clone().into()).unwrap();
         }
-        deltas.iter().for_each(|&number| store.save(&disk.history.blocks[number]).unwrap());
+        deltas
+            .iter()
+            .for_each(|&number| store.save(&disk.history.blocks[number].clone().into()).unwrap());
         disk
     }
 
@@ -62,7 +65,7 @@ fn a_saved_block_outlasts_a_power_cut() {
     let (disk, record) = (Disk::new(None, &[]), TempDir::new().unwrap());
     let injector = kestrel_faults::Injector::default();
     let machine = injector.catch_syncs(disk.dir.path(), record.path()).unwrap();
-    disk.try_open(u64::MAX).unwrap().0.save(&disk.history.blocks[3]).unwrap();
+    disk.try_open(u64::MAX).unwrap().0.save(&disk.history.blocks[3].clone().into()).unwrap();
     machine.cut_power().unwrap();
     assert_eq!(disk.restart(u64::MAX), 3);
 }
@@ -77,7 +80,7 @@ fn a_restart_gives_the_last_block_saved_and_carries_on() {
             "an image replaces older files"
         );
         assert_eq!(disk.restart(u64::MAX), 5);
-        disk.try_open(u64::MAX).unwrap().0.save(&disk.history.blocks[6]).unwrap();
+        disk.try_open(u64::MAX).unwrap().0.save(&disk.history.blocks[6].clone().into()).unwrap();
         assert_eq!(disk.restart(u64::MAX), 6);
     }
 }
@@ -134,8 +137,8 @@ fn a_failed_write_loses_nothing() {
     let disk = Disk::new(None, &[2]);
     let mut store = disk.try_open(u64::MAX).unwrap().0;
     fs::create_dir(disk.path(3, "delta")).unwrap();
-    store.save(&disk.history.blocks[3]).unwrap_err();
-    store.save(&disk.history.blocks[4]).unwrap();
+    store.save(&disk.history.blocks[3].clone().into()).unwrap_err();
+    store.save(&disk.history.blocks[4].clone().into()).unwrap();
     assert_eq!(disk.restart(u64::MAX), 4);
 }
 
@@ -173,15 +176,60 @@ fn a_delta_lists_only_the_tombstones_and_floors_that_changed() {
         txs.into_iter().for_each(|tx| drop(log.append(tx)));
         head = testing::child_with(head.clone(), log.from(head.end())).into();
         let mut store = open().unwrap().0;
-        let before = store.bytes();
-        store.save(&head).unwrap();
+        let before = store.saved().unwrap().bytes;
+        store.save(&head.clone().into()).unwrap();
         let read = open().unwrap().1;
         assert_eq!(read.hash(), head.hash());
-        let is_small = store.bytes() - before < 5_000;
+        let is_small = store.saved().unwrap().bytes - before < 5_000;
         seen.push((read.tombstone_count(), read.price_floor(poor.address).is_some(), is_small));
     }
     assert_eq!(
         seen,
         [(498, false, false), (501, true, true), (498, false, true), (498, false, true)]
     );
+}
+
+fn tip(block: &Arc<Block>, committed: u64) -> Offer {
+    Offer { block: block.clone(), committed, note: vec![block.header.number as u8].into() }
+}
+
+fn names(disk: &Disk) -> Vec<String> {
+    let paths = crate::store::list(disk.dir.path()).unwrap();
+    let name =
+        |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().trim_start_matches('0').into();
+    paths.iter().map(name).collect()
+}
+
+#[test]
+fn a_provisional_file_is_renamed_when_its_block_commits_and_removed_when_it_is_lost() {
+    let (disk, rival) = (Disk::new(None, &[]), History::new(1).blocks);
+    let (mut store, blocks) = (disk.try_open(u64::MAX).unwrap().0, &disk.history.blocks);
+    for offer in [tip(&blocks[1], 0), tip(&rival[3], 0), tip(&rival[4], 1)] {
+        store.save(&offer).unwrap();
+    }
+    assert_eq!(names(&disk), ["1.delta", "3.delta.provisional", "4.delta.provisional"]);
+    store.save(&tip(&blocks[3], 2)).unwrap();
+    assert_eq!(names(&disk), ["1.delta", "3.delta.provisional"]);
+    assert_eq!(disk.restart(u64::MAX), 3);
+
+    let mut store = disk.try_open(u64::MAX).unwrap().0;
+    let start = store.provisional_start().unwrap().unwrap();
+    assert_eq!((&start.note[..], start.committed), (&[3][..], Some(blocks[1].proposal())));
+    store.save(&blocks[5].clone().into()).unwrap();
+    assert_eq!(names(&disk), ["1.delta", "3.delta", "5.delta"]);
+    assert!(disk.try_open(u64::MAX).unwrap().0.provisional_start().unwrap().is_none());
+}
+
+#[test]
+fn a_provisional_snapshot_replaces_the_older_files_only_once_it_is_committed() {
+    let disk = Disk::new(None, &[1, 2]);
+    let (mut store, blocks) = (disk.try_open(2).unwrap().0.without_base(), &disk.history.blocks);
+    store.save(&tip(&blocks[4], 2)).unwrap();
+    assert_eq!(disk.restart(u64::MAX), 4);
+    let mut store = disk.try_open(u64::MAX).unwrap().0;
+    store.save(&tip(&blocks[5], 3)).unwrap();
+    assert_eq!(names(&disk), ["1.delta", "2.delta", "4.image.provisional", "5.delta.provisional"]);
+    store.save(&tip(&blocks[6], 4)).unwrap();
+    assert_eq!(names(&disk), ["4.image", "5.delta.provisional", "6.delta.provisional"]);
+    assert_eq!(disk.restart(u64::MAX), 6);
 }

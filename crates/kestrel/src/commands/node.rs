@@ -127,7 +127,7 @@ async fn run_role(node: Node) -> anyhow::Result<()> {
         Role::Prover => kestrel_builder::run_prover(node).await,
         Role::Verifier => {
             kestrel_verifier::run(node).await?;
-            Err(start_over()).context("cannot stand by again")
+            Err(start_over()).context("cannot start over")
         }
         Role::Rpc => kestrel_rpc::run(node).await,
         Role::Operator => anyhow::bail!("no node has the role `operator`"),

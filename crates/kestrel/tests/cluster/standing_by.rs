@@ -2,11 +2,12 @@
 
 use std::fs;
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, U64};
 use kestrel::wallet::DEV_KEYS;
 use nix::sys::signal::Signal;
+use serde_json::{Value, json};
 
-use crate::harness::{Devnet, eventually, pay};
+use crate::harness::{Devnet, coins, eventually, pay};
 
 /// With shorter proofs no verifier stands by.
 const LONG_PROOFS: &[&str] = &["--block-time", "500ms", "--proof-latency", "6s", "--provers", "14"];
@@ -57,5 +58,44 @@ async fn a_standby_takes_over_from_its_twins_checkpoints_and_stands_by_again() {
     for (twin, standby) in pairs {
         until_standby_for(&net, standby, Some(twin)).await;
     }
+    net.run(&["audit"]).await.succeeded();
+}
+
+#[tokio::test]
+async fn a_lone_verifier_restarts_from_a_block_in_flight_and_goes_back_if_that_is_lost() {
+    let mut net = Devnet::start(&[LONG_PROOFS, &["--verifiers", "1"]].concat()).await;
+    let folder = net.node("verifier-1").data_dir.join("checkpoints");
+    let log = |net: &Devnet| fs::read_to_string(net.node("verifier-1").log_file()).unwrap();
+    let provisional = || {
+        let names = folder.read_dir().into_iter().flatten().flatten().map(|file| file.file_name());
+        names.filter(|name| name.to_string_lossy().ends_with(".provisional")).max()
+    };
+
+    // No other node can confirm for this participant, so its saved verdicts must carry those blocks.
+    eventually("a provisional checkpoint", async || provisional()).await;
+    net.kill("verifier-1").await;
+    net.restart("verifier-1");
+    pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
+    assert!(log(&net).contains("resuming from a checkpoint"));
+
+    // With the other participant away, a held leg stays in flight until a checkpoint is past it.
+    let allocation = net.client.live_allocation(2, 1, coins(5)).await.unwrap();
+    net.signal("verifier-2", Signal::SIGSTOP);
+    let withdrawal = net.client.withdraw(DEV_KEYS[0], allocation, "bank-02", coins(1)).await;
+    let (withdrawal, _) = withdrawal.unwrap();
+    let in_block = async || {
+        let status = net.client.rpc("kestrel_getTransactionStatus", json!([withdrawal])).await;
+        status.ok().and_then(|status: Value| status["blockNumber"].as_str()?.parse::<U64>().ok())
+    };
+    let name = format!("{:020}", eventually("a block for the leg", in_block).await.to::<u64>());
+    eventually("a later checkpoint", async || provisional().filter(|it| **it >= *name.as_str()))
+        .await;
+
+    net.kill("verifier-1").await;
+    net.run(&["operator", "freeze", "bank-02"]).await.succeeded();
+    net.restart("verifier-1");
+    net.signal("verifier-2", Signal::SIGCONT);
+    pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
+    assert!(log(&net).contains("the saved block was lost") && !log(&net).contains("objecting"));
     net.run(&["audit"]).await.succeeded();
 }
