@@ -109,20 +109,19 @@ impl Admission {
             Ok((sending, turn)) => (Some(sending), self.check_and_append(raws, turn, now).await),
             Err(why) => (None, raws.iter().map(|_| Reached::Closed(why)).collect()),
         };
-        if let Some(hashes) = reached.iter().map(Reached::accepted).collect() {
-            return hashes;
-        }
-        self.identify_closed(raws, &mut reached).await;
         // Those that are turned away share one reading of the log, which starts when one needs it.
         let has_read = self.locator.read_log().map(|end| end.is_ok()).boxed().shared();
+        self.identify_closed(raws, &mut reached, now, has_read.clone()).await;
         let mut answers: Vec<_> = raws.iter().map(|_| Ok(TxHash::ZERO)).collect();
         let mut alone = Vec::new();
         for ((answer, raw), reached) in answers.iter_mut().zip(raws).zip(reached) {
-            if let Some(accepted) = reached.accepted() {
-                *answer = accepted;
-            } else {
-                let concluding = self.conclude(raw, reached, now, has_read.clone());
-                alone.push(async move { *answer = concluding.await });
+            match reached {
+                Reached::Answer(known) => *answer = *known,
+                Reached::Log(hash, Answer::Accepted) => *answer = Ok(hash),
+                reached => {
+                    let concluding = self.conclude(raw, reached, now, has_read.clone());
+                    alone.push(async move { *answer = concluding.await });
+                }
             }
         }
         join_all(alone).await;
@@ -159,12 +158,6 @@ impl Admission {
             }
         }
         reached
-    }
-}
-
-impl Reached {
-    fn accepted(&self) -> Option<Result<TxHash>> {
-        if let Self::Log(hash, Answer::Accepted) = self { Some(Ok(*hash)) } else { None }
     }
 }
 

@@ -17,7 +17,7 @@ use super::{
     Admission, CROWDED, Reached,
     append::{self, Answer},
     backoff::LetIn,
-    check::{Checked, Verdict, check_all},
+    check::{Checked, Verdict},
     known::Known,
 };
 use crate::error::{Error, Result};
@@ -33,8 +33,15 @@ struct Sending {
 
 impl Admission {
     /// Recovers the senders of those that cannot go on. A sender's nonce shows that a transaction is
-    /// new for far less than a search of the whole history would cost.
-    pub(super) async fn identify_closed(&self, raws: &[Bytes], reached: &mut [Reached]) {
+    /// new for far less than a search of the whole history would cost. Nearly all are answered from
+    /// that one check, so that turning sends away costs an overloaded node less than taking them.
+    pub(super) async fn identify_closed(
+        &self,
+        raws: &[Bytes],
+        reached: &mut [Reached],
+        arrived_at: Instant,
+        has_read: impl Future<Output = bool>,
+    ) {
         let closed = raws.iter().zip(reached).filter_map(|(raw, reached)| match *reached {
             Reached::Closed(why) => Some((raw.clone(), (reached, why))),
             Reached::Log(_, Answer::Busy) => Some((raw.clone(), (reached, LOG_IS_FULL))),
@@ -44,12 +51,19 @@ impl Admission {
         if raws.is_empty() {
             return;
         }
-        let shared = self.shared.clone();
-        let checks = self.shared.workers.run(move || Ok(check_all(&shared, raws))).await;
-        let mut checks = checks.unwrap_or_default().into_iter();
+        let (has_read, head_number) = (has_read.await, self.shared.head_number());
+        let mut checks = self.checker.identify(raws).await.unwrap_or_default().into_iter();
+        // A commit may have closed a copy after the check had looked at the state.
+        let is_sure = has_read && self.shared.head_number() == head_number;
         for (place, why) in places {
             *place = match checks.next() {
-                Some(Ok(checked)) => Reached::Shed(checked.into(), why),
+                Some(Ok(checked)) => match &checked.verdict {
+                    Verdict::Known(known) => Reached::Answer(known.answer(arrived_at).into()),
+                    Verdict::Clear | Verdict::Doubtful | Verdict::Suspect if is_sure => {
+                        Reached::Answer(Err(Error::Busy(why)).into())
+                    }
+                    _ => Reached::Shed(checked.into(), why),
+                },
                 Some(Err(rejection)) => Reached::Answer(Err(rejection).into()),
                 None => Reached::Closed(why),
             };

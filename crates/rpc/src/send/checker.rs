@@ -24,6 +24,8 @@ use crate::{limits::SENDS, shared::Shared, workers::quarter_of_cores};
 
 /// The most groups that one thread checks at once.
 const BATCH: usize = 8;
+/// The groups that may wait to be turned away. Any more are in doubt.
+const QUEUED_TO_IDENTIFY: usize = 4_096;
 /// This many sends, with no more bytes than this together, take about as long as one.
 const FEW_SENDS: usize = 8;
 const FEW_BYTES: usize = 4_096;
@@ -34,6 +36,8 @@ pub struct Checker {
     turns: Budget,
     threads: Batcher<Vec<Bytes>, Vec<Check>>,
     groups_in_check: AtomicUsize,
+    /// Fewer threads, for sends that will not be taken.
+    identifying: Batcher<Vec<Bytes>, Vec<Check>>,
 }
 
 struct InCheck<'a>(&'a AtomicUsize);
@@ -49,12 +53,21 @@ impl Checker {
             reserve: Reserve { capacity: at_once, ..SENDS.reserve },
             ..SENDS
         });
-        let node = shared.clone();
-        let threads = Batcher::spawn_blocking(shape, move |groups| {
-            let (raws, regroup) = in_groups(groups);
-            regroup(check_all(&node, raws))
-        });
-        Self { shared, turns, threads, groups_in_check: 0.into() }
+        let spawn = |shape| {
+            let shared = shared.clone();
+            Batcher::spawn_blocking(shape, move |groups| {
+                let (raws, regroup) = in_groups(groups);
+                regroup(check_all(&shared, raws))
+            })
+        };
+        let identifying =
+            spawn(Shape { queue: QUEUED_TO_IDENTIFY, slots: quarter_of_cores(), ..shape });
+        Self { threads: spawn(shape), identifying, shared, turns, groups_in_check: 0.into() }
+    }
+
+    /// Checks sends that had no turn, only to learn whether the log has them.
+    pub async fn identify(&self, raws: Vec<Bytes>) -> Result<Vec<Check>, Full> {
+        self.identifying.submit(raws).await
     }
 
     pub async fn wait_for_turn(&self, units: usize, since: Instant) -> Result<Permit, Busy> {
