@@ -74,7 +74,14 @@ impl BulkWallets {
 
     /// The well-known private key of development wallet `index`.
     pub fn dev_key(index: u64) -> B256 {
-        keccak256([b"kestrel-dev-wallet".as_slice(), &index.to_be_bytes()].concat())
+        keccak256(Self::dev_key_seed(index))
+    }
+
+    /// What that key is the hash of.
+    pub fn dev_key_seed(index: u64) -> [u8; 26] {
+        let mut seed = *b"kestrel-dev-wallet\0\0\0\0\0\0\0\0";
+        *seed.last_chunk_mut().expect("it ends with the index") = index.to_be_bytes();
+        seed
     }
 }
 

@@ -13,6 +13,8 @@ use std::{
     time::Duration,
 };
 
+use alloy_primitives::hex;
+use kestrel_crypto::Messages;
 use serde::de::DeserializeOwned;
 use tokio::{sync::watch, time::sleep};
 
@@ -26,7 +28,9 @@ const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// The first copy's answer still counts for this long.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 const MAX_BATCH_CALLS: usize = 1000;
-const USUAL_CALL_BYTES: usize = 448;
+const USUAL_CALL_BYTES: usize = 256;
+/// More than a call takes beside its method and its parameter.
+const ENVELOPE_BYTES: usize = 64;
 
 /// How one kind of call is sent.
 #[derive(Clone)]
@@ -108,22 +112,27 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
         }
     }
 
-    /// As [`Self::flush`], for calls that are costly to write. `prepare` only gathers what a call
-    /// needs, and `write` runs on a network thread, just before the batch leaves.
+    /// As [`Self::flush`], for a method whose one parameter is bytes that may be costly to make.
+    /// `prepare` only gathers what a call needs, and `make` runs on a network thread, just before
+    /// the batch leaves.
     pub fn flush_later<Parts: Send + 'static>(
         &mut self,
+        method: &'static str,
         mut prepare: impl FnMut(u32) -> Option<Parts>,
-        write: impl FnMut(u32, Parts, &mut Vec<u8>) + Clone + Send + 'static,
+        make: impl FnOnce(&[u32], Vec<Parts>) -> Messages + Clone + Send + 'static,
     ) {
         for _ in 0..self.waiting.len().div_ceil(MAX_BATCH_CALLS) {
             let Some((node, mut calls)) = self.next_batch() else { return };
-            let (mut all, mut write) = (Vec::with_capacity(calls.len()), write.clone());
+            let (mut all, make) = (Vec::with_capacity(calls.len()), make.clone());
             calls.retain(|&call| prepare(call).map(|parts| all.push(parts)).is_some());
             self.spawn(node, calls, move |calls| {
-                let mut body = Vec::with_capacity(calls.len() * USUAL_CALL_BYTES);
-                for (&call, parts) in calls.iter().zip(all) {
+                let params = make(calls, all);
+                let digits: usize = params.iter().map(|bytes| 2 * bytes.len()).sum();
+                let mut body =
+                    Vec::with_capacity(digits + calls.len() * (ENVELOPE_BYTES + method.len()));
+                for (&call, bytes) in calls.iter().zip(params.iter()) {
                     append(&mut body, call, |out| {
-                        write(call, parts, out);
+                        write_call(method, bytes, out);
                         true
                     });
                 }
@@ -268,6 +277,17 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
         }
         hear(Heard::Nothing { call, doubt });
     }
+}
+
+/// Writes a call whose one parameter is `bytes`.
+fn write_call(method: &str, bytes: &[u8], out: &mut Vec<u8>) {
+    for part in [r#""method":""#, method, r#"","params":["0x"#] {
+        out.extend_from_slice(part.as_bytes());
+    }
+    let start = out.len();
+    out.resize(start + 2 * bytes.len(), 0);
+    hex::encode_to_slice(bytes, &mut out[start..]).expect("there is room for every digit");
+    out.extend_from_slice(br#""]"#);
 }
 
 /// Adds a call to a batch, unless `write` returns false.

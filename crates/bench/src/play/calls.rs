@@ -1,7 +1,7 @@
 //! A wallet's calls as JSON, and what their replies mean.
 
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{Address, B256, Bytes, U64, U256, b256, hex};
+use alloy_primitives::{Address, B256, Bytes, U64, U256, b256};
 use alloy_sol_types::SolCall;
 use kestrel_protocol::{
     Amount, Reason, apps, gateway,
@@ -187,15 +187,4 @@ fn burst_call(history: &History, burst: &Burst, id: TxId) -> Call {
         from,
     };
     (payout::ADDRESS, value, PAYOUT_GAS, call.abi_encode().into())
-}
-
-/// Writes a call whose one parameter is `bytes`.
-pub fn write_call(method: &str, bytes: &[u8], out: &mut Vec<u8>) {
-    for part in [r#""method":""#, method, r#"","params":["0x"#] {
-        out.extend_from_slice(part.as_bytes());
-    }
-    let start = out.len();
-    out.resize(start + 2 * bytes.len(), 0);
-    hex::encode_to_slice(bytes, &mut out[start..]).expect("there is room for every digit");
-    out.extend_from_slice(br#""]"#);
 }

@@ -1,4 +1,4 @@
-//! Signs for the development wallets, about ten times faster than a library can.
+//! Signs for the development wallets, many times faster than a library can.
 //!
 //! Nearly all of an ECDSA signature's cost is making the one-time point `R = k·G`. This signer
 //! draws `k` from a fixed table, which leaves two modular multiplications. Using a `k` twice gives
@@ -6,18 +6,27 @@
 //! are ordinary, and cost a node as much to check as any.
 
 use alloy_consensus::{SignableTransaction, TxEip1559, transaction::RlpEcdsaEncodableTx};
-use alloy_primitives::{Address, B256, Signature, U256, keccak256, uint};
+use alloy_primitives::{Address, B256, Signature, U256, keccak256};
+use ark_ff::{BigInt, Field, PrimeField};
+use ark_secp256k1::Fr;
+use kestrel_crypto::{Messages, keccak_each};
 use kestrel_protocol::genesis::BulkWallets;
 use rayon::prelude::*;
 
-/// The order of secp256k1's group.
-const ORDER: U256 = uint!(0xFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFEBAAEDCE6AF48A03BBFD25E8CD0364141_U256);
 const TABLE_SIZE: u64 = 4096;
 
+/// With these, `s = digest / k + key · r / k`.
 struct OneTimeKey {
-    inverse: U256,
+    inverse: Fr,
+    r_over_k: Fr,
     r: U256,
     odd: bool,
+}
+
+/// A number modulo the group's order.
+fn scalar(number: B256) -> Fr {
+    let limbs = BigInt(U256::from_be_bytes(number.0).into_limbs());
+    Fr::from_bigint(limbs).unwrap_or_else(|| Fr::from_be_bytes_mod_order(number.as_slice()))
 }
 
 pub struct Signer(Vec<OneTimeKey>);
@@ -43,25 +52,41 @@ impl Default for Signer {
         let key = |index: u64| {
             let k = keccak256(index.to_be_bytes());
             let point = point(k);
-            let inverse = U256::from_be_bytes(k.0).inv_mod(ORDER).expect("the order is prime");
-            OneTimeKey { inverse, r: U256::from_be_slice(&point[..32]), odd: point[63] & 1 == 1 }
+            let inverse = scalar(k).inverse().expect("a hash is not zero");
+            let r = B256::from_slice(&point[..32]);
+            OneTimeKey {
+                inverse,
+                r_over_k: scalar(r) * inverse,
+                r: r.into(),
+                odd: point[63] & 1 == 1,
+            }
         };
         Self((0..TABLE_SIZE).into_par_iter().map(key).collect())
     }
 }
 
 impl Signer {
-    /// Replaces `raw` with the transaction, signed by development wallet `wallet`. The same
-    /// transaction always gives the same bytes.
+    /// Replaces `raw` with the transaction, signed by development wallet `wallet`.
     pub fn sign(&self, wallet: u64, tx: &TxEip1559, raw: &mut Vec<u8>) {
         raw.clear();
-        tx.encode_for_signing(raw);
-        let digest = U256::from_be_bytes(keccak256(&raw).0);
-        let key = U256::from_be_bytes(BulkWallets::dev_key(wallet).0);
-        let OneTimeKey { inverse, r, odd } = self.0[(digest.as_limbs()[0] % TABLE_SIZE) as usize];
-        let s = r.mul_mod(key, ORDER).add_mod(digest, ORDER).mul_mod(inverse, ORDER);
-        raw.clear();
-        tx.eip2718_encode(&Signature::new(r, s, odd).normalized_s(), raw);
+        self.sign_all([(wallet, tx)].into_iter()).iter().for_each(|signed| raw.extend(signed));
+    }
+
+    /// Signs each transaction with the development wallet of that number. The same transaction always
+    /// gives the same bytes.
+    pub fn sign_all<'a>(
+        &self,
+        txs: impl Iterator<Item = (u64, &'a TxEip1559)> + Clone,
+    ) -> Messages {
+        let digests =
+            Messages::new(txs.clone(), |(_, tx), out| tx.encode_for_signing(out)).hashes();
+        let keys = keccak_each(txs.clone().map(|(wallet, _)| BulkWallets::dev_key_seed(wallet)));
+        Messages::new(txs.zip(digests).zip(keys), |(((_, tx), digest), key), out| {
+            let pick = U256::from_be_bytes(digest.0).as_limbs()[0] % TABLE_SIZE;
+            let OneTimeKey { inverse, r_over_k, r, odd } = self.0[pick as usize];
+            let s = (scalar(digest) * inverse + scalar(key) * r_over_k).into_bigint();
+            tx.eip2718_encode(&Signature::new(r, U256::from_limbs(s.0), odd).normalized_s(), out);
+        })
     }
 }
 
@@ -74,10 +99,11 @@ mod tests {
 
     #[test]
     fn a_library_recovers_the_wallet() {
-        let (signer, mut raw) = (Signer::default(), Vec::new());
-        for (wallet, address) in (0..).zip(dev_addresses(0..500)) {
-            signer.sign(wallet, &TxEip1559 { nonce: wallet, ..Default::default() }, &mut raw);
-            let tx = TxEnvelope::decode_2718_exact(&raw).unwrap();
+        let txs = Vec::from_iter((0..500).map(|nonce| TxEip1559 { nonce, ..Default::default() }));
+        let signed = Signer::default().sign_all((0..).zip(&txs));
+        assert_eq!(signed.iter().count(), 500);
+        for (raw, address) in signed.iter().zip(dev_addresses(0..500)) {
+            let tx = TxEnvelope::decode_2718_exact(raw).unwrap();
             assert_eq!(tx.recover_signer().unwrap(), address);
         }
     }

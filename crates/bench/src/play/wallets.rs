@@ -6,14 +6,15 @@ use std::{
 };
 
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{B256, keccak256, map::HashMap};
+use alloy_primitives::{B256, map::HashMap};
 use hashbrown::HashTable;
+use kestrel_crypto::Messages;
 use kestrel_protocol::{Reason, TxHash};
 use rand::rngs::SmallRng;
 
 use super::{
     Signer,
-    calls::{StatusReply, read_answer, read_status, unsigned, write_call},
+    calls::{StatusReply, read_answer, read_status, unsigned},
     nonces::Nonces,
     polling::Polling,
     timers::Timers,
@@ -29,6 +30,8 @@ use crate::{
     },
 };
 
+const SEND: &str = "eth_sendRawTransaction";
+const STATUS: &str = "kestrel_getTransactionStatus";
 const RESEND_DELAY: Duration = Duration::from_secs(1);
 /// Beyond this many waiting queries, new ones are skipped and counted.
 const MAX_WAITING_POLLS: usize = 100_000;
@@ -49,7 +52,8 @@ struct Tracked {
     decided: bool,
 }
 
-type Signed = (TxId, TxHash);
+/// The hashes of the transactions in a batch that are sent for the first time.
+type Signed = Vec<(TxId, TxHash)>;
 
 enum Task {
     Send(TxId),
@@ -171,15 +175,16 @@ impl Wallets {
     }
 
     pub fn flush_sends(&mut self, history: &mut History, now: Time) {
-        let (signer, signed, mut raw) = (self.signer.clone(), self.signed.0.clone(), Vec::new());
+        let (signer, signed) = (self.signer.clone(), self.signed.0.clone());
         let first_wallet = history.setting.first_wallet;
-        let write = move |id, (sender, tx, is_first): (WalletId, TxEip1559, bool), out: &mut _| {
-            signer.sign((first_wallet + sender).into(), &tx, &mut raw);
-            if is_first {
-                // This fails only when the run is over.
-                signed.send((id, keccak256(&raw))).ok();
-            }
-            write_call("eth_sendRawTransaction", &raw, out);
+        let sign = move |ids: &[TxId], txs: Vec<(WalletId, TxEip1559, bool)>| {
+            let raws = signer
+                .sign_all(txs.iter().map(|(sender, tx, _)| ((first_wallet + sender).into(), tx)));
+            let hashes = ids.iter().copied().zip(raws.hashes()).zip(&txs);
+            let first = hashes.filter_map(|(hash, (.., is_first))| is_first.then_some(hash));
+            // This fails only when the run is over.
+            signed.send(first.collect()).ok();
+            raws
         };
         let prepare = |id| {
             let tx = &mut history.txs[id as usize];
@@ -190,14 +195,14 @@ impl Wallets {
             tx.sent.get_or_insert(now);
             Some((tx.sender, unsigned(history, id), is_first))
         };
-        self.sends.flush_later(prepare, write.clone());
+        self.sends.flush_later(SEND, prepare, sign.clone());
         let again = |id| Some((history.tx(id).sender, unsigned(history, id), false));
-        self.resends.flush_later(again, write);
+        self.resends.flush_later(SEND, again, sign);
     }
 
     /// Call it after taking in an answer or an outcome, and before reading it.
     fn learn_hashes(&mut self, history: &mut History) {
-        for (id, hash) in self.signed.1.try_iter() {
+        for (id, hash) in self.signed.1.try_iter().flatten() {
             history.txs[id as usize].hash = hash;
             self.by_hash.insert_unique(bucket(&hash), id, |&id| bucket(&history.tx(id).hash));
         }
@@ -211,11 +216,10 @@ impl Wallets {
             let skipped = (due.len() - capacity) as u64;
             history.note("a status query was skipped, as too many were waiting", skipped);
         }
-        let write = |_, hash: TxHash, out: &mut _| {
-            write_call("kestrel_getTransactionStatus", hash.as_slice(), out);
-        };
-        self.polls.flush_later(|id| Some(history.tx(id).hash), write);
-        self.inquiries.flush_later(|id| Some(history.tx(id).hash), write);
+        let write =
+            |_: &[TxId], hashes: Vec<TxHash>| Messages::new(hashes, |hash, out| out.extend(hash.0));
+        self.polls.flush_later(STATUS, |id| Some(history.tx(id).hash), write);
+        self.inquiries.flush_later(STATUS, |id| Some(history.tx(id).hash), write);
     }
 
     pub fn receive(&mut self, history: &mut History, now: Time) {
