@@ -9,7 +9,7 @@ use kestrel_protocol::{Amount, Leg};
 /// The most finalized blocks that are kept for a copy that lags. Older ones are forgotten.
 const MAX_BLOCKS: usize = 128;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct Draw {
     id: B256,
     source: B256,
@@ -56,11 +56,13 @@ impl Held {
     /// Puts a finalized block's legs in place of the entries before `end`. They are the same legs,
     /// unless this builder derived the block from its manifest.
     pub fn commit<'a>(&mut self, number: u64, end: u64, legs: impl Iterator<Item = &'a Leg>) {
-        while let Some((_, draw)) = self.uncommitted.pop_front_if(|(at, _)| *at < end) {
-            self.totals.remove(draw);
+        let count = self.uncommitted.partition_point(|(at, _)| *at < end);
+        let counted = Vec::from_iter(self.uncommitted.drain(..count).map(|(_, draw)| draw));
+        let draws = Vec::from_iter(legs.map(Draw::from));
+        if counted != draws {
+            counted.into_iter().for_each(|draw| self.totals.remove(draw));
+            draws.iter().for_each(|draw| self.totals.add(*draw));
         }
-        let draws: Vec<_> = legs.map(Draw::from).collect();
-        draws.iter().for_each(|draw| self.totals.add(*draw));
         self.committed.push_back((number, draws));
         self.forget_through(number.saturating_sub(MAX_BLOCKS as u64));
     }
