@@ -34,7 +34,7 @@ pub use checkpoint::{Checkpoint, CheckpointError, CheckpointV1};
 pub use derive::{DeriveError, derive, derive_with};
 pub use executors::{ExecutorKind, PendingState};
 pub use genesis::{GenesisError, genesis_block, token_balance_slot};
-pub use kestrel_executor::{STEPS_AHEAD, Tuning};
+pub use kestrel_executor::{STEPS_AHEAD, Tuning, set_up_long_thread};
 pub use kestrel_rules::legs::{asked_for as leg_asked_for, from_logs as legs_from_logs};
 pub use kestrel_rules::meter;
 pub use kestrel_rules::validate::{ValidationError, max_cost};

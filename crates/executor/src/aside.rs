@@ -24,6 +24,11 @@ static THREAD: LazyLock<ThreadPool> = LazyLock::new(|| {
     pool.build().expect("a thread can be started")
 });
 
+/// Runs `set_up` on the thread that takes this process's long transactions.
+pub fn set_up_long_thread(set_up: impl FnOnce() + Send + 'static) {
+    THREAD.spawn(set_up);
+}
+
 /// What the transaction did, and the accounts that it touched. The operator has been paid.
 type Outcome = Result<(Executed, EvmState), NotExecuted>;
 

@@ -30,6 +30,7 @@ use kestrel_rules::meter::{LONG, Work};
 use kestrel_rules::{AccountView, BlockEnv, Executed, Executor, NotExecuted, Step, Tx};
 
 pub use ahead::STEPS_AHEAD;
+pub use aside::set_up_long_thread;
 pub use view::{Unhashed, View, account_in};
 
 use ahead::Ahead;

@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use kestrel_archive::{Archive, Error};
-use rustix::process::{getpriority_process, setpriority_process};
+use kestrel_net::threads::yielding;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{
@@ -21,7 +21,6 @@ use crate::{
 /// One search reads from every part at once.
 const READS_AT_ONCE: usize = 128;
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
-const NICENESS: i32 = 5;
 /// Any name will do to see whether the archive answers.
 const PROBE: &str = "catalogs/-";
 
@@ -34,13 +33,6 @@ pub(crate) struct Remote {
     quick: Archive,
     /// While this holds, reads fail at once.
     is_away: AtomicBool,
-}
-
-/// Gives what a new thread calls to let those that serve requests and follow the chain go first. A
-/// thread inherits its priority, so the aim is fixed here. Only Linux gives each thread its own.
-pub(crate) fn yielding() -> impl Fn() + Send + Sync + 'static {
-    let own = getpriority_process(None).ok().filter(|_| cfg!(target_os = "linux"));
-    move || _ = own.map(|own| setpriority_process(None, own + NICENESS))
 }
 
 impl Remote {

@@ -7,10 +7,11 @@ mod scrub;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use kestrel_net::threads::yielding;
 use parking_lot::{Condvar, Mutex};
 
 use self::{retention::Retention, scrub::Scrub};
-use crate::{History, HistoryError, Reach, error::Result, remote::yielding};
+use crate::{History, HistoryError, Reach, error::Result};
 
 /// The pause of a job that has nothing to do, or has failed.
 const ROUND: Duration = Duration::from_millis(if cfg!(test) { 10 } else { 500 });

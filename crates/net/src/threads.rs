@@ -2,6 +2,7 @@
 
 use std::{io, thread};
 
+use rustix::process::{getpriority_process, setpriority_process};
 use tokio::{
     net::TcpStream,
     runtime::{Builder, Handle},
@@ -19,6 +20,14 @@ pub fn for_group() -> io::Result<Handle> {
 
 pub fn pool(name: &str, threads: usize) -> io::Result<Handle> {
     start(Builder::new_multi_thread().worker_threads(threads).thread_name(name), name)
+}
+
+/// Gives what a new thread calls to let those that serve requests and follow the chain go first. A
+/// thread inherits its priority, so the aim is fixed here. Only Linux gives each thread its own.
+pub fn yielding() -> impl Fn() + Send + Sync + 'static {
+    const NICENESS: i32 = 5;
+    let own = getpriority_process(None).ok().filter(|_| cfg!(target_os = "linux"));
+    move || _ = own.map(|own| setpriority_process(None, own + NICENESS))
 }
 
 fn start(runtime: &mut Builder, name: &str) -> io::Result<Handle> {

@@ -84,7 +84,7 @@ impl Admission {
             answers.extend(group);
         }
         count_failures(&answers);
-        self.pace.wait_after(&answers).await;
+        self.pace.wait_after(&answers, raws.iter().map(|raw| raw.len())).await;
         answers
     }
 

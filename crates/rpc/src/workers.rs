@@ -84,9 +84,7 @@ async fn take_turn<T: Send + 'static>(
 /// Threads for the connections that read much. They yield to the machine's other work.
 static YIELDING: LazyLock<Runtime> = LazyLock::new(|| {
     let mut threads = Builder::new_current_thread();
-    // Only Linux gives each thread a priority of its own. A failure leaves it as it was.
-    #[cfg(target_os = "linux")]
-    threads.on_thread_start(|| _ = rustix::process::nice(5));
+    threads.on_thread_start(kestrel_net::threads::yielding());
     threads.thread_name("heavy-read").build().expect("it needs nothing of the system")
 });
 

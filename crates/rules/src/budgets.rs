@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::meter::{LARGE, LONG, SMALL, Work};
 
 const MS: Work = 1_000_000;
-/// The income is an eighth of the log's time, and with earnings at most half of it.
+/// The income is an eighth of the log's time, and with earnings at most three eighths.
 const FREE_PER_MS: Work = MS / 8;
-const MOST_PER_MS: Work = MS / 2;
+const MOST_PER_MS: Work = 3 * FREE_PER_MS;
 /// This much paid gas earns a nanosecond. Ordinary contracts run faster than that, and so keep the
 /// income up. The slowest operations earn a sixtieth of their work.
 const GAS_PER_NS: u64 = 2;

@@ -36,7 +36,7 @@ pub type Work = u64;
 
 /// What each transaction brings with it. It covers a payment, a token transfer, and a direct
 /// withdrawal or claim, so none of those is ever deferred for its own work.
-pub const SMALL: Work = 35_000;
+pub const SMALL: Work = 40_000;
 /// The most that a transaction may use without being deferred.
 pub const LARGE: Work = 200_000;
 /// A node gives up a deferred transaction after this much, and runs it again on another thread.

@@ -111,6 +111,8 @@ async fn verify(
     has_key: watch::Receiver<bool>,
     saves_tip: bool,
 ) -> anyhow::Result<()> {
+    // It has a whole proof's time, so on a shared machine a builder's heavy work goes first.
+    kestrel_chain::set_up_long_thread(kestrel_net::threads::yielding());
     let options = Options { mode: Mode::Verify, latest_start: None };
     let follower = kestrel_follower::start(&node, options).await?;
     let regret = provisional::watch(&node, &shared, &follower, has_key.clone());

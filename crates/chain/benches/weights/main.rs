@@ -12,6 +12,7 @@ mod program;
 
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, B256, U256, keccak256};
@@ -33,6 +34,10 @@ const TOLERANCE: f64 = 1.25;
 const SEALING_THREADS: u32 = 2;
 /// How many of an operation's slowest cases are timed again, for longer.
 const FINALISTS: usize = 3;
+/// A neighbour on the same core or cache can slow a machine by half for seconds at a time. So what
+/// seems too slow is timed again, up to this many times and this far apart.
+const RETRIES: usize = 5;
+const RETRY_PAUSE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
 struct Timing {
@@ -152,7 +157,14 @@ impl Bench {
 }
 
 /// Prints a row, and says whether its weight is high enough.
-fn report(operation: &str, input: &str, timing: Timing) -> bool {
+fn report(operation: &str, mut time: impl FnMut() -> (String, Timing)) -> bool {
+    let (mut input, mut timing) = time();
+    for _ in 0..RETRIES {
+        if timing.ratio() > TOLERANCE {
+            std::thread::sleep(RETRY_PAUSE);
+            (input, timing) = time();
+        }
+    }
     let (ratio, mgas_per_s) = (timing.ratio(), timing.gas / timing.ns * 1e3);
     let verdict = if ratio <= TOLERANCE { "" } else { "TOO LOW  " };
     println!("{operation:22} {ratio:9.2} {mgas_per_s:8.0}  {verdict}{input}");
@@ -166,15 +178,18 @@ fn check(filter: &str) -> bool {
     println!("{:22} time/work   Mgas/s  slowest input", "operation");
     let mut traffic = Traffic::among(STATE_SIZE);
     let mix = Vec::from_iter((0..20_000).map(|_| traffic.next_tx()));
-    let timings = (0..5).map(|_| bench.time_block(mix.clone()));
-    let fastest = timings.min_by(|a, b| a.ns.total_cmp(&b.ns)).expect("it ran");
-    let each = format!("{:.0} ns of work each", fastest.work / mix.len() as f64);
-    let mut is_sound = report("the reference mix", &each, fastest);
-    is_sound &= report("refusals", "", bench.time_refusals());
+    let mut is_sound = report("the reference mix", || {
+        let timings = (0..5).map(|_| bench.time_block(mix.clone()));
+        let fastest = timings.min_by(|a, b| a.ns.total_cmp(&b.ns)).expect("it ran");
+        (format!("{:.0} ns of work each", fastest.work / mix.len() as f64), fastest)
+    });
+    is_sound &= report("refusals", || (String::new(), bench.time_refusals()));
     let cases = Vec::from_iter(cases.iter().enumerate());
     for cases in cases.chunk_by(|a, b| a.1.operation == b.1.operation) {
-        let (case, timing) = bench.search(cases);
-        is_sound &= report(&case.operation, &case.input, timing);
+        is_sound &= report(&cases[0].1.operation, || {
+            let (case, timing) = bench.search(cases);
+            (case.input.clone(), timing)
+        });
     }
     is_sound
 }

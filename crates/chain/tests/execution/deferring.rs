@@ -1,15 +1,18 @@
 //! Heavy transactions wait for a cut, so that payments never wait for them.
 
 use std::sync::Arc;
+use std::task::Waker;
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, B256, U256};
 use kestrel_chain::meter::{LARGE, SMALL, Work};
 use kestrel_chain::testing::{Then, Wallet, hold_all, unsigned};
-use kestrel_chain::{Block, PendingBlock, StateView, Stop, Tx, block_work};
+use kestrel_chain::{Block, Chain, Decoded, Mode, PendingBlock, StateView, Stop, Tx, block_work};
+use kestrel_protocol::holds::{HoldEntry, HoldUpdate};
+use kestrel_protocol::ledger::LedgerUpdate;
 use kestrel_protocol::log::SignedTx;
 use kestrel_protocol::payout::RefFrom;
-use kestrel_protocol::{Answer, Reason, TxHash, gateway};
+use kestrel_protocol::{Answer, Position, Reason, TxHash, gateway};
 
 use crate::harness::*;
 
@@ -299,13 +302,13 @@ fn a_flood_of_slow_operations_gets_about_an_eighth_of_the_time_at_any_size() {
 }
 
 #[test]
-fn work_that_pays_well_for_its_time_earns_up_to_half_of_it() {
+fn work_that_pays_well_for_its_time_earns_up_to_three_eighths_of_it() {
     let works = work_under(6, |chain, number| {
         for nonce in number * 100..(number + 1) * 100 {
             chain.send(chain.wallets[0].heavy(nonce, 0, Then::Pay(400, PAYEES)));
         }
     });
-    assert!(works[3..].iter().all(|it| (90 * MS..110 * MS).contains(it)), "{works:?}");
+    assert!(works[3..].iter().all(|it| (68 * MS..83 * MS).contains(it)), "{works:?}");
 }
 
 #[test]
@@ -332,6 +335,39 @@ fn a_long_transaction_runs_aside_and_gives_the_same_block_even_if_it_is_taken_ba
     let block = pending.seal();
     assert_eq!((block.txs.len(), block.legs.len(), denials(&block)), (3, 1, 1));
     chain.commit(block);
+}
+
+#[test]
+fn a_commit_does_not_wait_for_the_largest_transaction() {
+    let (mut built, (alice, _)) = (Harness::new(), alice_and_bob());
+    let mut chain = Chain::new(built.head.clone());
+    chain.wake_when_sealed(Waker::noop().clone());
+    built.send(slowest(alice, true));
+    let [(first, opening), (_, next_opening)] = [(); 2].map(|()| {
+        built.cut();
+        let pending = built.build();
+        let entries =
+            pending.entries().iter().map(|(it, answer)| HoldEntry::new(it, answer.clone()));
+        let holds = HoldUpdate { epoch: 0, after: built.head.holds(), entries: entries.collect() };
+        (built.commit(pending.seal()), holds)
+    });
+    let records = built.log.steps.iter().map(crate::differential::record).collect();
+    chain.on_log(Position(0), Decoded::batch(Position(0), records, Mode::Speculate));
+    chain.on_holds(opening);
+    while chain.branch().is_empty() {
+        chain.advance().unwrap();
+    }
+
+    chain.on_holds(next_opening.clone());
+    chain.advance().unwrap();
+    let (commits, heartbeat) = (vec![first.proposal()], *chain.ledger());
+    chain.on_ledger(LedgerUpdate { commits, holds: next_opening, heartbeat });
+    chain.advance().unwrap();
+    assert_eq!(chain.head().hash(), first.hash());
+    assert!(chain.pending().txs().is_empty() && chain.branch().is_empty() && !chain.is_sealing());
+    while chain.tip().hash() != built.head.hash() {
+        chain.advance().unwrap();
+    }
 }
 
 #[test]

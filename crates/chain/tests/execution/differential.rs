@@ -131,7 +131,7 @@ fn follow_erratically(history: &History, rng: &mut StdRng) {
     }
 }
 
-fn record(step: &Step) -> Record {
+pub fn record(step: &Step) -> Record {
     let entry = step.tx().map_or(Entry::Cut, |tx| {
         let (hash, sender, raw, (key, origin)) =
             (tx.hash, tx.sender, tx.raw.clone(), <_>::default());

@@ -10,7 +10,7 @@ use kestrel_admission::{Budget, Reserve, Shape};
 
 use crate::{
     error::{Error, Result},
-    limits::{FREE_REJECTIONS, REJECTIONS_PER_S, REJECTIONS_WAIT},
+    limits::{FREE_REJECTIONS, REJECTIONS_PER_S, REJECTIONS_WAIT, SEND_UNIT_BYTES},
 };
 
 pub struct Pace(Budget);
@@ -26,10 +26,12 @@ impl Pace {
         }))
     }
 
-    /// Returns when a request with these answers may have them.
-    pub async fn wait_after<T>(&self, answers: &[Result<T>]) {
-        let rejected = answers.iter().filter(|it| matches!(it, Err(Error::Rejected { .. })));
-        let count = rejected.count().saturating_sub(FREE_REJECTIONS) as u32;
+    /// Returns when a request may have its answers. Each comes with its send's length.
+    pub async fn wait_after<T>(&self, answers: &[Result<T>], bytes: impl Iterator<Item = usize>) {
+        let rejected =
+            bytes.zip(answers).filter(|(_, it)| matches!(it, Err(Error::Rejected { .. })));
+        let units = rejected.map(|(bytes, _)| bytes.div_ceil(SEND_UNIT_BYTES).max(1));
+        let count = units.sum::<usize>().saturating_sub(FREE_REJECTIONS) as u32;
         if count > 0
             && let Ok(_turn) = self.0.take(1).await
         {
@@ -55,11 +57,11 @@ mod tests {
     async fn rejections_share_one_rate_and_a_few_mistakes_never_wait() {
         let (pace, start) = (Pace::new(), Instant::now());
         let timed = async |answers: Vec<Result<()>>| {
-            pace.wait_after(&answers).await;
+            pace.wait_after(&answers, std::iter::repeat(2 * SEND_UNIT_BYTES)).await;
             start.elapsed().as_millis() / 100
         };
-        let flood = || answers(0, FREE_REJECTIONS + REJECTIONS_PER_S as usize / 2);
-        let requests = [flood(), flood(), answers(10_000, FREE_REJECTIONS)];
+        let flood = || answers(0, FREE_REJECTIONS / 2 + REJECTIONS_PER_S as usize / 4);
+        let requests = [flood(), flood(), answers(10_000, FREE_REJECTIONS / 2)];
         assert_eq!(join_all(requests.map(timed)).await, [5, 10, 0]);
     }
 }

@@ -1,8 +1,7 @@
 //! The work of each operation. These are rules of the protocol, since they decide what is deferred.
 //!
-//! Each is the slowest case that `cargo bench -p kestrel-chain --bench weights` has found on a
-//! machine with every hardware thread busy, which is about 1.5 times slower than an idle one.
-//! That benchmark fails when an operation has become slower than its weight.
+//! Each is the slowest case that `cargo bench -p kestrel-chain --bench weights` has found on an
+//! otherwise idle server. That benchmark fails when an operation has become slower than its weight.
 
 use alloy_primitives::Address;
 use revm::bytecode::opcode::*;
@@ -23,14 +22,14 @@ pub(crate) const LEG: Work = 1_000;
 
 pub(super) const ACCOUNT_READ: Work = 1_100;
 pub(super) const SLOT_READ: Work = 1_100;
-pub(super) const ACCOUNT_WRITE: Work = 1_500;
-pub(super) const SLOT_WRITE: Work = 2_000;
+pub(super) const ACCOUNT_WRITE: Work = 1_700;
+pub(super) const SLOT_WRITE: Work = 2_800;
 /// On top of the write, for an account or a slot that did not exist.
 pub(super) const NEW_STATE: Work = 300;
 
 /// Entering a call or a creation, and returning from it.
 pub(super) const FRAME: Work = 200;
-pub(super) const CREATION: Work = 1_500;
+pub(super) const CREATION: Work = 2_000;
 pub(super) const AUTHORIZATION: Work = 50_000;
 /// Hashing creation code for `CREATE2`, and finding its jump destinations.
 pub(super) const INIT_CODE_BYTE: Work = 8;
@@ -65,24 +64,24 @@ pub fn precompile(address: Address) -> Option<Work> {
     let (high, low) = address.split_last_chunk::<2>().expect("an address has 20 bytes");
     let number = (high == [0; 18]).then_some(u16::from_be_bytes(*low))?;
     Some(match number {
-        0x01 => 19, // ecrecover
-        0x02 => 3,  // SHA-256
-        0x03 => 2,  // RIPEMD-160
-        0x04 => 2,  // identity
-        0x05 => 12, // modexp
-        0x06 => 30, // BN254 addition
-        0x07 => 20, // BN254 multiplication
-        0x08 => 15, // BN254 pairing
-        0x09 => 17, // BLAKE2 compression
-        0x0a => 30, // KZG point evaluation
-        0x0b => 12, // BLS12-381 G1 addition
-        0x0c => 16, // BLS12-381 G1 multi-scalar multiplication
-        0x0d => 15, // BLS12-381 G2 addition
-        0x0e => 19, // BLS12-381 G2 multi-scalar multiplication
-        0x0f => 14, // BLS12-381 pairing
-        0x10 => 10, // BLS12-381 map to G1
-        0x11 => 8,  // BLS12-381 map to G2
-        0x100 => 9, // P-256 verification
+        0x01 => 19,  // ecrecover
+        0x02 => 3,   // SHA-256
+        0x03 => 2,   // RIPEMD-160
+        0x04 => 2,   // identity
+        0x05 => 12,  // modexp
+        0x06 => 30,  // BN254 addition
+        0x07 => 20,  // BN254 multiplication
+        0x08 => 15,  // BN254 pairing
+        0x09 => 17,  // BLAKE2 compression
+        0x0a => 32,  // KZG point evaluation
+        0x0b => 14,  // BLS12-381 G1 addition
+        0x0c => 19,  // BLS12-381 G1 multi-scalar multiplication
+        0x0d => 15,  // BLS12-381 G2 addition
+        0x0e => 23,  // BLS12-381 G2 multi-scalar multiplication
+        0x0f => 16,  // BLS12-381 pairing
+        0x10 => 12,  // BLS12-381 map to G1
+        0x11 => 9,   // BLS12-381 map to G2
+        0x100 => 10, // P-256 verification
         _ => return None,
     })
 }
