@@ -78,11 +78,15 @@ impl Shared {
     /// in a block that it cannot read. `None` proves nothing while the history has a gap.
     pub fn first(&self, hash: TxHash) -> Result<Option<First>> {
         let gap = self.history_gap();
-        self.authenticate([hash].into_iter());
-        let open = match self.open.read(hash, Clone::clone) {
-            Some(open) if open.novelty == Novelty::Certain => return Ok(Some(First::Open(open))),
-            open => open,
-        };
+        let (head_number, read) = (self.head_number(), || self.open.read(hash, Clone::clone));
+        let mut open = read();
+        if open.as_ref().is_some_and(|open| !open.is_first(head_number)) {
+            self.authenticate([hash].into_iter());
+            open = read();
+        }
+        if let Some(open) = open.take_if(|open| open.is_first(head_number)) {
+            return Ok(Some(First::Open(open)));
+        }
         if let Some((place, may_be_repeat)) = self.stored(hash)? {
             gap.or_else(|gap| if may_be_repeat { Err(gap) } else { Ok(()) })?;
             return Ok(Some(First::Stored(place)));

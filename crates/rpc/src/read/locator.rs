@@ -15,10 +15,7 @@ use kestrel_protocol::{Position, TxHash, log::GetLogEnd};
 use crate::{
     error::{Error, Result},
     limits::{CATCH_UP_TIME, LOOKUP_TIME, MISSING_NONCE_TIME, QUEUED_LOOKUPS},
-    read::{
-        first::First, lookup::FoundTx, novelty::Novelty, open::OpenTx, pending::PendingAccount,
-        reach::Read,
-    },
+    read::{first::First, lookup::FoundTx, open::OpenTx, pending::PendingAccount, reach::Read},
     shared::Shared,
     status::Status,
 };
@@ -129,15 +126,22 @@ impl Locator {
 
     /// [`Self::status`] for each hash. Those that memory answers share one look at the head.
     pub async fn statuses(&self, hashes: &[TxHash]) -> Vec<Result<Option<Status>>> {
-        self.shared.authenticate(hashes.iter().copied());
         let (head, reachable) = (self.shared.head_number(), self.shared.harrowgate_reachable());
         let at_once = |open: &OpenTx| {
             let status = open.status(head).reported(reachable);
             let is_whole = status != Status::Accepted || !self.may_be_queued(open);
-            (open.novelty == Novelty::Certain && is_whole).then_some(status)
+            (open.is_first(head) && is_whole).then_some(status)
         };
         let in_memory = |hash: &TxHash| Ok(self.shared.open.read(*hash, at_once).flatten());
         let mut statuses: Vec<_> = hashes.iter().map(in_memory).collect();
+        // Senders cost much less to recover together.
+        let unanswered = statuses.iter().zip(hashes).filter(|(found, _)| matches!(found, Ok(None)));
+        self.shared.authenticate(unanswered.map(|(_, hash)| *hash));
+        for (found, hash) in
+            statuses.iter_mut().zip(hashes).filter(|(it, _)| matches!(it, Ok(None)))
+        {
+            *found = in_memory(hash);
+        }
         let rest = statuses.iter_mut().zip(hashes).filter(|(found, _)| matches!(found, Ok(None)));
         let rest = rest.map(|(found, hash)| async move { *found = self.status(*hash).await });
         join_all(rest.collect::<Vec<_>>()).await;

@@ -61,8 +61,9 @@ impl Shared {
     /// For readers. It makes certain all that memory can among these hashes, and returns those whose
     /// records are forged.
     pub fn authenticate(&self, hashes: impl Iterator<Item = TxHash>) -> Vec<TxHash> {
+        let head_number = self.head_number();
         let uncertain = |open: &OpenTx| {
-            matches!(open.novelty, Novelty::Unchecked | Novelty::Presumed)
+            (open.novelty != Novelty::Doubted && !open.is_first(head_number))
                 .then(|| (open.tx.clone(), open.novelty))
         };
         let found: Vec<_> = hashes.filter_map(|hash| self.open.read(hash, uncertain)?).collect();
@@ -90,8 +91,7 @@ impl Shared {
         let mut senders = accounts_in(&head, txs.iter().map(|tx| tx.sender)).into_iter();
         txs.retain(|tx| {
             let next_nonce = senders.next().expect("each has a sender").nonce;
-            self.open.judge(tx, head.header.number, may_have_ended(&head, tx, next_nonce))
-                == Some(Novelty::Doubted)
+            self.open.judge(tx, may_have_ended(&head, tx, next_nonce)) == Some(Novelty::Doubted)
         });
         txs.iter().for_each(|tx| drop(self.doubts.try_send(tx.clone())));
         txs

@@ -86,6 +86,17 @@ impl OpenTx {
         self.place.as_ref().filter(|(live, _)| live.block.header.number <= head_number)
     }
 
+    /// Its novelty, once it is known that its stated sender has not sent it before.
+    fn as_new(&self) -> Novelty {
+        if self.is_own { Novelty::Certain } else { Novelty::Presumed }
+    }
+
+    /// Whether it is known to be its hash's first copy. Verifiers have checked the senders in a final block.
+    pub fn is_first(&self, head_number: u64) -> bool {
+        self.novelty == Novelty::Certain
+            || (self.novelty == Novelty::Presumed && self.final_place(head_number).is_some())
+    }
+
     pub fn placed_at(&self) -> Option<Place> {
         self.place.as_ref().map(|(live, index)| Place { number: live.id().number, index: *index })
     }
@@ -229,20 +240,11 @@ impl OpenTxs {
         edited.is_some_and(|novelty| novelty != Novelty::Doubted)
     }
 
-    /// Gives an unchecked record its novelty, and returns that. The head allows that it `may_have_ended`
-    /// also if it has just ended itself.
-    pub fn judge(&self, tx: &Tx, head_number: u64, may_have_ended: bool) -> Option<Novelty> {
+    /// Gives an unchecked record the novelty that the head allows, and returns that.
+    pub fn judge(&self, tx: &Tx, may_have_ended: bool) -> Option<Novelty> {
         self.with_slot(tx, |slot| {
             let entry = slot.as_mut().filter(|entry| entry.novelty == Novelty::Unchecked)?;
-            let ends_as_new =
-                entry.place.as_ref().is_some_and(|(live, at)| !may_be_copy(live, *at));
-            // Verifiers have checked the senders in a final block.
-            let is_authentic = entry.is_own || entry.final_place(head_number).is_some();
-            entry.novelty = match (may_have_ended && !ends_as_new, is_authentic) {
-                (true, _) => Novelty::Doubted,
-                (false, true) => Novelty::Certain,
-                (false, false) => Novelty::Presumed,
-            };
+            entry.novelty = if may_have_ended { Novelty::Doubted } else { entry.as_new() };
             Some(entry.novelty)
         })
     }
@@ -263,11 +265,11 @@ impl OpenTxs {
         self.entries.edit_all(indexed, |slot, index| {
             let Some(entry) = slot else { return live.mark_repeat(index) };
             entry.place = Some((live.clone(), index));
-            if entry.novelty == Novelty::Doubted {
-                match may_be_copy(live, index) {
-                    true => live.mark_repeat(index),
-                    false => entry.novelty = Novelty::Presumed,
-                }
+            let may_be_copy = live.refusal(index).is_some_and(|it| may_refuse_copy(it.reason));
+            match (entry.novelty, may_be_copy) {
+                (Novelty::Doubted, true) => live.mark_repeat(index),
+                (Novelty::Doubted | Novelty::Unchecked, false) => entry.novelty = entry.as_new(),
+                _ => {}
             }
         });
     }
@@ -309,11 +311,6 @@ impl OpenTxs {
         }
         self.count.fetch_sub(closed.len() as u64, Relaxed);
     }
-}
-
-/// No other outcome can follow an earlier one.
-fn may_be_copy(live: &LiveBlock, index: u32) -> bool {
-    live.refusal(index).is_some_and(|refusal| may_refuse_copy(refusal.reason))
 }
 
 /// Refused transactions are free, and the log's backlog is also limited in bytes. If each counted

@@ -6,8 +6,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use kestrel_protocol::Position;
 use parking_lot::RwLock;
 
-/// The positions that share a lock.
-const CHUNK: u64 = 512;
+/// The positions that share a lock. With this many, the locks and their map stay in the cache.
+const CHUNK: u64 = 8_192;
 
 type Chunk<T> = RwLock<Vec<Option<T>>>;
 
