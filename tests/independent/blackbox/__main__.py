@@ -113,7 +113,7 @@ def arguments() -> argparse.Namespace:
     run.add_argument("--proof", default="300ms..1s", help="how long a proof takes")
     run.set_defaults(skew_ms=OWN_SKEW_MS)
     run.add_argument("--bulky", type=float, default=0, help="share of payments with 100 kB of data")
-    run.add_argument("--retain", default="1d", help="the log's window, before its archive")
+    run.add_argument("--retain", default="1d", help="the window, before the archive")
     run.add_argument("--dir", type=Path, help="a new folder to keep (default: kept on failure)")
     run.add_argument("--doctor", action="store_true", help="also show that each check can fail")
     record = commands.add_parser(

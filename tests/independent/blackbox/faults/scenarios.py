@@ -217,6 +217,20 @@ async def clock_leaps(stage: Stage) -> None:
         await stage.head_moves()
 
 
+async def archive_away(stage: Stage) -> None:
+    """With a short window, old history is then out of reach, for nodes that restart too."""
+    archive, away = (stage.devnet.folder / name for name in ("archive", "archive-away"))
+    archive.rename(away)
+    stage.note("archive away")
+    for role in ("rpc", "log", "ledger", "builder"):
+        await asyncio.sleep(stage.duration_s / 4)
+        await stage.bounce(role)
+        await stage.head_moves()
+    away.rename(archive)
+    stage.note("archive back")
+    await stage.head_moves()
+
+
 async def outages(stage: Stage) -> None:
     for scenario in (builders_down, provers_down, harrowgate_away, participant_down):
         await scenario(stage)
@@ -231,6 +245,7 @@ SCENARIOS: dict[str, Callable[[Stage], Awaitable[None]]] = {
     "provers-down": provers_down,
     "participant-down": participant_down,
     "outages": outages,
+    "archive-away": archive_away,
     "freeze-in-flight": freeze_in_flight,
     "second-chance": second_chance,
     "missed-records": missed_records,
