@@ -3,7 +3,10 @@
 
 use std::{
     ops::Range,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -23,6 +26,7 @@ const READS_AT_ONCE: usize = 128;
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// Any name will do to see whether the archive answers.
 const PROBE: &str = "catalogs/-";
+const PROBE_PAUSE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Remote {
     /// `None` only while it is being dropped.
@@ -32,7 +36,7 @@ pub(crate) struct Remote {
     /// For pages, which a client may be waiting for.
     quick: Archive,
     /// While this holds, reads fail at once.
-    is_away: AtomicBool,
+    is_away: Arc<AtomicBool>,
 }
 
 impl Remote {
@@ -44,7 +48,7 @@ impl Remote {
         });
         let quick = bulk.with_limits(READS_AT_ONCE, READ_TIMEOUT);
         let runtime = Some(runtime.enable_all().build()?);
-        Ok(Self { runtime, bulk, quick, is_away: false.into() })
+        Ok(Self { runtime, bulk, quick, is_away: Arc::default() })
     }
 
     pub fn runtime(&self) -> &Runtime {
@@ -75,19 +79,10 @@ impl Remote {
             // Damage is for the scrub to report. It says nothing about other objects.
             if matches!(error, Error::Unavailable(_)) && !self.is_away.swap(true, Relaxed) {
                 tracing::warn!(%error, "old history cannot be read until the archive answers");
+                self.runtime().spawn(probe(self.quick.clone(), self.is_away.clone()));
             }
         }
         read
-    }
-
-    /// Lets reads through again, if they were stopped and the archive answers now.
-    pub async fn probe(&self) -> Result<()> {
-        if self.is_away.load(Relaxed) {
-            let archive = self.quick.clone();
-            self.run(async move { archive.find(PROBE).await }).await?;
-            self.is_away.store(false, Relaxed);
-        }
-        Ok(())
     }
 
     /// Whether there is an object of this size, which is not read.
@@ -137,6 +132,14 @@ impl Remote {
         })
         .await
     }
+}
+
+/// Lets reads through again, once the archive answers.
+async fn probe(archive: Archive, is_away: Arc<AtomicBool>) {
+    while archive.find(PROBE).await.is_err() {
+        tokio::time::sleep(PROBE_PAUSE).await;
+    }
+    is_away.store(false, Relaxed);
 }
 
 impl Drop for Remote {

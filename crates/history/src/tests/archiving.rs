@@ -105,7 +105,7 @@ fn an_archive_that_is_away_costs_disk_and_is_reported_until_it_is_back() {
     fs::rename(away, site.archive()).unwrap();
     until_settled(&history, 260, &[64; 4]);
     until("the report go", || upkeep.problem().is_none());
-    check(&history, 0..260).unwrap();
+    until("reads pass again", || check(&history, 0..260).is_ok());
 }
 
 #[test]

@@ -37,7 +37,6 @@ struct Step<'a> {
 impl Retention {
     pub fn step(&mut self, history: &History) -> Result<Duration> {
         let remote = history.storage.remote.as_ref().expect("it runs only with an archive");
-        Reach::Archive.wait(remote.probe())?;
         let has_more_to_upload =
             Step { history, remote, contents: history.contents() }.upload_blocks()?;
         let step = Step { history, remote, contents: history.contents() };

@@ -1,13 +1,13 @@
 //! Fills a gap in the history from other rpc nodes, and serves theirs.
 //!
-//! A node that starts from a snapshot has no blocks before it. It fetches them oldest first, and
-//! until it is done it answers with an error, never `null`, for whatever may lie in the gap.
+//! A node that starts from a snapshot has no blocks before it. It fetches its window, and then the
+//! rest. Until it is done it answers with an error, never `null`, for whatever may lie in the gap.
 //!
 //! No peer is trusted. Each block is [checked](verify) against the header and manifest in
 //! Harrowgate's signed feed. Blocks that no peer has, and those of protocol version 1, whose
 //! refusals have no root, are derived here from the log.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use kestrel_follower::{Replay, archived_state, load_genesis};
 use kestrel_history::{HistoryError, Reach, Times};
@@ -42,8 +42,8 @@ const FETCH_TIME: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// After this many such rounds the node derives the blocks itself.
 const ROUNDS: u32 = 5;
-/// Past this many blocks that are stored already, the feed of commits is opened anew.
-const LONGEST_SKIP: u64 = 1_024;
+/// The blocks that are worth opening the feed of commits anew, to fetch them or to skip them.
+const SPAN: u64 = 64;
 
 /// Asks for a finalized block's result, with its outcomes from index `first` on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -105,11 +105,12 @@ pub async fn fill(node: &Node, shared: &Arc<Shared>) -> anyhow::Result<()> {
 }
 
 async fn fill_gap(node: &Node, shared: &Arc<Shared>) -> anyhow::Result<()> {
+    fetch_window(node, shared).await?;
     while shared.history_gap().is_err() {
         let number = shared.history.complete_below();
         let derive_to = match number {
             0 => Some(0),
-            _ => fetch_from(node, shared, number).await?,
+            _ => fetch_all(node, shared, number..=shared.started_from).await?,
         };
         if let Some(last) = derive_to {
             derive(node, shared, last).await?;
@@ -119,36 +120,52 @@ async fn fill_gap(node: &Node, shared: &Arc<Shared>) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Clients mostly ask about recent blocks, so a long gap is begun from its end, as far as peers help.
+async fn fetch_window(node: &Node, shared: &Arc<Shared>) -> anyhow::Result<()> {
+    let window = node.archive.as_ref().map(|it| it.retain).unwrap_or_default().0;
+    let blocks = window.as_millis() as u64 / shared.params.block_interval_ms;
+    let (oldest, mut last) = (shared.started_from.saturating_sub(blocks), shared.started_from);
+    while last >= oldest && last >= shared.history.complete_below() + SPAN {
+        let first = last - last % SPAN;
+        if fetch_all(node, shared, first..=last).await?.is_some() {
+            break;
+        }
+        last = first - 1;
+    }
+    Ok(())
+}
+
 fn report_missing(shared: &Shared) {
     let missing = (shared.started_from + 1).saturating_sub(shared.history.complete_below());
     metrics::gauge!("kestrel_rpc_history_missing_blocks").set(missing as f64);
 }
 
-/// Fetches the missing blocks from `first` on. If it must stop, it says how far to derive instead.
-async fn fetch_from(node: &Node, shared: &Arc<Shared>, first: u64) -> anyhow::Result<Option<u64>> {
-    let start = FollowLedger { commit: first, holds_epoch: 0, holds_len: 0 };
+/// Fetches those of `numbers` that are missing. If it must stop, it says how far to derive instead.
+async fn fetch_all(
+    node: &Node,
+    shared: &Arc<Shared>,
+    numbers: RangeInclusive<u64>,
+) -> anyhow::Result<Option<u64>> {
+    let start = FollowLedger { commit: *numbers.start(), holds_epoch: 0, holds_len: 0 };
     let mut feed = node.net.ledger_feed(start, &shared.params);
     let mut turn = rand::random::<u16>().into();
     loop {
         let update = feed.next().await.update;
         for commit in update.commits {
-            // The catalog from the archive can close most of the gap at once.
-            if shared.history_gap().is_ok()
-                || shared.history.complete_below() > commit.header.number + LONGEST_SKIP
-            {
-                return Ok(None);
-            } else if shared.history.contains(commit.header.number) {
-                continue;
-            } else if commit.manifest.v2().is_none() {
-                return Ok(Some(update.heartbeat.first_v2_block.map_or(u64::MAX, |it| it - 1)));
-            } else if !fetch_from_any(&node.net, shared, &commit, &mut turn).await? {
-                tracing::warn!(number = commit.header.number, "no peer has this block");
-                return Ok(Some(u64::MAX));
+            let number = commit.header.number;
+            if !shared.history.contains(number) {
+                if commit.manifest.v2().is_none() {
+                    return Ok(Some(update.heartbeat.first_v2_block.map_or(u64::MAX, |it| it - 1)));
+                } else if !fetch_from_any(&node.net, shared, &commit, &mut turn).await? {
+                    tracing::warn!(number, "no peer has this block");
+                    return Ok(Some(u64::MAX));
+                }
+                report_missing(shared);
             }
-            report_missing(shared);
-        }
-        if shared.history_gap().is_ok() {
-            return Ok(None);
+            // The catalog from the archive can close most of the gap at once.
+            if number >= *numbers.end() || shared.history.complete_below() > number + SPAN {
+                return Ok(None);
+            }
         }
     }
 }

@@ -1,7 +1,9 @@
 //! A node that lacks old blocks: what it says meanwhile, and whom it believes.
 
+use std::collections::BTreeMap;
+
 use alloy_primitives::B256;
-use kestrel_net::Caller;
+use kestrel_net::{CallError, Caller};
 use kestrel_protocol::{
     gateway,
     result::{Ending, Executed},
@@ -63,6 +65,34 @@ async fn history_that_no_peer_has_is_derived_again_from_the_log() {
     let rpc = world.launch("rpc-1").await.ready().await;
     until(async || answers(&rpc, &txs).await.is_ok()).await;
     assert_eq!(answers(&rpc, &txs).await.unwrap(), before);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn recent_blocks_are_fetched_before_old_ones() {
+    let (world, rpc) = World::start().await;
+    while world.finalize(&rpc).await.header.number < 70 {}
+    let txs = some_history(&world, &rpc).await;
+    let source = world.launch("rpc-2").await.ready().await;
+    let peer = world.open("rpc-3").await;
+    let net = peer.net.clone();
+    world.lose_history(rpc).await;
+    let mut pages = BTreeMap::new();
+    for number in 64..=72 {
+        let fetch = FetchBlock { number, first: 0 };
+        until(async || net.peer("rpc-2").call(&fetch, TIMEOUT).await.is_ok()).await;
+        pages.insert(number, net.peer("rpc-2").call(&fetch, TIMEOUT).await.unwrap().result);
+    }
+    source.stop().await;
+
+    // The only peer has nothing older, and the start of the log is out of reach.
+    peer.net.handle(move |_: Caller, FetchBlock { number, .. }| {
+        let page = pages.get(&number).map(|result| Page { result: result.clone(), is_last: true });
+        std::future::ready(page.ok_or(CallError::Unavailable("no such block".into())))
+    });
+    world.stores().hides_start = true;
+    let rpc = world.launch("rpc-1").await.ready().await;
+    rpc.wait_for_status(&txs[0], "finalized").await;
+    assert_eq!(rpc.error("eth_getBlockByNumber", json!(["0x1", false])).await["code"], -32002);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
