@@ -25,8 +25,14 @@ const LOG_ENDS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: QUEUED_LOOKUPS, sl
 /// Small batches, because the driver reads them.
 const PENDING_READS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 256, slots: 1 };
 
+/// The hashes of a batch that one worker looks for in the history.
+const SEARCHED_TOGETHER: usize = 64;
+
 const CROWDED: Error = Error::Busy("too many queries are waiting at this node");
 pub const BEHIND: Error = Error::Busy("this node is behind the log");
+
+/// Where a status goes, and whose it is.
+type Query<'a> = (&'a mut Result<Option<Status>>, &'a TxHash);
 
 pub struct Locator {
     shared: Arc<Shared>,
@@ -90,11 +96,7 @@ impl Locator {
 
     /// `None` only if the log has never accepted the hash.
     pub async fn status(&self, hash: TxHash) -> Result<Option<Status>> {
-        let look = move |shared: &Shared| {
-            let (head_number, gap) = (shared.head_number(), shared.history_gap());
-            let Some(first) = shared.first(hash)? else { return gap.map(|()| None) };
-            Ok(Some((shared.status_of(&first, head_number)?, first)))
-        };
+        let look = move |shared: &Shared| look_up(shared, hash);
         let found = match look(&self.shared) {
             Ok(Some(found)) => Some(found),
             // Boxed, so that the usual poll, which memory answers, allocates a small future.
@@ -143,9 +145,44 @@ impl Locator {
             *found = in_memory(hash);
         }
         let rest = statuses.iter_mut().zip(hashes).filter(|(found, _)| matches!(found, Ok(None)));
-        let rest = rest.map(|(found, hash)| async move { *found = self.status(*hash).await });
-        join_all(rest.collect::<Vec<_>>()).await;
+        let mut rest = Vec::from_iter(rest);
+        if rest.len() > SEARCHED_TOGETHER {
+            rest = Box::pin(self.search_together(rest)).await;
+        }
+        let alone =
+            rest.into_iter().map(|(found, hash)| async move { *found = self.status(*hash).await });
+        join_all(alone.collect::<Vec<_>>()).await;
         statuses
+    }
+
+    /// Answers the queries about transactions that have ended or were never accepted, as far as this
+    /// node's disk can, and returns the others. A turn on a worker costs more than such a search.
+    async fn search_together<'a>(&self, queries: Vec<Query<'a>>) -> Vec<Query<'a>> {
+        let is_reachable = self.shared.progress.log_reachable(Instant::now());
+        if !is_reachable || self.read_log().await.is_err() {
+            return queries;
+        }
+        let search = async |some: &[Query<'a>]| {
+            let (shared, hashes) =
+                (self.shared.clone(), Vec::from_iter(some.iter().map(|it| *it.1)));
+            let ended = move |hash| match look_up(&shared, hash) {
+                Ok(None) => Some(None),
+                Ok(Some((status, First::Stored(_)))) => Some(Some(status)),
+                Ok(Some((_, First::Open(_)))) | Err(_) => None,
+            };
+            let found =
+                self.shared.workers.run(|| Ok(Vec::from_iter(hashes.into_iter().map(ended))));
+            found.await.unwrap_or_else(|_| vec![None; some.len()])
+        };
+        let found = join_all(queries.chunks(SEARCHED_TOGETHER).map(&search)).await.concat();
+        let answer = |(query, found): (Query<'a>, Option<_>)| match found {
+            Some(status) => {
+                *query.0 = Ok(status);
+                None
+            }
+            None => Some(query),
+        };
+        queries.into_iter().zip(found).filter_map(answer).collect()
     }
 
     /// False for nearly every transaction, so that few polls cost the driver anything.
@@ -194,6 +231,12 @@ impl Locator {
             }
         }
     }
+}
+
+fn look_up(shared: &Shared, hash: TxHash) -> Result<Option<(Status, First)>> {
+    let (head_number, gap) = (shared.head_number(), shared.history_gap());
+    let Some(first) = shared.first(hash)? else { return gap.map(|()| None) };
+    Ok(Some((shared.status_of(&first, head_number)?, first)))
 }
 
 async fn read_all(

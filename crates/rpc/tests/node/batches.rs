@@ -2,6 +2,7 @@
 
 use alloy_primitives::B256;
 use kestrel_chain::testing::{BALANCE, Wallet};
+use kestrel_protocol::log::SignedTx;
 use serde_json::{Value, json};
 
 use crate::world::{PAYEE, Rpc, World, alice, bob, request, until};
@@ -70,4 +71,29 @@ async fn funds_that_the_pending_block_has_spent_are_not_counted() {
         reasons.extend(sent.err().map(|error| error["data"]["reason"].clone()));
     }
     assert!(!reasons.is_empty() && reasons.iter().all(|reason| reason == "insufficient_funds"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_long_batch_of_statuses_agrees_with_single_queries_and_needs_the_log_for_a_null() {
+    let (world, rpc) = World::start().await;
+    let txs = Vec::from_iter((0..200).map(|nonce| alice().pay(nonce, PAYEE, 1)));
+    txs[..70].iter().for_each(|tx| _ = world.stores().append(tx.clone()));
+    world.finalize(&rpc).await;
+    rpc.wait_until_none_is_open().await;
+    txs[70..100].iter().for_each(|tx| _ = world.stores().append(tx.clone()));
+    let ask =
+        |(id, tx): (_, &SignedTx)| request(id, "kestrel_getTransactionStatus", json!([tx.hash]));
+    let batch = Value::from_iter(txs.iter().enumerate().map(ask)).to_string();
+
+    let replies = rpc.post(batch.clone()).await;
+    for (id, status) in [(69, json!("finalized")), (99, json!("accepted")), (199, Value::Null)] {
+        assert_eq!(replies[id]["result"]["status"], status);
+    }
+    for (id, tx) in txs.iter().enumerate() {
+        assert_eq!(replies[id].get("result"), Some(&rpc.status(tx).await));
+    }
+    world.stores().log_is_down = true;
+    let replies = rpc.post(batch).await;
+    assert_eq!(replies[0]["result"]["status"], "finalized");
+    assert_eq!(replies[199]["error"]["code"], -32002);
 }
