@@ -1,12 +1,13 @@
 //! Block 0.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use alloy_consensus::Header;
 use alloy_eips::eip7002::WITHDRAWAL_REQUEST_PREDEPLOY_ADDRESS;
 use alloy_eips::eip7251::CONSOLIDATION_REQUEST_PREDEPLOY_ADDRESS;
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
+use kestrel_crypto::keccak_each;
 use kestrel_protocol::genesis::{BulkWallets, GenesisAccount, Limits, TOTAL_SUPPLY};
 use kestrel_protocol::{
     Genesis, Manifest, ManifestV2, Params, Position, Proposal, VERSION, apps, gateway, payout, v1,
@@ -51,7 +52,13 @@ pub enum GenesisError {
 
 /// The slot of `owner`'s balance in the development token.
 pub fn token_balance_slot(owner: Address) -> U256 {
-    keccak256([owner.into_word().0, [0; 32]].as_flattened()).into()
+    keccak256(balance_key(owner)).into()
+}
+
+fn balance_key(owner: Address) -> [u8; 64] {
+    let mut key = [0; 64];
+    key[12..32].copy_from_slice(owner.as_slice());
+    key
 }
 
 /// Builds block 0, whose `mixHash` commits to the chain's rules. It ignores `genesis.hash`.
@@ -109,7 +116,7 @@ fn opening_state(genesis: &Genesis, wallets: &[Address]) -> Result<State, Genesi
         add_listed(&mut changes, address, &account)?;
     }
     if let Some(bulk) = &genesis.wallets {
-        add_token(&mut changes, bulk, wallets)?;
+        add_token(&mut changes, bulk)?;
         if genesis.version > 1 {
             add(&mut changes, payout::ADDRESS, U256::ZERO, compiled(PAYOUT_CODE), Vec::new());
             for address in
@@ -120,15 +127,28 @@ fn opening_state(genesis: &Genesis, wallets: &[Address]) -> Result<State, Genesi
         }
     }
 
-    let mut addresses: Vec<_> =
-        changes.accounts.iter().map(|(address, _)| address).chain(wallets).collect();
-    addresses.par_sort_unstable();
-    if let Some(pair) = addresses.windows(2).find(|pair| pair[0] == pair[1]) {
-        return Err(GenesisError::Duplicate(*pair[0]));
+    let listed = changes.accounts.iter().map(|(address, _)| address);
+    if let Some(twice) = first_repeat(listed.chain(wallets)) {
+        return Err(GenesisError::Duplicate(twice));
     }
     let state = State::default().apply(&changes);
-    let funded = genesis.wallets.iter().filter(|bulk| !bulk.balance.is_zero());
-    Ok(funded.fold(state, |state, bulk| state.with_wallets(wallets, bulk.balance)))
+    let Some(bulk) = &genesis.wallets else { return Ok(state) };
+    let slots_of = |owners: &[Address]| keccak_each(owners.iter().map(|owner| balance_key(*owner)));
+    let state = state.with_slots(&BulkWallets::TOKEN, wallets, slots_of, bulk.token_balance);
+    Ok(if bulk.balance.is_zero() { state } else { state.with_wallets(wallets, bulk.balance) })
+}
+
+/// Sorts only the last bytes of each, which nearly always differ.
+fn first_repeat<'a>(addresses: impl Iterator<Item = &'a Address> + Clone) -> Option<Address> {
+    let end = |address: &Address| u64::from_le_bytes(*address.last_chunk().expect("20 bytes"));
+    let mut ends = Vec::from_iter(addresses.clone().map(end));
+    ends.par_sort_unstable();
+    let shared = Vec::from_iter(ends.windows(2).filter(|two| two[0] == two[1]).map(|two| two[0]));
+    let mut seen = BTreeSet::new();
+    addresses
+        .filter(|it| shared.binary_search(&end(it)).is_ok())
+        .find(|it| !seen.insert(*it))
+        .copied()
 }
 
 fn built_in(genesis: &Genesis) -> Result<Vec<(Address, GenesisAccount)>, GenesisError> {
@@ -159,15 +179,11 @@ fn add_listed(
     Ok(())
 }
 
-fn add_token(
-    changes: &mut Changes,
-    bulk: &BulkWallets,
-    wallets: &[Address],
-) -> Result<(), GenesisError> {
+/// Without the wallets' balances.
+fn add_token(changes: &mut Changes, bulk: &BulkWallets) -> Result<(), GenesisError> {
     let supply = bulk.token_balance.checked_mul(U256::from(bulk.count));
-    let balances = wallets.par_iter().map(|&owner| (token_balance_slot(owner), bulk.token_balance));
-    let storage = balances.chain([(TOKEN_SUPPLY_SLOT, supply.ok_or(GenesisError::TokenOverflow)?)]);
-    add(changes, BulkWallets::TOKEN, U256::ZERO, compiled(TOKEN_CODE), storage.collect());
+    let storage = vec![(TOKEN_SUPPLY_SLOT, supply.ok_or(GenesisError::TokenOverflow)?)];
+    add(changes, BulkWallets::TOKEN, U256::ZERO, compiled(TOKEN_CODE), storage);
     Ok(())
 }
 

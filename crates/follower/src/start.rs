@@ -169,6 +169,7 @@ pub fn load_genesis(genesis: &Genesis, folder: &Path) -> Result<Block, StartErro
         return Err(SetupError::file(path, "is not a whole number of 20-byte addresses").into());
     };
     let wallets: Vec<_> = addresses.iter().map(Address::from).collect();
+    drop(bytes);
     let block = genesis_block(genesis, &wallets)?;
     if block.hash() != genesis.hash {
         return Err(StartError::GenesisHash { stated: genesis.hash, found: block.hash() });

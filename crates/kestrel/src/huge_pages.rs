@@ -11,23 +11,28 @@ use kestrel_protocol::Role;
 use nix::sys::prctl::set_thp_disable;
 
 const LARGE_NODE_BYTES: u64 = 1 << 30;
-/// A state that takes this much in checkpoints takes about three times as much in memory.
+/// About 2,000,000 wallets.
 const LARGE_CHECKPOINT_BYTES: u64 = 200 << 20;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A failure changes only speed or size.
+/// Before any thread starts. A failure, here or below, changes only speed or size.
+pub fn start_without() {
+    set_thp_disable(true).ok();
+}
+
 pub fn use_when_large(node: &Node) {
     let will_be_large = Role::FOLLOWERS.contains(&node.role)
         && kestrel_follower::stored_bytes(node) >= LARGE_CHECKPOINT_BYTES;
-    set_thp_disable(!will_be_large).ok();
-    if !will_be_large {
-        tokio::spawn(async {
-            while resident_bytes() < LARGE_NODE_BYTES {
-                tokio::time::sleep(CHECK_INTERVAL).await;
-            }
-            set_thp_disable(false).ok();
-        });
+    if will_be_large {
+        set_thp_disable(false).ok();
+        return;
     }
+    tokio::spawn(async {
+        while resident_bytes() < LARGE_NODE_BYTES {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+        }
+        set_thp_disable(false).ok();
+    });
 }
 
 fn resident_bytes() -> u64 {

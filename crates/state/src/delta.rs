@@ -26,7 +26,7 @@ const FRAME_CODE_BYTES: usize = 1 << 20;
 const MAX_FRAME_BYTES: usize = 16 << 20;
 
 /// Frames are decoded and applied together until they have this many bytes.
-const GROUP_BYTES: usize = 24 << 20;
+const GROUP_BYTES: usize = 12 << 20;
 /// The same for a chain of deltas. They change the same branches, which a group hashes only once.
 const CHAIN_GROUP_BYTES: usize = 256 << 20;
 /// No frame with a root is longer, and every frame counts as at least this long.

@@ -14,6 +14,7 @@
 
 mod account;
 mod bucket;
+mod bulk;
 mod delta;
 mod diff;
 mod encoding;

@@ -95,16 +95,6 @@ impl State {
         Self(Arc::new(Version { accounts, code: self.code_with(&changes.code) }))
     }
 
-    /// The state in which each of `wallets` is a new account holding `balance`. This builds a
-    /// large genesis in a fraction of the memory that [`Changes`] would take.
-    #[must_use]
-    pub fn with_wallets(&self, wallets: &[Address], balance: U256) -> Self {
-        let wallet = AccountLeaf::new(0, balance, KECCAK256_EMPTY, Storage::default());
-        let keys = by_key(wallets, |address| (address, ()));
-        let accounts = self.0.accounts.update(&keys, |_, ()| Some(wallet.clone()));
-        Self(Arc::new(Version { accounts, code: self.0.code.clone() }))
-    }
-
     pub(crate) fn code_with(&self, code: &[Bytes]) -> Trie<Bytes> {
         let code = by_key(code, |code| (code, code));
         // A copy, because a slice of some larger buffer would keep all of it alive.

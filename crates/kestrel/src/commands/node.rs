@@ -35,6 +35,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    #[cfg(target_os = "linux")]
+    crate::huge_pages::start_without();
     let config = Config::read(&args.config)?;
     start_logging()?;
     exit_on_panic();
