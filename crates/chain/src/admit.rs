@@ -1,9 +1,9 @@
 //! Turning a wallet's bytes into a record for the log.
 
 use alloy_consensus::{SignableTransaction, Transaction, TxEnvelope};
-use alloy_primitives::{Address, Bytes, U256};
+use alloy_primitives::{Address, B512, Bytes, U256};
 use kestrel_crypto::{Messages, keccak_each, recover_keys};
-use kestrel_protocol::{NodeTag, Params, VERSION, log::SignedTx};
+use kestrel_protocol::{NodeTag, Params, VERSION, log::SignedTx, tx::decode};
 use kestrel_rules::validate::{ValidationError, check, max_cost};
 
 /// A transaction that passed the stateless checks.
@@ -24,41 +24,52 @@ pub fn admit(params: &Params, raw: Bytes) -> Result<Admitted, ValidationError> {
 
 /// [`admit`] for each transaction, which costs much less than one by one.
 pub fn admit_all(params: &Params, raws: Vec<Bytes>) -> Vec<Result<Admitted, ValidationError>> {
-    let (mut terms, mut signatures) =
-        (Vec::with_capacity(raws.len()), Vec::with_capacity(raws.len()));
-    // An invalid transaction has an empty message, and no signature to recover.
-    let digests = Messages::new(&raws, |raw, message| {
-        terms.push(check(VERSION, params, raw).map(|tx| {
-            write_for_signing(&tx, message);
-            signatures.push(*tx.signature());
-            (tx.nonce(), tx.gas_limit(), max_cost(&tx))
-        }));
-    })
-    .hashes();
-    let digests =
-        digests.into_iter().zip(&terms).filter_map(|(it, terms)| terms.is_ok().then_some(it));
-    let keys = recover_keys(&Vec::from_iter(signatures.into_iter().zip(digests)));
-    let senders = keccak_each(keys.iter().map(|key| key.unwrap_or_default()));
-    let hashes =
-        keccak_each(raws.iter().zip(&terms).filter(|(_, it)| it.is_ok()).map(|(raw, _)| raw));
-    let mut found = keys.into_iter().zip(senders).zip(hashes);
-    let admit = |(raw, terms): (Bytes, Result<_, ValidationError>)| {
+    let mut terms = Vec::with_capacity(raws.len());
+    let keys = keys_and_senders(&raws, |raw| {
+        let checked = check(VERSION, params, raw);
+        let of = |tx: &TxEnvelope| (tx.nonce(), tx.gas_limit(), max_cost(tx));
+        terms.push(checked.as_ref().map(of).map_err(Clone::clone));
+        checked.ok()
+    });
+    // Bytes that were turned away may be many, and need no hash.
+    let signed =
+        raws.iter().zip(&keys).map(|(raw, key)| if key.is_some() { &raw[..] } else { &[] });
+    let found = keccak_each(signed).into_iter().zip(keys);
+    let admit = |((raw, terms), (hash, key)): ((_, Result<_, ValidationError>), (_, Option<_>))| {
         let (nonce, gas_limit, max_cost) = terms?;
-        let Some(((Some(key), sender), hash)) = found.next() else {
-            return Err(ValidationError::BadSignature);
-        };
-        let (sender, origin) = (Address::from_word(sender), NodeTag::default());
-        Ok(Admitted { tx: SignedTx { hash, sender, key, raw, origin }, nonce, gas_limit, max_cost })
+        let (key, sender) = key.ok_or(ValidationError::BadSignature)?;
+        let tx = SignedTx { hash, sender, key, raw, origin: NodeTag::default() };
+        Ok(Admitted { tx, nonce, gas_limit, max_cost })
     };
-    raws.into_iter().zip(terms).map(admit).collect()
+    raws.into_iter().zip(terms).zip(found).map(admit).collect()
 }
 
-fn write_for_signing(tx: &TxEnvelope, out: &mut Vec<u8>) {
-    match tx {
-        TxEnvelope::Legacy(signed) => signed.tx().encode_for_signing(out),
-        TxEnvelope::Eip2930(signed) => signed.tx().encode_for_signing(out),
-        TxEnvelope::Eip1559(signed) => signed.tx().encode_for_signing(out),
-        TxEnvelope::Eip4844(signed) => signed.tx().encode_for_signing(out),
-        TxEnvelope::Eip7702(signed) => signed.tx().encode_for_signing(out),
-    }
+/// Who signed each transaction, if it decodes and anybody did. Together they cost much less.
+pub fn signers<'a>(raws: impl IntoIterator<Item = &'a Bytes>) -> Vec<Option<Address>> {
+    let found = keys_and_senders(raws, |raw| decode(raw).ok()).into_iter();
+    found.map(|found| Some(found?.1)).collect()
+}
+
+fn keys_and_senders<'a>(
+    raws: impl IntoIterator<Item = &'a Bytes>,
+    mut read: impl FnMut(&Bytes) -> Option<TxEnvelope>,
+) -> Vec<Option<(B512, Address)>> {
+    let mut signatures = Vec::new();
+    let messages = Messages::new(raws, |raw, message| {
+        signatures.push(read(raw).map(|tx| {
+            let signature = *tx.signature();
+            tx.into_typed_transaction().encode_for_signing(message);
+            signature
+        }));
+    });
+    let signed = signatures.iter().zip(messages.hashes());
+    let signed =
+        Vec::from_iter(signed.filter_map(|(signature, digest)| Some(((*signature)?, digest))));
+    drop(messages);
+    let keys = recover_keys(&signed);
+    let senders = keccak_each(keys.iter().map(|key| key.unwrap_or_default()));
+    let mut found = keys.into_iter().zip(senders);
+    let mut next =
+        || found.next().and_then(|(key, sender)| Some((key?, Address::from_word(sender))));
+    signatures.iter().map(|signature| signature.and_then(|_| next())).collect()
 }

@@ -11,7 +11,7 @@ use kestrel_protocol::{
 use kestrel_state::ordered_root;
 use rayon::prelude::*;
 
-use crate::{read::first::signers, workers::spread};
+use crate::workers::spread;
 
 /// Senders are recovered this many at a time.
 const SIGNATURES: usize = 256;
@@ -93,7 +93,7 @@ fn are_numbered(included: &[(&Outcome, &Executed)]) -> bool {
 }
 
 fn are_signed(included: &[(&Outcome, &Executed)]) -> bool {
-    let signers = signers(included.iter().map(|(tx, _)| &tx.raw));
+    let signers = kestrel_chain::signers(included.iter().map(|(tx, _)| &tx.raw));
     signers.into_iter().eq(included.iter().map(|(tx, _)| Some(tx.sender)))
 }
 

@@ -4,11 +4,10 @@
 //! the first outcome counts, and everything that a client is told about a hash starts here.
 
 use alloy_consensus::Transaction;
-use alloy_primitives::{Address, Bytes, keccak256};
+use alloy_primitives::Address;
 use kestrel_chain::{AccountView, Block, PriceFloor, StateView, Tx};
-use kestrel_crypto::recover_keys;
 use kestrel_history::{Key, Match, Place};
-use kestrel_protocol::{Reason, TxHash, result::Outcome, tx::decode};
+use kestrel_protocol::{Reason, TxHash, result::Outcome};
 
 use crate::{
     error::Result,
@@ -28,18 +27,6 @@ pub fn accounts_in(block: &Block, addresses: impl Iterator<Item = Address>) -> V
     let view = |(nonce, balance, code_hash)| AccountView { nonce, balance, code_hash };
     let found = block.state.wallets(&Vec::from_iter(addresses));
     found.into_iter().map(|found| found.map_or_else(AccountView::default, view)).collect()
-}
-
-/// Who signed each transaction, if it decodes and anybody did. Together they cost much less.
-pub fn signers<'a>(raws: impl Iterator<Item = &'a Bytes>) -> Vec<Option<Address>> {
-    let signed = |raw: &Bytes| decode(raw).ok().map(|it| (*it.signature(), it.signature_hash()));
-    let signed: Vec<_> = raws.map(signed).collect();
-    if signed.is_empty() {
-        return Vec::new();
-    }
-    let mut keys = recover_keys(&Vec::from_iter(signed.iter().flatten().copied())).into_iter();
-    let mut next_signer = || Some(Address::from_word(keccak256(keys.next()??)));
-    signed.iter().map(|signed| signed.and_then(|_| next_signer())).collect()
 }
 
 /// Whether some block up to `block` can have ended a true copy of `tx`. Any outcome spends the

@@ -6,15 +6,15 @@
 
 use std::sync::Arc;
 
-use alloy_primitives::keccak256;
-use kestrel_chain::Tx;
+use kestrel_chain::{Tx, signers};
+use kestrel_crypto::keccak_each;
 use kestrel_history::{Place, Reach};
 use kestrel_protocol::TxHash;
 
 use crate::{
     error::Result,
     read::{
-        first::{accounts_in, may_have_ended, signers},
+        first::{accounts_in, may_have_ended},
         open::{OpenTx, weight},
         reach,
     },
@@ -72,8 +72,12 @@ impl Shared {
         let txs = found.iter().map(|(tx, _)| tx);
         let txs = Vec::from_iter(txs.filter(|tx| self.open.novelty(tx) == Some(Novelty::Presumed)));
         let mut forged = Vec::new();
-        for (tx, signer) in txs.iter().zip(signers(txs.iter().map(|tx| &tx.raw))) {
-            match signer == Some(tx.sender) && keccak256(&tx.raw) == tx.hash {
+        if txs.is_empty() {
+            return forged;
+        }
+        let raws = txs.iter().map(|tx| &tx.raw);
+        for ((tx, signer), hash) in txs.iter().zip(signers(raws.clone())).zip(keccak_each(raws)) {
+            match signer == Some(tx.sender) && hash == tx.hash {
                 true => self.open.mark_certain(tx),
                 false => forged.push(tx.hash),
             }
