@@ -71,6 +71,11 @@ Sending a copy after 250 ms, whatever else is happening, would double the load i
 *Found by reading.* Harrowgate's followers pass calls on, and a caller remembered whoever had answered. A deposed leader on a slow link went on answering, and its slow answers lengthened
 the wait for a hedge until none was sent. Replies now name the leader.
 
+## Sites 300 ms apart
+
+The first run had no election and exactly two proofs a block, but the generator gave up on its status queries. A check of Harrowgate's head takes two such round trips, and checks ran one at a time.
+So a read waited up to 1.2 s, past its limit of 1 s. A check that is 100 ms old no longer holds up the next. The generator also asked again, for ever, whatever took over a second to answer.
+
 ## Readiness
 
 A follower that hears nothing cannot tell whether it is cut off or a group is down. But with two groups it usually can: both are seldom down at once, and a hold list that

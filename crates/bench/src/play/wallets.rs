@@ -50,6 +50,8 @@ struct Tracked {
     /// The wallet has heard of a refusal, even a provisional one.
     given_up: bool,
     decided: bool,
+    /// A status query for it must still be answered.
+    inquiring: bool,
 }
 
 /// The hashes of the transactions in a batch that are sent for the first time.
@@ -167,6 +169,7 @@ impl Wallets {
 
     /// Asks for a transaction's status until some node tells it.
     pub fn inquire(&mut self, tx: TxId) {
+        self.tracked[tx as usize].inquiring = true;
         self.inquiries.push(tx, None);
     }
 
@@ -219,7 +222,9 @@ impl Wallets {
         let write =
             |_: &[TxId], hashes: Vec<TxHash>| Messages::new(hashes, |hash, out| out.extend(hash.0));
         self.polls.flush_later(STATUS, |id| Some(history.tx(id).hash), write);
-        self.inquiries.flush_later(STATUS, |id| Some(history.tx(id).hash), write);
+        // Between distant sites every answer is overdue, and comes after its query was queued again.
+        let unanswered = |id| self.tracked[id as usize].inquiring.then(|| history.tx(id).hash);
+        self.inquiries.flush_later(STATUS, unanswered, write);
     }
 
     pub fn receive(&mut self, history: &mut History, now: Time) {
@@ -249,20 +254,21 @@ impl Wallets {
 
     fn receive_statuses(&mut self, history: &mut History) {
         let (first, mut unanswered) = (history.polls.len(), 0);
-        let mut record = |heard| match heard {
+        let mut record = |history: &mut History, heard| match heard {
             Heard::Answer { call: tx, asked, result: Ok(reply), .. } => {
                 history.polls.push(Poll { tx, asked, status: read_status(reply) });
             }
             _ => unanswered += 1,
         };
-        self.polls.receive(&mut record);
-        let inquiring = self.is_inquiring();
-        self.inquiries.receive(&mut record);
+        self.polls.receive(|heard| record(history, heard));
+        let (inquiring, first_inquiry) = (self.is_inquiring(), history.polls.len());
+        self.inquiries.receive(|heard| record(history, heard));
         if unanswered > 0 {
             history.note("a status query got no answer", unanswered);
         }
         for index in (first..history.polls.len()).filter(|_| inquiring) {
             let Poll { tx, status, .. } = history.polls[index];
+            self.tracked[tx as usize].inquiring &= index < first_inquiry;
             if status != Status::NeverAccepted && history.tx(tx).in_doubt {
                 self.answered(history, tx, (Time::MAX, Answer::Accepted), 0);
             }

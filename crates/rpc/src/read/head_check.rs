@@ -2,7 +2,7 @@
 //!
 //! Every node's head was committed by Harrowgate, so none is past a linearizable read of
 //! Harrowgate's head that began later. A read therefore waits for such a check, and for this node
-//! to reach the head that it found. All the reads that arrive during one check share the next.
+//! to reach the head that it found. All the reads that arrive between two starts share a check.
 
 use std::{
     cell::Cell,
@@ -17,15 +17,18 @@ use kestrel_net::Group;
 use kestrel_protocol::ledger::GetHead;
 use tokio::{
     sync::{Notify, watch},
-    task::AbortHandle,
-    time::{Instant, sleep, timeout},
+    task::{AbortHandle, JoinSet},
+    time::{Instant, sleep_until, timeout},
 };
 
 use crate::{limits::HEAD_CHECK_TIME, shared::Shared};
 
 /// The least time between the starts of two checks, which bounds what a node costs Harrowgate.
 const SPACING: Duration = Duration::from_millis(5);
-/// The same after a failure.
+/// A check that takes longer than this does not hold up the next. Between distant sites a read
+/// could otherwise wait for two, and be stale for it.
+const OVERLAP_AFTER: Duration = Duration::from_millis(100);
+/// The least time between two starts after a failure.
 const RETRY_SPACING: Duration = Duration::from_millis(100);
 /// After this many failures in a row, reads stop waiting until a check passes. One is too few,
 /// since a node that was paused fails one and passes the next.
@@ -51,7 +54,7 @@ pub struct HeadCheck {
     task: AbortHandle,
 }
 
-/// Checks are numbered from 1, and run one at a time.
+/// Checks are numbered from 1, in the order in which they start.
 #[derive(Default)]
 struct Rounds {
     started: AtomicU64,
@@ -61,13 +64,24 @@ struct Rounds {
 
 #[derive(Default)]
 struct Ended {
-    last: u64,
     last_passed: u64,
+    /// In a row. Those that were in flight together count as one.
+    failures: u64,
+    /// The last check that had started when a failure was last counted.
+    counted_to: u64,
 }
 
 impl Ended {
     fn is_failing(&self) -> bool {
-        self.last - self.last_passed >= FAILURES_TO_STOP_WAITING
+        self.failures >= FAILURES_TO_STOP_WAITING
+    }
+
+    fn note(&mut self, round: u64, has_passed: bool, started: u64) {
+        if has_passed {
+            (self.last_passed, self.failures) = (self.last_passed.max(round), 0);
+        } else if round > self.last_passed.max(self.counted_to) {
+            (self.failures, self.counted_to) = (self.failures + 1, started);
+        }
     }
 }
 
@@ -108,33 +122,61 @@ impl Drop for HeadCheck {
 /// Checks when a read asks, and after a failure until one passes, so that no later read is marked
 /// stale for an outage that has ended.
 async fn run(rounds: Arc<Rounds>, shared: Arc<Shared>, ledger: Group) {
-    let mut has_passed = true;
+    let (mut checks, mut began) = (JoinSet::new(), Instant::now() - RETRY_SPACING);
+    let mut is_wanted = false;
     loop {
-        if has_passed {
-            rounds.wanted.notified().await;
-        }
-        let (round, began) = (rounds.started.fetch_add(1, Ordering::SeqCst) + 1, Instant::now());
-        metrics::counter!("kestrel_rpc_head_checks_total").increment(1);
-        has_passed =
-            matches!(timeout(HEAD_CHECK_TIME, check(&shared, &ledger)).await, Ok(Some(())));
-        rounds.ended.send_modify(|ended| {
-            ended.last = round;
-            if has_passed {
-                ended.last_passed = round;
+        let has_failed = rounds.ended.borrow().failures > 0;
+        let spacing = match (checks.is_empty(), has_failed) {
+            (true, false) => is_wanted.then_some(SPACING),
+            (true, true) => Some(RETRY_SPACING),
+            (false, false) => is_wanted.then_some(OVERLAP_AFTER),
+            (false, true) => None,
+        };
+        let due = async {
+            // A timer fires up to a millisecond late, so none is set for a time that has come.
+            if let Some(at) = spacing.map(|it| began + it).filter(|at| *at > Instant::now()) {
+                sleep_until(at).await;
             }
-        });
-        let spacing = if has_passed { SPACING } else { RETRY_SPACING };
-        if let Some(rest) = spacing.checked_sub(began.elapsed()) {
-            sleep(rest).await;
+        };
+        tokio::select! {
+            () = rounds.wanted.notified(), if !is_wanted => is_wanted = true,
+            Some(Ok((round, has_passed))) = checks.join_next() => {
+                let started = rounds.started.load(Ordering::SeqCst);
+                rounds.ended.send_modify(|ended| ended.note(round, has_passed, started));
+            }
+            () = due, if spacing.is_some() => {
+                (is_wanted, began) = (false, Instant::now());
+                let round = rounds.started.fetch_add(1, Ordering::SeqCst) + 1;
+                metrics::counter!("kestrel_rpc_head_checks_total").increment(1);
+                let checking = timeout(HEAD_CHECK_TIME, check(shared.clone(), ledger.clone()));
+                checks.spawn(async move { (round, checking.await == Ok(Some(()))) });
+            }
         }
     }
 }
 
-async fn check(shared: &Shared, ledger: &Group) -> Option<()> {
+async fn check(shared: Arc<Shared>, ledger: Group) -> Option<()> {
     let head = ledger.call(&GetHead, HEAD_CHECK_TIME).await.ok()?;
     // Another generation's numbers say nothing about this one's blocks.
     (head.generation == shared.generation).then_some(())?;
     shared.data.note_forced(kestrel_protocol::Role::Ledger, head.forced_s);
     let mut views = shared.views.subscribe();
     views.wait_for(|view| view.head_number() >= head.number).await.ok().map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn checks_that_were_in_flight_together_fail_as_one_and_not_after_a_later_one_has_passed() {
+        let mut ended = Ended::default();
+        (1..=5).for_each(|round| ended.note(round, false, 5));
+        assert!(!ended.is_failing());
+        ended.note(6, false, 6);
+        assert!(ended.is_failing());
+        ended.note(9, true, 9);
+        [7, 8].into_iter().for_each(|round| ended.note(round, false, 9));
+        assert_eq!((ended.failures, ended.last_passed), (0, 9));
+    }
 }
