@@ -17,7 +17,10 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_protocol::{Call, Role};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep_until},
+};
 
 use self::hedging::{Hedging, LEAST_DELAY, LONGEST_TIMEOUT};
 use crate::{CallError, Net, codec};
@@ -38,6 +41,8 @@ pub(crate) struct Experience {
     leaders: HashMap<Role, String>,
     /// By the group and the call's path.
     hedging: HashMap<(Role, &'static str), Hedging>,
+    /// Tells the calls in flight of a new leader.
+    news: watch::Sender<()>,
 }
 
 impl Experience {
@@ -46,6 +51,7 @@ impl Experience {
         if self.leaders.get(&group) != Some(&leader) {
             self.hedging.retain(|(role, _), _| *role != group);
             self.leaders.insert(group, leader);
+            self.news.send_replace(());
         }
     }
 }
@@ -82,6 +88,7 @@ impl Group {
         let hedging =
             self.experience.lock().hedging.get(&(self.role, C::PATH)).copied().unwrap_or_default();
         let mut search = Search::new(self, request.len(), hedging.timeout());
+        let mut news = self.experience.lock().news.subscribe();
         let (mut attempts, mut launched) = (FuturesUnordered::new(), 0);
         loop {
             let now = Instant::now();
@@ -114,6 +121,7 @@ impl Group {
                     }
                     Err(error) => search.failed(name, error),
                 },
+                Ok(()) = news.changed(), if now < deadline => search.heard_of(self.leader()),
                 () = sleep_until(wake), if now < deadline => {}
                 else => return Err(search.give_up(self.role)),
             }
@@ -128,6 +136,8 @@ struct Search {
     started: Instant,
     /// Where the round of the replicas has got to.
     turn: usize,
+    /// The leader, as this node last knew it.
+    known: Option<String>,
     hint: Option<String>,
     open: HashSet<String>,
     /// Hints are followed at once only the first time, so stale ones cannot make a busy loop.
@@ -148,6 +158,7 @@ impl Search {
             role: group.role,
             started: Instant::now(),
             turn: rand::random::<u16>().into(),
+            known: group.leader(),
             hint: group.leader(),
             open: HashSet::new(),
             tried: HashSet::new(),
@@ -172,6 +183,14 @@ impl Search {
         self.open.insert(name.clone());
         self.tried.insert(name.clone());
         Some(name)
+    }
+
+    /// Another call has found a new leader. A large request would be slow to look for itself.
+    fn heard_of(&mut self, leader: Option<String>) {
+        if leader != self.known && leader.as_ref().is_some_and(|name| !self.open.contains(name)) {
+            (self.hint, self.launch_at) = (leader.clone(), None);
+        }
+        self.known = leader;
     }
 
     fn failed(&mut self, name: String, error: CallError) {

@@ -16,8 +16,8 @@ const TURN_MS: u64 = 40;
 const TURNS_FOR_QUICKER: u64 = 5;
 /// The wait for an election doubles with each ballot that gives no leader, up to this many times.
 const MOST_DOUBLINGS: u32 = 3;
-/// A leader is opposed once its excess, summed over time, comes to this: 100 ms for 0.8 s, for example.
-const TOLERANCE_MS2: u64 = 80_000;
+/// A leader is opposed once its excess, summed over time, comes to this: 100 ms for 0.5 s, for example.
+const TOLERANCE_MS2: u64 = 50_000;
 
 /// What this replica knows of the highest ballot that it has seen.
 #[derive(Default)]
