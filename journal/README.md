@@ -40,7 +40,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | [base-fee](base-fee.md) | The base fee is 7 wei, and what it burns goes to the operator. | |
 | [tombstones](tombstones.md) | A refusal leaves a tombstone until its nonce is spent, so that no copy can run. | |
 | [metering-work](metering-work.md) | Count work in measured time, since gas does not measure it. | |
-| [deferring-heavy-work](deferring-heavy-work.md) | Heavy transactions wait for the start of the next block, so payments do not wait for them. | |
+| [deferring-heavy-work](deferring-heavy-work.md) | Heavy transactions wait for the start of the next block, so payments do not wait for them. | The budgets: [an-income-for-heavy-work](an-income-for-heavy-work.md) |
+| [an-income-for-heavy-work](an-income-for-heavy-work.md) | An eighth of a core is free for heavy work, and paid gas earns more. Long transactions run on another thread. | |
 
 ## Builders and provers
 
@@ -165,4 +166,4 @@ The last column names the later entry that overturned a decision. Where only a p
 | [fifty-thousand-on-one-machine](fifty-thousand-on-one-machine.md) | Why 50,000 transactions a second were first missed on one machine. | The design that it proposed: [hold-list](hold-list.md) |
 | [rate-on-dedicated-machines](rate-on-dedicated-machines.md) | With a machine for each node, one executing thread limits the rate. | |
 | [many-machines](many-machines.md) | What only separate machines showed, such as both of a block's proofs at one site. | |
-| [floods-and-faults-on-eight-cores](floods-and-faults-on-eight-cores.md) | The first timings of floods and machine faults under version 2, and what they missed. | |
+| [floods-and-faults-on-eight-cores](floods-and-faults-on-eight-cores.md) | The first timings of floods and machine faults under version 2, and what they missed. | Floods: [an-income-for-heavy-work](an-income-for-heavy-work.md) |

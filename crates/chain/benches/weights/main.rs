@@ -18,7 +18,7 @@ use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, B256, U256, keccak256};
 use cpu_time::ThreadTime;
 use kestrel_chain::testing::{self, Log, Traffic, Wallet, hold_all, unsigned};
-use kestrel_chain::{Block, PendingBlock, genesis_block};
+use kestrel_chain::{Block, ExecutorKind, PendingBlock, Tuning, genesis_block};
 use kestrel_protocol::genesis::GenesisAccount;
 use kestrel_protocol::log::SignedTx;
 
@@ -59,6 +59,11 @@ struct Bench {
     salt: u64,
 }
 
+/// Otherwise other threads would speculate, and their time would not be counted.
+fn on_this_thread() -> ExecutorKind {
+    ExecutorKind::Tuned(Tuning { always_speculates: true, ..Tuning::default() })
+}
+
 fn address_of(case: usize) -> Address {
     Address::from_word(keccak256(format!("case {case}")))
 }
@@ -93,7 +98,7 @@ impl Bench {
         log.cut(0);
         let (steps, params) = (Vec::from_iter(&log.steps), self.head.params.clone());
         let started = ThreadTime::now();
-        let mut pending = PendingBlock::new(self.head.clone());
+        let mut pending = PendingBlock::on(on_this_thread(), self.head.clone());
         pending.run(&steps, steps.len(), &mut |_, question| Some(hold_all(&params, question)));
         let (executing, work, block) = (started.elapsed(), pending.work() as f64, pending.seal());
         let ns = (executing + (started.elapsed() - executing) / SEALING_THREADS).as_nanos() as f64;
@@ -114,7 +119,7 @@ impl Bench {
             let (started, mut work) = (ThreadTime::now(), 0.0);
             while head.end().0 < log.steps.len() as u64 {
                 let steps = &steps[steps.len() - log.from(head.end()).len()..];
-                let mut pending = PendingBlock::new(head.clone());
+                let mut pending = PendingBlock::on(on_this_thread(), head.clone());
                 pending.run(steps, steps.len(), &mut |_, it| Some(hold_all(&params, it)));
                 work += pending.work() as f64;
                 head = pending.seal().into();
