@@ -28,10 +28,11 @@ struct Search<T, E, Check> {
 
 impl History {
     /// What `check` makes of the best place under `key` among the stored blocks. It fails if a
-    /// better one may lie in what it could not read.
+    /// better one may lie in what it could not read. The caller knows that none is before block `since`.
     pub fn find<T, E: From<HistoryError>>(
         &self,
         key: Key,
+        since: u64,
         reach: Reach,
         check: impl FnMut(Place) -> Result<Match<T>, E>,
     ) -> Result<Option<T>, E> {
@@ -45,7 +46,11 @@ impl History {
             reach.wait(part.ceiling(&self.storage, least, reach))
         };
         let mut archived = Vec::new();
-        for part in contents.parts.iter().rev() {
+        // The last blocks have been searched in memory.
+        let newest = contents.last().unwrap_or(0);
+        let is_recent = |number| contents.recent.iter().any(|it| it.tail.record.number == number);
+        let needs_parts = !(since..=newest).all(is_recent);
+        for part in contents.parts.iter().rev().filter(|it| needs_parts && it.blocks.end > since) {
             if search.is_settled {
                 break;
             }

@@ -35,6 +35,8 @@ pub struct Setup {
     /// With none, nothing is dropped.
     pub archive: Option<Archive>,
     pub window: Duration,
+    /// This node's place among those that share the archive, and their number. They take turns to upload.
+    pub turn: (u64, u64),
     pub more_keys: Box<MoreKeys>,
 }
 

@@ -48,6 +48,7 @@ impl Site {
             secret: keccak256(node).0,
             archive: Some(Archive::open(&Location::Folder(self.archive()), "chain").unwrap()),
             window: Duration::from_secs(WINDOW),
+            turn: (0, 1),
             more_keys: Box::new(|it| vec![Key::asked(LegKind::Deposit, it.sender.into_word())]),
         }
     }
@@ -99,7 +100,7 @@ fn read(history: &History, Place { number, index }: Place, reach: Reach) -> Resu
 }
 
 fn earliest(history: &History, hash: TxHash, reach: Reach) -> Result<Option<Place>> {
-    history.find(Key::tx(hash), reach, |place| {
+    history.find(Key::tx(hash), 0, reach, |place| {
         Ok(if read(history, place, reach)?.hash == hash { Match::Yes(place) } else { Match::No })
     })
 }
@@ -191,7 +192,7 @@ fn a_hash_leads_to_its_earliest_outcome_and_a_leg_to_its_latest() {
     let (history, _upkeep) = start(site.without_archive("a"));
     let repeated = outcome(999, 200);
     let leg = Key::asked(LegKind::Deposit, repeated.sender.into_word());
-    let latest = || history.find(leg, Reach::Disk, |it| Ok::<_, HistoryError>(Match::Yes(it)));
+    let latest = || history.find(leg, 0, Reach::Disk, |it| Ok::<_, HistoryError>(Match::Yes(it)));
     let copies = [50, 67, 18, 19];
     for (number, (first, last)) in copies.into_iter().zip([(50, 50), (50, 67), (18, 67), (18, 67)])
     {
@@ -218,21 +219,27 @@ fn a_key_that_two_things_share_hides_neither() {
     put(&history, 0..20);
     for wanted in [Place { number: 3, index: 200 }, Place { number: 19, index: 8 }] {
         let check = |place| Ok(if place == wanted { Match::Yes(()) } else { Match::No });
-        assert_eq!(history.find::<_, HistoryError>(shared, Reach::Disk, check).unwrap(), Some(()));
+        assert_eq!(
+            history.find::<_, HistoryError>(shared, 0, Reach::Disk, check).unwrap(),
+            Some(())
+        );
     }
     assert_eq!(earliest(&history, B256::repeat_byte(7), Reach::Disk).unwrap(), None);
 }
 
 #[test]
-fn memory_finds_the_last_blocks_and_never_says_that_there_is_no_such_hash() {
+fn memory_finds_the_last_blocks_and_rules_out_no_others() {
     let site = Site::new();
     let history = History::open(site.without_archive("a")).unwrap();
     put(&history, 0..16);
     let find = |number| {
         let key = Key::tx(outcome(number, 0).hash);
-        history.find(key, Reach::Memory, |it| Ok::<_, HistoryError>(Match::Best(it.number)))
+        history.find(key, 0, Reach::Memory, |it| Ok::<_, HistoryError>(Match::Best(it.number)))
     };
     assert_eq!(find(8).unwrap(), Some(8));
+    let since =
+        |first| history.find(Key::tx(B256::ZERO), first, Reach::Memory, |_| Ok(Match::Yes(())));
+    assert!(matches!((since(7), since(8)), (Err(HistoryError::OutOfReach), Ok(None))));
     assert!([7, 99].iter().all(|number| matches!(find(*number), Err(HistoryError::OutOfReach))));
 }
 

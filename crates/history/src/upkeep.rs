@@ -14,7 +14,7 @@ use self::{retention::Retention, scrub::Scrub};
 use crate::{History, HistoryError, Reach, error::Result};
 
 /// The pause of a job that has nothing to do, or has failed.
-const ROUND: Duration = Duration::from_millis(if cfg!(test) { 10 } else { 500 });
+pub(crate) const ROUND: Duration = Duration::from_millis(if cfg!(test) { 10 } else { 500 });
 
 /// Dropping it stops the jobs and closes the history, after which nothing changes its folder.
 pub struct Upkeep {

@@ -45,6 +45,39 @@ fn only_the_window_stays_and_the_rest_is_read_from_the_archive_by_those_who_may_
 }
 
 #[test]
+fn the_keys_of_the_window_stay_on_the_disk_when_their_merge_is_due() {
+    let site = archived_site();
+    let (history, _upkeep) = start(site.setup("a"));
+    put(&history, 170..200);
+    until_settled(&history, 200, &[64, 64, 8, 8, 8, 8, 8, 8, 8, 8, 8]);
+    assert_eq!(history.merge(Reach::Archive).unwrap(), upkeep::ROUND);
+    let key = Key::tx(outcome(170, 0).hash);
+    let found =
+        history.find(key, 170, Reach::Disk, |it| Ok::<_, HistoryError>(Match::Yes(it.number)));
+    assert_eq!(found.unwrap(), Some(170));
+    put(&history, 200..225);
+    until_settled(&history, 225, &[64, 64, 64, 8, 8, 8, 8]);
+}
+
+#[test]
+fn a_node_uploads_its_share_at_once_and_the_rest_only_when_the_others_have_not() {
+    let site = Site::new();
+    let (history, _upkeep) = start(Setup { turn: (1, 2), ..site.setup("a") });
+    let number = |path: &PathBuf| {
+        path.file_name()?.to_str().filter(|it| !it.contains('#'))?[..12].parse::<u64>().ok()
+    };
+    let uploaded = || {
+        Vec::from_iter(files_under(&site.archive().join("chain/blocks")).iter().filter_map(number))
+    };
+    put(&history, 0..11);
+    until("its share", || uploaded().len() >= 4);
+    assert_eq!((uploaded(), history.contents().archived_below), (vec![1, 3, 5, 7], 0));
+    put(&history, 11..12);
+    until("the rest", || history.contents().archived_below == 8);
+    assert_eq!(uploaded(), Vec::from_iter(0..8));
+}
+
+#[test]
 fn two_nodes_share_one_copy_whatever_else_they_keep() {
     let site = archived_site();
     let blocks = || files_under(&site.archive().join("chain/blocks"));
@@ -163,7 +196,7 @@ fn a_node_that_lost_its_disk_takes_back_its_own_catalog_and_no_other() {
     history.adopt(history.recall().unwrap()).unwrap();
     assert_eq!(history.complete_below(), 168);
     put(&history, 168..200);
-    until_settled(&history, 210, &[64, 64, 64, 8, 8]);
+    until_settled(&history, 210, &[64, 64, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8]);
     check(&history, 0..210).unwrap();
 }
 

@@ -1,7 +1,8 @@
 //! Merges each aligned run of 8 parts into one, so that a search reads at most 7 of each size.
 //!
-//! A part is written where its inputs are: on this disk while they all are, and otherwise straight
-//! to the archive, since a year's index is larger than the window.
+//! A part is written where its inputs are: on this disk while they all are, and straight to the
+//! archive once none is, since a year's index is larger than the window. In between they wait, or the
+//! keys of recent blocks would leave the disk.
 
 use std::{fs, io::ErrorKind, sync::Arc, time::Duration};
 
@@ -18,7 +19,7 @@ use crate::{
 
 impl History {
     /// Makes the smallest merge that needs exactly this reach, if there is one.
-    pub(super) fn merge(&self, reach: Reach) -> Result<Duration> {
+    pub(crate) fn merge(&self, reach: Reach) -> Result<Duration> {
         self.remove_retired()?;
         let Some(run) = self.next_merge(&self.contents(), reach) else { return Ok(ROUND) };
         let store = |object: Object, whole: Page, bytes: Bytes| {
@@ -29,7 +30,7 @@ impl History {
             }
         };
         let part = match Part::merged(&self.storage, &run, reach, &store) {
-            // An input has left this disk meanwhile, which makes it the other thread's merge.
+            // An input has left this disk meanwhile, so the other thread will merge it.
             Err(HistoryError::OutOfReach) => return Ok(ROUND),
             part => Arc::new(part?),
         };
@@ -43,12 +44,8 @@ impl History {
             let end = start + FAN_OUT * len;
             let is_run = start.is_multiple_of(FAN_OUT * len)
                 && run.iter().all(|part| part.len() == len && part.blocks.end <= end);
-            let is_local = || run.iter().all(|part| part.is_local(&self.storage));
-            is_run
-                && match reach {
-                    Reach::Archive => end <= contents.archived_below && !is_local(),
-                    _ => is_local(),
-                }
+            let is_local = reach < Reach::Archive;
+            is_run && run.iter().all(|part| part.is_local(&self.storage) == is_local)
         };
         let runs = contents.parts.windows(FAN_OUT as usize).filter(is_due);
         runs.min_by_key(|run| run[0].len()).map(<[_]>::to_vec)

@@ -1,7 +1,8 @@
 //! Uploads blocks and parts as soon as they are indexed, and drops them when they leave the window.
 //!
-//! Every rpc node makes the same objects, so only the first to get there uploads one. Each reads it
-//! back for itself, just before it drops its own copy, and mends it if need be.
+//! Every rpc node makes the same objects, so they take turns to upload them, and one steps in only
+//! if those before it have not. Each reads every object back for itself,
+//! just before it drops its own copy, and mends it if need be.
 
 use std::{fs, sync::Arc, time::Duration};
 
@@ -12,6 +13,7 @@ use crate::{
     History, Part, Reach,
     catalog::{Catalog, Contents},
     error::Result,
+    part::FAN_OUT,
     remote::Remote,
     storage::{BLOCKS_PER_FOLDER, Hash, Object, Page, read_local},
 };
@@ -19,6 +21,9 @@ use crate::{
 /// The most blocks that one step uploads, and the most that it drops.
 const BLOCKS_PER_STEP: u64 = 256;
 const OBJECTS_AT_ONCE: usize = 4;
+/// A node waits this long for each that is before it in an object's turn, and at most for this many.
+const TURN_S: u64 = 4;
+const MOST_TURNS: u64 = 15;
 
 #[derive(Default)]
 pub(super) struct Retention {
@@ -40,22 +45,28 @@ impl Retention {
         let has_more_to_upload =
             Step { history, remote, contents: history.contents() }.upload_blocks()?;
         let step = Step { history, remote, contents: history.contents() };
-        self.upload_parts(&step)?;
-        self.publish(&step)?;
+        if self.upload_parts(&step)? {
+            self.publish(&step)?;
+        }
         let has_more_to_drop = step.drop_blocks()?;
         step.drop_parts()?;
         Ok(if has_more_to_upload || has_more_to_drop { Duration::ZERO } else { ROUND })
     }
 
-    fn upload_parts(&mut self, step: &Step) -> Result<()> {
+    /// Returns whether the archive has them all.
+    fn upload_parts(&mut self, step: &Step) -> Result<bool> {
         self.uploaded.retain(|id| step.contents.parts.iter().any(|part| part.id == *id));
         for part in step.archived_parts() {
             if !self.uploaded.contains(&part.id) && part.is_local(&step.history.storage) {
-                step.upload(part.objects(&step.history.storage)?)?;
+                let objects = part.objects(&step.history.storage)?;
+                let turns = (part.blocks.end / FAN_OUT..).map(|turn| step.is_due(turn, part));
+                if step.upload(&objects, turns)? < objects.len() {
+                    return Ok(false);
+                }
                 self.uploaded.push(part.id);
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Records in the archive what this node would need if it lost its disk.
@@ -86,26 +97,35 @@ impl Step<'_> {
         self.contents.now().saturating_sub(timestamp) >= self.history.setup.window.as_secs()
     }
 
-    /// Returns whether more blocks wait.
+    /// Whether it falls to this node, by now, to upload an object of `part` that has this turn.
+    fn is_due(&self, turn: u64, part: &Part) -> bool {
+        let (own, nodes) = self.history.setup.turn;
+        let before = (own + nodes - turn % nodes) % nodes;
+        self.contents.now() >= part.last_timestamp + TURN_S * before.min(MOST_TURNS)
+    }
+
+    /// Returns whether more blocks can be uploaded at once.
     fn upload_blocks(&self) -> Result<bool> {
         let (history, first) = (self.history, self.contents.archived_below);
         let indexed_below = self.contents.prefix().last().map_or(0, |last| last.blocks.end);
         let waiting = (self.contents.last().map_or(0, |last| last + 1)).saturating_sub(first);
         metrics::gauge!("kestrel_rpc_history_unarchived_blocks").set(waiting as f64);
         let end = indexed_below.min(first + BLOCKS_PER_STEP);
-        if first < end {
-            let records =
-                (first..end).map(|number| Ok(history.block(number, Reach::Archive)?.record));
-            let records = records.collect::<Result<Vec<_>>>()?;
-            self.upload(
-                records.iter().map(|it| (it.object(&history.storage), it.whole)).collect(),
-            )?;
+        let object = |number| {
+            let record = history.block(number, Reach::Archive)?.record;
+            Ok((record.object(&history.storage), record.whole))
+        };
+        let objects = (first..end).map(object).collect::<Result<Vec<_>>>()?;
+        let is_due =
+            |number| self.contents.part_with(number).is_some_and(|it| self.is_due(number, it));
+        let archived = self.upload(&objects, (first..end).map(is_due))? as u64 / FAN_OUT * FAN_OUT;
+        if archived > 0 {
             history.update(&mut *history.changes()?, |contents| {
-                contents.archived_below = contents.archived_below.max(end);
+                contents.archived_below = contents.archived_below.max(first + archived);
                 Vec::new()
             })?;
         }
-        Ok(end < indexed_below)
+        Ok(archived == BLOCKS_PER_STEP)
     }
 
     /// Returns whether more blocks may be due.
@@ -144,20 +164,25 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// Stores the objects that the archive lacks.
-    fn upload(&self, objects: Vec<(Object, Page)>) -> Result<()> {
-        for_each(objects, async |object, whole| {
-            match self.remote.has(&object.name, whole).await? {
-                true => Ok(()),
-                false => self.remote.store(&object.name, local(object, whole)?).await,
+    /// Stores those of the objects that the archive lacks and that are due. Returns how many it now
+    /// has, from the first on.
+    fn upload(&self, objects: &[(Object, Page)], due: impl Iterator<Item = bool>) -> Result<usize> {
+        let upload = async |((object, whole), is_due): (&(Object, Page), bool)| {
+            let has = self.remote.has(&object.name, *whole).await?;
+            if !has && is_due {
+                self.remote.store(&object.name, local(object, *whole)?).await?;
             }
-        })
+            Ok(has || is_due)
+        };
+        let has = for_each(objects.iter().zip(due).map(upload))?;
+        Ok(has.into_iter().take_while(|has| *has).count())
     }
 
     fn confirm(&self, objects: Vec<(Object, Page)>) -> Result<()> {
-        for_each(objects, async |object, whole| {
-            self.remote.confirm(&object.name, whole, || local(object, whole)).await
-        })
+        let confirms = objects.iter().map(|(object, whole)| {
+            self.remote.confirm(&object.name, *whole, move || local(object, *whole))
+        });
+        for_each(confirms).map(drop)
     }
 }
 
@@ -166,10 +191,6 @@ fn local(object: &Object, whole: Page) -> Result<bytes::Bytes> {
     Ok(read_local(object, &[whole])?.remove(0))
 }
 
-fn for_each(
-    objects: Vec<(Object, Page)>,
-    work: impl AsyncFn(&Object, Page) -> Result<()>,
-) -> Result<()> {
-    let works = stream::iter(&objects).map(|(object, whole)| work(object, *whole));
-    Reach::Archive.wait(works.buffer_unordered(OBJECTS_AT_ONCE).try_collect())
+fn for_each<T>(works: impl Iterator<Item: Future<Output = Result<T>>>) -> Result<Vec<T>> {
+    Reach::Archive.wait(stream::iter(works).buffered(OBJECTS_AT_ONCE).try_collect())
 }

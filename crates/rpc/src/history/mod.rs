@@ -13,7 +13,7 @@ use kestrel_archive::Archive;
 use kestrel_history::{History, Key, Setup, Upkeep};
 use kestrel_net::blocking;
 use kestrel_node::{Health, Node};
-use kestrel_protocol::{Leg, result::Outcome};
+use kestrel_protocol::{Leg, Role, result::Outcome};
 
 use crate::{follow::driver::TICK, read::legs::legs_of};
 
@@ -23,6 +23,9 @@ pub async fn open(node: &Node) -> anyhow::Result<(Arc<History>, Upkeep)> {
     let (folder, settings) = (node.data_dir.join("history"), node.archive.as_ref());
     let archive = settings.map(|it| Archive::open(&it.url, &format!("{chain}/history")));
     let in_folder = format!("cannot use {}", folder.display());
+    let topology = node.net.topology();
+    let names = Vec::from_iter(topology.of_role(Role::Rpc).map(|it| &it.name));
+    let before = names.iter().filter(|name| ***name < node.name).count();
     let setup = Setup {
         folder,
         chain,
@@ -30,6 +33,7 @@ pub async fn open(node: &Node) -> anyhow::Result<(Arc<History>, Upkeep)> {
         secret: node.own_secret,
         archive: archive.transpose()?,
         window: settings.map(|it| it.retain).unwrap_or_default().0,
+        turn: (before as u64, names.len() as u64),
         more_keys: Box::new(move |outcome| leg_keys(chain_id, outcome)),
     };
     let history = Arc::new(blocking(move || History::open(setup)).await.context(in_folder)?);

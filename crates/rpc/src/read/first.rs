@@ -55,10 +55,25 @@ fn may_be_repeat(outcome: &Outcome) -> bool {
 }
 
 impl Shared {
-    /// [`may_have_ended`] at the head.
-    pub fn may_have_ended(&self, tx: &Tx) -> bool {
-        let head = self.view().head().block.clone();
-        may_have_ended(&head, tx, head.account(tx.sender).nonce)
+    /// The first copy of `tx`, whose sender is true. `None` proves that this node has read none. The
+    /// states in memory show how far back it can have ended, and only so far is the history searched.
+    pub fn first_copy(&self, tx: &Tx) -> Result<Option<First>> {
+        // An entry is closed only after the head has passed it, so the head is read second.
+        let (gap, open) = (self.history_gap(), self.open.read(tx.hash, Clone::clone));
+        let view = self.view();
+        let may_end_by = |block: &Block| may_have_ended(block, tx, block.account(tx.sender).nonce);
+        let oldest = view.finalized(view.oldest_number()).unwrap_or(view.head());
+        if !may_end_by(&view.head().block) {
+            Ok(open.map(First::Open))
+        } else if !may_end_by(&oldest.block) {
+            let stored = self.stored(tx.hash, oldest.id().number + 1)?;
+            Ok(stored.map(|(place, _)| First::Stored(place)).or(open.map(First::Open)))
+        } else {
+            // A forged record says nothing of the blocks that this node lacks.
+            let is_forged = |it: &First| matches!(it, First::Open(it) if it.tx.sender != tx.sender);
+            let first = self.first(tx.hash)?.filter(|first| !is_forged(first));
+            first.map_or(gap.map(|()| None), |first| Ok(Some(first)))
+        }
     }
 
     /// Finds a hash among what this node has read. It fails if what it finds may repeat an outcome
@@ -74,7 +89,7 @@ impl Shared {
         if let Some(open) = open.take_if(|open| open.is_first(head_number)) {
             return Ok(Some(First::Open(open)));
         }
-        if let Some((place, may_be_repeat)) = self.stored(hash)? {
+        if let Some((place, may_be_repeat)) = self.stored(hash, 0)? {
             gap.or_else(|gap| if may_be_repeat { Err(gap) } else { Ok(()) })?;
             return Ok(Some(First::Stored(place)));
         }
@@ -87,8 +102,8 @@ impl Shared {
     }
 
     /// A hash's earliest outcome in the history, and whether a later copy could have ended so.
-    pub fn stored(&self, hash: TxHash) -> Result<Option<(Place, bool)>> {
-        self.find_outcome(Key::tx(hash), |place, outcome| match outcome.hash == hash {
+    pub fn stored(&self, hash: TxHash, since: u64) -> Result<Option<(Place, bool)>> {
+        self.find_outcome(Key::tx(hash), since, |place, outcome| match outcome.hash == hash {
             false => Match::No,
             true if may_be_repeat(outcome) => Match::Yes((place, true)),
             true => Match::Best((place, false)),

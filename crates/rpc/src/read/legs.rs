@@ -74,7 +74,7 @@ impl Shared {
     }
 
     fn stored_with(&self, id: LegId, key: Key, has_settled: bool) -> Result<Option<TxHash>> {
-        self.find_outcome(key, |_, outcome| {
+        self.find_outcome(key, 0, |_, outcome| {
             let has_run = outcome.ending.executed().is_some_and(|ran| ran.success);
             match has_run == has_settled && has_leg(&legs_of(self.params.chain_id, outcome), id) {
                 true if has_settled => Match::Best(outcome.hash),

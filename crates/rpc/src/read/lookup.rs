@@ -173,13 +173,14 @@ impl Shared {
         })
     }
 
-    /// What `check` makes of the best outcome under `key` in the history.
+    /// What `check` makes of the best outcome under `key` in the history, which is not before block `since`.
     pub fn find_outcome<T>(
         &self,
         key: Key,
+        since: u64,
         check: impl Fn(Place, &Outcome) -> Match<T>,
     ) -> Result<Option<T>> {
-        self.history.find(key, reach::current(), |place| {
+        self.history.find(key, since, reach::current(), |place| {
             let block = self.finalized(&self.view(), place.number)?;
             match place.index < block.summary.outcomes() {
                 true => Ok(check(place, &block.outcome(place.index)?)),
@@ -214,7 +215,7 @@ impl Shared {
         }
         let gap = self.history_gap();
         let found =
-            self.history.find(Key::block(hash), reach::current(), |Place { number, .. }| {
+            self.history.find(Key::block(hash), 0, reach::current(), |Place { number, .. }| {
                 let is_it = self.finalized(view, number)?.id().hash == hash;
                 Ok::<_, Error>(if is_it { Match::Best(number) } else { Match::No })
             });

@@ -109,7 +109,7 @@ impl Shared {
             place.number > head_number
                 || self.open.read(tx.hash, OpenTx::placed_at) == Some(Some(place))
         };
-        if self.stored(tx.hash)?.is_none_or(|(place, _)| is_own(place)) {
+        if self.stored(tx.hash, 0)?.is_none_or(|(place, _)| is_own(place)) {
             gap?;
             self.open.mark_certain(tx);
         } else if self.open.remove(tx) {

@@ -95,7 +95,7 @@ impl Checked {
     /// the send is in doubt.
     pub async fn known(&self, shared: &Arc<Shared>) -> Result<Option<Known>> {
         let record = self.record.clone();
-        let known = shared.read(move |shared: &Shared| find(shared, &record)).await;
+        let known = shared.read(move |shared: &Shared| Known::find(shared, &record)).await;
         known.map_err(|_| Error::InDoubt(self.record.hash))
     }
 
@@ -103,7 +103,7 @@ impl Checked {
     fn judge(&self, shared: &Shared, tip: &Block, account: AccountView) -> Verdict {
         let may_be_known = shared.open.read(self.record.hash, |_| ()).is_some()
             || may_have_ended(tip, &self.record, account.nonce);
-        match if may_be_known { find(shared, &self.record) } else { Ok(None) } {
+        match if may_be_known { Known::find(shared, &self.record) } else { Ok(None) } {
             Ok(Some(known)) => Verdict::Known(known.into()),
             Ok(None) => self.at_tip(shared, tip, account),
             Err(_) => Verdict::Old,
@@ -148,14 +148,6 @@ impl Checked {
             return Ok(());
         };
         Err(Error::Rejected { reason, message })
-    }
-}
-
-fn find(shared: &Shared, tx: &Tx) -> Result<Option<Known>> {
-    let gap = shared.history_gap();
-    match Known::find(shared, tx)? {
-        None if shared.may_have_ended(tx) => gap.map(|()| None),
-        known => Ok(known),
     }
 }
 

@@ -22,17 +22,10 @@ pub struct Known {
 }
 
 impl Known {
-    /// An earlier copy of `tx`, whose sender has been recovered. A forged record is no copy. The
-    /// history is searched only if the head's state allows that `tx` has ended.
+    /// An earlier copy of `tx`, whose sender has been recovered. A forged record is no copy.
     pub fn find(shared: &Shared, tx: &Tx) -> Result<Option<Self>> {
         let head_number = shared.head_number();
-        // An entry is closed only after the head has passed it, so the head is checked second.
-        let open = shared.open.read(tx.hash, Clone::clone);
-        let first = match shared.may_have_ended(tx) {
-            true => shared.first(tx.hash)?,
-            false => open.map(First::Open),
-        };
-        let Some(first) = first else { return Ok(None) };
+        let Some(first) = shared.first_copy(tx)? else { return Ok(None) };
         let accepted_by = match &first {
             First::Open(open) if !open.is_copy_of(tx.sender, &tx.raw) => return Ok(None),
             First::Open(open) => Some(open.read_at),

@@ -74,6 +74,20 @@ async fn with_the_archive_away_whatever_is_fresh_is_answered_and_a_doubt_is_sett
     let refused = outcomes.next().await["refused"].take();
     assert_eq!((refused.as_array().unwrap().len(), &refused[0]["hash"]), (1, &json!(rival.hash)));
     assert_eq!(rpc.status(&paid).await["blockNumber"], hex(1));
+    rpc.stop().await;
+
+    // A nonce that was spent while the node has been running needs only the blocks since.
+    fs::rename(&archive, &away).unwrap();
+    let rpc = launch(&world, "rpc-1", &archive).await;
+    world.stores().backlog_is_full = false;
+    let recent = bob().pay(0, PAYEE, 1);
+    rpc.send(&recent).await;
+    for _ in 0..12 {
+        world.finalize(&rpc).await;
+    }
+    assert_eq!(rpc.resend(&recent).await, Ok(json!(recent.hash)));
+    let error = rpc.try_send(&bob().pay(0, PAYEE, 2)).await.unwrap_err();
+    assert_eq!(error["data"]["reason"], "nonce_too_low");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
