@@ -27,7 +27,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | [the-builders-copy](the-builders-copy.md) | A builder predicts Harrowgate's answers from its own copy of the book. | |
 | [waiting-for-the-builder](waiting-for-the-builder.md) | After a wrong prediction, banks' edits queue briefly until the builder has caught up. | |
 | [feeds-from-harrowgate](feeds-from-harrowgate.md) | Harrowgate streams the hold list to every follower, and its open allocations to builders. | |
-| [ledger-commit-stall](ledger-commit-stall.md) | Keep the work of a large commit out of the way of banks' edits. | |
+| [ledger-commit-stall](ledger-commit-stall.md) | Keep the work of a large commit out of the way of banks' edits. | That a commit is written in its own entry: [a-commit-of-64000-legs](a-commit-of-64000-legs.md) |
+| [a-commit-of-64000-legs](a-commit-of-64000-legs.md) | A commit carries no legs, settles them at once, and writes their records in slices. | |
 | [gateway-table](gateway-table.md) | The gateway remembers 65,536 IDs, and Harrowgate denies any older repeat. | |
 | [what-an-estimate-reveals](what-an-estimate-reveals.md) | An estimate shows neither a balance nor a freeze, unless the owner opts in. | |
 

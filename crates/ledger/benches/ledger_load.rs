@@ -19,6 +19,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use alloy_primitives::B256;
 use futures::{StreamExt, future::join_all, stream};
+use kestrel_ledger::rules::dated_command_id;
+use kestrel_net::unix_ms;
 use kestrel_protocol::{Answer, Role, ledger::Verdict};
 use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
@@ -54,8 +56,11 @@ async fn main() {
 }
 
 async fn batch(group: &Group, party: &str, method: &str, calls: Vec<Value>) -> Vec<B256> {
-    let calls: Vec<_> =
-        calls.into_iter().map(|c| request(method, json!([group.command(c)]))).collect();
+    let dated = |mut call: Value| {
+        call["commandId"] = dated_command_id(unix_ms(), rand::random::<u64>()).into();
+        request(method, json!([call]))
+    };
+    let calls: Vec<_> = calls.into_iter().map(dated).collect();
     let replies = group.post(Some(party), json!(calls).to_string()).await;
     let id =
         |reply: Value| reply["result"]["id"].as_str().and_then(|id| id.parse().ok()).ok_or(reply);

@@ -139,9 +139,15 @@ pub async fn commit(
             None => (reader.read(None, move |tables| read_context(number, tables)).await?)
                 .expect("each commit has a context"),
         };
-        let (genesis_config, submission) = (genesis_config.clone(), submission.clone());
-        let examine =
-            move || context.examine(genesis_config.params(), Submission::clone(&submission));
+        let (replica, genesis_config, submission) =
+            (replica.clone(), genesis_config.clone(), submission.clone());
+        let examine = move || {
+            let examined = context.examine(genesis_config.params(), &submission)?;
+            replica.read(|ledger, tables| {
+                let is_new = !ledger.has_committed(&submission.header, tables);
+                is_new.then(|| ledger.admit(examined, &submission.legs)).transpose()
+            })
+        };
         Ok(blocking(examine).await)
     };
     // The machine checks that the validation context still stands, so only a rejection needs the
@@ -155,10 +161,10 @@ pub async fn commit(
     };
     let verdict = match examined {
         Err(rejection) => Verdict::Rejected(rejection),
-        Ok(_) if replica.read(|ledger, tables| ledger.has_committed(&header, tables)) => {
-            Verdict::Committed
+        Ok(None) => Verdict::Committed,
+        Ok(Some(admitted)) => {
+            replica.submit(Command::Commit(admitted.into()).into()).await?.verdict()
         }
-        Ok(examined) => replica.submit(Command::Commit(examined.into()).into()).await?.verdict(),
     };
     if let Verdict::Rejected(rejection) = &verdict {
         let reason: &str = rejection.into();

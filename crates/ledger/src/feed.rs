@@ -26,6 +26,8 @@ use crate::rules::{Ledger, MAX_ENTRIES_PER_UPDATE, SourceFeed, add_commits};
 /// wrong predictions grow with the changes that they lack, and the cost with the messages.
 const SOURCES_PER_MESSAGE: u64 = 32;
 const SOURCES_INTERVAL: Duration = Duration::from_millis(10);
+/// More than a full block changes, so that a commit seldom needs two messages.
+const MOST_SOURCES_PER_MESSAGE: usize = 131_072;
 /// A message with no more items than this takes less time to make than to hand to another thread.
 const FEW_ITEMS: usize = 512;
 
@@ -209,12 +211,29 @@ impl Builder {
             return Ok((batch, self));
         }
         let read = move || {
-            let batch = self.replica.read(|ledger, _| self.feed.next(ledger));
+            let mut next = || self.replica.read(|ledger, _| self.feed.next(ledger));
+            let mut batch = next();
+            while batch.version.is_none() && batch.sources.len() < MOST_SOURCES_PER_MESSAGE {
+                batch = join(batch, next());
+            }
             if batch.version.is_none() {
                 self.version.mark_changed();
             }
             (batch, self)
         };
         Ok(blocking(read).await)
+    }
+}
+
+fn join(mut first: SourceBatch, mut second: SourceBatch) -> SourceBatch {
+    if second.is_reset {
+        return second;
+    }
+    first.sources.append(&mut second.sources);
+    SourceBatch {
+        version: second.version,
+        head: second.head,
+        banks: second.banks.or(first.banks),
+        ..first
     }
 }

@@ -21,7 +21,7 @@ use crate::{
 /// Ledger time moves only with commands, so an idle leader adds one this often. It is how late a
 /// deadline or an expiry can be noticed.
 const IDLE_TICK_MS: u64 = 60;
-/// Also the pause between ticks while a mass expiry is being worked off.
+/// Also the pause between ticks while a mass expiry or a large block is being worked off.
 const TICK_CHECK: Duration = Duration::from_millis(20);
 const BANK_THREADS: usize = 2;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -71,7 +71,9 @@ async fn keep_time(replica: &Replica<Ledger>) -> ! {
     loop {
         sleep(TICK_CHECK).await;
         let is_due = |ledger: &Ledger| {
-            ledger.has_overdue() || replica.now_ms() >= ledger.heartbeat().time_ms + IDLE_TICK_MS
+            ledger.has_overdue()
+                || ledger.unfiled_block().is_some()
+                || replica.now_ms() >= ledger.heartbeat().time_ms + IDLE_TICK_MS
         };
         if status.borrow().leading && replica.read(|ledger, _| is_due(ledger)) {
             // A tick that is lost with the leadership is made up for by the next leader.

@@ -63,7 +63,7 @@ pub struct State<M> {
 impl<M: Machine> State<M> {
     fn load(config: &M::Config, disk: Disk) -> Self {
         let at = disk.checkpoint(&disk.snapshot());
-        let tables = LiveTables::new(Arc::new(disk), M::UNORDERED);
+        let tables = LiveTables::of::<M>(disk);
         Self { machine: M::load(config, &tables), tables, at }
     }
 }

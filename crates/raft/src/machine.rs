@@ -27,6 +27,8 @@ pub trait Machine: Sized + Send + Sync + 'static {
     /// Those of them that are read only by key, except at [`Machine::load`]. A write to one costs
     /// far less. But a range of it is slow, and a [`View`](crate::View) may show its later rows.
     const UNORDERED: &'static [Table] = &[];
+    /// Those unordered tables that are never read by key either. A write to one only appends.
+    const READ_AT_LOAD: &'static [Table] = &[];
     /// Those whose rows are never replaced or deleted. Their large values are written less often.
     const APPEND_ONLY: &'static [Table] = &[];
     /// Those that are kept as segment files, and read only by range. Their [keys](crate::segment_key)

@@ -15,6 +15,8 @@ use crate::client::{Client, ClientError};
 /// How long a store may take to give its next record.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 const UPDATES_PAGE: u64 = 10_000;
+/// These fit in a reply however long their texts are.
+const LEGS_PAGE: u64 = 8_192;
 const PAGES_AHEAD: usize = 4;
 
 #[derive(Clone, Copy, Deserialize)]
@@ -35,6 +37,13 @@ pub struct Books {
     pub before: Backing,
     pub banks: Vec<Balance>,
     pub after: Backing,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Commit {
+    submission: Submission,
+    leg_count: U64,
 }
 
 /// The confirming participants, and how often they have changed since genesis.
@@ -106,15 +115,22 @@ impl Records {
 
     /// What committed a block, and the participants that had to confirm it.
     pub async fn commit(&self, number: u64) -> anyhow::Result<Option<(Submission, Confirmers)>> {
-        #[derive(Deserialize)]
-        struct Commit {
-            submission: Submission,
+        let Some(Commit { mut submission, leg_count }) = self.commit_page(number, 0).await? else {
+            return Ok(None);
+        };
+        for after in (LEGS_PAGE..leg_count.to()).step_by(LEGS_PAGE as usize) {
+            let page = self.commit_page(number, after).await?;
+            submission.legs.extend(page.into_iter().flat_map(|page| page.submission.legs));
         }
-        let params = json!({ "number": U64::from(number) });
-        let commit: Option<Commit> = self.ledger("harrowgate_getCommit", params).await?;
         let params = json!({ "blockNumber": U64::from(number) });
         let faced: Option<Confirmers> = self.ledger("harrowgate_getConfirmers", params).await?;
-        Ok(commit.map(|commit| commit.submission).zip(faced))
+        Ok(faced.map(|faced| (submission, faced)))
+    }
+
+    async fn commit_page(&self, number: u64, after: u64) -> anyhow::Result<Option<Commit>> {
+        let [number, after, limit] = [number, after, LEGS_PAGE].map(U64::from);
+        let params = json!({ "number": number, "after": after, "limit": limit });
+        self.ledger("harrowgate_getCommit", params).await
     }
 
     /// A bank's statement past update `from`, at least as far as the `last` of its first page.

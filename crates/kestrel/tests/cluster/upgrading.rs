@@ -69,6 +69,10 @@ pub async fn assert_answers_as_before(net: &Devnet) {
                 answer = answer["updates"].take();
                 answer.as_array_mut().unwrap().truncate(result.as_array().unwrap().len());
             }
+            "harrowgate_getCommit" => {
+                let count = answer.as_object_mut().unwrap().remove("legCount").unwrap();
+                assert_eq!(count, format!("{:#x}", result["legs"].as_array().unwrap().len()));
+            }
             // The upgrade replaces the gateway's code, and keeps its cash and its running hash.
             "eth_getProof" => {
                 let kept =

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_admission::{Reserve, Shape, jsonrpc::Limits};
 
 pub const TRANSPORT: Limits = Limits {
-    // Enough for the largest submission, as JSON.
+    // Enough for a full block of legs with no payment details, as JSON. Builders do not use JSON.
     request_bytes: 32 << 20,
     response_bytes: 64 << 20,
     batch_calls: 10_000,
@@ -38,7 +38,7 @@ pub const EXTRA_ENTRIES_IN_FLIGHT: usize = 4;
 pub const REPEATS_PER_READ: usize = 256;
 pub const REPEAT_READERS: usize = 2;
 /// After this in line, the answer is `busy`.
-const LONGEST_WAIT: Duration = Duration::from_secs(3);
+pub const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
 /// Banks' running writes. This, and not the length of any line, is what a builder's hold or commit
 /// can find ahead of it.

@@ -2,6 +2,7 @@
 
 use jsonrpsee::types::Params;
 use serde_json::json;
+use tokio::time::timeout;
 
 use super::{
     error::Error,
@@ -97,9 +98,20 @@ impl Api {
     async fn get_withdrawal(&self, party: Party, mut fields: Fields<'_>) -> Answer {
         let id = fields.hash("id")?;
         fields.finish()?;
+        self.until_filed(|ledger| ledger.unfiled_block_of(id)).await?;
         let found = self.history(move |tables, _| read_settlement(id, tables)).await?;
         let found = found.filter(|found| may_see(party, found.owner, found.payee));
         Ok(render(&found.and_then(|found| views::withdrawal(id, &found, &self.genesis_config))))
+    }
+
+    /// Waits until the block that `needed` names, if it names one, can be read.
+    async fn until_filed(&self, needed: impl Fn(&Ledger) -> Option<u64>) -> Result<(), Error> {
+        let mut applied = self.replica.applied();
+        let block = self.replica.read(|ledger, _| needed(ledger));
+        let is_unfiled =
+            || block.is_some() && self.replica.read(|it, _| it.unfiled_block()) == block;
+        let filed = async { while is_unfiled() && applied.changed().await.is_ok() {} };
+        Ok(timeout(limits::LONGEST_WAIT, filed).await.or(Err(kestrel_raft::Error::NoQuorum))?)
     }
 
     /// Those of the next block, or those that a committed block faced.
@@ -116,9 +128,18 @@ impl Api {
 
     async fn get_commit(&self, mut fields: Fields<'_>) -> Answer {
         let number = fields.number("number")?;
+        let skipped = fields.optional("after", Fields::number)?.unwrap_or(0) as usize;
+        let limit = fields.limit(usize::MAX, usize::MAX)?;
         fields.finish()?;
+        self.until_filed(|ledger| ledger.unfiled_block().filter(|block| *block == number)).await?;
         let answer = self.history(move |view, _| {
-            render(&read_submission(number, view).as_ref().map(views::commit))
+            let page = read_submission(number, view).map(|mut submission| {
+                let count = submission.legs.len();
+                submission.legs.drain(..skipped.min(count));
+                submission.legs.truncate(limit);
+                (submission, count)
+            });
+            render(&page.as_ref().map(|(submission, count)| views::commit(submission, *count)))
         });
         answer.await
     }

@@ -201,14 +201,23 @@ pub struct CommitView<'a> {
     number: Quantity,
     hash: B256,
     parent_hash: B256,
+    leg_count: Quantity,
     legs: &'a [Leg],
     submission: &'a Submission,
 }
 
-pub fn commit(submission: &Submission) -> CommitView<'_> {
+/// `submission` may have only a page of the block's `leg_count` legs.
+pub fn commit(submission: &Submission, leg_count: usize) -> CommitView<'_> {
     let Submission { header, legs, .. } = submission;
     let (number, hash, parent_hash) = (header.number.into(), header.hash(), header.parent_hash);
-    CommitView { number, hash, parent_hash, legs, submission }
+    CommitView {
+        number,
+        hash,
+        parent_hash,
+        leg_count: Quantity(leg_count as u128),
+        legs,
+        submission,
+    }
 }
 
 #[derive(Serialize)]

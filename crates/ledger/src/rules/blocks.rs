@@ -1,7 +1,7 @@
 //! The record of each committed block. Reading it takes only tables, so it holds up nobody.
 
 use kestrel_protocol::{
-    Proposal, Submission,
+    Leg, Proposal, Submission,
     judge::{GetSettledIds, SettledIds, fingerprint},
     v1,
 };
@@ -9,7 +9,8 @@ use kestrel_raft::{Bytes, ReadTables, Tables, decode, encode};
 use serde::de::DeserializeOwned;
 
 use super::{
-    Ledger, Migration, ValidationContext,
+    Ledger, ValidationContext,
+    filing::read_legs,
     history::{Key, Subject},
     tables::{FINGERPRINTS, PROPOSALS, SUBMISSIONS},
 };
@@ -23,37 +24,42 @@ const SETTLED_IDS_PER_REPLY: usize = 65_536;
 const BLOCKS_PER_REPLY: u64 = 1_024;
 
 impl Ledger {
+    /// Records all of a block but its submission.
     pub(super) fn record_block(
         &mut self,
-        submission: Submission,
+        Submission { header, manifest, .. }: &Submission,
         context: &ValidationContext,
         tables: &mut dyn Tables,
     ) {
-        let key = submission.header.number.to_be_bytes();
-        let row = encode(&(ROW_FORMAT, &submission));
-        self.record_history(Key(Subject::Submission, &key), &row, tables);
+        let key = header.number.to_be_bytes();
         self.record_history(Key(Subject::Context, &key), &encode(context), tables);
-        if *self.migration() != Migration::NotBegun {
-            put_fingerprints(&submission, tables);
-        }
-        let proposal = Proposal { header: submission.header, manifest: submission.manifest };
+        let proposal = Proposal { header: header.clone(), manifest: manifest.clone() };
         tables.put(PROPOSALS, &key, encode(&(ROW_FORMAT, proposal)));
+    }
+
+    pub(super) fn record_submission(&mut self, submission: &Submission, tables: &mut dyn Tables) {
+        let (key, row) =
+            (submission.header.number.to_be_bytes(), encode(&(ROW_FORMAT, submission)));
+        self.record_history(Key(Subject::Submission, &key), &row, tables);
     }
 }
 
-fn fingerprints(submission: &Submission) -> Bytes {
-    submission.legs.iter().flat_map(|leg| fingerprint(leg.id).to_be_bytes()).collect()
+pub(super) fn pack_fingerprints<'a>(
+    legs: impl Iterator<Item = &'a Leg>,
+) -> impl Iterator<Item = u8> {
+    legs.flat_map(|leg| fingerprint(leg.id).to_be_bytes())
 }
 
-pub(super) fn put_fingerprints(submission: &Submission, tables: &mut dyn Tables) {
-    tables.put(FINGERPRINTS, &submission.header.number.to_be_bytes(), fingerprints(submission));
+/// Those of a submission that release 0.1.0 stored.
+pub(super) fn old_fingerprints(row: &[u8]) -> Bytes {
+    pack_fingerprints(decode_submission(row).legs.iter()).collect()
 }
 
 fn decode_either<New: DeserializeOwned, Old: DeserializeOwned + Into<New>>(row: &[u8]) -> New {
     row.strip_prefix(&[ROW_FORMAT]).map_or_else(|| decode::<Old>(row).into(), decode)
 }
 
-pub(super) fn decode_submission(row: &[u8]) -> Submission {
+fn decode_submission(row: &[u8]) -> Submission {
     decode_either::<_, v1::Submission>(row)
 }
 
@@ -62,8 +68,12 @@ pub fn read_proposal(number: u64, tables: &dyn ReadTables) -> Option<Proposal> {
     Some(decode_either::<_, v1::Proposal>(&row))
 }
 
+/// `None` too for a head that is [yet to be filed](Ledger::unfiled_block).
 pub fn read_submission(number: u64, tables: &dyn ReadTables) -> Option<Submission> {
-    Key(Subject::Submission, &number.to_be_bytes()).read(tables).map(|row| decode_submission(&row))
+    let mut submission =
+        decode_submission(&Key(Subject::Submission, &number.to_be_bytes()).read(tables)?);
+    submission.legs.append(&mut read_legs(number, tables));
+    Some(submission)
 }
 
 /// The parent and the confirming participants that a committed block faced.
@@ -73,7 +83,7 @@ pub fn read_context(number: u64, tables: &dyn ReadTables) -> Option<ValidationCo
 
 fn read_fingerprints(number: u64, tables: &dyn ReadTables) -> Option<Bytes> {
     let key = number.to_be_bytes();
-    let old = || tables.get(SUBMISSIONS, &key).map(|row| fingerprints(&decode_submission(&row)));
+    let old = || tables.get(SUBMISSIONS, &key).map(|row| old_fingerprints(&row));
     tables.get(FINGERPRINTS, &key).or_else(old)
 }
 

@@ -1,13 +1,11 @@
 //! Where allocations are kept: open ones in memory, ended ones in `closed`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use alloy_primitives::{
-    B256,
-    map::{B256Map, Entry, FbBuildHasher},
-};
-use indexmap::IndexMap;
+use alloy_primitives::{B256, map::B256Map};
+use kestrel_protocol::Amount;
 use kestrel_raft::{Bytes, ReadTables, Tables, decode, encode};
+use slab::Slab;
 
 use super::{
     Allocation, BankId, Party, State, closed,
@@ -22,30 +20,59 @@ pub const SHARDS: usize = 256;
 /// has none, and nor has an allocation of release 0.1.0 until its listings have moved.
 type Places = [u64; 2];
 
+/// Where an allocation lies in this process for as long as it is open. Finding one by its ID waits
+/// for memory three times in a row, and a commit has no time for that.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Slot {
+    shard: u32,
+    index: u32,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 struct Open {
+    id: B256,
     allocation: Allocation,
     places: Places,
 }
 
 impl Open {
-    fn from_row(row: &[u8]) -> Self {
+    fn from_row(id: &[u8], row: &[u8]) -> Self {
         let (allocation, rest) = postcard::take_from_bytes(row).expect("an allocation was stored");
-        Self { allocation, places: if rest.is_empty() { Places::default() } else { decode(rest) } }
+        let places = if rest.is_empty() { Places::default() } else { decode(rest) };
+        Self { id: B256::from_slice(id), allocation, places }
     }
 
-    /// Without places it is a row of format 1.
-    fn row(&self) -> Bytes {
-        match self.places == Places::default() {
+    /// Version 2 leaves out the holds, which the hold list has. So a hold writes no row.
+    fn row(&self, is_version_1: bool) -> Bytes {
+        match is_version_1 {
             true => encode(&self.allocation),
-            false => encode(&(self.allocation, self.places)),
+            false => encode(&(Allocation { held: 0, holds: 0, ..self.allocation }, self.places)),
         }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Shard {
+    indexes: B256Map<u32>,
+    open: Slab<Open>,
+}
+
+impl Shard {
+    fn get(&self, id: B256) -> Option<&Open> {
+        Some(&self.open[*self.indexes.get(&id)? as usize])
+    }
+}
+
+impl PartialEq for Shard {
+    fn eq(&self, other: &Self) -> bool {
+        self.open.len() == other.open.len()
+            && self.open.iter().all(|(_, open)| other.get(open.id) == Some(open))
     }
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Book {
-    open: Vec<B256Map<Open>>,
+    shards: Vec<Shard>,
     /// How many of them each bank owns, if it owns any.
     owned: BTreeMap<BankId, u32>,
     /// Open allocations that nothing is closing yet, by when they expire.
@@ -53,37 +80,50 @@ pub(super) struct Book {
     /// Allocations that are closing, by when their holds are broken.
     deadlines: BTreeSet<(u64, B256)>,
     pub changes: Changes,
-    /// Allocations, open or ended, that are newer than their rows.
-    unsaved: IndexMap<B256, Open, FbBuildHasher<32>>,
+    /// The rows that are yet to be written, oldest first, and those of them that have ended.
+    unsaved: VecDeque<Open>,
+    unsaved_ended: B256Map<Allocation>,
 }
 
 impl Book {
-    pub fn load(tables: &dyn ReadTables) -> Self {
+    /// `holds` are the hold list's, each with its source and its amount.
+    pub fn load(holds: impl Iterator<Item = (B256, Amount)>, tables: &dyn ReadTables) -> Self {
         let mut book = Self {
-            open: vec![B256Map::default(); SHARDS],
+            shards: vec![Shard::default(); SHARDS],
             owned: BTreeMap::new(),
             expiries: BTreeSet::new(),
             deadlines: BTreeSet::new(),
             changes: Changes::default(),
-            unsaved: IndexMap::default(),
+            unsaved: VecDeque::new(),
+            unsaved_ended: B256Map::default(),
         };
+        let mut held = B256Map::<(Amount, u32)>::default();
+        for (source, amount) in holds {
+            let (sum, count) = held.entry(source).or_default();
+            (*sum, *count) = (*sum + amount, *count + 1);
+        }
         for (id, row) in tables.range(OPEN, FIRST_KEY, None) {
-            let Open { allocation, places } = Open::from_row(&row);
-            book.keep(B256::from_slice(&id), allocation, places);
+            let mut open = Open::from_row(&id, &row);
+            if let Some(held) = held.get(&open.id) {
+                (open.allocation.held, open.allocation.holds) = *held;
+            }
+            book.keep(&mut open);
         }
         book
     }
 
     pub fn save(&mut self, most: usize, is_version_1: bool, tables: &mut dyn Tables) {
-        for (id, open) in std::iter::from_fn(|| self.unsaved.pop()).take(most) {
-            if !open.allocation.ended {
-                tables.put(OPEN, id.as_slice(), open.row());
+        for open in self.unsaved.drain(..most.min(self.unsaved.len())) {
+            let Open { id, allocation, .. } = open;
+            if !allocation.ended {
+                tables.put(OPEN, id.as_slice(), open.row(is_version_1));
                 continue;
             }
+            self.unsaved_ended.remove(&id);
             tables.delete(OPEN, id.as_slice());
             match is_version_1 {
-                true => tables.put(ENDED, id.as_slice(), encode(&open.allocation)),
-                false => closed::put(id, &open.allocation, tables),
+                true => tables.put(ENDED, id.as_slice(), open.row(true)),
+                false => closed::put(id, &allocation, tables),
             }
         }
     }
@@ -93,12 +133,37 @@ impl Book {
     }
 
     pub fn open(&self, id: B256) -> Option<&Allocation> {
-        self.open[shard(id)].get(&id).map(|open| &open.allocation)
+        self.shards[shard(id)].get(id).map(|open| &open.allocation)
     }
 
     /// An allocation that is open, or has only just ended.
     pub fn latest(&self, id: B256) -> Option<Allocation> {
-        self.open(id).or_else(|| Some(&self.unsaved.get(&id)?.allocation)).copied()
+        self.open(id).or_else(|| self.unsaved_ended.get(&id)).copied()
+    }
+
+    pub fn slot(&self, id: B256) -> Option<Slot> {
+        let index = *self.shards[shard(id)].indexes.get(&id)?;
+        Some(Slot { shard: shard(id) as u32, index })
+    }
+
+    pub fn at(&self, slot: Slot) -> &Allocation {
+        &self.shards[slot.shard as usize].open[slot.index as usize].allocation
+    }
+
+    fn at_mut(&mut self, slot: Slot) -> &mut Open {
+        &mut self.shards[slot.shard as usize].open[slot.index as usize]
+    }
+
+    /// Reads all of an allocation's memory, and returns nothing of use.
+    pub fn touch(&self, slot: Slot) -> u64 {
+        let Open { id, allocation, places } =
+            &self.shards[slot.shard as usize].open[slot.index as usize];
+        let Allocation { opening_amount, amount, reducing, closes_by_ms, ended, .. } = *allocation;
+        (opening_amount ^ amount ^ reducing) as u64
+            ^ closes_by_ms
+            ^ places[0]
+            ^ u64::from(id[0])
+            ^ u64::from(ended)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&B256, &Allocation)> {
@@ -106,7 +171,7 @@ impl Book {
     }
 
     pub fn shard(&self, index: usize) -> impl Iterator<Item = (&B256, &Allocation)> {
-        self.open[index].iter().map(|(id, open)| (id, &open.allocation))
+        self.shards[index].open.iter().map(|(_, open)| (&open.id, &open.allocation))
     }
 
     pub fn listing(
@@ -114,27 +179,28 @@ impl Book {
         bank: BankId,
         shard: usize,
     ) -> impl Iterator<Item = (u64, B256, Allocation)> {
-        self.open[shard].iter().filter_map(move |(id, Open { allocation, places })| {
-            let side =
-                [allocation.owner, allocation.recipient()?].iter().position(|it| *it == bank)?;
-            Some((places[side], *id, *allocation))
+        self.shards[shard].open.iter().filter_map(move |(_, Open { id, allocation, places })| {
+            let sides = [allocation.owner, allocation.recipient()?];
+            Some((places[sides.iter().position(|it| *it == bank)?], *id, *allocation))
         })
     }
 
     /// Notes the place of an allocation's `created` update among those of the party with this index.
     pub fn list(&mut self, id: B256, party: usize, place: u64) {
-        let Some(open) = self.open[shard(id)].get_mut(&id) else { return };
+        let Some(open) = self.slot(id).map(|slot| self.at_mut(slot)) else { return };
         let sides = [Some(open.allocation.owner), open.allocation.recipient()];
         for (bank, listed) in sides.into_iter().zip(&mut open.places) {
             if bank.is_some_and(|bank| Party::Bank(bank).index() == party) {
                 *listed = place;
             }
         }
-        self.unsaved.insert(id, *open);
+        let open = *open;
+        self.unsaved.pop_back_if(|last| last.id == id);
+        self.unsaved.push_back(open);
     }
 
     pub fn len(&self) -> usize {
-        self.open.iter().map(B256Map::len).sum()
+        self.shards.iter().map(|shard| shard.open.len()).sum()
     }
 
     pub fn owned_by(&self, bank: BankId) -> u32 {
@@ -151,32 +217,48 @@ impl Book {
         self.deadlines.first().is_some_and(|(at_ms, _)| *at_ms <= now_ms)
     }
 
+    /// A hold changes neither the state of its source, nor its row, nor what builders copy.
+    pub fn hold(&mut self, slot: Slot, amount: Amount) {
+        let allocation = &mut self.at_mut(slot).allocation;
+        (allocation.held, allocation.holds) = (allocation.held + amount, allocation.holds + 1);
+    }
+
+    /// As [`Book::store`], for an allocation that stays live and keeps its terms.
+    pub fn store_live(&mut self, slot: Slot, allocation: Allocation) {
+        let open = self.at_mut(slot);
+        let (old, open) = (std::mem::replace(&mut open.allocation, allocation), *open);
+        if old.amount != allocation.amount {
+            self.changes.record(Some(open.id));
+        }
+        self.unsaved.push_back(open);
+    }
+
     pub fn store(&mut self, id: B256, allocation: Allocation) {
-        let new = (!allocation.ended).then_some(allocation);
-        let (old, places) = self.keep(id, allocation, Places::default());
+        let mut open = Open { id, allocation, places: Places::default() };
+        let (old, new) = (self.keep(&mut open), (!allocation.ended).then_some(allocation));
         if old.as_ref().map(Allocation::source) != new.as_ref().map(Allocation::source) {
             self.changes.record(Some(id));
         }
-        self.unsaved.insert(id, Open { allocation, places });
+        if allocation.ended {
+            self.unsaved_ended.insert(id, allocation);
+        }
+        self.unsaved.push_back(open);
     }
 
-    /// Returns the open allocation that this one replaces, and its places, or else `places`.
-    fn keep(
-        &mut self,
-        id: B256,
-        allocation: Allocation,
-        places: Places,
-    ) -> (Option<Allocation>, Places) {
-        let new = (!allocation.ended).then_some(allocation);
-        let (old, places) = match (self.open[shard(id)].entry(id), new) {
-            (Entry::Occupied(mut old), Some(new)) => {
-                (Some(std::mem::replace(&mut old.get_mut().allocation, new)), old.get().places)
+    /// Returns the open allocation that this one replaces, whose places it takes.
+    fn keep(&mut self, open: &mut Open) -> Option<Allocation> {
+        let (id, new) = (open.id, (!open.allocation.ended).then_some(open.allocation));
+        let shard = &mut self.shards[shard(id)];
+        let old = match (shard.indexes.get(&id).map(|index| *index as usize), new) {
+            (Some(index), Some(_)) => {
+                open.places = shard.open[index].places;
+                Some(std::mem::replace(&mut shard.open[index], *open).allocation)
             }
-            (Entry::Occupied(old), None) => (Some(old.remove().allocation), places),
-            (Entry::Vacant(room), Some(_)) => {
-                (None, room.insert(Open { allocation, places }).places)
+            (Some(index), None) => {
+                shard.indexes.remove(&id).map(|_| shard.open.remove(index).allocation)
             }
-            (Entry::Vacant(_), None) => (None, places),
+            (None, Some(_)) => shard.indexes.insert(id, shard.open.insert(*open) as u32).and(None),
+            (None, None) => None,
         };
         match (old, new) {
             (None, Some(new)) => *self.owned.entry(new.owner).or_default() += 1,
@@ -191,7 +273,7 @@ impl Book {
         let deadline =
             |a: Option<Allocation>| Some(a.filter(|a| a.state() == State::Closing)?.closes_by_ms);
         reschedule(&mut self.deadlines, id, deadline(old), deadline(new));
-        (old, places)
+        old
     }
 }
 

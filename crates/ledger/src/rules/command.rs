@@ -9,7 +9,7 @@ use kestrel_raft::Tables;
 use kestrel_retention::Step;
 use serde::{Deserialize, Serialize};
 
-use super::{Examined, Ledger, OldRows, Write, Written, v1};
+use super::{Admitted, Ledger, OldRows, Write, Written, v1};
 
 /// A command as it is stored, under the version of the rules that apply it.
 ///
@@ -35,7 +35,7 @@ impl Entry {
     /// How much of the log the ledger may depend on after this entry.
     pub fn log_needed(&self) -> Position {
         match self {
-            Self::V2(Command::Commit(examined)) => examined.submission.manifest.end(),
+            Self::V2(Command::Commit(admitted)) => admitted.0.submission.manifest.end(),
             _ => Position(0),
         }
     }
@@ -56,7 +56,7 @@ pub enum Command {
         participant: String,
         call: Object,
     },
-    Commit(Box<Examined>),
+    Commit(Box<Admitted>),
     /// The operator has reviewed the restore that began this generation.
     Reopen {
         generation: u64,
@@ -100,7 +100,7 @@ impl Ledger {
                 self.lapse_holds_within(self.genesis_config.params.floor_ms(), tables);
                 Reply::Nothing
             }
-            Command::Commit(examined) => Reply::Commit(self.commit(*examined, tables)),
+            Command::Commit(admitted) => Reply::Commit(self.commit(*admitted, tables)),
             Command::Retain(step) => {
                 self.history.retain(step, self.root.now_ms, tables);
                 Reply::Nothing
@@ -146,9 +146,13 @@ impl Ledger {
         tables: &mut dyn Tables,
     ) -> Verdict {
         let context = self.context_for(&submission.header, tables);
-        match context.examine(&self.genesis_config.params, submission) {
-            Ok(examined) => {
-                self.execute(now_ms, Command::Commit(examined.into()), tables).verdict()
+        let examined = context.examine(&self.genesis_config.params, &submission);
+        if examined.is_ok() && self.has_committed(&submission.header, tables) {
+            return Verdict::Committed;
+        }
+        match examined.and_then(|examined| self.admit(examined, &submission.legs)) {
+            Ok(admitted) => {
+                self.execute(now_ms, Command::Commit(admitted.into()), tables).verdict()
             }
             Err(rejection) => Verdict::Rejected(rejection),
         }

@@ -1,4 +1,7 @@
 //! The commit: a block and all its legs, or nothing.
+//!
+//! Every replica has the legs in its hold list already, and the list's hash names them. So one
+//! replica compares them with the submission's, and the entry that commits the block has none.
 
 use std::hint::black_box;
 
@@ -7,13 +10,20 @@ use kestrel_protocol::{
     ledger::{Rejection, Verdict},
 };
 use kestrel_raft::{ReadTables, Tables};
+use serde::{Deserialize, Serialize};
 
 use super::{
-    About, ChainRecord, Examined, Kind, Ledger, Party, Payee, SettledLeg, Settlement,
-    ValidationContext, read_context, read_proposal,
+    About, ChainRecord, Examined, Kind, Ledger, Party, Payee, SettledLeg, State, ValidationContext,
+    blocks::pack_fingerprints, filing::Unfiled, hold_list::Held, read_context, read_proposal,
+    tables::FINGERPRINTS,
 };
 
 const LEGS_READ_AHEAD: usize = 64;
+
+/// An examined submission whose legs are those of the list up to its manifest's point. That rests
+/// only on its parent and on that point's hash, so it stays true on every replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Admitted(pub(super) Examined);
 
 impl Ledger {
     /// What to examine a block's submission against. For a block that has committed, that is what
@@ -39,22 +49,44 @@ impl Ledger {
             && read_proposal(header.number, tables).is_some_and(|kept| kept.header == *header)
     }
 
-    pub(super) fn commit(&mut self, examined: Examined, tables: &mut dyn Tables) -> Verdict {
-        let submission = &examined.submission;
-        if self.has_committed(&submission.header, tables) {
+    /// Compares the `legs` that were examined with the list. A replica that lags may reject wrongly.
+    pub fn admit(&self, examined: Examined, legs: &[Leg]) -> Result<Admitted, Rejection> {
+        self.check(&examined)?;
+        self.check_backing(legs)?;
+        self.check_listed(&examined.submission, legs)?;
+        Ok(Admitted(examined))
+    }
+
+    pub(super) fn commit(
+        &mut self,
+        Admitted(examined): Admitted,
+        tables: &mut dyn Tables,
+    ) -> Verdict {
+        let Submission { header, manifest, .. } = &examined.submission;
+        if self.has_committed(header, tables) {
             return Verdict::Committed;
         }
-        if let Err(rejection) = self.check(&examined).and_then(|()| self.check_listed(submission)) {
+        let is_held =
+            || self.list.reaches(manifest.holds()).then_some(()).ok_or(Rejection::NotHeld);
+        if let Err(rejection) = self.check(&examined).and_then(|()| is_held()) {
             return Verdict::Rejected(rejection);
         }
         // Nothing can fail from here on.
-        let backing_before = self.root.backing;
-        self.list.commit(submission.manifest.holds());
-        for legs in submission.legs.chunks(LEGS_READ_AHEAD) {
+        self.file(u64::MAX, tables);
+        self.list.commit(manifest.holds());
+        let (backing_before, list) = (self.root.backing, std::mem::take(&mut self.list));
+        let legs: Vec<_> = list.unfiled().flat_map(|listed| &listed.legs).collect();
+        let mut fingerprints = Vec::with_capacity(legs.len() * size_of::<u64>());
+        for legs in legs.chunks(LEGS_READ_AHEAD) {
             self.read_ahead(legs);
-            legs.iter().for_each(|leg| self.settle(leg, submission.header.number, tables));
+            fingerprints.extend(pack_fingerprints(legs.iter().map(|held| &held.leg)));
+            legs.iter().for_each(|leg| self.settle(leg, header.number, tables));
         }
-        self.move_head(examined, backing_before, tables);
+        tables.put(FINGERPRINTS, &header.number.to_be_bytes(), fingerprints.into());
+        self.list = list;
+        self.move_head(&examined, backing_before, tables);
+        self.v2.unfiled = Some(Unfiled::new(examined.submission, self.root.now_ms));
+        self.file(1, tables);
         Verdict::Committed
     }
 
@@ -66,11 +98,11 @@ impl Ledger {
         if examined.confirmers_epoch != context.confirmers_epoch {
             context.check_confirmations(self.genesis_config.params.chain_id, submission)?;
         }
-        self.check_backing(&submission.legs)
+        Ok(())
     }
 
     /// Checks that the list starts with this one block: its end, its denials and its legs.
-    fn check_listed(&self, submission: &Submission) -> Result<(), Rejection> {
+    fn check_listed(&self, submission: &Submission, legs: &[Leg]) -> Result<(), Rejection> {
         let manifest = submission.manifest.v2().filter(|manifest| manifest.version == 2);
         let manifest = manifest.ok_or(Rejection::WrongManifest)?;
         if !self.list.reaches(manifest.holds) {
@@ -87,12 +119,12 @@ impl Ledger {
         let is_listed = answers().next() == Some(&end)
             && listed.clone().skip(1).all(|listed| listed.end_ms().is_none())
             && denials.eq(manifest.denials.iter().copied())
-            && listed.flat_map(|listed| &listed.legs).eq(&submission.legs);
+            && listed.flat_map(|listed| &listed.legs).map(|held| &held.leg).eq(legs);
         is_listed.then_some(()).ok_or(Rejection::NotHeld)
     }
 
     /// A valid block cannot fail this: no more cash can leave Kestrel than circulates there.
-    fn check_backing(&self, legs: &[Leg]) -> Result<(), Rejection> {
+    pub(super) fn check_backing(&self, legs: &[Leg]) -> Result<(), Rejection> {
         let step = |backing: Amount, (index, leg): (u32, &Leg)| {
             match leg.kind {
                 LegKind::Withdrawal => backing.checked_sub(leg.amount),
@@ -104,14 +136,13 @@ impl Ledger {
     }
 
     /// Settling a leg mostly waits for memory. In a loop this tight, the waits overlap.
-    fn read_ahead(&self, legs: &[Leg]) {
-        let sources = legs.iter().filter_map(|leg| self.book.open(leg.source()));
-        black_box(sources.filter(|open| open.amount > open.held && !open.ended).count());
+    fn read_ahead(&self, legs: &[&Held]) {
+        black_box(legs.iter().fold(0, |sum, held| sum ^ self.book.touch(held.slot)));
     }
 
     /// Pays a held leg.
-    pub(super) fn settle(&mut self, leg: &Leg, block_number: u64, tables: &mut dyn Tables) {
-        let mut allocation = self.held_source(leg);
+    pub(super) fn settle(&mut self, held: &Held, block_number: u64, tables: &mut dyn Tables) {
+        let (leg, mut allocation) = (&held.leg, *self.book.at(held.slot));
         allocation.amount -= leg.amount;
         allocation.held -= leg.amount;
         allocation.holds -= 1;
@@ -128,32 +159,25 @@ impl Ledger {
                 allocation.closure = None;
             }
         }
-        let settlement = Settlement {
-            block_number,
-            sender: leg.sender,
-            allocation: leg.source(),
-            owner: allocation.owner,
-            payee: allocation.payee,
-            amount: leg.amount,
-            settled_at_ms: self.root.now_ms,
-            details: leg.details.clone(),
-        };
-        self.record_settlement(leg.id, &settlement, tables);
         let settled = SettledLeg::new(leg, block_number);
         self.tell_parties(leg.source(), &allocation, (Kind::Settled, leg.amount), settled, tables);
-        self.resolve(leg.source(), allocation, false, tables);
+        match allocation.state() {
+            // No edit waits, so there is nothing to resolve.
+            State::Live => self.book.store_live(held.slot, allocation),
+            _ => _ = self.resolve(leg.source(), allocation, false, tables),
+        }
     }
 
     /// Makes a block whose legs have settled the head.
     pub(super) fn move_head(
         &mut self,
-        Examined { submission, running_hash, .. }: Examined,
+        Examined { submission, running_hash, .. }: &Examined,
         backing_before: Amount,
         tables: &mut dyn Tables,
     ) {
         let (context, number) = (self.context(), submission.header.number);
         let (hash, end) = (submission.header.hash(), submission.manifest.end());
-        self.root.record = ChainRecord { number, hash, end, running_hash };
+        self.root.record = ChainRecord { number, hash, end, running_hash: *running_hash };
         self.book.changes.record(None);
         let moved = self.root.backing.abs_diff(backing_before);
         self.tell(Party::Operator, Kind::Committed, moved, About::Block(number), tables);

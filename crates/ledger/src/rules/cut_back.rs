@@ -76,6 +76,9 @@ impl Ledger {
         for end_ms in removed.iter().rev().filter_map(Listed::end_ms) {
             self.list.root.kept_ends_ms.push_front(end_ms);
         }
-        removed.iter().flat_map(|listed| &listed.legs).for_each(|leg| self.release(leg, tables));
+        removed
+            .iter()
+            .flat_map(|listed| &listed.legs)
+            .for_each(|held| self.release(&held.leg, tables));
     }
 }

@@ -33,7 +33,7 @@ pub struct ValidationContext {
     pub confirmers_epoch: u64,
 }
 
-/// A submission that passed [`ValidationContext::examine`].
+/// A submission that passed [`ValidationContext::examine`], without its legs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Examined {
     pub(super) submission: Submission,
@@ -42,21 +42,29 @@ pub struct Examined {
 }
 
 impl ValidationContext {
-    pub fn examine(&self, params: &Params, submission: Submission) -> Result<Examined, Rejection> {
-        let Submission { header, manifest, proof, gateway_proof, legs, .. } = &submission;
-        self.check_link(&submission)?;
+    pub fn examine(&self, params: &Params, submission: &Submission) -> Result<Examined, Rejection> {
+        let Submission { header, manifest, proof, confirmations, gateway_proof, legs } = submission;
+        self.check_link(submission)?;
         if header.extra_data[..] != manifest.hash()[..] || manifest.end() < self.parent.end {
             return Err(Rejection::WrongManifest);
         }
         if !proof.proves(params.chain_id, header.parent_hash, header.hash(), &params.prover_key) {
             return Err(Rejection::BadProof);
         }
-        self.check_confirmations(params.chain_id, &submission)?;
+        self.check_confirmations(params.chain_id, submission)?;
         let running_hash = proven_running_hash(header.state_root, gateway_proof)
             .ok_or(Rejection::BadGatewayProof)?;
         if Leg::fold_all(self.parent.running_hash, legs) != running_hash {
             return Err(Rejection::LegMismatch);
         }
+        let submission = Submission {
+            header: header.clone(),
+            manifest: manifest.clone(),
+            proof: *proof,
+            confirmations: confirmations.clone(),
+            gateway_proof: gateway_proof.clone(),
+            legs: Vec::new(),
+        };
         Ok(Examined { submission, running_hash, confirmers_epoch: self.confirmers_epoch })
     }
 

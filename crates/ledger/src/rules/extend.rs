@@ -157,7 +157,7 @@ impl Ledger {
             Question::Legs { legs, .. } if entry.answer == Answer::Held => legs.legs,
             _ => Vec::new(),
         };
-        legs.iter().for_each(|leg| self.hold(leg));
+        let legs = legs.into_iter().map(|leg| self.hold(leg)).collect();
         self.list.push(entry, legs, builder);
     }
 }

@@ -35,26 +35,30 @@ pub(super) enum Subject {
     Submission,
     /// Block number → what its submission was examined against.
     Context,
-    /// Withdrawal or deposit ID → its settlement.
+    /// Withdrawal or deposit ID → its settlement. From version 2 on there is no such record, and the
+    /// index gives the row of its `Legs`.
     Settlement,
     /// Party and command ID → the action and its first result.
     Command,
+    /// Block number and piece number → some of the legs that it settled.
+    Legs,
 }
 
 impl Subject {
     /// Where release 0.1.0 kept these records, under the same keys.
-    pub fn old_table(self) -> Table {
+    pub fn old_table(self) -> Option<Table> {
         match self {
-            Self::Updates => tables::UPDATES,
-            Self::Submission => tables::SUBMISSIONS,
-            Self::Context => tables::BASES,
-            Self::Settlement => tables::SETTLED,
-            Self::Command => tables::COMMANDS,
+            Self::Updates => Some(tables::UPDATES),
+            Self::Submission => Some(tables::SUBMISSIONS),
+            Self::Context => Some(tables::BASES),
+            Self::Settlement => Some(tables::SETTLED),
+            Self::Command => Some(tables::COMMANDS),
+            Self::Legs => None,
         }
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Key<'a>(pub Subject, pub &'a [u8]);
 
 /// A key of the index. The store keeps one of this size without an allocation.
@@ -103,38 +107,46 @@ impl Key<'_> {
         tables.get(key.table, key.bytes()).map(|row| Position(decode(&row)))
     }
 
-    fn in_old_table(self, tables: &dyn ReadTables) -> Option<Bytes> {
-        tables.get(self.0.old_table(), self.1)
+    pub fn in_old_table(self, tables: &dyn ReadTables) -> Option<Bytes> {
+        tables.get(self.0.old_table()?, self.1)
     }
 
     pub fn exists(self, tables: &dyn ReadTables) -> bool {
         self.row(tables).is_some() || self.in_old_table(tables).is_some()
     }
 
-    /// Panics if the record has been dropped, unless `tables` stand in for the archive.
-    pub fn read(self, tables: &dyn ReadTables) -> Option<Bytes> {
-        // A view may show an entry of the index that is newer than its rows.
-        let in_segments = || {
-            let position = self.row(tables)?;
-            let segment = holding(tables, position)?;
-            let row = segment.rows(tables, position).next();
-            assert!(row.is_some() || !segment.is_dropped, "a dropped row needs the archive");
-            self.find_in(&row?.1)
-        };
-        in_segments().or_else(|| self.in_old_table(tables))
+    pub fn point_to(self, row: Position, tables: &mut dyn Tables) {
+        let key = self.in_index();
+        tables.put(key.table, key.bytes(), encode(&row.0));
     }
 
-    fn find_in(self, row: &Bytes) -> Option<Bytes> {
-        let mut rest = &row[..];
-        while !rest.is_empty() {
-            let (subject, key, value): (Subject, &[u8], &[u8]);
-            ((subject, key, value), rest) = postcard::take_from_bytes(rest).expect("a row decodes");
-            if (subject, key) == (self.0, self.1) {
-                return Some(row.slice_ref(value));
-            }
-        }
-        None
+    /// Panics if the record has been dropped, unless `tables` stand in for the archive.
+    pub fn read(self, tables: &dyn ReadTables) -> Option<Bytes> {
+        let in_segments = self.read_row(tables).and_then(|row| {
+            let (_, value) = records(&row).find(|(key, _)| *key == self)?;
+            Some(row.slice_ref(value))
+        });
+        in_segments.or_else(|| self.in_old_table(tables))
     }
+
+    /// The row that the index gives. A view may show an entry of the index that is newer than its rows.
+    pub fn read_row(self, tables: &dyn ReadTables) -> Option<Bytes> {
+        let position = self.row(tables)?;
+        let segment = holding(tables, position)?;
+        let row = segment.rows(tables, position).next();
+        assert!(row.is_some() || !segment.is_dropped, "a dropped row needs the archive");
+        Some(row?.1)
+    }
+}
+
+pub(super) fn records(mut row: &[u8]) -> impl Iterator<Item = (Key<'_>, &[u8])> {
+    std::iter::from_fn(move || {
+        (!row.is_empty()).then(|| {
+            let (subject, key, value);
+            ((subject, key, value), row) = postcard::take_from_bytes(row).expect("a row decodes");
+            (Key(subject, key), value)
+        })
+    })
 }
 
 /// The machine's part.
@@ -173,10 +185,18 @@ impl History {
         issued_ms(command_id.as_bytes()).is_some_and(|time_ms| time_ms < self.forgets_before_ms)
     }
 
-    pub fn put(&mut self, key: Key, value: &[u8], now_ms: u64, tables: &mut dyn Tables) {
+    /// Returns the record's row, unless it goes to an old table.
+    pub fn put(
+        &mut self,
+        key: Key,
+        value: &[u8],
+        now_ms: u64,
+        tables: &mut dyn Tables,
+    ) -> Position {
         let Key(subject, bytes) = key;
-        if self.migration == Migration::NotBegun {
-            return tables.put(subject.old_table(), bytes, Bytes::copy_from_slice(value));
+        if let (Migration::NotBegun, Some(table)) = (&self.migration, subject.old_table()) {
+            tables.put(table, bytes, Bytes::copy_from_slice(value));
+            return Position::default();
         }
         // Nobody who wants a small record should have to read a large one.
         if value.len() >= ROW_BYTES {
@@ -187,11 +207,12 @@ impl History {
             postcard::to_io(&part.len(), &mut self.row).expect("a number encodes");
             self.row.extend_from_slice(part);
         }
-        let (index, position) = (key.in_index(), self.progress.map_or(0, |it| it.open.end.0));
-        tables.put(index.table, index.bytes(), encode(&position));
+        let row = self.progress.map_or(Position(0), |it| it.open.end);
+        key.point_to(row, tables);
         if self.row.len() >= ROW_BYTES {
             self.end_row(now_ms, tables);
         }
+        row
     }
 
     pub fn end_row(&mut self, now_ms: u64, tables: &mut dyn Tables) {

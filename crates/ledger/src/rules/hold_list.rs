@@ -1,7 +1,8 @@
 //! The hold list past the head. `extend` and `cut_back` decide what is in it; this file keeps it.
 //!
 //! It changes only at its two ends, so it is stored in pages of consecutive entries, and a
-//! checkpoint writes only the pages that changed.
+//! checkpoint writes only the pages that changed. It also keeps the head's own entries until they
+//! have been filed: see `filing`.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -10,22 +11,43 @@ use std::{
 };
 
 use alloy_primitives::{B256, map::B256Set};
-use kestrel_protocol::{Answer, HoldPoint, Leg, holds::HoldEntry};
+use kestrel_protocol::{Amount, Answer, HoldPoint, Leg, holds::HoldEntry};
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::tables::{FIRST_KEY, HOLDS};
+use super::{
+    BankId, Payee,
+    book::{Book, Slot},
+    tables::{FIRST_KEY, HOLDS},
+};
 
 const PAGE: u64 = 128;
 
+/// A leg that is held, with what is needed to settle it and file it without looking anything up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Held {
+    pub leg: Leg,
+    pub owner: BankId,
+    pub payee: Payee,
+    /// Its source's, until it settles.
+    #[serde(skip)]
+    pub slot: Slot,
+}
+
+impl PartialEq for Held {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.leg, self.owner, self.payee) == (&other.leg, other.owner, other.payee)
+    }
+}
+
 /// An entry, with what only Harrowgate knows of it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Listed {
     pub entry: HoldEntry,
     /// The list's hash after this entry.
     hash: B256,
     /// The legs that it holds. It has none unless its answer is [`Answer::Held`].
-    pub legs: Vec<Leg>,
+    pub legs: Vec<Held>,
     pub builder: Arc<str>,
 }
 
@@ -45,6 +67,8 @@ pub(super) struct ListRoot {
     pub epoch: u64,
     /// Where the committed head ends in the list.
     pub head: HoldPoint,
+    /// The index of the first entry that is kept. Those from here to the head have settled.
+    first: u64,
     /// The ends of lost blocks that have not been opened again, in order.
     pub kept_ends_ms: VecDeque<u64>,
     /// The builder that last extended the list.
@@ -55,18 +79,35 @@ pub(super) struct ListRoot {
 pub(super) struct HoldList {
     pub root: ListRoot,
     entries: VecDeque<Listed>,
-    held_ids: B256Set,
-    /// How many of the entries open a block.
-    blocks: usize,
-    /// How many of them hold nothing.
-    without_legs: usize,
+    /// The IDs in all of them.
+    ids: B256Set,
+    past_head: Counts,
     unsaved_pages: BTreeSet<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Counts {
+    legs: isize,
+    /// Entries that open a block, and entries that hold nothing.
+    blocks: isize,
+    without_legs: isize,
+}
+
+impl Counts {
+    fn plus<'a>(mut self, times: isize, entries: impl IntoIterator<Item = &'a Listed>) -> Self {
+        for listed in entries {
+            self.legs += times * listed.legs.len() as isize;
+            self.blocks += times * isize::from(listed.end_ms().is_some());
+            self.without_legs += times * isize::from(listed.legs.is_empty());
+        }
+        self
+    }
 }
 
 impl PartialEq for HoldList {
     fn eq(&self, other: &Self) -> bool {
-        (&self.root, &self.entries, &self.held_ids, self.blocks, self.without_legs)
-            == (&other.root, &other.entries, &other.held_ids, other.blocks, other.without_legs)
+        (&self.root, &self.entries, &self.ids, self.past_head)
+            == (&other.root, &other.entries, &other.ids, other.past_head)
     }
 }
 
@@ -76,12 +117,26 @@ impl HoldList {
         for (_, page) in tables.range(HOLDS, FIRST_KEY, None) {
             decode::<Vec<Listed>>(&page).into_iter().for_each(|listed| list.keep(listed));
         }
+        list.past_head = Counts::default().plus(1, list.range(0..u64::MAX));
         list
+    }
+
+    /// The source and the amount of each leg past the head.
+    pub fn holds(&self) -> impl Iterator<Item = (B256, Amount)> {
+        let held = self.range(0..u64::MAX).flat_map(|listed| &listed.legs);
+        held.map(|Held { leg, .. }| (leg.source(), leg.amount))
+    }
+
+    /// For a list that has just been loaded.
+    pub fn find_slots(&mut self, book: &Book) {
+        for held in self.entries.iter_mut().flat_map(|listed| &mut listed.legs) {
+            held.slot = book.slot(held.leg.source()).unwrap_or_default();
+        }
     }
 
     pub fn checkpoint(&mut self, tables: &mut dyn Tables) {
         for number in std::mem::take(&mut self.unsaved_pages) {
-            let page: Vec<_> = self.range(number * PAGE..(number + 1) * PAGE).collect();
+            let page: Vec<_> = self.kept(number * PAGE..(number + 1) * PAGE).collect();
             match page.is_empty() {
                 true => tables.delete(HOLDS, &number.to_be_bytes()),
                 false => tables.put(HOLDS, &number.to_be_bytes(), encode(&page)),
@@ -96,9 +151,10 @@ impl HoldList {
 
     /// The list's first `len` entries, if they end at or past the head.
     pub fn point(&self, len: u64) -> Option<HoldPoint> {
-        let past_head = usize::try_from(len.checked_sub(self.root.head.len)?).ok()?;
-        let Some(last) = past_head.checked_sub(1) else { return Some(self.root.head) };
-        Some(HoldPoint { len, hash: self.entries.get(last)?.hash })
+        if len.checked_sub(self.root.head.len)? == 0 {
+            return Some(self.root.head);
+        }
+        Some(HoldPoint { len, hash: self.range(len - 1..len).next()?.hash })
     }
 
     /// Whether the list passes through `point`, after the head.
@@ -108,71 +164,92 @@ impl HoldList {
 
     /// The uncommitted entries among those with these indexes.
     pub fn range(&self, indexes: Range<u64>) -> impl Iterator<Item = &Listed> + Clone {
-        let offset = |index: u64| index.clamp(self.root.head.len, self.len()) - self.root.head.len;
+        let head = self.root.head.len;
+        self.kept(indexes.start.max(head)..indexes.end.max(head))
+    }
+
+    /// The committed entries that are yet to be filed.
+    pub fn unfiled(&self) -> impl Iterator<Item = &Listed> + Clone {
+        self.kept(0..self.root.head.len)
+    }
+
+    fn kept(&self, indexes: Range<u64>) -> impl Iterator<Item = &Listed> + Clone + use<'_> {
+        let offset = |index: u64| index.clamp(self.root.first, self.len()) - self.root.first;
         self.entries.range(offset(indexes.start) as usize..offset(indexes.end) as usize)
     }
 
     /// The index of the first entry that holds a leg which `is_hit` picks.
     pub fn first_holding(&self, is_hit: impl Fn(&Leg) -> bool) -> Option<u64> {
-        let offset = self.entries.iter().position(|listed| listed.legs.iter().any(&is_hit))?;
+        let offset = self
+            .range(0..u64::MAX)
+            .position(|listed| listed.legs.iter().any(|it| is_hit(&it.leg)))?;
         Some(self.root.head.len + offset as u64)
     }
 
-    pub fn holds_id(&self, id: B256) -> bool {
-        self.held_ids.contains(&id)
+    /// Whether a leg with this ID is held, or has settled and is yet to be filed.
+    pub fn has_id(&self, id: B256) -> bool {
+        self.ids.contains(&id)
     }
 
     pub fn held_legs(&self) -> usize {
-        self.held_ids.len()
+        self.past_head.legs as usize
     }
 
     pub fn blocks(&self) -> usize {
-        self.blocks
+        self.past_head.blocks as usize
     }
 
     /// One for each held leg, and for each entry that has none.
     pub fn size(&self) -> usize {
-        self.held_legs() + self.without_legs
+        self.held_legs() + self.past_head.without_legs as usize
     }
 
-    pub fn push(&mut self, entry: HoldEntry, legs: Vec<Leg>, builder: Arc<str>) {
+    pub fn push(&mut self, entry: HoldEntry, legs: Vec<Held>, builder: Arc<str>) {
         self.unsaved_pages.insert(self.len() / PAGE);
         let hash = self.tip().then(&entry).hash;
-        self.keep(Listed { entry, hash, legs, builder });
+        let listed = Listed { entry, hash, legs, builder };
+        self.past_head = self.past_head.plus(1, [&listed]);
+        self.keep(listed);
     }
 
     /// Moves the head to `point`, which the list [reaches](Self::reaches).
     pub fn commit(&mut self, point: HoldPoint) {
-        self.remove(self.root.head.len..point.len);
+        self.past_head = self.past_head.plus(-1, self.range(0..point.len));
         self.root.head = point;
     }
 
-    /// Removes the entries from `index` on, and returns them.
+    /// Removes this many of the [unfiled](Self::unfiled) entries, and returns them.
+    pub fn take_unfiled(&mut self, count: usize) -> Vec<Listed> {
+        let taken = self.remove(self.root.first..self.root.first + count as u64);
+        self.root.first += count as u64;
+        taken
+    }
+
+    /// Removes the entries from `index` on, which lies past the head, and returns them.
     pub fn truncate(&mut self, index: u64) -> Vec<Listed> {
-        self.remove(index..self.len())
+        let removed = self.remove(index..self.len());
+        self.past_head = self.past_head.plus(-1, &removed);
+        removed
     }
 
     fn len(&self) -> u64 {
-        self.root.head.len + self.entries.len() as u64
+        self.root.first + self.entries.len() as u64
     }
 
     fn keep(&mut self, listed: Listed) {
-        self.held_ids.extend(listed.legs.iter().map(|leg| leg.id));
-        self.blocks += usize::from(listed.end_ms().is_some());
-        self.without_legs += usize::from(listed.legs.is_empty());
+        self.ids.extend(listed.legs.iter().map(|held| held.leg.id));
         self.entries.push_back(listed);
     }
 
     fn remove(&mut self, indexes: Range<u64>) -> Vec<Listed> {
         self.unsaved_pages.extend(indexes.start / PAGE..indexes.end.div_ceil(PAGE));
-        let offset = |index: u64| (index - self.root.head.len) as usize;
+        let offset = |index: u64| (index - self.root.first) as usize;
         let removed: Vec<_> =
             self.entries.drain(offset(indexes.start)..offset(indexes.end)).collect();
-        for listed in &removed {
-            listed.legs.iter().for_each(|leg| _ = self.held_ids.remove(&leg.id));
-            self.blocks -= usize::from(listed.end_ms().is_some());
-            self.without_legs -= usize::from(listed.legs.is_empty());
-        }
+        removed
+            .iter()
+            .flat_map(|listed| &listed.legs)
+            .for_each(|held| _ = self.ids.remove(&held.leg.id));
         removed
     }
 }

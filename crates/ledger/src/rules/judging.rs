@@ -10,7 +10,7 @@ use kestrel_protocol::{
 };
 use kestrel_raft::{ReadTables, Tables};
 
-use super::{Allocation, Ledger};
+use super::{Allocation, Ledger, hold_list::Held};
 
 /// The whole truth.
 struct Exact<'a> {
@@ -28,7 +28,7 @@ impl Book for Exact<'_> {
     }
 
     fn is_used(&self, id: B256) -> bool {
-        self.ledger.list.holds_id(id) || self.ledger.has_settled(id, self.tables)
+        self.ledger.list.has_id(id) || self.ledger.has_settled(id, self.tables)
     }
 
     fn bank(&self, index: u16) -> &Bank {
@@ -90,11 +90,16 @@ impl Ledger {
     }
 
     /// Sets apart the amount of a leg that has passed the test.
-    pub(super) fn hold(&mut self, leg: &Leg) {
-        let mut allocation = self.held_source(leg);
-        allocation.held += leg.amount;
-        allocation.holds += 1;
-        self.book.store(leg.source(), allocation);
+    pub(super) fn hold(&mut self, leg: Leg) -> Held {
+        let held = self.as_held(leg);
+        self.book.hold(held.slot, held.leg.amount);
+        held
+    }
+
+    pub(super) fn as_held(&self, leg: Leg) -> Held {
+        let slot = self.book.slot(leg.source()).expect("a leg that has passed has an open source");
+        let Allocation { owner, payee, .. } = *self.book.at(slot);
+        Held { leg, owner, payee, slot }
     }
 
     /// Gives the cash of a hold that ended unspent back to its allocation.

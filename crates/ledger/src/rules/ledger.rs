@@ -12,6 +12,7 @@ use super::{
     Party, Reply, SettledLeg, Update,
     book::Book,
     edit_wait::EditWait,
+    filing::Unfiled,
     history::{History, Key},
     hold_list::HoldList,
     migration::OLD_TABLES,
@@ -32,7 +33,7 @@ const MAX_EXPIRIES_PER_COMMAND: usize = 1024;
 
 /// A commit changes thousands of rows. Writing them in the commands that follow it, this many
 /// at a time, keeps any one edit from waiting for all of them.
-const ROWS_SAVED_PER_COMMAND: usize = 256;
+const ROWS_SAVED_PER_COMMAND: usize = 1024;
 
 /// A bank's cash.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +71,7 @@ pub(super) struct RootV2 {
     pub bars: BTreeMap<String, Bar>,
     pub edit_wait: EditWait,
     pub restores: Restores,
+    pub unfiled: Option<Unfiled>,
 }
 
 impl Root {
@@ -129,37 +131,34 @@ impl Machine for Ledger {
     const ADDED_TABLES: usize = tables::ADDED;
     const SEGMENTED: &'static [Table] = &[kestrel_retention::SEGMENTS];
     const UNORDERED: &'static [Table] = tables::UNORDERED;
+    const READ_AT_LOAD: &'static [Table] = &[tables::OPEN];
 
     fn load(genesis_config: &Arc<GenesisConfig>, tables: &dyn ReadTables) -> Self {
         let (root, last_updates): (Root, Vec<u64>) = match tables.get(ROOT, ROOT_KEY) {
             Some(row) => decode(&row),
             None => (Root::opening(genesis_config), genesis_config.parties().map(|_| 0).collect()),
         };
-        let root_v2 = tables.get(ROOT, ROOT_V2_KEY);
+        let root_v2 = tables.get(ROOT, ROOT_V2_KEY).map(|row| decode(&row));
         let is_version_1 = root_v2.is_none() && genesis_config.began_in_v1;
+        let (v2, list, sources_version, history) = root_v2.unwrap_or_default();
+        let mut list =
+            if is_version_1 { HoldList::default() } else { HoldList::load(list, tables) };
+        let mut book = Book::load(list.holds(), tables);
+        book.changes = Changes::starting_at(sources_version);
+        list.find_slots(&book);
         let feeds = genesis_config.parties().zip(last_updates);
-        let mut ledger = Self {
+        Self {
             genesis_config: genesis_config.clone(),
             root,
-            v2: RootV2::default(),
-            book: Book::load(tables),
-            list: HoldList::default(),
-            history: History::default(),
+            v2,
+            book,
+            list,
+            history: if is_version_1 { History::of_version_1() } else { history },
             feeds: feeds
                 .map(|(party, last)| Feed::load(party, last, is_version_1, tables))
                 .collect(),
-            v1: None,
-        };
-        if let Some(row) = root_v2 {
-            let (list, sources_version);
-            (ledger.v2, list, sources_version, ledger.history) = decode(&row);
-            ledger.list = HoldList::load(list, tables);
-            ledger.book.changes = Changes::starting_at(sources_version);
-        } else if is_version_1 {
-            ledger.history = History::of_version_1();
-            ledger.v1 = Some(v1::Holds::load(tables));
+            v1: is_version_1.then(|| v1::Holds::load(tables)),
         }
-        ledger
     }
 
     fn is_routine(entry: &Entry) -> bool {
@@ -220,6 +219,7 @@ impl Ledger {
             self.leave_v1(tables);
         }
         self.history.forget_some(tables);
+        self.file_if_due(tables);
         self.lapse_holds_within(0, tables);
         if self.v2.edit_wait.is_overdue(self.root.now_ms) {
             self.end_edit_wait(tables);

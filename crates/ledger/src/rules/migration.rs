@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::{
     Ledger, blocks,
     history::{Key, Subject},
-    tables::{BASES, COMMANDS, ENDED, FIRST_KEY, LISTINGS, SETTLED, SUBMISSIONS, UPDATES},
+    tables::{
+        BASES, COMMANDS, ENDED, FINGERPRINTS, FIRST_KEY, LISTINGS, SETTLED, SUBMISSIONS, UPDATES,
+    },
 };
 
 /// In the order in which they move.
@@ -109,10 +111,12 @@ impl Ledger {
                 self.book.list(B256::from_slice(row), party.into(), number());
             }
             ENDED => super::closed::put(B256::from_slice(key), &decode(row), tables),
-            SUBMISSIONS => blocks::put_fingerprints(&blocks::decode_submission(row), tables),
+            SUBMISSIONS => tables.put(FINGERPRINTS, key, blocks::old_fingerprints(row)),
             _ => {}
         }
-        if let Some(subject) = SUBJECTS.into_iter().find(|subject| subject.old_table() == table) {
+        if let Some(subject) =
+            SUBJECTS.into_iter().find(|subject| subject.old_table() == Some(table))
+        {
             self.record_history(Key(subject, key), row, tables);
         }
     }

@@ -5,7 +5,7 @@
 //! | `ledger`, `command` | the machine's state, its commands, and the passing of time |
 //! | `writes`, `edits`, `edit_wait` | what banks and the operator ask for, and when it applies |
 //! | `hold_list`, `extend`, `cut_back`, `judging` | the hold list, and how it grows and shrinks |
-//! | `examine`, `commit` | committing a block that the list starts with |
+//! | `examine`, `commit`, `filing` | committing a block that the list starts with |
 //! | `follow`, `sources` | what followers and builders are sent |
 //! | `allocation`, `book`, `closed` | allocations, while they are open and afterwards |
 //! | `history`, `settled`, `updates`, `blocks`, `command_id` | what has happened, and how it is stored |
@@ -24,6 +24,7 @@ mod edit_wait;
 mod edits;
 mod examine;
 mod extend;
+mod filing;
 mod follow;
 mod genesis_config;
 mod history;
@@ -46,6 +47,7 @@ pub use blocks::{read_context, read_proposal, read_settled_ids, read_submission}
 pub use book::SHARDS;
 pub use command::{Command, Entry, Reply};
 pub use command_id::dated_command_id;
+pub use commit::Admitted;
 pub use cut_back::Bar;
 pub use edit_wait::{LONGEST_EDIT_WAIT_MS, Written};
 pub use edits::Edit;

@@ -1,13 +1,15 @@
 //! The record of a leg that has settled.
 
 use alloy_primitives::{Address, B256};
-use kestrel_protocol::{Amount, PaymentDetails};
+use kestrel_protocol::{Amount, Leg, PaymentDetails};
 use kestrel_raft::{Bytes, ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
     BankId, Ledger, Payee,
-    history::{Key, Subject},
+    filing::Piece,
+    history::{Key, Subject, records},
+    hold_list::Held,
 };
 
 /// The lasting record of a settled leg.
@@ -26,6 +28,13 @@ pub struct Settlement {
 }
 
 impl Settlement {
+    pub(super) fn new(held: &Held, block_number: u64, settled_at_ms: u64) -> Self {
+        let Held { ref leg, owner, payee, .. } = *held;
+        let Leg { sender, amount, .. } = *leg;
+        let (allocation, details) = (leg.source(), leg.details.clone());
+        Self { block_number, sender, allocation, owner, payee, amount, settled_at_ms, details }
+    }
+
     fn from_row(row: &[u8]) -> Self {
         let (settlement, rest) = postcard::take_from_bytes(row).expect("a settlement was stored");
         Self { details: (!rest.is_empty()).then(|| decode(rest)), ..settlement }
@@ -36,9 +45,16 @@ impl Settlement {
     }
 }
 
-/// How the leg with this ID settled, if it has.
+/// How the leg with this ID settled, if it has and has been [filed](Ledger::unfiled_block_of).
 pub fn read_settlement(id: B256, tables: &dyn ReadTables) -> Option<Settlement> {
-    Key(Subject::Settlement, id.as_slice()).read(tables).map(|row| Settlement::from_row(&row))
+    let key = Key(Subject::Settlement, id.as_slice());
+    let in_segments = key.read_row(tables).and_then(|row| {
+        records(&row).find_map(|(found, value)| match found {
+            Key(Subject::Legs, _) => decode::<Piece>(value).settlement(id),
+            _ => (found == key).then(|| Settlement::from_row(value)),
+        })
+    });
+    in_segments.or_else(|| key.in_old_table(tables).map(|row| Settlement::from_row(&row)))
 }
 
 impl Ledger {
@@ -46,12 +62,14 @@ impl Ledger {
         self.history.has(Key(Subject::Settlement, id.as_slice()), tables)
     }
 
+    /// For a leg of version 1.
     pub(super) fn record_settlement(
         &mut self,
-        id: B256,
-        settlement: &Settlement,
+        held: &Held,
+        block_number: u64,
         tables: &mut dyn Tables,
     ) {
-        self.record_history(Key(Subject::Settlement, id.as_slice()), &settlement.row(), tables);
+        let row = Settlement::new(held, block_number, self.root.now_ms).row();
+        self.record_history(Key(Subject::Settlement, held.leg.id.as_slice()), &row, tables);
     }
 }

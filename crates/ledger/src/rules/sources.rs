@@ -13,8 +13,8 @@ use super::{Allocation, Ledger, book::SHARDS};
 
 /// About 17 MiB. A builder that is further behind starts again from a snapshot.
 const CHANGES_KEPT: usize = 1 << 19;
-/// Two blocks that are full of legs, so that a commit seldom needs two batches.
-const CHANGES_PER_BATCH: usize = 65_536;
+/// The machine waits while a batch is made, which for this many takes a millisecond or two.
+const CHANGES_PER_BATCH: usize = 4_096;
 /// A batch of the snapshot ends with the shard that takes it to this many sources.
 const SOURCES_PER_PAGE: usize = 4_096;
 

@@ -275,7 +275,7 @@ impl Ledger {
                 LegHold { position: position.max(old.position), until_ms, ..old }
             }
             None => {
-                self.hold(&current);
+                self.hold(current.clone());
                 self.root.v1_holds_granted += 1;
                 let serial = self.root.v1_holds_granted;
                 LegHold { serial, leg: leg.clone(), position, until_ms: full_term_ms }
@@ -293,7 +293,9 @@ impl Ledger {
             (submission.legs.clone(), submission.header.number, submission.manifest.end);
         let submission = submission.into();
         let examined = super::Examined { submission, running_hash, confirmers_epoch };
-        if self.check(&examined).is_err() || self.test_v1(&legs, tables).is_err() {
+        let checked =
+            self.check(&examined).and_then(|()| self.check_backing(&examined.submission.legs));
+        if checked.is_err() || self.test_v1(&legs, tables).is_err() {
             return;
         }
         let backing_before = self.root.backing;
@@ -308,11 +310,14 @@ impl Ledger {
             // Holds on this ID with other terms can never settle now.
             let rivals = self.v1_holds().by_id.get(&leg.id).cloned().unwrap_or_default();
             rivals.into_iter().for_each(|serial| self.release_serial(serial, tables));
-            self.settle(&leg, number, tables);
+            let held = self.as_held(leg);
+            self.record_settlement(&held, number, tables);
+            self.settle(&held, number, tables);
         }
         self.release_where(|_, hold| hold.position < end, tables);
         delete_rows(DENIALS, |row| decode::<(Reason, Position)>(row).1 < end, tables);
-        self.move_head(examined, backing_before, tables);
+        self.move_head(&examined, backing_before, tables);
+        self.record_submission(&examined.submission, tables);
     }
 
     fn v1_holds(&self) -> &Holds {

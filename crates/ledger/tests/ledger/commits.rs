@@ -1,12 +1,15 @@
 //! The commit settles everything or changes nothing.
 
 use alloy_primitives::{Address, B256, Bytes};
-use kestrel_ledger::rules::{Action, ChainRecord, Command, Edit, Reply, State, read_settlement};
+use kestrel_ledger::rules::{
+    Action, ChainRecord, Command, Edit, Kind, Reply, State, read_settlement, read_submission,
+};
 use kestrel_protocol::{
     Amendment, Confirmation, Denial, HoldPoint, Leg, LegKind, Manifest, ManifestV2, PaymentDetails,
     Position, Proof, Reason, Submission,
     ledger::{Rejection, Verdict},
 };
+use kestrel_raft::Machine;
 
 use crate::{
     blocks::{self, CHAIN_ID, CIRCULATION, OPENING_CASH, WALLET, claim, key},
@@ -229,10 +232,10 @@ fn what_changes_between_examining_and_applying_is_noticed() {
         let (mut world, _) = ready();
         let submission = world.builder.first_block();
         let context = world.ledger.context_for(&submission.header, &world.tables);
-        let examined =
-            Box::new(context.examine(world.genesis_config.params(), submission).unwrap());
+        let examined = context.examine(world.genesis_config.params(), &submission).unwrap();
+        let admitted = world.ledger.admit(examined, &submission.legs).unwrap();
         change(&mut world);
-        world.execute(Command::Commit(examined))
+        world.execute(Command::Commit(admitted.into()))
     };
     let rejected = |rejection| Reply::Commit(Verdict::Rejected(rejection));
     let add_east = Action::SetConfirmer("east".into(), Some(Box::new(key("east").public())));
@@ -245,6 +248,13 @@ fn what_changes_between_examining_and_applying_is_noticed() {
         world.freeze("birch", true);
         world.commit();
     };
+    let hold_others = |world: &mut World| {
+        let count = world.builder.held_legs().count() as u64;
+        [true, false].into_iter().for_each(|frozen| world.freeze("birch", frozen));
+        let id = world.live(100, None);
+        (0..count).for_each(|n| world.hold(&[leg(900 + n, id, 1)]).unwrap());
+    };
+    assert_eq!(apply_after(&hold_others), rejected(Rejection::NotHeld));
     assert_eq!(apply_after(&commit_a_rival), rejected(Rejection::WrongNumber { expected: 3 }));
 }
 
@@ -275,4 +285,56 @@ fn a_large_blocks_legs_stay_settled_while_their_rows_are_written_and_after_a_res
     check(&world);
     world.reload();
     check(&world);
+}
+
+#[test]
+fn a_large_block_settles_whole_in_its_own_entry_whatever_comes_while_it_is_filed() {
+    const LEGS: u64 = 7_000;
+    let mut world = World::new();
+    let [spent, revoked] = [LEGS / 2, LEGS].map(|amount| world.live(amount.into(), None));
+    let legs: Vec<Leg> = (0..LEGS).map(|n| leg(n, [spent, revoked][n as usize % 2], 1)).collect();
+    world.open();
+    legs.chunks(7).for_each(|legs| world.hold(legs).unwrap());
+    let (submission, before) = (world.builder.first_block(), world.account("birch").free);
+    assert_eq!(world.submit(submission.clone()), Verdict::Committed);
+    let settled_at_ms = world.now_ms;
+
+    assert_eq!((world.ledger.unfiled_block(), world.ledger.held_count()), (Some(1), 0));
+    assert_eq!(world.account("birch").free, before + u128::from(LEGS));
+    let story = world.story("birch", 0);
+    assert_eq!(story.iter().filter(|(kind, _)| *kind == Kind::Settled).count() as u64, LEGS);
+    assert_eq!(world.allocation(spent).state(), State::Spent);
+    let last = std::slice::from_ref(legs.last().unwrap());
+    let meanwhile: [fn(&mut World, B256); 5] = [
+        |world, _| world.freeze("birch", true),
+        |world, id| {
+            assert_eq!(world.edit("alder", id, Edit::Revoke).unwrap().state(), State::Revoked)
+        },
+        |world, _| world.ledger.go_on_by_force(Some(1), 0, &mut world.tables),
+        |world, _| world.settle(&[]),
+        |world, _| world.reload(),
+    ];
+    for interrupt in meanwhile {
+        let mut world = world.clone();
+        world.now_ms += 2_000;
+        assert_eq!(world.ledger.unfiled_block_of(last[0].id), Some(1));
+        interrupt(&mut world, revoked);
+        loop {
+            world.reload();
+            let again = world.ledger.judge(last, 0, &world.tables);
+            assert_eq!(again, Err(Denial { leg: 0, reason: Reason::AlreadySettled }));
+            let filed = read_submission(1, &world.tables);
+            assert_eq!(filed.is_some(), world.ledger.unfiled_block().is_none());
+            if let Some(filed) = filed {
+                break assert!(filed == submission);
+            }
+            world.now_ms += 7;
+            world.ledger.execute(world.now_ms, Command::Tick, &mut world.tables);
+        }
+        for leg in legs.iter().step_by(499) {
+            let found = read_settlement(leg.id, &world.tables).unwrap();
+            assert_eq!((found.allocation, found.settled_at_ms), (leg.allocation, settled_at_ms));
+        }
+        assert_eq!(world.account("birch").free, before + u128::from(LEGS));
+    }
 }

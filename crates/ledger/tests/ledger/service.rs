@@ -6,6 +6,7 @@ use futures::future::join_all;
 use jsonrpsee::{core::client::SubscriptionClientT, rpc_params};
 use kestrel_ledger::rules::token_hash;
 use kestrel_net::CallError;
+use kestrel_protocol::{Role, ledger::Verdict};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -13,6 +14,7 @@ use crate::{
     blocks::WALLET,
     feeds::FROM_GENESIS,
     group::{Group, TIMEOUT, offer, request, until},
+    world::leg,
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -151,4 +153,23 @@ async fn a_bank_gets_as_much_live_state_as_it_leaves_for_the_others() {
     assert_eq!(resent.unwrap()["id"], first[0]);
     group.write("alder", "revokeAllocation", json!({ "id": first[0] })).await;
     group.write("birch", "createDeposit", json!({ "wallet": WALLET, "amount": "0x1" })).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_large_blocks_last_leg_and_its_commit_can_be_read_as_soon_as_it_has_committed() {
+    let group = Group::start().await;
+    let id = group.live().await;
+    let legs = Vec::from_iter((0..16_000).map(|reference| leg(reference, id, 0)));
+    let submission = group.list(&legs).await.first_block();
+    let ledger = group.builder().group(Role::Ledger);
+    assert_eq!(ledger.call(&submission, TIMEOUT).await, Ok(Verdict::Committed));
+    let (withdrawal, commit) = tokio::join!(
+        group.read("birch", "getWithdrawal", json!({ "id": legs[15_999].id })),
+        group.read("operator", "getCommit", json!({ "number": "0x1" })),
+    );
+    assert_eq!(withdrawal["blockNumber"], "0x1");
+    assert!(commit["submission"] == json!(submission));
+    let page = json!({ "number": "0x1", "after": "0x3e7e", "limit": "0x5" });
+    let page = group.read("operator", "getCommit", page).await;
+    assert_eq!((&page["legCount"], &page["legs"]), (&json!("0x3e80"), &json!(legs[15_998..])));
 }

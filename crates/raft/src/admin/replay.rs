@@ -147,7 +147,7 @@ impl<M: Machine> Replay<M> {
             let error = read_error.unwrap_or_else(|| io::Error::other("chunks are out of order"));
             return Err(AdminError::backup(source, error));
         };
-        let tables = LiveTables::new(Arc::new(disk), M::UNORDERED);
+        let tables = LiveTables::of::<M>(disk);
         Ok(Self { machine: M::load(config, &tables), tables, at, folder, origin, _claim })
     }
 

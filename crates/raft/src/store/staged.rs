@@ -28,8 +28,8 @@ const DELETED: u32 = u32::MAX;
 /// Records in the order written.
 pub struct Buffer {
     bytes: Vec<u8>,
-    /// Each key's last record.
-    index: HashTable<Slot>,
+    /// Each key's last record, unless the table is [read only at load](crate::Machine::READ_AT_LOAD).
+    index: Option<HashTable<Slot>>,
     hasher: RandomState,
 }
 
@@ -63,17 +63,30 @@ fn spread(hash: u32) -> u64 {
 }
 
 impl Buffer {
-    fn with_room(rows: usize) -> Self {
+    fn with_room(indexed_rows: Option<usize>) -> Self {
         // Untouched room costs no memory, and growing would copy everything while commands wait.
         let bytes = Vec::with_capacity(2 * FULL_BYTES.end);
-        Self { bytes, index: HashTable::with_capacity(rows), hasher: RandomState::new() }
+        Self {
+            bytes,
+            index: indexed_rows.map(HashTable::with_capacity),
+            hasher: RandomState::new(),
+        }
+    }
+
+    fn records(&self) -> impl Iterator<Item = (u32, Record<'_>)> {
+        let at = |offset: usize| {
+            (offset < self.bytes.len())
+                .then(|| (offset as u32, Record::at(&self.bytes, offset as u32)))
+        };
+        std::iter::successors(at(0), move |(offset, record)| at(*offset as usize + record.len()))
     }
 
     fn get(&self, key: &[u8]) -> Option<Write> {
+        let index = self.index.as_ref().expect("a table that is read by key has an index");
         let hash = self.hasher.hash_one(key) as u32;
         let is_key =
             |slot: &Slot| slot.hash == hash && Record::at(&self.bytes, slot.offset).key == key;
-        let slot = self.index.find(spread(hash), is_key)?;
+        let slot = index.find(spread(hash), is_key)?;
         Some(Record::at(&self.bytes, slot.offset).value.map(Slice::new))
     }
 
@@ -84,6 +97,7 @@ impl Buffer {
         bytes.extend(value.map_or(DELETED, |value| value.len() as u32).to_le_bytes());
         bytes.extend_from_slice(key);
         bytes.extend_from_slice(value.unwrap_or_default());
+        let Some(index) = index else { return };
         let hash = hasher.hash_one(key) as u32;
         let is_key = |slot: &Slot| slot.hash == hash && Record::at(bytes, slot.offset).key == key;
         match index.entry(spread(hash), is_key, |slot| spread(slot.hash)) {
@@ -96,13 +110,13 @@ impl Buffer {
     pub fn sorted(&self) -> impl Iterator<Item = (Slice, Write)> {
         let key = |offset| Record::at(&self.bytes, offset).key;
         let start = |key: &[u8]| std::array::from_fn(|i| *key.get(i).unwrap_or(&0));
-        let offsets = self.index.iter().map(|slot| slot.offset);
-        let mut order: Vec<_> = offsets.map(|offset| (start(key(offset)), offset)).collect();
+        let mut order = Vec::from_iter(self.records().map(|(offset, it)| (start(it.key), offset)));
         // Most comparisons end at the copied start of the key, and miss no cache.
         order.sort_unstable_by(|(a, at_a), (b, at_b)| {
             let starts = u128::from_be_bytes(*a).cmp(&u128::from_be_bytes(*b));
-            starts.then_with(|| key(*at_a).cmp(key(*at_b)))
+            starts.then_with(|| key(*at_a).cmp(key(*at_b))).then(at_b.cmp(at_a))
         });
+        order.dedup_by(|(a, at_a), (b, at_b)| a == b && key(*at_a) == key(*at_b));
         let records = order.into_iter().map(|(_, offset)| Record::at(&self.bytes, offset));
         records.map(|Record { key, value }| (key.into(), value.map(Slice::new)))
     }
@@ -129,8 +143,12 @@ impl Staged {
         [0, u64::MAX].map(|page| page_key(table as u8, page))
     }
 
-    pub fn load(table: usize, stored: impl Iterator<Item = (Slice, Slice)>) -> Self {
-        let (mut buffer, mut pages) = (Buffer::with_room(0), 0..0);
+    pub fn load(
+        table: usize,
+        is_indexed: bool,
+        stored: impl Iterator<Item = (Slice, Slice)>,
+    ) -> Self {
+        let (mut buffer, mut pages) = (Buffer::with_room(is_indexed.then_some(0)), 0..0);
         for (key, page) in stored {
             let number = u64::from_be_bytes(*key.last_chunk().expect("a page has a number"));
             pages = if pages.is_empty() { number } else { pages.start }..number + 1;
@@ -174,7 +192,7 @@ impl Staged {
             write(page_key(self.table, page), None);
         }
         let open = self.open.read();
-        let (bytes, rows) = (open.bytes.len(), open.index.len());
+        let (bytes, rows) = (open.bytes.len(), open.index.as_ref().map(HashTable::len));
         if bytes > self.saved_bytes {
             let page = Slice::new(&open.bytes[self.saved_bytes..]);
             write(page_key(self.table, self.pages.end), Some(page));
@@ -194,4 +212,23 @@ impl Staged {
 
 fn page_key(table: u8, page: u64) -> Slice {
     [[table].as_slice(), &page.to_be_bytes()].concat().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_buffer_with_no_index_still_files_each_keys_last_write() {
+        let (mut buffer, mut expected) =
+            (Buffer::with_room(None), std::collections::BTreeMap::new());
+        for step in 0..500_u32 {
+            // Keys differ in their length, or only past the start that is compared first.
+            let key = [vec![0; 15 + step as usize % 3], vec![step as u8 % 7]].concat();
+            let value = (step % 5 > 0).then_some(step.to_be_bytes());
+            buffer.push(Record { key: &key, value: value.as_ref().map(|value| &value[..]) });
+            expected.insert(Slice::new(&key), value.map(|value| Slice::new(&value)));
+        }
+        assert!(buffer.sorted().eq(expected));
+    }
 }

@@ -14,7 +14,7 @@ use super::{
     disk::Disk,
     staged::{Shared, Staged},
 };
-use crate::{ReadTables, Rows, Table, Tables, tables::bounds};
+use crate::{Machine, ReadTables, Rows, Table, Tables, tables::bounds};
 
 /// A row's new value, or `None` if it was deleted.
 pub type Write = Option<Slice>;
@@ -137,14 +137,18 @@ pub struct LiveTables {
 }
 
 impl LiveTables {
-    pub fn new(disk: Arc<Disk>, unordered: &[Table]) -> Self {
+    pub fn of<M: Machine>(disk: Disk) -> Self {
+        Self::new(Arc::new(disk), M::UNORDERED, M::READ_AT_LOAD)
+    }
+
+    fn new(disk: Arc<Disk>, unordered: &[Table], read_at_load: &[Table]) -> Self {
         let (open, sealed, staged) = Default::default();
         let mut view = View { open, sealed, staged, at: disk.snapshot(), disk };
         for &table in unordered {
-            let table = view.index(table);
+            let (is_indexed, table) = (!read_at_load.contains(&table), view.index(table));
             let [from, to] = Staged::page_keys(table);
             let pages = view.disk.range(&view.at, view.disk.pages(), bounds(&from, Some(&to)));
-            view.staged.insert(table, Staged::load(table, pages));
+            view.staged.insert(table, Staged::load(table, is_indexed, pages));
         }
         Self { view, open_bytes: 0, command: None, in_log: HashMap::new() }
     }

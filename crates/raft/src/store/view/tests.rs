@@ -27,7 +27,7 @@ fn open(path: &Path, unordered: &[Table]) -> LiveTables {
         },
     )
     .unwrap();
-    LiveTables::new(Arc::new(disk), unordered)
+    LiveTables::new(Arc::new(disk), unordered, &[])
 }
 
 /// Some keys are the start of others, and some agree for a long way.
@@ -174,7 +174,7 @@ fn rows_from_before_staging_and_copies_taken_during_filing_stay_right_through_re
         let disk = copy(&snapshot, &home);
         disk.keep(true);
         let rounds = disk.checkpoint(&disk.snapshot()).now_ms;
-        let mut copied = LiveTables::new(Arc::new(disk), TABLES);
+        let mut copied = LiveTables::new(Arc::new(disk), TABLES, &[]);
         assert_played(&copied, rounds);
         play(&mut copied, rounds..rounds + 8);
         drop(copied);

@@ -1,0 +1,54 @@
+# A commit of 64,000 legs
+
+**Problem.** At 400,000 tx/s Harrowgate holds 32,000 legs a second and commits 64,000 at once, beside 12,000 edits a second. An edit should be answered within
+100 ms at p99. A stall of S ms every 2 s gives a p99 of about S, since the usual answer takes as long as the 20 ms that p99 leaves out. So the budget for
+everything that a commit makes an edit wait for is under 1.5 µs a leg.
+
+## Roofline
+
+On the test machine a miss of the cache costs about 200 ns, because it is virtual and most misses walk two page tables. Counted for each leg:
+
+| Work | Before, in the entry's path | Least that must be there |
+| --- | --- | --- |
+| The leg in the Raft entry: sent twice, synced, decoded | 130 bytes, and two allocations | None: every replica has it in the hold list |
+| Its allocation | Three misses in a row to find it, and two more to mark it unsaved | One miss, which can overlap with others |
+| Two updates: encoded, copied, hashed | 220 bytes | The same, about 0.3 µs |
+| Its settlement, its ID in the index, the submission's copy, leaving the list | Four misses, and 270 bytes | None |
+
+So the floor for settling at once is about 0.4 µs a leg, or 25 ms.
+
+## Slices
+
+The plan was to decide in one entry and to settle in slices. Every read, edit, hold, freeze and checkpoint would then have had to add what was still owed. Worse, an edit between two slices
+gets an update whose running balances show half a block, and the places of the later updates are not known until their legs have been resolved. The roofline says that this is not needed: what
+can be observed is the cheap part. So the cash, the allocations and the updates change in the deciding entry, and only the *records* are written in slices. Until then the legs simply stay in the
+hold list, which is already checkpointed and already makes their IDs count as used. The two reads that want those records wait for them.
+
+## Measured
+
+`ledger_load 400000 12000 64000 30`: three replicas and the client in one process, on a quiet machine of 8 cores. One run each.
+
+| Version | Edit, p50 | p99 | Longest | Submit to reply, p50 |
+| --- | --- | --- | --- | --- |
+| Before | 13 ms | 453 ms | 612 ms | 493 ms |
+| No legs in the entry, and two slices with each command | 14 ms | 248 ms | 418 ms | 218 ms |
+| All of the changes below too | 12 ms | 69 ms | 176 ms | 190 ms |
+
+The second row was a surprise. A profile showed the machine busy for 100 ms and more after each commit: the commands that had queued behind it each did their two slices, so the edits among them
+waited for nearly all the slices anyway. **Slices must be paced by time, not by commands.** The ledger's own time is deterministic, so that is what paces them.
+
+The same profile was led by misses, and these came with it. They were not timed apart, and the last row's client also states the time in its command IDs, which the others did not.
+
+| Change | Why |
+| --- | --- |
+| A held leg remembers where its allocation lies in memory | A loop that only looked allocations up had been meant to overlap the misses. It did not: each lookup's three misses depend on each other, and it took 30 ms a commit. |
+| A hold writes no row | What is held follows from the list, so a load adds it up. That halves the rows. |
+| The table of open allocations has no index in memory | It is read only at a start. Its index was the second largest cost of the applying thread. |
+| Builders' sources are read 4,096 at a time | After a commit, one read of 64,000 held the machine's lock. This run has no such reader, so it is argued. |
+
+Most of the 190 ms that is left between a submission and its reply is the fold, which is a chain of Keccak hashes on one thread, and holds up nobody else.
+
+## Not done
+
+- **Looking IDs up outside the machine.** The index's filters were 2.5% of the applying thread. That will change when the index outgrows the cache, and each hold reads the disk.
+- **A view that needs no lock.** Readers now wait 30 to 45 ms once a block, which is no longer than the edits do.
