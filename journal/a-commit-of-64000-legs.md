@@ -48,7 +48,16 @@ The same profile was led by misses, and these came with it. They were not timed 
 
 Most of the 190 ms that is left between a submission and its reply is the fold, which is a chain of Keccak hashes on one thread, and holds up nobody else.
 
+## Edits a second
+
+A client that sent only edits, in batches of 400, reached 105,000 a second on that machine, with three replicas as processes. The applying thread was the limit, and a quarter of it went in
+learning that a command ID was new. The receiving replica had looked each one up already, to answer resends. So it now says how far its history reached then, and the machine looks only among
+the IDs that it has recorded since, in memory. That set is a cache and not state: a replica that has just started asks the index, and gets the same answer. Legs' IDs go the same way, which matters once
+the index no longer fits the cache and a lookup reads the disk.
+
+After 150 s that run fell to 65,000 a second, when the machine began to delete the index's entries for expired commands. It did that itself so that all replicas' tables would be equal.
+But nothing reads those entries, if the time is checked first. Each replica now deletes them after its checkpoints.
+
 ## Not done
 
-- **Looking IDs up outside the machine.** The index's filters were 2.5% of the applying thread. That will change when the index outgrows the cache, and each hold reads the disk.
-- **A view that needs no lock.** Readers now wait 30 to 45 ms once a block, which is no longer than the edits do.
+**A view that needs no lock.** Readers now wait 30 to 45 ms once a block, which is no longer than the edits do, and no profile showed the lock.

@@ -14,8 +14,14 @@ use metrics::counter;
 
 use crate::{
     reader::Reader,
-    rules::{Command, GenesisConfig, Ledger, is_within_bounds, read_context, read_settled_ids},
+    rules::{
+        Command, GenesisConfig, Ledger, has_only_new_ids, is_within_bounds, read_context,
+        read_settled_ids,
+    },
 };
+
+/// To look up this many IDs takes less time than to hand them to another thread.
+const FEW_LEGS: usize = 32;
 
 pub fn serve(
     net: &Net,
@@ -87,7 +93,14 @@ impl Server {
             let problem = format!("a call may carry {MAX_EXTENSION} legs and block ends");
             return Err(CallError::Invalid(problem));
         }
-        let command = Command::Extend { builder: caller.name.to_string(), call };
+        let (replica, is_small) = (self.replica.clone(), call.predictions.len() <= FEW_LEGS);
+        let screen = move || {
+            let screened = replica.read(|ledger, _| ledger.screened());
+            let is_new = has_only_new_ids(&call, &replica.view());
+            let command = Command::Extend { builder: caller.name.to_string(), call };
+            if is_new { Command::Screened(screened, command.into()) } else { command }
+        };
+        let command = if is_small { screen() } else { blocking(screen).await };
         Ok(self.replica.submit(command.into()).await?.extended())
     }
 

@@ -209,7 +209,7 @@ impl<M: Machine> Applier<M> {
         let State { machine, tables, at } = &mut *state;
         machine.checkpoint(tables);
         let (layer, disk, at, log) = (
-            tables.seal_retiring(machine.retired()),
+            tables.seal_retiring(machine.retired(), machine.expired()),
             tables.disk().clone(),
             at.clone(),
             self.log.clone(),

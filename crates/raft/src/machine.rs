@@ -72,6 +72,12 @@ pub trait Machine: Sized + Send + Sync + 'static {
         &[]
     }
 
+    /// An ordered table, and a key before which the machine will never read or write it again. Each
+    /// replica deletes those rows in the background.
+    fn expired(&self) -> Option<(Table, Vec<u8>)> {
+        None
+    }
+
     /// Whether the next few commands will write much of what a checkpoint would have to write at
     /// once. The checkpoint is then put off, by one interval at most.
     fn would_checkpoint_slowly(&self) -> bool {

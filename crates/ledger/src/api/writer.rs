@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     reader::Reader,
-    rules::{Action, Command, Ledger, Outcome, Party, Write, Written},
+    rules::{Action, Command, Ledger, Outcome, Party, Screened, Write, Written},
 };
 
 /// A queued write applies within a second, unless the group has lost its quorum.
@@ -94,8 +94,9 @@ async fn answer(
 ) -> Vec<Result<Written, Error>> {
     // A replica that is cut off cannot tell whether a token still stands.
     if !replica.status().borrow().in_touch {
-        return replicate(replica, writes).await;
+        return replicate(replica, writes, None).await;
     }
+    let screened = Some(replica.read(|ledger, _| ledger.screened()));
     let (over_share, view) = (over_share(&replica, &writes, most_open), replica.view());
     let at_once = |(write, is_over): (&Write, bool)| match write.is_repeat(&view) {
         true => Some(Ok(Written::Repeated)),
@@ -106,7 +107,8 @@ async fn answer(
     let mut outcomes = known.iter();
     writes.retain(|_| outcomes.next().is_some_and(Option::is_none));
     let mut rest =
-        if writes.is_empty() { Vec::new() } else { replicate(replica, writes).await }.into_iter();
+        if writes.is_empty() { Vec::new() } else { replicate(replica, writes, screened).await }
+            .into_iter();
     known.into_iter().filter_map(|known| known.or_else(|| rest.next())).collect()
 }
 
@@ -129,10 +131,17 @@ fn over_share(replica: &Replica<Ledger>, writes: &[Write], most_open: usize) -> 
     })
 }
 
-async fn replicate(replica: Replica<Ledger>, writes: Vec<Write>) -> Vec<Result<Written, Error>> {
-    let count = writes.len();
+async fn replicate(
+    replica: Replica<Ledger>,
+    writes: Vec<Write>,
+    screened: Option<Screened>,
+) -> Vec<Result<Written, Error>> {
+    let (count, mut command) = (writes.len(), Command::Writes(writes));
+    if let Some(screened) = screened {
+        command = Command::Screened(screened, command.into());
+    }
     let written = async {
-        let written = replica.submit(Command::Writes(writes).into()).await?.written();
+        let written = replica.submit(command.into()).await?.written();
         // The leader may have the first copy before this replica does.
         if written.contains(&Written::Repeated) {
             replica.barrier().await.or(Err(kestrel_raft::Error::InDoubt))?;

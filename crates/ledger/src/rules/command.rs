@@ -9,7 +9,7 @@ use kestrel_raft::Tables;
 use kestrel_retention::Step;
 use serde::{Deserialize, Serialize};
 
-use super::{Admitted, Ledger, OldRows, Write, Written, v1};
+use super::{Admitted, Ledger, OldRows, Screened, Write, Written, v1};
 
 /// A command as it is stored, under the version of the rules that apply it.
 ///
@@ -65,6 +65,17 @@ pub enum Command {
     ProvingLate,
     Retain(Step),
     Migrate(OldRows),
+    /// `Writes` or `Extend`, whose IDs have been looked up already.
+    Screened(Screened, Box<Command>),
+}
+
+impl Command {
+    pub(super) fn is_routine(&self) -> bool {
+        match self {
+            Self::Screened(_, command) => command.is_routine(),
+            command => matches!(command, Self::Writes(_)),
+        }
+    }
 }
 
 /// A [`Command`]'s reply is the variant of the same name, if there is one.
@@ -80,18 +91,31 @@ impl Ledger {
     /// Applies a command of this version. The first one ends version 1.
     pub fn execute(&mut self, now_ms: u64, command: Command, tables: &mut dyn Tables) -> Reply {
         self.advance(now_ms, tables);
-        let reply = self.dispatch(command, tables);
+        let reply = self.dispatch(command, None, tables);
         self.history.end_row(self.root.now_ms, tables);
         reply
     }
 
-    fn dispatch(&mut self, command: Command, tables: &mut dyn Tables) -> Reply {
+    fn dispatch(
+        &mut self,
+        command: Command,
+        screened: Option<Position>,
+        tables: &mut dyn Tables,
+    ) -> Reply {
         match command {
+            Command::Screened(screened, command) => {
+                self.dispatch(*command, self.screened_end(screened), tables)
+            }
             Command::Tick => Reply::Nothing,
             Command::Writes(writes) => Reply::Writes(
-                writes.into_iter().map(|write| self.write_or_queue(write, tables)).collect(),
+                writes
+                    .into_iter()
+                    .map(|write| self.write_or_queue(write, screened, tables))
+                    .collect(),
             ),
-            Command::Extend { builder, call } => Reply::Extend(self.extend(builder, call, tables)),
+            Command::Extend { builder, call } => {
+                Reply::Extend(self.extend(builder, call, screened, tables))
+            }
             Command::Object { participant, call } => {
                 self.object(participant, call, tables);
                 Reply::Nothing

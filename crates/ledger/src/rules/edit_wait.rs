@@ -4,6 +4,7 @@
 //! could make it pay that for every transaction. The writes wait inside the machine, and all apply
 //! when the wait ends, so none can miss its turn between two waits.
 
+use kestrel_protocol::Position;
 use kestrel_raft::Tables;
 use serde::{Deserialize, Serialize};
 
@@ -66,7 +67,12 @@ impl Ledger {
         self.v2.edit_wait.ended
     }
 
-    pub(super) fn write_or_queue(&mut self, write: Write, tables: &mut dyn Tables) -> Written {
+    pub(super) fn write_or_queue(
+        &mut self,
+        write: Write,
+        screened: Option<Position>,
+        tables: &mut dyn Tables,
+    ) -> Written {
         if self.v2.edit_wait.queued.len() >= MAX_QUEUED_WRITES {
             self.end_edit_wait(tables);
         }
@@ -74,9 +80,9 @@ impl Ledger {
             && !self.is_closed()
             && matches!(write.party, Party::Bank(_))
             && self.check_admission(&write).is_ok()
-            && !self.has_applied(&write, tables);
+            && !self.has_applied(&write, screened, tables);
         if !must_wait {
-            return self.write(&write, tables);
+            return self.write(&write, screened, tables);
         }
         self.v2.edit_wait.queued.push(write);
         Written::Queued { wait: self.edit_waits_ended() + 1 }
@@ -89,7 +95,7 @@ impl Ledger {
         wait.ended += 1;
         for write in std::mem::take(&mut wait.queued) {
             // It is stored under its command ID, where the caller reads it.
-            let _ = self.write(&write, tables);
+            let _ = self.write(&write, None, tables);
         }
     }
 }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Answer, Leg, Question,
+    Answer, Leg, Position, Question,
     gateway::MAX_RECIPIENT_BYTES,
     holds::{ExtendHolds, Extended, HoldEntry, MAX_EXTENSION, Stopped, latest_end_ms},
 };
@@ -31,6 +31,7 @@ impl Ledger {
         &mut self,
         builder: String,
         call: ExtendHolds,
+        screened: Option<Position>,
         tables: &mut dyn Tables,
     ) -> Extended {
         let mut reply = Extended {
@@ -49,7 +50,7 @@ impl Ledger {
         let builder = Arc::<str>::from(builder);
         let extended =
             call.predictions.into_iter().skip(skipped).try_for_each(|(question, predicted)| {
-                let answer = self.answer(&question, &predicted, tables)?;
+                let answer = self.answer(&question, &predicted, screened, tables)?;
                 let is_predicted = answer.agrees_with(&predicted);
                 self.append(question, answer.clone(), builder.clone());
                 reply.answers.push(answer);
@@ -92,6 +93,7 @@ impl Ledger {
         &mut self,
         question: &Question,
         predicted: &Answer,
+        screened: Option<Position>,
         tables: &dyn ReadTables,
     ) -> Result<Answer, Stopped> {
         if self.list_is_full() {
@@ -105,7 +107,7 @@ impl Ledger {
             (Question::Legs { legs, timestamp_ms }, Answer::Held | Answer::Denied(_))
                 if self.could_be_made(&legs.legs) =>
             {
-                let judged = self.judge(&legs.legs, *timestamp_ms, tables);
+                let judged = self.judge_screened(&legs.legs, *timestamp_ms, screened, tables);
                 let judged = judged.and_then(|()| self.check_leg_budget(&legs.legs));
                 Ok(judged.map_or_else(Answer::Denied, |()| Answer::Held))
             }

@@ -115,7 +115,7 @@ impl Ledger {
         let row =
             self.history.put(Key(Subject::Legs, &key), &encode(&piece), self.root.now_ms, tables);
         for Held { leg, .. } in &piece.legs {
-            Key(Subject::Settlement, leg.id.as_slice()).point_to(row, tables);
+            self.history.index(Key(Subject::Settlement, leg.id.as_slice()), row, tables);
         }
         unfiled.pieces += 1;
     }

@@ -6,13 +6,14 @@
 //! key's row. The machine reads only the index, so it never needs the archive.
 
 use kestrel_protocol::Position;
-use kestrel_raft::{Bytes, ReadTables, Table, Tables, decode, encode};
+use kestrel_raft::{Bytes, ReadTables, Table, Tables, decode};
 use kestrel_retention::{Progress, Segment, Step, holding};
 use serde::{Deserialize, Serialize};
 
 use super::{
     command_id::issued_ms,
     migration::Migration,
+    screening::RecentIds,
     tables::{self, DATED, DIGESTS, NUMBERED},
 };
 
@@ -24,8 +25,6 @@ const SEGMENT_ROWS: u64 = 4_096;
 /// A dated command is remembered for this long past the window, which covers slow clocks and the
 /// resends that follow an outage, however short the window is.
 pub const DATED_GRACE_MS: u64 = 120_000;
-/// Twice what one entry can add, so that forgetting keeps up.
-const FORGOTTEN_PER_COMMAND: usize = 1_024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Subject {
@@ -115,11 +114,6 @@ impl Key<'_> {
         self.row(tables).is_some() || self.in_old_table(tables).is_some()
     }
 
-    pub fn point_to(self, row: Position, tables: &mut dyn Tables) {
-        let key = self.in_index();
-        tables.put(key.table, key.bytes(), encode(&row.0));
-    }
-
     /// Panics if the record has been dropped, unless `tables` stand in for the archive.
     pub fn read(self, tables: &dyn ReadTables) -> Option<Bytes> {
         let in_segments = self.read_row(tables).and_then(|row| {
@@ -150,18 +144,18 @@ pub(super) fn records(mut row: &[u8]) -> impl Iterator<Item = (Key<'_>, &[u8])> 
 }
 
 /// The machine's part.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct History {
     pub migration: Migration,
     /// `None` until the first row.
     progress: Option<Progress>,
     /// Commands that were issued before this are refused, so their results need not be kept.
     forgets_before_ms: u64,
-    /// The index has no dated command before this key.
-    forgotten_to: Vec<u8>,
     /// The records of the row that is being written. There are none between two commands.
     #[serde(skip)]
     row: Vec<u8>,
+    #[serde(skip)]
+    recent: RecentIds,
 }
 
 impl History {
@@ -173,7 +167,16 @@ impl History {
         self.progress
     }
 
-    pub fn has(&self, key: Key, tables: &dyn ReadTables) -> bool {
+    /// The row that is written next.
+    pub fn end(&self) -> Position {
+        self.progress.map_or(Position(0), |progress| progress.open.end)
+    }
+
+    /// The key is known to be in no row before `screened`.
+    pub fn has(&self, key: Key, screened: Option<Position>, tables: &dyn ReadTables) -> bool {
+        if screened.is_some_and(|end| self.recent.rules_out(key.in_index().bytes.into(), end)) {
+            return false;
+        }
         match self.migration {
             Migration::Done => key.row(tables).is_some(),
             _ => key.exists(tables),
@@ -207,12 +210,22 @@ impl History {
             postcard::to_io(&part.len(), &mut self.row).expect("a number encodes");
             self.row.extend_from_slice(part);
         }
-        let row = self.progress.map_or(Position(0), |it| it.open.end);
-        key.point_to(row, tables);
+        let row = self.end();
+        self.index(key, row, tables);
         if self.row.len() >= ROW_BYTES {
             self.end_row(now_ms, tables);
         }
         row
+    }
+
+    pub fn index(&mut self, key: Key, row: Position, tables: &mut dyn Tables) {
+        let key = key.in_index();
+        let mut value = [0; 10];
+        let value = postcard::to_slice(&row.0, &mut value).expect("a number fits in ten bytes");
+        tables.put(key.table, key.bytes(), Bytes::copy_from_slice(value));
+        if key.table != NUMBERED {
+            self.recent.insert(key.bytes.into(), row);
+        }
     }
 
     pub fn end_row(&mut self, now_ms: u64, tables: &mut dyn Tables) {
@@ -240,17 +253,8 @@ impl History {
         while self.progress.as_mut().and_then(|it| it.drop_oldest(tables)).is_some() {}
     }
 
-    /// Deletes the index's entries for some of the commands that are now refused anyway.
-    pub fn forget_some(&mut self, tables: &mut dyn Tables) {
-        let end = time_prefix(self.forgets_before_ms);
-        if self.forgets_before_ms == 0 || self.forgotten_to == end {
-            return;
-        }
-        let from = self.forgotten_to.as_slice().max(tables::FIRST_KEY);
-        let due = tables.range(DATED, from, Some(&end)).take(FORGOTTEN_PER_COMMAND);
-        let due: Vec<_> = due.map(|(key, _)| key).collect();
-        due.iter().for_each(|key| tables.delete(DATED, key));
-        let last = due.get(FORGOTTEN_PER_COMMAND - 1);
-        self.forgotten_to = last.map_or(&end[..], |key| key).to_vec();
+    /// Where the index's entries end for the commands that are now refused anyway.
+    pub fn forgotten(&self) -> Option<(Table, Vec<u8>)> {
+        (self.forgets_before_ms > 0).then(|| (DATED, time_prefix(self.forgets_before_ms).into()))
     }
 }

@@ -5,17 +5,23 @@
 
 use alloy_primitives::B256;
 use kestrel_protocol::{
-    Amount, Denial, Leg, Reason,
+    Amount, Denial, Leg, Position, Reason,
     judge::{Bank, Book, Source, judge},
 };
 use kestrel_raft::{ReadTables, Tables};
 
-use super::{Allocation, Ledger, hold_list::Held};
+use super::{
+    Allocation, Ledger,
+    history::{Key, Subject},
+    hold_list::Held,
+};
 
 /// The whole truth.
 struct Exact<'a> {
     ledger: &'a Ledger,
     tables: &'a dyn ReadTables,
+    /// No row of history before this has any of the legs' IDs.
+    screened: Option<Position>,
 }
 
 impl Book for Exact<'_> {
@@ -28,7 +34,12 @@ impl Book for Exact<'_> {
     }
 
     fn is_used(&self, id: B256) -> bool {
-        self.ledger.list.has_id(id) || self.ledger.has_settled(id, self.tables)
+        self.ledger.list.has_id(id)
+            || self.ledger.history.has(
+                Key(Subject::Settlement, id.as_slice()),
+                self.screened,
+                self.tables,
+            )
     }
 
     fn bank(&self, index: u16) -> &Bank {
@@ -81,12 +92,22 @@ impl Ledger {
         timestamp_ms: u64,
         tables: &dyn ReadTables,
     ) -> Result<(), Denial> {
-        judge(&Exact { ledger: self, tables }, legs, timestamp_ms)
+        self.judge_screened(legs, timestamp_ms, None, tables)
+    }
+
+    pub(super) fn judge_screened(
+        &self,
+        legs: &[Leg],
+        timestamp_ms: u64,
+        screened: Option<Position>,
+        tables: &dyn ReadTables,
+    ) -> Result<(), Denial> {
+        judge(&Exact { ledger: self, tables, screened }, legs, timestamp_ms)
     }
 
     /// Why these legs would be denied now, as far as a stranger may know.
     pub fn check_legs(&self, legs: &[Leg], tables: &dyn ReadTables) -> Option<Denial> {
-        judge(&Public(Exact { ledger: self, tables }), legs, self.root.now_ms).err()
+        judge(&Public(Exact { ledger: self, tables, screened: None }), legs, self.root.now_ms).err()
     }
 
     /// Sets apart the amount of a leg that has passed the test.

@@ -8,8 +8,8 @@ use kestrel_raft::{Machine, ReadTables, Table, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    About, Allocation, BankId, Bar, ChainRecord, Command, Entry, GenesisConfig, Kind, Migration,
-    Party, Reply, SettledLeg, Update,
+    About, Allocation, BankId, Bar, ChainRecord, Entry, GenesisConfig, Kind, Migration, Party,
+    Reply, SettledLeg, Update,
     book::Book,
     edit_wait::EditWait,
     filing::Unfiled,
@@ -162,7 +162,7 @@ impl Machine for Ledger {
     }
 
     fn is_routine(entry: &Entry) -> bool {
-        matches!(entry, Entry::V2(Command::Writes(_)))
+        matches!(entry, Entry::V2(command) if command.is_routine())
     }
 
     fn apply(&mut self, now_ms: u64, entry: Entry, tables: &mut dyn Tables) -> Reply {
@@ -182,6 +182,10 @@ impl Machine for Ledger {
 
     fn retired(&self) -> &'static [Table] {
         if *self.migration() == Migration::Done { OLD_TABLES } else { &[] }
+    }
+
+    fn expired(&self) -> Option<(Table, Vec<u8>)> {
+        self.history.forgotten()
     }
 
     fn would_checkpoint_slowly(&self) -> bool {
@@ -218,7 +222,6 @@ impl Ledger {
         if self.v1.is_some() {
             self.leave_v1(tables);
         }
-        self.history.forget_some(tables);
         self.file_if_due(tables);
         self.lapse_holds_within(0, tables);
         if self.v2.edit_wait.is_overdue(self.root.now_ms) {

@@ -8,7 +8,7 @@
 //! | `examine`, `commit`, `filing` | committing a block that the list starts with |
 //! | `follow`, `sources` | what followers and builders are sent |
 //! | `allocation`, `book`, `closed` | allocations, while they are open and afterwards |
-//! | `history`, `settled`, `updates`, `blocks`, `command_id` | what has happened, and how it is stored |
+//! | `history`, `settled`, `updates`, `blocks`, `command_id`, `screening` | what has happened, and how it is stored and looked up |
 //! | `restores` | going on from a backup |
 //! | `v1`, `migration`, `policies` | the last entries and the tables of protocol version 1, and the policies kept for comparison |
 
@@ -35,6 +35,7 @@ mod migration;
 mod policies;
 mod queries;
 mod restores;
+mod screening;
 mod settled;
 mod sources;
 mod tables;
@@ -59,6 +60,7 @@ pub use history::DATED_GRACE_MS;
 pub use ledger::{Account, Ledger};
 pub use migration::{Migration, OldRows};
 pub use restores::{NUMBERS_PER_GENERATION, Numbering, Undone};
+pub use screening::{Screened, has_only_new_ids};
 pub use settled::{Settlement, read_settlement};
 pub use sources::SourceFeed;
 pub use tables::ROOT;

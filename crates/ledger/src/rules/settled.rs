@@ -58,10 +58,6 @@ pub fn read_settlement(id: B256, tables: &dyn ReadTables) -> Option<Settlement> 
 }
 
 impl Ledger {
-    pub(super) fn has_settled(&self, id: B256, tables: &dyn ReadTables) -> bool {
-        self.history.has(Key(Subject::Settlement, id.as_slice()), tables)
-    }
-
     /// For a leg of version 1.
     pub(super) fn record_settlement(
         &mut self,

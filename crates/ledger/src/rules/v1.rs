@@ -139,7 +139,7 @@ impl Ledger {
         match entry {
             Entry::V1Tick | Entry::V2(_) => {}
             Entry::V1Writes(writes) => {
-                writes.iter().for_each(|write| _ = self.write(write, tables))
+                writes.iter().for_each(|write| _ = self.write(write, None, tables))
             }
             Entry::V1Hold(hold) => self.hold_v1(&hold, tables),
             Entry::V1Commit(examined) => self.commit_v1(*examined, tables),

@@ -1,7 +1,7 @@
 //! A party's commands: who may give them, and applying each exactly once.
 
 use alloy_primitives::{Address, B256};
-use kestrel_protocol::{Amount, PublicKey};
+use kestrel_protocol::{Amount, Position, PublicKey};
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -173,16 +173,28 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn has_applied(&self, write: &Write, tables: &dyn ReadTables) -> bool {
-        self.history.has(Key(Subject::Command, &write.key()), tables)
+    pub(super) fn has_applied(
+        &self,
+        write: &Write,
+        screened: Option<Position>,
+        tables: &dyn ReadTables,
+    ) -> bool {
+        // Replicas differ in how many forgotten commands their indexes still have.
+        !self.history.has_forgotten(&write.command_id)
+            && self.history.has(Key(Subject::Command, &write.key()), screened, tables)
     }
 
-    pub(super) fn write(&mut self, write: &Write, tables: &mut dyn Tables) -> Written {
+    pub(super) fn write(
+        &mut self,
+        write: &Write,
+        screened: Option<Position>,
+        tables: &mut dyn Tables,
+    ) -> Written {
         if self.is_closed() && write.party != Party::Operator {
             return Written::Applied(Err(CommandError::ClosedForReview));
         }
         // Before the token, because a forwarded write may arrive twice with a rotation between.
-        if self.has_applied(write, tables) {
+        if self.has_applied(write, screened, tables) {
             return Written::Repeated;
         }
         if let Err(refusal) = self.check_admission(write) {

@@ -114,7 +114,9 @@ fn a_copy_is_not_whole_until_it_has_all_of_a_long_run_of_changes() {
     world.live(1, None);
     copy.take(feed.next(&world.ledger));
     assert_eq!(copy.version, None);
-    copy.take(feed.next(&world.ledger));
+    while copy.version.is_none() {
+        copy.take(feed.next(&world.ledger));
+    }
     copy.assert_copies(&world);
 }
 

@@ -1,14 +1,14 @@
 //! What the machine still knows once its history has gone to the archive.
 
 use kestrel_ledger::rules::{
-    Action, CommandError, DATED_GRACE_MS, Edit, Ledger, State, Write, Written, dated_command_id,
-    read_settled_ids,
+    Action, Command, CommandError, DATED_GRACE_MS, Edit, Ledger, State, Write, Written,
+    dated_command_id, has_only_new_ids, read_settled_ids,
 };
 use kestrel_protocol::{
-    Reason,
+    Answer, Reason,
     judge::{GetSettledIds, fingerprint},
 };
-use kestrel_raft::{Machine, ReadTables};
+use kestrel_raft::{Machine, ReadTables, Tables};
 
 use crate::{
     feeds::FROM_GENESIS,
@@ -100,12 +100,69 @@ fn an_edit_leaves_only_a_few_bytes_in_the_tables() {
         world.pass(2 * DATED_GRACE_MS);
         world.freeze("cedar", false);
         world.drop_history();
-        (0..5).for_each(|_| world.pass(0));
-        let tables = world.saved().1;
+        let (mut tables, (dated, end)) = (world.saved().1, world.ledger.expired().unwrap());
+        for (key, _) in world.tables.range(dated, &[0], Some(&end)) {
+            tables.delete(dated, &key);
+        }
         // A real block has hundreds of times as many transactions for its header.
         let counted = Ledger::TABLES.iter().filter(|it| !["root", "proposals"].contains(&it.0));
         let rows = counted.flat_map(|table| tables.range(*table, &[0], None));
         sizes.push(rows.map(|(key, value)| (key.len() + value.len()) as u64).sum::<u64>());
     }
     assert!(sizes[1] - sizes[0] < 15 * EDITS, "{sizes:?}");
+}
+
+#[test]
+fn an_id_that_was_looked_up_before_its_first_copy_applied_is_still_a_repeat() {
+    let mut start = World::new();
+    let id = start.live(1_000_000, None);
+    let (top_up, screened) = (Action::Edit(id, Edit::TopUp(1)), start.ledger.screened());
+    let (write, settled) = (start.command("alder", top_up.clone()), leg(1, id, 1));
+    start.try_write(write.clone());
+    start.settle(std::slice::from_ref(&settled));
+    // The machine remembers the first copy, then only just, and then no longer.
+    for (batches, restarts) in [(0, false), (0, true), (60, false), (120, false)] {
+        let mut world = start.clone();
+        if restarts {
+            world.reload();
+        }
+        for _ in 0..batches {
+            let others = Vec::from_iter((0..500).map(|_| world.command("cedar", top_up.clone())));
+            world.execute(Command::Writes(others));
+        }
+        let new = world.command("alder", top_up.clone());
+        let writes = Command::Writes(vec![write.clone(), new.clone(), new]);
+        let written = world.execute(Command::Screened(screened, writes.into())).written();
+        assert!(matches!(
+            written[..],
+            [Written::Repeated, Written::Applied(Ok(_)), Written::Repeated]
+        ));
+
+        world.open();
+        let question = world.ask(std::slice::from_ref(&settled));
+        let call = world.builder.call(vec![(question, Answer::Held)]);
+        assert!(!has_only_new_ids(&call, &world.tables));
+        let extend =
+            Command::Screened(screened, Command::Extend { builder: "b".into(), call }.into());
+        let answers =
+            world.ledger.execute(world.now_ms, extend, &mut world.tables).extended().answers;
+        assert!(matches!(answers[..], [Answer::Denied(it)] if it.reason == Reason::AlreadySettled));
+    }
+}
+
+#[test]
+fn a_lookup_in_a_history_that_was_undone_counts_for_nothing() {
+    let mut world = World::new();
+    let top_up = Action::Edit(world.live(1, None), Edit::TopUp(1));
+    let mut lost = world.clone();
+    (0..20).for_each(|_| _ = lost.live(1, None));
+    world.ledger.go_on_by_force(None, 9, &mut world.tables);
+    world.builder.epoch = world.ledger.holds_tip().0;
+    world.execute(Command::Reopen { generation: 0 });
+    let write = world.command("alder", top_up);
+    world.try_write(write.clone());
+    world.reload();
+    world.live(1, None);
+    let again = Command::Screened(lost.ledger.screened(), Command::Writes(vec![write]).into());
+    assert_eq!(world.execute(again).written(), [Written::Repeated]);
 }

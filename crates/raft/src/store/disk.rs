@@ -228,6 +228,11 @@ impl Disk {
             let filed = self.store.ingest(*table, full.read().sorted());
             filed.map_err(|error| fatal(self.path(), error))?;
         }
+        if let Some((table, end)) = &layer.expired {
+            self.sweep
+                .expire(&self.store, *table, end)
+                .map_err(|error| fatal(self.path(), error))?;
+        }
         let mut retired = layer.retired.iter();
         let swept =
             retired.try_for_each(|table| self.sweep.step(&self.store, *table, self.pages()));

@@ -1,4 +1,5 @@
-//! Deletes the rows of a [retired](crate::Machine::retired) table, a share after each checkpoint.
+//! Deletes the rows of a [retired](crate::Machine::retired) table, and
+//! [expired](crate::Machine::expired) ones, a share after each checkpoint.
 //!
 //! They are ordinary deletions, so a crash or a copy at any moment finds whole tables.
 
@@ -11,12 +12,29 @@ use super::staged::Staged;
 
 /// With four checkpoints a second, 100 million rows take about 25 minutes.
 const ROWS_PER_STEP: usize = if cfg!(test) { 8 } else { 16_384 };
+/// More than a group can write between two checkpoints.
+const EXPIRED_PER_STEP: usize = 4 * ROWS_PER_STEP;
 
 /// For each table, the key after which rows may be left, or `None` once there are none.
 #[derive(Default)]
 pub struct Sweep(Mutex<BTreeMap<usize, Option<Bound<Slice>>>>);
 
 impl Sweep {
+    /// Deletes the next rows of `table` that lie before `end`.
+    pub fn expire(&self, store: &Store, table: usize, end: &[u8]) -> Result<(), Error> {
+        let mut progress = self.0.lock();
+        let (left, done) =
+            (progress.entry(table).or_insert(Some(Bound::Unbounded)), Bound::Included(end.into()));
+        let Some(from) = left.as_mut().filter(|from| **from != done) else { return Ok(()) };
+        let bounds = (from.as_ref().map(|key| &key[..]), Bound::Excluded(end));
+        let rows = store.range(&store.snapshot(), table, bounds).take(EXPIRED_PER_STEP);
+        let keys: Vec<_> = rows.map(|row| row.map(|(key, _)| key)).collect::<Result<_, _>>()?;
+        *from = keys.get(EXPIRED_PER_STEP - 1).cloned().map_or(done, Bound::Excluded);
+        let mut batch = store.batch();
+        keys.into_iter().for_each(|key| batch.remove(table, key));
+        batch.commit()
+    }
+
     /// Deletes the next rows of `table`, and whatever it has in the table of `pages`.
     pub fn step(&self, store: &Store, table: usize, pages: usize) -> Result<(), Error> {
         let mut progress = self.0.lock();

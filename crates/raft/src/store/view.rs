@@ -40,6 +40,8 @@ pub struct Layer {
     pub full: Vec<(usize, Shared)>,
     /// Tables whose rows on disk can be deleted once the rest is on disk.
     pub retired: Vec<usize>,
+    /// The same for the rows of one table that lie before this key.
+    pub expired: Option<(usize, Vec<u8>)>,
     /// The ends of segments' rows that the Raft log has already.
     pub in_log: HashMap<(usize, Slice), InEntry>,
 }
@@ -177,11 +179,13 @@ impl LiveTables {
         layer
     }
 
-    /// As [`LiveTables::seal`], for a machine that has no more use for the `retired` tables.
-    pub fn seal_retiring(&mut self, retired: &[Table]) -> Layer {
+    /// As [`LiveTables::seal`], for a machine that has no more use for the `retired` tables
+    /// and the `expired` rows.
+    pub fn seal_retiring(&mut self, retired: &[Table], expired: Option<(Table, Vec<u8>)>) -> Layer {
+        let expired = expired.map(|(table, end)| (self.view.index(table), end));
         let retired: Vec<_> = retired.iter().map(|table| self.view.index(*table)).collect();
         self.view.staged.retain(|table, _| !retired.contains(table));
-        Layer { retired, ..self.seal() }
+        Layer { retired, expired, ..self.seal() }
     }
 
     fn set(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_chain::{Block, Step, Tx, derive};
-use kestrel_ledger::rules::{Ledger, State, read_settlement};
+use kestrel_ledger::rules::{Command, Ledger, State, read_settlement};
 use kestrel_log::Log;
 use kestrel_protocol::ledger::Verdict;
 use kestrel_protocol::{Answer, LegKind, Position, Proposal, Question, Reason, Submission};
@@ -83,9 +83,17 @@ impl Promises {
         before: &(Ledger, MemoryTables),
         ledger: &Store<Ledger>,
     ) {
+        // A read of a large block's records waits until they are written, which only takes time.
+        let mut filed = ledger.machine.unfiled_block().map(|_| ledger.saved());
+        while let Some((machine, tables)) =
+            filed.as_mut().filter(|it| it.0.unfiled_block().is_some())
+        {
+            machine.execute(machine.heartbeat().time_ms + 20, Command::Tick, tables);
+        }
+        let tables = filed.as_ref().map_or(&ledger.tables, |(_, tables)| tables);
         for leg in &submission.legs {
             assert!(self.list.settled.insert(leg.id), "P1: a leg settled twice");
-            let settled_in = read_settlement(leg.id, &ledger.tables).map(|s| s.block_number);
+            let settled_in = read_settlement(leg.id, tables).map(|s| s.block_number);
             let number = submission.header.number;
             assert_eq!(settled_in, Some(number), "P1: a leg did not settle with its block");
             if leg.kind == LegKind::Withdrawal {

@@ -197,11 +197,28 @@ fn a_retired_table_is_emptied_through_restarts_and_the_other_is_kept() {
     }
     for _ in 0..3 {
         for _ in 0..9 {
-            let layer = live.seal_retiring(&[retired]);
+            let layer = live.seal_retiring(&[retired], None);
             live.disk().write(&layer, &Default::default(), None).unwrap();
         }
         drop(live);
         live = open(dir.path(), TABLES);
     }
     assert_eq!([retired, kept].map(|table| live.range(table, &[], None).count()), [0, 200]);
+}
+
+#[test]
+fn expired_rows_go_a_share_at_a_time_and_no_other_does() {
+    let (dir, table) = (tempfile::tempdir().unwrap(), TABLES[0]);
+    let mut live = open(dir.path(), &[]);
+    (0..200).for_each(|key| live.put(table, &[key], Bytes::new()));
+    for (end, first_left) in
+        [(90, 32), (90, 64), (90, 90), (90, 90), (91, 91), (150, 123), (150, 150)]
+    {
+        let layer = live.seal_retiring(&[], Some((table, vec![end])));
+        live.disk().write(&layer, &Default::default(), None).unwrap();
+        // This makes the view show the disk as it is now.
+        live.seal();
+        let left = live.range(table, &[], None).map(|(key, _)| key[0]);
+        assert!(left.eq(first_left..200), "before {end}");
+    }
 }
