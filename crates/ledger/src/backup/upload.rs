@@ -23,7 +23,9 @@ const PIECE_BYTES: usize = 8 << 20;
 /// A snapshot is due when the entries after the last one are this share of its size, and no less than
 /// this. To replay a byte takes about four times as long as to load one.
 const REPLAYED_SHARE: u64 = 4;
-const LEAST_REPLAYED_BYTES: u64 = 64 << 20;
+const LEAST_REPLAYED_BYTES: u64 = 512 << 20;
+/// A piece counts as at least this, since each takes a call to fetch. An idle ledger's are tiny.
+const LEAST_PIECE_BYTES: u64 = 64 << 10;
 
 pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive: Archive) -> ! {
     let origin = Origin { role: node.role, genesis: node.genesis.hash };
@@ -78,7 +80,7 @@ impl Stored {
         };
         let Chain { pieces, .. } = Chain::find(archive, lineage, label.index).await?;
         let last = pieces.last().map_or(label.index, |piece| piece.last);
-        let entry_bytes = pieces.iter().map(|piece| piece.bytes).sum();
+        let entry_bytes = pieces.iter().map(|piece| piece.bytes.max(LEAST_PIECE_BYTES)).sum();
         Ok(Self { snapshot_bytes: Some(bytes), entry_bytes, ..Self::uncovered(lineage, last) })
     }
 
@@ -102,7 +104,7 @@ impl Uploader {
                 Some(entries) => {
                     let piece = Piece::store(archive, lineage, entries).await?;
                     (stored.last, stored.entry_bytes) =
-                        (piece.last, stored.entry_bytes + piece.bytes);
+                        (piece.last, stored.entry_bytes + piece.bytes.max(LEAST_PIECE_BYTES));
                 }
                 // The archive was away for longer than the Raft log reaches back.
                 None => *stored = Stored::uncovered(lineage, applied),
