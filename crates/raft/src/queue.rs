@@ -11,7 +11,7 @@ use tokio::{
 
 use crate::{Error, types::LogId};
 
-/// The largest encoded command. A full block of legs with the longest texts takes 43 MiB.
+/// The largest encoded command. A commit carries no legs, but its manifest may list millions of denials.
 pub const MAX_COMMAND_BYTES: usize = 48 << 20;
 /// With this much unanswered, further commands get [`Error::Busy`].
 const MAX_WAITING_BYTES: usize = 128 << 20;
