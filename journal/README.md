@@ -51,7 +51,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [builder-turns](builder-turns.md) | Builders take turns with no election, and provers announce their own work. | Who leads: [hold-list](hold-list.md). When to seal: [naming-ends](naming-ends.md) |
 | [naming-ends](naming-ends.md) | A builder names a block's end when it opens, by when it expects a free prover. | |
 | [a-hostile-builder-with-true-entries](a-hostile-builder-with-true-entries.md) | A standby also extends a list that grows too slowly, and its call may overlap the list. | |
-| [sealing-first](sealing-first.md) | Other nodes let the lead builder seal a large block first. | |
+| [sealing-first](sealing-first.md) | Other nodes let the lead builder seal a large block first. | [layers-and-speculation](layers-and-speculation.md) |
 | [provers-per-block](provers-per-block.md) | Prove each block twice while provers are spare. | |
 | [keeping-track-of-provers](keeping-track-of-provers.md) | Give a block its second prover as soon as one is spare, and ask silent provers what they are doing. | |
 
@@ -61,11 +61,13 @@ The last column names the later entry that overturned a decision. Where only a p
 | --- | --- | --- |
 | [executor-interface](executor-interface.md) | The rules run over one interface, with a serial executor as the reference. | |
 | [execution-speed](execution-speed.md) | Where execution's time goes, and why reading ahead was first left out. | Reading ahead: [rate-on-dedicated-machines](rate-on-dedicated-machines.md) |
-| [rehearsing-transactions](rehearsing-transactions.md) | Other threads execute transactions speculatively for the one that executes the chain. | Its structure: [executor-interface](executor-interface.md) |
-| [state-trie](state-trie.md) | State is a copy-on-write trie, whose versions share nodes. | |
+| [rehearsing-transactions](rehearsing-transactions.md) | Other threads execute transactions speculatively for the one that executes the chain. | Its structure: [executor-interface](executor-interface.md). The state that it reads: [layers-and-speculation](layers-and-speculation.md) |
+| [state-trie](state-trie.md) | State is a copy-on-write trie, whose versions share nodes. | Its leaves: [packed-leaves](packed-leaves.md) |
+| [packed-leaves](packed-leaves.md) | Small leaves share a bucket, which is hashed whole. | |
+| [layers-and-speculation](layers-and-speculation.md) | Writes go to immutable layers that other threads speculate on, and a block is sealed while its child runs. | |
 | [batch-signatures](batch-signatures.md) | Verifiers check signatures in batches, against the keys in the log. | |
 | [sender-recovery](sender-recovery.md) | An rpc node recovers eight senders at once, and falls back to the library. | |
-| [fresh-memory](fresh-memory.md) | Keep memory touched and ready, since fresh pages slowed a run's first blocks. | |
+| [fresh-memory](fresh-memory.md) | Keep memory touched and ready, since fresh pages slowed a run's first blocks. | Touching it ahead: [layers-and-speculation](layers-and-speculation.md) |
 
 ## Replication
 

@@ -6,6 +6,7 @@
 //! as far as the hold list answers, and `reference` is a follower on the reference executor. Each
 //! keeps eight blocks in flight. The log's clock runs at `TX_PER_S`. Records arrive as fast as they
 //! are taken, or with `paced`, on that clock, which shows how long after its cut a block is sealed.
+//! Set `MIMALLOC_PURGE_DELAY=600000` to keep freed memory, as a node does.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};

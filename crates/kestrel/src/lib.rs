@@ -24,9 +24,6 @@ mod commands;
 mod deploy;
 mod devnet;
 #[cfg(target_os = "linux")]
-mod headroom;
-#[cfg(target_os = "linux")]
 mod huge_pages;
 mod report;
-mod scheduling;
 pub mod wallet;

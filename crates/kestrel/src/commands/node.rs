@@ -14,7 +14,7 @@ use kestrel_protocol::Role;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use crate::{devnet::faults, scheduling::wake_promptly};
+use crate::devnet::faults;
 
 /// Run one node of any role
 ///
@@ -45,23 +45,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let injector = faults::injector(&args.config, &config)?;
 
-    #[cfg(target_os = "linux")]
-    if matches!(config.role, Role::Builder | Role::Rpc) {
-        crate::headroom::keep()?;
-    }
     let (io_threads, compute_threads) = threads(&config)?;
     rayon::ThreadPoolBuilder::new()
         .num_threads(compute_threads)
         .thread_name(|i| format!("compute-{i}"))
         .build_global()?;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    // A send or an edit passes through a dozen of these threads before it is answered, and a
-    // builder's hand work to each other hundreds of times in a block.
-    match config.role {
-        Role::Log | Role::Ledger | Role::Builder => wake_promptly(),
-        Role::Rpc => _ = runtime.on_thread_start(wake_promptly),
-        _ => {}
-    }
     let runtime = runtime.worker_threads(io_threads).enable_all().build()?;
     let ended = runtime.block_on(async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
