@@ -27,8 +27,8 @@ use tokio_util::sync::CancellationToken;
 use super::calls::{Append, Parcel};
 use crate::types::{Types, command_bytes};
 
-/// For less, waking two more threads costs more than it saves.
-const LEAST_PARCEL_BYTES: usize = 64 << 10;
+/// Routine entries reach this size at about 14 MB/s. Below that, one connection is enough and cheaper.
+const LEAST_PARCEL_BYTES: usize = 128 << 10;
 const CONNECTIONS: usize = 4;
 /// For each follower. It covers 300 ms at 100 MB/s.
 const BYTES_IN_FLIGHT: usize = 32 << 20;

@@ -5,6 +5,26 @@ use std::time::Duration;
 use crate::group::{Group, eventually};
 
 #[tokio::test]
+async fn large_appends_keep_their_order_while_their_connections_break_and_leaders_die() {
+    let mut group = Group::of(3).await;
+    let client = group.client.clone();
+    let faults = async {
+        for _ in 0..2 {
+            let (leader, followers) = group.roles().await;
+            client.put(20, 200_000).await;
+            group.kill(followers[0]);
+            group.start(followers[0]);
+            client.put(20, 200_000).await;
+            group.kill(leader);
+            group.start(leader);
+        }
+    };
+    // These stay in the stream, between the large ones.
+    tokio::join!(client.put(2_000, 10), faults);
+    group.verify().await;
+}
+
+#[tokio::test]
 async fn a_group_of_one_serves_and_restarts() {
     let mut group = Group::of(1).await;
     group.client.put(100, 100).await;

@@ -86,6 +86,20 @@ async fn a_lone_member_resumes_after_failed_syncs_and_power_cuts_in_either_order
     }
 }
 
+#[tokio::test]
+async fn a_member_stops_when_the_sync_of_its_vote_or_of_a_new_link_fails() {
+    let mut group = Group::of(1).await;
+    let client = group.client.clone();
+    tokio::join!(client.put(300, 40_000), fail_syncs(&mut group, 0, "/links", true));
+    group.kill(0);
+    group.inject(0, Fault::FailSync { only: Syncs::of("wal/state") });
+    group.start(0);
+    assert!(group.stopped(0).await.contains("Input/output error"));
+    group.heal(0);
+    group.start(0);
+    cut_all_power_and_verify(&mut group).await;
+}
+
 /// A process can die between a failed sync and hearing of it.
 #[tokio::test]
 async fn a_start_does_not_trust_what_an_earlier_process_failed_to_sync() {
