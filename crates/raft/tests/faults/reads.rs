@@ -1,5 +1,7 @@
 //! Linearizable reads, which write nothing.
 
+use std::time::Duration;
+
 use kestrel_faults::{Fault, Syncs};
 
 use crate::group::{Group, eventually, name};
@@ -25,7 +27,7 @@ async fn every_member_shows_each_write_at_once_and_needs_no_entry_for_that() {
 /// The leader goes on thinking that it leads, since its syncs have taught it to be patient.
 async fn a_deposed_leader_reads_nothing_stale(with_a_wiped_follower: bool) {
     let mut group = Group::of(3).await;
-    let slow = Fault::SlowSync { delay_ms: 1_000, only: Syncs::of(".wal") };
+    let slow = Fault::SlowSync { delay_ms: 2_000, only: Syncs::of(".wal") };
     (0..3).for_each(|member| group.inject(member, slow.clone()));
     group.client.put(1, 100).await;
     group.client.put(1, 100).await;
@@ -41,9 +43,13 @@ async fn a_deposed_leader_reads_nothing_stale(with_a_wiped_follower: bool) {
         group.start(followers[1]);
         group.inject(leader, Fault::cut([&name(followers[0])]));
     }
-    for _ in 0..2 {
-        assert!(group.client.try_read(leader).await.is_err());
+    let mut reads = tokio::task::JoinSet::new();
+    while reads.is_empty() || group.client.look(leader).await.is_some_and(|seen| seen.in_touch) {
+        let client = group.client.clone();
+        reads.spawn(async move { client.try_read(leader).await });
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
+    assert!(reads.join_all().await.iter().all(Result::is_err));
 }
 
 #[tokio::test]
