@@ -53,15 +53,15 @@ manifest and the rpc node. Instead it unpacks to empty transactions with a false
 Messages to followers are bounded by what batches state they unpack to, not by their size: a megabyte of compressed zeros would
 otherwise be gigabytes in every follower.
 
-Batches were first compressed with zstd, and measured so below. That made the library's verdict on a crafted frame part of the protocol: two versions
-that disagreed about one would split the followers. These ways out were argued:
+At first the rpc node compressed its batches. That made the library's verdict on a crafted frame part of the protocol: two versions
+that disagreed about one would split the followers. These are the ways out:
 
 | Option | Verdict |
 | --- | --- |
 | Pin the version, with frames and their verdicts as a test | No list of frames covers a format of that size, and the version could never be raised. |
 | The leader unpacks each batch, and refuses a bad one | A reader with a stricter library must then halt, so one rpc node could stop it. |
-| The leader compresses each batch again | Sound, but the log would pay for every record. |
-| **LZ4 blocks, with the project's own decoder** | Chosen. The decoder is 30 lines, any library may compress, and a C dependency goes. LZ4 has no entropy coding, but signatures, keys and addresses are most of a record and never compressed. |
+| LZ4 blocks, read by a decoder of 30 lines that is the protocol's definition | Built, on the guess that signatures and keys are most of a record anyway. Then measured: 208 bytes a record in the archive at 1,500 a second and 177 at 10,000, against zstd's 187 and 160. The limit is 200. |
+| **The rpc node sends plain bytes, and the leader compresses them** | Chosen. Replicas do not lie, so every frame is well formed, and all versions agree on those. The leader pays for it, but on its pool. It receives more, and sends each follower less than with LZ4, which is the scarcer direction. |
 
 What is left:
 

@@ -41,8 +41,8 @@ impl Command {
     /// Brings the time, when nothing else does.
     pub const TICK: Self = Self::V2(Request::Tick);
 
-    /// Appends transactions, marked as coming from the node `caller`.
-    pub fn append(caller: &str, call: AppendBy) -> Result<Self, CallError> {
+    /// Appends transactions, compressed and marked as coming from the node `caller`.
+    pub fn append(caller: &str, mut call: AppendBy) -> Result<Self, CallError> {
         if !call.append.txs.is_within_limits() {
             return Err(CallError::Invalid(format!(
                 "an append has 1 to {} transactions, of at most {} bytes, and is no larger packed",
@@ -50,6 +50,8 @@ impl Command {
                 PackedTxs::MAX_RAW_BYTES
             )));
         }
+        let refused = || CallError::Invalid("only the log may compress an append".into());
+        call.append.txs = call.append.txs.compressed().ok_or_else(refused)?;
         Ok(Self::V2(Request::Append(NodeTag::of(caller), call)))
     }
 

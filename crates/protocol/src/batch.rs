@@ -1,16 +1,18 @@
 //! The form in which records are sent to the log, stored, archived and streamed to followers.
 //!
-//! An rpc node packs its transactions once. The log reads only how many there are and their size,
-//! and each reader unpacks them.
+//! An rpc node packs its transactions once. The log's leader compresses them, and each reader unpacks
+//! them. Libraries disagree about crafted frames, so no frame from an rpc node is ever stored.
+
+use std::cell::RefCell;
 
 use alloy_primitives::{Address, B256, B512, Bytes};
 use kestrel_crypto::keccak_each;
 use serde::{Deserialize, Serialize};
+use zstd::bulk::{Compressor, Decompressor};
 
 use crate::{
     NodeTag, Position,
     log::{Entry, LogBatch, Record, SignedTx},
-    lz4,
 };
 
 /// An encoded transaction ends with `r`, a length byte and `s`, which do not compress.
@@ -22,6 +24,13 @@ const TRAILER_BYTES: usize = SIGNATURE_BYTES + KEY_BYTES;
 const LENGTH_BYTES: usize = 5;
 /// One or two ordinary transactions have too little in common to be worth compressing.
 const LEAST_TO_COMPRESS: usize = 128;
+const ZSTD_LEVEL: i32 = 1;
+
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        Compressor::new(ZSTD_LEVEL).expect("the level is valid").into();
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 /// The end of a transaction's signature, and the start of its sender's key. One key does not sign
 /// two transactions alike, so this tells them apart as a hash would.
@@ -33,7 +42,7 @@ pub struct PackedTxs {
     pub count: u32,
     /// The size of the transactions' own encodings together.
     pub raw_bytes: u32,
-    /// Whether the body is an LZ4 block; the body, which is each transaction's length and all of it
+    /// Whether the body is a zstd frame; the body, which is each transaction's length and all of it
     /// but its signature; and then each one's signature, padded to its full size, and key.
     pub bytes: Bytes,
 }
@@ -54,15 +63,30 @@ impl PackedTxs {
             signatures.extend_from_slice(signature);
             signatures.extend_from_slice(key.as_slice());
         }
-        let compressed = (body.len() >= LEAST_TO_COMPRESS).then(|| lz4_flex::compress(&body));
-        let compressed = compressed.filter(|compressed| compressed.len() < body.len());
-        let (is_compressed, body) = (compressed.is_some(), compressed.unwrap_or(body));
-        let start = postcard::to_stdvec(&(is_compressed, body.len())).expect("a length encodes");
         Self {
             count: txs.len().try_into().unwrap_or(u32::MAX),
             raw_bytes: raw_bytes.try_into().unwrap_or(u32::MAX),
-            bytes: [start, body, signatures].concat().into(),
+            bytes: join(false, &body, &signatures),
         }
+    }
+
+    /// As the log stores it, which unpacks alike. `None` if it came compressed already.
+    pub fn compressed(self) -> Option<Self> {
+        let (body, trailers) = match self.split() {
+            Some((true, ..)) => return None,
+            Some((false, body, trailers)) if body.len() >= LEAST_TO_COMPRESS => (body, trailers),
+            _ => return Some(self),
+        };
+        let frame = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(body).ok());
+        let bytes =
+            frame.filter(|frame| frame.len() < body.len()).map(|it| join(true, &it, trailers));
+        Some(Self { bytes: bytes.unwrap_or(self.bytes), ..self })
+    }
+
+    /// Whether the body is compressed, the body, and the trailers.
+    fn split(&self) -> Option<(bool, &[u8], &[u8])> {
+        let ((is_compressed, body), trailers) = postcard::take_from_bytes(&self.bytes).ok()?;
+        Some((is_compressed, body, trailers))
     }
 
     /// Whether it costs no more to store or to unpack than its two counts say.
@@ -95,11 +119,11 @@ impl PackedTxs {
 
     fn try_unpack(&self, origin: NodeTag) -> Option<Vec<SignedTx>> {
         self.is_within_limits().then_some(())?;
-        let ((is_compressed, body), mut signatures): ((bool, &[u8]), _) =
-            postcard::take_from_bytes(&self.bytes).ok()?;
+        let (is_compressed, body, mut signatures) = self.split()?;
         let (count, mut bytes_left) = (self.count as usize, self.raw_bytes as usize);
         let most = bytes_left + count * LENGTH_BYTES;
-        let decompressed = if is_compressed { Some(lz4::decompress(body, most)?) } else { None };
+        let decompress = || DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(body, most).ok());
+        let decompressed = if is_compressed { Some(decompress()?) } else { None };
         let (mut body, mut txs) =
             (decompressed.as_deref().unwrap_or(body), Vec::with_capacity(count));
         for _ in 0..count {
@@ -119,6 +143,11 @@ impl PackedTxs {
         }
         (bytes_left == 0 && body.is_empty() && signatures.is_empty()).then_some(txs)
     }
+}
+
+fn join(is_compressed: bool, body: &[u8], trailers: &[u8]) -> Bytes {
+    let start = postcard::to_stdvec(&(is_compressed, body.len())).expect("a length encodes");
+    [&start, body, trailers].concat().into()
 }
 
 /// Consecutive records that one command wrote.
@@ -186,8 +215,12 @@ mod tests {
         SignedTx { hash: keccak256(&raw), sender, key, raw, origin: NodeTag::of("rpc-1") }
     }
 
+    /// Whatever its bytes are, compressing them changes nothing.
     fn unpacked(packed: &PackedTxs) -> Vec<SignedTx> {
-        packed.unpack(NodeTag::of("rpc-1"))
+        let [sent, stored] = [packed.clone(), packed.clone().compressed().unwrap()]
+            .map(|packed| packed.unpack(NodeTag::of("rpc-1")));
+        assert_eq!(sent, stored);
+        stored
     }
 
     fn is_void(tx: &SignedTx) -> bool {
@@ -203,7 +236,12 @@ mod tests {
             assert!(packed.is_within_limits());
             assert_eq!(unpacked(&packed), txs);
         }
-        assert!(PackedTxs::pack(&all).bytes.len() < 2_000);
+        let stored = PackedTxs::pack(&all).compressed().unwrap();
+        assert!(
+            stored.bytes.len() < 2_000
+                && stored.fingerprints().eq(PackedTxs::pack(&all).fingerprints())
+        );
+        assert_eq!(stored.compressed(), None);
         let alone = |txs| Vec::from_iter(PackedTxs::pack(txs).fingerprints());
         assert_eq!(alone(&all), Vec::from_iter(all.chunks(1).flat_map(alone)));
     }
@@ -216,7 +254,6 @@ mod tests {
         lies.extend((0..honest.bytes.len()).map(|end| with_bytes(honest.bytes.slice(..end))));
         lies.extend([19, 21, 4_096].map(|count| PackedTxs { count, ..honest.clone() }));
         lies.extend([2_199, 2_201].map(|raw_bytes| PackedTxs { raw_bytes, ..honest.clone() }));
-        // Its body would expand far beyond what it says.
         lies.push(PackedTxs { raw_bytes: 1_000, ..PackedTxs::pack(&[tx(1, 4 << 20)]) });
         for lie in lies {
             let txs = unpacked(&lie);
@@ -227,7 +264,8 @@ mod tests {
     #[test]
     fn no_changed_bit_changes_the_number_of_records() {
         let honest = PackedTxs::pack(&Vec::from_iter((0..8).map(|id| tx(id, 150))));
-        for bit in 0..honest.bytes.len() * 8 {
+        // The first says that it is compressed, and the log then refuses it.
+        for bit in 1..honest.bytes.len() * 8 {
             let mut bytes = honest.bytes.to_vec();
             bytes[bit / 8] ^= 1 << (bit % 8);
             let txs = unpacked(&PackedTxs { bytes: bytes.into(), ..honest.clone() });

@@ -26,7 +26,6 @@ mod keys;
 pub mod ledger;
 mod leg;
 pub mod log;
-mod lz4;
 mod manifest;
 pub mod payout;
 pub mod proving;

@@ -149,6 +149,15 @@ fn a_stored_batch_ends_as_its_command_does_so_its_bytes_are_written_once() {
 }
 
 #[test]
+fn the_log_compresses_an_append_and_takes_no_frame_from_its_caller() {
+    let txs = PackedTxs::pack(&[SignedTx { raw: vec![0; 9_000].into(), ..tx(1, 9) }]);
+    let append =
+        |txs| Command::append(RPC, AppendBy { append: Append::new(txs, Position(0)), by_ms: 0 });
+    assert!(encode(&append(txs.clone()).unwrap()).len() < 300);
+    assert!(matches!(append(txs.compressed().unwrap()), Err(CallError::Invalid(_))));
+}
+
+#[test]
 fn each_role_publishes_only_its_own_kinds_of_record() {
     let proof = ControlRecord::Proof { block: BlockHash::ZERO, proof: Proof(Default::default()) };
     let forged = |count| ControlRecord::Forged(vec![Position(0); count]);
