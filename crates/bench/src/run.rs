@@ -108,7 +108,7 @@ fn run_on(
     anstream::eprintln!("Reading {} wallets' balances", workload.wallets());
     let history = runtime.block_on(open_books(&api, workload, apart))?;
     let (news, heard) = mpsc::channel();
-    let listeners = feeds::listen(&api, &history.opening, news);
+    let listeners = feeds::listen(&api, &history.opening, news, options.share.is_some());
     let banks = Banks::new(&api.ledger, &api.cluster.banks, api.clock, workload);
     let mut player =
         Player::new((&api.rpc, api.clock), banks, workload, history, heard, interrupted);
@@ -116,6 +116,7 @@ fn run_on(
     drop(listeners);
     let mut history = player.history;
     if played.is_ok() {
+        anstream::eprintln!("Reading the commits");
         runtime.block_on(read_commits(&api, &mut history));
     }
     let finished = runtime.block_on(runner.finish());
@@ -126,7 +127,10 @@ fn run_on(
             .caveats
             .push("The cluster's settings differ from the workload's [system].".into());
     }
-    Ok((Report::new(workload, &history, Some(check(&history)), conditions), history))
+    anstream::eprintln!("Checking {} transactions", history.txs.len());
+    let report = || Report::new(workload, &history, Some(Vec::new()), conditions);
+    let (violations, report) = rayon::join(|| check(&history), report);
+    Ok((Report { violations, ..report }, history))
 }
 
 fn watch_for_signals() -> std::io::Result<Arc<AtomicBool>> {
@@ -281,7 +285,7 @@ fn play(
         let others = tokio::spawn(share::until_all_have_drained(api.clone(), deadline));
         player.wait(Time::MAX, |_| others.is_finished())?;
     }
-    close_books(runtime, api, player, sample)?;
+    close_books(runtime, api, player, sample, options.share.is_some())?;
     let (faults, invalid) = faults.end(runtime)?;
     let mut conditions = Conditions { drained, usage, faults, invalid, ..Conditions::at(zero) };
     if workload.faults.iter().any(|fault| zero + fault.at > deadline) {
@@ -325,12 +329,14 @@ fn close_books(
     api: &Api,
     player: &mut Player,
     sample: Vec<TxId>,
+    is_shared: bool,
 ) -> anyhow::Result<()> {
     let before = player.answers();
     let hashes: Vec<_> = sample.iter().map(|&tx| player.history.tx(tx).hash).collect();
     let (reader, wallets) = (api.clone(), player.history.wallets.clone());
     let task = tokio::spawn(async move {
-        let (books, listed) = tokio::try_join!(reader.books(&wallets), reader.allocations())?;
+        let (books, listed) =
+            tokio::try_join!(reader.books(&wallets), reader.allocations(is_shared))?;
         let receipts = books.1.receipts(&hashes).await?;
         Ok::<_, CallError>((books, listed, receipts, reader.head().await?.0))
     });

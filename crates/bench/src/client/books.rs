@@ -205,10 +205,24 @@ impl Api {
         self.rpc.read_each("eth_getTransactionReceipt", hashes, |hash| json!([hash])).await
     }
 
-    /// Every allocation that any bank owns.
-    pub async fn allocations(&self) -> Read<Vec<AllocationReply>> {
+    /// Every allocation that any bank owns. Harrowgate lists the open ones from memory, and all of
+    /// them only by reading each bank's whole statement.
+    pub async fn allocations(&self, only_open: bool) -> Read<Vec<AllocationReply>> {
+        if !only_open {
+            return self.allocations_in(None).await;
+        }
+        let mut open = Vec::new();
+        // One that is closing may yet become either of the others.
+        for state in ["closing", "live", "offered"] {
+            open.extend(self.allocations_in(Some(state)).await?);
+        }
+        Ok(open)
+    }
+
+    async fn allocations_in(&self, state: Option<&'static str>) -> Read<Vec<AllocationReply>> {
         let of = async |bank: &Bank| -> Read<_> {
-            let (mut all, mut fields) = (Vec::new(), json!({"role": "owner", "limit": "0x3e8"}));
+            let mut fields = json!({"role": "owner", "state": state, "limit": "0x3e8"});
+            let mut all = Vec::new();
             loop {
                 let (token, method) = (Some(bank.token.as_str()), "harrowgate_listAllocations");
                 let page: AllocationPage = self.ledger.read(token, method, json!([fields])).await?;
@@ -224,8 +238,8 @@ impl Api {
     /// The commits after block `after`, up to the head. One that is missing is left out.
     pub async fn commits(&self, after: u64) -> Read<Vec<Commit>> {
         let read = async |number: u64| {
-            let (token, fields) =
-                (&self.cluster.operator_token, [json!([{"number": U64::from(number)}])]);
+            let token = &self.cluster.operator_token;
+            let fields = [json!([{"number": U64::from(number), "submission": false}])];
             self.ledger.read_all::<Commit>(Some(token), "harrowgate_getCommit", &fields).await
         };
         let reads: Vec<_> = (after + 1..=self.head().await?.0).map(&read).collect();

@@ -29,6 +29,8 @@ use crate::history::{BankId, BlockReport, Books, HeadRead, StageTimes, Time};
 
 /// How many rpc nodes are listened to, and compared, at once.
 const LISTENERS: usize = 3;
+/// The same for each of several generators, since every listener is sent every outcome.
+const SHARE_LISTENERS: usize = 2;
 /// A listener moves on when its node is this far behind Harrowgate.
 const LAG_LIMIT: Duration = Duration::from_secs(2);
 const POLL_GAP: Duration = Duration::from_millis(100);
@@ -105,7 +107,7 @@ struct Listener {
 }
 
 /// Listens from the `opening` books on, until the tasks are dropped.
-pub fn listen(api: &Api, opening: &Books, news: Sender<News>) -> JoinSet<()> {
+pub fn listen(api: &Api, opening: &Books, news: Sender<News>, is_shared: bool) -> JoinSet<()> {
     let listener = Listener {
         api: api.clone(),
         news,
@@ -115,7 +117,7 @@ pub fn listen(api: &Api, opening: &Books, news: Sender<News>) -> JoinSet<()> {
     };
     let mut tasks = JoinSet::new();
     let nodes = api.rpc.count();
-    let listeners = LISTENERS.min(nodes);
+    let listeners = nodes.min(if is_shared { SHARE_LISTENERS } else { LISTENERS });
     for index in 0..listeners {
         tasks.spawn(
             listener.clone().outcomes(index * nodes / listeners..(index + 1) * nodes / listeners),

@@ -164,8 +164,13 @@ impl Report {
             ));
             start = start + phase.duration;
         }
-        let mut phases: Vec<_> =
-            spans.par_iter().map(|(sent, length)| facts.figures(sent, *length)).collect();
+        // A lone phase is the whole run.
+        spans.dedup();
+        let figures =
+            || spans.par_iter().map(|(sent, length)| facts.figures(sent, *length)).collect();
+        let (mut phases, wait_breakdown): (Vec<_>, _) =
+            rayon::join(figures, || stages::breakdown(history));
+        let run = if phases.len() > 1 { phases.remove(0) } else { phases[0].clone() };
         let commits = commits::first_heard(history, zero);
         // Empty blocks go on before and after the span in which proofs were counted.
         let blocks = history.blocks.iter().filter(|block| (zero..drained).contains(&block.seen));
@@ -173,11 +178,11 @@ impl Report {
         Self {
             version: FORMAT_VERSION,
             floor_s: workload.floor().as_secs_f64(),
-            run: phases.remove(0),
+            run,
             proofs_per_block: usage.proofs_started as f64 / blocks_committed.max(1) as f64,
             max_commit_gap_s: commits::longest_gap(&commits).as_secs_f64(),
             bursts: bursts::figures(history, &facts.fates, zero),
-            wait_breakdown: stages::breakdown(history),
+            wait_breakdown,
             unexplained_examples: facts.unexplained_examples(),
             legs_without_allocation: history.legs_without_allocation,
             status_queries: history.polls.len(),

@@ -130,6 +130,7 @@ impl Api {
         let number = fields.number("number")?;
         let skipped = fields.optional("after", Fields::number)?.unwrap_or(0) as usize;
         let limit = fields.limit(usize::MAX, usize::MAX)?;
+        let is_whole = fields.optional("submission", Fields::take)?.unwrap_or(true);
         fields.finish()?;
         self.until_filed(|ledger| ledger.unfiled_block().filter(|block| *block == number)).await?;
         let answer = self.history(move |view, _| {
@@ -139,7 +140,11 @@ impl Api {
                 submission.legs.truncate(limit);
                 (submission, count)
             });
-            render(&page.as_ref().map(|(submission, count)| views::commit(submission, *count)))
+            render(
+                &page
+                    .as_ref()
+                    .map(|(submission, count)| views::commit(submission, *count, is_whole)),
+            )
         });
         answer.await
     }

@@ -203,11 +203,12 @@ pub struct CommitView<'a> {
     parent_hash: B256,
     leg_count: Quantity,
     legs: &'a [Leg],
-    submission: &'a Submission,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    submission: Option<&'a Submission>,
 }
 
 /// `submission` may have only a page of the block's `leg_count` legs.
-pub fn commit(submission: &Submission, leg_count: usize) -> CommitView<'_> {
+pub fn commit(submission: &Submission, leg_count: usize, is_whole: bool) -> CommitView<'_> {
     let Submission { header, legs, .. } = submission;
     let (number, hash, parent_hash) = (header.number.into(), header.hash(), header.parent_hash);
     CommitView {
@@ -216,7 +217,7 @@ pub fn commit(submission: &Submission, leg_count: usize) -> CommitView<'_> {
         parent_hash,
         leg_count: Quantity(leg_count as u128),
         legs,
-        submission,
+        submission: is_whole.then_some(submission),
     }
 }
 

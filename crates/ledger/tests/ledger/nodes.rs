@@ -67,6 +67,9 @@ async fn a_held_leg_outlasts_a_revocation_and_everyone_hears_of_its_commit() {
     }
 
     let mut commit = group.read("operator", "getCommit", json!({ "number": "0x1" })).await;
+    let short = json!({ "number": "0x1", "submission": false });
+    let short = group.read("operator", "getCommit", short).await;
+    assert_eq!((&short["legs"], short.get("submission")), (&commit["legs"], None));
     assert_eq!(commit["legs"][0]["details"], details);
     let mut kept = commit["submission"].take();
     assert_eq!(group.read("builder", "commit", kept.clone()).await, committed);

@@ -98,7 +98,7 @@ async def heavy_transactions_all_run(wallet: Prober, _: Prober) -> Json:
 
 
 async def more_heavy_work_than_thirty_seconds_allow(wallet: Prober, _: Prober) -> Json:
-    """A precompile that fails counts for all its gas, so each of these takes a cut's turn or more."""
+    """A failed precompile counts for all its gas, so each of these takes a cut's turn or more."""
     count = 40_000 // wallet.world.recorder.cluster["blockIntervalMs"]
     failing = {"to": KZG_PRECOMPILE, "gas": TX_GAS}
     hashes = await wallet.send(*(wallet.sign(nonce, **failing) for nonce in range(count)))
