@@ -36,8 +36,8 @@ pub const REJECTIONS_WAIT: Duration = Duration::from_secs(20);
 /// Reads that wait for the archive, each on a thread of low priority.
 pub const ARCHIVE_READS: Shape = Shape {
     name: "archive",
-    capacity: 16,
-    client_share: 8,
+    capacity: 64,
+    client_share: 32,
     reserve: Reserve { capacity: 8, per_connection: 1, longest_use: Some(Duration::from_secs(1)) },
     longest_wait: READ_QUEUE_TIME,
 };

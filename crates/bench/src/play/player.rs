@@ -25,6 +25,8 @@ use crate::{
 };
 
 const TICK: Duration = Duration::from_millis(1);
+/// Old transactions are looked up in the archive. A batch of thousands would be late, and be sent again.
+const INQUIRIES_AT_ONCE: usize = 256;
 const POLL_TICKS: u64 = 10;
 /// The most arrivals between two flushes, so that a generator that is behind still sends and listens.
 const MAX_ARRIVALS_PER_TICK: usize = 2000;
@@ -276,10 +278,10 @@ impl Player {
     /// Asks whether each send in doubt was accepted after all, and if so waits for its outcome.
     /// Also asks again about a sample of the rest, and returns that sample.
     pub fn resolve_doubts(&mut self, deadline: Time) -> Result<Vec<TxId>, Interrupted> {
-        let mut by_fate: [Vec<TxId>; 3] = Default::default();
+        let (mut in_doubt, mut by_fate): (Vec<TxId>, [Vec<TxId>; 3]) = Default::default();
         for (id, fate) in (0..).zip(self.history.fates()) {
             match fate {
-                Fate::NotAccepted(_) if self.history.tx(id).in_doubt => self.wallets.inquire(id),
+                Fate::NotAccepted(_) if self.history.tx(id).in_doubt => in_doubt.push(id),
                 Fate::NotAccepted(_) => by_fate[0].push(id),
                 Fate::Finalized { .. } => by_fate[1].push(id),
                 Fate::Refused { .. } => by_fate[2].push(id),
@@ -287,10 +289,15 @@ impl Player {
             }
         }
         let chosen: Vec<_> = by_fate.into_iter().flat_map(|ids| sample(ids, SAMPLE_SIZE)).collect();
-        chosen.iter().for_each(|&id| self.wallets.inquire(id));
-        let give_up_at = deadline.max(self.clock.now() + Duration::from_secs(30));
-        self.history.doubts_resolved =
-            self.wait(give_up_at, |this| !this.wallets.is_inquiring())?;
+        self.history.doubts_resolved = true;
+        for ids in [&in_doubt[..], &chosen].concat().chunks(INQUIRIES_AT_ONCE) {
+            ids.iter().for_each(|&id| self.wallets.inquire(id));
+            let give_up_at = deadline.max(self.clock.now() + Duration::from_secs(30));
+            if !self.wait(give_up_at, |this| !this.wallets.is_inquiring())? {
+                self.history.doubts_resolved = false;
+                break;
+            }
+        }
         self.drain(deadline)?;
         self.next_progress = Time::MAX;
         Ok(chosen)
