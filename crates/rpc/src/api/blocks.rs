@@ -69,7 +69,10 @@ async fn block(api: Arc<Api>, params: Params, naming: Naming) -> Result<Json> {
         let shared = api.shared.clone();
         // The block from which a node started is not in memory, and may be only in the archive.
         if head > shared.started_from {
-            return api.head_block.get(head, move || read_block(&shared, head.into(), false)).await;
+            return api
+                .head_block
+                .get(head, move || json(&read_block(&shared, head.into(), false)?))
+                .await;
         }
     }
     api.work(move |shared: &Shared| read_block(shared, id, is_full)).await

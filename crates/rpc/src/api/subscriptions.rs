@@ -8,10 +8,11 @@ mod log_pieces;
 mod outcomes;
 mod statuses;
 
-use std::sync::Arc;
+use std::{future::pending, pin::pin, sync::Arc};
 
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::Filter;
+use futures::{FutureExt, future::select};
 use kestrel_admission::jsonrpc::{self, Push, Sink, SubscriptionNames};
 use kestrel_history::Summary;
 use serde::Deserialize;
@@ -134,7 +135,9 @@ async fn push(api: &Api, subscription: Subscription, sink: &Sink) -> Result<()> 
         }
         Subscription::Outcomes { from } => {
             for number in from..u64::MAX {
-                finalized(shared, number).await;
+                // A commit never waits for this, since the message makes whatever is lacking.
+                let prepared = outcomes::prepare(api, number).then(|_| pending::<()>());
+                select(pin!(finalized(shared, number)), pin!(prepared)).await;
                 let _turn = sink.turn().await;
                 sink.send(outcomes::message(api, number).await?).await;
             }

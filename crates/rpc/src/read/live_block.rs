@@ -5,6 +5,7 @@ use std::{
     time::Instant,
 };
 
+use kestrel_admission::jsonrpc::Json;
 use kestrel_chain::{Block, Refusal, Tx};
 use kestrel_history::{Summary, Times, rlp_length};
 use kestrel_protocol::result::{Ending, Executed, Outcome, Payout};
@@ -24,6 +25,8 @@ pub struct LiveBlock {
     pub times: Mutex<Times>,
     /// When its proof was seen, on a clock that cannot leap.
     pub proved_at: OnceLock<Instant>,
+    /// The two long fields of its `outcomes` message, once a subscriber has needed them.
+    pub outcome_lists: OnceLock<[Json; 2]>,
     /// Worked out on first use, which keeps it off the thread that drives the chain.
     layout: OnceLock<Layout>,
     /// The indices, in order, of the outcomes that are not known to be their hash's first.
@@ -55,6 +58,7 @@ impl LiveBlock {
             proving,
             times,
             proved_at,
+            outcome_lists: OnceLock::new(),
             layout: OnceLock::new(),
             repeats: RwLock::default(),
         })

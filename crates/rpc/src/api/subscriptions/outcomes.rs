@@ -3,25 +3,30 @@
 use alloy_primitives::{Bytes, U64};
 use kestrel_chain::Refusal;
 use kestrel_history::{Place, Times};
-use kestrel_protocol::{BlockHash, TxHash};
+use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
 use serde::Serialize;
 
 use super::{Api, Json, json};
-use crate::{error::Result, read::lookup::BlockReader, shared::Shared, status::Cause};
+use crate::{
+    error::Result,
+    read::{live_block::LiveBlock, lookup::BlockReader},
+    shared::Shared,
+    status::Cause,
+};
 
 /// The bit of a `gasUsed` word that marks a reverted transaction.
 const REVERTED: u32 = 1 << 31;
 
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
-struct Message {
+struct Message<'a> {
     number: U64,
     hash: BlockHash,
     parent_hash: BlockHash,
     /// 32 bytes for each included transaction.
-    included: Bytes,
+    included: &'a Json,
     /// 4 bytes for each included transaction.
-    gas_used: Bytes,
+    gas_used: &'a Json,
     refused: Vec<Refused>,
     times: Timestamps,
 }
@@ -42,39 +47,64 @@ struct Timestamps {
     finalized: Option<U64>,
 }
 
+/// Renders nearly all of a block's message while it waits for its commit, if it has been proposed.
+pub async fn prepare(api: &Api, number: u64) -> Result<()> {
+    let next = api.shared.view().in_flight.front().filter(|it| it.id().number == number).cloned();
+    match next.filter(|live| live.outcome_lists.get().is_none()) {
+        Some(live) => api.shared.workers.run_patiently(move || live_lists(&live).map(drop)).await,
+        None => Ok(()),
+    }
+}
+
 pub async fn message(api: &Api, number: u64) -> Result<Json> {
     let shared = api.shared.clone();
     let is_head = number == shared.head_number() && number > shared.started_from;
     let make = move |shared: &Shared| render(shared, &shared.finalized(&shared.view(), number)?);
     match is_head {
         true => api.head_outcomes.get(number, move || make(&shared)).await,
-        false => shared.work_patiently(move |shared: &Shared| json(&make(shared)?)).await,
+        false => shared.work_patiently(make).await,
     }
 }
 
-fn render(shared: &Shared, block: &BlockReader) -> Result<Message> {
+/// `included` and `gasUsed`, from each transaction's hash, gas and success.
+fn lists(included: impl Iterator<Item = (TxHash, u64, bool)>) -> Result<[Json; 2]> {
+    let word = |gas: u64, success: bool| gas as u32 | if success { 0 } else { REVERTED };
+    let (hashes, words): (Vec<_>, Vec<_>) =
+        included.map(|(hash, gas, success)| (hash.0, word(gas, success).to_be_bytes())).unzip();
+    Ok([json(&Bytes::from(hashes.into_flattened()))?, json(&Bytes::from(words.into_flattened()))?])
+}
+
+fn live_lists(live: &LiveBlock) -> Result<&[Json; 2]> {
+    if let Some(lists) = live.outcome_lists.get() {
+        return Ok(lists);
+    }
+    let included = live.block.txs.iter().zip(&live.block.receipts);
+    let lists = lists(included.map(|(tx, ran)| (tx.hash, ran.gas_used, ran.success)))?;
+    Ok(live.outcome_lists.get_or_init(|| lists))
+}
+
+fn render(shared: &Shared, block: &BlockReader) -> Result<Json> {
     let summary = &block.summary;
-    let word =
-        |gas: u64, success: bool| (gas as u32 | if success { 0 } else { REVERTED }).to_be_bytes();
-    let gas_used = match &block.live {
-        Some(live) => live.block.receipts.iter().map(|r| word(r.gas_used, r.success)).collect(),
-        None => block.map(|_, outcome| {
-            Ok(outcome.ending.executed().map_or([0; 4], |ran| word(ran.gas_used, ran.success)))
-        })?,
+    let [included, gas_used] = match &block.live {
+        Some(live) => live_lists(live)?,
+        None => &lists(block.map(|_, it| Ok(included_as(it)))?.into_iter().flatten())?,
     };
     let Times { cut_ms, proposed_ms, proved_ms, finalized_ms } = summary.times;
     let [cut, proposed, proved, finalized] =
         [cut_ms, proposed_ms, proved_ms, finalized_ms].map(|time| time.map(U64::from));
-    let included: Vec<[u8; 32]> = block.tx_hashes()?.into_iter().map(|hash| hash.0).collect();
-    Ok(Message {
+    json(&Message {
         number: U64::from(summary.header.number),
         hash: summary.header.hash(),
         parent_hash: summary.header.parent_hash,
-        included: included.into_flattened().into(),
-        gas_used: gas_used.into_flattened().into(),
+        included,
+        gas_used,
         refused: first_refusals(shared, block)?,
         times: Timestamps { cut, proposed, proved, finalized },
     })
+}
+
+fn included_as(outcome: &Outcome) -> Option<(TxHash, u64, bool)> {
+    outcome.ending.executed().map(|ran| (outcome.hash, ran.gas_used, ran.success))
 }
 
 /// Leaves out the refusals of later copies, whose hashes already have an outcome.
