@@ -132,6 +132,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [rpc-reads-and-the-driver](rpc-reads-and-the-driver.md) | Reads are served without holding up the thread that executes. | Hashes in a gap of the history: [first-outcomes](first-outcomes.md) |
 | [rpc-cost](rpc-cost.md) | Where an rpc node's time goes, and which savings were kept. | |
 | [history-in-files](history-in-files.md) | An rpc node keeps a window of block files, and reads the rest from the archive against hashes that it computed itself. | |
+| [following-on-an-rpc-node](following-on-an-rpc-node.md) | Open transactions lie in log order, are checked only on demand, and reach the history through several threads. | |
 | [closing-the-door](closing-the-door.md) | Under overload, admission turns away a growing share of sends. | Resting after a rewind: [hold-list](hold-list.md) |
 | [turned-away-under-faults](turned-away-under-faults.md) | Why wallets were turned away or refused after faults, and which of that was right. | |
 | [backlog-of-resends](backlog-of-resends.md) | Banks take turns, and the newest request goes first once the line is stale. | Now part of [one-admission-layer](one-admission-layer.md) |

@@ -54,3 +54,16 @@ The alternative was to make every reader asynchronous, which would have spread t
 
 Two traps were found on the way. A node counts its disk as stuck when any sync has taken 5 s, and a folder archive syncs, so a hung mount would have failed `/ready`. And a ranged read past the end of a truncated object
 looks like an outage, which would have stopped all reads for one bad object.
+
+## What only a cluster showed
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| Each of seven nodes uploaded every object | "Upload it if it is missing" assumed that somebody would be first. All finalize a block at the same moment. | Nodes take turns by block number, and step in after 4 s each. The wait is in chain time, so it needs no state. |
+| Resends of recent transactions went to the archive, and fed an overload | A merge with one old input went to the archive, and took the keys of the newest blocks with it. A send at a nonce that had just been spent also searched everything. | Such a merge waits until all its inputs are old. The oldest state in memory bounds how far back a send can have ended. |
+| The generator reported a broken promise after ten minutes | Its last check asks about 4,000 old hashes at once. That took over its 1 s, so it asked again, for ever. | It asks about 256 at a time. A node serves more reads of the archive at once. |
+| Reads were slow on a busy machine | Each new thread lowered its priority by 5 from that of the thread which started it. | The aim is fixed once. |
+
+Two runs of 15 million transactions, at 25,000 a second with a 30 s window on SeaweedFS, kept each node's history between 194 and 212 MiB from the first minute to the ninth. Its memory rose from 2.0 to 2.7 GiB in one, and from 2.2 to 2.9 in the other,
+most of it in the first three minutes, and the builder's rose by 12 and 28%. Nothing in the history grows, and nodes then kept freed memory for ten minutes, but **flat memory is not shown**. The whole cluster and the server
+filled those 8 cores, and a receipt from the archive then took 125 and 91 ms at p99, against 22 and 15 once the load had ended.
