@@ -90,6 +90,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [finding-the-leader](finding-the-leader.md) | A caller tries other replicas beside a silent leader, and knows whether its call was sent. | A budget for those calls: [health-and-hedges](health-and-hedges.md) |
 | [cost-of-an-entry](cost-of-an-entry.md) | What a Raft entry costs, and how that cost and the tail of an answer were cut. | |
 | [tail-of-an-answer](tail-of-an-answer.md) | The tail of an answer came from threads waking together, not from the disk. | |
+| [connections-on-the-wrong-thread](connections-on-the-wrong-thread.md) | Answers were slower than in 0.1.0 because Raft's connections had moved off its thread. | |
 | [rows-with-random-keys](rows-with-random-keys.md) | Rows with random keys gather in a buffer before they are sorted into a table. | For the log: [log-without-an-index](log-without-an-index.md) |
 | [bytes-written](bytes-written.md) | Write fewer bytes, since Raft's syncs queue behind them. | For the log: [segment-files](segment-files.md). For the history: [history-in-files](history-in-files.md) |
 | [ledger-leaving-version-1](ledger-leaving-version-1.md) | The ledger applies old entries exactly as 0.1.0 did, until an upgrade entry. | |
@@ -131,6 +132,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [suggested-prices](suggested-prices.md) | Suggested prices change with time, so a payment that is signed again has a new hash. | |
 | [rpc-reads-and-the-driver](rpc-reads-and-the-driver.md) | Reads are served without holding up the thread that executes. | Hashes in a gap of the history: [first-outcomes](first-outcomes.md) |
 | [rpc-cost](rpc-cost.md) | Where an rpc node's time goes, and which savings were kept. | |
+| [the-send-path](the-send-path.md) | The roofline of a send and of the generator, cheaper recovery, and several generators. | |
 | [history-in-files](history-in-files.md) | An rpc node keeps a window of block files, and reads the rest from the archive against hashes that it computed itself. | |
 | [following-on-an-rpc-node](following-on-an-rpc-node.md) | Open transactions lie in log order, are checked only on demand, and reach the history through several threads. | |
 | [closing-the-door](closing-the-door.md) | Under overload, admission turns away a growing share of sends. | Resting after a rewind: [hold-list](hold-list.md) |
