@@ -53,3 +53,25 @@ A feed has the same problem in the other direction, and the same kind of answer.
 four sources' health and lag into every choice of source. So the striping lies under the feed: the source invites a follower to open more connections once it has sent 16 MiB in a second,
 and its first stream says which has the next message.
 
+## Measured
+
+`crates/log/examples/load.rs` ran five replicas in one process on an 8-core virtual machine, with one disk and over loopback. The builds alternated, and each figure is the median of a run's ten parts.
+
+| | Before (five runs) | Written once, with parcels (three) | And with the leader compressing, and later changes (two) |
+| --- | --- | --- | --- |
+| Highest rate | 590,000 to 661,000 | 1,068,000 to 1,168,000 | 824,000 to 846,000 |
+| There, CPU for a record | 8.2 to 9.9 µs | 5.8 to 6.3 | 7.5 |
+| There, on the leader's Raft thread | 0.43 to 0.47 µs | 0.10 to 0.11 | 0.19 to 0.21 |
+| Bytes that a replica writes | 347 to 352 | 175 to 178 | 175 to 178 |
+| At 400,000 a second, p99 to accept | 39 to 136 ms | 17 to 41 | 22 to 48 |
+| There, CPU for a record | 7.9 to 10.5 µs | 9.8 to 10.3 | 10.6 to 11.1 |
+| There, on the leader's Raft thread | 0.37 to 0.55 µs | 0.38 to 0.42 | 0.66 to 0.68 |
+
+Two guesses were wrong. The old design already carried 400,000 a second on this machine, so what the change buys is slack, a shorter tail and half the disk's bandwidth. And Raft's thread was never
+the limit here: at 400,000 it does no less than before, probably because its cost is for each entry and there are now more than twice as many. Nor does the total CPU fall at that rate. In a profile, taken
+beside another run, about a third of it was the kernel giving out fresh pages. The third column's fall was not split between compression and the other changes in it.
+
+Parcels first began at 64 KiB. At 50,000 a second that cost a fifth more CPU in one run, for a rate that one connection carries, so they begin at 128 KiB.
+At 1,500 a second a replica writes as much as before, since nearly all of it is the pages that each sync touches.
+
+The store and the parcels were not timed apart, and the several connections were not timed between machines, which is where they matter.
