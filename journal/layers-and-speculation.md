@@ -68,6 +68,24 @@ These builds followed each other, so each row has all those above it. Each figur
 
 The last build gave 334,000 a second and 14.7 µs twenty minutes later, while other VMs were under load. So a difference of under a third between two rows is not sure by itself, and the profiles are the better evidence.
 
+These were then turned off one at a time, with one block in flight. Two runs with everything on gave 2.67 and 2.49 µs of wall time for a transaction.
+
+| Without | Result |
+| --- | --- |
+| Speculation, but still reading ahead | 4.38 µs |
+| Sealing beside the child | 2.75 µs for the lead builder, which has little left to seal. A follower took 2.70 µs, against 2.35. |
+| Hashing the state ahead, at 250,000 a second | Sealed 262 to 644 ms after the cut, against 58 to 133 ms with it. It costs the lead 2 µs of CPU. |
+| That, and hashing the lists ahead | 317 to 512 ms, so no gain showed from the lists while the whole state was left. They are 0.7 µs of CPU that would otherwise follow the cut (argued). |
+| An instruction of our own that reused the hashes which found a token's balances | 2.42 µs. A profile had promised 0.5 µs of CPU, and no run showed it, so it was deleted. |
+
+Batches of 256 steps and layers of 8,192 entries changed nothing.
+
+## The lead builder in a cluster
+
+At 170,000 a second on 22 machines, the lead's executing thread took 5.1 µs for a transaction, and a standby's 3.4 µs. The benchmark has no book, no tombstones and no wrong predictions.
+In that profile, searching the settled IDs' memtable was about 6% of the thread, and asking twice whether a sender has a tombstone about 6%. Each now has a filter in front, which has not been timed in a cluster.
+The book's maps were 7% more. And 114 wrong predictions rewound an eighth of the records, 11,000 each, which is Harrowgate's round trip under that load. That is the next thing to cut.
+
 ## Wrong turns
 
 - Loading Keccak's lanes in registers made the function too large to inline, so each vector instruction became a call and the process took 105 µs. Once inlined, one loop of the

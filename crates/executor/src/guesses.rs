@@ -20,14 +20,7 @@ pub(crate) struct Guess {
     /// The sender, and the recipient unless that is a token.
     pub accounts: [Option<Access<Address>>; 2],
     /// Both balances of a token transfer.
-    pub balances: Option<[Balance; 2]>,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct Balance {
-    /// What Solidity hashes to find the slot.
-    pub preimage: [u8; 64],
-    pub access: Access<Slot>,
+    pub balances: Option<[Access<Slot>; 2]>,
 }
 
 pub(crate) fn read(state: &mut Overlay, txs: &[(&Tx, TxEnvelope)]) -> Vec<Guess> {
@@ -65,7 +58,7 @@ pub(crate) fn read(state: &mut Overlay, txs: &[(&Tx, TxEnvelope)]) -> Vec<Guess>
 
 /// Solidity keeps a mapping's entry at the hash of its key and the variable's number. The balances
 /// are taken to be the first mapping in which the first of `holders`, a payer, has an entry.
-fn balances(state: &mut Overlay, token: Address, holders: &[Address]) -> Vec<Balance> {
+fn balances(state: &mut Overlay, token: Address, holders: &[Address]) -> Vec<Access<Slot>> {
     let entry = |holder: &Address, variable: u8| {
         let mut words = [0; 64];
         words[12..32].copy_from_slice(holder.as_slice());
@@ -85,9 +78,5 @@ fn balances(state: &mut Overlay, token: Address, holders: &[Address]) -> Vec<Bal
     let slots = Vec::from_iter(slots.map(|slot| Hashed::<Slot>::from((token, slot.into()))));
     let view = state.view().clone();
     let found = view.slots(state.storage_in_trie(token), &slots).into_iter().zip(slots);
-    let balance = |((found, key), holder)| Balance {
-        preimage: entry(holder, variable),
-        access: Access { key, found, written: None },
-    };
-    found.zip(holders).map(balance).collect()
+    found.map(|(found, key)| Access { key, found, written: None }).collect()
 }

@@ -64,8 +64,6 @@ pub(crate) struct Overlay {
     pub top: Layer,
     pub ancestors: Ancestors,
     pub trace: Trace,
-    /// A few inputs of Keccak, each with its hash.
-    pub known_hashes: Vec<([u8; 64], U256)>,
     /// Contracts as the view's trie has them, which spares finding one for each call and slot.
     contracts: AddressMap<(AccountView, Storage)>,
 }

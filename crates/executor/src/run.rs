@@ -7,49 +7,13 @@ use alloy_primitives::{Address, U256};
 use kestrel_rules::evm::{self, Evm, TRANSFER_GAS};
 use kestrel_rules::meter::{self, Tip, Work};
 use kestrel_rules::{AccountView, BlockEnv, Executed, NotExecuted};
-use revm::bytecode::opcode::KECCAK256;
-use revm::handler::MainnetContext;
-use revm::interpreter::instructions::system;
-use revm::interpreter::interpreter::EthInterpreter;
-use revm::interpreter::{
-    Host, Instruction, InstructionContext, InstructionExecResult, Interpreter,
-};
 
 use crate::overlay::Overlay;
 
 thread_local! {
     /// An EVM is costly to build and cannot move between threads, so an executor lends its state to
     /// the one of the thread that it is on.
-    static EVM: RefCell<Evm<Box<Overlay>>> = RefCell::new(new_evm());
-}
-
-fn new_evm() -> Evm<Box<Overlay>> {
-    let mut evm = evm::new(Box::default());
-    evm.instruction.instruction_table_mut()[usize::from(KECCAK256)] = Instruction::new(keccak);
-    evm
-}
-
-/// revm's `KECCAK256`, unless the hash is known. Finding its two balances is a quarter of a token
-/// transfer's time, and reading ahead has already done that for eight holders at once.
-fn keccak(
-    context: InstructionContext<'_, MainnetContext<Box<Overlay>>, EthInterpreter>,
-) -> InstructionExecResult {
-    let (Interpreter { stack, memory, gas, .. }, host) =
-        (&mut *context.interpreter, &*context.host);
-    let known = || {
-        let [.., len, offset] = stack.data()[..] else { return None };
-        let offset = usize::try_from(offset).ok().filter(|_| len == U256::from(64))?;
-        let input =
-            (offset.checked_add(64)? <= memory.len()).then(|| memory.slice_len(offset, 64))?;
-        let mut hashes = host.journaled_state.database.known_hashes.iter();
-        hashes.find(|(preimage, _)| preimage[..] == *input).map(|(_, hash)| *hash)
-    };
-    match known() {
-        Some(hash) if gas.record_regular_cost(host.gas_params().keccak256_cost(64)) => {
-            stack.pop().and_then(|_| stack.set(0, hash))
-        }
-        _ => system::keccak256(context),
-    }
+    static EVM: RefCell<Evm<Box<Overlay>>> = RefCell::new(evm::new(Box::default()));
 }
 
 pub(crate) struct Ran {

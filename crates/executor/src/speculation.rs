@@ -64,13 +64,7 @@ impl Speculations {
         for ((tx, envelope), guess) in valid.iter().zip(&guesses::read(&mut state, &valid)) {
             state.trace.clear();
             state.trace.accounts.extend(guess.accounts.iter().flatten());
-            if let Some(balances) = &guess.balances {
-                state.trace.slots.extend(balances.iter().map(|it| it.access));
-                state.known_hashes.clear();
-                state
-                    .known_hashes
-                    .extend(balances.iter().map(|it| (it.preimage, it.access.key.key.1)));
-            }
+            state.trace.slots.extend(guess.balances.iter().flatten());
             let is_due = runs && heavy < MOST_HEAVY_WORK && is_worth_trying(envelope);
             let is_due = is_due && state.trace.accounts[0].found.nonce == tx.nonce;
             let ran = is_due.then(|| run(env, &mut state, tx.sender, envelope, LARGE));

@@ -1,7 +1,9 @@
 //! The fingerprints of settled IDs, on disk. Execution reads them, and never waits for a write.
 
 use std::collections::{HashSet, VecDeque};
+use std::ops::Bound::Unbounded;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak, mpsc};
 
 use anyhow::Context;
@@ -21,6 +23,44 @@ const JOURNAL_BYTES: u64 = 64 << 20;
 /// The most inserts that wait for the disk. Further ones are declined, and fetched again later.
 const MAX_WAITING: usize = 16;
 
+/// The filter takes 16 MiB, and is of little use past about this many fingerprints.
+const FILTER_WORDS: usize = 2 << 20;
+const MOST_FILTERED: usize = 32 << 20;
+
+/// A Bloom filter over the store. It spares the executing thread a search for nearly every new leg.
+struct Filter {
+    words: Vec<AtomicU64>,
+    /// Whether it has all that the store had at the start.
+    is_whole: AtomicBool,
+}
+
+impl Filter {
+    fn place(&self, fingerprint: u64) -> (&AtomicU64, u64) {
+        let bits = [40, 46, 52, 58].map(|at| 1 << ((fingerprint >> at) % 64));
+        (&self.words[fingerprint as usize % FILTER_WORDS], bits.into_iter().fold(0, |a, b| a | b))
+    }
+
+    fn add(&self, fingerprint: u64) {
+        let (word, bits) = self.place(fingerprint);
+        word.fetch_or(bits, Ordering::Relaxed);
+    }
+
+    fn may_have(&self, fingerprint: u64) -> bool {
+        let (word, bits) = self.place(fingerprint);
+        !self.is_whole.load(Ordering::Acquire) || word.load(Ordering::Relaxed) & bits == bits
+    }
+
+    /// Gives up on a store that is too large or cannot be read, which is then always searched.
+    fn fill(&self, store: &Store) -> Option<()> {
+        (store.size_bytes() < 8 * MOST_FILTERED as u64).then_some(())?;
+        for row in store.rows(&store.snapshot(), FINGERPRINTS, (Unbounded, Unbounded)) {
+            self.add(u64::from_be_bytes(*row.ok()?.0.first_chunk()?));
+        }
+        self.is_whole.store(true, Ordering::Release);
+        Some(())
+    }
+}
+
 struct Insert {
     fingerprints: HashSet<u64>,
     next_block: u64,
@@ -28,6 +68,7 @@ struct Insert {
 
 pub struct DiskFingerprints {
     store: Arc<Store>,
+    filter: Arc<Filter>,
     next_block: u64,
     writer: mpsc::SyncSender<Arc<Insert>>,
     /// The writer drops each one when the store has it.
@@ -43,14 +84,20 @@ impl DiskFingerprints {
             read(path)
         })?;
         let (store, (writer, inserts)) = (Arc::new(store), mpsc::sync_channel(MAX_WAITING));
-        let written = store.clone();
+        let words = (0..FILTER_WORDS).map(|_| AtomicU64::new(0)).collect();
+        let filter = Arc::new(Filter { words, is_whole: false.into() });
+        let (written, filled) = (store.clone(), filter.clone());
         std::thread::Builder::new().name("settled-ids".into()).spawn(move || {
-            let write = |insert: Arc<Insert>| write(&written, &insert);
+            filled.fill(&written);
+            let write = |insert: Arc<Insert>| {
+                insert.fingerprints.iter().for_each(|fingerprint| filled.add(*fingerprint));
+                write(&written, &insert)
+            };
             if let Err(error) = inserts.into_iter().try_for_each(write) {
                 tracing::error!(%error, "cannot save settled IDs; each repeat now costs a round trip");
             }
         })?;
-        Ok(Self { store, next_block, writer, unwritten: VecDeque::new() })
+        Ok(Self { store, filter, next_block, writer, unwritten: VecDeque::new() })
     }
 }
 
@@ -78,7 +125,8 @@ impl Fingerprints for DiskFingerprints {
         let mut unwritten = self.unwritten.iter().filter_map(Weak::upgrade);
         unwritten.any(|insert| insert.fingerprints.contains(&fingerprint)) || {
             let key = fingerprint.to_be_bytes();
-            matches!(self.store.get(&self.store.snapshot(), FINGERPRINTS, &key), Ok(Some(_)))
+            self.filter.may_have(fingerprint)
+                && matches!(self.store.get(&self.store.snapshot(), FINGERPRINTS, &key), Ok(Some(_)))
         }
     }
 
@@ -120,8 +168,15 @@ mod tests {
         assert_eq!([7, 8, 9].map(|n| saved.contains(n)), [true, false, true]);
         close(saved);
 
-        let saved = DiskFingerprints::open(&path).unwrap();
+        let mut saved = DiskFingerprints::open(&path).unwrap();
         assert_eq!([7, 8, 9].map(|n| saved.contains(n)), [true, false, true]);
+        // Once this is written, the filter decides what is searched for.
+        saved.insert(vec![u64::MAX], 3);
+        while saved.unwritten[0].strong_count() > 0 {
+            std::thread::yield_now();
+        }
+        assert_eq!([7, 8, u64::MAX].map(|n| saved.contains(n)), [true, false, true]);
+        assert!(!saved.filter.may_have(8));
         assert_eq!(saved.next_block(), 3);
         close(saved);
 

@@ -103,7 +103,7 @@ impl Queue {
     }
 
     pub fn has(&self, sender: Address, hash: TxHash) -> bool {
-        self.hashes.contains(&(sender, hash))
+        self.senders.contains_key(&sender) && self.hashes.contains(&(sender, hash))
     }
 
     /// One sender's transactions with a nonce from `nonce` up.

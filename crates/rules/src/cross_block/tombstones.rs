@@ -4,6 +4,8 @@
 //! have paid by another transaction. So there can be many, and nothing here costs more for that
 //! than a logarithm: copies share their maps, and the digest is kept up to date with each edit.
 
+use std::sync::Arc;
+
 use alloy_primitives::{Address, B256, map::FbBuildHasher};
 use imbl::{GenericHashMap, OrdMap, OrdSet, ordmap::DiffItem, shared_ptr::DefaultSharedPtr};
 use kestrel_protocol::TxHash;
@@ -51,7 +53,16 @@ pub(crate) struct Tombstones {
     by_price: OrdSet<(Address, u128, u64, TxHash)>,
     /// Only those that have a tombstone or a floor.
     senders: GenericHashMap<Address, Sender, FbBuildHasher<20>, DefaultSharedPtr>,
+    /// How many of `senders` fall in each cell, or nothing before the first. Every transaction asks
+    /// about its sender, and this spares nearly all of them the map. A full cell stays full.
+    cells: Arc<Vec<u8>>,
     sum: LatticeHash,
+}
+
+const CELLS: usize = 1 << 17;
+
+fn cell(sender: Address) -> usize {
+    u32::from_le_bytes(sender.as_chunks().0[4]) as usize % CELLS
 }
 
 impl Tombstones {
@@ -86,14 +97,25 @@ impl Tombstones {
 
     fn edit_sender(&mut self, address: Address, edit: impl FnOnce(&mut Sender)) {
         let sender = self.senders.entry(address).or_default();
+        let was_listed = *sender != Sender::default();
         edit(sender);
-        if *sender == Sender::default() {
+        let is_listed = *sender != Sender::default();
+        if !is_listed {
             self.senders.remove(&address);
+        }
+        if is_listed != was_listed {
+            let cells = Arc::make_mut(&mut self.cells);
+            cells.resize(CELLS, 0);
+            let count = &mut cells[cell(address)];
+            if *count < u8::MAX {
+                *count = if is_listed { *count + 1 } else { *count - 1 };
+            }
         }
     }
 
     pub fn has_any(&self, sender: Address) -> bool {
-        self.senders.contains_key(&sender)
+        self.cells.get(cell(sender)).is_some_and(|count| *count > 0)
+            && self.senders.contains_key(&sender)
     }
 
     pub fn has(&self, sender: Address, nonce: u64, hash: TxHash) -> bool {
@@ -197,5 +219,24 @@ impl Default for LatticeHash {
 impl std::fmt::Debug for LatticeHash {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_struct("LatticeHash").finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn senders_that_overfill_one_cell_are_all_found_until_they_go() {
+        let tombstone = |index: u16| {
+            let sender = Address::right_padding_from(&index.to_be_bytes());
+            Tombstone { sender, nonce: 0, hash: TxHash::ZERO, price: 1 }
+        };
+        let mut all = Tombstones::default();
+        (0..300).for_each(|index| all.insert(tombstone(index)));
+        for gone in 0..300 {
+            all.remove(tombstone(gone));
+            assert!((0..300).all(|index| all.has_any(tombstone(index).sender) == (index > gone)));
+        }
     }
 }
