@@ -20,7 +20,7 @@ These were argued, with the measured costs of their parts:
 That leaves the node that has no hashes. A lost disk is the common case, and keys lie outside the data folder, so a node keeps its catalog in the archive under a keyed hash that only it can make. An old catalog is
 harmless, since it is true of fewer blocks. One from before a restore is not, so its last block is checked against Harrowgate, and a part that fails is replaced by those that it was merged from.
 
-**The price is paid by a node that is really new.** It serves at once, but cannot tell about old hashes until it has checked every block, which for a year would take days. The operator can skip that by copying a trusted
+**The price is paid by a node that is really new.** It serves at once, but cannot tell about old hashes until it has checked every block, which for a year would take 17 days at the measured rate. It fetches one block at a time, and its peer reads the archive 128 outcomes at a time, so that could be several times quicker. The operator can skip that by copying a trusted
 node's catalog. The third option above is the way to remove this, and would be an addition: the leader would run the same check, and nodes would also take a catalog that it had signed.
 
 Determinism is only a saving. A block's object is named by its hash, and a part by the hashes of its inputs, so a node with another compressor stores a second copy and overwrites nothing.
