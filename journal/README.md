@@ -25,7 +25,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [cheap-rewinds](cheap-rewinds.md) | Keep rewound transactions as speculations, so that running them again is cheap. | [hold-list](hold-list.md), [executor-interface](executor-interface.md) |
 | [hold-list](hold-list.md) | Harrowgate judges legs in the order of execution, on one hash-chained list that every node follows. | |
 | [the-builders-copy](the-builders-copy.md) | A builder predicts Harrowgate's answers from its own copy of the book. | |
-| [waiting-for-the-builder](waiting-for-the-builder.md) | After a wrong prediction, banks' edits queue briefly until the builder has caught up. | |
+| [waiting-for-the-builder](waiting-for-the-builder.md) | After a wrong prediction, banks' edits queue briefly until the builder has caught up. | After how many: [a-commit-of-64000-legs](a-commit-of-64000-legs.md) |
 | [feeds-from-harrowgate](feeds-from-harrowgate.md) | Harrowgate streams the hold list to every follower, and its open allocations to builders. | |
 | [ledger-commit-stall](ledger-commit-stall.md) | Keep the work of a large commit out of the way of banks' edits. | That a commit is written in its own entry: [a-commit-of-64000-legs](a-commit-of-64000-legs.md) |
 | [a-commit-of-64000-legs](a-commit-of-64000-legs.md) | A commit carries no legs, settles them at once, and writes their records in slices. | |

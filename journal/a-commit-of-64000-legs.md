@@ -58,6 +58,13 @@ the index no longer fits the cache and a lookup reads the disk.
 After 150 s that run fell to 65,000 a second, when the machine began to delete the index's entries for expired commands. It did that itself so that all replicas' tables would be equal.
 But nothing reads those entries, if the time is checked first. Each replica now deletes them after its checkpoints.
 
+## The other stall
+
+On separate machines at 170,000 tx/s, before these changes, edits took 762 ms at p99. No entry there took over 250 ms to commit, yet 2% of the calls took longer than that, and up to 1 s. That leaves the wait
+for the builder, which followed each of 114 wrong predictions. They came by chance, and at that rate the builder needs hundreds of milliseconds to catch up after one. The wait is there for a bank that
+*keeps* forcing round trips, so it now begins with the third wrong prediction since the builder last caught up. Such a bank gains two round trips. Waiting only for the banks of the misjudged leg was ruled out on paper:
+chance hits the largest banks, which also make most of the edits. **The gain has not been measured at that rate.**
+
 ## Not done
 
 **A view that needs no lock.** Readers now wait 30 to 45 ms once a block, which is no longer than the edits do, and no profile showed the lock.

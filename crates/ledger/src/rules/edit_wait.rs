@@ -1,4 +1,4 @@
-//! After a wrong prediction, banks' writes and expiries wait for the builder to catch up.
+//! After a few wrong predictions, banks' writes and expiries wait for the builder to catch up.
 //!
 //! A wrong prediction costs the builder a round trip. Without the wait, a bank that keeps editing
 //! could make it pay that for every transaction. The writes wait inside the machine, and all apply
@@ -12,6 +12,9 @@ use super::{Ledger, Outcome, Party, Write};
 
 /// The next command ends a wait that is this old, which keeps every wait under a second.
 pub const LONGEST_EDIT_WAIT_MS: u64 = 900;
+/// A wait begins with this many wrong predictions since the builder last caught up. Under load, chance
+/// alone makes one or two a second, and a wait for each would delay more than one edit in a hundred.
+pub const WRONG_PREDICTIONS_BEFORE_WAIT: u32 = 3;
 /// A wait ends early once this many writes are queued.
 const MAX_QUEUED_WRITES: usize = 16_384;
 
@@ -34,15 +37,19 @@ pub(super) struct EditWait {
     /// No wait begins before this. Each is followed by a pause as long as itself, so edits flow
     /// freely for half of the time, whatever a builder does.
     pause_until_ms: u64,
+    /// Since a builder last caught up.
+    wrong_predictions: u32,
     /// How many waits have ended.
     ended: u64,
     queued: Vec<Write>,
 }
 
 impl EditWait {
-    /// Does nothing during a wait, so that no wait is ever extended.
-    pub fn begin(&mut self, now_ms: u64) {
-        if now_ms >= self.pause_until_ms {
+    /// May begin a wait, but never extends one.
+    pub fn on_wrong_prediction(&mut self, now_ms: u64) {
+        self.wrong_predictions = self.wrong_predictions.saturating_add(1);
+        if self.wrong_predictions >= WRONG_PREDICTIONS_BEFORE_WAIT && now_ms >= self.pause_until_ms
+        {
             self.since_ms.get_or_insert(now_ms);
         }
     }
@@ -86,6 +93,11 @@ impl Ledger {
         }
         self.v2.edit_wait.queued.push(write);
         Written::Queued { wait: self.edit_waits_ended() + 1 }
+    }
+
+    pub(super) fn on_caught_up(&mut self, tables: &mut dyn Tables) {
+        self.v2.edit_wait.wrong_predictions = 0;
+        self.end_edit_wait(tables);
     }
 
     pub(super) fn end_edit_wait(&mut self, tables: &mut dyn Tables) {

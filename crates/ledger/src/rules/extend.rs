@@ -58,10 +58,10 @@ impl Ledger {
             });
         reply.stopped = extended.err();
         match (reply.stopped, reply.answers.last()) {
-            (None, _) if call.is_caught_up => self.end_edit_wait(tables),
+            (None, _) if call.is_caught_up => self.on_caught_up(tables),
             // No edit changes a block's end, so only legs give a reason to wait.
             (Some(Stopped::WrongPrediction), Some(Answer::Held | Answer::Denied(_))) => {
-                self.v2.edit_wait.begin(self.root.now_ms);
+                self.v2.edit_wait.on_wrong_prediction(self.root.now_ms);
             }
             _ => {}
         }

@@ -50,7 +50,7 @@ pub use command::{Command, Entry, Reply};
 pub use command_id::dated_command_id;
 pub use commit::Admitted;
 pub use cut_back::Bar;
-pub use edit_wait::{LONGEST_EDIT_WAIT_MS, Written};
+pub use edit_wait::{LONGEST_EDIT_WAIT_MS, WRONG_PREDICTIONS_BEFORE_WAIT, Written};
 pub use edits::Edit;
 pub use examine::{ChainRecord, Examined, ValidationContext};
 pub use extend::is_within_bounds;

@@ -2,8 +2,8 @@
 
 use alloy_primitives::B256;
 use kestrel_ledger::rules::{
-    Action, Command, CommandError, Edit, LONGEST_EDIT_WAIT_MS, Party, State, Write, Written,
-    token_hash,
+    Action, Command, CommandError, Edit, LONGEST_EDIT_WAIT_MS, Party, State,
+    WRONG_PREDICTIONS_BEFORE_WAIT, Write, Written, token_hash,
 };
 use kestrel_protocol::{
     Answer,
@@ -12,7 +12,12 @@ use kestrel_protocol::{
 
 use crate::world::{World, leg, made};
 
+/// Is wrong often enough for a wait to begin.
 fn mispredict(world: &mut World, is_caught_up: bool) {
+    (0..WRONG_PREDICTIONS_BEFORE_WAIT).for_each(|_| mispredict_once(world, is_caught_up));
+}
+
+fn mispredict_once(world: &mut World, is_caught_up: bool) {
     let wrong = vec![(world.ask(&[leg(0, B256::ZERO, 1)]), Answer::Held)];
     let call = ExtendHolds { is_caught_up, ..world.builder.call(wrong) };
     assert_eq!(world.send("builder-1", call).stopped, Some(Stopped::WrongPrediction));
@@ -109,4 +114,20 @@ fn a_full_queue_ends_the_wait() {
     let written = world.execute(writes).written();
     assert!(matches!(written[16_383..], [Written::Queued { .. }, Written::Applied(Ok(_))]));
     assert_eq!(world.allocation(id).amount, 16_386);
+}
+
+#[test]
+fn no_edit_waits_for_a_builder_that_catches_up_after_each_few_mistakes() {
+    let mut world = World::new();
+    let id = world.live(1, None);
+    for _ in 0..3 {
+        world.catch_up();
+        for _ in 1..WRONG_PREDICTIONS_BEFORE_WAIT {
+            mispredict_once(&mut world, false);
+            world.edit("alder", id, Edit::TopUp(1)).unwrap();
+        }
+    }
+    world.reload();
+    mispredict_once(&mut world, false);
+    queue(&mut world, id, Edit::TopUp(1));
 }
