@@ -101,7 +101,7 @@ tests:
         exp_alerts: &archive_failing
           - exp_labels: { severity: ticket }
             exp_annotations:
-              summary: The log is not being archived and dropped, so its disks grow. See `kestrel status`.
+              summary: The log or the ledger is not being archived and dropped, so its disks grow. See `kestrel status`.
       - { eval_time: 8m, alertname: ArchiveFailing, exp_alerts: [] }
       - { eval_time: 14m, alertname: ArchiveFailing, exp_alerts: *archive_failing }
       - eval_time: 8m
