@@ -66,6 +66,13 @@ any vouching majority holds the earliest such entry, and the candidate's log is 
 
 The model has replicas move between two hosts at any moment. With three replicas, two ballots and two entries it finds no loss in 5,057,265 states. It finds one if incarnations are ignored.
 
+With three entries it finds none in 50,397,806.
+
+**An open case.** With five replicas, one ballot and two entries, the model finds a loss after 56 million states. The argument above assumes that the first rejoining entry was committed by a
+majority that vouches. If three move at once it is committed by every voter, and the disks that those three left hold none of it. Two return, and one votes for the other. That voter rejoins,
+the third returns and votes, and the candidate has three vouched votes although only two disks were ever bad at a time. It is the same gathering of answers over time that made the roll call necessary.
+So the likely fix is a roll call whenever a quorum needs a replica that vouches only by its mark. That is neither built nor checked.
+
 ## On openraft 0.10.2
 
 It needs no patch. Answers are still held back from it, and these facts in its source are relied on:

@@ -58,6 +58,11 @@ fn replicas_that_move_to_another_host_and_back_lose_nothing() {
 #[ignore = "takes minutes"]
 fn deeper_searches_of_moving_replicas_lose_nothing() {
     assert_safe(moving(Fixed(3), 2, 3));
+}
+
+#[test]
+#[ignore = "takes minutes, and fails: see the open case in journal/bad-disk-rule.md"]
+fn a_majority_that_moves_and_returns_in_turn_loses_nothing() {
     assert_safe(moving(Fixed(5), 1, 2));
 }
 
