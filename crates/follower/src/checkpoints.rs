@@ -12,10 +12,11 @@ use tokio::time::{Instant, sleep, timeout};
 use super::store::{Offer, Store};
 
 /// A checkpoint is due once a restart would replay this many records or this much heavy work, or
-/// after this many block intervals.
+/// after this many block intervals. The last one's state stays in memory until then, and soon shares
+/// little with the head's.
 const DUE_RECORDS: u64 = 100_000;
 const DUE_WORK: Work = 1_000_000_000;
-const DUE_INTERVALS: f64 = 15.0;
+const DUE_INTERVALS: f64 = 5.0;
 /// The rest after each. Blocks change many of the same nodes, so one delta for three is cheaper.
 const REST_INTERVALS: f64 = 2.5;
 /// Whoever waits for a certain block gives up if it falls this far behind the offers.

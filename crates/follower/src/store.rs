@@ -5,7 +5,7 @@
 //! read.
 //!
 //! The chain may end with *provisional* files, whose blocks were in flight. Each is renamed once its
-//! block is committed, and removed if that is lost. A provisional snapshot replaces nothing yet.
+//! block is committed, and removed if that is lost, after which the next file is a snapshot. A provisional snapshot replaces nothing yet.
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
@@ -53,7 +53,6 @@ pub(super) struct Store {
 }
 
 /// Where the chain of files ends.
-#[derive(Clone)]
 struct Last {
     /// With none, the next file is a snapshot.
     base: Option<Base>,
@@ -79,8 +78,6 @@ struct Provisional {
     path: PathBuf,
     number: u64,
     hash: BlockHash,
-    /// Where the chain ends without it.
-    before: Last,
 }
 
 /// A block to save.
@@ -152,7 +149,7 @@ impl Store {
         for path in used.iter().filter(|path| is_provisional(path)) {
             let header = summary(path).map_err(SetupError::io(path))?.proposal().header.clone();
             let (path, number, hash) = (path.to_path_buf(), header.number, header.hash());
-            store.provisional.push_back(Provisional { path, number, hash, before: Last::new() });
+            store.provisional.push_back(Provisional { path, number, hash });
         }
         // What a provisional snapshot is to replace stays until then.
         let kept_before =
@@ -237,14 +234,13 @@ impl Store {
         File::open(&self.folder)?.sync_all()?;
         metrics::counter!("kestrel_checkpoint_bytes_total", "kind" => kind).increment(bytes);
 
-        let before = self.last.clone();
         match kind {
             DELTA => self.last.count_delta(bytes),
             _ => self.last = Last { snapshot_bytes: bytes, ..Last::new() },
         }
         self.last.base = Some(block.into());
         if !is_committed {
-            self.provisional.push_back(Provisional { path, number, hash: block.hash(), before });
+            self.provisional.push_back(Provisional { path, number, hash: block.hash() });
             return Ok(());
         }
         self.remove_replaced_by(&path)
@@ -257,7 +253,8 @@ impl Store {
         };
         while let Some(lost) = self.provisional.back().filter(|it| !leads(it)) {
             fs::remove_file(&lost.path)?;
-            self.last = lost.before.clone();
+            // Keeping the state before each file, for so rare a case, would double the node's size.
+            self.last = Last::new();
             self.provisional.pop_back();
         }
         while let Some(first) = self.provisional.front().filter(|it| it.number <= *committed) {

@@ -209,14 +209,14 @@ fn a_provisional_file_is_renamed_when_its_block_commits_and_removed_when_it_is_l
     }
     assert_eq!(names(&disk), ["1.delta", "3.delta.provisional", "4.delta.provisional"]);
     store.save(&tip(&blocks[3], 2)).unwrap();
-    assert_eq!(names(&disk), ["1.delta", "3.delta.provisional"]);
+    assert_eq!(names(&disk), ["1.delta", "3.image.provisional"]);
     assert_eq!(disk.restart(u64::MAX), 3);
 
     let mut store = disk.try_open(u64::MAX).unwrap().0;
     let start = store.provisional_start().unwrap().unwrap();
     assert_eq!((&start.note[..], start.committed), (&[3][..], Some(blocks[1].proposal())));
     store.save(&blocks[5].clone().into()).unwrap();
-    assert_eq!(names(&disk), ["1.delta", "3.delta", "5.delta"]);
+    assert_eq!(names(&disk), ["3.image", "5.delta"]);
     assert!(disk.try_open(u64::MAX).unwrap().0.provisional_start().unwrap().is_none());
 }
 

@@ -9,6 +9,7 @@ use std::{
 use alloy_primitives::Address;
 use kestrel::wallet::DEV_KEYS;
 use kestrel_archive::{Location, Settings};
+use kestrel_follower::archived_state;
 use kestrel_node::config::Config;
 use kestrel_protocol::{Role, log::GetLogStart};
 use nix::{
@@ -221,6 +222,9 @@ async fn a_bucket_serves_what_the_replicas_have_dropped() {
     Load::start(&net.client).await.verify(&net.client).await;
     until_dropped_everywhere(&net).await;
     net.run(&["audit", "--from-genesis"]).await.succeeded();
+    until_logged(&net, &["log-1", "log-2", "log-3"], "archived the state").await;
+    let params = kestrel_net::files::read_genesis(&net.client.cluster.genesis).unwrap().params;
+    assert!(archived_state(&net.acting_as("builder-1"), &params, u64::MAX).await.is_some());
 
     let server = std::env::var("S3_SERVER_PID").unwrap().parse().map(Pid::from_raw).unwrap();
     kill(server, Signal::SIGSTOP).unwrap();
