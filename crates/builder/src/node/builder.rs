@@ -33,11 +33,10 @@ pub(super) async fn run(
     node: Node,
     new_peers: impl FnMut() -> Option<Peers> + Send + 'static,
 ) -> anyhow::Result<()> {
-    let path = node.data_dir.join("settled-ids");
-    let settled = kestrel_net::blocking(move || DiskFingerprints::open(&path));
+    let settled = DiskFingerprints::open(node.data_dir.join("settled-ids"))?;
     let options = Options { mode: Mode::Speculate, latest_start: None };
-    let (settled, follower) = tokio::join!(settled, kestrel_follower::start(&node, options));
-    let (settled, Follower { head, inputs, checkpoints, .. }) = (settled?, follower?);
+    let Follower { head, inputs, checkpoints, .. } =
+        kestrel_follower::start(&node, options).await?;
     let settings =
         Settings { name: node.name.clone(), provers_per_block: node.provers_per_block.into() };
     let mut chain = Chain::with(head, ChainOptions { keeps_receipts: false, ..Default::default() });

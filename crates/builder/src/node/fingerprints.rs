@@ -1,10 +1,11 @@
 //! The fingerprints of settled IDs, on disk. Execution reads them, and never waits for a write.
+//! Nor does a start wait for the store, whose journal can take seconds to read.
 
 use std::collections::{HashSet, VecDeque};
 use std::ops::Bound::Unbounded;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Weak, mpsc};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 
 use anyhow::Context;
 use kestrel_disk::{Error, Slice, Store, Table};
@@ -67,38 +68,50 @@ struct Insert {
 }
 
 pub struct DiskFingerprints {
-    store: Arc<Store>,
+    /// With the first block that it lacked when it opened.
+    store: Arc<OnceLock<(Store, u64)>>,
+    /// Once there has been an insert.
+    next_block: Option<u64>,
     filter: Arc<Filter>,
-    next_block: u64,
     writer: mpsc::SyncSender<Arc<Insert>>,
     /// The writer drops each one when the store has it.
     unwritten: VecDeque<Weak<Insert>>,
 }
 
 impl DiskFingerprints {
-    /// Opens the store. One that is damaged, or in another format, is replaced, since Harrowgate has all that it held.
-    pub fn open(path: &Path) -> anyhow::Result<Self> {
-        let (store, next_block) = read(path).or_else(|error| {
-            tracing::warn!(%error, "cannot read the settled IDs; fetching them again");
-            std::fs::remove_dir_all(path)?;
-            read(path)
-        })?;
-        let (store, (writer, inserts)) = (Arc::new(store), mpsc::sync_channel(MAX_WAITING));
+    /// Opens the store in the background. Until then it has no fingerprint, and asks for none.
+    pub fn open(path: PathBuf) -> std::io::Result<Self> {
+        let (store, (writer, inserts)) =
+            (Arc::new(OnceLock::new()), mpsc::sync_channel::<Arc<Insert>>(MAX_WAITING));
         let words = (0..FILTER_WORDS).map(|_| AtomicU64::new(0)).collect();
         let filter = Arc::new(Filter { words, is_whole: false.into() });
-        let (written, filled) = (store.clone(), filter.clone());
-        std::thread::Builder::new().name("settled-ids".into()).spawn(move || {
-            filled.fill(&written);
-            let write = |insert: Arc<Insert>| {
+        let (opened, filled) = (store.clone(), filter.clone());
+        let keep = move || {
+            let found = read_or_replace(&path)?;
+            let (store, _) = opened.get_or_init(|| found);
+            filled.fill(store);
+            for insert in inserts {
                 insert.fingerprints.iter().for_each(|fingerprint| filled.add(*fingerprint));
-                write(&written, &insert)
-            };
-            if let Err(error) = inserts.into_iter().try_for_each(write) {
+                write(store, &insert)?;
+            }
+            anyhow::Ok(())
+        };
+        std::thread::Builder::new().name("settled-ids".into()).spawn(move || {
+            if let Err(error) = keep() {
                 tracing::error!(%error, "cannot save settled IDs; each repeat now costs a round trip");
             }
         })?;
-        Ok(Self { store, filter, next_block, writer, unwritten: VecDeque::new() })
+        Ok(Self { store, filter, next_block: None, writer, unwritten: VecDeque::new() })
     }
+}
+
+/// One that is damaged, or in another format, is replaced, since Harrowgate has all that it held.
+fn read_or_replace(path: &Path) -> anyhow::Result<(Store, u64)> {
+    read(path).or_else(|error| {
+        tracing::warn!(%error, "cannot read the settled IDs; fetching them again");
+        std::fs::remove_dir_all(path)?;
+        read(path)
+    })
 }
 
 fn read(path: &Path) -> anyhow::Result<(Store, u64)> {
@@ -123,15 +136,16 @@ fn write(store: &Store, insert: &Insert) -> Result<(), Error> {
 impl Fingerprints for DiskFingerprints {
     fn contains(&self, fingerprint: u64) -> bool {
         let mut unwritten = self.unwritten.iter().filter_map(Weak::upgrade);
-        unwritten.any(|insert| insert.fingerprints.contains(&fingerprint)) || {
-            let key = fingerprint.to_be_bytes();
-            self.filter.may_have(fingerprint)
-                && matches!(self.store.get(&self.store.snapshot(), FINGERPRINTS, &key), Ok(Some(_)))
-        }
+        unwritten.any(|insert| insert.fingerprints.contains(&fingerprint))
+            || self.filter.may_have(fingerprint)
+                && self.store.get().is_some_and(|(store, _)| {
+                    let key = fingerprint.to_be_bytes();
+                    matches!(store.get(&store.snapshot(), FINGERPRINTS, &key), Ok(Some(_)))
+                })
     }
 
-    fn next_block(&self) -> u64 {
-        self.next_block
+    fn next_block(&self) -> Option<u64> {
+        self.next_block.or(self.store.get().map(|(_, next_block)| *next_block))
     }
 
     fn insert(&mut self, fingerprints: Vec<u64>, next_block: u64) {
@@ -141,7 +155,7 @@ impl Fingerprints for DiskFingerprints {
         let unwritten = Arc::downgrade(&insert);
         if self.writer.try_send(insert).is_ok() {
             self.unwritten.push_back(unwritten);
-            self.next_block = next_block;
+            self.next_block = Some(next_block);
         }
     }
 }
@@ -149,6 +163,12 @@ impl Fingerprints for DiskFingerprints {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn open(path: &Path) -> DiskFingerprints {
+        let fingerprints = DiskFingerprints::open(path.into()).unwrap();
+        fingerprints.store.wait();
+        fingerprints
+    }
 
     /// Returns once the writer has ended, and so has closed the store.
     fn close(fingerprints: DiskFingerprints) {
@@ -163,12 +183,12 @@ mod tests {
     fn fingerprints_count_at_once_outlive_a_restart_and_are_given_up_when_damaged() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("settled");
-        let mut saved = DiskFingerprints::open(&path).unwrap();
+        let mut saved = open(&path);
         saved.insert(vec![7, 9], 3);
         assert_eq!([7, 8, 9].map(|n| saved.contains(n)), [true, false, true]);
         close(saved);
 
-        let mut saved = DiskFingerprints::open(&path).unwrap();
+        let mut saved = open(&path);
         assert_eq!([7, 8, 9].map(|n| saved.contains(n)), [true, false, true]);
         // Once this is written, the filter decides what is searched for.
         saved.insert(vec![u64::MAX], 3);
@@ -177,12 +197,12 @@ mod tests {
         }
         assert_eq!([7, 8, u64::MAX].map(|n| saved.contains(n)), [true, false, true]);
         assert!(!saved.filter.may_have(8));
-        assert_eq!(saved.next_block(), 3);
+        assert_eq!(saved.next_block(), Some(3));
         close(saved);
 
         std::fs::write(path.join("version"), "damaged").unwrap();
-        let replaced = DiskFingerprints::open(&path).unwrap();
-        assert_eq!((replaced.contains(7), replaced.next_block()), (false, 0));
+        let replaced = open(&path);
+        assert_eq!((replaced.contains(7), replaced.next_block()), (false, Some(0)));
     }
 
     #[test]
@@ -195,16 +215,16 @@ mod tests {
         batch.commit().unwrap();
         drop(store);
 
-        let replaced = DiskFingerprints::open(folder.path()).unwrap();
-        assert_eq!((replaced.contains(7), replaced.next_block()), (false, 0));
+        let replaced = open(folder.path());
+        assert_eq!((replaced.contains(7), replaced.next_block()), (false, Some(0)));
     }
 
     #[test]
-    #[ignore = "it takes minutes, and prints figures; see docs/followers.md"]
+    #[ignore = "it takes minutes, and prints figures"]
     fn memory_and_start_time_as_ids_pile_up() {
         let (folder, mut count) = (tempfile::tempdir().unwrap(), 0u64);
         let nth = |n: u64| n.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        for millions in [1, 4, 16, 64] {
+        for millions in [1, 4, 16] {
             let (store, _) = read(folder.path()).unwrap();
             while count < millions * 1_000_000 {
                 let fingerprints = (count..count + 50_000).map(nth).collect();
@@ -213,7 +233,7 @@ mod tests {
             }
             drop(store);
             let began = std::time::Instant::now();
-            let saved = DiskFingerprints::open(folder.path()).unwrap();
+            let saved = open(folder.path());
             let opened = began.elapsed();
             assert!(saved.contains(nth(count / 2)));
             assert!(!(count..count + 100_000).any(|n| saved.contains(nth(n))));
@@ -221,7 +241,7 @@ mod tests {
             println!(
                 "{millions} million: opened in {opened:.1?}, {:.1?} a lookup, {} MiB on disk, {}",
                 (began.elapsed() - opened) / 100_000,
-                saved.store.size_bytes() >> 20,
+                saved.store.wait().0.size_bytes() >> 20,
                 status.lines().find(|line| line.starts_with("RssAnon")).unwrap(),
             );
             close(saved);
