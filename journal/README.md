@@ -65,7 +65,9 @@ The last column names the later entry that overturned a decision. Where only a p
 | [state-trie](state-trie.md) | State is a copy-on-write trie, whose versions share nodes. | Its leaves: [packed-leaves](packed-leaves.md) |
 | [packed-leaves](packed-leaves.md) | Small leaves share a bucket, which is hashed whole. | |
 | [layers-and-speculation](layers-and-speculation.md) | Writes go to immutable layers that other threads speculate on, and a block is sealed while its child runs. | |
-| [batch-signatures](batch-signatures.md) | Verifiers check signatures in batches, against the keys in the log. | |
+| [batch-signatures](batch-signatures.md) | Verifiers check signatures in batches, against the keys in the log. | The sum: [cheaper-verifiers](cheaper-verifiers.md) |
+| [cheaper-verifiers](cheaper-verifiers.md) | Signatures are summed on vector lanes, a participant's second verifier executes nothing, and one participant runs the reference code. | |
+| [idle-cost](idle-cost.md) | Small processes use no huge pages, and genesis is built in slices. | |
 | [sender-recovery](sender-recovery.md) | An rpc node recovers eight senders at once, and falls back to the library. | |
 | [fresh-memory](fresh-memory.md) | Keep memory touched and ready, since fresh pages slowed a run's first blocks. | Touching it ahead: [layers-and-speculation](layers-and-speculation.md) |
 

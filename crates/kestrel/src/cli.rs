@@ -46,6 +46,10 @@ enum Command {
 impl Cli {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         raise_file_limit()?;
+        // A node does this once it knows its role, since the first delay that is used stays in force.
+        if !matches!(self.command, Command::Node(_)) {
+            crate::allocator::keep_freed_memory(None);
+        }
         match self.command {
             Command::Devnet(args) => block_on(devnet::run(args)).map(succeeded),
             Command::Status(args) => block_on(status::run(args)),

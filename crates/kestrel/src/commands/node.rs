@@ -38,6 +38,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     #[cfg(target_os = "linux")]
     crate::huge_pages::start_without();
     let config = Config::read(&args.config)?;
+    crate::allocator::keep_freed_memory(Some(config.role));
     start_logging()?;
     exit_on_panic();
     if args.supervised {
