@@ -65,6 +65,10 @@ The standby watches the length of the hold list, not the clock. Verdicts that ar
 - Checkpoints of committed blocks were to be enough. But a start then executes the 17 s that are in flight, and at only 20,000 a second the estimate passed the limit and the standbys
   woke. So a verifier now saves its tip, which costs nothing more, since it replaces the other checkpoint.
 
+**At 170,000 a second every standby still woke,** on 8-core machines that each had an active verifier too, and the machines then ran at 90%. A start there takes 4.5 s to load, and the replay of
+even a few seconds uses the rest. So waking was right by the rule, and made an overload worse. A standby now verifies beside a healthy twin only if its machine has had the idle cores for it, and
+bears longer with a twin that is behind and still advancing. The price is that on such a machine, losing a verifier costs seconds. This last change has unit tests, and was not run at that rate.
+
 A start from a block in flight has one danger. If that block is lost, the chain would execute the new entries on the old state, object to them, and get an honest builder barred.
 So no update reaches the chain until it is known to follow that block. Builders and rpc nodes cannot start that way, since they need the legs and receipts of the blocks in flight.
 

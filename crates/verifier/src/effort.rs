@@ -20,17 +20,19 @@ pub struct Effort {
     began: Duration,
     /// At the last seal.
     busy: Duration,
-    /// The same for each block from the last checkpoint's on.
+    cpu: Duration,
+    /// `busy` for each block from the last checkpoint's on.
     sealed: VecDeque<(u64, Duration)>,
 }
 
 impl Effort {
     pub fn new() -> Self {
-        Self { began: busy(), busy: Duration::ZERO, sealed: VecDeque::new() }
+        Self { began: busy(), busy: Duration::ZERO, cpu: Duration::ZERO, sealed: VecDeque::new() }
     }
 
     pub fn on_sealed(&mut self, number: u64) {
         self.busy = busy().saturating_sub(self.began);
+        self.cpu = ProcessTime::now().as_duration();
         self.sealed.truncate(self.sealed.partition_point(|(earlier, _)| *earlier < number));
         self.sealed.push_back((number, self.busy));
         self.sealed.drain(..self.sealed.len().saturating_sub(MAX_BLOCKS));
@@ -42,7 +44,8 @@ impl Effort {
             let sealed = self.sealed.front().filter(|(first, _)| *first == number);
             Checkpointed { number, bytes, busy: sealed.map_or(Duration::ZERO, |(_, busy)| *busy) }
         });
-        Progress { is_ready, answered: chain.next_index(), busy: self.busy, checkpoint }
+        let (answered, Self { busy, cpu, .. }) = (chain.next_index(), self);
+        Progress { is_ready, answered, busy: *busy, cpu: *cpu, checkpoint }
     }
 }
 
@@ -50,4 +53,13 @@ impl Effort {
 fn busy() -> Duration {
     let (own, all) = (ThreadTime::now().as_duration(), ProcessTime::now().as_duration());
     own + all.saturating_sub(own) / rayon::current_num_threads() as u32
+}
+
+/// How long this machine's cores have been idle, all together. Where that is not known, they count as free.
+pub fn idle() -> Duration {
+    let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+    let hundredths = stat.split_whitespace().nth(4).and_then(|idle| idle.parse::<u64>().ok());
+    let unknown =
+        || Duration::from_millis(kestrel_net::unix_ms()) * rayon::current_num_threads() as u32 * 2;
+    hundredths.map_or_else(unknown, |idle| Duration::from_millis(10 * idle))
 }

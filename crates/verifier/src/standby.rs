@@ -2,7 +2,8 @@
 //!
 //! A standby holds its twin's verdicts and a copy of its checkpoints, and executes nothing. A block
 //! is needed one proof after it is sealed, and that is the standby's time to notice a failure, load
-//! the state and catch up. So it stands by only while a start would fit in that time.
+//! the state and catch up. So it stands by only while a start would fit in that time, or
+//! its machine has no cores to spare: verifying there would only hold up the verifiers beside it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,9 +21,12 @@ const LOAD_THREADS: usize = 6;
 /// The share of its time that a start may be expected to take. To stand by again it must be lower.
 const SHARE_TO_WAKE: f64 = 0.8;
 const SHARE_TO_REST: f64 = 0.6;
-/// A standby that starts waits this long for its twin to answer, and this long for it to be ready.
+/// A standby that starts waits this long for its twin to answer, and this long for it to be ready,
+/// from when Harrowgate first answers.
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
 const READY_WAIT: Duration = Duration::from_secs(20);
+/// How many times its twin's CPU time a machine must leave idle, to have room for another verifier.
+const ROOM: f64 = 1.5;
 /// A copy of the checkpoints that stays out of date for this long has failed.
 const COPY_WAIT: Duration = Duration::from_secs(60);
 /// A builder repeats an unanswered call at least this often.
@@ -36,6 +40,8 @@ pub struct Progress {
     pub answered: u64,
     /// How long its work since it started would take with its cores to itself.
     pub busy: Duration,
+    /// All the CPU time that it has used.
+    pub cpu: Duration,
     pub checkpoint: Option<Checkpointed>,
 }
 
@@ -73,6 +79,11 @@ pub struct Standby {
     lag: Duration,
     threads: usize,
     twin: Option<Progress>,
+    /// When the twin last got further in the hold list.
+    advanced_at: Duration,
+    ledger_since: Option<Duration>,
+    /// Since a start was found too slow: when, the twin's CPU time and this machine's idle time.
+    measuring: Option<[Duration; 3]>,
     /// When the twin last said that it was ready.
     ready_at: Option<Duration>,
     /// The lengths of the hold list that the twin has yet to reach, each with when it was first seen.
@@ -93,6 +104,9 @@ impl Standby {
             lag,
             threads,
             twin: None,
+            advanced_at: Duration::ZERO,
+            ledger_since: None,
+            measuring: None,
             ready_at: None,
             listed: VecDeque::new(),
             head: (0, Duration::ZERO),
@@ -109,10 +123,13 @@ impl Standby {
     pub fn on_progress(&mut self, now: Duration, twin: Progress) {
         self.ready_at = twin.is_ready.then_some(now).or(self.ready_at);
         self.listed.retain(|(len, _)| *len > twin.answered);
-        self.twin = Some(twin);
+        if self.twin.replace(twin).is_none_or(|old| old.answered < twin.answered) {
+            self.advanced_at = now;
+        }
     }
 
     pub fn on_ledger(&mut self, now: Duration, head: u64, list_len: u64) {
+        self.ledger_since.get_or_insert(now);
         if head != self.head.0 {
             self.head = (head, now);
         }
@@ -146,12 +163,34 @@ impl Standby {
         self.ready_at.is_some()
     }
 
-    /// Why a verifier that is standing by must now start.
-    pub fn need(&self, now: Duration) -> Option<Need> {
+    /// Why a verifier that is standing by must now start. `idle` gives the idle time of all this
+    /// machine's cores, and `window` is how long to watch that, which should differ between nodes.
+    pub fn decide(
+        &mut self,
+        now: Duration,
+        window: Duration,
+        idle: impl FnOnce() -> Duration,
+    ) -> Option<Need> {
+        let (need, cpu) = (self.need(now), self.twin.map_or(Duration::ZERO, |twin| twin.cpu));
+        match (need, self.measuring) {
+            (Some(Need::SlowStart), None) => self.measuring = Some([now, cpu, idle()]),
+            (None | Some(Need::SlowStart), Some([at, used, idled])) if now >= at + window => {
+                self.measuring = None;
+                let has_room =
+                    idle().saturating_sub(idled) >= cpu.saturating_sub(used).mul_f64(ROOM);
+                return has_room.then_some(Need::SlowStart);
+            }
+            _ => {}
+        }
+        need.filter(|need| *need != Need::SlowStart)
+    }
+
+    fn need(&self, now: Duration) -> Option<Need> {
         if self.ready_at.is_none() {
             // Both may be starting, and then this one would be no sooner.
-            let is_absent = self.twin.is_none() && self.head.0 > 0 && now >= ANSWER_WAIT;
-            return (is_absent || now >= READY_WAIT).then_some(Need::TwinDown);
+            let waited = now - self.ledger_since?;
+            let is_absent = self.twin.is_none() && self.head.0 > 0 && waited >= ANSWER_WAIT;
+            return (is_absent || waited >= READY_WAIT).then_some(Need::TwinDown);
         }
         if self.outdated.is_some_and(|(_, since)| now >= since + COPY_WAIT) {
             return Some(Need::NoCopy);
@@ -167,10 +206,13 @@ impl Standby {
     }
 
     fn trouble(&self, now: Duration, patience: Duration, share: f64) -> Option<Need> {
+        // A twin that is only working off a burst would be overtaken by no standby.
+        let is_advancing = now < self.advanced_at + self.lag + LEAST_PATIENCE;
+        let longest_lag = (self.lag + patience).max(self.proof / 2 * u32::from(is_advancing));
         let is_stalled = now >= self.head.1 + 2 * self.block_interval + ASK_INTERVAL;
         if self.ready_at.is_none_or(|at| now >= at + patience) {
             Some(Need::TwinDown)
-        } else if self.listed.front().is_some_and(|(_, at)| now >= *at + self.lag + patience) {
+        } else if self.listed.front().is_some_and(|(_, at)| now >= *at + longest_lag) {
             Some(Need::TwinBehind)
         } else if is_stalled && self.missed_at.is_some_and(|at| now < at + 2 * ASK_INTERVAL) {
             Some(Need::Unconfirmed)

@@ -22,6 +22,8 @@ use crate::verifier::Verdict;
 const TICK: Duration = Duration::from_millis(250);
 /// A stream that brings nothing for this long is opened again.
 const SILENCE: Duration = Duration::from_secs(3);
+/// About how long a standby watches its machine for room, before it verifies beside a twin that is well.
+const ROOM_WINDOW: Duration = Duration::from_secs(20);
 /// A verifier stands by again once its twin has been well for this many proofs.
 const PROOFS_TO_REST: u32 = 4;
 
@@ -104,12 +106,13 @@ impl Watcher {
         let Some(twin) = self.twin() else { return Need::Chosen };
         let (health, mirror) = (&self.node.health, Mirror::new(&self.node));
         health.set("standbyFor", &twin);
-        let copied = Mutex::new(None);
+        let (copied, window) =
+            (Mutex::new(None), ROOM_WINDOW.mul_f64(rand::random_range(0.5..1.5)));
         let decide = self.each_tick(|standby, now| {
             standby.on_copied(now, *copied.lock());
             health.set_ready(standby.has_twin() && copied.lock().is_some() && *has_key.borrow());
             metrics::gauge!("kestrel_standby_start_seconds").set(standby.start_time());
-            standby.need(now)
+            standby.decide(now, window, crate::effort::idle)
         });
         let need = tokio::select! {
             need = decide => need,

@@ -4,6 +4,7 @@ use super::*;
 
 const TICK: Duration = Duration::from_millis(250);
 const LAG: Duration = Duration::from_millis(1_750);
+const WINDOW: Duration = Duration::from_secs(20);
 const PROOF: Duration = Duration::from_secs(15);
 
 fn standby(proof: Duration) -> Standby {
@@ -30,7 +31,7 @@ type Fault = fn(u64, &mut Tick);
 /// A healthy chain, whose list grows by one each tick, and a twin that trails it by its usual lag.
 fn healthy(tick: u64, bytes: u64) -> Tick {
     let checkpoint = Some(Checkpointed { number: tick / 40, bytes, busy: Duration::ZERO });
-    let twin = Progress { is_ready: true, answered: 93 + tick, busy: Duration::ZERO, checkpoint };
+    let twin = Progress { is_ready: true, answered: 93 + tick, checkpoint, ..Progress::default() };
     Tick {
         twin: Some(twin),
         head: 1 + tick / 8,
@@ -55,7 +56,7 @@ fn play(bytes: u64, from: u64, fault: impl Fn(u64, &mut Tick)) -> Option<(Need, 
             standby.on_missed(now);
         }
         assert!(standby.listed.len() <= 61);
-        standby.need(now).map(|need| (need, now - TICK * from as u32))
+        standby.decide(now, WINDOW, || 2 * now).map(|need| (need, now - TICK * from as u32))
     })
 }
 
@@ -72,7 +73,8 @@ fn every_failure_of_the_twin_is_noticed_while_a_start_still_fits_in_the_proof() 
         (Need::TwinBehind, |after, tick| twin(tick).answered = 133 + after / 10),
     ];
     for bytes in [0, 40 << 20, 400 << 20, 1_200 << 20] {
-        for (expected, fault) in faults {
+        // A twin that creeps on is given half a proof, which the largest state's start does not leave.
+        for (expected, fault) in faults.into_iter().take(if bytes < 1 << 30 { 4 } else { 3 }) {
             let (need, after) = play(bytes, 40, fault).unwrap();
             let start = START_OVERHEAD + Duration::from_secs_f64(bytes as f64 / 150e6);
             assert!(need == expected || expected == Need::TwinDown && need == Need::TwinBehind);
@@ -101,9 +103,9 @@ fn a_twin_that_keeps_up_but_seals_another_block_is_not_trusted_for_long() {
 
 #[test]
 fn it_verifies_if_a_start_would_be_too_slow_or_it_has_nothing_to_start_from() {
-    assert_eq!(play(2_000 << 20, 0, |_, _| {}), Some((Need::SlowStart, Duration::ZERO)));
+    assert_eq!(play(2_000 << 20, 0, |_, _| {}), Some((Need::SlowStart, WINDOW)));
     let heavy = |_, tick: &mut Tick| twin(tick).busy = Duration::from_secs(10);
-    assert_eq!(play(0, 40, heavy), Some((Need::SlowStart, Duration::ZERO)));
+    assert_eq!(play(0, 40, heavy), Some((Need::SlowStart, WINDOW)));
     assert_eq!(play(0, 40, |_, tick| tick.copied = None), Some((Need::NoCopy, COPY_WAIT)));
     assert_eq!(
         [3, 5].map(|proof| standby(Duration::from_secs(proof)).is_possible()),
@@ -123,4 +125,24 @@ fn a_start_that_only_just_fits_neither_wakes_a_standby_nor_sends_one_to_rest() {
     let (mut standby, tick) = (standby(PROOF), healthy(0, 1_200 << 20));
     standby.on_progress(TICK, tick.twin.unwrap());
     assert_eq!((standby.need(TICK), standby.could_rest(TICK)), (None, false));
+}
+
+#[test]
+fn a_machine_with_no_cores_to_spare_wakes_its_standby_only_for_a_twin_that_fails() {
+    // The twin uses three cores and is four seconds behind, and this machine has two that are idle.
+    let overloaded = |after, tick: &mut Tick| {
+        twin(tick).cpu = 3 * TICK * after as u32;
+        twin(tick).answered -= 9;
+    };
+    assert_eq!(play(2_000 << 20, 0, overloaded), None);
+    let then_dead = |after, tick: &mut Tick| match after {
+        ..400 => overloaded(after, tick),
+        _ => tick.twin = None,
+    };
+    assert!(matches!(play(2_000 << 20, 0, then_dead), Some((Need::TwinDown, _))));
+}
+
+#[test]
+fn a_standby_waits_for_a_chain_that_has_yet_to_be_bootstrapped() {
+    assert_eq!(standby(PROOF).need(10 * READY_WAIT), None);
 }
