@@ -4,10 +4,21 @@ use alloy_primitives::B256;
 use alloy_primitives::map::B256Map;
 use kestrel_protocol::judge::{Bank, Source, SourceBatch};
 
-#[derive(Default)]
 struct Table {
     banks: Vec<Bank>,
-    sources: B256Map<Source>,
+    /// By [`shard`]. One map would stop execution for as long as it took to double.
+    sources: Box<[B256Map<Source>; 256]>,
+}
+
+impl Default for Table {
+    fn default() -> Self {
+        Self { banks: Vec::new(), sources: Box::new(std::array::from_fn(|_| B256Map::default())) }
+    }
+}
+
+/// An ID is a hash, so any byte of it will do.
+fn shard(id: B256) -> usize {
+    id[31].into()
 }
 
 /// It has one entry for each open source, which Harrowgate bounds for each bank.
@@ -31,8 +42,8 @@ impl Sources {
         }
         for (id, source) in batch.sources {
             match source {
-                Some(source) => table.sources.insert(id, source),
-                None => table.sources.remove(&id),
+                Some(source) => table.sources[shard(id)].insert(id, source),
+                None => table.sources[shard(id)].remove(&id),
             };
         }
         if batch.version.is_some() {
@@ -53,7 +64,7 @@ impl Sources {
     }
 
     pub fn get(&self, id: B256) -> Option<Source> {
-        self.table.sources.get(&id).copied()
+        self.table.sources[shard(id)].get(&id).copied()
     }
 
     pub fn bank(&self, index: u16) -> &Bank {
