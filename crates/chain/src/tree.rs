@@ -169,7 +169,12 @@ impl Chain {
     pub fn on_holds(&mut self, update: HoldUpdate) {
         let before = self.list.end();
         if let Some(first_removed) = self.list.apply(update) {
-            self.undo_entries_from(first_removed);
+            // A list that commits have taken past this copy undoes none of the blocks in those commits.
+            let sealed = self.branch.iter().map(|sealed| &sealed.block).zip(&self.commits);
+            let committed =
+                sealed.take_while(|(block, commit)| block.hash() == commit.header.hash());
+            let kept = committed.last().map_or(0, |(block, _)| block.holds().len);
+            self.undo_entries_from(first_removed.max(kept));
         }
         self.check_predictions();
         self.is_waiting &= self.list.end() == before;

@@ -7,7 +7,10 @@ use futures::future::join_all;
 use kestrel_protocol::Reason;
 use serde_json::{Value, json};
 
-use crate::world::{PAYEE, World, alice, bob, hex, request, withdrawal};
+use crate::{
+    statuses::expect,
+    world::{PAYEE, World, alice, bob, hex, request, withdrawal},
+};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pending_reads_count_every_accepted_transaction_while_the_pending_block_starts_again() {
@@ -48,4 +51,29 @@ async fn pending_reads_count_every_accepted_transaction_while_the_pending_block_
     for (read, expected) in &reads {
         assert_eq!(&rpc.post(read.to_string()).await["result"], expected);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn blocks_that_were_committed_while_a_node_was_cut_off_are_not_discarded() {
+    let (world, rpc) = World::start().await;
+    let (payment, leg) = (bob().pay(0, PAYEE, 1), withdrawal(alice(), 0));
+    world.stores().deny(leg.hash, Reason::AllocationRevoked);
+    for tx in [&leg, &payment] {
+        world.stores().append(tx.clone());
+        world.stores().propose();
+    }
+    rpc.wait_for_status(&payment, "proposed").await;
+    let mut pushes = rpc.subscribe("kestrel", json!(["transactionStatus"])).await;
+
+    // It hears at once of these commits, and of a hold list that starts past its own copy's end.
+    {
+        let mut stores = world.stores();
+        stores.propose();
+        let last = stores.propose();
+        stores.commit(&last);
+    }
+    expect(&mut pushes, &leg, "refused").await;
+    expect(&mut pushes, &payment, "finalized").await;
+    rpc.wait_for("eth_blockNumber", json!([]), |head| *head == hex(4)).await;
+    assert_eq!(rpc.call("kestrel_getPipeline", json!([])).await["blocksDiscarded"], hex(0));
 }
