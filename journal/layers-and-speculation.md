@@ -66,7 +66,7 @@ These builds followed each other, so each row has all those above it. Each figur
 | Known hashes, runs hashed by their shape, and a Keccak that had become twice as slow | 2.2 | 16.6 | 377,000 |
 | That Keccak mended, and batches unpacked eight lanes wide | 1.8 | 11.0 | 486,000 |
 
-The last build gave 334,000 a second and 14.7 µs twenty minutes later, while other VMs were under load. So a difference of under a third between two rows is not sure by itself, and the profiles are the better evidence.
+The last build gave 334,000 a second and 14.7 µs twenty minutes later, while other VMs were under load, and the final code 388,000 and 14.1 µs. So a difference of under a third between two rows is not sure by itself, and the profiles are the better evidence.
 
 These were then turned off one at a time, with one block in flight. Two runs with everything on gave 2.67 and 2.49 µs of wall time for a transaction.
 
