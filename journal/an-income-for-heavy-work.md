@@ -53,13 +53,13 @@ The caller waits 2 ms at a time, so no driver needed a new signal. The simulatio
 | Flood | Cause | Change | rpc nodes' CPU seconds, against about 33 with no flood |
 | --- | --- | --- | --- |
 | Large batches of unfunded sends | Fair queues share the checking threads, but keep them full | Answers with many rejections share 10,000 a second | 117, then 52 |
-| Many allocations | One block was 0.6 s late, probably while the builder's one map of them doubled | 256 maps. Three runs then waited 0.11 to 0.19 s, against 0.17 to 0.51 s. | |
+| Many allocations | One block was 0.6 s late, probably while the builder's one map of them doubled | 256 maps. Four runs then waited 0.11 to 0.19 s, against 0.17 to 0.51 s. | |
 | Heavy calls | A quarter of the cores, at the chain's priority | A busy connection's reads yield | Not measured alone |
 
 Pacing every free call was ruled out: at 400,000 tx/s, honest status queries are the largest free load there is. A flood in batches of 64 or fewer is not paced, and still gets only its turn.
 
 With all floods at once, these eight cores are 98% busy and no thread has over an eighth of that: the flooded rpc node has a quarter, the generator an eighth, and heavy work 11%.
-That run went from 2.9 s with five replicas, to 1.2 s with three, to between 0.9 and 1.5 s in five runs with the changes above, which is no clear gain. With one process of each role, which leaves cores to spare, two runs waited 0.23 and 0.52 s.
+That run went from 2.9 s with five replicas, to 1.2 s with three, to between 0.9 and 1.6 s in six runs with the changes above, which is no clear gain. With one process of each role, which leaves cores to spare, two runs waited 0.23 and 0.52 s.
 
 ## The weights
 
