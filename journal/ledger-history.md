@@ -47,3 +47,14 @@ everywhere. So those entries still write the old tables, and the leader then pro
 The first long run, on a machine with no core to spare, fell behind and stayed there. A repeated command had cost one lookup. Now it cost a thread and a read
 of 256 KiB, two at a time for a bank, so slow answers brought resends and those made answers slower. Repeats are now read in batches, and a read keeps its place in the file.
 The same run reported broken promises that were the load generator's own: an edit that had waited ten minutes in its queue got `command_expired`, and it took that to mean "never applied".
+
+## The long run
+
+Three replicas on 8 cores took 130 million edits in 23 minutes, and a follower's disk grew by 6 bytes for each. The run began at 150,000 a second and settled near 90,000, when compaction
+had grown to 40% of a replica's CPU and the machine had no core to spare.
+
+**Memory is bounded, but not within 10% from the second tenth on.** A follower went from 0.9 to 1.3 GiB by 35 million edits, as the store's cache and write buffers filled, and then stayed within 0.3 GiB of that. The
+leader, which also builds every upload, went from 1.4 to 2.6 GiB and was still creeping. How much of that is only the allocator's ten minutes of freed memory was not separated.
+
+A run on separate machines lost its archive for three minutes by accident, at 36,000 transactions and edits a second. Both kept their rate, and the disks shrank again afterwards. But the ledger's leader grew from 1.6 to 4.2 GiB, and its
+next snapshot had to carry the segments that were waiting for their own upload. It could wait for them instead.
