@@ -56,5 +56,5 @@ had grown to 40% of a replica's CPU and the machine had no core to spare.
 **Memory is bounded, but not within 10% from the second tenth on.** A follower went from 0.9 to 1.3 GiB by 35 million edits, as the store's cache and write buffers filled, and then stayed within 0.3 GiB of that. The
 leader, which also builds every upload, went from 1.4 to 2.6 GiB and was still creeping. How much of that is only the allocator's ten minutes of freed memory was not separated.
 
-A run on separate machines lost its archive for three minutes by accident, at 36,000 transactions and edits a second. Both kept their rate, and the disks shrank again afterwards. But the ledger's leader grew from 1.6 to 4.2 GiB, and its
+A run on separate machines lost its archive for three minutes by accident, at 36,000 transactions and edits a second. Both kept their rate, and the disks began to shrink when it came back. But the ledger's leader grew from 1.6 to 4.2 GiB, and its
 next snapshot had to carry the segments that were waiting for their own upload. It could wait for them instead.
