@@ -21,7 +21,7 @@ use crate::{follow::driver::TICK, read::legs::legs_of};
 pub async fn open(node: &Node) -> anyhow::Result<(Arc<History>, Upkeep)> {
     let (chain, chain_id) = (node.genesis.hash, node.genesis.params.chain_id);
     let (folder, settings) = (node.data_dir.join("history"), node.archive.as_ref());
-    let archive = settings.map(|it| Archive::open(&it.url, &format!("{chain}/history")));
+    let archive = settings.map(|it| Archive::open(&it.url, &format!("{chain:x}/history")));
     let in_folder = format!("cannot use {}", folder.display());
     let topology = node.net.topology();
     let names = Vec::from_iter(topology.of_role(Role::Rpc).map(|it| &it.name));
