@@ -119,6 +119,18 @@ pub async fn run<M: Machine>(replica: Replica<M>, net: Net, health: Health) -> R
     tokio::select! {
         stopped = stand_when_due(&replica) => stopped,
         never = measure(&replica, &net, &health) => never,
+        never = name_leader(&replica, &net) => never,
+    }
+}
+
+/// The first replies after an election must not send their callers back to the old leader.
+async fn name_leader<M: Machine>(replica: &Replica<M>, net: &Net) -> ! {
+    let mut status = replica.status();
+    loop {
+        net.name_leader(status.borrow_and_update().leader.as_deref());
+        if status.changed().await.is_err() {
+            std::future::pending::<()>().await;
+        }
     }
 }
 
@@ -180,7 +192,6 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health) -
         if is_due.is_some() {
             let members =
                 replica.0.raft.server_metrics().borrow_watched().membership_config.clone();
-            net.name_leader(replica.status().borrow().leader.as_deref());
             let voters = members.voter_ids().filter_map(|id| members.get_node(&id));
             let others = voters.filter(|member| member.name != net.name());
             probes
