@@ -80,3 +80,40 @@ So a read waited up to 1.2 s, past its limit of 1 s. A check that is 100 ms old 
 
 A follower that hears nothing cannot tell whether it is cut off or a group is down. But with two groups it usually can: both are seldom down at once, and a hold list that
 grows shows that somebody still reads the log. The reverse has no such evidence that can be trusted, so a node that has lost only Harrowgate still looks ready.
+
+## After an election
+
+The merged logs showed a new leader in office 270 ms before the builder sealed its block. Replies named the leader, but that name was refreshed with the probes, ten times a second. So the first
+replies after an election sent their callers back to the dead one, for another hedge's wait. The name now follows the replica's status.
+
+A leader with a round trip of 200 ms stayed for 0.78 s, and by the same rule one of 150 ms would stay for a second. The tolerance went from 80,000 to 50,000 ms². A leader that merely stalls
+is still replaced by the timeout first, so this should add no election.
+
+The timeouts themselves were left alone. An election takes 400 to 440 ms, of which 350 are waiting. Cutting that is the only way left to gain much on a lost machine, and
+would need its own half hour without a false election.
+
+## When every builder's link is too small
+
+With both builders capped at 10 Mbit/s and nearly twice that offered, the head stood still for 78 s. Each builder changed source over 30 times.
+
+The first guess was that the hedges did it, since each stream that is dropped may have sent its whole window of 8 MiB in vain. So the patience was allowed to grow fourfold up to 32 s, and sources were tried one at a time.
+A builder then moved 22 times, and the head still nearly stood. That change was not kept.
+
+The logs point to two other causes. A ping's answer waits behind the feed, for longer than the 3 s after which the connection is closed. And a builder opens no block and orders no proof while it has 10,000
+records unread, which here is always. Neither has been tried. The first wants liveness judged by bytes and a window that follows the link's rate; the second a way to tell a replay from a lag.
+
+## Runs
+
+The worst window's p99 above the floor, in seconds, at the reference load on one 8-core machine. Each is one run, in order, and other changes made the cluster cheaper meanwhile.
+
+| Code | Replicas a group | Losses | Links | Disks | CPU and caps |
+| --- | --- | --- | --- | --- | --- |
+| Only the wallets' second node | 5 | 3.00 | 1.78 | 0.55 | 2.30 |
+| Feeds, the lead, shedding | 5 | 0.85 | 1.47 | | 0.97 |
+| The same | 3 | 0.55 | 1.19 | | |
+| A slow builder keeps its provers | 5 | | 0.75 | 0.22 | |
+| The lower tolerance | 5 | 0.63 | | | 0.72 |
+| The leader is named at once | 5 | LAST | | | |
+
+The sweeps changed too. The 3.00 came when the second rpc node was killed 8 s after the first had restarted, probably before that one was ready; without it the worst was 0.97. From the third row, kills are 20 s apart.
+From the fourth, slow faults are 22 s apart instead of 18, because a block that was cut during one fault was committed during the next, and paid for both.
