@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
     time::Instant,
@@ -51,7 +51,8 @@ pub struct Shared {
     pub progress: Progress,
     pub watchers: Arc<Watchers>,
     pub health: Mutex<PipelineHealth>,
-    pub is_syncing: AtomicBool,
+    /// What `/ready` answers from, once the node serves.
+    pub readiness: OnceLock<kestrel_node::Health>,
     pub is_disk_stuck: AtomicBool,
     /// Whether this node is strained, and knows of no other that keeps up.
     pub is_overload_shared: AtomicBool,
@@ -84,7 +85,7 @@ impl Shared {
             workers: Workers::new(),
             archive_reads: Budget::new(ARCHIVE_READS),
             health: Mutex::default(),
-            is_syncing: false.into(),
+            readiness: OnceLock::new(),
             is_disk_stuck: false.into(),
             is_overload_shared: false.into(),
             backoff: Backoff::new(Instant::now()),

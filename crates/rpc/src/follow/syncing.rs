@@ -14,7 +14,7 @@ pub async fn watch(shared: &Shared, health: &Health) -> ! {
         // One group's outage does not count, or a balancer would drop every node at once.
         let is_behind = health.note_heads(shared.head_number(), shared.progress.heartbeat().number);
         health.set_ready(!is_behind);
-        shared.is_syncing.store(!health.is_ready(), Ordering::Relaxed);
+        shared.readiness.get_or_init(|| health.clone());
         shared.is_disk_stuck.store(health.is_disk_stuck(), Ordering::Relaxed);
         tokio::time::sleep(TICK).await;
     }
@@ -22,7 +22,7 @@ pub async fn watch(shared: &Shared, health: &Health) -> ! {
 
 /// The answer to `eth_syncing`.
 pub fn report(shared: &Shared) -> Value {
-    if !shared.is_syncing.load(Ordering::Relaxed) {
+    if shared.readiness.get().is_none_or(Health::is_ready) {
         return false.into();
     }
     let head = shared.head_number();
