@@ -113,7 +113,7 @@ The worst window's p99 above the floor, in seconds, at the reference load on one
 | The same | 3 | 0.55 | 1.19 | | |
 | A slow builder keeps its provers | 5 | | 0.75 | 0.22 | |
 | The lower tolerance | 5 | 0.63 | | | 0.72 |
-| The leader is named at once | 5 | LAST | | | |
+| The leader is named at once | 5 | 0.53 | | | |
 
 The sweeps changed too. The 3.00 came when the second rpc node was killed 8 s after the first had restarted, probably before that one was ready; without it the worst was 0.97. From the third row, kills are 20 s apart.
 From the fourth, slow faults are 22 s apart instead of 18, because a block that was cut during one fault was committed during the next, and paid for both.
