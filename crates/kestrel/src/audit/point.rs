@@ -6,7 +6,7 @@
 use std::{
     collections::BTreeMap,
     fs::File,
-    io::{BufReader, BufWriter, Read, Write},
+    io::{BufReader, BufWriter, Read, Seek, Write},
     path::Path,
     sync::Arc,
 };
@@ -42,16 +42,20 @@ pub struct Summary {
     pub statements: BTreeMap<String, Statement>,
 }
 
+/// The file that an audit goes on from. It stays open, since another audit may replace it meanwhile.
+pub struct Earlier(File);
+
 /// A file's first two parts.
-struct Front {
-    file: BufReader<File>,
+struct Front<'a> {
+    file: BufReader<&'a File>,
     hasher: Keccak256,
     ids_left: u64,
 }
 
-impl Front {
-    fn open(path: &Path) -> anyhow::Result<(Self, Summary)> {
-        let file = BufReader::new(File::open(path)?);
+impl<'a> Front<'a> {
+    fn open(Earlier(file): &'a Earlier) -> anyhow::Result<(Self, Summary)> {
+        let mut file = BufReader::new(file);
+        file.rewind()?;
         let mut front = Self { file, hasher: Keccak256::new(), ids_left: 0 };
         ensure!(front.take(MAGIC.len() as u64)? == MAGIC, "it is not a point of this release");
         let length = u64::from_be_bytes(front.take(8)?[..].try_into()?);
@@ -75,7 +79,7 @@ impl Front {
     }
 
     /// Checks the hash, and returns the rest of the file.
-    fn finish(mut self) -> anyhow::Result<BufReader<File>> {
+    fn finish(mut self) -> anyhow::Result<BufReader<&'a File>> {
         while self.next_id()?.is_some() {}
         let hash = self.hasher.clone().finalize();
         ensure!(self.take(32)? == hash[..], "it is damaged");
@@ -83,36 +87,36 @@ impl Front {
     }
 }
 
-fn unusable(path: &Path) -> String {
-    format!("cannot go on from {}; --from-genesis replaces it", path.display())
-}
+pub type Point = (Summary, Arc<Block>);
 
 /// `None` if there is no such file, or it is of another chain.
-pub fn read(path: &Path, genesis: &Genesis) -> anyhow::Result<Option<(Summary, Arc<Block>)>> {
+pub fn read(path: &Path, genesis: &Genesis) -> anyhow::Result<Option<(Point, Earlier)>> {
     let read = || {
-        let (front, summary) = Front::open(path)?;
+        let earlier = Earlier(File::open(path)?);
+        let (front, summary) = Front::open(&earlier)?;
         let rest = front.finish()?;
         let is_ours = summary.genesis == genesis.hash;
         let block = is_ours.then(|| read_snapshot(&genesis.params, rest)).transpose()?;
-        anyhow::Ok(block.map(|block| (summary, Arc::new(block))))
+        anyhow::Ok(block.map(|block| ((summary, Arc::new(block)), earlier)))
     };
-    if path.exists() { read().with_context(|| unusable(path)) } else { Ok(None) }
+    let unusable = || format!("cannot go on from {}; --from-genesis replaces it", path.display());
+    if path.exists() { read().with_context(unusable) } else { Ok(None) }
 }
 
-/// Hands `each` the IDs of the point at `earlier`, if there is one, and the `new` ones, in order.
+/// Hands `each` the IDs of the `earlier` point, if there is one, and the `new` ones, in order.
 pub fn merge_ids(
-    earlier: Option<&Path>,
+    earlier: Option<&Earlier>,
     new: &[ShortId],
     mut each: impl FnMut(ShortId) -> std::io::Result<()>,
 ) -> anyhow::Result<()> {
     let mut new = new.iter().copied().peekable();
-    if let Some(path) = earlier {
-        let (mut front, _) = Front::open(path)?;
+    if let Some(earlier) = earlier {
+        let (mut front, _) = Front::open(earlier)?;
         while let Some(old) = front.next_id()? {
             std::iter::from_fn(|| new.next_if(|id| *id < old)).try_for_each(&mut each)?;
             each(old)?;
         }
-        front.finish().with_context(|| unusable(path))?;
+        front.finish().context("cannot read the last audit's point again")?;
     }
     Ok(new.try_for_each(each)?)
 }
@@ -121,7 +125,7 @@ pub fn merge_ids(
 pub fn write(
     path: &Path,
     (summary, block): (&Summary, &Block),
-    (earlier, new): (Option<&Path>, &[ShortId]),
+    (earlier, new): (Option<&Earlier>, &[ShortId]),
 ) -> anyhow::Result<()> {
     let path = std::path::absolute(path)?;
     let mut out = BufWriter::new(NamedTempFile::new_in(path.parent().unwrap_or(&path))?);

@@ -10,14 +10,13 @@ use std::{
 use alloy_primitives::U256;
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
-use kestrel_chain::Block;
 use kestrel_follower::{Replay, Replayed, load_genesis};
 use kestrel_net::files;
 use kestrel_protocol::{BlockHash, Genesis, Position, Submission};
 
 use super::{
     blocks::{Blocks, Carried},
-    point::{self, Summary, shorten},
+    point::{self, Point, Summary, shorten},
     records::{Books, Records, ReportedHead, TIMEOUT},
     report::{Check, Counts, Report},
     statements::{Settlements, Statement},
@@ -47,8 +46,9 @@ pub async fn audit(
     let (cluster, records) = (client.cluster.clone(), Records::new(client)?);
     let (mut report, numbers_base) = (Report::default(), records.numbers_base().await?);
     let saved = if resume.from_genesis { None } else { point::read(&resume.path, &genesis)? };
+    let (saved, earlier) = saved.unzip();
     let saved = still_standing(saved, numbers_base, &records, &mut report).await?;
-    let earlier = saved.is_some().then_some(resume.path.as_path());
+    let earlier = earlier.as_ref().filter(|_| saved.is_some());
     let (Summary { counts, carried, statements, .. }, first) = match saved {
         Some(saved) => saved,
         None => at_genesis(&genesis, cluster.genesis.parent().unwrap_or(Path::new("")))?,
@@ -100,7 +100,7 @@ pub async fn audit(
     Ok(report)
 }
 
-fn at_genesis(genesis: &Genesis, folder: &Path) -> anyhow::Result<(Summary, Arc<Block>)> {
+fn at_genesis(genesis: &Genesis, folder: &Path) -> anyhow::Result<Point> {
     let opening = |(bank, cash): (&String, &U256)| (bank.clone(), Statement::new(bank, *cash));
     let summary = Summary {
         genesis: genesis.hash,
@@ -115,11 +115,11 @@ fn at_genesis(genesis: &Genesis, folder: &Path) -> anyhow::Result<(Summary, Arc<
 /// The saved point, unless history has been undone behind it. Only a restore or a forced recovery
 /// may do that, and both make the updates' numbers jump.
 async fn still_standing(
-    saved: Option<(Summary, Arc<Block>)>,
+    saved: Option<Point>,
     numbers_base: u64,
     records: &Records,
     report: &mut Report,
-) -> anyhow::Result<Option<(Summary, Arc<Block>)>> {
+) -> anyhow::Result<Option<Point>> {
     let Some((summary, block)) = &saved else { return Ok(None) };
     let (number, hash) = (block.header.number, block.hash());
     if number > 0 && records.hash(number).await? != Some(hash) {

@@ -213,12 +213,23 @@ async fn an_audit_goes_on_from_the_last_clean_one_and_ends_as_one_from_genesis_d
         }
     };
     assert_eq!(broken_with(&net, point, "harrowgate_getCommit", rewrite).await, json!(["chain"]));
+    let (mine, other) = (net.home().join("mine"), net.home().join("other"));
+    std::fs::copy(&mine, &other).unwrap();
     let (resumed, whole) = (audit(point).await, audit("--from-genesis").await);
     assert_eq!((&resumed["resumedAt"], &whole["resumedAt"]), (&reached, &json!(0)));
     for count in ["included", "refused", "legs", "updates"] {
         assert_eq!(resumed[count], whole[count], "{count}");
     }
 
+    // Another audit ends, and replaces the point, while this one runs.
+    let replace = move |_: &mut Value| _ = std::fs::rename(&mine, &other);
+    assert_eq!(
+        broken_with(&net, "--point=other", "harrowgate_getBacking", replace).await,
+        json!([])
+    );
+    assert_eq!(audit("--point=other").await["legs"], whole["legs"]);
+
+    std::fs::rename(net.home().join("other"), net.home().join("mine")).unwrap();
     let mut bytes = std::fs::read(net.home().join("mine")).unwrap();
     bytes[60] ^= 1;
     std::fs::write(net.home().join("mine"), bytes).unwrap();
