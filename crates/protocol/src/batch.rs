@@ -264,12 +264,22 @@ mod tests {
     #[test]
     fn no_changed_bit_changes_the_number_of_records() {
         let honest = PackedTxs::pack(&Vec::from_iter((0..8).map(|id| tx(id, 150))));
-        // The first says that it is compressed, and the log then refuses it.
-        for bit in 1..honest.bytes.len() * 8 {
-            let mut bytes = honest.bytes.to_vec();
-            bytes[bit / 8] ^= 1 << (bit % 8);
-            let txs = unpacked(&PackedTxs { bytes: bytes.into(), ..honest.clone() });
-            assert!(txs.len() == 8 && (txs.iter().all(is_void) || !txs.iter().any(is_void)));
+        let stored = honest.clone().compressed().unwrap();
+        assert_ne!(stored, honest);
+        for (form, is_sent) in [(honest, true), (stored, false)] {
+            for bit in 0..form.bytes.len() * 8 {
+                let mut bytes = form.bytes.to_vec();
+                bytes[bit / 8] ^= 1 << (bit % 8);
+                let changed = PackedTxs { bytes: bytes.into(), ..form.clone() };
+                let txs = changed.unpack(NodeTag::of("rpc-1"));
+                assert!(txs.len() == 8 && (txs.iter().all(is_void) || !txs.iter().any(is_void)));
+                match (is_sent, bit) {
+                    // This one says that it is compressed, so the log refuses it.
+                    (true, 0) => assert_eq!(changed.compressed(), None),
+                    (true, _) => assert_eq!(unpacked(&changed), txs),
+                    (false, _) => {}
+                }
+            }
         }
     }
 }

@@ -290,9 +290,9 @@ impl Player {
         }
         let chosen: Vec<_> = by_fate.into_iter().flat_map(|ids| sample(ids, SAMPLE_SIZE)).collect();
         self.history.doubts_resolved = true;
+        let give_up_at = deadline.max(self.clock.now() + Duration::from_secs(30));
         for ids in [&in_doubt[..], &chosen].concat().chunks(INQUIRIES_AT_ONCE) {
             ids.iter().for_each(|&id| self.wallets.inquire(id));
-            let give_up_at = deadline.max(self.clock.now() + Duration::from_secs(30));
             if !self.wait(give_up_at, |this| !this.wallets.is_inquiring())? {
                 self.history.doubts_resolved = false;
                 break;

@@ -140,10 +140,10 @@ fn senders_take_turns_and_one_keeps_its_turn_until_the_budget_ends() {
     assert_eq!(chain.block().txs, []);
     let late = chain.send(late.heavy(0, HEAVY / 5, Then::Stop));
     assert_eq!(included(&chain.block()), [flood[0].hash]);
-    let mut next_with_any =
-        || std::iter::repeat_with(|| included(&chain.block())).take(9).find(|it| !it.is_empty());
+    // Each transaction of the flood overdraws the income, and empty blocks pay that back.
+    let blocks = [(); 5].map(|()| included(&chain.block()));
     let expected = hashes(calls.iter().chain([&late, &flood[1]]));
-    assert_eq!([next_with_any(), next_with_any()], [Some(expected), Some(vec![flood[2].hash])]);
+    assert_eq!(blocks, [vec![], expected, vec![], vec![], vec![flood[2].hash]]);
 }
 
 #[test]

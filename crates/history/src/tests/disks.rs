@@ -31,6 +31,12 @@ fn whichever_sync_fails_a_power_cut_loses_no_block_that_was_stored() {
     }
 }
 
+fn rewrite(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
 #[test]
 fn no_damaged_or_missing_file_gives_a_wrong_answer_and_the_scrub_reports_what_is_not_rebuilt() {
     let build = || {
@@ -38,14 +44,18 @@ fn no_damaged_or_missing_file_gives_a_wrong_answer_and_the_scrub_reports_what_is
         put(&History::open(site.without_archive("a")).unwrap(), 0..10);
         site
     };
-    for (file, removes) in (0..13).flat_map(|file| [(file, false), (file, true)]) {
+    let harms: [fn(&Path); 5] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| drop(damage(path)),
+        |path| rewrite(path, |bytes| bytes.truncate(bytes.len() / 2)),
+        |path| rewrite(path, |bytes| _ = bytes.pop()),
+        |path| rewrite(path, |bytes| bytes.iter_mut().rev().take(4_096).for_each(|it| *it = 0)),
+    ];
+    for (file, harm) in (0..13).flat_map(|file| harms.map(|harm| (file, harm))) {
         let site = build();
         let files = files_under(&site.folder("a"));
         assert_eq!(files.len(), 13, "ten blocks, the catalog, and a part's two objects");
-        match removes {
-            true => fs::remove_file(&files[file]).unwrap(),
-            false => drop(damage(&files[file])),
-        }
+        harm(&files[file]);
         let (history, upkeep) = start(site.without_archive("a"));
         put(&history, 0..10);
         if let Err(error) = check(&history, 0..10) {

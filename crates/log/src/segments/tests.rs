@@ -38,11 +38,14 @@ fn ask(log: &mut InMemory, step: fn(Position) -> Step, first: u64) -> (u64, u64)
 fn segments_do_not_depend_on_restarts_and_their_hashes_are_chained() {
     let [(log, sealed), (_, restarted)] = [false, true].map(filled);
     assert_eq!(sealed, restarted);
-    // The same rows have another hash, and so another name, without the segments before them.
+    // A name ends with the hash before the segment, and then its own.
+    let hash = |segment: &Segment, at| segment.name().split('-').nth(at).unwrap().to_owned();
+    assert!(sealed.windows(2).all(|pair| hash(&pair[1], 2) == hash(&pair[0], 3)));
+    // The same rows have another hash without the segments before them.
     let (mut alone, mut tables) = (Segment::starting(sealed[1].first), log.tables.clone());
     let rows = sealed[1].rows(&log.tables, sealed[1].first);
     rows.for_each(|(end, row)| alone.add(end, row, 0, &mut tables));
-    assert!(alone.bytes == sealed[1].bytes && alone.name() != sealed[1].name());
+    assert!(alone.bytes == sealed[1].bytes && hash(&alone, 3) != hash(&sealed[1], 3));
     assert!(sealed.iter().all(|segment| segment.object(&log.tables).len() as u64 == segment.bytes));
 }
 

@@ -204,7 +204,7 @@ fn healthy() -> Machine {
 }
 
 #[test]
-fn a_slow_or_dead_leader_is_replaced_promptly_and_for_good() {
+fn a_slow_or_dead_leader_is_replaced_once() {
     let link = |link_ms| Machine { link_ms, ..healthy() };
     let faults = [
         (Machine { is_dead: true, ..healthy() }, 750),
@@ -220,9 +220,7 @@ fn a_slow_or_dead_leader_is_replaced_promptly_and_for_good() {
         let slow = world.leader();
         world.replicas[slow].machine = fault;
         let wins = world.run(15_000);
-        // Two that stand at the same moment may both win, one just after the other.
-        let is_good = |(at_ms, next): &(u64, usize)| *at_ms <= within_ms && *next != slow;
-        let is_replaced = (1..=2).contains(&wins.len()) && wins.iter().all(is_good);
+        let is_replaced = matches!(wins[..], [(at_ms, next)] if at_ms <= within_ms && next != slow);
         assert!(is_replaced, "seed {seed}, case {case}: {wins:?}");
     }
 }

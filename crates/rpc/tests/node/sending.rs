@@ -99,7 +99,14 @@ async fn equal_sends_succeed_once_at_a_node_whose_feed_has_stalled() {
 
     world.stores().races_next_append = Some(elsewhere.clone());
     assert_already_known(&rpc.try_send(&elsewhere).await.unwrap_err(), &elsewhere);
+    assert_eq!(world.stores().copies(elsewhere.hash), 2);
     until(async || rpc.try_send(&elsewhere).await == Ok(json!(elsewhere.hash))).await;
+
+    world.stores().feed_stops_at = None;
+    for payment in [&own, &elsewhere] {
+        rpc.wait_for_status(payment, "accepted").await;
+        assert_eq!(rpc.resend(payment).await, Ok(json!(payment.hash)));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

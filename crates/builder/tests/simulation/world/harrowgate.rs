@@ -30,6 +30,10 @@ impl World {
         let expected = self.promises.list.expect(&new, &self.ledger);
         let Store { machine, tables, clock, .. } = &mut self.ledger;
         let reply = machine.answer_extension(clock.now_ms, builder, call, tables);
+        let listed = self.promises.list.entries.iter().skip(new.after.len as usize - old);
+        let is_as_listed =
+            reply.answers.iter().take(old).zip(listed).all(|(a, it)| *a == it.answer);
+        assert!(is_as_listed, "P8: an entry was answered differently the second time");
         let added = Extended {
             answers: reply.answers.iter().skip(old).cloned().collect(),
             ..reply.clone()
