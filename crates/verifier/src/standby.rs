@@ -208,7 +208,12 @@ impl Standby {
     fn trouble(&self, now: Duration, patience: Duration, share: f64) -> Option<Need> {
         // A twin that is only working off a burst would be overtaken by no standby.
         let is_advancing = now < self.advanced_at + self.lag + LEAST_PATIENCE;
-        let longest_lag = (self.lag + patience).max(self.proof / 2 * u32::from(is_advancing));
+        // A standby whose start fits must still have time for it.
+        let (start, mut grace) = (self.start_time(), self.proof / 2 * u32::from(is_advancing));
+        if self.fits(start, SHARE_TO_WAKE) {
+            grace = grace.min(self.proof.saturating_sub(start + self.lag));
+        }
+        let longest_lag = (self.lag + patience).max(grace);
         let is_stalled = now >= self.head.1 + 2 * self.block_interval + ASK_INTERVAL;
         if self.ready_at.is_none_or(|at| now >= at + patience) {
             Some(Need::TwinDown)

@@ -73,8 +73,7 @@ fn every_failure_of_the_twin_is_noticed_while_a_start_still_fits_in_the_proof() 
         (Need::TwinBehind, |after, tick| twin(tick).answered = 133 + after / 10),
     ];
     for bytes in [0, 40 << 20, 400 << 20, 1_200 << 20] {
-        // A twin that creeps on is given half a proof, which the largest state's start does not leave.
-        for (expected, fault) in faults.into_iter().take(if bytes < 1 << 30 { 4 } else { 3 }) {
+        for (expected, fault) in faults {
             let (need, after) = play(bytes, 40, fault).unwrap();
             let start = START_OVERHEAD + Duration::from_secs_f64(bytes as f64 / 150e6);
             assert!(need == expected || expected == Need::TwinDown && need == Need::TwinBehind);
