@@ -64,14 +64,47 @@ It first seemed that two movers of five defeat any such rule, since with one lag
 rejoined on an entry that a vouching majority of the *others* had synced. If the second mover was among them, the disk that it left behind has that entry. So some member of
 any vouching majority holds the earliest such entry, and the candidate's log is at least as new. The candidate cannot know that the entry is committed, so uncommitted ones count too.
 
-The model has replicas move between two hosts at any moment. With three replicas, two ballots and two entries it finds no loss in 5,057,265 states. It finds one if incarnations are ignored.
+The model has replicas move between two hosts at any moment. With three replicas, two ballots and three entries it found no loss in 50,397,806 states. It finds one if incarnations are ignored.
 
-With three entries it finds none in 50,397,806.
+### A majority that moves
 
-**An open case.** With five replicas, one ballot and two entries, the model finds a loss after 56 million states. The argument above assumes that the first rejoining entry was committed by a
-majority that vouches. If three move at once it is committed by every voter, and the disks that those three left hold none of it. Two return, and one votes for the other. That voter rejoins,
-the third returns and votes, and the candidate has three vouched votes although only two disks were ever bad at a time. It is the same gathering of answers over time that made the roll call necessary.
-So the likely fix is a roll call whenever a quorum needs a replica that vouches only by its mark. That is neither built nor checked.
+With five replicas, one ballot and two entries, the model found a loss after 56 million states. The argument above assumes that the first rejoining entry was committed by a
+majority that vouches. If three move at once it is committed by every voter, and the disks that those three left hold none of it. The shortest trace:
+
+1. A, B and C move. A wins a ballot with every vote, and commits an entry.
+2. B returns to its old disk and mark. A commits a second entry with D and E, and returns too. Two disks are bad.
+3. A stands for the same ballot, which it has forgotten, and B grants it. A's log names no later incarnation, so both marks count.
+4. A delayed append brings B the second entry, on which it rejoins. One disk is bad.
+5. C returns, and grants the ballot. A has three vouched votes and none of the entries, although no more than two disks were ever bad.
+
+So it is within the promise. The wrong guess was that a vouched answer stays good. That holds for a replica that has rejoined, whose answer was true when given. A mark's answer may be
+untrue, like an unproven one, and such answers can gather over time.
+
+| Option | Verdict |
+| --- | --- |
+| Tell operators to move one replica at a time | It rests a promise on care. |
+| A mark never counts toward a majority | Argued: a lost site plus one process restart would halt again. |
+| A roll call only if the whole majority rests on marks | Argued, and not searched: openraft may be shown an answer at once only if any majority of such answers is safe, so marked answers have to be held back either way. It would save one round trip. |
+| **A roll call whenever the majority needs a replica that vouches only by its mark** | Chosen. In the trace, B no longer has A's vote when it is asked. |
+
+The roll call proves a moment at which all three answers stood, so one of them is from a good disk. If every voter committed the first rejoining entry, that disk has it, and
+otherwise the argument above holds. It costs a round trip in each election and commit until the restarted replicas have rejoined, and only if the others are no majority.
+
+Building it changed the roll call itself. It used to need every replica that it asked, which was right when the quorum was every voter. Now four may have answered where three are enough,
+and a follower sends no further answer while one is held. So one that died after answering could have held up the rest. The roll call now asks all that answered, and ends as soon as those that
+confirm are a quorum. Reads have no roll call, so they count only replicas that have rejoined, and otherwise commit an empty entry.
+
+The model treats a marked answer as needing the roll call only if its disk is in fact bad. That lets more through than the rule does, and adds few states.
+
+| Group | Ballots | Entries | Bad disks | States |
+| --- | --- | --- | --- | --- |
+| 5, without this roll call | 1 | 2 | those left behind | A loss after 11.7 million |
+| 5 | 1 | 2 | those left behind | No loss in 14,636,678 |
+| 5 | 1 | 2 | those, and empty ones | No loss in 75,407,313 |
+| 3 | 2 | 2 | those, and empty ones | No loss in 5,130,406 |
+
+Three that are back on their old disks *at the same time* are beyond the promise, and no rule can refuse them. What they hold and hear is exactly what three restarted processes would, had nobody
+moved and the other two died, and that group must go on.
 
 ## On openraft 0.10.2
 
@@ -84,10 +117,10 @@ It needs no patch. Answers are still held back from it, and these facts in its s
   three things that read it at a start change. `Engine::startup` renews no lease, and no read here uses one. A former leader
   is not restored, which is off anyway. And `update_vote` would grant that ballot again, which rule 4 forbids. openraft also takes a saved vote to mean that every earlier write is synced
   (`run_save_vote`). That holds, since the ballot itself was synced after them, and nothing is appended between a ballot and its flag. A unit test pins that order.
-- A leader's own sync cannot be held back. So nothing is shown early unless the leader vouches too.
+- A leader's own sync cannot be held back. So nothing is shown early unless the leader has rejoined too.
 
 The tracker used to get the membership from a status loop, up to 10 ms late. Now one task copies the answers and *then* reads openraft's effective membership and vote, so the
-membership is never older than an entry that the answers cover. That task sleeps while everybody vouches.
+membership is never older than an entry that the answers cover. That task sleeps while everybody has rejoined.
 
 ## Evidence
 
@@ -122,7 +155,7 @@ since delayed appends refill it to any older log and a start that keeps its disk
 | 3, growing to 5 | 2 | 2 | lean | 8,813,793 | |
 | 5, replacing one | 1 | 3 | lean | 20,332,450 | |
 
-Each of 23 weaker rules loses an entry, 20 of them within CI's searches, which take 50 s of CPU in all. One of the others concerns growth: a group that grows from three to five survives two bad disks only once all three old voters have
+Each of 24 weaker rules loses an entry, 20 of them within CI's searches, which take 50 s of CPU in all. One of the others concerns growth: a group that grows from three to five survives two bad disks only once all three old voters have
 acknowledged the new membership while vouching, not when it commits.
 
 The model leaves out bootstrapping, an operator's recovery, compaction, a second change of membership, and the code that holds answers back. Process tests cover those, apart from the second change. Their negative results wait for a counter of answers

@@ -10,10 +10,10 @@ commands early, and made every follower apply at once.
 | openraft's own read index | It counts a plain majority of heartbeats. A follower that has lost its disk has forgotten its vote, and would confirm a deposed leader. |
 | Wait for the next entry, whichever it is | It costs nothing under load, but up to 100 ms on an idle group. |
 | Hold heartbeats back, as acknowledgements are | The same result as the next, but through Raft's queue on every follower, which a slow sync of a vote blocks. |
-| **Ask for ballots, and count a majority that vouches** | Chosen. |
+| **Ask for ballots, and count a majority that has rejoined** | Chosen. |
 
 The argument is a reduction, so the model did not have to change. A follower that has the leader's ballot would acknowledge a new entry, and the same answers would commit it. The model
-shows that no such commit contradicts another. So no later leader had committed anything when the round began. "Every voter" would need the roll call too. That happens only
+shows that no such commit contradicts another. So no later leader had committed anything when the round began. Any other quorum would need the roll call too. That happens only
 just after a power cut, so such reads still commit an entry, as does any read whose round fails.
 
 Two details were nearly wrong:

@@ -1,8 +1,8 @@
 //! Holds back votes and acknowledgements until they are a quorum under the rule in `rejoin`.
 //!
 //! openraft counts plain majorities. It is shown an answer at once if both its sender and this
-//! replica vouch, and otherwise only when `roll_call` has found a quorum that covers the answer. So
-//! a majority that openraft counts either vouches throughout, or has been checked here.
+//! replica have rejoined, and otherwise only when `roll_call` has found a quorum that covers the
+//! answer. So a majority that openraft counts has either rejoined throughout, or been checked here.
 
 pub mod incarnations;
 pub mod mark;
@@ -183,11 +183,6 @@ impl QuorumTracker {
 
 /// Other replicas' answers.
 impl QuorumTracker {
-    /// `member`'s answer as this replica counts it.
-    pub fn judged(&self, member: MemberId, sender: Sender) -> Sender {
-        self.0.borrow().judged(member, sender)
-    }
-
     /// Whether `member` had rejoined when it last acknowledged an entry.
     pub fn has_rejoined(&self, member: MemberId) -> bool {
         let state = self.0.borrow();
@@ -243,16 +238,16 @@ impl QuorumTracker {
     }
 
     async fn hold(&self, id: RoundId, member: MemberId, sender: Sender, reach: u64) -> bool {
-        let mut both_vouch = false;
+        let mut both_rejoined = false;
         self.0.send_if_modified(|state| {
             let sender = state.judged(member, sender);
-            both_vouch = sender.vouches() && state.sender().vouches();
-            if let Some(round) = state.round(id).filter(|_| !both_vouch) {
+            both_rejoined = sender.has_rejoined() && state.sender().has_rejoined();
+            if let Some(round) = state.round(id).filter(|_| !both_rejoined) {
                 round.held = round.held.max(Some(reach));
             }
             state.count(id, member, (sender, reach))
         });
-        if both_vouch {
+        if both_rejoined {
             return true;
         }
         let is_released = |state: &State| {

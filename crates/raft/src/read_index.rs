@@ -1,9 +1,10 @@
 //! Linearizable reads that write nothing and need no lease.
 //!
 //! The leader notes its last commit, and *then* asks every voter for its ballot. If a majority that
-//! vouches has voted for nobody later, no other leader had committed anything when it asked. Those
-//! are the very answers that would have committed an empty entry, so the rule in `rejoin` covers
-//! them. "Every voter" would take a roll call, and in that rare case an empty entry is committed.
+//! has rejoined has voted for nobody later, no other leader had committed anything when it asked.
+//! Those are the very answers that would have committed an empty entry, so the rule in `rejoin`
+//! covers them. Any other quorum would take a roll call, and in that rare case an empty entry is
+//! committed.
 //!
 //! A follower asks the leader for that commit, and applies up to it.
 
@@ -84,7 +85,7 @@ impl Reads {
     }
 }
 
-/// This replica's last commit, if it leads and a majority that vouches then confirms that.
+/// This replica's last commit, if it leads and a majority that has rejoined then confirms that.
 async fn confirmed_commit<M: Machine>(leader: &HistoryCheck<M>, net: &Net) -> Option<LogId> {
     let state = leader.raft.with_raft_state(|state| {
         (state.local_committed().copied(), state.membership_state.effective().clone())
@@ -106,21 +107,21 @@ async fn confirmed_commit<M: Machine>(leader: &HistoryCheck<M>, net: &Net) -> Op
     let others = members.voter_ids().filter(|id| *id != me);
     let mut asked: FuturesUnordered<_> = others.filter_map(ask).collect();
     let mut loyal = BTreeMap::from([(me, leader.quorum.sender())]);
-    while !is_vouched(members, &loyal) {
+    while !is_quorum(members, &loyal) {
         if let Ok((id, Ok((sender, ballot)))) = asked.next().await?
             && ballot == Some(commit.leader_id)
         {
-            loyal.insert(id, leader.quorum.judged(id, sender));
+            loyal.insert(id, sender);
         }
     }
     metrics::counter!("kestrel_raft_read_rounds_total").increment(1);
     Some(commit)
 }
 
-fn is_vouched(members: &Membership, answers: &BTreeMap<MemberId, Sender>) -> bool {
+fn is_quorum(members: &Membership, answers: &BTreeMap<MemberId, Sender>) -> bool {
     members.get_joint_config().iter().all(|voters| {
         Count::of(voters.iter().map(|id| answers.get(id).copied())).quorum()
-            == Some(Quorum::Vouched)
+            == Some(Quorum::Rejoined)
     })
 }
 

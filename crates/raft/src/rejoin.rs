@@ -7,7 +7,8 @@
 //!    the request. An election or a commit needs a majority that vouched, or else every voter.
 //! 2. **Roll call.** "Every voter" counts only after one more round, in which each confirms that it
 //!    is the process that answered and that its vote is still the asker's. That proves one moment
-//!    at which all the answers stood, and at most f of them were untrue then.
+//!    at which all the answers stood, and at most f of them were untrue then. A majority takes a
+//!    roll call too if it needs a replica that vouches only by its mark, which may be a stale one.
 //! 3. **Rejoining.** A replica vouches once it applies a committed entry that carries the
 //!    [`BootId`] of this start. That entry follows all that the replica ever acknowledged.
 //! 4. **Ballots.** A replica grants only a ballot above its vote, and a restarted leader has to be
@@ -89,15 +90,26 @@ pub struct Count {
     pub voters: usize,
     pub answers: usize,
     pub vouching: usize,
+    /// Those of the vouching that have rejoined, and so rest on no mark.
+    pub rejoined: usize,
     pub lost_data: usize,
 }
 
-/// The two kinds of quorum.
+/// The kinds of quorum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Quorum {
-    Vouched,
-    /// It counts only after a roll call.
+    /// A majority that has rejoined.
+    Rejoined,
+    /// A majority that vouches, some of it only by their marks.
+    Marked,
     EveryVoter,
+}
+
+impl Quorum {
+    /// Rule 2.
+    pub fn needs_roll_call(self) -> bool {
+        self != Self::Rejoined
+    }
 }
 
 impl Count {
@@ -107,14 +119,17 @@ impl Count {
             voters: count.voters + 1,
             answers: count.answers + usize::from(answer.is_some()),
             vouching: count.vouching + usize::from(answer.is_some_and(|from| from.vouches())),
+            rejoined: count.rejoined + usize::from(answer.is_some_and(|from| from.has_rejoined())),
             lost_data: count.lost_data + usize::from(answer.is_some_and(|from| from.lost_data)),
         })
     }
 
     /// Rule 1.
     pub fn quorum(self) -> Option<Quorum> {
-        if self.vouching > self.voters / 2 {
-            Some(Quorum::Vouched)
+        if self.rejoined > self.voters / 2 {
+            Some(Quorum::Rejoined)
+        } else if self.vouching > self.voters / 2 {
+            Some(Quorum::Marked)
         } else {
             (self.answers == self.voters).then_some(Quorum::EveryVoter)
         }
@@ -171,11 +186,15 @@ mod model;
 mod tests {
     use super::*;
 
-    /// `V` vouches, `u` does not, `l` knows that it has lost data, and `-` has not answered.
+    /// `V` has rejoined, `m` vouches by its mark, `u` does not vouch, `l` knows that it has lost
+    /// data, and `-` has not answered.
     fn count(answers: &str) -> Count {
         Count::of(answers.chars().map(|kind| {
-            let recovery =
-                if kind == 'V' { RecoveryState::Marked } else { RecoveryState::Unproven };
+            let recovery = match kind {
+                'V' => RecoveryState::Rejoined,
+                'm' => RecoveryState::Marked,
+                _ => RecoveryState::Unproven,
+            };
             let (boot, lost_data) = (BootId(0), kind == 'l');
             (kind != '-').then_some(Sender { boot, recovery, incarnation: None, lost_data })
         }))
@@ -183,8 +202,11 @@ mod tests {
 
     #[test]
     fn a_quorum_is_a_majority_that_vouches_or_every_voter() {
-        for answers in ["V", "VV-", "VVV--", "VVVll"] {
-            assert_eq!(count(answers).quorum(), Some(Quorum::Vouched), "{answers}");
+        for answers in ["V", "VV-", "VVV--", "VVVll", "VVVmm"] {
+            assert_eq!(count(answers).quorum(), Some(Quorum::Rejoined), "{answers}");
+        }
+        for answers in ["m", "Vm-", "VVm--", "mmmll"] {
+            assert_eq!(count(answers).quorum(), Some(Quorum::Marked), "{answers}");
         }
         for answers in ["u", "Vul", "uuuuu", "VVull"] {
             assert_eq!(count(answers).quorum(), Some(Quorum::EveryVoter), "{answers}");

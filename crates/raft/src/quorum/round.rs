@@ -54,11 +54,12 @@ pub struct Electorate<'a> {
     pub waiver: &'a Roll,
 }
 
-/// A reach that has its quorum once these processes have confirmed their answers.
+/// A reach that has its quorum.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Decision {
     pub reach: u64,
-    pub roll: Roll,
+    /// If so, it stands only once the answers that a roll call confirms decide it by themselves.
+    pub needs_roll_call: bool,
 }
 
 impl Round {
@@ -74,51 +75,50 @@ impl Round {
     pub fn decide(&self, electorate: &Electorate) -> Option<Decision> {
         let reaches = self.answers.values().map(|(_, reach)| *reach);
         let decisions = reaches.filter(|reach| Some(*reach) > self.released).filter_map(|reach| {
-            let rolls = electorate.configs.iter().map(|ids| self.roll_for(ids, reach, electorate));
-            let roll = rolls.reduce(|a, b| Some(a?.into_iter().chain(b?).collect()))??;
-            Some(Decision { reach, roll })
+            let halves = electorate.configs.iter().map(|ids| self.quorum(ids, reach, electorate));
+            let needs = halves.map(|quorum| quorum.map(Quorum::needs_roll_call));
+            Some(Decision { reach, needs_roll_call: needs.reduce(|a, b| Some(a? | b?))?? })
         });
-        decisions.max_by_key(|decision| (decision.roll.is_empty(), decision.reach))
+        decisions.max_by_key(|decision| (!decision.needs_roll_call, decision.reach))
     }
 
-    /// Who must confirm, if the answers that get to `reach` are a quorum of `voters`.
-    fn roll_for(
+    /// The quorum of `voters` that the answers which get to `reach` make, if any.
+    fn quorum(
         &self,
         voters: &BTreeSet<MemberId>,
         reach: u64,
         electorate: &Electorate,
-    ) -> Option<Roll> {
+    ) -> Option<Quorum> {
         let answer = |id: &MemberId| Some(self.answers.get(id).filter(|(_, to)| *to >= reach)?.0);
-        let answered: Roll = voters.iter().filter_map(|id| Some((*id, answer(id)?.boot))).collect();
         let count = Count::of(voters.iter().map(answer));
         // A leader that kept running has lost nothing, so it may refill any number of disks.
         let is_exempt = self.id.phase == Phase::Leading || electorate.bootstrapping;
-        match count.quorum() {
-            Some(Quorum::Vouched) => Some(Roll::new()),
-            Some(Quorum::EveryVoter) if is_exempt || !count.has_lost_too_much() => Some(answered),
-            _ => {
-                let mut waived = electorate.waiver.clone();
-                waived.retain(|id, _| voters.contains(id));
-                let have_answered = waived.iter().all(|(id, boot)| answered.get(id) == Some(boot));
-                (waived.len() > voters.len() / 2 && have_answered).then_some(waived)
-            }
-        }
+        count.quorum().filter(|_| is_exempt || !count.has_lost_too_much()).or_else(|| {
+            let mut waived = electorate.waiver.clone();
+            waived.retain(|id, _| voters.contains(id));
+            let have_answered =
+                waived.iter().all(|(id, boot)| answer(id).is_some_and(|from| from.boot == *boot));
+            (waived.len() > voters.len() / 2 && have_answered).then_some(Quorum::EveryVoter)
+        })
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use super::*;
     use crate::rejoin::RecoveryState;
 
-    /// Member n gives the nth answer, from process n. `V` vouches, `u` does not, `l` knows that it
-    /// has lost data, and `-` is silent. A digit is the reach.
-    fn round(phase: Phase, answers: &str) -> Round {
+    /// Member n gives the nth answer, from process n. `V` has rejoined, `m` vouches by its mark, `u`
+    /// does not vouch, `l` knows that it has lost data, and `-` is silent. A digit is the reach.
+    pub fn round(phase: Phase, answers: &str) -> Round {
         let mut round = Round::new(RoundId { phase, ballot: LeaderId { term: 1, node_id: 0 } });
         for (id, answer) in (0..).zip(answers.split(' ')).filter(|(_, answer)| *answer != "-") {
             let (kind, reach) = answer.split_at(1);
-            let recovery =
-                if kind == "V" { RecoveryState::Rejoined } else { RecoveryState::Unproven };
+            let recovery = match kind {
+                "V" => RecoveryState::Rejoined,
+                "m" => RecoveryState::Marked,
+                _ => RecoveryState::Unproven,
+            };
             let (boot, lost_data) = (BootId(id.into()), kind == "l");
             let sender = Sender { boot, recovery, incarnation: None, lost_data };
             round.answers.insert(id, (sender, reach.parse().unwrap_or(0)));
@@ -130,10 +130,10 @@ mod tests {
         ids.into_iter().map(|id| (id, BootId(id.into()))).collect()
     }
 
-    fn decide(round: &Round, configs: &[&[MemberId]], waiver: Roll) -> Option<(u64, Roll)> {
+    fn decide(round: &Round, configs: &[&[MemberId]], waiver: Roll) -> Option<(u64, bool)> {
         let configs: Vec<_> = configs.iter().map(|ids| ids.iter().copied().collect()).collect();
         let electorate = Electorate { configs: &configs, bootstrapping: false, waiver: &waiver };
-        round.decide(&electorate).map(|decision| (decision.reach, decision.roll))
+        round.decide(&electorate).map(|decision| (decision.reach, decision.needs_roll_call))
     }
 
     const FIVE: &[&[MemberId]] = &[&[0, 1, 2, 3, 4]];
@@ -141,10 +141,21 @@ mod tests {
     #[test]
     fn a_commit_reaches_as_far_as_its_quorum() {
         let commit = |answers| decide(&round(Phase::Leading, answers), FIVE, Roll::new());
-        assert_eq!(commit("V9 V7 V5 u9 u9"), Some((5, Roll::new())));
-        assert_eq!(commit("V9 V7 u8 u9 u6"), Some((6, roll(0..5))));
+        assert_eq!(commit("V9 V7 V5 u9 u9"), Some((5, false)));
+        assert_eq!(commit("V9 V7 u8 u9 u6"), Some((6, true)));
         assert_eq!(commit("V9 V7 u8 u9 -"), None);
-        assert_eq!(commit("V9 l7 l8 l9 l6"), Some((6, roll(0..5))));
+        assert_eq!(commit("V9 l7 l8 l9 l6"), Some((6, true)));
+    }
+
+    #[test]
+    fn a_majority_that_needs_a_mark_takes_a_roll_call() {
+        let commit = |answers| decide(&round(Phase::Leading, answers), FIVE, Roll::new());
+        assert_eq!(commit("V9 V7 m8 - -"), Some((7, true)));
+        assert_eq!(commit("V9 V7 m8 V6 -"), Some((6, false)));
+        assert_eq!(
+            decide(&round(Phase::Election, "m m m - -"), FIVE, Roll::new()),
+            Some((0, true))
+        );
     }
 
     #[test]
@@ -152,16 +163,16 @@ mod tests {
         let joint: &[&[MemberId]] = &[&[0, 1, 2], &[1, 2, 3]];
         let commit = |answers| decide(&round(Phase::Leading, answers), joint, Roll::new());
         assert_eq!(commit("V1 V1 u1 -"), None);
-        assert_eq!(commit("V1 V1 u1 u1"), Some((1, roll(1..4))));
-        assert_eq!(commit("V1 V1 - V1"), Some((1, Roll::new())));
+        assert_eq!(commit("V1 V1 u1 u1"), Some((1, true)));
+        assert_eq!(commit("V1 V1 - V1"), Some((1, false)));
     }
 
     #[test]
     fn a_waiver_takes_every_process_that_it_names_and_a_majority() {
         let elect = |answers, waiver| decide(&round(Phase::Election, answers), FIVE, waiver);
         assert_eq!(elect("u u l l l", Roll::new()), None);
-        assert_eq!(elect("u u l l l", roll(0..5)), Some((0, roll(0..5))));
-        assert_eq!(elect("u u l l -", roll(0..4)), Some((0, roll(0..4))));
+        assert_eq!(elect("u u l l l", roll(0..5)), Some((0, true)));
+        assert_eq!(elect("u u l l -", roll(0..4)), Some((0, true)));
         assert_eq!(elect("- u l l u", roll(0..4)), None);
         assert_eq!(elect("u u l - -", roll(0..2)), None);
         let restarted = roll(0..2).into_iter().chain([(2, BootId(9))]).collect();

@@ -61,8 +61,16 @@ fn deeper_searches_of_moving_replicas_lose_nothing() {
 }
 
 #[test]
-#[ignore = "takes minutes, and fails: see the open case in journal/bad-disk-rule.md"]
+#[ignore = "takes minutes"]
 fn a_majority_that_moves_and_returns_in_turn_loses_nothing() {
+    let bounds = Bounds { disks: Disks::LeftBehind, ..moving(Fixed(5), 1, 2) };
+    assert_loses(NoRollCallOfMarked, bounds);
+    assert_safe(bounds);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn five_replicas_that_move_and_lose_disks_lose_nothing() {
     assert_safe(moving(Fixed(5), 1, 2));
 }
 

@@ -166,12 +166,11 @@ async fn a_rebooted_replicas_acknowledgement_commits_nothing() {
     group.verify().await;
 }
 
-#[tokio::test]
-async fn after_a_power_cut_every_vote_is_not_enough_without_the_roll_call() {
+async fn all_restart_and_wait_for_the_roll_call(stop: fn(&mut Group, usize)) {
     let mut group = Group::of(3).await;
     group.client.put(50, 100).await;
     for member in 0..3 {
-        group.cut_power(member);
+        stop(&mut group, member);
         let calls = ["/raft/RollCall".to_owned()].into();
         group.inject(member, Fault::DropReplies { calls, share: 1.0 });
     }
@@ -179,6 +178,16 @@ async fn after_a_power_cut_every_vote_is_not_enough_without_the_roll_call() {
     assert!(group.halts().await);
     (0..3).for_each(|member| group.heal(member));
     group.verify().await;
+}
+
+#[tokio::test]
+async fn after_a_power_cut_every_vote_is_not_enough_without_the_roll_call() {
+    all_restart_and_wait_for_the_roll_call(Group::cut_power).await;
+}
+
+#[tokio::test]
+async fn votes_that_rest_on_marks_are_not_enough_without_the_roll_call() {
+    all_restart_and_wait_for_the_roll_call(Group::kill).await;
 }
 
 #[tokio::test]

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use kestrel_faults::{Fault, Syncs};
 
-use crate::group::{Group, eventually, name};
+use crate::{
+    group::{Group, eventually, name},
+    member::Seen,
+};
 
 const ROUNDS: &str = "kestrel_raft_read_rounds_total";
 
@@ -24,32 +27,48 @@ async fn every_member_shows_each_write_at_once_and_needs_no_entry_for_that() {
     assert!(rounds().await >= before + 30);
 }
 
-/// The leader goes on thinking that it leads, since its syncs have taught it to be patient.
-async fn a_deposed_leader_reads_nothing_stale(with_a_wiped_follower: bool) {
+/// The leader goes on thinking that it leads, since its syncs have taught it to be patient. False if
+/// it gave that up too soon to be tempted, as it may on a busy machine.
+async fn tempt_a_deposed_leader(with_a_wiped_follower: bool, delay_ms: u64) -> bool {
     let mut group = Group::of(3).await;
-    let slow = Fault::SlowSync { delay_ms: 2_000, only: Syncs::of(".wal") };
+    let slow = Fault::SlowSync { delay_ms, only: Syncs::of(".wal") };
     (0..3).for_each(|member| group.inject(member, slow.clone()));
     group.client.put(1, 100).await;
     group.client.put(1, 100).await;
     let (leader, followers) = group.roles().await;
+    let Some(Seen { term, .. }) = group.client.look(leader).await else { return false };
     group.cut_off(leader);
     followers.iter().for_each(|member| group.heal(*member));
     group.client.aim_at(followers[0]);
     group.client.put(10, 100).await;
     if with_a_wiped_follower {
-        // It forgets its vote, and is all that the old leader can reach.
-        followers.iter().for_each(|member| group.kill(*member));
+        // It forgets its vote, which its mark would give back, and is all that the old leader reaches.
+        followers.iter().for_each(|member| group.cut_power(*member));
         group.wipe(followers[1]);
         group.start(followers[1]);
         group.inject(leader, Fault::cut([&name(followers[0])]));
     }
-    let mut reads = tokio::task::JoinSet::new();
-    while reads.is_empty() || group.client.look(leader).await.is_some_and(|seen| seen.in_touch) {
+    let (mut reads, mut tempting) = (tokio::task::JoinSet::new(), 0);
+    while group.client.look(leader).await.is_some_and(|seen| seen.leading) {
+        // Until the wiped follower has taken the old leader's ballot, it confirms nothing anyway.
+        let follower = group.client.look(followers[1]).await;
+        tempting +=
+            usize::from(!with_a_wiped_follower || follower.is_some_and(|it| it.term == term));
         let client = group.client.clone();
         reads.spawn(async move { client.try_read(leader).await });
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     assert!(reads.join_all().await.iter().all(Result::is_err));
+    tempting >= 5
+}
+
+async fn a_deposed_leader_reads_nothing_stale(with_a_wiped_follower: bool) {
+    for delay_ms in [2_000, 3_000, 4_000] {
+        if tempt_a_deposed_leader(with_a_wiped_follower, delay_ms).await {
+            return;
+        }
+    }
+    panic!("the deposed leader never went on leading for long enough");
 }
 
 #[tokio::test]

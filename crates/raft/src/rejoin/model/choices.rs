@@ -123,6 +123,7 @@ impl Model {
             votes.for_each(|ballot| offer(Step::Swap(Disk { ballot, last })));
         };
         match self.bounds.disks {
+            Disks::LeftBehind => {}
             Disks::Empty => with_votes(HISTORY, 0),
             Disks::Older => world.walk(me.disk.last).for_each(|e| with_votes(e, me.disk.ballot)),
             Disks::Any => {

@@ -6,13 +6,14 @@
 //!
 //! The roll call is no step of its own. "Same process, same vote" never becomes true again once it
 //! is false, so an unproven answer is dropped as soon as its sender could not confirm it. Of a
-//! vouched answer only the ballot is asked, which lets more through than the rule does.
+//! vouched answer only the ballot is asked, which lets more through than the rule does. So does
+//! counting a replica that vouches by its mark as one that has rejoined, unless its disk is bad.
 
 use super::{
     setup::{Model, Weakening::*},
     world::*,
 };
-use crate::rejoin::{BootId, Count, Presence};
+use crate::rejoin::{BootId, Count, Presence, Quorum};
 
 /// What a replica has done since it answered.
 #[derive(Clone, Copy)]
@@ -32,7 +33,7 @@ impl Model {
         }
     }
 
-    /// Drops the unproven answers of replica `i` that it could no longer confirm.
+    /// Drops the unproven and marked answers of replica `i` that it could no longer confirm.
     pub fn drop_unconfirmed(&self, world: &mut World, i: usize, since: Since) {
         for b in 1..=self.bounds.ballots {
             let role = world.ballot(b).role;
@@ -50,6 +51,7 @@ impl Model {
             };
             if self.calls_roll(role) && !now.confirms(boot, &vote) {
                 world.replicas[i].unproven[slot(b)] = 0;
+                world.replicas[i].marked[slot(b)] = 0;
             }
         }
     }
@@ -61,10 +63,14 @@ impl Model {
         }
         let vouches = world.replicas[i].vouches && self.is_mark_current(world, i, b);
         let me = &mut world.replicas[i];
-        let sent = &mut (if vouches { &mut me.vouched } else { &mut me.unproven })[slot(b)];
-        *sent = n.max(*sent);
-        if me.unproven[slot(b)] <= me.vouched[slot(b)] {
-            me.unproven[slot(b)] = 0;
+        let sent = match vouches {
+            false => &mut me.unproven,
+            true if me.bad && !self.has(NoRollCallOfMarked) => &mut me.marked,
+            true => &mut me.vouched,
+        };
+        sent[slot(b)] = n.max(sent[slot(b)]);
+        for weaker in [&mut me.unproven[slot(b)], &mut me.marked[slot(b)]] {
+            *weaker = if *weaker <= me.vouched[slot(b)] { 0 } else { *weaker };
         }
         self.decide(world, b);
     }
@@ -79,25 +85,31 @@ impl Model {
         later == 0 || !world.contains(log, later) || self.has(MarkOfAnyIncarnation)
     }
 
-    /// The answers of at least `n` to ballot `b`, less those that would fail a roll call.
-    fn count(&self, world: &World, is_voter: fn(&Replica) -> bool, b: u8, n: u8) -> Count {
+    /// The answers of at least `n` to ballot `b`: all of them, and those that pass a roll call.
+    fn count(&self, world: &World, is_voter: fn(&Replica) -> bool, b: u8, n: u8) -> [Count; 2] {
         let checks_vote = self.calls_roll(world.ballot(b).role) && !self.has(RollCallWithoutVote);
-        let mut count = Count::default();
+        let mut counts = [Count::default(); 2];
         for voter in world.members().iter().filter(|replica| is_voter(replica)) {
             let vouched = voter.vouched[slot(b)] >= n;
             let is_asked = checks_vote && !(vouched && self.has(RollCallOnlyOfUnproven));
-            let answered = vouched || voter.unproven[slot(b)] >= n;
-            count.voters += 1;
-            count.vouching += usize::from(vouched);
-            count.answers += usize::from(answered && (!is_asked || voter.disk.ballot == b));
+            let vouches = vouched || voter.marked[slot(b)] >= n;
+            let answered = vouches || voter.unproven[slot(b)] >= n;
+            let confirms = !is_asked || voter.disk.ballot == b;
+            for (count, counts) in counts.iter_mut().zip([true, confirms]) {
+                count.voters += 1;
+                count.rejoined += usize::from(counts && vouched);
+                count.vouching += usize::from(counts && vouches);
+                count.answers += usize::from(counts && answered);
+            }
         }
-        count
+        counts
     }
 
     fn is_quorum(&self, world: &World, config: Config, b: u8, n: u8) -> bool {
         let holds = |is_voter| {
-            let count = self.count(world, is_voter, b, n);
-            count.quorum().is_some()
+            let [unasked, count] = self.count(world, is_voter, b, n);
+            !unasked.quorum().is_none_or(Quorum::needs_roll_call)
+                || count.quorum().is_some()
                 || match (self.weakening, world.ballot(b).role) {
                     (Some(ElectByAnyMajority), Role::Candidate)
                     | (Some(CommitByAnyMajority), Role::Leader) => count.answers > count.voters / 2,
@@ -164,7 +176,8 @@ pub fn resign(world: &mut World, i: usize) {
 /// Drops the answers to `b` that can decide nothing more.
 fn forget_answers(world: &mut World, b: u8, up_to: u8) {
     for replica in &mut world.replicas {
-        for answer in [&mut replica.vouched[slot(b)], &mut replica.unproven[slot(b)]] {
+        for answers in [&mut replica.vouched, &mut replica.marked, &mut replica.unproven] {
+            let answer = &mut answers[slot(b)];
             *answer = if *answer <= up_to { 0 } else { *answer };
         }
     }

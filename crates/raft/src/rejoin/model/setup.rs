@@ -16,6 +16,8 @@ pub enum Weakening {
     RollCallWithoutFlag,
     RollCallOnlyForCommits,
     RollCallOnlyOfUnproven,
+    /// An answer that vouches by a mark stays good, like that of a replica that has rejoined.
+    NoRollCallOfMarked,
     /// A replica vouches once it holds all that its leader has committed.
     RejoinWhenCaughtUp,
     /// It vouches once it holds an entry with its boot ID, committed or not.
@@ -49,6 +51,8 @@ pub enum Group {
 /// What a bad disk may hold.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Disks {
+    /// Only what the replica left behind on another host.
+    LeftBehind,
     /// Nothing of this run. Delayed appends can then refill it to any state that a disk ever had.
     Empty,
     /// Any prefix of its log, with any earlier vote.

@@ -103,12 +103,13 @@ impl Model {
         me.superseded_by[0] = 0;
         (me.vouches, me.bad, me.fresh) = (true, false, 0);
         self.write_mark(me);
-        let Replica { unproven, disk, .. } = *me;
+        let Replica { marked, unproven, disk, .. } = *me;
         for b in 1..=self.bounds.ballots {
             // A candidate or leader counts its own answer as it would give it now.
             let is_own = b == disk.ballot && world.owner(b) == Some(i);
-            if (is_own || self.has(VouchAfterAnswering)) && unproven[slot(b)] > 0 {
-                self.answer(world, i, b, unproven[slot(b)]);
+            let reach = unproven[slot(b)].max(marked[slot(b)]);
+            if (is_own || self.has(VouchAfterAnswering)) && reach > 0 {
+                self.answer(world, i, b, reach);
             }
         }
     }

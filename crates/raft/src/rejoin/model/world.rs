@@ -33,7 +33,7 @@ pub const fn slot(ballot: u8) -> usize {
 pub struct Replica {
     pub disk: Disk,
     pub vouches: bool,
-    /// It has had a bad disk and not rejoined since. Only the limit on faults reads this.
+    /// It has had a bad disk and not rejoined since. No replica can know this.
     pub bad: bool,
     /// Whether it votes in the old membership, and in the new.
     pub in_old: bool,
@@ -45,9 +45,10 @@ pub struct Replica {
     pub owns: u8,
     /// The entries appended since this process began, which may carry its boot ID, as bits.
     pub fresh: u16,
-    /// Its answers to each ballot's owner while vouching, and while not: 1 for a vote, or n for the
-    /// leader's nth entry. They outlive its disk.
+    /// Its answers to each ballot's owner while vouching, while vouching for a bad disk by its mark,
+    /// and while not vouching: 1 for a vote, or n for the leader's nth entry. They outlive its disk.
     pub vouched: [u8; MAX_BALLOTS],
+    pub marked: [u8; MAX_BALLOTS],
     pub unproven: [u8; MAX_BALLOTS],
     pub mark: Option<Disk>,
     pub mark_on_other_host: Option<Disk>,
@@ -207,8 +208,10 @@ impl Replica {
         // No disk's last entry is 0, so that stands for no mark.
         let disks = [Some(self.disk), self.mark, self.mark_on_other_host];
         let disks = disks.map(|disk| disk.map_or(0, |disk| disk.ballot << 4 | disk.last));
-        let word = pack(pack(self.fresh.into(), 1, flags.map(u8::from)), 6, disks);
-        let word = pack(word, 4, self.superseded_by);
+        // No entry that a leader appends has a lower ID, and the rest just fills the word.
+        let fresh = self.fresh >> id(1, 1);
+        let word = pack(pack(fresh.into(), 1, flags.map(u8::from)), 6, disks);
+        let word = pack(pack(word, 4, self.superseded_by), 2, self.marked);
         pack(pack(pack(word, 2, self.vouched), 2, self.unproven), 3, [self.owns])
     }
 }
