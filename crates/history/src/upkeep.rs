@@ -61,6 +61,7 @@ impl Upkeep {
     ) -> Result<()> {
         let (history, jobs, yield_to_others) =
             (self.history.clone(), self.jobs.clone(), yielding());
+        jobs.report(name, None);
         let run = move || {
             yield_to_others();
             loop {

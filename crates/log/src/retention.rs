@@ -32,6 +32,7 @@ pub(crate) async fn migrate(replica: &Replica<Log>) {
 /// While this replica leads, keeps the archive within seconds of the log's end.
 pub(crate) async fn archive_tail(node: Node, replica: &Replica<Log>, archive: Archive) {
     let mut tail = Tail::new(archive, &node.name);
+    let is_failing = metrics::gauge!("kestrel_log_archive_tail_failing");
     loop {
         sleep(TAIL_INTERVAL).await;
         let mut problem = None;
@@ -43,7 +44,7 @@ pub(crate) async fn archive_tail(node: Node, replica: &Replica<Log>, archive: Ar
         }
         let problem =
             problem.map(|error| format!("the log's newest records are not archived: {error}"));
-        metrics::gauge!("kestrel_log_archive_tail_failing").set(u8::from(problem.is_some()));
+        is_failing.set(u8::from(problem.is_some()));
         node.health.set("archiveTailProblem", problem);
     }
 }

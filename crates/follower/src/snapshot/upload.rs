@@ -66,6 +66,7 @@ pub async fn archive_states(node: Node) -> anyhow::Result<()> {
 
     let mut uploader = Uploader { node, slots, newest: None };
     let mut failures = 0;
+    let is_failing = metrics::gauge!("kestrel_state_archive_failing");
     loop {
         sleep(REST.min(CHECK_INTERVAL * (1 + failures))).await;
         let problem = match uploader.upload_if_due().await {
@@ -76,7 +77,7 @@ pub async fn archive_states(node: Node) -> anyhow::Result<()> {
         problem.iter().for_each(|problem| tracing::warn!("{problem}"));
         failures = if problem.is_some() { failures + 1 } else { 0 };
         let problem = problem.filter(|_| failures >= FAILURES_TO_REPORT);
-        metrics::gauge!("kestrel_state_archive_failing").set(u8::from(problem.is_some()));
+        is_failing.set(u8::from(problem.is_some()));
         uploader.node.health.set(PROBLEM, problem);
     }
 }

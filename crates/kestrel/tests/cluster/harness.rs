@@ -15,6 +15,7 @@ use kestrel_node::{
     cluster::{Cluster, ClusterNode},
     config::{Config, Keys},
     parent_pipe::ParentPipe,
+    ports::Ports,
 };
 use kestrel_protocol::{Role, genesis::COIN};
 use nix::{
@@ -137,6 +138,8 @@ pub struct Devnet {
     pub client: Client,
     pub process: Child,
     restarted: HashMap<String, Child>,
+    /// Keeps other tests off a stopped devnet's ports, since its nodes may be restarted by hand.
+    ports: Option<Ports>,
     parent_pipe: ParentPipe,
     home: TempDir,
     _permit: SemaphorePermit<'static>,
@@ -160,6 +163,7 @@ impl Devnet {
             client,
             process,
             restarted: HashMap::new(),
+            ports: None,
             parent_pipe: ParentPipe::new().unwrap(),
             home,
             _permit,
@@ -244,10 +248,15 @@ impl Devnet {
         let _input = self.process.stdin.take();
         kill(Pid::from_raw(self.process.id().unwrap() as i32), Signal::SIGINT).unwrap();
         assert!(self.process.wait().await.unwrap().success());
+        let nodes = self.client.cluster.nodes.iter();
+        let urls = nodes.flat_map(|node| std::iter::once(&node.ops).chain(&node.url));
+        let ports = urls.filter_map(|url| reqwest::Url::parse(url).unwrap().port());
+        self.ports = Ports::reclaim(ports.collect()).ok();
     }
 
     /// Starts a stopped devnet again on the same folder.
     pub async fn resume(&mut self, flags: &[&str]) {
+        self.ports = None;
         // A devnet that could not start has already removed it.
         std::fs::remove_file(self.home().join(".kestrel/cluster.json")).ok();
         (self.process, self.client) = launch(self.home.path(), flags).await;

@@ -118,6 +118,7 @@ async fn every_node_serves_ready_and_the_metrics_that_the_alerts_use() {
     let alerts = include_str!("../../../../ops/alerts.yml");
     let words = alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
     for metric in words.filter(|word| word.starts_with("kestrel_")) {
-        assert!(served.contains(&format!("\n{metric} ")), "no node serves {metric}");
+        let is_served = served.lines().any(|line| line.split([' ', '{']).next() == Some(metric));
+        assert!(is_served, "no node serves {metric}");
     }
 }

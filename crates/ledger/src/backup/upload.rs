@@ -30,6 +30,7 @@ const LEAST_PIECE_BYTES: u64 = 64 << 10;
 pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive: Archive) -> ! {
     let origin = Origin { role: node.role, genesis: node.genesis.hash };
     let mut uploader = Uploader { archive, replica: replica.clone(), origin, stored: None };
+    let failing = gauge!("kestrel_ledger_archive_tail_failing");
     loop {
         sleep(INTERVAL).await;
         let is_leading = replica.status().borrow().leading;
@@ -41,7 +42,7 @@ pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive
         }
         let is_covered = uploader.stored.as_ref().is_some_and(|it| it.snapshot_bytes.is_some());
         let is_failing = problem.is_some() || is_leading && !is_covered;
-        gauge!("kestrel_ledger_archive_tail_failing").set(u8::from(is_failing));
+        failing.set(u8::from(is_failing));
         let describe = |error| format!("the ledger's newest entries are not archived: {error:#}");
         node.health.set("archiveTailProblem", problem.map(describe));
     }
