@@ -1,6 +1,6 @@
 //! A builder that lies, and an rpc node that forges.
 
-use kestrel_protocol::holds::{CLOCK_SKEW_MS, Stopped, latest_end_ms};
+use kestrel_protocol::holds::{CLOCK_SKEW_MS, ExtendHolds, Stopped, latest_end_ms};
 use kestrel_protocol::{Answer, Position, Question};
 
 use super::*;
@@ -22,6 +22,29 @@ fn a_made_up_hold_is_gone_within_an_interval_and_denies_nobody() {
         assert_eq!((outcome(&world, &good), world.promises.count(Discarded)), (Ok(()), 0));
         assert_waits_at_most(&world, FLOOR_MS + SLACK_MS);
     }
+}
+
+/// Few seeds have a call arrive just when the list has grown back to the length that it follows.
+#[test]
+fn a_call_that_follows_a_lost_entry_is_stale_although_the_list_is_as_long_again() {
+    let mut world = idle(14);
+    let (id, bank) = (lasting_allocation(&mut world, 100), world.bank(BANKS[0]));
+    let [lost, other, late] = [1, 2, 3]
+        .map(|amount| vec![(world.made_up_leg(Position(u64::MAX), id, amount), Answer::Held)]);
+    assert_eq!(world.lie(LIAR, lost).answers, [Answer::Held]);
+    let (old_epoch, after) = world.ledger.machine.holds_tip();
+    for is_frozen in [true, false] {
+        world.write(Party::Operator, Action::SetFrozen(bank, is_frozen)).unwrap();
+    }
+    assert_eq!(world.lie(LIAR, other).answers, [Answer::Held]);
+    let (new_epoch, tip) = world.ledger.machine.holds_tip();
+    assert!(tip.len == after.len && tip.hash != after.hash);
+
+    for epoch in [old_epoch, new_epoch] {
+        let call = ExtendHolds { epoch, after, predictions: late.clone(), is_caught_up: false };
+        assert_eq!(world.extend(LIAR, call).stopped, Some(Stopped::Stale));
+    }
+    world.drain();
 }
 
 #[test]
