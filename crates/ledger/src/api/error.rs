@@ -23,11 +23,11 @@ pub enum Error {
         undone.resume_after
     )]
     Undone { field: &'static str, undone: Undone },
-    #[error("this replica has too much waiting; nothing was applied, so try again")]
+    #[error("this replica has too much waiting; this attempt changed nothing, so try again")]
     Busy,
     #[error(
         "this bank's open allocations and deposits take as much of Harrowgate's memory as is left \
-         for all other banks; nothing was applied, so end some and send it again"
+         for all other banks; this attempt changed nothing, so end some and send it again"
     )]
     OverShare,
     #[error("{0}; a write may or may not have applied, so send it again unchanged, to any replica")]
