@@ -215,8 +215,17 @@ impl Progress {
         None
     }
 
+    /// Marks as dropped the oldest archived segments, as far as these tables have no rows of them.
+    /// The rest may be the only good copies, so they wait for the leader to read the archive's back.
+    pub fn drop_absent(&mut self, tables: &mut dyn Tables) {
+        let is_absent = |tables: &dyn ReadTables, first| {
+            holding(tables, first).is_some_and(|it| it.rows(tables, first).next().is_none())
+        };
+        while is_absent(tables, self.kept_from) && self.drop_oldest(tables).is_some() {}
+    }
+
     /// Drops and returns the oldest segment on this disk, if it has been archived.
-    pub fn drop_oldest(&mut self, tables: &mut dyn Tables) -> Option<Segment> {
+    fn drop_oldest(&mut self, tables: &mut dyn Tables) -> Option<Segment> {
         let oldest = sealed(tables, self.kept_from).next().filter(|it| it.end <= self.archived_end);
         let segment = Segment { is_dropped: true, ..oldest? };
         segment.store(segment.end.0, tables);

@@ -57,7 +57,7 @@ pub async fn restore(
         let (replay, stopped) = apply(archive, replay, chain, log_end).await?;
         warnings.extend(stopped);
         let (head, now_ms) = (replay.machine.record().number, replay.position().1);
-        blocking(move || replay.finish(id, Ledger::drop_archived)).await?;
+        blocking(move || replay.finish(id, Ledger::drop_absent)).await?;
         return Ok(Restored { head, now_ms, warnings });
     }
     warnings.insert(0, format!("the archive has no usable snapshot of the ledger in {}", id.of));

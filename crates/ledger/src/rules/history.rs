@@ -249,8 +249,10 @@ impl History {
         }
     }
 
-    pub fn drop_archived(&mut self, tables: &mut dyn Tables) {
-        while self.progress.as_mut().and_then(|it| it.drop_oldest(tables)).is_some() {}
+    pub fn drop_absent(&mut self, tables: &mut dyn Tables) {
+        if let Some(progress) = &mut self.progress {
+            progress.drop_absent(tables);
+        }
     }
 
     /// Where the index's entries end for the commands that are now refused anyway.

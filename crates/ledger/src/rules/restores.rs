@@ -98,8 +98,8 @@ impl Ledger {
     }
 
     /// For a restore from the archive, whose snapshots leave out the segments that it has anyway.
-    pub fn drop_archived(&mut self, tables: &mut dyn Tables) {
-        self.history.drop_archived(tables);
+    pub fn drop_absent(&mut self, tables: &mut dyn Tables) {
+        self.history.drop_absent(tables);
     }
 
     /// Does nothing unless the operator has reviewed this very generation.

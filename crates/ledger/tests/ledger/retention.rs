@@ -8,7 +8,8 @@ use kestrel_protocol::{
     Answer, Reason,
     judge::{GetSettledIds, fingerprint},
 };
-use kestrel_raft::{Machine, ReadTables, Tables};
+use kestrel_raft::{Machine, ReadTables, Tables, segment_key};
+use kestrel_retention::{SEGMENTS, Step, sealed};
 
 use crate::{
     feeds::FROM_GENESIS,
@@ -46,6 +47,28 @@ fn no_id_is_used_twice_and_no_ended_allocation_is_mistaken_for_a_missing_one() {
     assert_eq!(world.ledger.ledger_update(&FROM_GENESIS, &world.tables).commits.len(), 1);
     let ids = read_settled_ids(GetSettledIds { from: 1 }, &world.tables);
     assert_eq!(ids.fingerprints, [fingerprint(settled.id)]);
+}
+
+#[test]
+fn a_restore_keeps_the_archived_segments_that_it_has_rebuilt() {
+    let mut world = World::new();
+    let [left_out, rebuilt] = [(); 2].map(|()| {
+        world.live(10, None);
+        world.reload();
+        let first = world.ledger.retention().unwrap().archived_end;
+        for step in [Step::Seal(first), Step::Archived(first)] {
+            world.execute(Command::Retain(step));
+        }
+        sealed(&world.tables, first).next().unwrap()
+    });
+    assert_eq!(world.ledger.retention().unwrap().archived_end, rebuilt.end);
+    for (end, _) in Vec::from_iter(left_out.rows(&world.tables, left_out.first)) {
+        world.tables.delete(SEGMENTS, &segment_key(left_out.first.0, end.0));
+    }
+
+    world.ledger.drop_absent(&mut world.tables);
+    assert_eq!(world.ledger.retention().unwrap().kept_from, left_out.end);
+    assert_eq!(sealed(&world.tables, rebuilt.first).next(), Some(rebuilt));
 }
 
 #[test]
