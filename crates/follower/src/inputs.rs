@@ -114,6 +114,12 @@ impl Inputs {
         self.fate.clone()
     }
 
+    /// The log's last restore or forced recovery that the records read from here are known to have
+    /// survived, in Unix seconds, or 0.
+    pub fn log_forced_s(&self) -> u64 {
+        self.watchdog.log_forced_s()
+    }
+
     /// Lets `chain` go on while other threads work for it, since the end of a seal is now an input.
     pub fn watch_seals(&self, chain: &mut Chain) {
         chain.wake_when_sealed(self.sealed.clone().into());

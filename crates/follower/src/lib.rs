@@ -54,4 +54,4 @@ pub use snapshot::{archive_states, archived_state};
 pub use start::{Follower, Options, StartError, load_genesis, start, stored_bytes};
 pub use store::discard_provisional;
 pub use thread::on_own_thread;
-pub use watchdog::until_restored;
+pub use watchdog::{follow_log_recoveries, until_restored};

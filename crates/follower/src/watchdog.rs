@@ -54,6 +54,8 @@ struct Read {
 struct Targets {
     ledger: Option<Heartbeat>,
     log: Option<Position>,
+    /// See [`Inputs::log_forced_s`](crate::Inputs::log_forced_s). It follows later answers too.
+    log_forced_s: u64,
 }
 
 /// Told of everything that the feeds bring.
@@ -101,9 +103,13 @@ impl Watchdog {
         self.targets.borrow().ledger.map_or(Position(0), |head| head.end)
     }
 
+    pub fn log_forced_s(&self) -> u64 {
+        self.targets.borrow().log_forced_s
+    }
+
     pub fn has_caught_up(&mut self, chain: &Chain) -> bool {
         if !self.has_caught_up
-            && let Targets { ledger: Some(ledger), log: Some(log_end) } = *self.targets.borrow()
+            && let Targets { ledger: Some(ledger), log: Some(log_end), .. } = *self.targets.borrow()
         {
             // Execution may wait at a question for as long as no builder runs.
             let is_waiting = chain.log_end() >= log_end && !chain.is_busy();
@@ -267,6 +273,7 @@ impl Witness {
                     self.read.lock().seams.pop_front();
                     continue;
                 }
+                found.send_modify(|targets| targets.log_forced_s = log.forced_s);
             }
             sleep(period(&self.node)).await;
         }
@@ -294,6 +301,14 @@ pub async fn until_restored(node: &Node) {
             return leave_for(node, head.generation).await;
         }
         sleep(period(node)).await;
+    }
+}
+
+/// Keeps telling when the log was last restored or forced to go on, whether or not this node reads it.
+pub async fn follow_log_recoveries(node: Node, tell: impl Fn(u64)) {
+    loop {
+        tell(ask(&node, Role::Log, &CheckLog { before: Position(0) }).await.forced_s);
+        sleep(period(&node)).await;
     }
 }
 

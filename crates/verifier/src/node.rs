@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use kestrel_chain::{Chain, ChainOptions, Event, ExecutorKind, Mode};
-use kestrel_follower::{Follower, Options, longest_gather, on_own_thread};
+use kestrel_follower::{Follower, Options, follow_log_recoveries, longest_gather, on_own_thread};
 use kestrel_net::Net;
 use kestrel_node::Node;
 use kestrel_protocol::proving::Confirm;
@@ -30,6 +30,8 @@ pub(crate) struct Shared {
     pub verifier: RwLock<Verifier>,
     pub progress: Mutex<Progress>,
     pub confirmers_epoch: watch::Sender<u64>,
+    /// What `verifier` has been told of the log's last recovery.
+    pub log_forced_s: watch::Sender<Option<u64>>,
     /// Whether a builder has asked for a block that has no verdict from the twin.
     is_missed: AtomicBool,
     is_standing_by: AtomicBool,
@@ -39,6 +41,11 @@ impl Shared {
     pub fn note_confirmers(&self, epoch: u64) {
         self.confirmers_epoch
             .send_if_modified(|old| std::mem::replace(old, epoch.max(*old)) < epoch);
+    }
+
+    fn note_log_forced(&self, unix_s: u64) {
+        self.verifier.write().set_log_forced(unix_s);
+        self.log_forced_s.send_if_modified(|old| old.replace(unix_s) != Some(unix_s));
     }
 
     pub fn take_missed(&self) -> bool {
@@ -63,11 +70,13 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         verifier: RwLock::new(Verifier::new(participant.name, participant.key)),
         progress: Mutex::default(),
         confirmers_epoch: watch::Sender::new(0),
+        log_forced_s: watch::Sender::new(None),
         is_missed: AtomicBool::new(false),
         is_standing_by: AtomicBool::new(true),
     });
     let has_key = crate::keys::follow(&node, shared.clone())?;
-    let asked = shared.clone();
+    let (told, asked) = (shared.clone(), shared.clone());
+    node.net.spawn(follow_log_recoveries(node.clone(), move |unix_s| told.note_log_forced(unix_s)));
     node.net.handle(move |_, call: Confirm| {
         let verifier = asked.verifier.read();
         asked.is_missed.fetch_or(!verifier.twin_confirms(call.block), Relaxed);
@@ -167,7 +176,11 @@ async fn derive(
                     _ => {}
                 }
             }
-            shared.verifier.write().learn(&chain);
+            {
+                let mut verifier = shared.verifier.write();
+                verifier.learn(&chain);
+                verifier.vouch_for(inputs.log_forced_s());
+            }
             if saves_tip {
                 provisional::offer(&chain, &shared, &checkpoints);
             }

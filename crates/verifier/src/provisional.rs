@@ -48,7 +48,7 @@ pub fn watch(
         let why = tokio::select! {
             biased;
             fate = settled => matches!(fate, Ok(Fate::Lost)).then_some("the saved block was lost"),
-            () = lacks => Some("the saved verdicts are not under the participant's key"),
+            () = lacks => Some("the saved verdicts predate a change of key or a recovery of the log"),
             () = sleep(limit) => Some("the saved block is still not committed"),
         };
         match why {
@@ -58,15 +58,17 @@ pub fn watch(
     }
 }
 
-/// Looks again whenever the verifier has asked which key to sign with.
+/// Looks again whenever the verifier has asked which key to sign with, or the log has been recovered.
 async fn until_verdicts_lack(
     node: Node,
     shared: Arc<Shared>,
     start: Arc<Block>,
     mut has_key: watch::Receiver<bool>,
 ) {
+    let mut log_forced_s = shared.log_forced_s.subscribe();
     loop {
-        if *has_key.borrow_and_update() {
+        let has_log_answered = log_forced_s.borrow_and_update().is_some();
+        if *has_key.borrow_and_update() && has_log_answered {
             let Ok(head) = node.net.group(Role::Ledger).call(&GetHead, ASK_LIMIT).await else {
                 sleep(ASK_LIMIT / 10).await;
                 continue;
@@ -75,8 +77,9 @@ async fn until_verdicts_lack(
                 return;
             }
         }
-        if has_key.changed().await.is_err() {
-            return pending().await;
+        tokio::select! {
+            Ok(()) = has_key.changed() => {}
+            _ = log_forced_s.changed() => {}
         }
     }
 }

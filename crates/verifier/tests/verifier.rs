@@ -163,6 +163,7 @@ fn a_standby_hands_out_its_twins_verdict_against_a_good_proof_and_signs_nothing(
     let (list, block) = scene.build();
     twin.learn(&scene.verified(list).0);
     let mut standby = Verifier::new("alder".into(), keccak256("unused").into());
+    standby.set_log_forced(0);
     standby.take(twin.verdicts().to_vec());
     // The twin has restarted, and the standby is given another key.
     standby.take(Vec::new());
@@ -178,6 +179,29 @@ fn a_standby_hands_out_its_twins_verdict_against_a_good_proof_and_signs_nothing(
     twin.set_key(new.clone());
     standby.take(twin.verdicts().to_vec());
     assert!(standby.confirm(&call(&block)).unwrap().confirms(7447, block.hash(), &new.public()));
+}
+
+#[test]
+fn a_taken_verdict_is_handed_out_only_if_its_records_survived_the_logs_last_recovery() {
+    let [mut twin, mut standby] =
+        [(); 2].map(|()| Verifier::new("alder".into(), keccak256("alder").into()));
+    let (list, block) = Scene::new().build();
+    twin.learn(&Scene::new().verified(list).0);
+    let uses = |it: &Verifier| {
+        [it.confirm(&call(&block)).is_ok(), it.twin_confirms(block.hash()), it.has_taken(0, &block)]
+    };
+    standby.take(twin.verdicts().to_vec());
+    assert_eq!(uses(&standby), [false; 3], "the log has not answered yet");
+    standby.set_log_forced(0);
+    assert_eq!(uses(&standby), [true; 3]);
+
+    standby.set_log_forced(1_000);
+    assert_eq!(uses(&standby), [false; 3]);
+    standby.take(twin.verdicts().to_vec());
+    assert_eq!(uses(&standby), [false; 3], "the twin has not checked its records since");
+    twin.vouch_for(1_000);
+    standby.take(twin.verdicts().to_vec());
+    assert_eq!(uses(&standby), [true; 3]);
 }
 
 #[test]

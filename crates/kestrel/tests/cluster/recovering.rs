@@ -74,20 +74,25 @@ async fn the_ledger_is_forced_back_from_its_one_surviving_disk() {
     assert_eq!(paid(&net.client).await, coins(2));
 }
 
-#[tokio::test]
-async fn wallets_can_tell_that_the_log_was_forced() {
-    let mut net = Devnet::start(&[]).await;
-    let (client, survivor) = (net.client.clone(), net.leader(kestrel_protocol::Role::Log).await);
-    assert_eq!(recovery(&client).await, Some(0));
+pub async fn force_the_log(net: &mut Devnet) {
+    let survivor = net.leader(kestrel_protocol::Role::Log).await;
     // The leader goes last, so it has all that anybody has read.
     let others = ["log-1", "log-2", "log-3"].into_iter().filter(|name| *name != survivor);
     for name in others.clone() {
         net.kill(name).await;
     }
     net.kill(&survivor).await;
-    let config = config(&net, &survivor);
+    let config = config(net, &survivor);
     net.run(&["replica", "recover", "--config", &config, "--force"]).await.succeeded();
     others.chain([survivor.as_str()]).for_each(|name| net.restart(name));
+}
+
+#[tokio::test]
+async fn wallets_can_tell_that_the_log_was_forced() {
+    let mut net = Devnet::start(&[]).await;
+    let client = net.client.clone();
+    assert_eq!(recovery(&client).await, Some(0));
+    force_the_log(&mut net).await;
     eventually("wallets to be told", async || recovery(&client).await.filter(|it| *it > 0)).await;
 }
 

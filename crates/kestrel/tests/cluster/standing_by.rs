@@ -1,6 +1,6 @@
 //! A participant's second verifier executes nothing until its twin fails.
 
-use std::fs;
+use std::{ffi::OsString, fs};
 
 use alloy_primitives::{Address, U64};
 use kestrel::wallet::DEV_KEYS;
@@ -8,6 +8,7 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::{Devnet, coins, eventually, pay};
+use crate::recovering::force_the_log;
 
 /// With shorter proofs no verifier stands by.
 const LONG_PROOFS: &[&str] = &["--block-time", "500ms", "--proof-latency", "6s", "--provers", "14"];
@@ -61,24 +62,18 @@ async fn a_standby_takes_over_from_its_twins_checkpoints_and_stands_by_again() {
     net.run(&["audit"]).await.succeeded();
 }
 
-#[tokio::test]
-async fn a_lone_verifier_restarts_from_a_block_in_flight_and_goes_back_if_that_is_lost() {
-    let mut net = Devnet::start(&[LONG_PROOFS, &["--verifiers", "1"]].concat()).await;
+fn log(net: &Devnet) -> String {
+    fs::read_to_string(net.node("verifier-1").log_file()).unwrap()
+}
+
+fn provisional(net: &Devnet) -> Option<OsString> {
     let folder = net.node("verifier-1").data_dir.join("checkpoints");
-    let log = |net: &Devnet| fs::read_to_string(net.node("verifier-1").log_file()).unwrap();
-    let provisional = || {
-        let names = folder.read_dir().into_iter().flatten().flatten().map(|file| file.file_name());
-        names.filter(|name| name.to_string_lossy().ends_with(".provisional")).max()
-    };
+    let names = folder.read_dir().into_iter().flatten().flatten().map(|file| file.file_name());
+    names.filter(|name| name.to_string_lossy().ends_with(".provisional")).max()
+}
 
-    // No other node can confirm for this participant, so its saved verdicts must carry those blocks.
-    eventually("a provisional checkpoint", async || provisional()).await;
-    net.kill("verifier-1").await;
-    net.restart("verifier-1");
-    pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
-    assert!(log(&net).contains("resuming from a checkpoint"));
-
-    // With the other participant away, a held leg stays in flight until a checkpoint is past it.
+/// Pauses the other participant, so that a held leg stays in flight until a checkpoint is past it.
+async fn save_a_leg_in_flight(net: &Devnet) {
     let allocation = net.client.live_allocation(2, 1, coins(5)).await.unwrap();
     net.signal("verifier-2", Signal::SIGSTOP);
     let withdrawal = net.client.withdraw(DEV_KEYS[0], allocation, "bank-02", coins(1)).await;
@@ -88,9 +83,22 @@ async fn a_lone_verifier_restarts_from_a_block_in_flight_and_goes_back_if_that_i
         status.ok().and_then(|status: Value| status["blockNumber"].as_str()?.parse::<U64>().ok())
     };
     let name = format!("{:020}", eventually("a block for the leg", in_block).await.to::<u64>());
-    eventually("a later checkpoint", async || provisional().filter(|it| **it >= *name.as_str()))
+    eventually("a later checkpoint", async || provisional(net).filter(|it| **it >= *name.as_str()))
         .await;
+}
 
+#[tokio::test]
+async fn a_lone_verifier_restarts_from_a_block_in_flight_and_goes_back_if_that_is_lost() {
+    let mut net = Devnet::start(&[LONG_PROOFS, &["--verifiers", "1"]].concat()).await;
+
+    // No other node can confirm for this participant, so its saved verdicts must carry those blocks.
+    eventually("a provisional checkpoint", async || provisional(&net)).await;
+    net.kill("verifier-1").await;
+    net.restart("verifier-1");
+    pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
+    assert!(log(&net).contains("resuming from a checkpoint"));
+
+    save_a_leg_in_flight(&net).await;
     net.kill("verifier-1").await;
     net.run(&["operator", "freeze", "bank-02"]).await.succeeded();
     net.restart("verifier-1");
@@ -98,4 +106,23 @@ async fn a_lone_verifier_restarts_from_a_block_in_flight_and_goes_back_if_that_i
     pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
     assert!(log(&net).contains("the saved block was lost") && !log(&net).contains("objecting"));
     net.run(&["audit"]).await.succeeded();
+}
+
+#[tokio::test]
+async fn saved_verdicts_are_given_up_only_if_they_predate_a_forced_recovery_of_the_log() {
+    let mut net = Devnet::start(&[LONG_PROOFS, &["--verifiers", "1"]].concat()).await;
+    for is_forced in [true, false] {
+        save_a_leg_in_flight(&net).await;
+        net.kill("verifier-1").await;
+        if is_forced {
+            force_the_log(&mut net).await;
+        }
+        net.restart("verifier-1");
+        let given_up = |net: &Devnet| log(net).matches("a recovery of the log").count();
+        eventually("the verdicts to be given up", async || (given_up(&net) > 0).then_some(()))
+            .await;
+        net.signal("verifier-2", Signal::SIGCONT);
+        pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
+        assert_eq!(given_up(&net), 1);
+    }
 }
