@@ -64,7 +64,7 @@ It first seemed that two movers of five defeat any such rule, since with one lag
 rejoined on an entry that a vouching majority of the *others* had synced. If the second mover was among them, the disk that it left behind has that entry. So some member of
 any vouching majority holds the earliest such entry, and the candidate's log is at least as new. The candidate cannot know that the entry is committed, so uncommitted ones count too.
 
-The model has replicas move between two hosts at any moment. With three replicas, two ballots and three entries it found no loss in 50,397,806 states. It finds one if incarnations are ignored.
+The model has replicas move between two hosts at any moment. With three replicas it finds no loss. It finds one if incarnations are ignored.
 
 ### A majority that moves
 
@@ -101,7 +101,9 @@ The model treats a marked answer as needing the roll call only if its disk is in
 | 5, without this roll call | 1 | 2 | those left behind | A loss after 11.7 million |
 | 5 | 1 | 2 | those left behind | No loss in 14,636,678 |
 | 5 | 1 | 2 | those, and empty ones | No loss in 75,407,313 |
+| 5 | 2 | 1 | those left behind | No loss in 69,562,580 |
 | 3 | 2 | 2 | those, and empty ones | No loss in 5,130,406 |
+| 3 | 2 | 3 | those, and empty ones | No loss in 50,982,607 |
 
 Three that are back on their old disks *at the same time* are beyond the promise, and no rule can refuse them. What they hold and hear is exactly what three restarted processes would, had nobody
 moved and the other two died, and that group must go on.

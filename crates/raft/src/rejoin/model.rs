@@ -75,6 +75,12 @@ fn five_replicas_that_move_and_lose_disks_lose_nothing() {
 }
 
 #[test]
+#[ignore = "takes minutes"]
+fn five_replicas_that_move_between_two_elections_lose_nothing() {
+    assert_safe(Bounds { disks: Disks::LeftBehind, ..moving(Fixed(5), 2, 1) });
+}
+
+#[test]
 fn two_bad_disks_of_five_lose_nothing() {
     assert_safe(Bounds::lean(Fixed(5), 2, 2));
 }
