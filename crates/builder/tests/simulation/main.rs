@@ -64,7 +64,7 @@ fn seeds_keep_every_promise_and_finish_once_faults_stop() {
 /// Each of these once failed. A seed tells another story whenever a node sends one message more.
 #[test]
 fn seeds_that_once_failed_finish() {
-    for seed in [124, 295, 474, 477, 6889] {
+    for seed in [124, 295, 474, 477, 2269, 6889] {
         assert_eq!(run(seed).promises.open(), 0);
     }
 }

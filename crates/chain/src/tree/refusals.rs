@@ -44,6 +44,12 @@ impl Refusals {
     /// Takes the outcomes of a block that was derived from its manifest.
     pub fn adopt(&mut self, block: &Block, events: &mut Vec<Event>) {
         self.raise(&block.refusals, events);
+        self.reopen_included(block, events);
+    }
+
+    /// A rebuilt block may include a transaction long before the place where it had been refused,
+    /// and may be final before execution gets there.
+    pub fn reopen_included(&mut self, block: &Block, events: &mut Vec<Event>) {
         if !self.undone.is_empty() {
             let included = block.txs.iter().filter_map(|tx| self.undone.remove(&tx.position));
             events.extend(included.map(|refusal| Event::Reopened(refusal.tx)));

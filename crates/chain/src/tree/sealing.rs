@@ -66,6 +66,7 @@ impl Chain {
         let block = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         let block = Arc::new(Block { legs, ..block });
         self.pending.set_parent(block.clone());
+        self.refusals.reopen_included(&block, &mut self.events);
         self.events.push(Event::Proposed(block.clone()));
         self.branch.push(UncommittedBlock { block, proof: None });
         self.is_waiting = false;

@@ -1,9 +1,10 @@
 //! What an rpc node would be telling wallets, and how long they wait.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use alloy_primitives::Address;
-use kestrel_chain::{Block, Chain, Event};
+use kestrel_chain::{Block, Chain, Event, Tx};
 use kestrel_protocol::{NodeTag, Position, Reason};
 
 use super::{Count, Counts};
@@ -59,6 +60,10 @@ impl Observer {
                     assert_eq!(*origin, NodeTag::of(FORGER), "P4: an honest rpc node was named");
                     self.refusing.remove(&tx.position);
                     self.upsets.voids += 1;
+                }
+                Event::Proposed(block) => {
+                    let is_refusing = |tx: &Arc<Tx>| self.refusing.contains_key(&tx.position);
+                    assert!(!block.txs.iter().any(is_refusing), "P4: proposed, yet refusing");
                 }
                 Event::Superseded(_) => self.counts.add(Count::Discarded, 1),
                 Event::Finalized(block) => self.on_finalized(now_ms, block),
