@@ -299,3 +299,24 @@ fn the_first_of_two_legs_gets_the_cash_although_a_strangers_bad_leg_changes_its_
         [Err(Reason::AllocationRevoked), Ok(()), Err(Reason::AllocationInsufficient)]
     );
 }
+
+#[test]
+fn a_queued_payment_that_a_rebuild_includes_before_its_lost_refusal_stops_refusing_at_once() {
+    let (mut world, wallet) = (idle(14), Wallet::new(0));
+    let doomed = allocation(&mut world, BANKS[1], 1, Expiry::Never);
+    let small = lasting_allocation(&mut world, 1);
+    world.post(0, Wallet::new(1).withdraw(0, B256::ZERO, doomed, BANKS[1], 1));
+    world.post(100, wallet.withdraw(0, B256::ZERO, small, BANKS[0], 2));
+    // It comes after the next cut, so it waits for the denied leg's nonce until its time is up.
+    let payment = wallet.pay(1, Wallet::new(1).address, 1);
+    world.post(1_100, payment.clone());
+    // No block commits meanwhile.
+    (0..14).for_each(|n| kill(&mut world, &format!("prover-{n}")));
+    world.run_idle(8_000);
+
+    edit(&mut world, small, Edit::TopUp(1));
+    world.write(Party::Operator, Action::SetFrozen(world.bank(BANKS[1]), true)).unwrap();
+    (0..14).for_each(|n| restart(&mut world, &format!("prover-{n}")));
+    world.drain();
+    assert_eq!((outcome(&world, &payment), world.promises.count(Reopened)), (Ok(()), 2));
+}
