@@ -25,6 +25,7 @@ from blackbox.recorder import Recorder, StallError
 ROOT = Path(__file__).resolve().parents[3]
 # How far a group's time may be from this machine's: on a devnet of our own, and elsewhere.
 OWN_SKEW_MS, OUTSIDE_SKEW_MS = 250, 5000
+UNITS_MS = {"ms": 1, "s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
 
 
 def devnet_flags(args: argparse.Namespace) -> list[str]:
@@ -37,11 +38,15 @@ def devnet_flags(args: argparse.Namespace) -> list[str]:
     ).split()
 
 
+def milliseconds(duration: str) -> float:
+    number = duration.rstrip("msdh")
+    return float(number) * UNITS_MS[duration.removeprefix(number)]
+
+
 def session_for(args: argparse.Namespace, recorder: Recorder) -> Session:
-    longest = args.proof.split("..")[-1]
-    proof_ms = float(longest.rstrip("ms")) * (1 if longest.endswith("ms") else 1000)
     times = {"holdMs": 1000 * args.hold, "intervalMs": args.interval, "skewMs": args.skew_ms}
-    times["finalityMs"] = proof_ms + args.interval
+    times["finalityMs"] = milliseconds(args.proof.split("..")[-1]) + args.interval
+    times["retainMs"] = milliseconds(args.retain)
     session = Session(recorder, args.seed, times)
     if args.crowd:
         session.add_crowd(args.crowd)
@@ -113,7 +118,6 @@ def arguments() -> argparse.Namespace:
     run.add_argument("--proof", default="300ms..1s", help="how long a proof takes")
     run.set_defaults(skew_ms=OWN_SKEW_MS)
     run.add_argument("--bulky", type=float, default=0, help="share of payments with 100 kB of data")
-    run.add_argument("--retain", default="1d", help="the window, before the archive")
     run.add_argument("--dir", type=Path, help="a new folder to keep (default: kept on failure)")
     run.add_argument("--doctor", action="store_true", help="also show that each check can fail")
     record = commands.add_parser(
@@ -125,6 +129,7 @@ def arguments() -> argparse.Namespace:
     record.add_argument("record", type=Path, help="the file to write")
     for command, hold_s, interval_ms in ((run, 8, 400), (record, 60, 2000)):
         command.add_argument("--seed", type=int, default=1)
+        command.add_argument("--retain", default="1d", help="the window, before the archive")
         command.add_argument("--seconds", type=float, default=60)
         command.add_argument("--pace", type=float, default=1, help="1 is about 500 calls a second")
         command.add_argument("--crowd", type=int, default=0, help="add bursts of this many tx/s")

@@ -43,6 +43,11 @@ def is_definite(call: Json) -> bool:
     return is_accepted(call) or ("error" in call and call["error"]["code"] not in OPEN_CODES)
 
 
+def reason_of(call: Json) -> str | None:
+    data = call.get("error", {}).get("data")
+    return data.get("reason") if isinstance(data, dict) else None
+
+
 class Recorder:
     def __init__(self, cluster: Json, path: Path, seed: int) -> None:
         self.cluster = cluster

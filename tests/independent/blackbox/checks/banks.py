@@ -2,25 +2,35 @@
 
 import heapq
 import math
+import re
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Hashable
 
-from blackbox.checks.record import Findings, HighWater, Record, num, reason_of
-from blackbox.recorder import Json, is_definite
+from blackbox.checks.record import Findings, HighWater, Record, num
+from blackbox.load.banks import EXPIRY_GRACE_MS
+from blackbox.recorder import Json, is_definite, reason_of
 
 # How long after a deadline, on the ledger's own clock, its effect may come.
 TICK_MS = 1000
 NOT_FOR_BANKS = ("harrowgate_getCommit", "harrowgate_listBanks", "harrowgate_getBacking")
 
 
+def may_have_expired(record: Record, call: Json) -> bool:
+    stated = re.match(r"@(\d{13})/", call["params"][0]["commandId"])
+    known_for_ms = record.opening["retainMs"] + EXPIRY_GRACE_MS - record.opening["skewMs"]
+    return bool(stated and int(stated[1]) + known_for_ms <= 1000 * call["t"])
+
+
 def commands_are_idempotent(record: Record) -> Findings:
-    """A repeated command gets its first answer, and an altered one is an error."""
+    """Until it expires, a repeated command gets its first answer, and an altered one an error."""
     for key, attempts in record.commands.items():
         first = attempts[0]["params"]
         answers = [c for c in attempts if is_definite(c) and c["params"] == first]
         for call in filter(is_definite, attempts):
-            if call["params"] != first:
+            if reason_of(call) == "command_expired":
+                good = may_have_expired(record, call)
+            elif call["params"] != first:
                 good = reason_of(call) == "command_id_reused"
             else:
                 good = all(call.get(k) == answers[0].get(k) for k in ("result", "error"))
@@ -143,7 +153,8 @@ def updates_are_gap_free(record: Record) -> Findings:
         for call in record.answered("harrowgate_getUpdates"):
             if call["party"] == bank and "after" in call["params"][0]:
                 offset, page = num(call["params"][0]["after"]) - start, call["result"]["updates"]
-                if page != statement[offset : offset + len(page)]:
+                cut_short = not page and num(call["result"]["last"]) > start + offset
+                if cut_short or page != statement[offset : offset + len(page)]:
                     yield f"{bank}'s page at {call['t']} differs from its statement"
 
 
@@ -172,7 +183,8 @@ def banks_see_only_their_own(record: Record) -> Findings:
             if "commandId" in call["params"][0] and story:
                 good &= party == story[0]["recipient" if "ccept" in method else "owner"]
         else:
-            hidden = ("allocation_missing", "deposit_missing", "bank_frozen", "command_id_reused")
+            hidden = ["allocation_missing", "deposit_missing", "bank_frozen"]
+            hidden += ["command_id_reused", "command_expired"]
             good = not story or concerns(party, story[0]) or reason_of(call) in (None, *hidden)
         if not good:
             yield f"a leak: {call}"

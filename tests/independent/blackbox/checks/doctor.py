@@ -255,6 +255,12 @@ def lies_about_banks(record: Record) -> Iterator[Lie]:
     bank, statement = next(iter(record.harrowgate["updates"].items()))
     repeats = ([c for c in calls if "result" in c] for calls in record.commands.values())
     yield banks.commands_are_idempotent, next(r for r in repeats if len(r) > 1)[1], "result", {}
+    answers = (c for (_, id_), calls in record.commands.items() if id_[0] == "@" for c in calls[:1])
+    expired = {"code": -32000, "data": {"reason": "command_expired"}}
+    yield banks.commands_are_idempotent, next(c for c in answers if "error" in c), "error", expired
+    pages = (c for c in record.answered("harrowgate_getUpdates") if "after" in c["params"][0])
+    page = next(call["result"] for call in pages if call["result"]["updates"])
+    yield banks.updates_are_gap_free, page, "updates", []
     yield banks.commands_apply_once, record.harrowgate["updates"], bank, statement + statement[:1]
     yield banks.commands_apply_once, record.harrowgate["updates"], bank, statement[1:]
     yield banks.allocations_are_never_lost, record.harrowgate, "allocations", []

@@ -1,7 +1,7 @@
 """What the operator's methods and commands promise."""
 
-from blackbox.checks.record import Findings, HighWater, Record, reason_of
-from blackbox.recorder import is_definite
+from blackbox.checks.record import Findings, HighWater, Record
+from blackbox.recorder import is_definite, reason_of
 
 
 def a_rotated_token_stops_at_once(record: Record) -> Findings:

@@ -25,11 +25,6 @@ def tip_of(tx: Json) -> int:
     return int(tx["price"]) - (BASE_FEE if tx["type"] < 2 else 0)
 
 
-def reason_of(call: Json) -> str | None:
-    data = call.get("error", {}).get("data")
-    return data.get("reason") if isinstance(data, dict) else None
-
-
 def load(path: Path) -> list[Json]:
     with path.open() as file:
         return [json.loads(line) for line in file]

@@ -5,8 +5,8 @@ from bisect import bisect_left
 from collections import defaultdict
 from itertools import accumulate
 
-from blackbox.checks.record import Findings, Record, num, reason_of
-from blackbox.recorder import is_accepted, is_definite
+from blackbox.checks.record import Findings, Record, num
+from blackbox.recorder import is_accepted, is_definite, reason_of
 
 # The ledger's clock and the recorder's may differ by this much.
 SKEW_S = 5

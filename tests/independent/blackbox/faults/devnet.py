@@ -78,6 +78,9 @@ class Node:
         if answer.startswith(b"error"):
             raise StallError(f"{self.name} did not take {fault}: {answer!r}")
 
+    async def cut_from(self, peers: list["Node"]) -> None:
+        await self.set_fault({"fault": "cut", "peers": [n.name for n in peers if n is not self]})
+
     def cut_power(self) -> None:
         """Its next start finds only what was synced, on a machine that has rebooted."""
         (self.faults / "power-cut").touch()

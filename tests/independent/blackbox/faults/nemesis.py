@@ -15,7 +15,8 @@ from blackbox.recorder import Json, now
 
 Weights = dict[str, int]
 MILD: Weights = {"kill": 6, "pause": 6, "wipe": 4}
-ANY: Weights = MILD | {"old disk": 4, "flip": 3, "truncate": 3}
+SLOW: Weights = {"slow link": 3, "slow disk": 3, "slow cpu": 3}
+ANY: Weights = MILD | SLOW | {"old disk": 4, "flip": 3, "truncate": 3}
 ANY |= {"cut off": 4, "power cut": 4, "failed sync": 3, "clock leap": 3}
 LEAPS_MS = [sign * ms for ms in (20_000, 8 * 3_600_000) for sign in (1, -1)]
 GROUPS = ("ledger", "log")
@@ -31,6 +32,21 @@ async def fail_syncs(node: Node, only: Json, limit_s: float) -> bool:
     await node.kill()
     await node.set_fault(None)
     return stopped
+
+
+async def slow_down(node: Node, way: str, for_s: float, rng: random.Random) -> None:
+    """A slow CPU runs for a tenth of every 100 ms."""
+    if way == "slow cpu":
+        for _ in range(round(10 * for_s)):
+            node.signal(signal.SIGSTOP)
+            await asyncio.sleep(0.09)
+            node.signal(signal.SIGCONT)
+            await asyncio.sleep(0.01)
+    else:
+        fault = "slow_link" if way == "slow link" else "slow_sync"
+        await node.set_fault({"fault": fault, "delay_ms": rng.choice([50, 300, 1000])})
+        await asyncio.sleep(for_s)
+        await node.set_fault(None)
 
 
 class Nemesis:
@@ -76,6 +92,8 @@ class Nemesis:
             node.signal(signal.SIGSTOP)
             await asyncio.sleep(away_s + 0.3)
             node.signal(signal.SIGCONT)
+        elif action in SLOW:
+            await slow_down(node, action, away_s + 2, rng)
         elif action in ("cut off", "clock leap"):
             peers = [peer.name for peer in self.devnet.nodes if peer is not node]
             leap = {"fault": "clock", "offset_ms": rng.choice(LEAPS_MS)}

@@ -5,12 +5,14 @@ import os
 import signal
 from collections.abc import Awaitable, Callable
 
-from blackbox.faults import catching_up, disks
+from blackbox.faults import catching_up, disks, leaders
 from blackbox.faults.blobs import damaged_blobs
 from blackbox.faults.missed_records import missed_records
 from blackbox.faults.nemesis import GROUPS, LEAPS_MS, MILD
 from blackbox.faults.second_chance import second_chance
 from blackbox.faults.stage import Stage, kill, start
+from blackbox.faults.standbys import standbys
+from blackbox.faults.window import past_the_window
 from blackbox.load.world import UNIT
 from blackbox.recorder import PATIENCE_S, Json, StallError, now
 
@@ -205,30 +207,16 @@ async def clock_leaps(stage: Stage) -> None:
         for node in stage.devnet.nodes:
             await node.set_fault({"fault": "clock", "offset_ms": offset_ms})
         stage.note("every clock leaps")
-        leaders = [await stage.leader(role) for role in GROUPS]
-        await kill(leaders)
-        for node in leaders:
+        restarted = [await stage.leader(role) for role in GROUPS]
+        await kill(restarted)
+        for node in restarted:
             node.start()
         # A leap that lasts for a minute is rightly followed, so this waits for nothing.
         await asyncio.sleep(5)
         for node in stage.devnet.nodes:
             await node.set_fault(None)
-        await asyncio.gather(*(node.ready() for node in leaders))
+        await asyncio.gather(*(node.ready() for node in restarted))
         await stage.head_moves()
-
-
-async def archive_away(stage: Stage) -> None:
-    """With a short window, old history is then out of reach, for nodes that restart too."""
-    archive, away = (stage.devnet.folder / name for name in ("archive", "archive-away"))
-    archive.rename(away)
-    stage.note("archive away")
-    for role in ("rpc", "log", "ledger", "builder"):
-        await asyncio.sleep(stage.duration_s / 4)
-        await stage.bounce(role)
-        await stage.head_moves()
-    away.rename(archive)
-    stage.note("archive back")
-    await stage.head_moves()
 
 
 async def outages(stage: Stage) -> None:
@@ -245,7 +233,11 @@ SCENARIOS: dict[str, Callable[[Stage], Awaitable[None]]] = {
     "provers-down": provers_down,
     "participant-down": participant_down,
     "outages": outages,
-    "archive-away": archive_away,
+    "past-the-window": past_the_window,
+    "slow-machines": leaders.slow_machines,
+    "deposed-leaders": leaders.deposed_leaders,
+    "equal-sends": leaders.equal_sends,
+    "standbys": standbys,
     "freeze-in-flight": freeze_in_flight,
     "second-chance": second_chance,
     "missed-records": missed_records,

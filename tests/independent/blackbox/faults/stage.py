@@ -2,12 +2,14 @@
 
 import asyncio
 import random
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 
 from blackbox.faults.devnet import Devnet, Node
 from blackbox.faults.nemesis import Nemesis
 from blackbox.load.session import Session
-from blackbox.recorder import PATIENCE_S, Recorder, StallError, now
+from blackbox.recorder import PATIENCE_S, Json, Recorder, StallError, now
 
 
 @dataclass
@@ -22,6 +24,18 @@ class Stage:
 
     def note(self, what: str) -> None:
         self.recorder.write("note", what=what)
+
+    def rule(self, name: str, got: Json, wanted: Json) -> None:
+        self.recorder.write("rule", name=name, got={"answer": got}, wanted={"answer": wanted})
+
+    @contextmanager
+    def archive_away(self) -> Iterator[None]:
+        archive, away = (self.devnet.folder / name for name in ("archive", "archive-away"))
+        archive.rename(away)
+        self.note("archive away")
+        yield
+        away.rename(archive)
+        self.note("archive back")
 
     def verifiers_of(self, participant: str) -> list[Node]:
         return [n for n in self.devnet.nodes if n.entry.get("participant") == participant]

@@ -8,6 +8,12 @@ from blackbox.recorder import Json, now
 
 KEPT_ALLOCATIONS = 80
 EDITS = {"topUp": 30, "reduce": 20, "revoke": 10, "withdrawAcceptance": 10, "accept": 30}
+# A command that states its time is known for this much longer than the window.
+EXPIRY_GRACE_MS = 120_000
+
+
+def timed_id(text: str) -> str:
+    return f"@{int(1000 * now())}/{text}"
 
 
 class Banks:
@@ -25,7 +31,8 @@ class Banks:
     async def command(self, party: str, method: str, **params: Json) -> Json:
         world = self.world
         method = f"harrowgate_{method}"
-        params["commandId"] = f"{world.run}-{next(self.counters[party])}"
+        text = f"{world.run}-{next(self.counters[party])}"
+        params["commandId"] = timed_id(text) if world.chance(0.5) else text
         copies = 2 if world.chance(0.05) else 1
         calls = [world.recorder.settle(method, params, party=party) for _ in range(copies)]
         result = (await asyncio.gather(*calls))[0].get("result")
