@@ -30,13 +30,14 @@ def timestamps_keep_their_rules(record: Record) -> Findings:
 def the_ledgers_time_never_leaps(record: Record) -> Findings:
     """Harrowgate's time never goes back, and each value was the true time when it was set.
 
-    It stands still during an election or an outage. But it was set after the start of every read
-    that gave an earlier time, and before the end of every read that gave it.
+    It stands still during an election or an outage. But it was set after the start of every
+    command that had been answered before the read, and before the end of every read that gave it.
+    An earlier read bounds nothing: it writes no entry, and a stamped one may be slow to commit.
     """
     skew_ms, reads = record.opening["skewMs"], record.answered("harrowgate_getHead")
-    starts = HighWater((num(call["result"]["time"]), int(1000 * call["t0"])) for call in reads)
+    starts = HighWater((command["t"], int(1000 * command["t0"])) for command in record.applied)
     for call in reads:
         time = num(call["result"]["time"])
-        least = max(record.ledger_time.before(call["t0"]), starts.before(time) - skew_ms)
+        least = max(record.ledger_time.before(call["t0"]), starts.before(call["t0"]) - skew_ms)
         if not least <= time <= 1000 * call["t"] + skew_ms:
             yield f"the time is {time}, and should be from {least} to the end of the call: {call}"
