@@ -142,7 +142,7 @@ def lies_about_holds(record: Record) -> Iterator[Lie]:
     yield holds.every_hold_has_a_transaction, read, "held", OTHER
     yield holds.every_hold_has_a_transaction, record.harrowgate["allocations"][0], "held", "0x1"
     legs = (leg for commit in record.harrowgate["commits"] for leg in commit["legs"])
-    drawn = (record.terms[leg["allocation"]] for leg in legs if "allocation" in leg)
+    drawn = (record.terms[leg["allocation"]] for leg in legs if leg["kind"] == "withdrawal")
     expiring = next(terms for terms in drawn if "expiresAt" in terms)
     yield holds.no_leg_is_held_too_late, expiring, "expiresAt", "0x1"
 
