@@ -179,7 +179,8 @@ def lies_about_pending(record: Record) -> Iterator[Lie]:
         read = record.answered("eth_getBalance")[-1]
         yield pending.pending_state_has_what_is_accepted, read, "result", count
     # A refusal excuses a low nonce only if it is of that transaction, at that node, at that time.
-    check, (read, hash_) = pending.pending_counts_what_is_accepted, pending.low_reads(record)[0]
+    check = pending.pending_counts_what_is_accepted
+    read, hash_ = next(low for low in pending.low_reads(record) if num(low[0]["result"]))
     yield check, read, "result", hex(num(read["result"]) - 1)
     yield check, read, "url", "another node"
     yield check, read, "t", record.opening["t"]
