@@ -175,3 +175,4 @@ The last column names the later entry that overturned a decision. Where only a p
 | [rate-on-dedicated-machines](rate-on-dedicated-machines.md) | With a machine for each node, one executing thread limits the rate. | |
 | [many-machines](many-machines.md) | What only separate machines showed, such as both of a block's proofs at one site. | |
 | [floods-and-faults-on-eight-cores](floods-and-faults-on-eight-cores.md) | The first timings of floods and machine faults under version 2, and what they missed. | Floods: [an-income-for-heavy-work](an-income-for-heavy-work.md) |
+| [the-rate-on-thirty-machines](the-rate-on-thirty-machines.md) | Parts that each carry 400,000 a second make a cluster that carries about 200,000, and why. | |
