@@ -67,6 +67,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [layers-and-speculation](layers-and-speculation.md) | Writes go to immutable layers that other threads speculate on, and a block is sealed while its child runs. | |
 | [batch-signatures](batch-signatures.md) | Verifiers check signatures in batches, against the keys in the log. | The sum: [cheaper-verifiers](cheaper-verifiers.md) |
 | [cheaper-verifiers](cheaper-verifiers.md) | Signatures are summed on vector lanes, a participant's second verifier executes nothing, and one participant runs the reference code. | |
+| [verdicts-after-a-log-recovery](verdicts-after-a-log-recovery.md) | A saved or taken verdict counts only until the log is next forced. | |
 | [idle-cost](idle-cost.md) | Small processes use no huge pages, and genesis is built in slices. | |
 | [sender-recovery](sender-recovery.md) | An rpc node recovers eight senders at once, and falls back to the library. | |
 | [fresh-memory](fresh-memory.md) | Keep memory touched and ready, since fresh pages slowed a run's first blocks. | Touching it ahead: [layers-and-speculation](layers-and-speculation.md) |
@@ -126,6 +127,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | --- | --- | --- |
 | [what-a-send-promises](what-a-send-promises.md) | Every error of a send but "in doubt" means "not accepted". | How a node knows: [first-outcomes](first-outcomes.md). Two answers: [repeated-sends](repeated-sends.md) |
 | [first-outcomes](first-outcomes.md) | An rpc node reports only a hash's first outcome, with no index in the log. | When it looks a hash up: [history-in-files](history-in-files.md) |
+| [refusals-that-a-rebuild-includes](refusals-that-a-rebuild-includes.md) | Sealing a block takes back the lost refusals of the transactions that it includes. | |
 | [repeated-sends](repeated-sends.md) | A quick repeat of a send gets `already known`, not its hash. | How a node knows: [repeats-named-by-the-log](repeats-named-by-the-log.md) |
 | [repeats-named-by-the-log](repeats-named-by-the-log.md) | The log remembers a few seconds of fingerprints, so a send waits for no feed. | |
 | [paying-once](paying-once.md) | A payment keeps its nonce until every copy is finally refused. | |
@@ -162,6 +164,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [fault-injector](fault-injector.md) | One injector makes bad links, bad syncs, wrong clocks and power cuts. | |
 | [independent-check](independent-check.md) | A check that knows only the documents and the public interfaces, and what it found. | |
 | [independent-check-of-version-2](independent-check-of-version-2.md) | What that check needed for protocol version 2, and found there. | |
+| [checking-from-outside](checking-from-outside.md) | Which of that check's assumptions stopped holding, and what replaced them. | |
 | [load-generator](load-generator.md) | The generator is cheap enough to share a machine with the cluster. | |
 | [checking-contract-legs](checking-contract-legs.md) | The bench plays and checks legs whose terms depend on execution. | |
 
