@@ -169,7 +169,11 @@ impl Chain {
     pub fn on_holds(&mut self, update: HoldUpdate) {
         let before = self.list.end();
         if let Some(first_removed) = self.list.apply(update) {
-            // A list that commits have taken past this copy undoes none of the blocks in those commits.
+            // A list that commits have taken past this copy undoes none of the blocks in those commits,
+            // and one of them may be the block that is being sealed.
+            if self.commits.len() > self.branch.len() {
+                self.finish_seal();
+            }
             let sealed = self.branch.iter().map(|sealed| &sealed.block).zip(&self.commits);
             let committed =
                 sealed.take_while(|(block, commit)| block.hash() == commit.header.hash());
