@@ -43,7 +43,7 @@ the runs in [Scale](../docs/scale.md#faults-at-a-high-rate). There a fault adds 
   all 80 took 1,375 µs, where 610 to 720 had been projected from 20,000 a second.
 - **We nearly reported that run as 150,000 a second.** One of its two generators had missed the start, and the other's report looks the same either way. Read every generator's report.
 - **A second run on one chain looked like a lost edit.** Its creates were answered `busy`, since the first run's 800,000 allocations had filled the ledger's live state. The bench resends them and reports only that they had no answer.
-- **On one 32-core machine, 50,000 a second became slower** than in release 0.1.0, with a third more CPU in the rpc nodes. We have not profiled it. The deleted prefaulting is one suspect.
+- **On one 32-core machine, 50,000 a second became slower** than in release 0.1.0, with a third more CPU in the rpc nodes. Three runs of four turned sends away, and most of the added wait came before acceptance. We have not profiled it. The deleted prefaulting is one suspect.
 
 ## What to try next
 
