@@ -101,7 +101,7 @@ fn program() -> String {
     let Ok(release) = std::env::var("KESTREL_RELEASE") else { return KESTREL.into() };
     let test = std::thread::current().name().unwrap_or_default().to_owned();
     assert!(
-        test == "leaving_version_1::write_the_fixture",
+        test.starts_with("leaving_version_") && test.ends_with("::write_the_fixture"),
         "KESTREL_RELEASE is set, so {test} would test {release} and not this build; unset it"
     );
     release

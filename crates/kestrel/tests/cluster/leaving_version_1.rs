@@ -1,7 +1,7 @@
 //! A chain that was killed under protocol version 1, with blocks and holds in flight, moves to
 //! version 2 by itself. So does its backup.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use alloy_primitives::{Address, B256, U64, U256};
 use kestrel::{client::Client, wallet::DEV_KEYS};
@@ -29,16 +29,18 @@ const PAYEE: Address = Address::repeat_byte(0xbb);
 struct InFlight {
     /// Accepted by its recipient only after a withdrawal from it was refused for good.
     accepted_late: B256,
-    /// Each transaction that had no outcome yet, with the status and reason that it must get.
-    open: Vec<(B256, String, Option<String>)>,
+    open: Vec<Outcome>,
 }
+
+/// A transaction, with the status and reason that it must end with.
+pub type Outcome = (B256, String, Option<String>);
 
 /// Nothing but its first outcome keeps this from running, since its nonce is still free.
 fn refused_withdrawal(allocation: B256) -> SignedTx {
     Wallet::new(0).withdraw(0, B256::ZERO, allocation, "bank-02", COIN)
 }
 
-async fn assert_goes_on(net: &Devnet) {
+pub async fn assert_goes_on(net: &Devnet) {
     let InFlight { accepted_late, open } = files::read_json(&net.home().join("open.json")).unwrap();
     let client = &net.client;
     for (hash, status, reason) in open {
@@ -47,7 +49,6 @@ async fn assert_goes_on(net: &Devnet) {
     }
     let paid: U256 = client.rpc("eth_getBalance", json!([PAYEE, "latest"])).await.unwrap();
     assert_eq!(paid, coins(1));
-    assert_eq!(net.status().await["protocolVersion"], 2);
 
     let refused = refused_withdrawal(accepted_late);
     assert!(client.rpc::<B256>("eth_sendRawTransaction", json!([refused.raw])).await.is_err());
@@ -55,6 +56,7 @@ async fn assert_goes_on(net: &Devnet) {
     pay(client, DEV_KEYS[0], Address::repeat_byte(9)).await;
     let nonce = json!([refused.sender, "latest"]);
     assert_eq!(client.rpc::<U64>("eth_getTransactionCount", nonce).await.unwrap(), U64::ZERO);
+    assert_eq!(net.status().await["protocolVersion"], kestrel_protocol::VERSION);
     let first = outcome(client, refused.hash).await;
     assert_eq!(first.reason.as_deref(), Some("allocation_not_accepted"));
 
@@ -77,7 +79,7 @@ async fn command(client: &Client, bank: usize, method: &str, terms: Value) -> Va
 }
 
 /// Leaves blocks in flight, whose legs are held or denied, and a revocation that waits for a hold.
-async fn send_without_provers(net: &Devnet) -> Vec<(B256, String, Option<String>)> {
+async fn send_without_provers(net: &Devnet) -> Vec<Outcome> {
     let client = &net.client;
     client.cluster.of_role(Role::Prover).for_each(|node| net.signal(&node.name, Signal::SIGSTOP));
     let kept = client.live_allocation(0, 1, coins(5)).await.unwrap();
@@ -103,7 +105,18 @@ async fn send_without_provers(net: &Devnet) -> Vec<(B256, String, Option<String>
 #[tokio::test]
 #[ignore = "writes the fixture; KESTREL_RELEASE must name a binary of protocol version 1"]
 async fn write_the_fixture() {
-    let (mut net, refused) = chain_with_history(&[ONE_OF_EACH, &["--provers", "8"]].concat()).await;
+    let (net, refused) = chain_with_history(&[ONE_OF_EACH, &["--provers", "8"]].concat()).await;
+    write_in_flight(net, vec![refused], Vec::new(), FIXTURE).await;
+}
+
+/// Kills `net` with blocks and holds in flight, and packs it. `denied` are the transactions whose
+/// legs it has denied, and `ended` are further outcomes that must stand.
+pub async fn write_in_flight(
+    mut net: Devnet,
+    mut denied: Vec<B256>,
+    mut ended: Vec<Outcome>,
+    fixture: &str,
+) {
     let client = &net.client.clone();
     let terms = json!({ "recipient": "bank-02", "amount": coins(5), "drawer": "any" });
     let id = command(client, 0, "harrowgate_createAllocation", terms).await["id"].take();
@@ -116,16 +129,20 @@ async fn write_the_fixture() {
 
     // What is in flight will change balances.
     let will_change = ["harrowgate_listBanks", "harrowgate_listAllocations", "eth_getProof"];
-    save_answers(&net, &[refused, hash], |method| !will_change.contains(&method)).await;
-    let in_flight = InFlight { accepted_late, open: send_without_provers(&net).await };
+    denied.push(hash);
+    save_answers(&net, &denied, |method| !will_change.contains(&method)).await;
+    ended.extend(send_without_provers(&net).await);
+    let in_flight = InFlight { accepted_late, open: ended };
     fs::write(net.home().join("open.json"), json!(in_flight).to_string()).unwrap();
     let release = std::env::var("KESTREL_RELEASE").unwrap();
     let mut backup = tokio::process::Command::new(release);
     assert!(
         backup.args(["backup", "backup"]).current_dir(net.home()).status().await.unwrap().success()
     );
+    // An archive takes a few seconds to catch up.
+    tokio::time::sleep(Duration::from_secs(6)).await;
     for node in &client.cluster.nodes {
         net.kill(&node.name).await;
     }
-    write_fixture(&net, FIXTURE, &["answers.json", "open.json"]).await;
+    write_fixture(&net, fixture, &["answers.json", "open.json"]).await;
 }

@@ -19,6 +19,7 @@ mod initializing;
 mod injecting;
 mod keeping_time;
 mod leaving_version_1;
+mod leaving_version_2;
 mod limping;
 mod load;
 mod losing_disks;

@@ -71,6 +71,7 @@ pub async fn assert_answers_as_before(net: &Devnet) {
             }
             "harrowgate_getCommit" => {
                 let count = answer.as_object_mut().unwrap().remove("legCount").unwrap();
+                result.as_object_mut().unwrap().remove("legCount");
                 assert_eq!(count, format!("{:#x}", result["legs"].as_array().unwrap().len()));
             }
             // The upgrade replaces the gateway's code, and keeps its cash and its running hash.
@@ -111,9 +112,13 @@ pub async fn write_fixture(net: &Devnet, name: &str, files: &[&str]) {
     tar(net.home(), &[&options[..], &contents, files].concat()).await;
 }
 
+/// Unpacks these `parts` of a fixture, or with none, all of it.
+pub async fn unpack(name: &str, home: &Path, parts: &[&str]) {
+    tar(home, &[&["-xzf", &format!("{FIXTURES}/{name}.tar.gz")], parts].concat()).await;
+}
+
 pub async fn start_on_fixture(name: &str) -> Devnet {
-    let archive = format!("{FIXTURES}/{name}.tar.gz");
-    Devnet::start_on(async |home: &Path| tar(home, &["-xzf", &archive]).await, ONE_OF_EACH).await
+    Devnet::start_on(async |home: &Path| unpack(name, home, &[]).await, ONE_OF_EACH).await
 }
 
 /// Destroys every data folder, and starts again from the fixture's backup.

@@ -1,0 +1,82 @@
+//! A chain of release 0.2.0 that was killed with blocks and holds in flight goes on from its
+//! folders, its backup or its archive. Its committed blocks hold each case whose rule has changed
+//! since, and must still derive.
+
+use std::fs;
+
+use alloy_consensus::TxEip1559;
+use alloy_primitives::{Address, B256, TxKind, hex};
+use kestrel_chain::testing::{Then, Wallet, unsigned};
+use kestrel_protocol::log::SignedTx;
+
+use crate::{
+    auditing::chain_with_history,
+    following::ONE_OF_EACH,
+    forging::append,
+    harness::{Devnet, outcome},
+    leaving_version_1::{Outcome, assert_goes_on, write_in_flight},
+    upgrading::{restore_everything, start_on_fixture, unpack},
+};
+
+const FIXTURE: &str = "0.2.0-in-flight";
+const ARCHIVE: &str = ".kestrel/archive";
+
+#[tokio::test]
+async fn the_folders_and_the_backup_of_release_0_2_open_whole() {
+    let mut net = start_on_fixture(FIXTURE).await;
+    assert_goes_on(&net).await;
+    restore_everything(&mut net).await;
+    assert_goes_on(&net).await;
+}
+
+#[tokio::test]
+async fn the_archive_of_release_0_2_brings_its_chain_back() {
+    // Only a start gives the nodes their ports and paths on this machine.
+    let mut net = start_on_fixture(FIXTURE).await;
+    net.stop().await;
+    net.client.cluster.nodes.iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
+    fs::remove_dir_all(net.home().join(ARCHIVE)).unwrap();
+    unpack(FIXTURE, net.home(), &[ARCHIVE]).await;
+    for name in ["log-1", "ledger-1"] {
+        let config = net.node(name).config.to_str().unwrap();
+        net.run(&["restore", "--from-archive", "--config", config]).await.succeeded();
+    }
+    net.resume(&[]).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+    assert_goes_on(&net).await;
+}
+
+/// Appends `txs` at once. The one at `index` must be refused with `reason`.
+async fn refused(net: &Devnet, txs: &[SignedTx], index: usize, reason: &str) -> Outcome {
+    append(&net.acting_as("rpc-1"), txs).await;
+    let ended = outcome(&net.client, txs[index].hash).await;
+    assert_eq!(ended.reason.as_deref(), Some(reason));
+    (txs[index].hash, ended.status, ended.reason)
+}
+
+#[tokio::test]
+#[ignore = "writes the fixture; KESTREL_RELEASE must name a binary of release 0.2.0"]
+async fn write_the_fixture() {
+    let flags = [ONE_OF_EACH, &["--provers", "8", "--retain", "30s"]].concat();
+    let (net, denied) = chain_with_history(&flags).await;
+    let ([retries, waits, burns], payee) = ([6, 7, 8].map(Wallet::new), Address::repeat_byte(7));
+
+    // A heavy second attempt left its sender blocked.
+    let bad = retries.withdraw(0, B256::ZERO, B256::ZERO, "bank-02", 1);
+    let txs = [bad.clone(), retries.heavy(0, 100_000, Then::Stop), retries.pay(1, payee, 1)];
+    let blocked = refused(&net, &txs, 2, "earlier_transaction_refused").await;
+
+    // A transaction that waited only for deferred ones was told of a gap.
+    let mut txs = vec![waits.pay(40, payee, 1)];
+    txs.extend((0..40).map(|nonce| waits.heavy(nonce, 16_000_000, Then::Stop)));
+    let no_gap = refused(&net, &txs, 0, "nonce_gap").await;
+
+    // Refused transactions filled a block with their gas.
+    let code = hex!("60fe5f5360015f5ff030ff");
+    let burn =
+        |value| TxEip1559 { gas_limit: 1 << 24, ..unsigned(0, TxKind::Create, value, code.into()) };
+    let txs = Vec::from_iter((1..=2_100).map(|value| burns.sign(burn(value))));
+    let burnt = refused(&net, &txs, txs.len() - 1, "cash_burnt").await;
+
+    write_in_flight(net, vec![denied, bad.hash], vec![blocked, no_gap, burnt], FIXTURE).await;
+}
