@@ -3,6 +3,7 @@
 mod blocks;
 mod calls;
 mod capacity;
+mod deferred;
 mod fees;
 mod filters;
 mod freshness;

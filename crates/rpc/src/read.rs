@@ -1,5 +1,6 @@
 //! What requests read: blocks, transactions and state, in memory or in the history.
 
+pub mod code_changes;
 pub mod first;
 pub mod head_check;
 pub mod legs;

@@ -8,7 +8,7 @@ use alloy_rpc_types_eth::{EIP1186AccountProofResponse, EIP1186StorageProof};
 use alloy_serde::storage::JsonStorageKey;
 use kestrel_chain::{Block, StateView};
 
-use super::{Api, Args, Json, Methods, Params, json};
+use super::{Api, Args, Json, Methods, Params, deferred::Subjects, json};
 use crate::{
     error::{Error, Result},
     limits::PROOF_SLOTS,
@@ -52,11 +52,13 @@ impl Api {
     pub(super) async fn read_state<T: Send + 'static>(
         &self,
         id: BlockId,
+        subjects: Subjects,
         read: impl FnOnce(&Shared, &dyn StateView) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let shared = self.shared.clone();
         if id.is_pending() {
             let end = self.locator.catch_up().await?;
+            self.await_deferred(subjects, end).await?;
             let (asked_at, now_ms) = (Instant::now(), shared.progress.unix_ms());
             let reading = self.shared.workers.run(move || {
                 let copy = shared.pending.snapshot(asked_at, now_ms, end)?;
@@ -74,12 +76,17 @@ impl Api {
 
     /// A pending nonce that is too low would have the wallet sign a nonce that is taken, so this
     /// fails if it cannot catch up with the log.
-    async fn account(&self, params: &Params) -> Result<PendingAccount> {
+    async fn account(
+        &self,
+        params: &Params,
+        subjects: fn(Address) -> Subjects,
+    ) -> Result<PendingAccount> {
         let mut args = Args::new(params);
         let address: Address = args.required("address")?;
         let id: BlockId = args.optional("block")?.unwrap_or_default();
         if id.is_pending() {
             let end = self.locator.log_end().await?;
+            self.await_deferred(subjects(address), end).await?;
             return self.locator.pending_account(address, end).await;
         }
         let account = block_with_state(&self.shared, id).await?.account(address);
@@ -88,7 +95,8 @@ impl Api {
 }
 
 async fn balance(api: Arc<Api>, params: Params) -> Result<U256> {
-    let PendingAccount { account, is_partial, .. } = api.account(&params).await?;
+    let PendingAccount { account, is_partial, .. } =
+        api.account(&params, Subjects::account).await?;
     if is_partial {
         mark_stale();
     }
@@ -96,14 +104,14 @@ async fn balance(api: Arc<Api>, params: Params) -> Result<U256> {
 }
 
 async fn nonce(api: Arc<Api>, params: Params) -> Result<U64> {
-    Ok(U64::from(api.account(&params).await?.account.nonce))
+    Ok(U64::from(api.account(&params, Subjects::code).await?.account.nonce))
 }
 
 async fn code(api: Arc<Api>, params: Params) -> Result<Json> {
     let mut args = Args::new(&params);
     let address: Address = args.required("address")?;
     let id = args.optional("block")?.unwrap_or_default();
-    api.read_state(id, move |_, state| json(&state.code(address))).await
+    api.read_state(id, Subjects::code(address), move |_, state| json(&state.code(address))).await
 }
 
 async fn storage(api: Arc<Api>, params: Params) -> Result<B256> {
@@ -111,7 +119,10 @@ async fn storage(api: Arc<Api>, params: Params) -> Result<B256> {
     let address: Address = args.required("address")?;
     let slot = args.required::<JsonStorageKey>("slot")?.as_b256().into();
     let id = args.optional("block")?.unwrap_or_default();
-    api.read_state(id, move |_, state| Ok(state.storage(address, slot).into())).await
+    api.read_state(id, Subjects::account(address), move |_, state| {
+        Ok(state.storage(address, slot).into())
+    })
+    .await
 }
 
 async fn proof(api: Arc<Api>, params: Params) -> Result<Json> {

@@ -28,7 +28,10 @@ use kestrel_protocol::{Position, TxHash, gateway};
 
 use crate::{
     limits::QUOTA_UNIT_BYTES,
-    read::{first::may_refuse_copy, live_block::LiveBlock, novelty::Novelty, slots::Slots},
+    read::{
+        code_changes::CodeChanges, first::may_refuse_copy, live_block::LiveBlock, novelty::Novelty,
+        slots::Slots,
+    },
     status::Status,
 };
 
@@ -40,6 +43,7 @@ pub struct OpenTxs {
     /// It may also lead to an entry that has gone, until the next block is closed.
     positions: DashMap<TxHash, Position, DefaultHashBuilder>,
     senders: DashMap<Address, Sender, DefaultHashBuilder>,
+    pub code_changes: CodeChanges,
     count: AtomicU64,
     /// What all entries weigh beyond one each.
     extra_weight: AtomicU64,
@@ -128,6 +132,7 @@ impl OpenTxs {
             entries: Slots::new(),
             positions: DashMap::with_hasher_and_shard_amount(Default::default(), SHARDS),
             senders: DashMap::with_hasher_and_shard_amount(Default::default(), SHARDS),
+            code_changes: CodeChanges::default(),
             count: 0.into(),
             extra_weight: 0.into(),
         }
@@ -203,6 +208,7 @@ impl OpenTxs {
     /// Counts a record against its sender, and makes its entry.
     fn count_in(&self, tx: &Arc<Tx>, is_own: bool, read_at: Instant) -> OpenTx {
         let envelope = tx.envelope();
+        envelope.iter().for_each(|envelope| self.code_changes.note(tx, envelope));
         let cost_bits = envelope.as_ref().map_or(0, |it| max_cost(it).bit_len() as u16);
         let calls_gateway = envelope.is_some_and(|it| it.to() == Some(gateway::ADDRESS));
         let mut sender = self.senders.entry(tx.sender).or_default();
@@ -297,6 +303,7 @@ impl OpenTxs {
         }
         // One pass over the whole table costs less than finding each hash in it.
         self.positions.retain(|_, at| *at >= end || queued.contains(at));
+        self.code_changes.retain(|tx| tx.position >= end || queued.contains(&tx.position));
     }
 
     fn discount(&self, closed: &[OpenTx]) {

@@ -114,7 +114,8 @@ impl Checked {
     fn at_tip(&self, shared: &Shared, tip: &Block, account: AccountView) -> Verdict {
         let sender = shared.open.sender(self.record.sender);
         let is_clear_of = |sender: Sender| {
-            sender.latest < tip.manifest.end()
+            // The tip may have left them queued.
+            (sender.latest < tip.manifest.end() && sender.top_nonce < account.nonce)
                 || (self.record.nonce > sender.top_nonce
                     && sender.most_spent().saturating_add(self.max_cost) <= account.balance)
         };
@@ -130,7 +131,7 @@ impl Checked {
     fn against_sender(
         &self,
         shared: &Shared,
-        PendingAccount { account, is_partial, .. }: &PendingAccount,
+        PendingAccount { account, is_partial, deferred_from, .. }: &PendingAccount,
         sender: Option<Sender>,
     ) -> Result<()> {
         let (nonce, max_cost) = (&self.record.nonce, &self.max_cost);
@@ -138,7 +139,7 @@ impl Checked {
         let (reason, message) = if *nonce < account.nonce {
             let finalized = shared.view().head().block.account(self.record.sender);
             taken_nonce(*nonce, finalized.nonce, account.nonce)
-        } else if *max_cost > account.balance && !is_partial {
+        } else if *max_cost > account.balance && !is_partial && deferred_from.is_none() {
             let figures = format!("have {} want {max_cost}", account.balance);
             ("insufficient_funds", format!("insufficient funds for gas * price + value: {figures}"))
         } else if sender.is_some_and(|sender| sender.open >= quota) {

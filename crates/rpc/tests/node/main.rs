@@ -7,6 +7,7 @@ mod backing_off;
 mod bad_input;
 mod batches;
 mod copies;
+mod deferring;
 mod estimating;
 mod large_blocks;
 mod reading;

@@ -117,11 +117,9 @@ impl World {
     pub async fn checkpoint(&self, rpc: &Rpc) {
         let folder = self.data_dir(&rpc.node.name);
         self.stores().pad(100_000);
-        let prefix = format!("{:020}.", self.finalize(rpc).await.header.number);
-        let names =
-            || std::fs::read_dir(folder.join("checkpoints")).into_iter().flatten().flatten();
-        until(async || names().any(|it| it.file_name().to_string_lossy().starts_with(&prefix)))
-            .await;
+        let number = self.finalize(rpc).await.header.number;
+        let file = |kind| folder.join(format!("checkpoints/{number:020}.{kind}"));
+        until(async || file("delta").exists() || file("image").exists()).await;
     }
 
     /// Stops the node and deletes its history. It will restart as if from a snapshot.

@@ -1,0 +1,124 @@
+//! Pending reads and the checks of a send, while a transaction that they depend on is deferred.
+
+use std::time::Duration;
+
+use alloy_consensus::TxEip7702;
+use alloy_eips::eip7702::Authorization;
+use alloy_primitives::{Address, TxKind, U256};
+use kestrel_chain::testing::{BALANCE, Then, Wallet, unsigned};
+use kestrel_protocol::log::SignedTx;
+use serde_json::{Value, json};
+
+use crate::world::{PAYEE, Rpc, World, alice, bob, hex, withdrawal};
+
+/// Deploys code that stores 1 in slot 0.
+const SETTER: [u8; 13] = [0x64, 0x60, 1, 0x5f, 0x55, 0, 0x5f, 0x52, 0x60, 5, 0x60, 27, 0xf3];
+
+/// A node at which Alice's nonce 0 is deferred, and with it whatever she sends next.
+async fn with_alice_deferred() -> (World, Rpc) {
+    let (world, rpc) = World::start().await;
+    let heavy = alice().heavy(0, 100_000, Then::Stop);
+    rpc.send(&heavy).await;
+    let is_deferred = |status: &Value| status["waitingFor"] == "capacity";
+    rpc.wait_for("kestrel_getTransactionStatus", json!([heavy.hash]), is_deferred).await;
+    (world, rpc)
+}
+
+fn delegation(sender: Wallet, nonce: u64, authority: Wallet, authority_nonce: u64) -> SignedTx {
+    let authorization =
+        Authorization { chain_id: U256::ZERO, address: PAYEE, nonce: authority_nonce };
+    let signature = authority.sign_hash(authorization.signature_hash());
+    let plain = unsigned(nonce, TxKind::Create, 0, Vec::new());
+    sender.sign(TxEip7702 {
+        chain_id: plain.chain_id,
+        nonce,
+        gas_limit: plain.gas_limit,
+        max_fee_per_gas: plain.max_fee_per_gas,
+        max_priority_fee_per_gas: plain.max_priority_fee_per_gas,
+        to: authority.address,
+        authorization_list: vec![authorization.into_signed(signature)],
+        ..TxEip7702::default()
+    })
+}
+
+/// The first answer that is no error. The cut comes only once the read has had time to answer.
+async fn across_cut(world: &World, rpc: &Rpc, method: &str, params: Value) -> Value {
+    let cutting = async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            world.stores().propose();
+        }
+    };
+    let reading = async {
+        match rpc.try_call(method, params.clone()).await {
+            Ok(answer) => answer,
+            Err(_) => rpc.call(method, params).await,
+        }
+    };
+    tokio::select! {
+        answer = reading => answer,
+        () = cutting => unreachable!(),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_estimate_waits_for_the_deferred_deployment_that_it_calls_whoever_asks() {
+    for caller in [alice(), bob()] {
+        let (world, rpc) = with_alice_deferred().await;
+        rpc.send(&alice().sign(unsigned(1, TxKind::Create, 0, SETTER.into()))).await;
+        let call = json!([{ "from": caller.address, "to": alice().address.create(1) }]);
+        let gas = across_cut(&world, &rpc, "eth_estimateGas", call).await;
+        let gas = u64::from_str_radix(&gas.as_str().unwrap()[2..], 16).unwrap();
+        assert!(gas > 43_000, "{gas} gas cannot store a slot");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_pending_nonce_counts_a_deferred_authorization() {
+    for (authority, nonce, next) in [(alice(), 2, 3), (bob(), 0, 1)] {
+        let (world, rpc) = with_alice_deferred().await;
+        rpc.send(&delegation(alice(), 1, authority, nonce)).await;
+        let params = json!([authority.address, "pending"]);
+        assert_eq!(across_cut(&world, &rpc, "eth_getTransactionCount", params).await, hex(next));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_read_fails_while_its_deferred_transaction_does_not_run_and_others_do_not_wait() {
+    let (_world, rpc) = with_alice_deferred().await;
+    let balance = |address: Address| rpc.try_call("eth_getBalance", json!([address, "pending"]));
+    assert_eq!(balance(bob().address).await, Ok(json!(U256::from(BALANCE))));
+    let estimate = json!([{ "from": bob().address, "to": alice().address }]);
+    assert_eq!(rpc.call("eth_estimateGas", estimate).await, hex(21_000));
+    assert_eq!(balance(alice().address).await.unwrap_err()["code"], -32002);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_authorization_that_waits_for_the_hold_list_gives_no_nonce_that_it_will_take() {
+    let (world, rpc) = World::start().await;
+    rpc.send(&bob().pay(0, PAYEE, 1)).await;
+    world.stores().pause_builder();
+    rpc.send(&withdrawal(bob(), 1)).await;
+    rpc.send(&delegation(alice(), 0, alice(), 1)).await;
+    let error = rpc.error("eth_getTransactionCount", json!([alice().address, "pending"])).await;
+    assert_eq!(error["code"], -32002);
+    world.stores().resume_builder();
+    let params = json!([alice().address, "pending"]);
+    rpc.wait_for("eth_getTransactionCount", params, |nonce| *nonce == hex(2)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_send_is_checked_against_a_transaction_that_a_sealed_block_left_deferred() {
+    let (world, rpc) = with_alice_deferred().await;
+    world.stores().propose();
+    let has_block = |pipeline: &Value| pipeline["blocks"] != json!([]);
+    rpc.wait_for("kestrel_getPipeline", json!([]), has_block).await;
+    let rival = rpc.try_send(&alice().pay(0, PAYEE, 1)).await.unwrap_err();
+    assert_eq!(rival["data"]["reason"], "nonce_pending");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn execution_decides_on_the_funds_of_a_sender_whose_deferred_transaction_may_bring_them() {
+    let (_world, rpc) = with_alice_deferred().await;
+    rpc.send(&alice().pay(1, PAYEE, BALANCE)).await;
+}
