@@ -18,6 +18,7 @@
 
 pub mod batcher;
 mod blocking;
+pub mod checked;
 mod clock;
 mod codec;
 mod contact;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use kestrel_net::{
-    SetupError,
+    SetupError, checked,
     files::{self, Access},
 };
 use kestrel_protocol::{BlockHash, Role};
@@ -43,6 +43,17 @@ struct IdentityFile {
     restored_to: Option<u64>,
 }
 
+impl IdentityFile {
+    /// Writes it in this release's format, unless the file is just that already.
+    fn store(&self, path: &Path) -> Result<(), SetupError> {
+        let text = checked::encode(&Self { version: VERSION, ..self.clone() });
+        match fs::read(path) {
+            Ok(found) if found == text.as_bytes() => Ok(()),
+            _ => files::write(path, text.as_bytes(), Access::Everyone),
+        }
+    }
+}
+
 /// What a data folder's identity file says.
 #[derive(Clone)]
 pub struct DataIdentity {
@@ -72,13 +83,20 @@ impl DataIdentity {
         *known_s = unix_s.max(*known_s);
     }
 
+    /// Writes the identity file if it is missing, or converts one of an earlier release.
+    pub(crate) fn store(&self) -> Result<(), SetupError> {
+        self.stored.lock().store(&self.path)
+    }
+
+    pub(crate) fn is_stored(&self) -> bool {
+        self.path.exists()
+    }
+
     /// Records, durably, that the folder holds nothing from any other generation.
     pub fn set_generation(&self, generation: u64) -> Result<(), SetupError> {
         let raised = IdentityFile { generation, ..self.stored.lock().clone() };
-        if generation != self.generation() {
-            files::write_json(&self.path, &raised, Access::Everyone)?;
-            *self.stored.lock() = raised;
-        }
+        raised.store(&self.path)?;
+        *self.stored.lock() = raised;
         self.health.set("generation", generation);
         Ok(())
     }
@@ -87,7 +105,7 @@ impl DataIdentity {
     /// Its files are open until then, so `kestrel node` starts over at once.
     pub fn leave_for(&self, generation: u64) -> Result<(), SetupError> {
         let left = IdentityFile { restored_to: Some(generation), ..self.stored.lock().clone() };
-        files::write_json(&self.path, &left, Access::Everyone)?;
+        left.store(&self.path)?;
         self.has_left.send_replace(true);
         Ok(())
     }
@@ -105,30 +123,46 @@ pub fn claim(
     genesis: BlockHash,
     health: &Health,
 ) -> Result<(File, DataIdentity), SetupError> {
-    fs::create_dir_all(path).map_err(SetupError::io(path))?;
+    let (lock, data) = open(path, genesis, health)?;
+    data.store()?;
+    Ok((lock, data))
+}
+
+/// Keeps nodes and other commands out of a data folder for as long as the returned file lasts.
+pub fn lock(path: &Path) -> Result<File, SetupError> {
     let lock = File::open(path).map_err(SetupError::io(path))?;
     lock.try_lock().map_err(|error| match error {
         TryLockError::WouldBlock => SetupError::DataDirInUse(path.into()),
         TryLockError::Error(cause) => SetupError::Io { path: path.into(), cause },
     })?;
+    Ok(lock)
+}
+
+/// [`claim`] for a start that may yet fail: it neither writes nor converts the identity file.
+pub(crate) fn open(
+    path: &Path,
+    genesis: BlockHash,
+    health: &Health,
+) -> Result<(File, DataIdentity), SetupError> {
+    fs::create_dir_all(path).map_err(SetupError::io(path))?;
+    let lock = lock(path)?;
 
     let (crate::Status { name, role, .. }, file) = (health.status(), path.join(FILE));
     let is_replica = matches!(role, Role::Ledger | Role::Log);
-    if !file.exists() {
-        if is_replica && path.join("raft").exists() {
+    let mut stored = match read(&file)? {
+        Some(stored) => stored,
+        None if is_replica && path.join("raft").exists() => {
             return Err(SetupError::file(&file, MISSING));
         }
-        let new = IdentityFile {
+        None => IdentityFile {
             version: VERSION,
             name: name.clone(),
             role,
             genesis,
             generation: 0,
             restored_to: None,
-        };
-        files::write_json(&file, &new, Access::Everyone)?;
-    }
-    let mut stored = read(&file)?;
+        },
+    };
     if stored.genesis != genesis {
         let (found, expected) = (stored.genesis.to_string(), genesis.to_string());
         return Err(SetupError::OtherChain { path: path.into(), found, expected });
@@ -145,10 +179,7 @@ pub fn claim(
         FOLLOWER_DATA.iter().try_for_each(|name| remove(&path.join(name)))?;
         lock.sync_all().map_err(SetupError::io(path))?;
         stored.generation = generation;
-        files::write_json(&file, &stored, Access::Everyone)?;
-    }
-    if std::mem::replace(&mut stored.version, VERSION) != VERSION {
-        files::write_json(&file, &stored, Access::Everyone)?;
+        stored.store(&file)?;
     }
     health.set("generation", stored.generation);
     let (stored, has_left) = (Arc::new(stored.into()), watch::Sender::default());
@@ -166,15 +197,19 @@ fn remove(path: &Path) -> Result<(), SetupError> {
     removed.map_err(SetupError::io(path))
 }
 
-fn read(file: &Path) -> Result<IdentityFile, SetupError> {
-    let read = match files::read_versioned(file, VERSION) {
-        Err(SetupError::Version { found: VERSION_WITHOUT_GENERATION, .. }) => {
-            files::read_json(file)
-        }
-        read => read,
+fn read(file: &Path) -> Result<Option<IdentityFile>, SetupError> {
+    #[derive(Deserialize)]
+    struct Versioned {
+        version: u32,
+    }
+    let text = match fs::read(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        read => read.map_err(SetupError::io(file))?,
     };
-    read.map_err(|error| match error {
-        SetupError::File { .. } => SetupError::file(file, DAMAGED),
-        other => other,
-    })
+    let damaged = |_| SetupError::file(file, DAMAGED);
+    let Versioned { version } = checked::decode(&text).map_err(damaged)?.value;
+    if version != VERSION_WITHOUT_GENERATION {
+        files::check_version(file, version, VERSION)?;
+    }
+    Ok(Some(checked::decode(&text).map_err(damaged)?.value))
 }

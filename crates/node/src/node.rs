@@ -93,7 +93,7 @@ impl Node {
             ));
         }
         let health = Health::new(&name, role);
-        let (lock, data) = data_dir::claim(&config.data_dir, genesis.hash, &health)?;
+        let (lock, data) = data_dir::open(&config.data_dir, genesis.hash, &health)?;
         let health = health.stored_in(&config.data_dir)?;
         // Closed ports send callers elsewhere at once.
         let serves = health.alarm().is_none();
@@ -116,6 +116,10 @@ impl Node {
         let group_thread = group_thread.transpose().map_err(SetupError::Thread)?;
         if serves {
             net.listen(&keys.identity, calls, group_thread.clone().map(|thread| (role, thread)))?;
+        }
+        // A replica converts its folder later, once its role has checked its own settings.
+        if group_thread.is_none() || !data.is_stored() {
+            data.store()?;
         }
         net.spawn(ops::report_peers(net.clone(), health.clone()));
         net.spawn(pulse::run(net.clone(), health.clone()));

@@ -2,15 +2,16 @@
 //!
 //! `rule` decides it. This module feeds that the other members' readings, and keeps its offset in a
 //! file. The offset means nothing after the boot in which it was written, so it is not synced.
+//! A file that fails its checksum counts as one from another boot.
 
 mod rule;
 #[cfg(test)]
 mod tests;
 
-use std::{fs::File, io, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration};
+use std::{fs::File, io::Read, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use kestrel_net::{CallError, Net, boot_id, unix_ms};
+use kestrel_net::{CallError, Net, boot_id, checked, unix_ms};
 use kestrel_node::Health;
 use kestrel_protocol::{Role, call};
 use nix::time::{ClockId, clock_gettime};
@@ -33,9 +34,9 @@ const SAVE_INTERVAL: Duration = Duration::from_millis(100);
 /// The file is written again once the offset has moved this far.
 const SAVED_ERROR_MS: u64 = 20;
 /// Every version of the file has this size, so each replaces the last in one write.
-const FILE_BYTES: usize = 100;
-/// The file's first word. One of another format counts as one from another boot.
-const FORMAT: u32 = 1;
+const FILE_BYTES: usize = 200;
+/// A file of another format counts as one from another boot.
+const FORMAT: u32 = 2;
 /// An operator's clock confirms a replica's if they are this close.
 const CONFIRMS_WITHIN_MS: u64 = 60_000;
 
@@ -78,6 +79,26 @@ pub fn uptime_ms() -> u64 {
     Duration::from(uptime).as_millis() as u64
 }
 
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    version: u32,
+    boot: String,
+    offset_ms: i64,
+}
+
+impl Saved {
+    fn encode(offset_ms: i64) -> String {
+        let saved = Self { version: FORMAT, boot: boot_id().to_string(), offset_ms };
+        format!("{:FILE_BYTES$}", checked::encode(&saved))
+    }
+
+    /// The offset, if the file is whole and of this boot.
+    fn decode(file: &[u8]) -> Option<i64> {
+        let Self { version, boot, offset_ms } = checked::decode(file).ok()?.value;
+        (version == FORMAT && boot == boot_id()).then_some(offset_ms)
+    }
+}
+
 pub struct Clock {
     state: Mutex<GroupClock>,
     file: Arc<File>,
@@ -89,9 +110,9 @@ impl Clock {
         let open = || {
             let mut options = File::options();
             let file = options.read(true).write(true).create(true).truncate(false).open(path)?;
-            let saved = io::read_to_string(&file).unwrap_or_default();
-            let offset = saved.strip_prefix(&format!("{FORMAT} {} ", boot_id()));
-            let offset_ms = offset.and_then(|offset| offset.trim().parse().ok());
+            let mut saved = Vec::new();
+            let offset_ms =
+                (&file).read_to_end(&mut saved).ok().and_then(|_| Saved::decode(&saved));
             let mut state = GroupClock::new(offset_ms, uptime_ms());
             state.observe(tables_ms);
             if file.metadata()?.len() == 0 {
@@ -146,9 +167,7 @@ impl Clock {
             let has_moved =
                 |now: &i64| saved_ms.is_none_or(|was| was.abs_diff(*now) > SAVED_ERROR_MS);
             if let Some(offset_ms) = offset_ms.filter(has_moved) {
-                let line =
-                    format!("{:FILE_BYTES$}\n", format!("{FORMAT} {} {offset_ms}", boot_id()));
-                let file = self.file.clone();
+                let (line, file) = (Saved::encode(offset_ms), self.file.clone());
                 let written = spawn_blocking(move || file.write_all_at(line.as_bytes(), 0)).await;
                 saved_ms = matches!(written, Ok(Ok(()))).then_some(offset_ms);
             }

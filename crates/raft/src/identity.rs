@@ -171,7 +171,7 @@ impl Waiting {
 /// Returns the replica's identity once it has one, and sends it with every call from then on.
 pub(crate) async fn establish(node: &Node, folder: &Folder) -> Result<Identity, Fatal> {
     let genesis = node.genesis.hash;
-    let state = folder.migrate_state(genesis)?;
+    let state = folder.state(genesis, node.data.generation())?;
     let (sender, mut states) = watch::channel(state);
     let waiting =
         Arc::new(Waiting { folder: folder.clone(), genesis, state: sender, changing: ().into() });
@@ -207,7 +207,6 @@ pub(crate) async fn establish(node: &Node, folder: &Folder) -> Result<Identity, 
         never = node.turn_clients_away() => never,
     };
 
-    node.data.set_generation(identity.generation).map_err(Fatal::raft)?;
     node.net.set_group(&identity.to_string());
     node.health.set("identity", identity.to_string());
     report(false);

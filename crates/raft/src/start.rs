@@ -78,7 +78,7 @@ impl<M: Machine> Replica<M> {
         let identity = identity::establish(node, &folder).await?;
         let id = member_id(&node.name);
         let quorum = QuorumTracker::new(id, BootId(rand::random()));
-        let (log, applier) = open(folder, config, quorum.clone()).await?;
+        let (log, applier) = open(node, identity, folder, config, quorum.clone()).await?;
         if applier.folder.is_forced()? {
             bootstrap::by_force(node, log.clone(), &applier).await?;
         } else if applier.folder.is_first_member()? {
@@ -213,12 +213,18 @@ async fn refresh_mark(quorum: &QuorumTracker) -> ! {
 }
 
 async fn open<M: Machine>(
+    node: &Node,
+    identity: Identity,
     folder: Folder,
     config: M::Config,
     quorum: QuorumTracker,
 ) -> Result<(Log, Arc<Applier<M>>), Fatal> {
+    let (data, genesis) = (node.data.clone(), node.genesis.hash);
     let open = move || {
         let disk = folder.open()?;
+        // A start that has failed so far has left the folder to the release that wrote it.
+        folder.convert(identity, genesis)?;
+        data.set_generation(identity.generation).map_err(Fatal::raft)?;
         let log = Log::open(folder.wal(), quorum.clone())?;
         Ok((log.clone(), Arc::new(Applier::new(config, folder, disk, log, quorum)?)))
     };

@@ -1,5 +1,7 @@
 //! Mistakes in files and flags are named, and change nothing.
 
+mod going_back;
+
 use std::{fs, net::TcpListener, path::Path};
 
 use kestrel_node::config::Config;

@@ -2,7 +2,8 @@
 
 use std::{fmt, path::Path};
 
-use kestrel_node::Alarm;
+use kestrel_net::SetupError;
+use kestrel_node::{Alarm, data_dir};
 use serde::{Deserialize, Serialize};
 
 use super::AdminError;
@@ -10,7 +11,7 @@ use crate::{
     Fatal, Machine,
     quorum::QuorumTracker,
     rejoin::BootId,
-    store::{folder::Folder, log::Log},
+    store::{disk::fatal, folder::Folder, log::Log},
     types::LogId,
 };
 
@@ -33,15 +34,22 @@ impl fmt::Display for Holding {
     }
 }
 
-/// Reads how far the stopped replica in `data_dir` got.
+/// Reads how far the stopped replica in `data_dir` got, and changes nothing.
 pub fn holding<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError> {
     let folder = Folder::of::<M>(data_dir);
     if !folder.is_used() {
         return Err(AdminError::Empty(data_dir.to_owned()));
     }
-    let disk = folder.open()?;
-    let log = Log::open(folder.wal(), QuorumTracker::new(0, BootId(0)))?;
-    match log.last().max(disk.checkpoint(&disk.snapshot()).applied) {
+    let _lock = match data_dir::lock(data_dir) {
+        Err(SetupError::DataDirInUse(_)) => Err(fatal(data_dir, kestrel_disk::Error::InUse))?,
+        locked => locked?,
+    };
+    let last = folder.with_twin(|twin| {
+        let disk = twin.open()?;
+        let log = Log::open(twin.wal(), QuorumTracker::new(0, BootId(0)))?;
+        Ok(log.last().max(disk.checkpoint(&disk.snapshot()).applied))
+    })?;
+    match last {
         Some(last) if last.index > 0 => Ok(last.into()),
         _ => Err(AdminError::Empty(data_dir.to_owned())),
     }

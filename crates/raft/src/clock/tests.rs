@@ -281,3 +281,24 @@ fn wall_clocks_that_disagree_delay_the_start_and_then_give_the_earliest_time() {
     world.run(2 * STEP_MS);
     assert!(world.error_ms().unwrap().abs() < 50);
 }
+
+#[tokio::test]
+async fn no_flipped_bit_in_the_file_gives_another_time() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, offset_ms) = (folder.path().join("clock"), 1_790_000_000_000);
+    let clock = super::Clock::open(&path, 0).unwrap();
+    *clock.state.lock() = GroupClock::new(Some(offset_ms), 0);
+    let reopened = || super::Clock::open(&path, 1).unwrap().state.into_inner().offset_ms();
+    while reopened() != Some(offset_ms) {
+        tokio::time::timeout(super::SAVE_INTERVAL, clock.keep_saved()).await.ok();
+    }
+    let whole = std::fs::read(&path).unwrap();
+    for bit in 0..8 * whole.len() {
+        let mut flipped = whole.clone();
+        flipped[bit / 8] ^= 1 << (bit % 8);
+        std::fs::write(&path, &flipped).unwrap();
+        assert!(reopened().is_none_or(|found_ms| found_ms == offset_ms), "bit {bit}");
+        // An empty file would count as an operator's word for the wall clocks.
+        assert_eq!(std::fs::read(&path).unwrap(), flipped);
+    }
+}

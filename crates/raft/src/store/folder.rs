@@ -14,7 +14,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use kestrel_net::files::{self, Access};
+use kestrel_net::{
+    checked,
+    files::{self, Access},
+};
 use kestrel_protocol::BlockHash;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +30,7 @@ pub const FORMAT: u32 = 3;
 pub const FIRST_FORMAT_WITH_IDENTITY: u32 = 3;
 
 const HEADER: &str = "manifest.json";
+const WAL: &str = "wal";
 const TABLES_PREFIX: &str = "tables-";
 
 /// What the store needs to know of a machine.
@@ -99,6 +103,9 @@ struct FolderHeader {
     state: Option<FolderState>,
     /// The chain that the tables are of. Absent until the folder has an identity or a backup.
     genesis: Option<BlockHash>,
+    /// False if an earlier release wrote it, with no checksum.
+    #[serde(skip)]
+    is_checked: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -113,7 +120,7 @@ impl Folder {
     }
 
     pub fn wal(&self) -> PathBuf {
-        self.path.join("wal")
+        self.path.join(WAL)
     }
 
     pub fn clock(&self) -> PathBuf {
@@ -134,7 +141,8 @@ impl Folder {
         self.path.join(HEADER).exists()
     }
 
-    /// Opens the current tables, or empty ones in a new folder, and deletes any others.
+    /// Opens the current tables, or empty ones in a new folder, and deletes any others. The
+    /// release that wrote them can still open the folder, until [`Folder::convert`].
     pub fn open(&self) -> Result<Disk, Fatal> {
         fs::create_dir_all(self.wal()).map_err(|error| Fatal::io(&self.path, &error))?;
         let disk = match self.read_header()? {
@@ -142,10 +150,6 @@ impl Folder {
                 let path = self.path.join(&header.tables);
                 if !path.is_dir() {
                     return Err(Fatal::damaged(&path, "the folder is missing"));
-                }
-                if header.table_format != self.schema.format {
-                    // From here on an older release could meet commands that it does not know.
-                    self.edit_header(|header| header.table_format = self.schema.format)?;
                 }
                 Disk::open(path, self.schema)?
             }
@@ -196,23 +200,63 @@ impl Folder {
             forced: matches!(state, FolderState::Restored(_)),
             state: Some(state),
             genesis,
+            is_checked: true,
         };
         disk.keep(true);
         self.write_header(&header).map_err(|error| Fatal::io(&self.path, &error))
     }
 
     /// What the folder holds, unless that is of another chain than `genesis`. One from before
-    /// identities gets its own here, and an older release refuses it from then on.
-    pub fn migrate_state(&self, genesis: BlockHash) -> Result<FolderState, Fatal> {
+    /// identities gets its own here. `generation` is what the data folder's identity file says.
+    pub fn state(&self, genesis: BlockHash, generation: u64) -> Result<FolderState, Fatal> {
         let Some(header) = self.read_header()? else { return Ok(FolderState::Empty) };
         if let Some(found) = header.genesis.filter(|found| *found != genesis) {
             return Err(Fatal::OtherChain { path: self.path.clone(), found, expected: genesis });
         }
         let state = header.state.unwrap_or(FolderState::Member(Identity::migrated(genesis)));
-        if header.replication_format != FORMAT {
-            self.set_state(state, genesis)?;
+        // Both files have the generation before the log is first opened.
+        let differs = state.identity().is_some_and(|identity| identity.generation != generation);
+        if differs && !header.is_checked && self.has_log() {
+            let cause = "its generation is not that of stamp.json";
+            return Err(Fatal::damaged(&self.path.join(HEADER), cause));
         }
         Ok(state)
+    }
+
+    /// Gives the folder of a member this release's formats, so that an earlier release refuses it.
+    /// It must precede opening the log, and any command that such a release does not know.
+    pub fn convert(&self, identity: Identity, genesis: BlockHash) -> Result<(), Fatal> {
+        let is_current = |header: FolderHeader| {
+            let formats = (header.replication_format, header.table_format);
+            header.is_checked && formats == self.schema.formats()
+        };
+        if self.read_header()?.is_some_and(is_current) {
+            return Ok(());
+        }
+        self.edit_header(|header| {
+            (header.replication_format, header.table_format) = self.schema.formats();
+            header.state.get_or_insert(FolderState::Member(identity));
+            header.genesis = Some(genesis);
+        })
+    }
+
+    /// Runs `read` on a twin of this folder, made of hard links. Opening the tables or the log
+    /// replaces and removes the linked files but writes into none, so this folder stays as it is.
+    pub fn with_twin<T>(&self, read: impl FnOnce(&Self) -> Result<T, Fatal>) -> Result<T, Fatal> {
+        let header =
+            self.read_header()?.ok_or_else(|| Fatal::damaged(&self.path, "no manifest"))?;
+        // If this process is killed, the next start deletes whatever has such a name.
+        let twin = Self { path: self.new_tables(), schema: self.schema };
+        let link = |name| link_all(&self.path.join(name), &twin.path.join(name));
+        let linked = fs::create_dir(&twin.path)
+            .and_then(|()| [HEADER, WAL, &header.tables].into_iter().try_for_each(link));
+        let read = linked.map_err(|error| Fatal::io(&self.path, &error)).and_then(|()| read(&twin));
+        let removed = fs::remove_dir_all(&twin.path).map_err(|error| Fatal::io(&twin.path, &error));
+        read.and_then(|read| removed.map(|()| read))
+    }
+
+    fn has_log(&self) -> bool {
+        self.wal().read_dir().is_ok_and(|mut files| files.next().is_some())
     }
 
     pub fn is_first_member(&self) -> Result<bool, Fatal> {
@@ -248,16 +292,15 @@ impl Folder {
     /// None in a new folder. It fails on a format that this release cannot read.
     fn read_header(&self) -> Result<Option<FolderHeader>, Fatal> {
         let path = self.path.join(HEADER);
-        let has_log = || self.wal().read_dir().is_ok_and(|mut files| files.next().is_some());
         let json = match fs::read(&path) {
             Ok(json) => json,
             Err(error) if error.kind() != ErrorKind::NotFound => Err(Fatal::io(&path, &error))?,
             // The log is opened only once there is a header. Going on would delete the tables.
-            Err(_) if has_log() => return Err(Fatal::damaged(&path, "the file is missing")),
+            Err(_) if self.has_log() => return Err(Fatal::damaged(&path, "the file is missing")),
             Err(_) => return Ok(None),
         };
-        let header: FolderHeader =
-            serde_json::from_slice(&json).map_err(|error| Fatal::damaged(&path, error))?;
+        let read = checked::decode(&json).map_err(|error| Fatal::damaged(&path, error))?;
+        let header = FolderHeader { is_checked: read.is_checked, ..read.value };
         self.schema.check_stored(&self.path, header.replication_format, header.table_format)?;
         if header.state.is_some() != (header.replication_format >= FIRST_FORMAT_WITH_IDENTITY) {
             return Err(Fatal::damaged(&path, "its identity does not fit its format"));
@@ -267,8 +310,11 @@ impl Folder {
 
     /// The tables that it names are durable already, since opening them syncs this folder.
     fn write_header(&self, header: &FolderHeader) -> io::Result<()> {
-        let json = serde_json::to_vec_pretty(header)?;
-        files::replace(&self.path.join(HEADER), &json, Access::Everyone)?;
+        files::replace(
+            &self.path.join(HEADER),
+            checked::encode(header).as_bytes(),
+            Access::Everyone,
+        )?;
         // The folder itself may be new.
         kestrel_disk::sync_folder(&self.path.join(".."))
     }
@@ -283,6 +329,22 @@ impl Folder {
         }
         Ok(())
     }
+}
+
+/// Links a file, or all that is under a folder. A restored backup has no log yet.
+fn link_all(from: &Path, to: &Path) -> io::Result<()> {
+    if from.extension().is_some_and(|extension| extension == "jnl") {
+        // The store cuts a damaged journal short in place.
+        return fs::copy(from, to).map(drop);
+    }
+    if !from.is_dir() {
+        return if from.try_exists()? { fs::hard_link(from, to) } else { Ok(()) };
+    }
+    fs::create_dir(to)?;
+    fs::read_dir(from)?.try_for_each(|entry| {
+        let name = entry?.file_name();
+        link_all(&from.join(&name), &to.join(&name))
+    })
 }
 
 fn name_of(disk: &Disk) -> String {

@@ -7,7 +7,7 @@ use std::{
 
 use crate::group::{Group, eventually};
 
-fn files_under(folder: &Path) -> Vec<PathBuf> {
+pub fn files_under(folder: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let mut files: Vec<_> = entries
         .flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] })
@@ -177,8 +177,10 @@ async fn an_unknown_format_is_refused_by_name() {
     let mut group = Group::of(1).await;
     group.kill(0);
     change_file(&files_named(&group, 0, "manifest.json")[0], |json| {
-        let text = String::from_utf8_lossy(json);
-        *json = text.replace("\"table_format\": 1", "\"table_format\": 9").into();
+        let mut fields: serde_json::Map<_, _> = serde_json::from_slice(json).unwrap();
+        fields.remove("checksum");
+        fields["table_format"] = 9.into();
+        *json = kestrel_net::checked::encode(&fields).into();
     });
     group.start(0);
     assert!(group.stopped(0).await.contains("has table format 9"));

@@ -13,3 +13,4 @@ mod quorums;
 mod reads;
 mod returning;
 mod slowness;
+mod small_files;

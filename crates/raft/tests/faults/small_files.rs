@@ -1,0 +1,67 @@
+//! One flipped bit in each kind of small file, and commands that must leave a folder as it is.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use kestrel_raft::admin;
+
+use crate::{
+    disks::{change_file, files_named, files_under, outrun_the_log},
+    group::Group,
+    member::Numbering,
+};
+
+/// Flips the low bit of the first digit after `field`.
+fn flip(file: &Path, field: &str) {
+    change_file(file, |bytes| {
+        let start = bytes.windows(field.len()).position(|found| found == field.as_bytes()).unwrap();
+        *bytes[start..].iter_mut().find(|byte| byte.is_ascii_digit()).unwrap() ^= 1;
+    });
+}
+
+/// Makes the file what release 0.2.0 wrote.
+fn drop_checksum(file: &Path) {
+    let text = fs::read_to_string(file).unwrap();
+    let lines = text.lines().filter(|line| !line.contains("checksum"));
+    fs::write(file, Vec::from_iter(lines).join("\n")).unwrap();
+}
+
+#[tokio::test]
+async fn a_flipped_generation_stops_only_its_own_replica() {
+    let mut group = Group::of(3).await;
+    group.kill(0);
+    let cases = [("manifest.json", true), ("stamp.json", true), ("manifest.json", false)];
+    for (name, has_checksum) in cases {
+        let file = files_named(&group, 0, name).remove(0);
+        if !has_checksum {
+            drop_checksum(&file);
+        }
+        flip(&file, "generation");
+        group.start(0);
+        let output = group.stopped(0).await;
+        let last_words = output.lines().last().unwrap();
+        assert!(last_words.contains(name) && last_words.contains("is damaged"), "{output}");
+        group.client.put(10, 100).await;
+        group.verify().await;
+        flip(&file, "generation");
+    }
+    group.start(0);
+    group.verify().await;
+    let manifest = fs::read_to_string(&files_named(&group, 0, "manifest.json")[0]).unwrap();
+    assert!(manifest.contains("checksum"), "a start gives an earlier release's file its checksum");
+}
+
+#[tokio::test]
+async fn reading_how_far_a_stopped_replica_got_changes_none_of_its_files() {
+    let mut group = Group::of(1).await;
+    outrun_the_log(&group, 0).await;
+    group.kill(0);
+    // A start would drop this torn end.
+    change_file(&files_named(&group, 0, ".wal").pop().unwrap(), |bytes| bytes.extend([0; 100]));
+    let contents = || {
+        let files = files_under(&group.data(0)).into_iter();
+        BTreeMap::from_iter(files.map(|file| (file.clone(), fs::read(file).unwrap())))
+    };
+    let before = contents();
+    assert!(admin::holding::<Numbering>(&group.data(0)).unwrap().index > 10);
+    assert!(contents() == before);
+}
