@@ -1,5 +1,6 @@
 //! Gathers single requests into batches: whatever arrives while every slot is
 //! occupied forms the next batch. A lone request leaves at once, and batches grow with the load.
+//! A request whose caller has gone is left out.
 
 use std::{future::Future, sync::Arc, time::Duration};
 
@@ -27,7 +28,12 @@ pub struct Shape {
 pub struct Full;
 
 pub struct Batcher<Request, Reply> {
-    queue: mpsc::Sender<(Request, oneshot::Sender<Reply>)>,
+    queue: mpsc::Sender<(Request, Caller<Reply>)>,
+}
+
+struct Caller<Reply> {
+    reply: oneshot::Sender<Reply>,
+    _permit: Box<dyn Send>,
 }
 
 impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
@@ -40,12 +46,9 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
     {
         let (queue, waiting) = mpsc::channel(shape.queue);
         let batches = stream::unfold(waiting, move |mut waiting| async move {
-            let mut batch = Vec::new();
-            (waiting.recv_many(&mut batch, shape.batch).await > 0).then_some((batch, waiting))
+            Some((next_batch(&mut waiting, shape.batch).await?, waiting))
         });
-        let answered = batches.map(move |batch| {
-            let (requests, callers): (Vec<Request>, Vec<oneshot::Sender<Reply>>) =
-                batch.into_iter().unzip();
+        let answered = batches.map(move |(requests, callers)| {
             let running = run(requests);
             async move { (callers, running.await) }
         });
@@ -56,7 +59,7 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
 
     /// As [`Batcher::spawn`], for calls whose replies can be far away or lost. While every slot is
     /// occupied, up to `extra_slots` more batches still leave, each after a longer wait. Each batch
-    /// is answered as soon as it can be. A request whose caller has gone is left out.
+    /// is answered as soon as it can be.
     pub fn spawn_overtaking<Run, Running>(shape: Shape, extra_slots: usize, run: Run) -> Self
     where
         Run: Fn(Vec<Request>) -> Running + Send + 'static,
@@ -74,15 +77,9 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
                     slot = slots.clone().acquire_owned() => slot,
                     slot = overtake.then(|()| extra.clone().acquire_owned()) => slot,
                 };
-                let mut batch = Vec::new();
-                if waiting.recv_many(&mut batch, shape.batch).await == 0 {
+                let Some((requests, callers)) = next_batch(&mut waiting, shape.batch).await else {
                     return;
-                }
-                let wanted = |(_, caller): &(_, oneshot::Sender<Reply>)| !caller.is_closed();
-                let (requests, callers): (_, Vec<_>) = batch.into_iter().filter(wanted).unzip();
-                if callers.is_empty() {
-                    continue;
-                }
+                };
                 let running = run(requests);
                 tokio::spawn(async move {
                     answer(callers, running.await);
@@ -106,7 +103,17 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
     }
 
     pub async fn submit(&self, request: Request) -> Result<Reply, Full> {
-        let (caller, reply) = oneshot::channel();
+        self.submit_holding(request, ()).await
+    }
+
+    /// Keeps `permit` until the request has been run or left out, even if the caller goes first.
+    pub async fn submit_holding(
+        &self,
+        request: Request,
+        permit: impl Send + 'static,
+    ) -> Result<Reply, Full> {
+        let (sender, reply) = oneshot::channel();
+        let caller = Caller { reply: sender, _permit: Box::new(permit) };
         self.queue.try_send((request, caller)).map_err(|_| Full)?;
         match reply.await {
             Ok(reply) => Ok(reply),
@@ -116,11 +123,26 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
     }
 }
 
-fn answer<Reply>(callers: Vec<oneshot::Sender<Reply>>, replies: Vec<Reply>) {
+/// Up to `most` requests whose callers still wait. `None` once the batcher has been dropped.
+async fn next_batch<Request, Reply>(
+    waiting: &mut mpsc::Receiver<(Request, Caller<Reply>)>,
+    most: usize,
+) -> Option<(Vec<Request>, Vec<Caller<Reply>>)> {
+    let mut batch = Vec::new();
+    while batch.is_empty() {
+        if waiting.recv_many(&mut batch, most).await == 0 {
+            return None;
+        }
+        batch.retain(|(_, caller)| !caller.reply.is_closed());
+    }
+    Some(batch.into_iter().unzip())
+}
+
+fn answer<Reply>(callers: Vec<Caller<Reply>>, replies: Vec<Reply>) {
     assert_eq!(callers.len(), replies.len(), "a batch has one reply for each request");
     for (caller, reply) in callers.into_iter().zip(replies) {
         // The caller may have hung up.
-        let _ = caller.send(reply);
+        let _ = caller.reply.send(reply);
     }
 }
 
@@ -161,12 +183,31 @@ mod tests {
 
     #[tokio::test]
     async fn a_request_whose_caller_has_gone_is_not_run() {
-        let shape = Shape { queue: 100, batch: 8, slots: 1 };
-        let batcher = Batcher::spawn_overtaking(shape, 1, async |batch: Vec<u32>| {
-            vec![batch.iter().sum::<u32>(); batch.len()]
+        let shape = || Shape { queue: 100, batch: 8, slots: 1 };
+        let sum = async |batch: Vec<u32>| vec![batch.iter().sum::<u32>(); batch.len()];
+        for batcher in [Batcher::spawn_overtaking(shape(), 1, sum), Batcher::spawn(shape(), sum)] {
+            assert_eq!(batcher.submit(1).now_or_never(), None);
+            assert_eq!(batcher.submit(2).await, Ok(2));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_caller_that_goes_does_not_free_the_permit_of_a_request_that_runs() {
+        let (started, mut runs) = mpsc::unbounded_channel();
+        let batcher = Batcher::spawn(Shape { queue: 8, batch: 8, slots: 1 }, move |batch| {
+            let (finish, finished) = oneshot::channel::<()>();
+            started.send(finish).unwrap();
+            finished.map(|_| batch)
         });
-        assert_eq!(batcher.submit(1).now_or_never(), None);
-        assert_eq!(batcher.submit(2).await, Ok(2));
+        let permits = Arc::new(Semaphore::new(1));
+        let permit = permits.clone().try_acquire_owned().unwrap();
+        let finish = tokio::select! {
+            _ = batcher.submit_holding(1, permit) => panic!("it has not finished"),
+            finish = runs.recv() => finish,
+        };
+        assert_eq!(permits.available_permits(), 0);
+        drop(finish);
+        drop(permits.acquire().await);
     }
 
     #[tokio::test]

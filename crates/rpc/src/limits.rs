@@ -12,6 +12,11 @@ pub const SERVER: jsonrpc::Limits = jsonrpc::Limits {
     socket_requests: 256,
 };
 
+/// The JSON values in one call's parameters. Parsed, a value can take a hundred times its text.
+pub const PARAM_VALUES: usize = 32_768;
+/// A receipt with more bytes of logs than this is rendered on a worker.
+pub const BRIEF_RECEIPT_BYTES: usize = 16 << 10;
+
 /// Running calls, other than sends.
 pub const CALLS: Shape = Shape {
     name: "calls",
@@ -54,6 +59,8 @@ pub const FORGIVEN_UNITS_PER_S: f64 = 0.75;
 pub const CROWDED_UNITS: f64 = 262_144.0;
 /// What a sender that has never paid may then have open or refused.
 pub const LEAST_ALLOWANCE: f64 = 64.0;
+/// What all senders with no coin may send together while execution waits.
+pub const UNFUNDED_UNITS: f64 = 256.0;
 /// How long a send may wait for its signature check. Past this admission is `busy`.
 pub const CHECK_QUEUE_TIME: Duration = Duration::from_secs(1);
 /// How long the node keeps trying a send before it answers "in doubt".
@@ -73,6 +80,9 @@ pub const QUEUED_LOOKUPS: usize = 65_536;
 pub const LOOKUP_TIME: Duration = Duration::from_secs(3);
 /// How long an answer that needs the end of the log waits for this node to get there.
 pub const CATCH_UP_TIME: Duration = Duration::from_secs(2);
+/// How long a read of the pending block waits for the driver, which answers within
+/// [`CATCH_UP_TIME`] unless it is stuck.
+pub const DRIVER_TIME: Duration = Duration::from_secs(3);
 /// How long a call or an estimate waits for Harrowgate to check its legs.
 pub const CHECK_LEGS_TIME: Duration = Duration::from_secs(2);
 

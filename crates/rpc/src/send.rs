@@ -10,6 +10,7 @@ mod check;
 mod checker;
 mod known;
 mod pace;
+mod unfunded;
 
 use std::{sync::Arc, time::Instant};
 
@@ -24,6 +25,7 @@ use self::{
     check::{Checked, Verdict},
     checker::Checker,
     pace::Pace,
+    unfunded::Unfunded,
 };
 use crate::{
     error::{Error, Result},
@@ -43,6 +45,7 @@ pub struct Admission {
     locator: Arc<Locator>,
     sends: Budget,
     pace: Pace,
+    unfunded: Unfunded,
     checker: Checker,
     appends: Batcher<Vec<append::Request>, Vec<Answer>>,
 }
@@ -65,6 +68,7 @@ impl Admission {
         Self {
             sends: Budget::new(SENDS),
             pace: Pace::new(),
+            unfunded: Unfunded::new(Instant::now()),
             checker: Checker::spawn(shared.clone()),
             appends: Appender::spawn(shared.clone(), log),
             shared,
@@ -92,7 +96,7 @@ impl Admission {
     async fn wait_for_room<'a>(&self, raws: &'a [Bytes], since: Instant) -> (&'a [Bytes], Permits) {
         let permits = async {
             self.shared.overload(Instant::now(), rand::random()).map_or(Ok(()), Err)?;
-            let units = raws.iter().map(|raw| raw.len().div_ceil(SEND_UNIT_BYTES).max(1)).sum();
+            let units = units_of(raws);
             let sending = self.sends.take_since(units, since).await.or(Err(CROWDED))?;
             Ok((sending, self.checker.wait_for_turn(units, since).await.or(Err(CROWDED))?))
         };
@@ -105,8 +109,11 @@ impl Admission {
         permits: Permits,
         now: Instant,
     ) -> Vec<Result<TxHash>> {
-        let (_sending, mut reached) = match permits {
-            Ok((sending, turn)) => (Some(sending), self.check_and_append(raws, turn, now).await),
+        let (sending, mut reached) = match permits {
+            Ok((sending, turn)) => {
+                let sending = Arc::new(sending);
+                (Some(sending.clone()), self.check_and_append(raws, sending, turn, now).await)
+            }
             Err(why) => (None, raws.iter().map(|_| Reached::Closed(why)).collect()),
         };
         // Those that are turned away share one reading of the log, which starts when one needs it.
@@ -119,7 +126,8 @@ impl Admission {
                 Reached::Answer(known) => *answer = *known,
                 Reached::Log(hash, Answer::Accepted) => *answer = Ok(hash),
                 reached => {
-                    let concluding = self.conclude(raw, reached, now, has_read.clone());
+                    let concluding =
+                        self.conclude(raw, reached, sending.clone(), now, has_read.clone());
                     alone.push(async move { *answer = concluding.await });
                 }
             }
@@ -129,7 +137,13 @@ impl Admission {
     }
 
     /// Says how far each send got. One that finds a queue full is left closed.
-    async fn check_and_append(&self, raws: &[Bytes], turn: Permit, now: Instant) -> Vec<Reached> {
+    async fn check_and_append(
+        &self,
+        raws: &[Bytes],
+        sending: Arc<Permit>,
+        turn: Permit,
+        now: Instant,
+    ) -> Vec<Reached> {
         let mut reached: Vec<_> = raws.iter().map(|_| Reached::Closed(CROWDED)).collect();
         let Ok(mut checks) = self.checker.check(raws, turn).await else { return reached };
         check::settle_doubts(&self.shared, &mut checks).await;
@@ -152,13 +166,17 @@ impl Admission {
             }
         }
         if !requests.is_empty() {
-            let answers = self.appends.submit(requests).await.unwrap_or_default();
+            let answers = self.appends.submit_holding(requests, sending).await.unwrap_or_default();
             for ((place, hash), answer) in appending.into_iter().zip(answers) {
                 *place = Reached::Log(hash, answer);
             }
         }
         reached
     }
+}
+
+fn units_of(raws: &[Bytes]) -> usize {
+    raws.iter().map(|raw| raw.len().div_ceil(SEND_UNIT_BYTES).max(1)).sum()
 }
 
 fn count_failures(answers: &[Result<TxHash>]) {

@@ -6,10 +6,12 @@
 
 use std::{
     ops::ControlFlow::{self, Break, Continue},
+    sync::Arc,
     time::Instant,
 };
 
 use alloy_primitives::{Bytes, keccak256};
+use kestrel_admission::Permit;
 use kestrel_net::batcher::Full;
 use kestrel_protocol::TxHash;
 
@@ -20,7 +22,10 @@ use super::{
     check::{Checked, Verdict},
     known::Known,
 };
-use crate::error::{Error, Result};
+use crate::{
+    error::{Error, Result},
+    read::open::weight,
+};
 
 const LOG_IS_FULL: &str = "the log's backlog is at its limit";
 
@@ -52,7 +57,8 @@ impl Admission {
             return;
         }
         let (has_read, head_number) = (has_read.await, self.shared.head_number());
-        let mut checks = self.checker.identify(raws).await.unwrap_or_default().into_iter();
+        let checks = self.checker.identify(raws, arrived_at).await;
+        let mut checks = checks.unwrap_or_default().into_iter();
         // A commit may have closed a copy after the check had looked at the state.
         let is_sure = has_read && self.shared.head_number() == head_number;
         for (place, why) in places {
@@ -74,6 +80,7 @@ impl Admission {
         &self,
         raw: &Bytes,
         reached: Reached,
+        permit: Option<Arc<Permit>>,
         arrived_at: Instant,
         has_read: impl Future<Output = bool>,
     ) -> Result<TxHash> {
@@ -90,7 +97,8 @@ impl Admission {
                 };
                 let (tx, arrived_at) = (Checked::clone(&checked).into_signed(), send.arrived_at);
                 let request = append::Request { tx, arrived_at, let_in };
-                match self.appends.submit(vec![request]).await.map(|mut it| it.remove(0)) {
+                let appended = self.appends.submit_holding(vec![request], permit).await;
+                match appended.map(|mut it| it.remove(0)) {
                     Ok(Answer::Busy) => (checked, LOG_IS_FULL),
                     Ok(appended) => return send.answer(appended).await,
                     Err(Full) => (checked, CROWDED),
@@ -113,9 +121,16 @@ impl Admission {
         if let Some(known) = checked.known(&self.shared).await? {
             return Ok(Break(known));
         }
-        let account = self.locator.pending_account(checked.record.sender, end).await?;
+        let account = self.locator.pending_account(checked.record.sender, end).await;
+        let account = account.map_err(in_doubt)?;
         let passed = checked.against(&self.shared, &account);
         let rejection = match passed.and_then(|()| checked.let_in(&self.shared, true)) {
+            Ok(_)
+                if checked.has_no_coin(&account)
+                    && !self.unfunded.take(weight(&checked.record), Instant::now()) =>
+            {
+                Error::InDoubt(checked.hash())
+            }
             Ok(counted) => return Ok(Continue(counted)),
             Err(rejection) => rejection,
         };

@@ -73,6 +73,11 @@ impl Checked {
         floor.map_or(Ok(()), |floor| Err(Error::under(floor)))
     }
 
+    /// Whether it needs coin, and its sender has had none as far as this node has executed.
+    pub fn has_no_coin(&self, PendingAccount { account, .. }: &PendingAccount) -> bool {
+        self.max_cost > account.balance && account.balance.is_zero() && self.sealed_nonce == 0
+    }
+
     /// Counts it against its sender's allowance. `is_fresh` if it has just passed [`Self::against`]
     /// with everything accepted so far.
     pub fn let_in(&self, shared: &Shared, is_fresh: bool) -> Result<LetIn> {
@@ -197,7 +202,7 @@ pub async fn settle_doubts(shared: &Shared, checks: &mut [Check]) {
     let senders = unclear.iter().map(|checked| checked.record.sender).collect();
     let accounts = shared.pending.try_accounts(senders, PENDING_TIMEOUT).await;
     for (checked, account) in unclear.into_iter().zip(accounts.unwrap_or_default()) {
-        checked.verdict =
-            checked.against(shared, &account).map_or(Verdict::Suspect, |()| Verdict::Clear);
+        let is_clear = checked.against(shared, &account).is_ok() && !checked.has_no_coin(&account);
+        checked.verdict = if is_clear { Verdict::Clear } else { Verdict::Suspect };
     }
 }

@@ -8,7 +8,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use alloy_primitives::Bytes;
@@ -18,70 +18,85 @@ use kestrel_net::batcher::{Batcher, Full, Shape};
 use super::{
     GROUP, QUEUED_GROUPS,
     check::{Check, check_all},
-    in_groups,
+    in_groups, units_of,
 };
-use crate::{limits::SENDS, shared::Shared, workers::quarter_of_cores};
+use crate::{
+    limits::{SEND_TIME, SENDS},
+    shared::Shared,
+    workers::quarter_of_cores,
+};
 
 /// The most groups that one thread checks at once.
 const BATCH: usize = 8;
-/// The groups that may wait to be turned away. Any more are in doubt.
-const QUEUED_TO_IDENTIFY: usize = 4_096;
 /// This many sends, with no more bytes than this together, take about as long as one.
 const FEW_SENDS: usize = 8;
 const FEW_BYTES: usize = 4_096;
 
 pub struct Checker {
     shared: Arc<Shared>,
-    /// Sends whose signatures are being checked. The rest wait here, where callers take turns.
-    turns: Budget,
-    threads: Batcher<Vec<Bytes>, Vec<Check>>,
+    checking: Threads,
     groups_in_check: AtomicUsize,
     /// Fewer threads, for sends that will not be taken.
-    identifying: Batcher<Vec<Bytes>, Vec<Check>>,
+    identifying: Threads,
+}
+
+struct Threads {
+    /// Sends whose signatures are being checked. The rest wait here, where callers take turns.
+    turns: Budget,
+    groups: Batcher<Vec<Bytes>, Vec<Check>>,
 }
 
 struct InCheck<'a>(&'a AtomicUsize);
 
 impl Checker {
     pub fn spawn(shared: Arc<Shared>) -> Self {
-        let shape = Shape { queue: QUEUED_GROUPS, batch: BATCH, slots: 2 * quarter_of_cores() };
-        let at_once = shape.slots * BATCH * GROUP;
-        let turns = Budget::new(kestrel_admission::Shape {
-            name: "checks",
-            capacity: at_once,
-            client_share: at_once,
-            reserve: Reserve { capacity: at_once, ..SENDS.reserve },
-            ..SENDS
-        });
-        let spawn = |shape| {
-            let shared = shared.clone();
-            Batcher::spawn_blocking(shape, move |groups| {
-                let (raws, regroup) = in_groups(groups);
-                regroup(check_all(&shared, raws))
-            })
-        };
-        let identifying =
-            spawn(Shape { queue: QUEUED_TO_IDENTIFY, slots: quarter_of_cores(), ..shape });
-        Self { threads: spawn(shape), identifying, shared, turns, groups_in_check: 0.into() }
+        let count = quarter_of_cores();
+        Self {
+            checking: Threads::spawn(shared.clone(), "checks", 2 * count, SENDS.longest_wait),
+            identifying: Threads::spawn(shared.clone(), "shedding", count, SEND_TIME),
+            groups_in_check: 0.into(),
+            shared,
+        }
     }
 
     /// Checks sends that had no turn, only to learn whether the log has them.
-    pub async fn identify(&self, raws: Vec<Bytes>) -> Result<Vec<Check>, Full> {
-        self.identifying.submit(raws).await
+    /// `None` if there is no turn for that either.
+    pub async fn identify(&self, raws: Vec<Bytes>, since: Instant) -> Option<Vec<Check>> {
+        let turn = self.identifying.turns.take_since(units_of(&raws), since).await.ok()?;
+        self.identifying.groups.submit_holding(raws, turn).await.ok()
     }
 
     pub async fn wait_for_turn(&self, units: usize, since: Instant) -> Result<Permit, Busy> {
-        self.turns.take_since(units, since).await
+        self.checking.turns.take_since(units, since).await
     }
 
-    pub async fn check(&self, raws: &[Bytes], _turn: Permit) -> Result<Vec<Check>, Full> {
+    pub async fn check(&self, raws: &[Bytes], turn: Permit) -> Result<Vec<Check>, Full> {
         let is_idle = self.groups_in_check.fetch_add(1, Relaxed) == 0;
         let _in_check = InCheck(&self.groups_in_check);
         let bytes = || raws.iter().map(|raw| raw.len()).sum::<usize>();
         if is_idle && raws.len() <= FEW_SENDS && bytes() <= FEW_BYTES {
             return Ok(check_all(&self.shared, raws.to_vec()));
         }
-        self.threads.submit(raws.to_vec()).await
+        self.checking.groups.submit_holding(raws.to_vec(), turn).await
+    }
+}
+
+impl Threads {
+    fn spawn(shared: Arc<Shared>, name: &'static str, count: usize, wait: Duration) -> Self {
+        let at_once = count * BATCH * GROUP;
+        let turns = Budget::new(kestrel_admission::Shape {
+            name,
+            capacity: at_once,
+            client_share: at_once,
+            reserve: Reserve { capacity: at_once, ..SENDS.reserve },
+            longest_wait: wait,
+        });
+        let shape = Shape { queue: QUEUED_GROUPS, batch: BATCH, slots: count };
+        let groups = Batcher::spawn_blocking(shape, move |groups| {
+            let (raws, regroup) = in_groups(groups);
+            regroup(check_all(&shared, raws))
+        });
+        Self { turns, groups }
     }
 }
 

@@ -2,9 +2,9 @@
 
 use kestrel_chain::testing::{BALANCE, Wallet};
 use kestrel_protocol::Reason;
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::world::{PAYEE, World, alice, bob, hex, withdrawal};
+use crate::world::{PAYEE, World, alice, bob, hex, request, withdrawal};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn sends_and_pending_reads_go_on_while_execution_waits_for_the_hold_list() {
@@ -52,4 +52,31 @@ async fn a_large_backlog_that_waits_for_the_hold_list_is_not_lag() {
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
     assert_eq!(rpc.pending_nonce(alice()).await, hex(45));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn senders_with_no_coin_share_one_allowance_while_execution_waits() {
+    let (world, rpc) = World::start().await;
+    let dusted = Wallet::new(99);
+    rpc.send(&bob().pay(0, dusted.address, 1)).await;
+    rpc.pending_nonce(bob()).await;
+    world.stores().pause_builder();
+    rpc.send(&withdrawal(alice(), 0)).await;
+    rpc.pending_nonce(alice()).await;
+
+    let txs = Vec::from_iter((1_000..1_600).map(|index| Wallet::new(index).pay(0, PAYEE, 1)));
+    let sends =
+        (0..).zip(&txs).map(|(id, tx)| request(id, "eth_sendRawTransaction", json!([tx.raw])));
+    let replies = rpc.post(Value::from_iter(sends).to_string()).await;
+    let mut accepted = 0;
+    for (reply, tx) in replies.as_array().unwrap().iter().zip(&txs) {
+        let is_accepted = reply["result"] == json!(tx.hash);
+        assert!(is_accepted || reply["error"]["code"] == -32010, "{reply}");
+        assert_eq!(world.stores().has(tx.hash), is_accepted);
+        accepted += usize::from(is_accepted);
+    }
+    assert!((1..=300).contains(&accepted), "{accepted} were accepted");
+    // Somebody has paid to make this wallet, so it needs none of that allowance.
+    rpc.send(&dusted.pay(0, PAYEE, 1)).await;
+    rpc.send(&bob().pay(1, PAYEE, 1)).await;
 }
