@@ -5,17 +5,17 @@ use std::sync::Arc;
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::{BlockTransactions, Index, Transaction};
+use kestrel_history::{HistoryError, Reach};
 use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
 
-use super::{
-    Api, Args, Json, Methods, Params,
-    capacity::ReplyCapacity,
-    json,
-    render::{self, ReceiptReply},
-};
+use super::{Api, Args, Json, Methods, Params, capacity::ReplyCapacity, json, render};
 use crate::{
     error::Result,
-    read::lookup::{BlockReader, FoundTx},
+    limits::BRIEF_RECEIPT_BYTES,
+    read::{
+        lookup::{BlockReader, FoundTx},
+        reach,
+    },
     shared::Shared,
 };
 
@@ -140,13 +140,25 @@ async fn transaction(api: Arc<Api>, params: Params) -> Result<Option<Transaction
     api.locator.find_tx(hash, true, render).await
 }
 
-async fn receipt(api: Arc<Api>, params: Params) -> Result<Option<ReceiptReply>> {
+async fn receipt(api: Arc<Api>, params: Params) -> Result<Option<Json>> {
     let hash: TxHash = Args::new(&params).required("transactionHash")?;
     let render = |found: FoundTx| match found {
         FoundTx::Final(block, index) => {
-            render::receipt(&block.outcome(index)?, (block.header(), index)).map(Some)
+            let outcome = block.outcome(index)?;
+            if reach::current() == Reach::Memory && !has_brief_receipt(&outcome) {
+                // This has the read run again on a worker.
+                return Err(HistoryError::OutOfReach.into());
+            }
+            json(&render::receipt(&outcome, (block.header(), index))?).map(Some)
         }
         FoundTx::Open(_) => Ok(None),
     };
     Ok(api.locator.find_tx(hash, false, render).await?.flatten())
+}
+
+fn has_brief_receipt(outcome: &Outcome) -> bool {
+    /// A rendered log, with four topics and no data.
+    const LOG_BYTES: usize = 640;
+    let logs = outcome.ending.executed().into_iter().flat_map(|executed| &executed.logs);
+    logs.map(|log| LOG_BYTES + 2 * log.data.data.len()).sum::<usize>() <= BRIEF_RECEIPT_BYTES
 }

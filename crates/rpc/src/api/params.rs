@@ -4,13 +4,19 @@ use alloy_primitives::hex::FromHex;
 use jsonrpsee::types::{Params, params::ParamsSequence};
 use serde::Deserialize;
 
-use crate::error::{Error, Result};
+use crate::{
+    error::{Error, Result},
+    limits::PARAM_VALUES,
+};
 
-pub struct Args<'a>(ParamsSequence<'a>);
+/// `None` if the parameters hold too many values to be parsed.
+pub struct Args<'a>(Option<ParamsSequence<'a>>);
 
 impl<'a> Args<'a> {
     pub fn new(params: &'a Params<'a>) -> Self {
-        Self(params.sequence())
+        let text = params.as_str().unwrap_or_default();
+        let fits = text.len() <= PARAM_VALUES || count_values(text) <= PARAM_VALUES;
+        Self(fits.then(|| params.sequence()))
     }
 
     /// A lone parameter in hex. As clients write it, it needs no pass of the JSON parser.
@@ -30,11 +36,27 @@ impl<'a> Args<'a> {
 
     /// A parameter that may be left out or `null`.
     pub fn optional<T: Deserialize<'a>>(&mut self, field: &'static str) -> Result<Option<T>> {
-        self.0.optional_next().map_err(|error| {
+        let too_many =
+            || Error::Limit(format!("a call's parameters may hold {PARAM_VALUES} values"));
+        self.0.as_mut().ok_or_else(too_many)?.optional_next().map_err(|error| {
             let detail =
                 error.data().and_then(|data| serde_json::from_str::<String>(data.get()).ok());
             let detail = detail.as_deref().unwrap_or(error.message());
             Error::param(field, detail)
         })
     }
+}
+
+/// Each value in a list or an object follows its opening bracket or a comma.
+fn count_values(json: &str) -> usize {
+    let (mut count, mut is_in_string, mut bytes) = (0, false, json.bytes());
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\\' => _ = bytes.next(),
+            b'"' => is_in_string = !is_in_string,
+            b'[' | b'{' | b',' if !is_in_string => count += 1,
+            _ => {}
+        }
+    }
+    count
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use alloy_consensus::Transaction;
 use alloy_primitives::{Address, B256, Bytes, U64};
-use futures::executor::block_on;
 use kestrel_history::Times;
 use kestrel_protocol::{Leg, LegKind, TxHash, result::Ending, tx::decode};
 use serde_json::{Value, json};
@@ -17,6 +16,7 @@ use crate::{
     read::{
         legs::{LegId, has_leg, legs_of},
         lookup::FoundTx,
+        pending::stuck,
     },
     shared::Shared,
     status::Status,
@@ -76,7 +76,12 @@ impl Api {
         if let Ok(Some(hash)) = self.shared.workers.run(move || shared.settler_of(id)).await {
             return self.story_of_transaction(hash).await;
         }
-        let end = match self.locator.read_log().await {
+        // A node that is behind says so before it takes a worker to wait for its driver.
+        let executed = async {
+            let end = self.locator.read_log().await?;
+            self.locator.reach(end).await.map(|()| end).map_err(|_| stuck())
+        };
+        let end = match executed.await {
             Ok(end) => end,
             Err(unread) => {
                 let settler =
@@ -85,8 +90,9 @@ impl Api {
             }
         };
         // On a worker, so that few of these searches reach the driver at once.
+        let runtime = tokio::runtime::Handle::current();
         let search = self.shared.work(move |shared: &Shared| {
-            let pending = block_on(shared.pending.maker_of(id, end))?;
+            let pending = runtime.block_on(shared.pending.maker_of(id, end))?;
             Ok((shared.transaction_of_leg(id, pending.as_ref().map(|(hash, _)| *hash))?, pending))
         });
         let (Some(hash), pending) = search.await? else { return Ok(None) };

@@ -23,7 +23,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
     error::{Error, Result},
-    limits::{CATCH_UP_TIME, HOLD_LIST_TIME},
+    limits::{CATCH_UP_TIME, DRIVER_TIME, HOLD_LIST_TIME},
     read::{
         legs::{LegId, has_leg},
         locator::BEHIND,
@@ -161,9 +161,13 @@ impl Pending {
             }
         };
         let asked_at = Instant::now();
-        // If the driver has stopped, the question is dropped, and that shows in the answer.
-        let _ = self.questions.send(Question { needs, asked_at, answer: Box::new(reply) }).await;
-        answer.await.map_err(|_| Error::Unavailable("this node is stopping".into()))
+        let asking = async {
+            // If the driver has stopped, the question is dropped, and that shows in the answer.
+            let _ =
+                self.questions.send(Question { needs, asked_at, answer: Box::new(reply) }).await;
+            answer.await.map_err(|_| Error::Unavailable("this node is stopping".into()))
+        };
+        tokio::time::timeout(DRIVER_TIME, asking).await.unwrap_or_else(|_| Err(stuck()))
     }
 
     /// The accounts as they are now, unless the driver's turn lasts longer than `timeout`.
@@ -217,7 +221,7 @@ impl Pending {
     /// A copy of the pending block's state, taken after `asked_at` and past `end`, at the time that
     /// a transaction sent at about `now_ms` would see. This blocks.
     pub fn snapshot(&self, asked_at: Instant, now_ms: u64, end: Position) -> Result<PendingCopy> {
-        let mut latest = self.latest.lock();
+        let mut latest = self.latest.try_lock_for(DRIVER_TIME).ok_or_else(stuck)?;
         if let Some(latest) = &*latest {
             let is_overdue = latest.taken_at >= asked_at + CATCH_UP_TIME;
             if latest.taken_at >= asked_at && (latest.reach.end >= end || is_overdue) {
@@ -240,6 +244,10 @@ impl Pending {
             latest.take_if(|latest| now > latest.next_at + LONGEST_SPACING);
         }
     }
+}
+
+pub fn stuck() -> Error {
+    Error::Unavailable("cannot tell: this node's execution is behind; ask another".into())
 }
 
 fn read_accounts(chain: &Chain, addresses: &[Address], reach: Reach) -> Vec<PendingAccount> {
@@ -271,4 +279,20 @@ fn read_accounts(chain: &Chain, addresses: &[Address], reach: Reach) -> Vec<Pend
         }
     };
     addresses.iter().map(account).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::B256;
+    use kestrel_protocol::LegKind;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_question_to_a_stuck_driver_fails() {
+        let (pending, _never_answered) = pair();
+        let asking = pending.maker_of((LegKind::Withdrawal, B256::ZERO), Position(0));
+        let answer = tokio::time::timeout(10 * CATCH_UP_TIME, asking).await;
+        assert!(matches!(answer, Ok(Err(Error::Unavailable(_)))));
+    }
 }

@@ -71,3 +71,16 @@ async fn malformed_nested_and_oversized_requests_are_refused() {
         (&json!(-32600), &json!(-32601))
     );
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn parameters_with_too_many_values_are_refused_before_they_are_parsed() {
+    let (_world, rpc) = World::start().await;
+    let many = json!(vec![json!({ "": 0 }); 40_000]);
+    for method in ["eth_call", "eth_estimateGas", "eth_getLogs", "eth_getBlockReceipts"] {
+        let error = rpc.error(method, json!([{ "to": PAYEE, "unknown": many }])).await;
+        assert_eq!(error["code"], -32005, "{method}: {error}");
+        assert!(error["message"].as_str().unwrap().contains("32768 values"), "{error}");
+    }
+    let text = r#"\",{["#.repeat(40_000);
+    assert_eq!(rpc.call("eth_call", json!([{ "to": PAYEE, "unknown": text }])).await, "0x");
+}
