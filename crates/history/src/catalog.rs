@@ -10,10 +10,11 @@ use std::{
 
 use bytes::Bytes;
 use kestrel_archive::Error;
+use kestrel_protocol::BlockHash;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Changes, History, HistoryError, Part, Reach,
+    Changes, History, HistoryError, Part, Reach, StoredBlock, Times,
     block::BlockKeys,
     error::Result,
     part::FAN_OUT,
@@ -38,6 +39,7 @@ pub(crate) struct Contents {
     /// The archive has had every block below this.
     pub archived_below: u64,
     pub complete_below: u64,
+    pub is_one_chain: bool,
 }
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -45,11 +47,23 @@ pub(crate) struct Catalog {
     pub parts: Vec<Arc<Part>>,
     pub archived_below: u64,
     pub scrubbed_to: u64,
+    /// See [`History::is_one_chain`]. It follows the rest, and release 0.2.0 did not write it.
+    #[serde(skip)]
+    pub is_one_chain: bool,
+}
+
+/// What a node last recorded in the archive.
+#[derive(Default)]
+pub struct Recalled {
+    /// From block 0 on.
+    pub parts: Vec<Part>,
+    /// Whether the last of their blocks vouches for the rest.
+    pub is_one_chain: bool,
 }
 
 impl Catalog {
     pub fn seal(&self, key: &Hash) -> Result<Vec<u8>> {
-        let bytes = postcard::to_stdvec(&(FORMAT_VERSION, self))?;
+        let bytes = postcard::to_stdvec(&(FORMAT_VERSION, self, self.is_one_chain))?;
         Ok([&bytes[..], blake3::keyed_hash(key, &bytes).as_bytes()].concat())
     }
 
@@ -58,7 +72,10 @@ impl Catalog {
         let is_true = |(bytes, mac): &(&[u8], &Hash)| blake3::keyed_hash(key, bytes) == **mac;
         let Some((bytes, _)) = sealed.split_last_chunk().filter(is_true) else { return Ok(None) };
         match postcard::take_from_bytes(bytes)? {
-            (FORMAT_VERSION, rest) => Ok(Some(postcard::from_bytes(rest)?)),
+            (FORMAT_VERSION, rest) => {
+                let (catalog, mark) = postcard::take_from_bytes(rest)?;
+                Ok(Some(Self { is_one_chain: mark.first() == Some(&1), ..catalog }))
+            }
             (other, _) => Err(HistoryError::Version(other)),
         }
     }
@@ -72,6 +89,12 @@ impl Contents {
 
     pub fn contains(&self, number: u64) -> bool {
         self.loose.contains_key(&number) || self.part_with(number).is_some()
+    }
+
+    pub fn known_hash(&self, number: u64) -> Option<BlockHash> {
+        let ending = self.part_with(number).filter(|part| part.blocks.end == number + 1);
+        let loose = self.loose.get(&number).map(|block| block.tail.block_hash);
+        loose.or(ending.map(|part| part.last_hash))
     }
 
     pub fn last(&self) -> Option<u64> {
@@ -124,11 +147,13 @@ impl History {
         let mut new = Contents::clone(&old);
         let retired = change(&mut new);
         new.close_gap();
-        if (&new.parts, new.archived_below) != (&old.parts, old.archived_below) {
+        if (&new.parts, new.archived_below, new.is_one_chain)
+            != (&old.parts, old.archived_below, old.is_one_chain)
+        {
             let (parts, archived_below) = (new.parts.clone(), new.archived_below);
-            let scrubbed_to = self.scrubbed_to.load(Relaxed);
-            let sealed =
-                Catalog { parts, archived_below, scrubbed_to }.seal(&self.setup.chain.0)?;
+            let (scrubbed_to, is_one_chain) = (self.scrubbed_to.load(Relaxed), new.is_one_chain);
+            let sealed = Catalog { parts, archived_below, scrubbed_to, is_one_chain }
+                .seal(&self.setup.chain.0)?;
             self.storage.write(&self.storage.folder.join(FILE), &sealed)?;
         }
         metrics::gauge!("kestrel_rpc_history_parts").set(new.parts.len() as f64);
@@ -165,18 +190,44 @@ impl History {
         format!("catalogs/{}", self.setup.node)
     }
 
-    /// The parts that this node last recorded in the archive, from block 0 on. A restore may have
-    /// undone the last of their blocks, so check them before you [adopt](Self::adopt) them.
-    pub fn recall(&self) -> Result<Vec<Part>> {
-        let Some(remote) = &self.storage.remote else { return Ok(Vec::new()) };
+    /// Whether each stored block is known to be an ancestor of the last. Whoever stores blocks
+    /// keeps it so, once it is [marked](Self::mark_one_chain).
+    pub fn is_one_chain(&self) -> bool {
+        self.contents.read().is_one_chain
+    }
+
+    pub fn mark_one_chain(&self) -> Result<()> {
+        self.update(&mut *self.changes()?, |contents| {
+            contents.is_one_chain = true;
+            Vec::new()
+        })
+    }
+
+    /// A restore or a forced recovery may have undone some of these blocks, so check them before
+    /// you [adopt](Self::adopt) them.
+    pub fn recall(&self) -> Result<Recalled> {
+        let Some(remote) = &self.storage.remote else { return Ok(Recalled::default()) };
         let sealed =
             Reach::Archive.wait(remote.fetch(&self.archived_catalog_name(), MOST_BYTES))?;
-        let Some(sealed) = sealed else { return Ok(Vec::new()) };
+        let Some(sealed) = sealed else { return Ok(Recalled::default()) };
         let catalog = Catalog::unseal(&sealed, &self.setup.secret)?.unwrap_or_else(|| {
             tracing::warn!("this node's catalog in the archive is damaged, or is not its own");
             Catalog::default()
         });
-        Ok(catalog.parts.into_iter().map(Arc::unwrap_or_clone).collect())
+        let parts = catalog.parts.into_iter().map(Arc::unwrap_or_clone).collect();
+        Ok(Recalled { parts, is_one_chain: catalog.is_one_chain })
+    }
+
+    pub fn has_part(&self, part: &Part) -> bool {
+        self.contents.read().parts.iter().any(|own| own.id == part.id)
+    }
+
+    /// The hash of one of a recalled part's blocks. It waits for the archive.
+    pub fn hash_in(&self, part: &Part, number: u64) -> Result<BlockHash> {
+        let (storage, reach) = (&self.storage, Reach::Archive);
+        let record = reach.wait(part.record(storage, number, reach))?;
+        let block = reach.wait(StoredBlock::read(storage, record, Times::default(), reach))?;
+        Ok(block.summary.header.hash())
     }
 
     /// The parts that `part` was merged from, as far as the archive has them. One that was merged
@@ -201,7 +252,7 @@ impl History {
         }
     }
 
-    /// Takes in recalled parts, whose last block is committed. Only from then on does this node
+    /// Takes in recalled parts, whose blocks are all committed. Only from then on does this node
     /// replace its catalog in the archive.
     pub fn adopt(&self, parts: Vec<Part>) -> Result<()> {
         let mut changes = self.changes()?;

@@ -15,6 +15,8 @@ pub enum HistoryError {
     Damaged(String),
     #[error("the history has format version {0}, which this program does not read")]
     Version(u32),
+    #[error("Harrowgate no longer has the block {0} that this node has as final.")]
+    Undone(u64),
     #[error("the history is closed")]
     Closed,
     #[error("the history's disk failed: {0}")]

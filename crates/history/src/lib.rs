@@ -44,10 +44,11 @@ use block::Tail;
 pub use block::{Encoded, StoredBlock};
 use bytes::Bytes;
 use catalog::Contents;
+pub use catalog::Recalled;
 pub use error::HistoryError;
 use error::Result;
 pub use find::Match;
-use kestrel_protocol::result::Outcome;
+use kestrel_protocol::{BlockHash, result::Outcome};
 pub use keys::{Key, Place};
 pub use open::{MoreKeys, Setup};
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -93,6 +94,17 @@ impl History {
     /// The highest block that is stored, if it is on this disk.
     pub fn last(&self) -> Option<u64> {
         self.contents().last().filter(|last| self.storage.block_path(*last).exists())
+    }
+
+    /// The number and hash of the highest block that is stored, wherever it is.
+    pub fn newest(&self) -> Option<(u64, BlockHash)> {
+        let contents = self.contents();
+        contents.last().and_then(|last| Some((last, contents.known_hash(last)?)))
+    }
+
+    /// A stored block's hash, if memory has it, as it does for the last of every run of blocks.
+    pub fn known_hash(&self, number: u64) -> Option<BlockHash> {
+        self.contents.read().known_hash(number)
     }
 
     pub fn contains(&self, number: u64) -> bool {

@@ -53,7 +53,8 @@ impl History {
 
         let remote = setup.archive.clone().map(Remote::new).transpose()?;
         let storage = Storage::new(setup.folder.clone(), remote);
-        let Catalog { mut parts, archived_below, scrubbed_to } = read_catalog(&setup)?;
+        let Catalog { mut parts, archived_below, scrubbed_to, is_one_chain } =
+            read_catalog(&setup)?;
         parts.retain(|part| {
             let has_blocks = storage.block_path(part.blocks.end - 1).exists();
             part.blocks.end <= archived_below || (part.is_local(&storage) && has_blocks)
@@ -62,7 +63,13 @@ impl History {
         let archived_below =
             archived.map(|part| part.blocks.end).max().unwrap_or(0).min(archived_below);
         let history = Self {
-            contents: Arc::new(Contents { parts, archived_below, ..Contents::default() }).into(),
+            contents: Arc::new(Contents {
+                parts,
+                archived_below,
+                is_one_chain,
+                ..Contents::default()
+            })
+            .into(),
             changes: Default::default(),
             scrubbed_to: scrubbed_to.into(),
             storage,

@@ -144,7 +144,7 @@ impl Methods {
         self.add_unchecked(name, move |api, params| {
             let method = method.clone();
             async move {
-                api.head_check.wait().await;
+                api.head_check.before_read().await?;
                 method(api, params).await
             }
         });

@@ -18,6 +18,7 @@ use anyhow::Context;
 use futures::{FutureExt, executor::block_on};
 use kestrel_chain::{Chain, Mode};
 use kestrel_follower::{Follower, Options};
+use kestrel_history::HistoryError;
 use kestrel_node::Node;
 use tokio::sync::oneshot;
 
@@ -27,21 +28,33 @@ use crate::{
         arrivals::Arrivals,
         doubts,
         driver::Driver,
+        peer_heads,
         publisher::{Publisher, QUEUED_TURNS},
         shedding, syncing,
     },
-    history::{self, backfill, writer},
+    history::{self, backfill, committed, writer},
     read::pending,
     shared::Shared,
 };
 
 /// Runs an rpc node until it fails.
 pub async fn run(node: Node) -> anyhow::Result<()> {
+    let health = node.health.clone();
+    follow_and_serve(node).await.inspect_err(|error| {
+        if let Some(undone @ HistoryError::Undone(_)) = error.downcast_ref() {
+            health.raise(committed::alarm(undone));
+        }
+    })
+}
+
+async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
     let params = Arc::new(node.genesis.params.clone());
     let (history, upkeep) = history::open(&node).await?;
     let options = Options { mode: Mode::Speculate, latest_start: history.last() };
     let Follower { head, mut inputs, checkpoints, .. } =
         kestrel_follower::start(&node, options).await?;
+    node.health.set("waitingFor", "Harrowgate");
+    committed::check(&node, &history).await?;
     let (chain, (pending, questions)) = (Chain::new(head.clone()), pending::pair());
     let (doubted, doubts) = tokio::sync::mpsc::channel(doubts::QUEUED_DOUBTS);
     let shared = Arc::new(Shared::new(params, node.data.clone(), head, history, pending, doubted)?);
@@ -62,6 +75,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
             node.serve_public(api::router(shared.clone(), &node.net, &node.limits))?;
             tokio::select! {
                 never = syncing::watch(&shared, &node.health) => never,
+                never = peer_heads::watch(&shared, &node.net) => never,
                 never = shedding::watch(&shared, &node.net, &node.health) => never,
             }
         }

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Instant,
 };
@@ -56,6 +56,8 @@ pub struct Shared {
     pub is_disk_stuck: AtomicBool,
     /// Whether this node is strained, and knows of no other that keeps up.
     pub is_overload_shared: AtomicBool,
+    /// While this node does not hear Harrowgate, the highest head of those that do. Otherwise 0.
+    pub peers_head: AtomicU64,
 }
 
 impl Shared {
@@ -88,6 +90,7 @@ impl Shared {
             readiness: OnceLock::new(),
             is_disk_stuck: false.into(),
             is_overload_shared: false.into(),
+            peers_head: 0.into(),
             backoff: Backoff::new(Instant::now()),
             params,
             open,
@@ -103,6 +106,17 @@ impl Shared {
 
     pub fn head_number(&self) -> u64 {
         self.views.borrow().head_number()
+    }
+
+    /// The highest block that this node knows to be committed, whether or not it has it.
+    pub fn highest_committed(&self) -> u64 {
+        self.progress.heartbeat().number.max(self.peers_head.load(Ordering::Relaxed))
+    }
+
+    /// Whether this node has reason to think that others have a newer head, and is not about to.
+    pub fn is_left_behind(&self) -> bool {
+        self.peers_head.load(Ordering::Relaxed) > self.head_number()
+            || self.readiness.get().is_some_and(|health| !health.is_ready())
     }
 
     /// Whether admission turns any share of sends away.

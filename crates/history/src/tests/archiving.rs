@@ -22,7 +22,7 @@ fn problem_has(upkeep: &Upkeep, words: &str) -> bool {
 fn archived_site() -> Site {
     let site = Site::new();
     let (history, _upkeep) = start(site.setup("a"));
-    history.adopt(history.recall().unwrap()).unwrap();
+    history.adopt(history.recall().unwrap().parts).unwrap();
     // The pause lets the first parts leave the disk, so that they are merged in the archive.
     put(&history, 0..56);
     until_settled(&history, 56, &[8; 7]);
@@ -30,7 +30,7 @@ fn archived_site() -> Site {
     let sizes = [64, 64, 8, 8, 8, 8, 8];
     until_settled(&history, 170, &sizes);
     until("its catalog", || {
-        history.recall().is_ok_and(|parts| parts.iter().map(Part::len).eq(sizes))
+        history.recall().is_ok_and(|it| it.parts.iter().map(Part::len).eq(sizes))
     });
     site
 }
@@ -186,14 +186,14 @@ fn a_node_that_lost_its_disk_takes_back_its_own_catalog_and_no_other() {
     let site = archived_site();
     let catalogs = site.archive().join("chain/catalogs");
     fs::copy(catalogs.join("a"), catalogs.join("b")).unwrap();
-    assert_eq!(History::open(site.setup("b")).unwrap().recall().unwrap(), []);
+    assert_eq!(History::open(site.setup("b")).unwrap().recall().unwrap().parts, []);
 
     fs::remove_dir_all(site.folder("a")).unwrap();
     let (history, _upkeep) = start(site.setup("a"));
     // It fetches from its peers meanwhile, which must not replace the catalog that it has yet to read.
     put(&history, (0..20).chain(200..210));
     until("an upload", || history.contents().archived_below == 16);
-    history.adopt(history.recall().unwrap()).unwrap();
+    history.adopt(history.recall().unwrap().parts).unwrap();
     assert_eq!(history.complete_below(), 168);
     put(&history, 168..200);
     until_settled(&history, 210, &[64, 64, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8]);
@@ -205,7 +205,7 @@ fn after_a_restore_the_parts_before_it_are_still_of_use() {
     let site = archived_site();
     fs::remove_dir_all(site.folder("a")).unwrap();
     let history = History::open(site.setup("a")).unwrap();
-    let mut children = history.children(&history.recall().unwrap()[0]).unwrap();
+    let mut children = history.children(&history.recall().unwrap().parts[0]).unwrap();
     children.retain(|part| part.blocks.end <= 45);
     assert_eq!(history.children(&children[0]).unwrap(), []);
     history.adopt(children).unwrap();

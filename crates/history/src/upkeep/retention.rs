@@ -77,8 +77,9 @@ impl Retention {
         // While a merged part waits for its last blocks, the older catalog covers more.
         let is_whole = parts.last().is_some_and(|last| last.blocks.end == archived_below);
         if is_whole && self.published != ids && history.changes()?.has_recalled {
-            let sealed =
-                Catalog { parts, archived_below, scrubbed_to: 0 }.seal(&history.setup.secret)?;
+            let is_one_chain = step.contents.is_one_chain;
+            let sealed = Catalog { parts, archived_below, scrubbed_to: 0, is_one_chain }
+                .seal(&history.setup.secret)?;
             Reach::Archive
                 .wait(step.remote.store(&history.archived_catalog_name(), sealed.into()))?;
             self.published = ids;

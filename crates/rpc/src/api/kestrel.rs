@@ -9,7 +9,10 @@ use serde_json::{Value, json};
 use super::{Api, Args, Methods, Params};
 use crate::{
     error::Result,
-    read::live_block::{BlockStage, LiveBlock},
+    read::{
+        head_check::left_behind,
+        live_block::{BlockStage, LiveBlock},
+    },
     shared::Shared,
     status::StatusReply,
 };
@@ -26,7 +29,9 @@ async fn transaction_statuses(
     api: Arc<Api>,
     hashes: Vec<TxHash>,
 ) -> Vec<Result<Option<StatusReply>>> {
-    api.head_check.wait().await;
+    if api.head_check.before_read().await.is_err() {
+        return hashes.iter().map(|_| Err(left_behind())).collect();
+    }
     let statuses = api.locator.statuses(&hashes).await.into_iter();
     statuses.map(|status| Ok(status?.map(|status| status.reply(None)))).collect()
 }

@@ -155,11 +155,15 @@ impl Progress {
     }
 
     pub fn log_reachable(&self, now: Instant) -> bool {
-        recent(self.heard.lock().log_at, now)
+        recent(self.heard.lock().log_at, SILENCE, now)
     }
 
     pub fn harrowgate_reachable(&self, now: Instant) -> bool {
-        recent(self.heard.lock().heartbeat.map(|(_, at)| at), now)
+        self.has_heard_harrowgate(SILENCE, now)
+    }
+
+    pub fn has_heard_harrowgate(&self, within: Duration, now: Instant) -> bool {
+        recent(self.heard.lock().heartbeat.map(|(_, at)| at), within, now)
     }
 }
 
@@ -167,8 +171,8 @@ async fn reach(cursor: &watch::Sender<Position>, end: Position, time: Duration) 
     tokio::time::timeout(time, cursor.subscribe().wait_for(|at| *at >= end)).await.is_ok()
 }
 
-fn recent(at: Option<Instant>, now: Instant) -> bool {
-    at.is_some_and(|at| now.saturating_duration_since(at) < SILENCE)
+fn recent(at: Option<Instant>, within: Duration, now: Instant) -> bool {
+    at.is_some_and(|at| now.saturating_duration_since(at) < within)
 }
 
 #[cfg(test)]

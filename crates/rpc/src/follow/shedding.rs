@@ -10,10 +10,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    stream::{BoxStream, FuturesUnordered},
+};
 use kestrel_net::Net;
 use kestrel_node::Health;
-use kestrel_protocol::{Role, call};
+use kestrel_protocol::{Call, Role, call};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
@@ -43,10 +46,17 @@ pub async fn watch(shared: &Arc<Shared>, net: &Net, health: &Health) -> ! {
 }
 
 async fn some_peer_keeps_up(net: &Net) -> bool {
+    ask_peers(net, KeepsUp).any(ready).await
+}
+
+/// The answers of a few other rpc nodes, as they come.
+pub fn ask_peers<C: Call + Clone>(net: &Net, call: C) -> BoxStream<'_, C::Reply> {
     let topology = net.topology();
     let others = topology.of_role(Role::Rpc).filter(|node| node.name != net.name());
     let peers = others.map(|node| &node.name).choose_multiple(&mut rand::rng(), PEERS_ASKED);
-    let ask = async |name: String| net.peer(&name).call(&KeepsUp, ANSWER_LIMIT).await;
-    let answers: FuturesUnordered<_> = peers.into_iter().cloned().map(ask).collect();
-    answers.any(|answer| ready(answer == Ok(true))).await
+    let ask = |name: &String| {
+        let (peer, call) = (net.peer(name), call.clone());
+        async move { peer.call(&call, ANSWER_LIMIT).await.ok() }
+    };
+    FuturesUnordered::from_iter(peers.into_iter().map(ask)).filter_map(ready).boxed()
 }

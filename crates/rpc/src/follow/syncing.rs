@@ -12,7 +12,7 @@ use crate::{follow::driver::TICK, shared::Shared};
 pub async fn watch(shared: &Shared, health: &Health) -> ! {
     loop {
         // One group's outage does not count, or a balancer would drop every node at once.
-        let is_behind = health.note_heads(shared.head_number(), shared.progress.heartbeat().number);
+        let is_behind = health.note_heads(shared.head_number(), shared.highest_committed());
         health.set_ready(!is_behind);
         shared.readiness.get_or_init(|| health.clone());
         shared.is_disk_stuck.store(health.is_disk_stuck(), Ordering::Relaxed);
@@ -29,6 +29,6 @@ pub fn report(shared: &Shared) -> Value {
     json!({
         "startingBlock": U64::from(shared.started_from),
         "currentBlock": U64::from(head),
-        "highestBlock": U64::from(shared.progress.heartbeat().number.max(head)),
+        "highestBlock": U64::from(shared.highest_committed().max(head)),
     })
 }

@@ -2,6 +2,7 @@
 //! that it has missed.
 
 pub mod backfill;
+pub mod committed;
 mod recall;
 mod verify;
 pub mod writer;

@@ -3,10 +3,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kestrel_history::{History, HistoryError, Part};
+use kestrel_history::{History, HistoryError, Part, Recalled};
 use kestrel_net::blocking;
 use kestrel_node::Node;
-use kestrel_protocol::ledger::FollowLedger;
+
+use super::committed::{first_undone, is_committed, ledger_head};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -27,15 +28,15 @@ pub async fn recall<'a>(
 
 async fn attempt(node: &Node, history: &Arc<History>) -> Result<(), HistoryError> {
     let this = history.clone();
-    let mut parts = history.on_archive_thread(move || this.recall()).await??;
-    // Whatever a restore has undone is left out, in ever smaller parts.
-    while let Some(last) = parts.pop() {
-        if is_committed(node, &last).await {
-            parts.push(last);
-            break;
-        }
-        let this = history.clone();
-        parts.extend(history.on_archive_thread(move || this.children(&last)).await??);
+    let Recalled { parts, is_one_chain } =
+        history.on_archive_thread(move || this.recall()).await??;
+    let head = ledger_head(node).await;
+    let mut parts = committed_prefix(node, history, parts, head.number).await?;
+    if !is_one_chain
+        && head.forced_s > 0
+        && let Some(undone) = first_undone_in(node, history, &parts).await?
+    {
+        parts = committed_prefix(node, history, parts, undone - 1).await?;
     }
     if let Some(last) = parts.last().filter(|last| last.blocks.end > history.complete_below()) {
         tracing::info!(
@@ -47,17 +48,36 @@ async fn attempt(node: &Node, history: &Arc<History>) -> Result<(), HistoryError
     blocking(move || this.adopt(parts)).await
 }
 
-/// A block's hash covers all that came before it.
-async fn is_committed(node: &Node, part: &Part) -> bool {
-    let number = part.blocks.end - 1;
-    let start = FollowLedger { commit: number, holds_epoch: 0, holds_len: 0 };
-    let mut feed = node.net.ledger_feed(start, &node.genesis.params);
-    loop {
-        let update = feed.next().await.update;
-        match update.commits.iter().find(|commit| commit.header.number == number) {
-            Some(commit) => return commit.header.hash() == part.last_hash,
-            None if update.heartbeat.number < number => return false,
-            None => {}
+/// Leaves out what is undone or lies past block `head`, in ever smaller parts.
+async fn committed_prefix(
+    node: &Node,
+    history: &Arc<History>,
+    mut parts: Vec<Part>,
+    head: u64,
+) -> Result<Vec<Part>, HistoryError> {
+    while let Some(last) = parts.pop() {
+        if is_committed(node, head, last.blocks.end - 1, last.last_hash).await {
+            parts.push(last);
+            break;
+        }
+        let this = history.clone();
+        parts.extend(history.on_archive_thread(move || this.children(&last)).await??);
+    }
+    Ok(parts)
+}
+
+/// The parts that the history has were compared when the node started.
+async fn first_undone_in(
+    node: &Node,
+    history: &Arc<History>,
+    parts: &[Part],
+) -> Result<Option<u64>, HistoryError> {
+    for part in parts.iter().filter(|part| !history.has_part(part)) {
+        let (numbers, part) = (part.blocks.clone(), part.clone());
+        let stored = move |history: &History, number| history.hash_in(&part, number);
+        if let Some(undone) = first_undone(node, history, numbers, stored).await? {
+            return Ok(Some(undone));
         }
     }
+    Ok(None)
 }

@@ -14,6 +14,7 @@ use std::{
 use kestrel_follower::Checkpoints;
 use kestrel_history::{Encoded, History, HistoryError};
 
+use super::committed;
 use crate::{
     read::{live_block::LiveBlock, open::weight},
     shared::Shared,
@@ -108,6 +109,7 @@ impl Storing {
 
 /// `None` if the block is stored already.
 fn encode(history: &History, live: &LiveBlock) -> Result<Option<Encoded>, HistoryError> {
+    committed::check_next(history, &live.block.header)?;
     if history.contains(live.id().number) {
         return Ok(None);
     }

@@ -3,6 +3,9 @@
 //! Every node's head was committed by Harrowgate, so none is past a linearizable read of
 //! Harrowgate's head that began later. A read therefore waits for such a check, and for this node
 //! to reach the head that it found. All the reads that arrive between two starts share a check.
+//!
+//! Without one a reply is marked stale, which stock clients ignore. So only a node that may well
+//! have the newest head gives such a reply, as every node does while Harrowgate is away.
 
 use std::{
     cell::Cell,
@@ -13,6 +16,7 @@ use std::{
     time::Duration,
 };
 
+use kestrel_history::HistoryError;
 use kestrel_net::Group;
 use kestrel_protocol::ledger::GetHead;
 use tokio::{
@@ -21,7 +25,12 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-use crate::{limits::HEAD_CHECK_TIME, shared::Shared};
+use crate::{
+    error::{Error, Result},
+    history::committed,
+    limits::HEAD_CHECK_TIME,
+    shared::Shared,
+};
 
 /// The least time between the starts of two checks, which bounds what a node costs Harrowgate.
 const SPACING: Duration = Duration::from_millis(5);
@@ -50,6 +59,7 @@ pub fn mark_stale() {
 }
 
 pub struct HeadCheck {
+    shared: Arc<Shared>,
     rounds: Arc<Rounds>,
     task: AbortHandle,
 }
@@ -88,7 +98,16 @@ impl Ended {
 impl HeadCheck {
     pub fn spawn(shared: Arc<Shared>, ledger: Group) -> Self {
         let rounds = Arc::<Rounds>::default();
-        Self { task: tokio::spawn(run(rounds.clone(), shared, ledger)).abort_handle(), rounds }
+        let task = tokio::spawn(run(rounds.clone(), shared.clone(), ledger)).abort_handle();
+        Self { shared, rounds, task }
+    }
+
+    /// [Waits](Self::wait), and fails if this node's head is likely to be an old one.
+    pub async fn before_read(&self) -> Result<()> {
+        match self.wait().await || !self.shared.is_left_behind() {
+            true => Ok(()),
+            false => Err(left_behind()),
+        }
     }
 
     /// Waits until this node has every block that any node had shown when this was called. If it
@@ -111,6 +130,10 @@ impl HeadCheck {
     pub fn is_failing(&self) -> bool {
         self.rounds.ended.borrow().is_failing()
     }
+}
+
+pub fn left_behind() -> Error {
+    Error::Unavailable("cannot tell: this node is behind the chain or cut off; ask another".into())
 }
 
 impl Drop for HeadCheck {
@@ -156,12 +179,20 @@ async fn run(rounds: Arc<Rounds>, shared: Arc<Shared>, ledger: Group) {
 }
 
 async fn check(shared: Arc<Shared>, ledger: Group) -> Option<()> {
+    let shown = shared.view().head().id();
     let head = ledger.call(&GetHead, HEAD_CHECK_TIME).await.ok()?;
     // Another generation's numbers say nothing about this one's blocks.
     (head.generation == shared.generation).then_some(())?;
     shared.data.note_forced(kestrel_protocol::Role::Ledger, head.forced_s);
     let mut views = shared.views.subscribe();
-    views.wait_for(|view| view.head_number() >= head.number).await.ok().map(drop)
+    let view = views.wait_for(|view| view.head_number() >= head.number).await.ok()?.clone();
+    let own = view.finalized(head.number).map(|live| live.id().hash);
+    if head.number < shown.number || own.is_some_and(|hash| hash != head.hash) {
+        let undone = HistoryError::Undone(shown.number.max(head.number));
+        shared.readiness.get()?.raise(committed::alarm(&undone));
+        return None;
+    }
+    Some(())
 }
 
 #[cfg(test)]

@@ -211,8 +211,8 @@ impl Locator {
         }
     }
 
-    /// Finds a transaction for the `eth_` methods, which answer `null` rather than fail while this
-    /// node is behind. They fail only if it may be in an old block that this node cannot read.
+    /// Finds a transaction for the `eth_` methods. It fails if the transaction may be in an old block
+    /// that this node cannot read or, where an open one counts, in the log that it has yet to read.
     pub async fn find_tx<T: Send + 'static>(
         &self,
         hash: TxHash,
@@ -226,7 +226,8 @@ impl Locator {
         match self.shared.read(look).await {
             Ok(found) if found.is_some() || !even_if_open => Ok(found),
             unfound => {
-                let _behind = Box::pin(self.read_log()).await;
+                let read = Box::pin(self.read_log()).await;
+                let unfound = unfound.and_then(|none| read.map(|_| none));
                 look(&self.shared).ok().flatten().map_or(unfound, |found| Ok(Some(found)))
             }
         }

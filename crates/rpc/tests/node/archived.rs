@@ -12,7 +12,7 @@ use crate::{
     world::{PAYEE, Rpc, World, alice, bob, hex, until},
 };
 
-async fn launch(world: &World, name: &str, archive: &Path) -> Rpc {
+pub async fn launch(world: &World, name: &str, archive: &Path) -> Rpc {
     launch_with(world, name, archive, keccak256(name).0).await
 }
 

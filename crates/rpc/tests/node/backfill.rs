@@ -45,6 +45,8 @@ async fn missing_history_is_an_error_until_it_is_fetched_from_a_peer() {
     }
     assert_eq!(rpc.error("eth_getBlockByNumber", json!(["0x1", false])).await["code"], -32002);
     assert_eq!(rpc.status(&txs[2]).await["status"], "accepted");
+    // A node does not start from a checkpoint that is past its history.
+    until(async || world.block_file("rpc-1", 3).exists()).await;
     rpc.stop().await;
 
     world.stores().hides_start = false;

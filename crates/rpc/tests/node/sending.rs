@@ -206,8 +206,12 @@ async fn a_node_that_has_not_read_the_log_denies_nothing() {
     }
     world.stores().backlog_is_full = false;
     assert!(!world.stores().has(new.hash));
-    assert_eq!(rpc.call("eth_blockNumber", json!([])).await, hex(0));
-    assert_eq!(rpc.call("eth_getTransactionReceipt", json!([elsewhere.hash])).await, Value::Null);
+    until(async || !rpc.node.health.is_ready()).await;
+    assert_eq!(rpc.error("eth_blockNumber", json!([])).await["code"], -32002);
+    assert_eq!(
+        rpc.error("eth_getTransactionReceipt", json!([elsewhere.hash])).await["code"],
+        -32002
+    );
 
     world.stores().feed_stops_at = None;
     rpc.wait_for_status(&elsewhere, "finalized").await;

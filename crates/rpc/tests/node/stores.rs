@@ -56,8 +56,14 @@ pub struct Stores {
     pub delayed: Option<Vec<(NodeTag, AppendBy)>>,
     pub log_is_down: bool,
     pub ledger_is_down: bool,
+    /// This node alone cannot reach Harrowgate.
+    pub ledger_is_down_for: Option<NodeTag>,
     /// How far a read of the head is past the feed.
     pub unfed_commits: u64,
+    /// A read of the head names another block than the feed does.
+    pub disowns_head: bool,
+    /// When Harrowgate was last forced to go on.
+    pub forced_s: u64,
     /// Harrowgate's answer to any check of legs.
     pub leg_check: Option<Reason>,
     pub append_calls: usize,
@@ -108,7 +114,10 @@ impl Stores {
             delayed: None,
             log_is_down: false,
             ledger_is_down: false,
+            ledger_is_down_for: None,
             unfed_commits: 0,
+            disowns_head: false,
+            forced_s: 0,
             leg_check: None,
             append_calls: 0,
         };
@@ -288,8 +297,13 @@ impl Stores {
             holds: head.manifest.holds(),
             protocol_version: kestrel_protocol::VERSION,
             first_v2_block: Some(0),
+            forced_s: self.forced_s,
             ..Heartbeat::default()
         }
+    }
+
+    fn reach_ledger(&self, caller: NodeTag) -> Result<(), CallError> {
+        unless(self.ledger_is_down || self.ledger_is_down_for == Some(caller))
     }
 
     fn clock_ms(&self) -> u64 {
@@ -317,7 +331,7 @@ fn answer<C: kestrel_protocol::Call>(
 fn feed<T>(
     stores: Arc<Mutex<Stores>>,
     from: u64,
-    next: fn(&Stores, &mut u64) -> Result<T, CallError>,
+    next: impl Fn(&Stores, &mut u64) -> Result<T, CallError> + Copy,
 ) -> impl Stream<Item = Result<T, CallError>> {
     stream::unfold((stores, from), move |(stores, mut from)| async move {
         tokio::time::sleep(POLL).await;
@@ -362,18 +376,20 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
 }
 
 pub fn serve_ledger(net: &Net, stores: &Arc<Mutex<Stores>>) {
-    answer(net, stores, |stores, (_, GetHead)| {
+    answer(net, stores, |stores, (caller, GetHead)| {
         let fed = stores.heartbeat();
-        let head = Heartbeat { number: fed.number + stores.unfed_commits, ..fed };
-        unless(stores.ledger_is_down).map(|()| head)
+        let hash = if stores.disowns_head { !fed.hash } else { fed.hash };
+        let head = Heartbeat { number: fed.number + stores.unfed_commits, hash, ..fed };
+        stores.reach_ledger(caller).map(|()| head)
     });
     answer(net, stores, |stores, _: (_, CheckLegs)| {
         Ok(stores.leg_check.map(|reason| Denial { leg: 0, reason }))
     });
     let stores = stores.clone();
-    net.handle_stream(move |_: Caller, call: FollowLedger| {
-        std::future::ready(Ok(feed(stores.clone(), call.commit, |stores, from| {
-            unless(stores.ledger_is_down)?;
+    net.handle_stream(move |caller: Caller, call: FollowLedger| {
+        let caller = NodeTag::of(&caller.name);
+        std::future::ready(Ok(feed(stores.clone(), call.commit, move |stores, from| {
+            stores.reach_ledger(caller)?;
             let update = stores.update(*from);
             *from += update.commits.len() as u64;
             Ok(SignedUpdate::sign(stores.judge.params.chain_id, &update, &testing::ledger_key()))

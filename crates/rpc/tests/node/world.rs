@@ -90,6 +90,11 @@ impl World {
         self.folder.path().join(name)
     }
 
+    /// Where a node keeps one of the first 1,024 blocks.
+    pub fn block_file(&self, name: &str, number: u64) -> PathBuf {
+        self.data_dir(name).join(format!("history/blocks/{:012}/{number:012}", 0))
+    }
+
     /// A node that runs no role until the test gives it one.
     pub async fn open(&self, name: &str) -> Node {
         self.cluster.open(name, Secrets::default(), None).await
