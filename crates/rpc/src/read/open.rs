@@ -169,6 +169,11 @@ impl OpenTxs {
         self.senders.get(&sender).map(|entry| *entry)
     }
 
+    /// The nonce of a sender's latest transaction, unless that is being refused.
+    pub fn latest_nonce(&self, sender: &Sender) -> Option<u64> {
+        self.entries.read(sender.latest, |it| it.refusing.is_none().then_some(it.tx.nonce))?
+    }
+
     /// Follows records, which come in log order, each with whether this node appended it. Returns
     /// those that it does not, since an entry already stands for their hash.
     pub fn accept<'a>(

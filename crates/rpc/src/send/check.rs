@@ -124,11 +124,13 @@ impl Checked {
                 || (self.record.nonce > sender.top_nonce
                     && sender.most_spent().saturating_add(self.max_cost) <= account.balance)
         };
+        let has_nonce = |sender| shared.open.latest_nonce(&sender) == Some(self.record.nonce);
         match self.against_sender(shared, &PendingAccount { account, ..Default::default() }, sender)
         {
             Err(_) => Verdict::Suspect,
             Ok(()) if floor_over(tip, &self.record).is_some() => Verdict::Suspect,
             Ok(()) if sender.is_none_or(is_clear_of) => Verdict::Clear,
+            Ok(()) if sender.is_some_and(has_nonce) => Verdict::Suspect,
             Ok(()) => Verdict::Doubtful,
         }
     }
