@@ -30,16 +30,34 @@ pub struct Change {
     pub hash: TxHash,
     pub sender: Address,
     pub status: Status,
+    pub occasion: Occasion,
+}
+
+/// Why a change is published.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Occasion {
+    /// The log has just brought the transaction.
+    Arrival,
+    Execution,
+    /// A refusal is final, and only a search of old blocks can tell whether it is of a later copy.
+    DoubtedRefusal,
+    /// Harrowgate has fallen silent, or is back.
+    Reminder,
 }
 
 impl Change {
     pub fn new(tx: &Tx, status: Status) -> Self {
-        Self { hash: tx.hash, sender: tx.sender, status }
+        Self { hash: tx.hash, sender: tx.sender, status, occasion: Occasion::Execution }
+    }
+
+    pub fn on(self, occasion: Occasion) -> Self {
+        Self { occasion, ..self }
     }
 
     /// Whether it belongs in a list of new transactions, which has no use for what one waits for.
     pub fn is_arrival(&self) -> bool {
-        self.status == Status::Accepted
+        self.occasion == Occasion::Arrival
+            || (self.occasion == Occasion::Execution && self.status == Status::Accepted)
     }
 }
 
@@ -55,7 +73,8 @@ pub struct Interest {
 impl Interest {
     /// Every transaction that is accepted, or that a lost block gives back.
     pub fn arrivals() -> Self {
-        Self { hashes: Vec::new(), senders: Vec::new(), stages: vec![Stage::Accepted] }
+        let stages = vec![Stage::Accepted, Stage::Unknown];
+        Self { hashes: Vec::new(), senders: Vec::new(), stages }
     }
 
     pub fn terms(&self) -> usize {
@@ -283,7 +302,7 @@ mod tests {
 
     fn accepted(hash: u8, sender: u8) -> Change {
         let (hash, sender) = (TxHash::with_last_byte(hash), Address::with_last_byte(sender));
-        Change { hash, sender, status: Status::Accepted }
+        Change { hash, sender, status: Status::Accepted, occasion: Occasion::Arrival }
     }
 
     fn interest(hashes: &[u8], senders: &[u8], stage: Stage) -> Interest {

@@ -6,6 +6,7 @@
 
 mod log_pieces;
 mod outcomes;
+mod patience;
 mod statuses;
 
 use std::{future::pending, pin::pin, sync::Arc};
@@ -138,6 +139,7 @@ async fn push(api: &Api, subscription: Subscription, sink: &Sink) -> Result<()> 
                 // A commit never waits for this, since the message makes whatever is lacking.
                 let prepared = outcomes::prepare(api, number).then(|_| pending::<()>());
                 select(pin!(finalized(shared, number)), pin!(prepared)).await;
+                outcomes::settle_doubts(shared, number).await?;
                 let _turn = sink.turn().await;
                 sink.send(outcomes::message(api, number).await?).await;
             }

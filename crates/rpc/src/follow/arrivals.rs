@@ -14,7 +14,7 @@ use crate::{
     read::{novelty::Novelty, open::weight},
     shared::Shared,
     status::Status,
-    watchers::Change,
+    watchers::{Change, Occasion},
 };
 
 /// Inputs that wait for the driver.
@@ -76,6 +76,7 @@ impl Arrivals {
         let mut wanted = shared.watchers.wanted(status.stage(), txs.map(|(tx, _)| tx));
         shared.vet(wanted.iter().copied());
         wanted.retain(|tx| shared.open.novelty(tx).is_some_and(Novelty::may_be_pushed));
-        shared.watchers.publish(status.stage(), wanted.iter().map(|tx| Change::new(tx, status)));
+        let changes = wanted.iter().map(|tx| Change::new(tx, status).on(Occasion::Arrival));
+        shared.watchers.publish(status.stage(), changes);
     }
 }

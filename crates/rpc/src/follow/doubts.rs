@@ -1,5 +1,6 @@
 //! Looks in the archive for the records that may repeat an old transaction, since the threads that
 //! follow the chain must not wait for it. Until then subscribers hear nothing of them.
+//! Once such a record's block is final, each subscription that needs the answer searches for itself.
 
 use std::{sync::Arc, time::Duration};
 

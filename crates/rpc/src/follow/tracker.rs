@@ -12,17 +12,21 @@ use kestrel_history::Times;
 use kestrel_protocol::BlockHash;
 
 use crate::{
-    follow::turn::{Proposed, Turn},
+    follow::{
+        driver::TICK,
+        turn::{Proposed, Turn},
+    },
     health::Reading,
     read::{
         first::may_refuse_copy,
-        live_block::{BlockStage, LiveBlock},
+        live_block::{BlockStage, LiveBlock, Standing},
+        novelty::Novelty,
         open::OpenTx,
         view::View,
     },
     shared::Shared,
     status::{Stage, Status},
-    watchers::Change,
+    watchers::{Change, Occasion},
 };
 
 /// How many orders are remembered for blocks that have not reached the preferred branch.
@@ -32,6 +36,9 @@ pub struct Tracker {
     shared: Arc<Shared>,
     view: View,
     early_orders: VecDeque<BlockHash>,
+    /// Open transactions whose refusal was not announced, since they may be later copies.
+    withheld: Vec<Arc<Tx>>,
+    reviewed_at: Instant,
     /// What subscribers were last told.
     harrowgate_reachable: bool,
     /// The last commit. Every interval has a block, so one is always due.
@@ -45,6 +52,8 @@ impl Tracker {
         Self {
             view: View::clone(&shared.view()),
             early_orders: VecDeque::new(),
+            withheld: Vec::new(),
+            reviewed_at: Instant::now(),
             harrowgate_reachable: true,
             moved_at: Instant::now(),
             is_live: false,
@@ -77,11 +86,29 @@ impl Tracker {
         finalized
     }
 
-    fn set_refusing(&self, tx: &Arc<Tx>, refusal: Option<&Refusal>) {
+    fn set_refusing(&mut self, tx: &Arc<Tx>, refusal: Option<&Refusal>) {
         if self.shared.open.edit(tx, |open| open.refusing = refusal.cloned().map(Arc::new)) {
             let status = refusal.map_or(Status::Accepted, |it| Status::Refusing(it.into()));
             self.announce(status, [tx].into_iter());
+        } else if refusal.is_some() {
+            self.withheld.push(tx.clone());
         }
+    }
+
+    /// Announces the withheld refusals that have proved to be first, unless they are final by now.
+    fn review_withheld(&mut self) {
+        let (mut withheld, head) = (std::mem::take(&mut self.withheld), self.view.head_number());
+        withheld.retain(|tx| {
+            let Some(novelty) = self.shared.open.novelty(tx) else { return false };
+            if novelty != Novelty::Doubted
+                && let Some(status @ Status::Refusing(_)) =
+                    self.shared.open.read(tx.hash, |open| open.status(head))
+            {
+                self.announce(status, [tx].into_iter());
+            }
+            novelty == Novelty::Doubted
+        });
+        self.withheld = withheld;
     }
 
     fn queue(&self, tx: &Arc<Tx>, status: Status) {
@@ -149,9 +176,10 @@ impl Tracker {
         live.times.lock().finalized_ms = self.now_ms();
         self.publish_view();
         self.push(Status::Finalized(id), block.txs.iter());
-        let refused = live.first_refusals();
-        let refused =
-            refused.map(|refusal| Change::new(&refusal.tx, Status::Refused(id, refusal.into())));
+        let refused = live.refusals().map(|(refusal, standing)| {
+            let change = Change::new(&refusal.tx, Status::Refused(id, refusal.into()));
+            if standing == Standing::Doubted { change.on(Occasion::DoubtedRefusal) } else { change }
+        });
         self.shared.watchers.publish(Stage::Refused, refused);
         self.moved_at = Instant::now();
         live
@@ -166,6 +194,10 @@ impl Tracker {
 
     /// Completes the driver's reading, and tells subscribers if Harrowgate has gone or come back.
     pub fn observe(&mut self, of_pending_block: Reading, now: Instant) -> Reading {
+        if now - self.reviewed_at >= TICK {
+            self.reviewed_at = now;
+            self.review_withheld();
+        }
         let progress = &self.shared.progress;
         let oldest = self.view.in_flight.front();
         let proved_at = oldest.and_then(|live| live.proved_at.get());
@@ -204,7 +236,9 @@ impl Tracker {
             self.shared.vet(self.shared.watchers.wanted(*stage, txs).iter());
             let change = |open: &OpenTx| {
                 let status = open.status(head).reported(reachable);
-                open.novelty.may_be_pushed().then(|| Change::new(&open.tx, status))
+                open.novelty
+                    .may_be_pushed()
+                    .then(|| Change::new(&open.tx, status).on(Occasion::Reminder))
             };
             let all = self.shared.open.read_all(change).flatten();
             self.shared

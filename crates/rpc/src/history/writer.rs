@@ -129,8 +129,8 @@ pub fn store(history: &History, live: &LiveBlock) -> Result<(), HistoryError> {
 
 fn settle_debts(shared: &Shared, live: &LiveBlock) {
     let paid = live.block.txs.iter().map(|tx| tx.sender);
-    // A later copy became a debt when it arrived.
-    let refused = live.first_refusals().map(|it| (it.tx.sender, weight(&it.tx), it.next_nonce));
+    // A later copy became a debt when it was found to be one.
+    let refused = live.refusals().map(|(it, _)| (it.tx.sender, weight(&it.tx), it.next_nonce));
     shared.backoff.settle(paid, refused, Instant::now());
 }
 

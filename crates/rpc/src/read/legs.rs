@@ -3,6 +3,7 @@
 //! Many transactions may ask for one ID, and at most one settles it. That one is the leg's
 //! transaction. Until there is one, it is any that may still settle it, and otherwise the latest.
 
+use alloy_consensus::Transaction;
 use alloy_primitives::{Address, B256};
 use kestrel_chain::{leg_asked_for, legs_from_logs};
 use kestrel_history::{Key, Match};
@@ -70,18 +71,14 @@ impl OpenTx {
 impl Shared {
     /// The transaction in the history that settled leg `id`.
     pub fn settler_of(&self, id: LegId) -> Result<Option<TxHash>> {
-        self.stored_with(id, Key::settled(id.0, id.1), true)
+        self.find_outcome(Key::settled(id.0, id.1), 0, |_, outcome| {
+            if self.has_leg_as(id, outcome, true) { Match::Best(outcome.hash) } else { Match::No }
+        })
     }
 
-    fn stored_with(&self, id: LegId, key: Key, has_settled: bool) -> Result<Option<TxHash>> {
-        self.find_outcome(key, 0, |_, outcome| {
-            let has_run = outcome.ending.executed().is_some_and(|ran| ran.success);
-            match has_run == has_settled && has_leg(&legs_of(self.params.chain_id, outcome), id) {
-                true if has_settled => Match::Best(outcome.hash),
-                true => Match::Yes(outcome.hash),
-                false => Match::No,
-            }
-        })
+    fn has_leg_as(&self, id: LegId, outcome: &Outcome, has_settled: bool) -> bool {
+        let has_run = outcome.ending.executed().is_some_and(|ran| ran.success);
+        has_run == has_settled && has_leg(&legs_of(self.params.chain_id, outcome), id)
     }
 
     /// The transaction of leg `id`, given the one that has made it in the pending block. A leg moves
@@ -103,7 +100,36 @@ impl Shared {
         }
         // A block that this node lacks may have settled it.
         gap?;
-        open.map_or_else(|| self.stored_with(id, Key::asked(id.0, id.1), false), |it| Ok(Some(it)))
+        open.map_or_else(|| self.last_asker(id), |it| Ok(Some(it)))
+    }
+
+    /// The latest transaction in the history that asked for `id`, and did not settle it.
+    fn last_asker(&self, id: LegId) -> Result<Option<TxHash>> {
+        let key = Key::asked(id.0, id.1);
+        let asks = |outcome: &Outcome| self.has_leg_as(id, outcome, false);
+        let last = self.find_outcome(key, 0, |place, outcome| {
+            let grounds = outcome.ending.refusal().map(|(grounds, _)| grounds);
+            match asks(outcome) {
+                true => Match::Yes((place.number, outcome.hash, outcome.sender, grounds)),
+                false => Match::No,
+            }
+        })?;
+        let Some((number, hash, sender, Some(refused))) = last else {
+            return Ok(last.map(|(_, hash, ..)| hash));
+        };
+        // A block lists its refusals last, and keeps no order between them and what it includes. But
+        // one of the sender's that ran at a nonce which the refusal left free came after it.
+        let reverted = self.find_outcome(key, number, |place, outcome| {
+            let is_later = outcome.sender == sender
+                && outcome.ending.executed().is_some()
+                && decode(&outcome.raw).is_ok_and(|tx| tx.nonce() >= refused.next_nonce);
+            match place.number == number {
+                true if is_later && asks(outcome) => Match::Yes(Some(outcome.hash)),
+                true => Match::No,
+                false => Match::Yes(None),
+            }
+        })?;
+        Ok(reverted.flatten().or(Some(hash)))
     }
 
     /// The open transaction that asks for `id`: the first that has no ending, or else the latest.

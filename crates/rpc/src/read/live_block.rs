@@ -1,6 +1,7 @@
 //! A block held in memory: uncommitted, or finalized lately.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, OnceLock},
     time::Instant,
 };
@@ -29,8 +30,17 @@ pub struct LiveBlock {
     pub outcome_lists: OnceLock<[Json; 2]>,
     /// Worked out on first use, which keeps it off the thread that drives the chain.
     layout: OnceLock<Layout>,
-    /// The indices, in order, of the outcomes that are not known to be their hash's first.
-    repeats: RwLock<Vec<u32>>,
+    /// By their indices, the outcomes that are not known to be their hash's first.
+    standings: RwLock<BTreeMap<u32, Standing>>,
+}
+
+/// Whether an outcome is its hash's first, which alone counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    First,
+    Repeat,
+    /// Only a search of old blocks can tell.
+    Doubted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
@@ -60,7 +70,7 @@ impl LiveBlock {
             proved_at,
             outcome_lists: OnceLock::new(),
             layout: OnceLock::new(),
-            repeats: RwLock::default(),
+            standings: RwLock::default(),
         })
     }
 
@@ -73,31 +83,38 @@ impl LiveBlock {
         self.block.txs.iter().chain(self.block.refusals.iter().map(|refusal| &refusal.tx))
     }
 
-    /// Outcomes are marked in order.
-    pub fn mark_repeat(&self, index: u32) {
-        self.repeats.write().push(index);
+    pub fn set_standing(&self, index: u32, standing: Standing) {
+        match standing {
+            Standing::First => self.standings.write().remove(&index),
+            _ => self.standings.write().insert(index, standing),
+        };
     }
 
-    pub fn mark_first(&self, index: u32) {
-        let mut repeats = self.repeats.write();
-        if let Ok(at) = repeats.binary_search(&index) {
-            repeats.remove(at);
-        }
+    fn standing(&self, index: usize) -> Standing {
+        self.standings.read().get(&(index as u32)).copied().unwrap_or(Standing::First)
     }
 
-    fn is_first(&self, index: usize) -> bool {
-        self.repeats.read().binary_search(&(index as u32)).is_err()
+    /// The indices of the outcomes that are doubted.
+    pub fn doubts(&self) -> Vec<u32> {
+        let standings = self.standings.read();
+        standings.iter().filter(|(_, it)| **it == Standing::Doubted).map(|(at, _)| *at).collect()
     }
 
     /// The included transactions. Until the block is final, one may be a forged copy, and is left out.
     pub fn first_included(&self) -> impl Iterator<Item = &Arc<Tx>> {
-        self.block.txs.iter().enumerate().filter(|(at, _)| self.is_first(*at)).map(|(_, tx)| tx)
+        let indexed = self.block.txs.iter().enumerate();
+        indexed.filter(|(at, _)| self.standing(*at) == Standing::First).map(|(_, tx)| tx)
     }
 
-    /// The refusals, without those of later copies.
+    /// The refusals that are not known to be of later copies.
+    pub fn refusals(&self) -> impl Iterator<Item = (&Refusal, Standing)> {
+        let standings = (self.block.txs.len()..).map(|at| self.standing(at));
+        self.block.refusals.iter().zip(standings).filter(|(_, it)| *it != Standing::Repeat)
+    }
+
+    /// The refusals that are known not to be. It is complete only once no [doubt](Self::doubts) is left.
     pub fn first_refusals(&self) -> impl Iterator<Item = &Refusal> {
-        let indexed = (self.block.txs.len()..).zip(&self.block.refusals);
-        indexed.filter(|(at, _)| self.is_first(*at)).map(|(_, refusal)| refusal)
+        self.refusals().filter(|(_, it)| *it == Standing::First).map(|(refusal, _)| refusal)
     }
 
     pub fn outcome_count(&self) -> usize {

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use kestrel_chain::{Tx, signers};
+use kestrel_chain::{StateView, Tx, signers};
 use kestrel_crypto::keccak_each;
 use kestrel_history::{Place, Reach};
 use kestrel_protocol::TxHash;
@@ -109,7 +109,13 @@ impl Shared {
             place.number > head_number
                 || self.open.read(tx.hash, OpenTx::placed_at) == Some(Some(place))
         };
-        if self.stored(tx.hash, 0)?.is_none_or(|(place, _)| is_own(place)) {
+        // Most lost a race for their nonce a moment ago, which spares a search of older blocks.
+        let view = self.view();
+        let oldest = &view.finalized(view.oldest_number()).unwrap_or(view.head()).block;
+        let is_recent =
+            !may_have_ended(oldest, tx, oldest.account(tx.sender).nonce) && tx.is_authentic();
+        let (since, gap) = if is_recent { (oldest.header.number + 1, Ok(())) } else { (0, gap) };
+        if self.stored(tx.hash, since)?.is_none_or(|(place, _)| is_own(place)) {
             gap?;
             self.open.mark_certain(tx);
         } else if self.open.remove(tx) {

@@ -29,7 +29,10 @@ use kestrel_protocol::{Position, TxHash, gateway};
 use crate::{
     limits::QUOTA_UNIT_BYTES,
     read::{
-        code_changes::CodeChanges, first::may_refuse_copy, live_block::LiveBlock, novelty::Novelty,
+        code_changes::CodeChanges,
+        first::may_refuse_copy,
+        live_block::{LiveBlock, Standing},
+        novelty::Novelty,
         slots::Slots,
     },
     status::Status,
@@ -265,7 +268,7 @@ impl OpenTxs {
         self.edit(tx, |entry| {
             let was = std::mem::replace(&mut entry.novelty, Novelty::Certain);
             if let Some((live, index)) = entry.place.as_ref().filter(|_| was == Novelty::Doubted) {
-                live.mark_first(*index);
+                live.set_standing(*index, Standing::First);
             }
         });
     }
@@ -274,11 +277,11 @@ impl OpenTxs {
     pub fn place_in(&self, live: &Arc<LiveBlock>) {
         let indexed = live.txs().map(|tx| tx.position).zip(0..);
         self.entries.edit_all(indexed, |slot, index| {
-            let Some(entry) = slot else { return live.mark_repeat(index) };
+            let Some(entry) = slot else { return live.set_standing(index, Standing::Repeat) };
             entry.place = Some((live.clone(), index));
             let may_be_copy = live.refusal(index).is_some_and(|it| may_refuse_copy(it.reason));
             match (entry.novelty, may_be_copy) {
-                (Novelty::Doubted, true) => live.mark_repeat(index),
+                (Novelty::Doubted, true) => live.set_standing(index, Standing::Doubted),
                 (Novelty::Doubted | Novelty::Unchecked, false) => entry.novelty = entry.as_new(),
                 _ => {}
             }
@@ -294,6 +297,10 @@ impl OpenTxs {
     /// Forgets this very record. Returns whether it had an entry.
     pub fn remove(&self, tx: &Tx) -> bool {
         let removed = self.with_slot(tx, Option::take);
+        if let Some(OpenTx { novelty: Novelty::Doubted, place: Some((live, index)), .. }) = &removed
+        {
+            live.set_standing(*index, Standing::Repeat);
+        }
         self.discount(removed.as_slice());
         removed.is_some()
     }

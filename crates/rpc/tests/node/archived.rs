@@ -25,7 +25,7 @@ async fn launch_with(world: &World, name: &str, archive: &Path, secret: [u8; 32]
 
 /// Finalizes blocks until the first 64 and their index have left the disk, and the node has a
 /// checkpoint past them. Then it stops the node.
-async fn outlast_window(world: &World, rpc: Rpc) {
+pub async fn outlast_window(world: &World, rpc: Rpc) {
     while world.finalize(&rpc).await.header.number < 90 {}
     world.checkpoint(&rpc).await;
     let index = rpc.node.data_dir.join("history/index");

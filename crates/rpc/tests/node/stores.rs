@@ -47,6 +47,8 @@ pub struct Stores {
     pub races_next_append: Option<SignedTx>,
     /// The log's feed cannot be opened at position 0.
     pub hides_start: bool,
+    /// The log does not say where it ends, though its feed goes on.
+    pub holds_log_end: bool,
     pub backlog_is_full: bool,
     /// Appends take effect, but their replies are lost.
     pub loses_replies: bool,
@@ -108,6 +110,7 @@ impl Stores {
             feed_resumes_on_append: false,
             races_next_append: None,
             hides_start: false,
+            holds_log_end: false,
             backlog_is_full: false,
             loses_replies: false,
             loses_one_reply: false,
@@ -352,7 +355,9 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
         if is_lost { Err(CallError::InDoubt("lost".into())) } else { Ok(answers) }
     });
     answer(net, stores, |_, (_, GetLogStart)| Ok(Position(0)));
-    answer(net, stores, |stores, (_, GetLogEnd)| unless(stores.log_is_down).map(|()| stores.end()));
+    answer(net, stores, |stores, (_, GetLogEnd)| {
+        unless(stores.log_is_down || stores.holds_log_end).map(|()| stores.end())
+    });
     answer(net, stores, |stores, (_, CheckLog { before })| {
         unless(stores.log_is_down)?;
         let record = before.0.checked_sub(1).and_then(|at| stores.records.get(at as usize));

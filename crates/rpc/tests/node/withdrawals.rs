@@ -136,3 +136,29 @@ async fn a_refusal_names_the_leg_and_its_caller_and_nothing_of_the_bank() {
     assert_eq!(rpc.call("eth_getTransactionReceipt", json!([batch.hash])).await["refusalLeg"], leg);
     assert_eq!(rpc.try_send(&batch).await.unwrap_err()["data"]["leg"], leg);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn of_a_refused_and_a_reverted_attempt_in_one_block_the_later_one_is_named() {
+    let (world, rpc) = World::start().await;
+    let attempt = |nonce, reference, amount| {
+        alice().withdraw(nonce, B256::with_last_byte(reference), ALLOCATION, "bank-02", amount)
+    };
+    // The gateway reverts a withdrawal of nothing.
+    let attempts = [attempt(0, 1, 5), attempt(0, 1, 0), attempt(1, 2, 0), attempt(2, 2, 5)];
+    for (index, tx) in attempts.iter().enumerate() {
+        if [0, 3].contains(&index) {
+            world.stores().deny(tx.hash, Reason::AllocationMissing);
+        }
+        world.stores().append(tx.clone());
+    }
+    world.finalize(&rpc).await;
+    rpc.wait_until_none_is_open().await;
+    for (reference, tx, status) in [(1, &attempts[1], "reverted"), (2, &attempts[3], "refused")] {
+        let id = id(alice().address, reference);
+        let reply = rpc.call("kestrel_getWithdrawalStatus", json!([id])).await;
+        assert_eq!(
+            (&reply["transactionHash"], &reply["status"]),
+            (&json!(tx.hash), &json!(status))
+        );
+    }
+}

@@ -1,15 +1,24 @@
 //! The `outcomes` subscription: one compact message for each finalized block.
 
+use std::sync::Arc;
+
 use alloy_primitives::{Bytes, U64};
+use futures::{StreamExt, TryStreamExt, stream};
 use kestrel_chain::Refusal;
 use kestrel_history::{Place, Times};
 use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
 use serde::Serialize;
 
-use super::{Api, Json, json};
+use super::{
+    Api, Json, json,
+    patience::{SEARCHES, patiently},
+};
 use crate::{
     error::Result,
-    read::{live_block::LiveBlock, lookup::BlockReader},
+    read::{
+        live_block::{LiveBlock, Standing},
+        lookup::BlockReader,
+    },
     shared::Shared,
     status::Cause,
 };
@@ -56,13 +65,29 @@ pub async fn prepare(api: &Api, number: u64) -> Result<()> {
     }
 }
 
+/// Finds out which of a final block's doubted refusals are first, as its message needs.
+pub async fn settle_doubts(shared: &Arc<Shared>, number: u64) -> Result<()> {
+    let Some(live) = shared.view().finalized(number).cloned() else { return Ok(()) };
+    let settle = |index| {
+        let live = live.clone();
+        let settle = move |shared: &Shared| {
+            let is_first = shared.is_first(&live.outcome(index), Place { number, index })?;
+            live.set_standing(index, if is_first { Standing::First } else { Standing::Repeat });
+            Ok(())
+        };
+        patiently(move || shared.read(settle.clone()))
+    };
+    stream::iter(live.doubts()).map(settle).buffer_unordered(SEARCHES).boxed().try_collect().await
+}
+
+/// A block's doubts must be [settled](settle_doubts) first.
 pub async fn message(api: &Api, number: u64) -> Result<Json> {
     let shared = api.shared.clone();
     let is_head = number == shared.head_number() && number > shared.started_from;
     let make = move |shared: &Shared| render(shared, &shared.finalized(&shared.view(), number)?);
     match is_head {
         true => api.head_outcomes.get(number, move || make(&shared)).await,
-        false => shared.work_patiently(make).await,
+        false => patiently(|| shared.work_patiently(make)).await,
     }
 }
 

@@ -1,23 +1,33 @@
 //! The `transactionStatus` subscription.
 
+use std::{collections::VecDeque, sync::Arc};
+
 use alloy_primitives::{Address, map::B256Map};
 use futures::{StreamExt, stream};
 use kestrel_protocol::TxHash;
 use serde::Deserialize;
 use strum::VariantArray;
+use tokio::task::JoinSet;
 
-use super::{Api, Sink, json, too_slow};
+use super::{
+    Api, Sink, json,
+    patience::{SEARCHES, patiently},
+    too_slow,
+};
 use crate::{
     error::{Error, Result},
     limits::SUBSCRIPTION_TERMS,
+    read::locator::Locator,
     status::{Stage, Status},
-    watchers::{Change, Interest, Watch},
+    watchers::{Change, Interest, Occasion, Watch},
 };
 
 /// Current statuses that one subscription looks up at once.
 const LOOKUPS: usize = 1_024;
 /// Changes whose senders are recovered at once.
 const AUTHENTICATED: usize = 256;
+/// Final refusals that may wait for a search of the history. Past this the subscription ends.
+const DOUBTS: usize = 16_384;
 
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -56,38 +66,107 @@ impl TryFrom<Request> for Interest {
 /// Sends each listed hash's current status, then every change.
 pub async fn push(api: &Api, mut watch: Watch, sink: &Sink) -> Result<()> {
     let Interest { hashes, stages, .. } = watch.interest().clone();
-    // A change may be queued and also be the current status, or be older than that.
-    let mut told: B256Map<Option<Status>> = hashes.iter().map(|hash| (*hash, None)).collect();
-    let mut is_news = |hash, status: Status| match told.get_mut(&hash) {
-        Some(Some(last)) if *last == status || last.stage().is_final() => false,
-        Some(last) => {
-            // With some stages left out, a repeat may be a real return to that status.
-            *last = Some(status)
-                .filter(|_| stages.len() == Stage::VARIANTS.len() || status.stage().is_final());
-            true
-        }
-        None => true,
-    };
+    let listed = hashes.iter().map(|hash| (*hash, Listed::default())).collect();
+    let mut subscriber = Subscriber { api, sink, stages, listed, doubted: VecDeque::new() };
 
     let lookups =
         stream::iter(hashes).map(|hash| async move { (hash, api.locator.status(hash).await) });
-    let mut current = lookups.buffered(LOOKUPS);
-    while let Some((hash, status)) = current.next().await {
-        if let Some(status) = status?.filter(|status| stages.contains(&status.stage()))
-            && is_news(hash, status)
-        {
-            sink.send(json(&status.reply(Some(hash)))?).await;
+    let mut current = lookups.buffered(LOOKUPS).ready_chunks(LOOKUPS);
+    while let Some(found) = current.next().await {
+        // A queued change may be older than what was found. The changes then tell it all, in order.
+        subscriber.forward(&watch.drain().ok_or_else(too_slow)?).await?;
+        for (hash, status) in found {
+            let has_changed = subscriber.listed[&hash].has_changed;
+            if let Some(status) = status?.filter(|it| it.stage().is_final() || !has_changed) {
+                subscriber.tell(hash, status).await?;
+            }
         }
     }
+
+    // No other change waits for a search, which may need the archive.
+    let mut searches = JoinSet::new();
     loop {
-        for changes in watch.next().await.ok_or_else(too_slow)?.chunks(AUTHENTICATED) {
-            let is_open = |change: &&Change| !change.status.stage().is_final();
-            let forged = api.shared.authenticate(changes.iter().filter(is_open).map(|it| it.hash));
-            for change in changes.iter().filter(|it| !is_open(it) || !forged.contains(&it.hash)) {
-                if is_news(change.hash, change.status) {
-                    sink.send(json(&change.status.reply(Some(change.hash)))?).await;
+        while searches.len() < SEARCHES
+            && let Some(change) = subscriber.doubted.pop_front()
+        {
+            searches.spawn(if_first(api.locator.clone(), change));
+        }
+        tokio::select! {
+            changes = watch.next() => subscriber.forward(&changes.ok_or_else(too_slow)?).await?,
+            Some(searched) = searches.join_next() => {
+                if let Some(Change { hash, status, .. }) = searched.expect("a search does not panic")? {
+                    subscriber.tell(hash, status).await?;
                 }
             }
         }
+    }
+}
+
+/// A doubted refusal, unless its hash has an earlier outcome.
+async fn if_first(locator: Arc<Locator>, change: Change) -> Result<Option<Change>> {
+    let status = patiently(|| locator.status(change.hash)).await?;
+    Ok((status == Some(change.status)).then_some(change))
+}
+
+struct Subscriber<'a> {
+    api: &'a Api,
+    sink: &'a Sink,
+    stages: Vec<Stage>,
+    listed: B256Map<Listed>,
+    /// Final refusals that may be of later copies.
+    doubted: VecDeque<Change>,
+}
+
+#[derive(Default)]
+struct Listed {
+    has_changed: bool,
+    /// A change may be queued and also be the current status.
+    told: Option<Status>,
+}
+
+impl Subscriber<'_> {
+    async fn forward(&mut self, changes: &[Change]) -> Result<()> {
+        for changes in changes.chunks(AUTHENTICATED) {
+            let is_open = |change: &&Change| !change.status.stage().is_final();
+            let open = changes.iter().filter(is_open).map(|it| it.hash);
+            let forged = self.api.shared.authenticate(open);
+            for change in changes.iter().filter(|it| !is_open(it) || !forged.contains(&it.hash)) {
+                if change.occasion == Occasion::DoubtedRefusal {
+                    self.doubted.push_back(*change);
+                    continue;
+                }
+                self.listed.entry(change.hash).and_modify(|listed| listed.has_changed = true);
+                self.tell(change.hash, self.with_wait(change).await).await?;
+            }
+        }
+        if self.doubted.len() > DOUBTS { Err(too_slow()) } else { Ok(()) }
+    }
+
+    /// A reminder does not say what an accepted transaction waits for.
+    async fn with_wait(&self, &Change { hash, status, occasion, .. }: &Change) -> Status {
+        if (occasion, status) == (Occasion::Reminder, Status::Accepted)
+            && self.api.shared.open.read(hash, |open| open.was_queued) == Some(true)
+            && let Ok(Some(found)) = Box::pin(self.api.locator.status(hash)).await
+            && found.stage() == Stage::Accepted
+        {
+            return found;
+        }
+        status
+    }
+
+    async fn tell(&mut self, hash: TxHash, status: Status) -> Result<()> {
+        if !self.stages.contains(&status.stage()) {
+            return Ok(());
+        }
+        if let Some(Listed { told, .. }) = self.listed.get_mut(&hash) {
+            if told.is_some_and(|told| told == status || told.stage().is_final()) {
+                return Ok(());
+            }
+            // With some stages left out, a repeat may be a real return to that status.
+            let is_whole = self.stages.len() == Stage::VARIANTS.len();
+            *told = Some(status).filter(|_| is_whole || status.stage().is_final());
+        }
+        self.sink.send(json(&status.reply(Some(hash)))?).await;
+        Ok(())
     }
 }
