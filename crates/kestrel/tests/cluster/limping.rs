@@ -59,7 +59,7 @@ async fn payments_become_final_while_both_former_leaders_limp() {
 }
 
 #[tokio::test]
-async fn an_rpc_node_that_is_cut_off_is_not_ready_but_one_without_harrowgate_is() {
+async fn an_rpc_node_that_is_cut_off_is_not_ready_unless_every_one_has_lost_harrowgate() {
     let devnet = Devnet::start(&["--faults"]).await;
     let cluster = &devnet.client.cluster;
     set_fault(&devnet, "rpc-1", Some(Fault::cut(cluster.nodes.iter().map(|it| &it.name)))).await;
@@ -67,7 +67,14 @@ async fn an_rpc_node_that_is_cut_off_is_not_ready_but_one_without_harrowgate_is(
     assert!(ask_first_rpc(&devnet, "eth_syncing", json!([])).await["currentBlock"].is_string());
 
     let ledgers = cluster.of_role(Role::Ledger).map(|node| &node.name);
-    set_fault(&devnet, "rpc-1", Some(Fault::cut(ledgers))).await;
+    let without_harrowgate = Fault::cut(ledgers);
+    set_fault(&devnet, "rpc-1", Some(without_harrowgate.clone())).await;
+    until_shown(&devnet, "rpc-1", "slow", "behind").await;
+    until_shown(&devnet, "rpc-1", "state", "not_ready").await;
+
+    for node in cluster.of_role(Role::Rpc) {
+        set_fault(&devnet, &node.name, Some(without_harrowgate.clone())).await;
+    }
     until_shown(&devnet, "rpc-1", "state", "ready").await;
     let is_following =
         async || (ask_first_rpc(&devnet, "eth_syncing", json!([])).await == false).then_some(());
