@@ -205,8 +205,9 @@ async fn until_set<M: Machine>(replica: &Replica<M>, net: &Net, role: Role, heal
     let (clock, other) =
         (&replica.0.applier.clock, if role == Role::Log { Role::Ledger } else { Role::Log });
     let ask = async |name: String| {
+        let asked_ms = uptime_ms();
         if let Ok(reading) = net.peer(&name).call(&WitnessClock, ASK_LIMIT).await {
-            clock.state.lock().hear_witness(reading, uptime_ms());
+            clock.state.lock().hear_witness(reading, asked_ms);
         }
     };
     loop {
@@ -248,6 +249,9 @@ async fn follow_members<M: Machine>(replica: &Replica<M>, net: &Net, role: Role)
         let heard = heard.map(|(member, reading, between): (_, Reading, _)| {
             (member, Reading { leads: reading.leads && !leads, ..reading }, between)
         });
+        if replica.0.quorum.sender().has_rejoined() {
+            clock.state.lock().rejoined(uptime_ms());
+        }
         clock.adjust(net.name(), &voters, heard);
     }
 }

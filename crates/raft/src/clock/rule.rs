@@ -26,6 +26,8 @@ pub const LONG_DOWNTIME_MS: u64 = 15 * 60_000;
 const AGREEMENT_MS: i64 = 2_000;
 /// A wall clock has leapt if it gains or loses this much between two readings.
 const LEAP_MS: u64 = 250;
+/// A wall clock is known exactly enough if it was read to within this.
+const EXACT_MS: u64 = 25;
 /// A member that has not answered for this long does not count, and starts afresh.
 const SILENCE_MS: u64 = 5_000;
 
@@ -54,16 +56,26 @@ pub struct GroupClock {
     floor_ms: u64,
     walls: BTreeMap<String, Wall>,
     adjusted_ms: u64,
-    /// The offset of the other group's time.
+    /// The most that the offset of the other group's time can be.
     witness_ms: Option<i64>,
     is_confirmed: bool,
+    /// When this replica was first seen to have rejoined.
+    rejoined_ms: Option<u64>,
 }
 
 impl GroupClock {
     /// `offset_ms` is what an earlier process had, in this boot.
     pub fn new(offset_ms: Option<i64>, uptime_ms: u64) -> Self {
-        let (floor_ms, walls, witness_ms, is_confirmed) = Default::default();
-        Self { offset_ms, floor_ms, walls, adjusted_ms: uptime_ms, witness_ms, is_confirmed }
+        let (floor_ms, walls, witness_ms, is_confirmed, rejoined_ms) = Default::default();
+        Self {
+            offset_ms,
+            floor_ms,
+            walls,
+            adjusted_ms: uptime_ms,
+            witness_ms,
+            is_confirmed,
+            rejoined_ms,
+        }
     }
 
     /// Takes an operator's word that the wall clocks are right.
@@ -71,10 +83,15 @@ impl GroupClock {
         self.is_confirmed = true;
     }
 
-    /// Takes a reading that a replica of the other group made before this uptime.
-    pub fn hear_witness(&mut self, reading: Reading, heard_ms: u64) {
-        let offset_ms = reading.is_set.then(|| reading.group_ms as i64 - heard_ms as i64);
-        self.witness_ms = self.witness_ms.max(offset_ms);
+    /// Notes that this replica has rejoined, so its group can go on without whoever is still away.
+    pub fn rejoined(&mut self, uptime_ms: u64) {
+        self.rejoined_ms.get_or_insert(uptime_ms);
+    }
+
+    /// Takes a reading that a replica of the other group made after this uptime.
+    pub fn hear_witness(&mut self, reading: Reading, asked_ms: u64) {
+        let offset_ms = reading.is_set.then(|| reading.group_ms as i64 - asked_ms as i64);
+        self.witness_ms = self.witness_ms.into_iter().chain(offset_ms).min();
     }
 
     /// The step that the wall clocks ask for, while only an operator can let it be taken.
@@ -119,7 +136,7 @@ impl GroupClock {
         let [least, most] = [heard_ms, asked_ms].map(|at| reading.group_ms as i64 - at as i64);
         match self.offset_ms {
             _ if !reading.is_set => self.observe(reading.group_ms),
-            None => self.offset_ms = Some(least),
+            None => self.offset_ms = Some(self.exactly([least, most]).unwrap_or(least)),
             // So whoever leads next goes on from the leader's time, however long it has been away.
             Some(own) if reading.leads => self.offset_ms = Some(own.clamp(least, most)),
             Some(_) => {}
@@ -172,8 +189,25 @@ impl GroupClock {
             let step_ms = self.step_ms(*offset_ms, uptime_ms);
             self.floor_ms == 0 || step_ms.is_some_and(|step_ms| step_ms <= SHORT_DOWNTIME_MS)
         };
-        let least = || self.majority(voters, STEADY_MS, uptime_ms).map(|[least, _]| least);
-        agreed(0).filter(is_harmless).or_else(|| agreed(STEADY_TO_SET_MS)).or_else(least)
+        // The clock of a voter that is away would settle it, and after a power cut the group waits
+        // for that voter anyway. Once it is back, its clock takes a while to count.
+        let goes_on =
+            self.rejoined_ms.is_some_and(|at_ms| at_ms + 2 * STEADY_TO_SET_MS <= uptime_ms);
+        let disputed = || {
+            let [least, most] = self.majority(voters, STEADY_MS, uptime_ms).filter(|_| goes_on)?;
+            Some(self.witness_ms.map_or(least, |witness_ms| witness_ms.clamp(least, most)))
+        };
+        agreed(0).filter(is_harmless).or_else(|| agreed(STEADY_TO_SET_MS)).or_else(disputed)
+    }
+
+    /// An answer gives an offset only to within its round trip. This is the place in that span of a
+    /// wall clock that agrees with the answer and is known exactly, as this machine's own is.
+    fn exactly(&self, [least, most]: [i64; 2]) -> Option<i64> {
+        let nearest = |wall: &Wall| wall.offset_ms.clamp(least, most);
+        let agrees = |wall: &&Wall| {
+            wall.error_ms <= EXACT_MS && nearest(wall).abs_diff(wall.offset_ms) <= LEAP_MS
+        };
+        self.walls.values().filter(agrees).map(nearest).min()
     }
 
     /// The offsets that a majority of all voters' wall clocks are at or past, and at or before,
@@ -181,7 +215,11 @@ impl GroupClock {
     fn majority(&self, voters: usize, steady_ms: u64, uptime_ms: u64) -> Option<[i64; 2]> {
         let steady =
             self.walls.values().filter(|wall| wall.steady_since_ms + steady_ms <= uptime_ms);
-        let mut offsets: Vec<_> = steady.map(|wall| wall.offset_ms).collect();
+        let offset = |&Wall { offset_ms, error_ms, .. }: &Wall| {
+            let span = [offset_ms - error_ms as i64, offset_ms + error_ms as i64];
+            self.exactly(span).filter(|_| error_ms > EXACT_MS).unwrap_or(offset_ms)
+        };
+        let mut offsets: Vec<_> = steady.map(offset).collect();
         offsets.sort_unstable();
         let majority = voters / 2 + 1;
         Some([offsets[offsets.len().checked_sub(majority)?], offsets[majority - 1]])

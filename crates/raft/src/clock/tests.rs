@@ -30,6 +30,8 @@ struct World {
     leader: usize,
     /// The time of the last committed entry.
     entry_ms: u64,
+    /// Nobody rejoins while a machine is down, as after a power cut that no operator has waived.
+    needs_every_voter: bool,
 }
 
 impl World {
@@ -42,7 +44,15 @@ impl World {
             clock: None,
         });
         let (machines, names) = (machines.collect(), (0..size).map(|i| i.to_string()).collect());
-        let mut world = Self { rng, true_ms: START_MS, names, machines, leader: 0, entry_ms: 0 };
+        let mut world = Self {
+            rng,
+            true_ms: START_MS,
+            names,
+            machines,
+            leader: 0,
+            entry_ms: 0,
+            needs_every_voter: false,
+        };
         (0..size).for_each(|index| world.start(index));
         world.run(1_000);
         assert!(world.error_ms().unwrap().abs() <= 2 * DELAY_MS as i64);
@@ -93,8 +103,13 @@ impl World {
             self.true_ms += STEP_MS;
             let size = self.machines.len();
             (0..size * size).for_each(|pair| self.ask(pair / size, pair % size));
+            let commits =
+                !self.needs_every_voter || self.machines.iter().all(|it| it.clock.is_some());
             for machine in &mut self.machines {
                 let Some(clock) = &mut machine.clock else { continue };
+                if commits {
+                    clock.rejoined(self.true_ms - machine.booted_ms);
+                }
                 clock.adjust(&self.names, self.true_ms - machine.booted_ms);
                 machine.saved_offset_ms = clock.offset_ms();
             }
@@ -280,6 +295,34 @@ fn wall_clocks_that_disagree_delay_the_start_and_then_give_the_earliest_time() {
     assert_eq!(world.error_ms(), None);
     world.run(2 * STEP_MS);
     assert!(world.error_ms().unwrap().abs() < 50);
+}
+
+#[test]
+fn one_wrong_clock_does_not_set_the_time_while_the_group_waits_for_late_machines() {
+    for error_ms in [-8 * HOUR_MS, -5_000, 8 * HOUR_MS] {
+        let mut world = after_downtime(60_000, &[error_ms, 0, 0]);
+        world.needs_every_voter = true;
+        world.run(2 * STEADY_MS);
+        world.set_walls(&[error_ms, 0, 0, 0, 0]);
+        (3..5).for_each(|index| world.start(index));
+        world.run(STEADY_TO_SET_MS + 2 * STEP_MS);
+        assert!(world.error_ms().unwrap().abs() < 50, "{error_ms}");
+    }
+}
+
+#[test]
+fn a_slow_answer_does_not_leave_the_time_behind() {
+    let names = ["own".to_owned(), "slow".to_owned(), "silent".to_owned()];
+    // The answer was made at uptime 0, and took a second to arrive.
+    for is_set in [true, false] {
+        let group_ms = if is_set { START_MS } else { 0 };
+        let slow = Reading { wall_ms: START_MS, group_ms, is_set, leads: false };
+        let mut clock = GroupClock::new(None, 0);
+        clock.hear("own", clock.reading(START_MS + 1_000, false, 1_000), [1_000; 2]);
+        clock.hear("slow", slow, [0, 1_000]);
+        clock.adjust(&names, 1_000);
+        assert_eq!(clock.now_ms(1_000), START_MS + 1_000);
+    }
 }
 
 #[tokio::test]
