@@ -4,14 +4,30 @@
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use kestrel_net::{CallError, NodeInfo};
+use kestrel_net::{CallError, Net, NodeInfo};
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::Role;
-use kestrel_raft::admin::ListMembers;
+use kestrel_raft::{
+    FolderState,
+    admin::{Identify, ListMembers},
+};
 
 use super::{Folder, Placement, bootstrap::Record};
 
 const ASK_LIMIT: Duration = Duration::from_secs(5);
+
+fn is_replica(node: &NodeInfo) -> bool {
+    matches!(node.role, Role::Ledger | Role::Log)
+}
+
+/// Whether any replica of either group answers that its folder is not empty.
+async fn has_data(net: &Net) -> bool {
+    let ask = async |node: &NodeInfo| net.peer(&node.name).call(&Identify, ASK_LIMIT).await;
+    let topology = net.topology();
+    let replicas = topology.nodes.iter().filter(|node| is_replica(node));
+    let states = futures::future::join_all(replicas.map(ask)).await;
+    states.into_iter().flatten().any(|state| state != FolderState::Empty)
+}
 
 /// Fails if the replicas that `nodes` leaves out may have a vote. The running group is asked. If it
 /// cannot answer, only those that the operator has given up as `lost` may go.
@@ -20,17 +36,20 @@ pub async fn check_removals(
     nodes: &[Placement],
     lost: &[String],
 ) -> anyhow::Result<()> {
-    let is_replica = |old: &NodeInfo| matches!(old.role, Role::Ledger | Role::Log);
     let mut removed = folder.nodes()?;
     removed.retain(|old| is_replica(old) && nodes.iter().all(|node| node.name != old.name));
     if let Some(name) = lost.iter().find(|name| removed.iter().all(|old| old.name != **name)) {
         bail!("--lost: {name} is not a log or ledger node that this description removes");
     }
-    if removed.is_empty() || Record::read(&folder.path)? == Some(Record::New) {
+    if removed.is_empty() {
         return Ok(());
     }
 
     let net = Cluster::read(&folder.cluster_file())?.operator_net()?;
+    // The chain may have been bootstrapped from a copy of this folder, which the record here misses.
+    if Record::read(&folder.path)? == Some(Record::New) && !has_data(&net).await {
+        return Ok(());
+    }
     let may_vote =
         async |old: &NodeInfo| match net.group(old.role).call(&ListMembers, ASK_LIMIT).await {
             Ok(members) => Ok(members.iter().any(|member| member.voter && member.name == old.name)),

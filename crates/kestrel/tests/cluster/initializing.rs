@@ -102,6 +102,27 @@ async fn a_voter_leaves_the_topology_only_after_it_is_replaced_or_given_up() {
 }
 
 #[tokio::test]
+async fn voters_stay_although_the_chain_was_bootstrapped_from_a_copy_of_the_folder() {
+    let hosts = Hosts::new().await;
+    let mut layout = vec![("a", REPLICAS), ("b", REPLICAS), ("c", REPLICAS), ("workers", WORKERS)];
+    hosts.init(&layout).await;
+    // Until the chain starts, its replicas come and go freely.
+    layout[0].0 = "first";
+    let (home, cluster) = (hosts.home(), hosts.init(&layout).await);
+    let copy = std::process::Command::new("cp")
+        .current_dir(home)
+        .args(["-R", "deployment", "copy"])
+        .status();
+    assert!(copy.unwrap().success());
+    let _running: Vec<_> =
+        layout[..3].iter().map(|(host, _)| hosts.spawn(&cluster, host)).collect();
+    kestrel(home, &["bootstrap", "--cluster", "copy"]).await.succeeded();
+
+    layout[1].0 = "second";
+    hosts.try_init(&layout, &[]).await.failed_naming(&["this would remove", " on b"]);
+}
+
+#[tokio::test]
 async fn running_it_again_replaces_no_secret() {
     let home = TempDir::new().unwrap();
     let (home, folder) = (home.path(), home.path().join("deployment"));
