@@ -231,7 +231,8 @@ fn missing_quorum(group: &str, replicas: &[&NodeReport]) -> Option<String> {
         String::new()
     };
     let remedy = if cause.is_empty() { "" } else { "; see `kestrel replica recover`" };
-    (ready <= minority).then(|| {
+    // Newcomers are listed and have no vote. A leader is ready only while its entries commit.
+    (ready <= minority && count(&NodeReport::leads) == 0).then(|| {
         format!("a quorum of {group} ({running} of {all} running, {ready} ready){cause}{remedy}")
     })
 }
@@ -240,6 +241,20 @@ fn missing_quorum(group: &str, replicas: &[&NodeReport]) -> Option<String> {
 mod tests {
     use super::*;
     use crate::Health;
+
+    #[test]
+    fn a_group_with_a_ready_leader_has_its_quorum_however_many_newcomers_wait() {
+        for leads in [true, false] {
+            let report = |number: usize| {
+                let health = Health::new("log", Role::Log);
+                health.set_ready(number < 2);
+                health.set("leader", leads && number == 0);
+                NodeReport::new("log", Role::Log, None, Some(health.status()))
+            };
+            let reports = [0, 1, 2, 3].map(report);
+            assert_eq!(missing_quorum("the log", &reports.each_ref()).is_none(), leads);
+        }
+    }
 
     #[test]
     fn a_bar_stalls_the_chain_only_when_no_other_builder_is_ready() {
