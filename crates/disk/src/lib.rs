@@ -44,7 +44,7 @@ pub use files::{FileId, FileReader, Files};
 /// comparisons follow no pointer.
 pub use fjall::Slice;
 pub use pool::{Arriving, Pool};
-pub use reopen::{rewrite, sync_folder};
+pub use reopen::{SECTOR_BYTES, rewrite, sync_folder};
 use segments::{Changes, Readers, Segments};
 pub use segments::{Loan, parse_segment, push_segment_row, segment_key};
 pub use table::{Kind, Table};
@@ -97,13 +97,19 @@ impl Store {
     ) -> Result<Self, Error> {
         reopen::prepare(path)?;
         file_snapshot::check_versions(path)?;
-        let db = Database::builder(path)
-            .cache_size(cache_bytes)
-            .max_journaling_size(journal_bytes)
-            // Large rows are mostly hashes and signatures.
-            .journal_compression(fjall::CompressionType::None)
-            .worker_threads(WORKERS)
-            .open()?;
+        let recover = || {
+            Database::builder(path)
+                .cache_size(cache_bytes)
+                .max_journaling_size(journal_bytes)
+                // Large rows are mostly hashes and signatures.
+                .journal_compression(fjall::CompressionType::None)
+                .worker_threads(WORKERS)
+                .open()
+        };
+        let db = match recover() {
+            Err(fjall::Error::JournalRecovery(_)) if reopen::cut_torn_batch(path)? => recover(),
+            recovered => recovered,
+        }?;
         let open = |table: &Table| db.keyspace(table.name, || table.options());
         let segmented = (0..tables.len()).filter(|index| tables[*index].kind == Kind::Segmented);
         let tables: Vec<_> = tables.iter().map(open).collect::<fjall::Result<_>>()?;

@@ -14,6 +14,10 @@ use crate::Error;
 const PIECE_BYTES: u64 = 1 << 20;
 /// As many zeros as a record can end with, which is with a checksum.
 const KEPT_ZEROS: u64 = 8;
+/// The least that a disk writes or loses.
+pub const SECTOR_BYTES: usize = 512;
+/// The last bytes of each batch in a journal.
+const BATCH_END: &[u8] = b"FJL\x03";
 
 /// Replaces a file of appended records with a synced copy of what can be read of it now.
 ///
@@ -65,14 +69,37 @@ pub(crate) fn prepare(store: &Path) -> Result<(), Error> {
     Ok(prepared?)
 }
 
-fn prepare_locked(store: &Path) -> io::Result<()> {
+fn newest_journal(store: &Path) -> io::Result<Option<PathBuf>> {
     let number = |path: &PathBuf| path.file_name()?.to_str()?.strip_suffix(".jnl")?.parse().ok();
     let journals = entries(store)?.into_iter().filter_map(|path| Some((number(&path)?, path)));
-    let newest: Option<(u64, _)> = journals.max();
+    Ok(journals.max().map(|(_, path): (u64, _)| path))
+}
+
+/// Cuts off the end of the newest journal's last batch if a sector of it is blank, and says so.
+///
+/// A journal has its full length from the start, so a power cut can keep the end of a write and
+/// lose its middle. fjall takes that for damage, but drops a batch that has no end.
+pub(crate) fn cut_torn_batch(store: &Path) -> io::Result<bool> {
+    let Some(path) = newest_journal(store)? else { return Ok(false) };
+    let journal = fs::read(&path)?;
+    let written = journal.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
+    let Some(rest) = journal[..written].strip_suffix(BATCH_END) else { return Ok(false) };
+    let start = rest.windows(BATCH_END.len()).rposition(|bytes| bytes == BATCH_END).unwrap_or(0);
+    let mut sectors = rest.chunks_exact(SECTOR_BYTES).skip(start.div_ceil(SECTOR_BYTES));
+    let is_torn = sectors.any(|sector| sector.iter().all(|byte| *byte == 0));
+    if is_torn {
+        // fjall syncs the journal when it drops the rest of the batch.
+        File::options().write(true).open(&path)?.set_len(rest.len() as u64)?;
+    }
+    Ok(is_torn)
+}
+
+fn prepare_locked(store: &Path) -> io::Result<()> {
+    let newest = newest_journal(store)?;
     let tables = entries(&store.join("keyspaces"))?;
     // fjall cannot go on from a store that it has half made. Its own table, 0, comes first.
     if tables.iter().all(|table| table.ends_with("0"))
-        && newest.as_ref().map_or(Ok(true), |(_, journal)| is_blank(journal))?
+        && newest.as_ref().map_or(Ok(true), |journal| is_blank(journal))?
     {
         return fs::remove_dir_all(store);
     }
@@ -82,7 +109,7 @@ fn prepare_locked(store: &Path) -> io::Result<()> {
         syncs.into_iter().try_for_each(|sync| sync.join().expect("it does not panic"))
     })?;
     // fjall starts a new journal only once the last one is synced.
-    newest.map_or(Ok(()), |(_, journal)| rewrite(&journal))
+    newest.map_or(Ok(()), |journal| rewrite(&journal))
 }
 
 /// Whether this is a store's first journal, with no batch in it.

@@ -63,6 +63,26 @@ fn a_torn_end_loses_whole_batches_only() {
 }
 
 #[test]
+fn a_lost_page_is_a_torn_write_only_in_the_last_batch() {
+    const BATCH_BYTES: usize = 40_000;
+    for (batch, is_flip, kept) in [(2, false, Some([2, 2])), (1, false, None), (2, true, None)] {
+        let folder = tempfile::tempdir().unwrap();
+        write(&open(folder.path()).unwrap(), 0..3, BATCH_BYTES);
+        let journal = folder.path().join("0.jnl");
+        let mut bytes = fs::read(&journal).unwrap();
+        let page = &mut bytes[(batch * BATCH_BYTES + 10_000).next_multiple_of(4096)..][..4096];
+        match is_flip {
+            true => page[0] ^= 1,
+            false => page.fill(0),
+        }
+        fs::write(&journal, bytes).unwrap();
+        for _ in 0..2 {
+            assert_eq!(open(folder.path()).ok().map(|store| rows(&store)), kept);
+        }
+    }
+}
+
+#[test]
 fn a_table_flushed_past_the_damage_is_noticed() {
     let folder = tempfile::tempdir().unwrap();
     let store = open(folder.path()).unwrap();
