@@ -19,6 +19,11 @@ use crate::{
 const BOOTSTRAP_AUTHOR: MemberId = 1 << 63;
 const REPLAY_ENTRIES: u64 = 1024;
 
+/// Whether a ballot with this ID is a member's. A bootstrap's is not, and an operator's has 0.
+pub fn is_member(id: MemberId) -> bool {
+    id != 0 && id & BOOTSTRAP_AUTHOR == 0
+}
+
 /// Whether a replica at this entry has nothing that a leader of the present group wrote.
 pub fn is_bootstrapping(last: Option<LogId>) -> bool {
     last.is_none_or(|last| last.leader_id.node_id & BOOTSTRAP_AUTHOR != 0)
@@ -83,7 +88,7 @@ pub async fn by_force<M: Machine>(
     log.save_vote(&Vote::new(term, node_id)).await.map_err(Fatal::raft)?;
     applier.go_on_by_force(node.data.generation(), term);
     applier.jump(log_id, StoredMembership::new(Some(log_id), members));
-    applier.folder.set_forced(false)?;
+    applier.folder.set_forced(false, None)?;
     tracing::warn!(term, index, "bootstrapped the group anew from this replica's data");
     Ok(())
 }

@@ -5,17 +5,19 @@
 //! There is no transfer of leadership, which a leader with a stuck disk or a slow link could not be
 //! relied on to make. Once a majority of the voters oppose their leader, they ignore its messages,
 //! and hold an ordinary election. To Raft and to the bad-disk rule that is only a cut link, so
-//! nothing here can affect safety.
+//! nothing here can affect safety. Voters that the leader does not reach count toward that majority.
 
 mod backlog;
 mod peers;
 mod policy;
 #[cfg(test)]
 mod simulation;
+pub mod standing;
 
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use itertools::Itertools;
 use kestrel_net::{Net, Peer};
 use kestrel_node::{Health, Slowness};
 use kestrel_protocol::{Role, call};
@@ -147,8 +149,17 @@ async fn stand_when_due<M: Machine>(replica: &Replica<M>) -> Result<(), Fatal> {
             [metrics.last_applied, metrics.local_committed].map(index)
         };
         // This waits while Raft syncs a vote, which may be this replica's own from the last attempt.
-        let vote = raft.with_raft_state(|state| *state.vote_ref()).await.map_err(Fatal::raft)?;
-        if awaits_forced_replica(vote, replica.0.quorum.last_applied()) {
+        let me = *raft.node_id();
+        let read = raft.with_raft_state(move |state| {
+            let (vote, last) = (*state.vote_ref(), state.log_ids.last().copied());
+            let voters = state.membership_state.effective().voter_ids();
+            let is_replaying =
+                standing::lacks_a_commit(vote, last, state.cluster_committed().copied())
+                    || (voters.eq([me]) && standing::has_a_later_leader(me, vote, last));
+            (vote, is_replaying)
+        });
+        let (vote, is_replaying) = read.await.map_err(Fatal::raft)?;
+        if is_replaying || awaits_forced_replica(vote, replica.0.quorum.last_applied()) {
             continue;
         }
         let stands = elections.with(|policy, now_ms| {
@@ -215,10 +226,13 @@ impl Meter {
         let metrics = replica.0.raft.metrics();
         let raft = metrics.borrow_watched();
         policy.peers.set_voters(&raft.membership_config.voter_ids().collect::<Vec<_>>(), now_ms);
+        policy.peers.votes_as_committed =
+            raft.committed_membership_config.voter_ids().contains(&raft.id);
         if raft.state.is_leader() {
             policy.listens_to(raft.vote.leader_id, now_ms);
         }
         quorum.ballot().inspect(|ballot| policy.saw(*ballot, now_ms));
+        self.syncing.waited(replica.0.applier.log().vote_wait().as_millis() as u64);
         let (own, written) = (&mut policy.peers.own, raft.last_log_index.unwrap_or(0));
         own.sync_ms = self.syncing.observe(written, index(quorum.last_synced()), now_ms);
         own.apply_ms = self.applying.observe(index(raft.local_committed), applied.index, now_ms);

@@ -101,7 +101,9 @@ impl<M: Machine> HistoryCheck<M> {
         self.check(|committed| in_append(committed, self.quorum.ballot(), request))
     }
 
+    /// It must be called before Raft is given the copy.
     pub fn copy(&self, copy: &Checkpoint) -> Result<(), CallError> {
+        self.quorum.expect_copy(copy.applied);
         self.check(|committed| in_copy(committed, copy))
     }
 

@@ -17,12 +17,14 @@ use serde::{Deserialize, Serialize};
 use tokio::{
     sync::watch,
     task::spawn_blocking,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{Fatal, store::folder::Folder};
 
-const ASK_LIMIT: Duration = Duration::from_millis(500);
+/// A silent peer holds an empty replica up for this long. It doubles after each round that it ends.
+const FIRST_ASK_LIMIT: Duration = Duration::from_millis(500);
+const LONGEST_ASK_LIMIT: Duration = Duration::from_secs(8);
 const ASK_INTERVAL: Duration = Duration::from_millis(50);
 /// A replica that finds a member sooner than this has nothing to report.
 const REPORT_AFTER: Duration = Duration::from_secs(2);
@@ -154,14 +156,19 @@ impl Waiting {
     }
 
     async fn follow_peers(self: Arc<Self>, node: &Node) -> ! {
+        let mut limit = FIRST_ASK_LIMIT;
         loop {
+            let asked = Instant::now();
             if *self.state.borrow() == FolderState::Empty
-                && let Some(identity) = identity_of_peers(&node.net, node.role).await
+                && let Some(identity) = identity_of_peers(&node.net, node.role, limit).await
             {
                 let join = move |state| {
                     (state == FolderState::Empty).then_some(FolderState::Member(identity))
                 };
                 self.clone().change(join).await;
+            }
+            if asked.elapsed() >= limit {
+                limit = LONGEST_ASK_LIMIT.min(2 * limit);
             }
             sleep(ASK_INTERVAL).await;
         }
@@ -214,10 +221,10 @@ pub(crate) async fn establish(node: &Node, folder: &Folder) -> Result<Identity, 
     Ok(identity)
 }
 
-async fn identity_of_peers(net: &Net, role: Role) -> Option<Identity> {
+async fn identity_of_peers(net: &Net, role: Role, limit: Duration) -> Option<Identity> {
     let topology = net.topology();
     let peers = topology.of_role(role).filter(|peer| peer.name != net.name());
-    let ask = async |name| net.peer(name).call(&Identify, ASK_LIMIT).await.ok()?.identity();
+    let ask = async |name| net.peer(name).call(&Identify, limit).await.ok()?.identity();
     choose(join_all(peers.map(|peer| ask(&peer.name))).await.into_iter().flatten())
 }
 

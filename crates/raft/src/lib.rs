@@ -43,6 +43,7 @@ mod error;
 mod evidence;
 mod forced;
 mod identity;
+mod lapse;
 mod machine;
 mod propose;
 mod queue;

@@ -29,6 +29,8 @@ struct State {
     me: MemberId,
     own: OwnDisk,
     applied: Option<LogId>,
+    /// The last entry of the newest copy of the tables that Raft has been given.
+    copy: Option<LogId>,
     incarnations: Recorded,
     /// The last round of each [`Phase`]. A pre-vote's requests may go out beside an election's.
     rounds: [Option<Round>; 3],
@@ -90,6 +92,7 @@ impl QuorumTracker {
             me,
             own: OwnDisk::new(boot),
             applied: None,
+            copy: None,
             incarnations: Recorded::default(),
             rounds: Default::default(),
             followers: BTreeMap::new(),
@@ -148,10 +151,12 @@ impl QuorumTracker {
     /// Notes and counts synced entries. It must be called before Raft hears of the sync.
     pub fn synced_locally(&self, last: LogId) {
         self.0.send_if_modified(|state| {
+            let before = state.own.sender();
             state.own.synced(Position { ballot: None, last: Some(last) });
             let round = RoundId { phase: Phase::Leading, ballot: last.leader_id };
-            last.leader_id.node_id == state.me
-                && state.count(round, state.me, (state.sender(), last.index))
+            let is_awaited = last.leader_id.node_id == state.me
+                && state.count(round, state.me, (state.sender(), last.index));
+            is_awaited || state.own.sender() != before
         });
     }
 
@@ -165,9 +170,20 @@ impl QuorumTracker {
         }
     }
 
-    /// Forgets the entries from the index `end` on.
-    pub fn truncated(&self, end: u64) {
-        self.update(|state| state.incarnations.truncated(end));
+    /// Forgets the entries after `last`. It must be called before they leave the disk.
+    pub fn truncated(&self, last: Option<LogId>) {
+        self.update(|state| {
+            state.incarnations.truncated(last.map_or(0, |last| last.index + 1));
+            // To make way for a copy, Raft also drops entries that may well be committed.
+            if state.copy <= state.applied {
+                state.own.cut_back(last);
+            }
+        });
+    }
+
+    /// Notes a copy of the tables as of the entry `last`. It must be called before Raft gets it.
+    pub fn expect_copy(&self, last: Option<LogId>) {
+        self.update(|state| state.copy = state.copy.max(last));
     }
 
     /// Notes how far this replica has applied, and that entry's boot IDs, which may let it rejoin.

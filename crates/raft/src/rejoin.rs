@@ -9,12 +9,13 @@
 //!    is the process that answered and that its vote is still the asker's. That proves one moment
 //!    at which all the answers stood, and at most f of them were untrue then. A majority takes a
 //!    roll call too if it needs a replica that vouches only by its mark, which may be a stale one.
-//! 3. **Rejoining.** A replica vouches once it applies a committed entry that carries the
-//!    [`BootId`] of this start. That entry follows all that the replica ever acknowledged.
+//! 3. **Rejoining.** A replica vouches once it has synced and applied a committed entry that carries
+//!    the [`BootId`] of this start. That entry follows all that the replica ever acknowledged.
 //! 4. **Ballots.** A replica grants only a ballot above its vote, and a restarted leader has to be
 //!    elected again. A candidate that forgot its term cannot write under the same log IDs twice.
 //! 5. **The mark.** A replica that vouches notes how far its disk has got in memory that outlives
-//!    the process but not the boot. A start vouches at once if its disk has got that far.
+//!    the process but not the boot. A start vouches at once if its disk has got that far. The mark
+//!    falls only for entries that a later leader contradicts.
 //! 6. **Incarnations.** A replica may leave a mark on one host, run on another, and come back. So
 //!    the entry on which it rejoins without a current mark names a new *incarnation* of it, which
 //!    its marks carry from then on. A mark counts only if the log of the candidate or leader that
@@ -173,9 +174,15 @@ impl<B: Ord + Copy, L: Ord + Copy> Progress<B, L> {
         self.ballot >= mark.ballot && self.last >= mark.last
     }
 
-    /// Rule 5: the mark after a sync. It never falls, not even when the log is truncated.
+    /// Rule 5: the mark after a sync.
     pub fn raised_to(self, synced: Self) -> Self {
         Self { ballot: self.ballot.max(synced.ballot), last: self.last.max(synced.last) }
+    }
+
+    /// Rule 5: the mark before a leader's conflicting entries truncate the log. What goes was never
+    /// committed, and the ballot, which stays, refuses the leader that wrote it.
+    pub fn cut_back_to(self, last: L) -> Self {
+        Self { last: self.last.min(last), ..self }
     }
 }
 

@@ -7,6 +7,7 @@ use tokio::{sync::watch, task::spawn_blocking, time::timeout};
 
 use crate::{
     Applied, Error, Fatal, Identity, Machine, ReadTables, Status, View,
+    admin::members::Newcomer,
     apply::{Applier, StateMachine},
     elect::Elections,
     encode,
@@ -36,6 +37,7 @@ pub struct Parts<M: Machine> {
     pub carriers: Carriers,
     pub quorum: QuorumTracker,
     pub elections: Elections,
+    pub newcomer: Newcomer,
     pub status: watch::Receiver<Status>,
     pub failure: watch::Receiver<Option<Fatal>>,
 }

@@ -9,13 +9,14 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Fatal, FolderState, Identity, Machine, Replica, Status,
+    admin::members,
     apply::{Applier, StateMachine},
     bootstrap, clock, compact,
     copy::Copies,
     descriptors,
-    elect::{self, Elections},
+    elect::{self, Elections, standing::has_a_later_leader},
     evidence::{self, HistoryCheck},
-    identity,
+    identity, lapse,
     propose::Proposer,
     quorum::{
         QuorumTracker,
@@ -79,6 +80,7 @@ impl<M: Machine> Replica<M> {
         let id = member_id(&node.name);
         let quorum = QuorumTracker::new(id, BootId(rand::random()));
         let (log, applier) = open(node, identity, folder, config, quorum.clone()).await?;
+        lapse::review(node, &applier.folder).await?;
         if applier.folder.is_forced()? {
             bootstrap::by_force(node, log.clone(), &applier).await?;
         } else if applier.folder.is_first_member()? {
@@ -128,6 +130,7 @@ impl<M: Machine> Replica<M> {
             carriers,
             quorum,
             elections,
+            newcomer: Default::default(),
             status,
             failure,
         }));
@@ -144,6 +147,7 @@ impl<M: Machine> Replica<M> {
             health.clone(),
         ));
         let electing = thread.spawn(elect::run(replica.clone(), node.net.clone(), health.clone()));
+        let net = node.net.clone();
         tokio::spawn(async move {
             let stopped = tokio::select! {
                 stopped = status::run(&this, &set_status, &health) => stopped,
@@ -154,6 +158,8 @@ impl<M: Machine> Replica<M> {
                 never = refresh_mark(&this.0.quorum) => never,
                 ended = AbortOnDropHandle::new(clocks) => ended.map_err(Fatal::raft),
                 never = this.0.applier.clock.keep_saved() => never,
+                never = members::finish_changes(&this) => never,
+                never = lapse::serve(&this, &net) => never,
                 never = scrub::run(&this) => never,
                 never = descriptors::keep_reserve() => never,
                 never = copies.tidy(&set_status) => never,
@@ -177,7 +183,8 @@ async fn consult_mark<M: Machine>(
     applier: &Applier<M>,
     quorum: &QuorumTracker,
 ) -> Result<(), Fatal> {
-    let ballot = log.read_vote().await.map_err(Fatal::raft)?.map(|vote| vote.leader_id);
+    let vote = log.read_vote().await.map_err(Fatal::raft)?;
+    let ballot = vote.map(|vote| vote.leader_id);
     let disk = Position { ballot, last: log.last().max(applier.durable().applied) };
     let (file, mark) = match MarkFile::open(&node.data_dir, &(identity, &node.name)) {
         Ok((file, mark)) => (Some(file), mark),
@@ -192,7 +199,9 @@ async fn consult_mark<M: Machine>(
     if let Some(missing) = quorum.missing() {
         tracing::warn!(%missing, "this disk lacks an entry that this replica once synced");
         // With other voters, it is theirs to say whether the entry was committed, and to refill it.
-        if applier.durable().membership.voter_ids().eq([member_id(&node.name)]) {
+        let me = member_id(&node.name);
+        let is_replaying = vote.is_some_and(|vote| has_a_later_leader(me, vote, disk.last));
+        if applier.durable().membership.voter_ids().eq([me]) && !is_replaying {
             return Err(evidence::only_copy_is_old(&node.health, missing));
         }
     }
@@ -220,12 +229,23 @@ async fn open<M: Machine>(
     quorum: QuorumTracker,
 ) -> Result<(Log, Arc<Applier<M>>), Fatal> {
     let (data, genesis) = (node.data.clone(), node.genesis.hash);
+    let mark = MarkFile::open(&node.data_dir, &(identity, &node.name)).ok().and_then(|it| it.1);
     let open = move || {
         let disk = folder.open()?;
         // A start that has failed so far has left the folder to the release that wrote it.
         folder.convert(identity, genesis)?;
         data.set_generation(identity.generation).map_err(Fatal::raft)?;
-        let log = Log::open(folder.wal(), quorum.clone())?;
+        let log = Log::open(folder.wal(), quorum.clone()).or_else(|refusal| {
+            // A hole may also be a synced block that was lost. That makes this an old disk, which
+            // is safe only where other voters can refill it.
+            let has_peers = disk.checkpoint(&disk.snapshot()).membership.voter_ids().count() > 1;
+            let synced = mark.and_then(|mark| mark.position.last);
+            let is_damaged = matches!(refusal, Fatal::Damaged { .. });
+            match is_damaged && has_peers && Log::cut_at_hole(&folder.wal(), synced)? {
+                true => Log::open(folder.wal(), quorum.clone()),
+                false => Err(refusal),
+            }
+        })?;
         Ok((log.clone(), Arc::new(Applier::new(config, folder, disk, log, quorum)?)))
     };
     spawn_blocking(open).await.map_err(Fatal::raft)?

@@ -135,6 +135,10 @@ async fn replace(cluster: &Cluster, old: String, new: String) -> anyhow::Result<
                 format!("Waiting for the leader's topology.json to list {new}")
             }
             Ok(Replacing::CatchingUp) => format!("Waiting for {new} to run and catch up"),
+            Ok(Replacing::Changing) => "Waiting for a change of members to finish".to_owned(),
+            Ok(Replacing::Behind(other)) => {
+                format!("Waiting for {other} to join first, or for its command to be interrupted")
+            }
             Err(error @ (CallError::Invalid(_) | CallError::Denied(_))) => return Err(error.into()),
             Err(error) => format!("Trying again: {error}"),
         };

@@ -2,7 +2,7 @@
 
 use std::{fmt, path::Path};
 
-use kestrel_net::SetupError;
+use kestrel_net::{SetupError, unix_ms};
 use kestrel_node::{Alarm, data_dir};
 use serde::{Deserialize, Serialize};
 
@@ -55,11 +55,14 @@ pub fn holding<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError> {
     }
 }
 
-/// Makes the stopped replica in `data_dir` bootstrap its group anew at its next start. Whatever
+/// Makes the stopped replica in `data_dir` bootstrap its group anew if it starts soon. Whatever
 /// only other replicas held is lost for good, even if it was acknowledged. It lifts any alarm.
 pub fn force_recovery<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError> {
     let holding = holding::<M>(data_dir)?;
-    Folder::of::<M>(data_dir).set_forced(true)?;
+    let folder = Folder::of::<M>(data_dir);
+    // A restored backup has no other way to start, so its order never lapses.
+    let is_final = folder.is_forced()? && folder.ordered_ms()?.is_none();
+    folder.set_forced(true, (!is_final).then(unix_ms))?;
     Alarm::clear(data_dir).map_err(|error| Fatal::io(data_dir, &error))?;
     Ok(holding)
 }

@@ -14,6 +14,11 @@ pub struct Backlog {
 }
 
 impl Backlog {
+    /// Counts a wait of the same stage that no entry shows, until the next entry has passed.
+    pub fn waited(&mut self, for_ms: u64) {
+        self.last_took_ms = self.last_took_ms.max(for_ms);
+    }
+
     /// How long the last entries took, or the oldest has waited if that is longer.
     pub fn observe(&mut self, entered: u64, left: u64, now_ms: u64) -> u64 {
         // The log may have been truncated.

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use itertools::Itertools;
 use kestrel_node::Slowness;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,8 @@ pub struct Report {
     pub round_trips_ms: BTreeMap<MemberId, u64>,
     /// The leader that it wants replaced.
     pub opposes: Option<LeaderId>,
+    /// It has heard no leader for so long that it would help to elect another.
+    pub hears_no_leader: bool,
 }
 
 #[derive(Default)]
@@ -61,12 +64,22 @@ pub struct Peers {
     pub me: MemberId,
     pub own: Report,
     is_voter: bool,
+    /// It is a voter in the last membership that it knows to be committed.
+    pub votes_as_committed: bool,
     others: BTreeMap<MemberId, Peer>,
+    measured_ms: u64,
 }
 
 impl Peers {
     pub fn new(me: MemberId) -> Self {
-        Self { me, own: Report::default(), is_voter: false, others: BTreeMap::new() }
+        Self {
+            me,
+            own: Report::default(),
+            is_voter: false,
+            votes_as_committed: false,
+            others: BTreeMap::new(),
+            measured_ms: 0,
+        }
     }
 
     pub fn set_voters(&mut self, voters: &[MemberId], now_ms: u64) {
@@ -92,10 +105,13 @@ impl Peers {
     pub fn measure(&mut self, now_ms: u64) {
         let round_trips = self.others.iter().map(|(id, peer)| (*id, peer.round_trip_ms(now_ms)));
         self.own.round_trips_ms = round_trips.collect();
+        self.measured_ms = now_ms;
     }
 
-    pub fn is_voter(&self) -> bool {
-        self.is_voter
+    /// A retiring leader may be alone in having the entry that retires it. Its log is then the
+    /// longest, and nobody else can win.
+    pub fn may_stand(&self) -> bool {
+        self.is_voter || self.votes_as_committed
     }
 
     pub fn is_only_voter(&self) -> bool {
@@ -105,6 +121,13 @@ impl Peers {
     fn reports(&self) -> impl Iterator<Item = (MemberId, &Report)> {
         let others = self.others.iter().map(|(id, peer)| (*id, &peer.report));
         others.chain(self.is_voter.then_some((self.me, &self.own)))
+    }
+
+    /// The reports of this replica and of those that it has just heard from.
+    fn fresh_reports(&self) -> impl Iterator<Item = (MemberId, &Report)> {
+        let is_fresh =
+            |peer: &Peer| peer.reported_ms.is_some_and(|at_ms| self.measured_ms < at_ms + FRESH_MS);
+        self.reports().filter(move |(id, _)| self.others.get(id).is_none_or(is_fresh))
     }
 
     fn report(&self, id: MemberId) -> &Report {
@@ -127,6 +150,15 @@ impl Peers {
         median(self.reports().map(|(other, report)| self.round_trip_ms(id, other) + report.sync_ms))
     }
 
+    /// How long a quorum of the running voters takes to sync what this replica sends. That is a
+    /// majority that vouches, or else all of them, as after a power cut.
+    pub fn vouching_sync_ms(&self) -> u64 {
+        let sync_ms = |(id, report): (_, &Report)| self.round_trip_ms(self.me, id) + report.sync_ms;
+        let vouching = self.fresh_reports().filter(|(_, report)| report.vouches);
+        let of_majority = vouching.map(sync_ms).sorted_unstable().nth(self.reports().count() / 2);
+        of_majority.or_else(|| self.fresh_reports().map(sync_ms).max()).unwrap_or(0)
+    }
+
     /// How long a command would take if `id` led.
     pub fn commit_ms(&self, id: MemberId) -> u64 {
         let Report { sync_ms, apply_ms, is_stuck, .. } = *self.report(id);
@@ -141,15 +173,19 @@ impl Peers {
     }
 
     /// Whether those that oppose `leader` could elect another by themselves.
-    pub fn majority_opposes(&self, leader: LeaderId, now_ms: u64) -> bool {
-        let is_fresh = |id| {
-            let peer = self.others.get(&id);
-            peer.is_none_or(|peer| peer.reported_ms.is_some_and(|at_ms| now_ms < at_ms + FRESH_MS))
-        };
-        let opponents = self.reports().filter(|(id, report)| {
-            report.opposes == Some(leader) && report.vouches && !report.is_stuck && is_fresh(*id)
-        });
-        opponents.count() > self.reports().count() / 2
+    pub fn majority_opposes(&self, leader: LeaderId) -> bool {
+        self.is_majority(|report| report.opposes == Some(leader))
+    }
+
+    /// The same for those that oppose the leader that they hear, or hear none.
+    pub fn majority_wants_a_leader(&self) -> bool {
+        self.is_majority(|report| report.opposes.is_some() || report.hears_no_leader)
+    }
+
+    fn is_majority(&self, holds: impl Fn(&Report) -> bool) -> bool {
+        let counts = |report: &Report| holds(report) && report.vouches && !report.is_stuck;
+        self.fresh_reports().filter(|(_, report)| counts(report)).count()
+            > self.reports().count() / 2
     }
 
     /// How far this replica has applied behind the median voter, so never for more than a minority.

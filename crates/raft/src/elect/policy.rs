@@ -110,9 +110,9 @@ impl Policy {
         self.peers.quorum_round_trip_ms(self.peers.me).min(LONGEST_MS)
     }
 
-    /// How long a majority takes to sync an entry or a vote.
+    /// How long a quorum takes to sync an entry or a vote.
     pub fn sync_ms(&self) -> u64 {
-        self.peers.quorum_sync_ms(self.peers.me).min(LONGEST_MS)
+        self.peers.quorum_sync_ms(self.peers.me).max(self.peers.vouching_sync_ms()).min(LONGEST_MS)
     }
 
     /// How long a candidate is given to win.
@@ -139,7 +139,7 @@ impl Policy {
             deferred_ms.map(|at_ms| at_ms + pause_ms as u64 + 2 * self.sync_ms()),
         ];
         let turn_ms = first_ms + (TURN_MS + self.round_trip_ms()) * self.turns_ahead();
-        peers.is_voter() && after_ms.into_iter().flatten().fold(turn_ms, u64::max) <= now_ms
+        peers.may_stand() && after_ms.into_iter().flatten().fold(turn_ms, u64::max) <= now_ms
     }
 
     /// Those that would commit much sooner go first, and equals in the order of their IDs. Two that
@@ -165,6 +165,7 @@ impl Policy {
     pub fn step(&mut self, now_ms: u64) -> bool {
         let step_ms = now_ms - std::mem::replace(&mut self.stepped_ms, now_ms);
         self.peers.measure(now_ms);
+        self.peers.own.hears_no_leader = now_ms >= self.loyal_until_ms();
         let Some(leader) = self.ballot.id.filter(|_| self.ballot.has_leader) else { return false };
         if let Some(deserted_ms) = self.ballot.deserted_ms {
             // No successor has come of it, and a slow leader is better than none.
@@ -175,7 +176,11 @@ impl Policy {
             return false;
         }
         self.judge(leader, step_ms);
-        let deserts = self.peers.majority_opposes(leader, now_ms);
+        // Those that the leader cannot reach have nothing to judge it by, and wait for this replica.
+        let own = &self.peers.own;
+        let is_awaited =
+            own.opposes.is_some() && !own.hears_no_leader && self.peers.majority_wants_a_leader();
+        let deserts = is_awaited || self.peers.majority_opposes(leader);
         if deserts {
             self.tolerance.grow();
             if leader.node_id != self.peers.me {

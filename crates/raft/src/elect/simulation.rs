@@ -1,8 +1,10 @@
 //! The policy under seeded faults, with a sketch of Raft's elections around it: pre-votes, votes
-//! that wait for a sync, and heartbeats. Logs are left out, so any replica can win.
+//! that wait for a sync, and heartbeats. Logs are left out, so any replica can win, until links are
+//! cut. From then on each heartbeat stands for an entry.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use kestrel_node::Slowness;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -19,7 +21,7 @@ const SEEDS: u64 = 10;
 enum Message {
     Probe(Report, u64),
     Reply(Report, u64),
-    Heartbeat(LeaderId),
+    Heartbeat(LeaderId, u64),
     Ask { ballot: LeaderId, pre_vote: bool },
     Grant { ballot: LeaderId, pre_vote: bool },
 }
@@ -43,6 +45,8 @@ struct Replica {
     /// The ballot that it asks for, whether as a pre-vote, and how many have granted it.
     asking: Option<(LeaderId, bool, usize)>,
     leads: bool,
+    /// The ballot and the time of its last entry.
+    last: Option<(LeaderId, u64)>,
 }
 
 struct World {
@@ -51,6 +55,8 @@ struct World {
     messages: BTreeMap<u64, Vec<(usize, usize, Message)>>,
     /// The time and the winner of each election.
     wins: Vec<(u64, usize)>,
+    /// The senders and receivers between which nothing arrives.
+    cuts: BTreeSet<(usize, usize)>,
     now_ms: u64,
     random: StdRng,
 }
@@ -64,10 +70,11 @@ impl World {
             let (mut peers, vote) = (Peers::new(*id), LeaderId { term: 0, node_id: 0 });
             peers.set_voters(&voters, 0);
             let policy = Policy::new(peers, random.random());
-            Replica { policy, machine, vote, synced_ms: 0, asking: None, leads: false }
+            Replica { policy, machine, vote, synced_ms: 0, asking: None, leads: false, last: None }
         });
         let (replicas, messages) = (replicas.collect(), BTreeMap::new());
-        let mut world = Self { replicas, messages, wins: Vec::new(), now_ms: 0, random };
+        let mut world =
+            Self { replicas, messages, wins: Vec::new(), cuts: BTreeSet::new(), now_ms: 0, random };
         world.run(20_000);
         world
     }
@@ -91,6 +98,29 @@ impl World {
         self.wins[before..].iter().map(|(at_ms, winner)| (at_ms - start_ms, *winner)).collect()
     }
 
+    fn are_linked(&self, a: usize, b: usize) -> bool {
+        let is_up = |id: usize| !self.replicas[id].machine.is_dead;
+        is_up(a) && is_up(b) && !self.cuts.contains(&(a, b)) && !self.cuts.contains(&(b, a))
+    }
+
+    /// Whether some majority's members all reach each other.
+    fn has_connected_majority(&self) -> bool {
+        let mut majorities = (0..self.replicas.len()).combinations(self.replicas.len() / 2 + 1);
+        majorities
+            .any(|ids| ids.into_iter().tuple_combinations().all(|(a, b)| self.are_linked(a, b)))
+    }
+
+    /// Whether a majority has a recent entry of some leader, and can tell it so.
+    fn commits(&self) -> bool {
+        (0..).zip(&self.replicas).filter(|(_, replica)| replica.leads).any(|(id, leader)| {
+            let has_entry = |(other, replica): &(usize, &Replica)| {
+                let is_recent = |(by, at_ms)| by == leader.vote && at_ms + 250 > self.now_ms;
+                self.are_linked(id, *other) && replica.last.is_some_and(is_recent)
+            };
+            (0..).zip(&self.replicas).filter(has_entry).count() > self.replicas.len() / 2
+        })
+    }
+
     /// One message in fifty is up to 150 ms late, as on a busy machine.
     fn send(&mut self, from: usize, to: usize, message: Message) {
         let most_ms = if self.random.random_ratio(1, 50) { 150 } else { 3 };
@@ -98,7 +128,8 @@ impl World {
         let is_probe = matches!(message, Message::Probe(..) | Message::Reply(..));
         let sent_ms = if is_probe { self.now_ms } else { self.now_ms.max(sender.synced_ms) };
         let link_ms = sender.machine.link_ms + receiver.machine.link_ms;
-        if !sender.machine.is_dead && !receiver.machine.is_dead {
+        if !sender.machine.is_dead && !receiver.machine.is_dead && !self.cuts.contains(&(from, to))
+        {
             let due_ms = sent_ms + link_ms + self.random.random_range(0..most_ms);
             self.messages.entry(due_ms).or_default().push((from, to, message));
         }
@@ -112,7 +143,7 @@ impl World {
 
     fn step(&mut self, id: usize) {
         let (now_ms, replica) = (self.now_ms, &mut self.replicas[id]);
-        let Replica { policy, machine, vote, synced_ms, asking, leads } = replica;
+        let Replica { policy, machine, vote, synced_ms, asking, leads, last } = replica;
         let (opposed, own) = (policy.peers.own.opposes, &mut policy.peers.own);
         own.sync_ms = machine.sync_ms / 2 + self.random.random_range(0..=machine.sync_ms);
         (own.apply_ms, own.vouches) = (machine.apply_ms, true);
@@ -127,7 +158,10 @@ impl World {
             sent.push(Message::Probe(policy.peers.own.clone(), now_ms));
         }
         if *leads {
-            sent.extend(now_ms.is_multiple_of(50).then_some(Message::Heartbeat(*vote)));
+            if now_ms.is_multiple_of(50) {
+                *last = (!self.cuts.is_empty()).then_some((*vote, now_ms));
+                sent.push(Message::Heartbeat(*vote, now_ms));
+            }
         } else if is_synced && policy.should_stand(now_ms) {
             policy.stood(self.random.random(), now_ms);
             let ballot = LeaderId { term: vote.term + 1, node_id: id as u64 };
@@ -139,6 +173,8 @@ impl World {
 
     fn deliver(&mut self, from: usize, to: usize, message: Message) {
         let (now_ms, majority) = (self.now_ms, self.replicas.len() / 2 + 1);
+        let (has_logs, is_answered) = (!self.cuts.is_empty(), self.are_linked(from, to));
+        let is_behind = self.replicas[from].last < self.replicas[to].last;
         let replica = &mut self.replicas[to];
         let is_probe = matches!(message, Message::Probe(..) | Message::Reply(..));
         if !is_probe && replica.synced_ms > now_ms {
@@ -155,13 +191,22 @@ impl World {
             Message::Reply(report, asked_ms) => {
                 replica.policy.peers.hear(from as u64, report, Some(asked_ms), now_ms);
             }
-            Message::Heartbeat(ballot) => {
+            Message::Heartbeat(ballot, _) | Message::Ask { ballot, .. }
+                if has_logs && is_answered && ballot < replica.vote =>
+            {
+                // The refusal names the higher vote.
+                let vote = replica.vote;
+                self.replicas[from].take(vote, now_ms);
+            }
+            Message::Heartbeat(ballot, at_ms) => {
                 if replica.policy.listens_to(ballot, now_ms) && ballot >= replica.vote {
                     replica.take(ballot, now_ms);
+                    replica.last = replica.last.max(has_logs.then_some((ballot, at_ms)));
                 }
             }
             Message::Ask { ballot, pre_vote } => {
                 if ballot > replica.vote
+                    && !is_behind
                     && !(pre_vote && (replica.leads || replica.policy.is_loyal(now_ms)))
                 {
                     match pre_vote {
@@ -284,5 +329,38 @@ fn a_load_that_slows_every_leader_soon_stops_causing_elections() {
         world.replicas.iter_mut().for_each(|replica| replica.machine.load_ms = 300);
         let counts = [world.run(60_000).len(), world.run(120_000).len()];
         assert!(counts[0] <= 6 && counts[1] <= 1, "seed {seed}: {counts:?}");
+    }
+}
+
+#[test]
+fn a_connected_majority_commits_whatever_other_links_are_cut_one_way_or_both() {
+    for seed in 0..6 * SEEDS {
+        let mut world = World::new(seed, healthy());
+        let size = world.replicas.len();
+        for round in 0..5 {
+            // Half of the cuts are the leader's, since those are the ones that can stop the group.
+            loop {
+                let (leader, random) = (world.leader(), &mut world.random);
+                let dead = random.random_range(0..2 * size);
+                (0..size).for_each(|id| world.replicas[id].machine.is_dead = id == dead);
+                world.cuts.clear();
+                for _ in 0..random.random_range(1..=size) {
+                    let a = if random.random() { leader } else { random.random_range(0..size) };
+                    let b = (a + random.random_range(1..size)) % size;
+                    world.cuts.extend(
+                        [[(a, b); 2], [(b, a); 2], [(a, b), (b, a)]][random.random_range(0..3)],
+                    );
+                }
+                if world.has_connected_majority() {
+                    break;
+                }
+            }
+            world.run(5_000);
+            let moments = (0..50).filter(|_| {
+                world.run(100);
+                world.commits()
+            });
+            assert!(moments.count() >= 40, "seed {seed}, round {round}: {:?}", world.cuts);
+        }
     }
 }

@@ -15,13 +15,23 @@ pub struct OwnDisk {
     synced: Position,
     /// What an earlier process marked.
     earlier: Option<Position>,
+    /// An applied entry on which it rejoins once that is synced, and the incarnation that it records.
+    rejoins_on: Option<(Option<LogId>, Option<BootId>)>,
     file: Option<MarkFile>,
 }
 
 impl OwnDisk {
     pub fn new(boot: BootId) -> Self {
         let (recovery, synced) = (RecoveryState::Unproven, Position::default());
-        Self { boot, recovery, incarnation: None, synced, earlier: None, file: None }
+        Self {
+            boot,
+            recovery,
+            incarnation: None,
+            synced,
+            earlier: None,
+            rejoins_on: None,
+            file: None,
+        }
     }
 
     /// Compares the disk with the mark, and rewrites or voids the mark. It precedes every answer.
@@ -62,7 +72,21 @@ impl OwnDisk {
 
     pub fn synced(&mut self, position: Position) {
         self.synced = self.synced.raised_to(position);
+        if let Some((_, recorded)) =
+            self.rejoins_on.take_if(|(entry, _)| *entry <= self.synced.last)
+        {
+            (self.recovery, self.earlier) = (RecoveryState::Rejoined, None);
+            self.incarnation = recorded.filter(|it| *it == self.boot).or(self.incarnation);
+        }
         if self.vouches() {
+            self.write_mark();
+        }
+    }
+
+    /// Lowers the mark, before the entries after `last`, which a leader contradicts, are dropped.
+    pub fn cut_back(&mut self, last: Option<LogId>) {
+        if self.vouches() {
+            (self.synced, self.earlier) = (self.synced.cut_back_to(last), None);
             self.write_mark();
         }
     }
@@ -71,10 +95,10 @@ impl OwnDisk {
     /// member's incarnation as of that entry.
     pub fn applied(&mut self, applied: Option<LogId>, boots: &[BootId], recorded: Option<BootId>) {
         if rejoins(self.boot, boots) {
-            (self.recovery, self.earlier) = (RecoveryState::Rejoined, None);
-            self.incarnation = recorded.filter(|it| *it == self.boot).or(self.incarnation);
             // An entry can be applied before it is synced here, and a disk without it proves nothing.
-            self.synced(Position { ballot: None, last: applied });
+            let (entry, _) = self.rejoins_on.unwrap_or((applied, None));
+            self.rejoins_on = Some((entry, recorded));
+            self.synced(Position::default());
         }
     }
 

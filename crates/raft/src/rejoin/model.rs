@@ -126,6 +126,10 @@ fn a_careless_mark_loses_entries() {
     let marked = Bounds { marks: true, ..THREE };
     assert_loses(MarkWithoutVote, marked);
     assert_loses(MarkWithoutEntry, marked);
+    let no_bad_disk =
+        Bounds { marks: true, disks: Disks::LeftBehind, ..Bounds::lean(Fixed(3), 3, 3) };
+    assert_safe(Bounds { restarts: true, ..no_bad_disk });
+    assert_loses(MarkCutBackForCopy, no_bad_disk);
     assert_loses(MarkOfAnyIncarnation, moving(Fixed(3), 2, 2));
     for weakening in [MarkAfterAnswering, MarkWhileUnproven, MarkNotVoided, MarkNotRewritten] {
         assert_loses(weakening, Bounds { restarts: true, ..marked });

@@ -99,6 +99,9 @@ struct FolderHeader {
     tables: String,
     /// An operator has told this replica to bootstrap its group anew.
     forced: bool,
+    /// The Unix time of that order, while it may yet lapse.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    ordered_ms: Option<u64>,
     /// Absent before [`FIRST_FORMAT_WITH_IDENTITY`].
     state: Option<FolderState>,
     /// The chain that the tables are of. Absent until the folder has an identity or a backup.
@@ -198,6 +201,7 @@ impl Folder {
             table_format: self.schema.format,
             tables: name_of(disk),
             forced: matches!(state, FolderState::Restored(_)),
+            ordered_ms: None,
             state: Some(state),
             genesis,
             is_checked: true,
@@ -278,8 +282,13 @@ impl Folder {
         Ok(self.read_header()?.is_some_and(|header| header.forced))
     }
 
-    pub fn set_forced(&self, forced: bool) -> Result<(), Fatal> {
-        self.edit_header(|header| header.forced = forced)
+    pub fn ordered_ms(&self) -> Result<Option<u64>, Fatal> {
+        Ok(self.read_header()?.and_then(|header| header.ordered_ms))
+    }
+
+    /// An order with a time may lapse: see `lapse`.
+    pub fn set_forced(&self, forced: bool, ordered_ms: Option<u64>) -> Result<(), Fatal> {
+        self.edit_header(|header| (header.forced, header.ordered_ms) = (forced, ordered_ms))
     }
 
     fn edit_header(&self, edit: impl FnOnce(&mut FolderHeader)) -> Result<(), Fatal> {

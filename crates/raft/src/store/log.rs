@@ -18,7 +18,7 @@ use std::{
     ops::{Bound, Range, RangeBounds},
     path::{Path, PathBuf},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use kestrel_disk::Loan;
@@ -59,6 +59,8 @@ struct Newest {
     /// Consecutive, and ending at `last`.
     cache: VecDeque<Entry>,
     cache_bytes: usize,
+    /// When it began to sync a vote, while it does.
+    voting_since: Option<Instant>,
 }
 
 impl Newest {
@@ -98,13 +100,21 @@ impl Log {
     /// Reads the log back, dropping a torn last record and refusing a damaged one.
     pub fn open(folder: PathBuf, quorum: QuorumTracker) -> Result<Self, Fatal> {
         let (writer, state, last) = Writer::open(&folder).map_err(|it| Fatal::io(&folder, &it))?;
-        let newest = Newest { state, last, cache: VecDeque::new(), cache_bytes: 0 };
+        let newest =
+            Newest { state, last, cache: VecDeque::new(), cache_bytes: 0, voting_since: None };
         Ok(Self {
             newest: Arc::new(newest.into()),
             writer: writer.into(),
             folder: folder.into(),
             quorum,
         })
+    }
+
+    /// Drops the end of a log that is not open, from an entry with a blank sector on, and says if it
+    /// has. A power cut can keep the end of a write and lose its middle. No entry up to one that is
+    /// known to have been `synced` is dropped.
+    pub fn cut_at_hole(folder: &Path, synced: Option<LogId>) -> Result<bool, Fatal> {
+        files::cut_at_hole(folder, synced).map_err(|error| Fatal::io(folder, &error))
     }
 
     pub fn last(&self) -> Option<LogId> {
@@ -118,6 +128,11 @@ impl Log {
 
     pub fn size_bytes(&self) -> u64 {
         self.writer.index.lock().bytes()
+    }
+
+    /// How long a vote has been waiting for its sync, if one is.
+    pub fn vote_wait(&self) -> Duration {
+        self.newest.lock().voting_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Writes the entry that a new group starts from.
@@ -261,7 +276,9 @@ impl RaftLogStorage<Types> for Log {
         self.newest.lock().state.vote = Some(*vote);
         self.writer.queue(Write::Vote { vote: *vote, is_synced: is_new_ballot });
         if is_new_ballot {
+            self.newest.lock().voting_since = Some(Instant::now());
             self.synced().await?;
+            self.newest.lock().voting_since = None;
             self.quorum.voted(vote.leader_id);
         }
         Ok(())
@@ -286,7 +303,9 @@ impl RaftLogStorage<Types> for Log {
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
         let end = last.map_or(0, |last| last.index + 1);
-        self.quorum.truncated(end);
+        // An earlier append that was synced after this would raise the mark again.
+        self.synced().await?;
+        self.quorum.truncated(last);
         {
             let mut newest = self.newest.lock();
             while let Some(entry) = newest.cache.pop_back_if(|entry| entry.log_id.index >= end) {

@@ -5,6 +5,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use kestrel_faults::Fault;
+use kestrel_raft::admin;
+
 use crate::group::{Group, eventually};
 
 pub fn files_under(folder: &Path) -> Vec<PathBuf> {
@@ -85,6 +88,48 @@ async fn a_torn_last_write_is_dropped_and_fetched_again() {
         group.start(torn);
         group.verify().await;
     }
+}
+
+#[tokio::test]
+async fn a_hole_in_the_last_write_is_fetched_again_unless_it_was_synced_or_is_the_only_copy() {
+    for (size, reboots) in [(3, true), (3, false), (1, true)] {
+        let mut group = Group::of(size).await;
+        // This takes a checkpoint, from which a start learns who the voters are.
+        outrun_the_log(&group, 0).await;
+        // A file that has only just begun would be too short for a hole.
+        while files_named(&group, 0, ".wal").pop().unwrap().metadata().unwrap().len() < 10_000 {
+            group.client.put(1, 10_000).await;
+        }
+        group.verify().await;
+        group.kill(0);
+        if reboots {
+            admin::erase_mark(&group.data(0)).unwrap();
+        }
+        let files = files_named(&group, 0, ".wal");
+        // The file is replaced, since the tables may have a link to it.
+        let (last, copy) = (files.last().unwrap(), group.file("copy"));
+        fs::copy(last, &copy).unwrap();
+        change_file(&copy, |bytes| {
+            let page = (bytes.len() - 5_000) / 4096 * 4096;
+            bytes[page..][..4096].fill(0);
+        });
+        fs::rename(copy, last).unwrap();
+        group.start(0);
+        if (size, reboots) != (3, true) {
+            assert!(group.stopped(0).await.contains("is damaged"));
+        }
+        group.verify().await;
+    }
+}
+
+#[tokio::test]
+async fn an_empty_replica_joins_from_far_away() {
+    let mut group = Group::of(3).await;
+    group.kill(0);
+    group.wipe(0);
+    group.inject(0, Fault::SlowLink { delay_ms: 300, except: ["test".to_owned()].into() });
+    group.start(0);
+    group.verify().await;
 }
 
 /// Flips a bit in the middle of the written part of a member's largest file of one kind.

@@ -36,7 +36,7 @@ use crate::member::{CONFIG_VARIABLE, List, Look, Put, Seen, arrived, control};
 
 /// Only a hang takes this long.
 const PATIENCE: Duration = Duration::from_secs(90);
-const ATTEMPT: Duration = Duration::from_secs(5);
+pub const ATTEMPT: Duration = Duration::from_secs(5);
 
 pub fn name(member: usize) -> String {
     format!("log-{member}")
@@ -255,6 +255,10 @@ impl Group {
 
     pub fn output(&self, member: usize) -> String {
         fs::read_to_string(self.file(&format!("{}.out", name(member)))).unwrap_or_default()
+    }
+
+    pub fn has_stopped(&mut self, member: usize) -> bool {
+        self.processes.get_mut(&member).unwrap().try_wait().unwrap().is_some()
     }
 
     /// Waits for a member to stop by itself, and returns all that it has printed.

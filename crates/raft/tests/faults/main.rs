@@ -3,14 +3,17 @@
 
 mod copies;
 mod crashes;
+mod cuts;
 mod disks;
 mod group;
+mod lapsing;
 mod measure;
 mod member;
 mod operations;
 mod power;
 mod quorums;
 mod reads;
+mod replacing;
 mod returning;
 mod slowness;
 mod small_files;

@@ -139,3 +139,16 @@ async fn a_failed_sync_of_an_arriving_file_only_delays_the_copy() {
     group.verify().await;
     cut_all_power_and_verify(&mut group).await;
 }
+
+/// Until they have rejoined, an election and a commit each need all five.
+#[tokio::test]
+async fn one_slow_disk_only_delays_the_group_after_a_power_cut() {
+    let mut group = Group::of(5).await;
+    group.client.put(10, 100).await;
+    (0..5).for_each(|member| group.cut_power(member));
+    group.inject(0, Fault::SlowSync { delay_ms: 1_500, only: Syncs::of("/wal/") });
+    (0..5).for_each(|member| group.start(member));
+    group.client.put(10, 100).await;
+    group.heal(0);
+    group.verify().await;
+}

@@ -1,12 +1,13 @@
-//! One flipped bit in each kind of small file, and commands that must leave a folder as it is.
+//! One flipped bit in each kind of file, and commands that must leave a folder as it is.
 
 use std::{collections::BTreeMap, fs, path::Path};
 
+use itertools::Itertools;
 use kestrel_raft::admin;
 
 use crate::{
-    disks::{change_file, files_named, files_under, outrun_the_log},
-    group::Group,
+    disks::{change_file, files_named, files_under, outrun_every_log, outrun_the_log},
+    group::{Group, copy_folder, eventually},
     member::Numbering,
 };
 
@@ -64,4 +65,53 @@ async fn reading_how_far_a_stopped_replica_got_changes_none_of_its_files() {
     let before = contents();
     assert!(admin::holding::<Numbering>(&group.data(0)).unwrap().index > 10);
     assert!(contents() == before);
+}
+
+/// A path within the folder, without its numbers.
+fn kind_of(file: &Path, data: &Path) -> String {
+    let parts = file.strip_prefix(data).unwrap().iter().map(|part| part.to_string_lossy());
+    parts.filter(|part| !part.starts_with("tables-")).join("/").replace(char::is_numeric, "")
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_any_kind_of_file_stops_at_most_its_replica_and_changes_no_answer() {
+    let mut group = Group::of(3).await;
+    group.client.put(300, 1_500).await;
+    outrun_every_log(&group).await;
+    // A copy of the tables goes straight into table files.
+    let member = group.roles().await.1[0];
+    group.kill(member);
+    group.wipe(member);
+    group.start(member);
+    group.client.put(20, 1_500).await;
+    group.verify().await;
+    group.kill(member);
+
+    let (data, whole) = (group.data(member), group.file("whole"));
+    copy_folder(&data, &whole);
+    let files = files_under(&data).into_iter().map(|file| (file.metadata().unwrap().len(), file));
+    let largest: BTreeMap<_, _> = files
+        .filter(|(bytes, _)| *bytes > 0)
+        .sorted()
+        .map(|(_, file)| (kind_of(&file, &data), file))
+        .collect();
+    assert!(largest.len() >= 10, "{largest:?}");
+    for (kind, file) in largest {
+        change_file(&file, |bytes| {
+            let written = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0);
+            bytes[written / 2] ^= 1;
+        });
+        group.start(member);
+        let client = group.client.clone();
+        let stops_or_answers = async || match group.has_stopped(member) {
+            true => Some(()),
+            false => client.try_read(member).await.ok().map(drop),
+        };
+        eventually(&format!("a stop or a right answer after a flip in {kind}"), stops_or_answers)
+            .await;
+        group.kill(member);
+        group.verify().await;
+        group.wipe(member);
+        copy_folder(&whole, &data);
+    }
 }

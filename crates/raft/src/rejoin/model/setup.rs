@@ -33,6 +33,8 @@ pub enum Weakening {
     MarkNotVoided,
     /// A start on a disk that is ahead of the mark leaves the mark as it is.
     MarkNotRewritten,
+    /// The mark also falls for the entries that Raft drops to make way for a copy of the tables.
+    MarkCutBackForCopy,
     /// A mark counts although its replica has since rejoined on another host.
     MarkOfAnyIncarnation,
     /// A group counts on surviving two bad disks as soon as its growth to five is committed.

@@ -23,8 +23,14 @@ impl Model {
             Step::Append(config) => self.append(world, i, config),
             Step::Accept(b, entry) => self.accept(world, i, b, entry),
             Step::Truncate(b) => {
-                world.replicas[i].disk.last = world.parent(before.disk.last);
                 self.sync(world, i, b, None);
+                let last = if self.has(MarkCutBackForCopy) {
+                    HISTORY
+                } else {
+                    world.parent(before.disk.last)
+                };
+                self.cut_back_mark(&mut world.replicas[i], last);
+                world.replicas[i].disk.last = last;
             }
             Step::Rejoin => self.rejoin(world, i),
             Step::Restart => self.restart(world, i),
@@ -146,11 +152,21 @@ impl Model {
             self.drop_unconfirmed(world, i, Since::Voted(b));
         }
         let last = entry.filter(|e| !world.contains(before.last, *e)).unwrap_or(before.last);
+        let kept = world.walk(before.last).find(|entry| world.contains(last, *entry));
         let me = &mut world.replicas[i];
+        if let Some(kept) = kept.filter(|kept| *kept != before.last) {
+            self.cut_back_mark(me, kept);
+        }
         me.disk = Disk { ballot: b, last };
         // An answer that needs no write to the disk leaves the mark alone.
         if me.disk != before {
             self.write_mark(me);
+        }
+    }
+
+    fn cut_back_mark(&self, me: &mut Replica, last: Id) {
+        if me.vouches {
+            me.mark = me.mark.map(|mark| mark.cut_back_to(last));
         }
     }
 

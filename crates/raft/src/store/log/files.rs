@@ -331,6 +331,22 @@ impl Files {
     }
 }
 
+/// See [`super::Log::cut_at_hole`].
+pub fn cut_at_hole(folder: &Path, synced: Option<LogId>) -> io::Result<bool> {
+    let Some(number) = list(folder)?.pop() else { return Ok(false) };
+    let contents = Bytes::from(fs::read(path(folder, number))?);
+    let Some(kept) = records::before_hole(&contents) else { return Ok(false) };
+    let first_lost = number + kept.len() as u64;
+    if synced.is_some_and(|last| last.index >= first_lost) {
+        return Ok(false);
+    }
+    tracing::warn!(
+        first_lost,
+        "the Raft log's last write has a hole; fetching those entries again"
+    );
+    Appender::replace(&path(folder, number), &kept.concat()).map(|_| true)
+}
+
 /// The entries in these bytes of a file.
 pub fn read(folder: &Path, number: u64, bytes: Range<u64>) -> io::Result<Vec<Entry>> {
     let mut contents = vec![0; (bytes.end - bytes.start) as usize];

@@ -3,9 +3,13 @@
 //! A record is its body's length, a checksum of that length, the body, and a checksum of the body.
 //! An entry's body ends with its commands, back to back, so that tables can point at them.
 
-use std::io::{self, ErrorKind};
+use std::{
+    io::{self, ErrorKind},
+    ops::Range,
+};
 
 use bytes::Bytes;
+use kestrel_disk::SECTOR_BYTES;
 use openraft::EntryPayload;
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
@@ -62,8 +66,9 @@ pub fn entry(record: &Bytes) -> io::Result<Entry> {
     Ok(entry)
 }
 
-/// The whole records in a file. If it `may_be_torn`, its last may break off or run into zeros.
-pub fn split(file: &Bytes, may_be_torn: bool) -> io::Result<Vec<Bytes>> {
+/// The whole records at the start of a file, and the place of a bad one that follows them. That is
+/// only its header if the header is bad, and may run past the file's end.
+fn scan(file: &Bytes) -> (Vec<Bytes>, Option<Range<usize>>) {
     let (mut records, mut start) = (Vec::new(), 0);
     while start < file.len() {
         let length = file[start..].first_chunk().and_then(|found: &[u8; HEADER_BYTES]| {
@@ -73,12 +78,43 @@ pub fn split(file: &Bytes, may_be_torn: bool) -> io::Result<Vec<Bytes>> {
         let end = start + HEADER_BYTES + length.unwrap_or(0);
         let is_whole = |record: &[u8]| xxh3_64(body(record)) == checksum(record);
         if length.is_none() || !file.get(start..end).is_some_and(is_whole) {
-            let is_torn = may_be_torn && file.iter().skip(end - 1).all(|byte| *byte == 0);
-            let cause = format!("the record at byte {start} does not match its checksum");
-            return if is_torn { Ok(records) } else { Err(damaged(cause)) };
+            return (records, Some(start..end));
         }
         records.push(file.slice(start..end));
         start = end;
     }
-    Ok(records)
+    (records, None)
+}
+
+/// Whether the `bad` record breaks off or runs into zeros, and what there is of it may be right.
+fn is_torn(file: &[u8], bad: Range<usize>) -> bool {
+    let written = file.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
+    // A whole checksum can end in a zero too, so the part of it that is there has to match.
+    let (body, trailer) = (bad.start + HEADER_BYTES, bad.end - TRAILER_BYTES);
+    let is_right_so_far =
+        || xxh3_64(&file[body..trailer]).to_le_bytes().starts_with(&file[trailer..written]);
+    written < bad.end && (bad.len() == HEADER_BYTES || written <= trailer || is_right_so_far())
+}
+
+/// The whole records in a file. If it `may_be_torn`, its last may break off or run into zeros.
+pub fn split(file: &Bytes, may_be_torn: bool) -> io::Result<Vec<Bytes>> {
+    match scan(file) {
+        (_, Some(bad)) if !(may_be_torn && is_torn(file, bad.clone())) => {
+            Err(damaged(format!("the record at byte {} does not match its checksum", bad.start)))
+        }
+        (records, _) => Ok(records),
+    }
+}
+
+/// The records before a file's first bad one, if a sector of that is blank. The sector in which it
+/// begins may have kept what an earlier write put there.
+pub fn before_hole(file: &Bytes) -> Option<Vec<Bytes>> {
+    let (records, bad) = scan(file);
+    let bad = bad?;
+    let mut sectors = (bad.start / SECTOR_BYTES * SECTOR_BYTES..bad.end).step_by(SECTOR_BYTES);
+    let is_blank = |start: usize| {
+        let sector = file.get(start.max(bad.start)..start + SECTOR_BYTES);
+        sector.is_some_and(|sector| sector.iter().all(|byte| *byte == 0))
+    };
+    sectors.any(is_blank).then_some(records)
 }

@@ -12,8 +12,10 @@ use tempfile::tempdir;
 use super::{files::Files, *};
 use crate::{
     queue::Priority,
+    quorum::mark::{Mark, MarkFile},
     rejoin::BootId,
-    types::{Batch, LeaderId},
+    store::disk::Checkpoint,
+    types::{Batch, LeaderId, Position},
 };
 
 /// Its last command ends in zeros.
@@ -163,6 +165,18 @@ async fn a_flipped_bit_a_zeroed_block_and_a_missing_or_short_file_are_refused() 
     assert_eq!(open(folder.path()).unwrap().span(), 0..50);
 }
 
+#[tokio::test]
+async fn a_flipped_bit_in_a_last_entry_whose_checksum_ends_in_zero_is_not_taken_for_a_tear() {
+    let record = |term| {
+        let mut record = Vec::new();
+        records::push_entry(&mut record, entry(term, 0));
+        record
+    };
+    let mut record = (1..).map(record).find(|record| record.ends_with(&[0])).unwrap();
+    record[20] ^= 1;
+    assert!(records::split(&record.into(), true).is_err());
+}
+
 #[test]
 fn after_any_failed_sync_and_a_power_cut_all_that_was_synced_is_there() {
     for (after, restarts_first) in (0..).flat_map(|after| [(after, false), (after, true)]) {
@@ -255,4 +269,46 @@ async fn appends_that_queue_behind_a_sync_share_the_next() {
     release.send(()).unwrap();
     log.synced().await.unwrap();
     assert_eq!(shared.load(Relaxed), 5);
+}
+
+/// Whether a process that started now on this log's disk would vouch by the mark.
+fn would_vouch(folder: &Path, log: &Log) -> bool {
+    let (_, mark) = MarkFile::open(folder, &"member").unwrap();
+    let disk = Position { ballot: log.quorum.ballot(), last: log.last() };
+    mark.is_some_and(|mark| mark.incarnation.is_some() && disk.covers(&mark.position))
+}
+
+/// A log of ten entries, whose process vouches by its mark.
+async fn marked(folder: &Path) -> Log {
+    let (log, (file, _)) = (open(folder).unwrap(), MarkFile::open(folder, &"member").unwrap());
+    append(&log, (0..10).map(|index| entry(1, index))).await;
+    let position = Position { ballot: None, last: log.last() };
+    log.quorum.start(position, Some(file), Some(Mark { position, incarnation: Some(BootId(9)) }));
+    log
+}
+
+#[tokio::test]
+async fn a_restart_just_after_a_truncation_still_vouches() {
+    let folder = tempdir().unwrap();
+    let mut log = marked(folder.path()).await;
+    log.save_vote(&Vote::new(2, 8)).await.unwrap();
+    log.truncate_after(Some(entry(1, 7).log_id)).await.unwrap();
+    assert!(would_vouch(folder.path(), &log) && log.quorum.missing().is_none());
+
+    // Entries that make way for a copy may be committed, so a disk without either proves nothing.
+    log.quorum.expect_copy(Some(entry(2, 20).log_id));
+    log.truncate_after(Some(entry(1, 3).log_id)).await.unwrap();
+    assert!(!would_vouch(folder.path(), &log));
+}
+
+#[tokio::test]
+async fn a_replica_that_applies_ahead_of_its_disk_rejoins_only_once_it_has_synced() {
+    let folder = tempdir().unwrap();
+    let (log, next) = (marked(folder.path()).await, entry(1, 10));
+    let at = Checkpoint { applied: Some(next.log_id), ..Checkpoint::default() };
+    log.quorum.applied(&at, &[BootId(0)]);
+    assert!(would_vouch(folder.path(), &log) && !log.quorum.sender().has_rejoined());
+    append(&log, [next.clone()]).await;
+    log.quorum.synced_locally(next.log_id);
+    assert!(would_vouch(folder.path(), &log) && log.quorum.sender().has_rejoined());
 }

@@ -1,0 +1,16 @@
+# An order to force a recovery, used late, wiped a healthy group
+
+**Found by** a model that tested the operator's tools from outside.
+
+**How it showed.** `replica recover --config --force` was run on one ledger, which was then not started, and the other two went on. When it did start, all three fell back from head 16 to head 1, with no alarm.
+
+**Cause.** The order was a flag in the manifest that never expired, and a forced start asked nobody.
+
+**Fix.** The order carries its time. A start first asks the other replicas how long they have been in touch with a leader. If one has been for 5 s since the order, or the order is ten minutes old,
+it lapses: the replica logs that and starts as an ordinary member. Any alarm that the order lifted comes back with its evidence.
+
+Lapsing at the others' first commit was rejected, since replicas that are started together race.
+
+**Tests.** `lapsing::an_order_to_force_a_recovery_lapses_once_the_group_has_gone_on_without_it`, and `lapse::tests`.
+
+**Cost.** A forced start waits up to 4 s for silent peers. It can still undo the others' first 5 s, or up to ten minutes if none of their processes that ran then answers.
