@@ -120,6 +120,14 @@ async fn list(net: &Net) -> anyhow::Result<()> {
     Ok(log.and(ledger).map(drop)?)
 }
 
+/// A call to the group may be sent twice, which turns a refusal into an unknown outcome.
+async fn ask_leader(net: &Net, role: Role, step: &Replace) -> Result<Replacing, CallError> {
+    let members = net.group(role).call(&ListMembers, CALL_LIMIT).await?;
+    let leader = members.iter().find(|member| member.leader);
+    let leader = leader.ok_or_else(|| CallError::Unavailable("the leader is retiring".into()))?;
+    net.peer(&leader.name).call(step, CALL_LIMIT).await
+}
+
 async fn replace(cluster: &Cluster, old: String, new: String) -> anyhow::Result<()> {
     let net = cluster.operator_net()?;
     let Some(role @ (Role::Log | Role::Ledger)) = net.topology().node(&new).map(|node| node.role)
@@ -129,7 +137,7 @@ async fn replace(cluster: &Cluster, old: String, new: String) -> anyhow::Result<
     let step = Replace { old: old.clone(), new: new.clone() };
     let mut last_news = String::new();
     loop {
-        let news = match net.group(role).call(&step, CALL_LIMIT).await {
+        let news = match ask_leader(&net, role, &step).await {
             Ok(Replacing::Done) => break,
             Ok(Replacing::Unlisted) => {
                 format!("Waiting for the leader's topology.json to list {new}")
