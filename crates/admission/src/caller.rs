@@ -74,7 +74,8 @@ impl Client {
 
 fn parse_hop(hop: &[u8]) -> Option<IpAddr> {
     let hop = str::from_utf8(hop).ok()?.trim();
-    hop.parse().or_else(|_| hop.parse().map(|with_port: SocketAddr| with_port.ip())).ok()
+    let bare = hop.strip_prefix('[').and_then(|it| it.strip_suffix(']')).unwrap_or(hop);
+    bare.parse().or_else(|_| hop.parse().map(|with_port: SocketAddr| with_port.ip())).ok()
 }
 
 #[cfg(test)]
@@ -89,6 +90,7 @@ mod tests {
             ("192.0.2.1", "192.0.2.2", "192.0.2.1"),
             ("10.0.0.1", "192.0.2.9, 192.0.2.2:4711, 10.0.0.2", "192.0.2.2"),
             ("::ffff:10.0.0.1", "2001:db8::7", "2001:db8::"),
+            ("10.0.0.1", "[2001:db8::7]", "2001:db8::"),
             ("10.0.0.1", "192.0.2.9, unknown", "10.0.0.1"),
         ] {
             let mut headers = HeaderMap::new();
