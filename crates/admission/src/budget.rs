@@ -6,7 +6,7 @@
 
 mod accounts;
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
@@ -15,7 +15,10 @@ use tokio::{
 };
 
 use self::accounts::{Accounts, Waiter};
-use crate::Caller;
+use crate::{Caller, turns};
+
+/// The longest wait in a line whose work keeps [succeeding](Permit::note_success).
+const MOVING_LINE_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
@@ -75,12 +78,25 @@ impl Budget {
         Self(Arc::new(Mutex::new(Accounts::new(shape))))
     }
 
-    /// Waits for the turn of the current caller.
+    /// Waits for the turn of the current caller. [`Shape::longest_wait`] starts again whenever
+    /// another call of its request gets a result, so that a batch does not starve itself.
     pub async fn take(&self, units: usize) -> Result<Permit, Busy> {
-        self.take_since(units, Instant::now().into_std()).await
+        let (start, mut taking) = (Instant::now(), pin!(self.take_patiently(units)));
+        let (longest_wait, mut since) = (self.0.lock().shape.longest_wait, start);
+        loop {
+            if let Ok(permit) = timeout_at(since + longest_wait, &mut taking).await {
+                return Ok(permit);
+            }
+            let latest = start + MOVING_LINE_WAIT.saturating_sub(longest_wait);
+            let succeeded_at = self.0.lock().succeeded_at.map(|at| at.min(latest));
+            match succeeded_at.max(turns::last_answer()) {
+                Some(moved_at) if moved_at > since => since = moved_at,
+                _ => return Err(self.refuse()),
+            }
+        }
     }
 
-    /// As [`Budget::take`], for a request that has been waiting since `start`.
+    /// Waits until [`Shape::longest_wait`] after `start`, and no longer.
     pub async fn take_since(
         &self,
         units: usize,
@@ -118,7 +134,7 @@ impl Budget {
     }
 
     /// For bytes that wait to be read: makes room by closing connections that hoard them. If there
-    /// is none even so, only what `is_due` regardless is taken.
+    /// is none even so, only what `is_due` regardless is taken, and that within an overdraft.
     pub(crate) fn take_from_hoarders(&self, units: usize, is_due: bool) -> Result<Permit, Busy> {
         let (caller, mut accounts) = (Caller::current(), self.0.lock());
         if let Some(is_reserved) = accounts.try_take(&caller, units) {
@@ -129,6 +145,7 @@ impl Budget {
             return Err(self.refuse());
         }
         accounts.charge(&caller, units, false);
+        accounts.close_overdrawn(caller.client);
         Ok(self.permit(caller, units, false))
     }
 
@@ -153,6 +170,11 @@ impl Budget {
 }
 
 impl Permit {
+    /// Tells those in line that what they wait for works, so that a burst is served and not refused.
+    pub fn note_success(&self) {
+        self.budget.0.lock().succeeded_at = Some(Instant::now());
+    }
+
     /// Whether its connection has lately kept within [`Reserve::longest_use`].
     pub fn is_light(&self) -> bool {
         self.budget.0.lock().is_light(&self.caller)

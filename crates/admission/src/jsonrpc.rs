@@ -7,6 +7,7 @@ mod dispatch;
 mod frames;
 mod http;
 mod methods;
+mod pages;
 mod socket;
 mod wire;
 
@@ -17,6 +18,7 @@ use futures::future::BoxFuture;
 use jsonrpsee::types::ErrorObjectOwned;
 use kestrel_net::Net;
 
+pub(crate) use self::pages::count_pages;
 pub use self::{
     methods::{Answer, Json, Methods, Params, Push, SubscriptionNames, push},
     socket::{PIECE_BYTES, Sink},

@@ -11,8 +11,10 @@ mod connections;
 pub mod jsonrpc;
 mod listener;
 mod settings;
+mod turns;
 
 pub use budget::{Budget, Busy, Permit, Reserve, Shape};
 pub use caller::{Caller, Client};
 pub use listener::serve;
 pub use settings::Settings;
+pub use turns::leave_turn;

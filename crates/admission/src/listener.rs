@@ -20,6 +20,7 @@ use tower::ServiceExt;
 use crate::{
     Caller, Client, Settings,
     connections::{CloseAll, Connection, Connections, HTTP2_WEIGHT},
+    jsonrpc::count_pages,
     settings::seconds,
 };
 
@@ -44,7 +45,7 @@ pub async fn serve(
     (settings, descriptor_share): (Settings, u64),
     injector: Option<Injector>,
 ) {
-    let connections = Arc::default();
+    let (router, connections) = (count_pages(router), Arc::default());
     let port = Arc::new(Port { tls, router, injector, settings, descriptor_share, connections });
     let _close_all = CloseAll(port.connections.clone());
     loop {
@@ -116,6 +117,7 @@ impl Port {
         http.http1().max_buf_size(BUFFER_BYTES).writev(true);
         let window = (HTTP2_WEIGHT * BUFFER_BYTES) as u32;
         http.http2().initial_connection_window_size(window).initial_stream_window_size(window / 4);
+        http.http2().max_header_list_size(BUFFER_BYTES as u32);
         let service = TowerToHyperService::new(service);
         http.serve_connection_with_upgrades(TokioIo::new(stream), service).await
     }

@@ -20,6 +20,8 @@ const EXPECTED_HOLD: Duration = Duration::from_millis(10);
 pub const STALE_LINE: Duration = Duration::from_millis(250);
 /// A connection that has read nothing for this long is hoarding what it holds.
 pub const STALLED: Duration = Duration::from_secs(1);
+/// Replies that cannot be withheld may pass a limit by this fraction of it.
+const OVERDRAFT_SHARE: usize = 4;
 const SWEEP_FLOOR: usize = 1_024;
 
 /// The power of two of a connection's load when it joined, and then the order of arrival.
@@ -34,6 +36,9 @@ pub struct Waiter {
 
 pub struct Accounts {
     pub shape: Shape,
+    pub succeeded_at: Option<Instant>,
+    /// The most that one request has taken.
+    largest: usize,
     held: usize,
     reserved: usize,
     clients: HashMap<Client, ClientAccount>,
@@ -102,9 +107,21 @@ impl ClientAccount {
 
 impl Accounts {
     pub fn new(shape: Shape) -> Self {
-        let (clients, with_waiters) = Default::default();
+        let (clients, with_waiters, succeeded_at, largest) = Default::default();
         let (held, reserved, holders, arrivals, opened, kept) = Default::default();
-        Self { shape, held, reserved, clients, with_waiters, holders, arrivals, opened, kept }
+        Self {
+            shape,
+            succeeded_at,
+            largest,
+            held,
+            reserved,
+            clients,
+            with_waiters,
+            holders,
+            arrivals,
+            opened,
+            kept,
+        }
     }
 
     /// Takes `units` if that passes nobody. Returns whether they are from the reserve.
@@ -128,6 +145,7 @@ impl Accounts {
     }
 
     pub fn charge(&mut self, caller: &Caller, units: usize, is_reserved: bool) {
+        self.largest = self.largest.max(units);
         let client = self.open(caller);
         let own = client.connections.get_mut(&caller.connection.id).expect("it was opened");
         if own.usage.held == 0 {
@@ -245,6 +263,38 @@ impl Accounts {
             lacking = lacking.saturating_sub(held);
         }
         lacking == 0
+    }
+
+    /// If `name`, or else the node, is past its overdraft, closes the connections that hold most,
+    /// however fast they read, until it is back within its limit.
+    pub fn close_overdrawn(&self, name: Client) {
+        let excess = |held: usize, limit: usize| {
+            (held > limit.max(self.largest) + limit / OVERDRAFT_SHARE).then(|| held - limit)
+        };
+        let own = &self.clients[&name];
+        let (mut excess, clients) = match excess(own.usage.held, self.shape.client_share) {
+            Some(excess) => (excess, vec![own]),
+            None => match excess(self.held, self.shape.capacity) {
+                Some(excess) => (excess, self.clients.values().collect()),
+                None => return,
+            },
+        };
+        let mut holders = Vec::new();
+        for client in clients {
+            let large = |it: &&ConnectionAccount| it.usage.held > self.shape.reserve.per_connection;
+            holders.extend(client.connections.values().filter(large).filter_map(|it| {
+                let connection = it.connection.upgrade()?;
+                let rank = (connection.closing.is_cancelled(), client.usage.held, it.usage.held);
+                Some((rank, connection))
+            }));
+        }
+        holders.sort_by_key(|(rank, _)| *rank);
+        while excess > 0
+            && let Some(((.., held), connection)) = holders.pop()
+        {
+            connection.close("unread");
+            excess = excess.saturating_sub(held);
+        }
     }
 
     fn open(&mut self, caller: &Caller) -> &mut ClientAccount {

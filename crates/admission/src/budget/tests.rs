@@ -129,3 +129,20 @@ async fn room_for_a_reply_is_taken_only_from_a_connection_that_has_stopped_readi
     assert!(reply().await.is_ok());
     assert_eq!([slow, stalled].map(|it| it.connection.closing.is_cancelled()), [false, true]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_waits_for_work_that_succeeds_and_not_for_work_that_fails() {
+    let second = Duration::from_secs(1);
+    let shape = Shape { reserve: Reserve::NONE, longest_wait: 9 * second / 2, ..SHAPE };
+    for (burst, succeeds, served) in [(30, true, 30), (30, false, 5), (100, true, 61)] {
+        let budget = Budget::new(shape);
+        let read = async |client| {
+            let turn = ask(&budget, &caller(client), 100).await.ok()?;
+            tokio::time::sleep(second * 99 / 100).await;
+            succeeds.then(|| turn.note_success());
+            Some(())
+        };
+        let reads = futures::future::join_all((0..burst).map(read)).await;
+        assert_eq!(reads.iter().flatten().count(), served);
+    }
+}

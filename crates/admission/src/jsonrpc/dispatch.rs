@@ -1,9 +1,14 @@
 //! From the bytes of a request to the bytes of its reply.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    future::poll_fn,
+    pin::pin,
+    task::Poll,
+};
 
 use bytes::Bytes;
-use futures::{StreamExt, future::join_all, stream};
+use futures::future::join_all;
 use jsonrpsee::types::{ErrorCode, ErrorObject, ErrorObjectOwned, error::OVERSIZED_RESPONSE_CODE};
 use parking_lot::Mutex;
 use serde_json::value::RawValue;
@@ -14,14 +19,10 @@ use super::{
     socket::{Accepted, Socket},
     wire::{self, Call, ENVELOPE_BYTES, Request},
 };
-use crate::{Caller, Permit};
+use crate::{Caller, Permit, turns};
 
 /// A reply this small is never withheld, so a write always gets its own answer.
 const SMALL_REPLY_BYTES: usize = 1_024;
-/// The calls of one request that run at once.
-const RUNNING_CALLS: usize = 1_024;
-/// A long batch lets other tasks have the thread after this many calls.
-const CALLS_PER_TURN: usize = 128;
 
 pub struct Reply {
     /// `None` if the request held only notifications.
@@ -37,8 +38,17 @@ struct Running<'a> {
     made: Mutex<Made>,
 }
 
+/// A method, and the places of its calls in the request.
+enum Job<'a> {
+    One(&'a Method, usize),
+    Group(&'a Method, Vec<usize>),
+}
+
 #[derive(Default)]
 struct Made {
+    answers: Vec<(usize, Answer)>,
+    /// The methods of which a reply found no room. Their other calls get the same error, unrun.
+    withheld: BTreeMap<String, ErrorObjectOwned>,
     permits: Vec<Permit>,
     /// The bytes of the large replies, which the permits cover.
     counted_bytes: usize,
@@ -86,47 +96,75 @@ impl Running<'_> {
     async fn run(&self, calls: &[Call<'_>]) -> Vec<Answer> {
         let _working = Caller::current().connection.work();
         let table = &self.server.service.methods;
-        let find = |call: &Call| match &call.method {
-            Some(name) => table.by_name.get(&**name).ok_or(ErrorCode::MethodNotFound),
-            None => Err(ErrorCode::InvalidRequest),
-        };
-        let methods: Vec<_> = calls.iter().map(find).collect();
-        let mut turns = Vec::new();
-        for (index, budget) in table.budgets.iter().enumerate() {
-            let count = methods.iter().flatten().filter(|it| it.budget == Some(index)).count();
-            let turn =
-                if count > 0 { Some(budget.take(count.min(RUNNING_CALLS)).await) } else { None };
-            turns.push(turn.and_then(Result::ok));
-        }
-
-        let mut answers = Vec::with_capacity(calls.len());
-        let (mut singles, mut groups) = (Vec::new(), BTreeMap::<_, (_, Vec<_>)>::new());
-        for (index, method) in methods.into_iter().enumerate() {
-            match method {
-                Err(code) => answers.push((index, Err(code.into()))),
-                Ok(method) if method.budget.is_some_and(|budget| turns[budget].is_none()) => {
-                    answers.push((index, Err(wire::busy())));
+        self.made.lock().answers.reserve_exact(calls.len());
+        let mut lanes = BTreeMap::<_, (VecDeque<_>, usize)>::new();
+        let mut groups = BTreeMap::<_, (_, Vec<_>)>::new();
+        for (index, call) in calls.iter().enumerate() {
+            let Some(method) = call.method.as_ref().and_then(|name| table.by_name.get(&**name))
+            else {
+                let code = match call.method {
+                    Some(_) => ErrorCode::MethodNotFound,
+                    None => ErrorCode::InvalidRequest,
+                };
+                self.made.lock().answers.push((index, Err(code.into())));
+                continue;
+            };
+            let (jobs, count) = lanes.entry(method.budget).or_default();
+            *count += 1;
+            match method.kind {
+                Kind::Grouped(_) => {
+                    groups.entry(&call.method).or_insert((method, Vec::new())).1.push(index)
                 }
-                Ok(method @ Method { kind: Kind::Grouped(_), .. }) => {
-                    groups
-                        .entry(&calls[index].method)
-                        .or_insert((method, Vec::new()))
-                        .1
-                        .push(index);
-                }
-                Ok(method) => singles.push(self.run_one(method, calls, index)),
+                _ => jobs.push_back(Job::One(method, index)),
             }
         }
-        let groups: Vec<_> =
-            groups.into_values().map(|(method, at)| self.run_group(method, calls, at)).collect();
-        let (singles, groups) = tokio::join!(run_in_turns(singles), join_all(groups));
-        answers.extend(singles.into_iter().chain(groups.into_iter().flatten()));
+        for (method, indices) in groups.into_values() {
+            lanes.entry(method.budget).or_default().0.push_front(Job::Group(method, indices));
+        }
+        // Each budget's calls have a turn of their own, so a slow read keeps nothing from writes.
+        let mut running = Vec::new();
+        for (budget, jobs) in lanes {
+            let budget = budget.map(|index| &table.budgets[index]);
+            running.push(turns::run_all(budget, jobs, |job| self.run_job(job, calls)));
+        }
+        let not_run = turns::as_one_request(join_all(running)).await;
+        let mut answers = std::mem::take(&mut self.made.lock().answers);
+        for job in not_run.iter().flatten() {
+            let indices = match job {
+                Job::One(_, index) => std::slice::from_ref(index),
+                Job::Group(_, indices) => indices,
+            };
+            answers.extend(indices.iter().map(|index| (*index, Err(wire::busy()))));
+        }
         answers.sort_unstable_by_key(|(index, _)| *index);
         answers.into_iter().map(|(_, answer)| answer).collect()
     }
 
-    async fn run_one(&self, method: &Method, calls: &[Call<'_>], index: usize) -> (usize, Answer) {
-        let params = calls[index].params().into_owned();
+    async fn run_job(&self, job: Job<'_>, calls: &[Call<'_>]) {
+        match job {
+            Job::One(method, index) => {
+                let call = &calls[index];
+                let mut running = pin!(self.run_one(method, call));
+                let answer = poll_fn(|context| {
+                    let withheld = self.made.lock().withheld(call);
+                    withheld
+                        .map_or_else(|| running.as_mut().poll(context), |it| Poll::Ready(Err(it)))
+                });
+                let answer = answer.await;
+                if answer.is_ok() {
+                    turns::note_answer();
+                }
+                self.made.lock().answers.push((index, answer));
+            }
+            Job::Group(method, indices) => {
+                let answers = self.run_group(method, calls, indices).await;
+                self.made.lock().answers.extend(answers);
+            }
+        }
+    }
+
+    async fn run_one(&self, method: &Method, call: &Call<'_>) -> Answer {
+        let params = call.params().into_owned();
         let answer = match (&method.kind, self.socket) {
             (Kind::Single(call), _) => call(params).await,
             (Kind::Subscribe(names, open), Some(socket)) => {
@@ -146,7 +184,7 @@ impl Running<'_> {
                 Err(ErrorObject::owned(code, "subscriptions need a WebSocket", None::<()>))
             }
         };
-        (index, self.count(method, &calls[index], answer))
+        self.count(method, call, answer)
     }
 
     async fn run_group(
@@ -183,25 +221,20 @@ impl Running<'_> {
             let message = format!("a reply may be {} MiB", limit >> 20);
             ErrorObject::owned(OVERSIZED_RESPONSE_CODE, message, None::<()>)
         };
-        if let Some(amends) = &method.amends {
-            amends(&call.params().into_owned());
+        match (&method.amends, &call.method) {
+            // A call of such a method must not be dropped halfway.
+            (Some(amends), _) => amends(&call.params().into_owned()),
+            (None, name) => {
+                made.withheld.extend(name.as_deref().map(|it| (it.into(), error.clone())))
+            }
         }
         Err(error)
     }
 }
 
-/// Starts the calls in order, and runs them together, so that writes can share a sync.
-async fn run_in_turns<F: Future>(calls: Vec<F>) -> Vec<F::Output> {
-    let mut calls = calls.into_iter();
-    let (mut running, mut answers) = (stream::FuturesUnordered::new(), Vec::new());
-    loop {
-        let room = RUNNING_CALLS - running.len();
-        running.extend(calls.by_ref().take(room));
-        let Some(answer) = running.next().await else { return answers };
-        answers.push(answer);
-        if answers.len() % CALLS_PER_TURN == 0 {
-            tokio::task::yield_now().await;
-        }
+impl Made {
+    fn withheld(&self, call: &Call) -> Option<ErrorObjectOwned> {
+        self.withheld.get(call.method.as_deref()?).cloned()
     }
 }
 

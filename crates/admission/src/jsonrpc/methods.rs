@@ -61,7 +61,7 @@ pub(super) enum Kind {
 
 impl Methods {
     /// The methods added from now on take a unit of `budget` for each running call. A request's
-    /// calls start together or are refused together, since it is answered only when all of them are.
+    /// calls of one budget take their units together, since it is answered only when all of them are.
     /// Methods added before any budget must bound themselves.
     pub fn budget(&mut self, budget: Budget) {
         self.budget = Some(self.budgets.len());

@@ -175,9 +175,9 @@ pub fn refusal(error: ErrorObjectOwned) -> Vec<u8> {
 }
 
 /// Ties permits to bytes, so that they end when the last copy is written or given up.
-pub fn counted(text: Vec<u8>, permits: Vec<Permit>) -> Bytes {
+pub fn counted(text: impl Into<Bytes>, permits: Vec<Permit>) -> Bytes {
     struct Counted {
-        text: Vec<u8>,
+        text: Bytes,
         _permits: Vec<Permit>,
     }
     impl AsRef<[u8]> for Counted {
@@ -185,7 +185,7 @@ pub fn counted(text: Vec<u8>, permits: Vec<Permit>) -> Bytes {
             &self.text
         }
     }
-    Bytes::from_owner(Counted { text, _permits: permits })
+    Bytes::from_owner(Counted { text: text.into(), _permits: permits })
 }
 
 pub fn over_limit(limit: impl fmt::Display) -> ErrorObjectOwned {

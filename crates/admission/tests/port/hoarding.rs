@@ -5,11 +5,11 @@ use std::time::Duration;
 use axum::body::Body;
 use futures::future::{join_all, select_all};
 use http::Request;
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::TokioExecutor;
 use serde_json::json;
-use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
+use tokio::{io::AsyncWriteExt, time::timeout};
 
-use crate::{LIMITS, Peer, Port, TIMEOUT, call};
+use crate::{LIMITS, PAGE_BYTES, Peer, Port, TIMEOUT, call};
 
 /// Far more than a socket's buffers take.
 const REPLY_BYTES: usize = 24 << 20;
@@ -50,10 +50,7 @@ async fn unread_replies_are_bounded_and_give_way_to_a_client_that_reads() {
 #[tokio::test]
 async fn a_cancelled_http2_request_gives_its_reply_back() {
     let port = Port::start(json!({ "replies_mib": 100 }), None).await;
-    let stream = TokioIo::new(TcpStream::connect(&port.address).await.unwrap());
-    let handshake = hyper::client::conn::http2::handshake(TokioExecutor::new(), stream);
-    let (mut sender, connection) = handshake.await.unwrap();
-    tokio::spawn(connection);
+    let mut sender = port.http2().await;
     let mut cancelled = 0;
     let cancel_many = async {
         while cancelled < 8 {
@@ -116,4 +113,30 @@ async fn idle_connections_give_way_to_a_probe_and_spare_a_subscriber() {
     join_all(idle.into_iter().take(80).map(Peer::until_closed)).await;
     socket.send_frame(0x81, &call(1, "text", json!([1])).to_string()).await;
     assert_eq!(socket.message().await["result"], "x");
+}
+
+#[tokio::test]
+async fn replies_that_are_never_withheld_are_bounded_although_their_connection_moves() {
+    let port = Port::start(json!({ "replies_mib": 32, "stall_seconds": NEVER }), None).await;
+    let long_id = json!({ "jsonrpc": "2.0", "id": "a".repeat(2 << 20), "method": "client" });
+    let echo = || {
+        let request = Request::post("http://test/").header("content-type", "application/json");
+        request.body(Body::from(long_id.to_string()))
+    };
+    let page = || Request::get("http://test/page").body(Body::empty());
+    let cases: [(&dyn Fn() -> _, _); 2] = [(&echo, 20), (&page, (64 << 20) / PAGE_BYTES)];
+    for (request, most) in cases {
+        let stream = hyper_util::rt::TokioIo::new(port.connect().await.0);
+        let mut client = hyper::client::conn::http2::Builder::new(TokioExecutor::new());
+        // Each reply moves as far as its window, so the connection never stalls.
+        client.initial_stream_window_size(64 << 10).initial_connection_window_size(1 << 30);
+        let (mut sender, connection) = client.handshake(stream).await.unwrap();
+        tokio::spawn(connection);
+        let mut unread = Vec::new();
+        while let Ok(reply) = sender.send_request(request().unwrap()).await {
+            unread.push(reply);
+            assert!(unread.len() <= most, "{} replies are kept", unread.len());
+        }
+        assert!(unread.len() >= 8);
+    }
 }

@@ -1,11 +1,13 @@
 //! A public port with a few methods, and clients that behave well and badly.
 
+mod batches;
 mod hoarding;
 mod protocol;
 
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use jsonrpsee::types::{ErrorObject, ErrorObjectOwned};
 use kestrel_admission::{
     Client, Settings,
@@ -30,6 +32,7 @@ const LIMITS: Limits = Limits {
     subscriptions_per_connection: 4,
     socket_requests: 4,
 };
+const PAGE_BYTES: usize = 4 << 20;
 /// It only ends a test that would otherwise hang.
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -85,13 +88,18 @@ fn methods() -> Methods {
 impl Port {
     /// `settings` are as in a node's config.
     async fn start(settings: Value, tokens: Option<Arc<dyn Tokens>>) -> Self {
+        Self::serving(methods(), settings, tokens).await
+    }
+
+    async fn serving(methods: Methods, settings: Value, tokens: Option<Arc<dyn Tokens>>) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let cluster = TestCluster::new(dir.path(), &empty_genesis().0, &[("rpc-1", Role::Rpc)]);
         let mut node = cluster.open("rpc-1", Secrets::default(), None).await;
         node.limits = serde_json::from_value::<Settings>(settings).unwrap();
         node.health.set_ready(true);
-        let service = Service { methods: methods(), limits: LIMITS, tokens, losable: "" };
-        node.serve_public(service.router(&node.limits, &node.net)).unwrap();
+        let service = Service { methods, limits: LIMITS, tokens, losable: "" };
+        let page = axum::routing::get(async || vec![0_u8; PAGE_BYTES]);
+        node.serve_public(service.router(&node.limits, &node.net).route("/page", page)).unwrap();
         let address = cluster.topology.nodes[0].url.as_ref().unwrap().replace("http://", "");
         Self { address, _node: node, _dir: dir }
     }
@@ -113,6 +121,14 @@ impl Port {
         let mut peer = self.announce(headers, body.len()).await;
         peer.write(body).await;
         peer
+    }
+
+    async fn http2(&self) -> hyper::client::conn::http2::SendRequest<axum::body::Body> {
+        let stream = TokioIo::new(TcpStream::connect(&self.address).await.unwrap());
+        let handshake = hyper::client::conn::http2::handshake(TokioExecutor::new(), stream);
+        let (sender, connection) = handshake.await.unwrap();
+        tokio::spawn(connection);
+        sender
     }
 
     async fn websocket(&self) -> Peer {

@@ -116,3 +116,11 @@ async fn a_token_is_checked_before_a_large_body_is_read() {
     socket.start_frame(TEXT, 1 << 20).await;
     assert_eq!(socket.frame().await.1[..2], 1009_u16.to_be_bytes());
 }
+
+#[tokio::test]
+async fn http2_takes_as_many_bytes_of_headers_as_http1() {
+    let port = Port::start(json!({}), None).await;
+    let request = http::Request::get("http://test/ready").header("cookie", "a".repeat(60_000));
+    let reply = port.http2().await.send_request(request.body(Default::default()).unwrap()).await;
+    assert_eq!(reply.unwrap().status(), 200);
+}

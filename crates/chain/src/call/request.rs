@@ -9,7 +9,7 @@ use alloy_eips::{
         constants::EIP7702_DELEGATION_DESIGNATOR,
     },
 };
-use alloy_primitives::{Address, Bytes, Signature, U256};
+use alloy_primitives::{Address, Bytes, Signature, U256, map::AddressMap};
 use kestrel_protocol::{Params, genesis::BASE_FEE};
 use kestrel_rules::{StateView, validate};
 
@@ -92,16 +92,17 @@ impl CallRequest {
         &self,
         view: &dyn StateView,
     ) -> Result<Vec<RecoveredAuthorization>, CallError> {
-        let mut all = Vec::<RecoveredAuthorization>::new();
+        let (mut all, mut counts) = (Vec::new(), AddressMap::<u64>::default());
         for (index, signed) in self.authorizations.iter().enumerate() {
             let fits = |signer: &Address| {
-                let earlier = all.iter().filter(|it| it.authority() == Some(*signer)).count();
-                could_sign(view, *signer, signed, earlier as u64 + u64::from(*signer == self.from))
+                let earlier = counts.get(signer).copied().unwrap_or(0);
+                could_sign(view, *signer, signed, earlier + u64::from(*signer == self.from))
             };
             let guess = || self.to.into_iter().chain([self.from]).find(fits);
             let signer = signed.recover_authority().ok().or_else(guess);
-            let signer =
-                RecoveredAuthority::Valid(signer.ok_or(CallError::UnknownSigner { index })?);
+            let signer = signer.ok_or(CallError::UnknownSigner { index })?;
+            *counts.entry(signer).or_default() += 1;
+            let signer = RecoveredAuthority::Valid(signer);
             all.push(RecoveredAuthorization::new_unchecked(signed.inner().clone(), signer));
         }
         Ok(all)

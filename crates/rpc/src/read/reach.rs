@@ -73,10 +73,9 @@ impl Shared {
         }
         let slow = || Error::Unavailable("cannot tell: too many reads wait for the archive".into());
         let turn = self.archive_reads.take(1).await.map_err(|_| slow())?;
-        let reading = self.history.on_archive_thread(move || {
-            let _turn = turn;
-            with(Reach::Archive, run)
-        });
+        let reading = self
+            .history
+            .on_archive_thread(move || with(Reach::Archive, run).inspect(|_| turn.note_success()));
         reading.await?
     }
 }

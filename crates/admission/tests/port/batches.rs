@@ -1,0 +1,121 @@
+//! What a batch may hold while its calls run.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use kestrel_admission::{Budget, Reserve, Shape, jsonrpc::Methods};
+use serde_json::{Value, json, value::to_raw_value};
+use tokio::sync::mpsc;
+
+use crate::{LIMITS, Port, call, text};
+
+const ONE_AT_A_TIME: Shape = Shape {
+    name: "test",
+    capacity: 1,
+    client_share: 1,
+    reserve: Reserve::NONE,
+    longest_wait: Duration::from_secs(1),
+};
+
+fn batch(method: &str) -> Value {
+    Value::from_iter((0..LIMITS.batch_calls as u32).map(|id| call(id, method, json!([]))))
+}
+
+fn results(replies: &Value) -> Vec<&Value> {
+    replies.as_array().unwrap().iter().filter_map(|reply| reply.get("result")).collect()
+}
+
+#[tokio::test]
+async fn a_batch_of_long_calls_lets_other_tasks_have_the_thread_and_keeps_its_order() {
+    let (others_ran, started) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(0)));
+    let mut methods = Methods::default();
+    methods.add("long", move |_| {
+        std::thread::sleep(Duration::from_millis(10));
+        let seen = to_raw_value(&[started.fetch_add(1, SeqCst), others_ran.load(SeqCst)]);
+        let others_ran = others_ran.clone();
+        let other = tokio::spawn(async move { others_ran.fetch_add(1, SeqCst) });
+        async move { other.await.map(|_| Ok(seen.unwrap())).unwrap() }
+    });
+    let port = Port::serving(methods, json!({}), None).await;
+    let replies = port.post("", batch("long")).await.reply().await;
+    let expected = Value::from_iter((0..LIMITS.batch_calls).map(|at| json!([at, at])));
+    assert_eq!(json!(results(&replies)), expected);
+}
+
+#[tokio::test]
+async fn a_batch_stops_making_replies_that_it_cannot_send() {
+    let (made, mut methods) = (Arc::new(AtomicUsize::new(0)), Methods::default());
+    let count = made.clone();
+    methods.add("large", move |_| {
+        count.fetch_add(1, SeqCst);
+        std::future::ready(Ok(text(LIMITS.response_bytes * 2 / 3)))
+    });
+    let port = Port::serving(methods, json!({}), None).await;
+    let replies = port.post("", batch("large")).await.reply().await;
+    assert_eq!((results(&replies).len(), made.load(SeqCst)), (1, 2));
+    assert_eq!(replies[LIMITS.batch_calls - 1]["error"]["code"], -32005);
+}
+
+#[tokio::test]
+async fn a_batch_that_waits_only_behind_itself_is_not_busy() {
+    let (threads, mut methods) = (Budget::new(ONE_AT_A_TIME), Methods::default());
+    let ended = Arc::new(AtomicUsize::new(0));
+    methods.add("slow", move |_| {
+        let (threads, ended) = (threads.clone(), ended.clone());
+        async move {
+            let turn = threads.take(1).await;
+            if turn.is_ok() {
+                // The clock is the test's own from the first call to the last.
+                if ended.load(SeqCst) == 0 {
+                    tokio::time::pause();
+                }
+                tokio::time::sleep(ONE_AT_A_TIME.longest_wait / 4).await;
+            }
+            if ended.fetch_add(1, SeqCst) + 1 == LIMITS.batch_calls {
+                tokio::time::resume();
+            }
+            Ok(to_raw_value(&turn.is_ok()).unwrap())
+        }
+    });
+    let port = Port::serving(methods, json!({}), None).await;
+    let replies = port.post("", batch("slow")).await.reply().await;
+    assert_eq!(results(&replies), [true; LIMITS.batch_calls]);
+}
+
+#[tokio::test]
+async fn a_batch_gives_back_the_turn_of_its_writes_while_a_read_goes_on() {
+    let (mut methods, (started, mut reads)) = (Methods::default(), mpsc::unbounded_channel());
+    methods.budget(Budget::new(ONE_AT_A_TIME));
+    methods.add("write", async |_| Ok(text(1)));
+    methods.budget(Budget::new(ONE_AT_A_TIME));
+    methods.add("read", move |_| {
+        started.send(()).unwrap();
+        std::future::pending()
+    });
+    let port = Port::serving(methods, json!({}), None).await;
+    let write = call(1, "write", json!([]));
+    let _waiting = port.post("", json!([write, call(0, "read", json!([]))])).await;
+    reads.recv().await;
+    assert_eq!(port.post("", write).await.reply().await["result"], "x");
+}
+
+#[tokio::test]
+async fn a_call_that_leaves_its_turn_to_wait_keeps_no_other_out() {
+    let (mut methods, (started, mut waits)) = (Methods::default(), mpsc::unbounded_channel());
+    methods.budget(Budget::new(ONE_AT_A_TIME));
+    methods.add("write", async |_| Ok(text(1)));
+    methods.add("resend", move |_| {
+        kestrel_admission::leave_turn();
+        started.send(()).unwrap();
+        std::future::pending()
+    });
+    let port = Port::serving(methods, json!({}), None).await;
+    let _waiting = port.post("", batch("resend")).await;
+    waits.recv().await;
+    assert_eq!(port.post("", call(1, "write", json!([]))).await.reply().await["result"], "x");
+}
