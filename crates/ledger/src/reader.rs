@@ -1,7 +1,8 @@
 //! Reads history: from this replica's disk, or before the window from the archive.
 //!
 //! A read runs on the tables, and notes each row that has been dropped. Those are fetched, and it
-//! runs again. So no thread, view or turn is held while the archive is waited for.
+//! runs again. So no thread, view or turn on the disk is held while the archive is waited for. A
+//! read keeps its turn on the archive to its end, which bounds the fetched rows in memory.
 
 use std::{cell::RefCell, collections::BTreeMap, iter::Peekable, sync::Arc, time::Duration};
 
@@ -23,7 +24,7 @@ const CACHED_INDEXES: usize = 64;
 const ROWS_AT_ONCE: usize = 8;
 /// To skip this many rows costs about as much as to start reading anew.
 const NEAR_ROWS: u64 = 32;
-/// For all that one run of a read lacks, its wait for a turn included.
+/// For all that one run of a read lacks.
 const FETCH_LIMIT: Duration = Duration::from_secs(10);
 
 /// How clients share the reads of the disk, and those of the archive.
@@ -55,39 +56,14 @@ impl Reader {
         turns: Option<&Turns>,
         read: impl Fn(&dyn ReadTables) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let mut state = (read, BTreeMap::new());
-        loop {
-            let (turn, replica) =
-                (take(turns.map(|turns| &turns.disk)).await, self.replica.clone());
-            let (answer, lacking);
-            (state, answer, lacking) = blocking(move || {
-                let (_turn, view) = (turn, replica.view());
-                let (answer, lacking) = {
-                    let tables = WithFetched::new(&view, &state.1);
-                    (state.0(&tables), tables.lacking.take())
-                };
-                (state, answer, lacking)
-            })
-            .await;
-            if lacking.is_empty() {
-                return Ok(answer);
-            }
-            state.1.append(&mut self.fetch(turns, lacking).await?);
-        }
-    }
-
-    async fn fetch(
-        &self,
-        turns: Option<&Turns>,
-        lacking: BTreeMap<Position, Segment>,
-    ) -> Result<BTreeMap<Position, Bytes>, Error> {
-        let fetch = async {
-            let _turn = take(turns.map(|turns| &turns.archive)).await;
-            let rows = stream::iter(lacking).map(|(position, segment)| self.row(segment, position));
-            rows.buffer_unordered(ROWS_AT_ONCE).try_collect().await
+        let replica = self.replica.clone();
+        let run = move |fetched: &BTreeMap<Position, Bytes>| {
+            let view = replica.view();
+            let tables = WithFetched::new(&view, fetched);
+            (read(&tables), tables.lacking.take())
         };
-        let late = || Error::Unavailable(format!("no answer in {} s", FETCH_LIMIT.as_secs()));
-        timeout(FETCH_LIMIT, fetch).await.unwrap_or_else(|_| Err(late())).inspect_err(|error| {
+        let answer = in_rounds(turns, run, |position, segment| self.row(segment, position)).await;
+        answer.inspect_err(|error| {
             tracing::warn!(%error, "cannot serve archived history");
             metrics::counter!("kestrel_ledger_archive_read_failures_total").increment(1);
         })
@@ -113,8 +89,51 @@ impl Reader {
     }
 }
 
-async fn take(budget: Option<&Budget>) -> Option<Permit> {
-    Some(budget?.take_patiently(1).await)
+/// Runs `read` until it lacks no row, and fetches those that it lacks in between.
+async fn in_rounds<T, Place, Row, Fetching>(
+    turns: Option<&Turns>,
+    read: impl Fn(&BTreeMap<Position, Row>) -> (T, BTreeMap<Position, Place>) + Send + 'static,
+    fetch: impl Fn(Position, Place) -> Fetching,
+) -> Result<T, Error>
+where
+    T: Send + 'static,
+    Place: Send + 'static,
+    Row: Send + 'static,
+    Fetching: Future<Output = Result<(Position, Row), Error>>,
+{
+    let mut state = (read, BTreeMap::new(), None::<Permit>);
+    loop {
+        let turn = match turns {
+            Some(turns) => Some(turns.disk.take_patiently(1).await),
+            None => None,
+        };
+        let (answer, lacking);
+        (state, (answer, lacking)) = blocking(move || {
+            let (_turn, outcome) = (turn, state.0(&state.1));
+            (state, outcome)
+        })
+        .await;
+        if lacking.is_empty() {
+            return Ok(answer);
+        }
+        drop(answer);
+        let (_, fetched, archive_turn) = &mut state;
+        if let (Some(turns), None) = (turns, &archive_turn) {
+            let crowded = |_| Error::Unavailable("too many reads wait for it".into());
+            *archive_turn = Some(turns.archive.take(1).await.map_err(crowded)?);
+        }
+        let fetching = async {
+            let rows = stream::iter(lacking).map(|(position, place)| fetch(position, place));
+            let mut rows = rows.buffer_unordered(ROWS_AT_ONCE);
+            while let Some((position, row)) = rows.try_next().await? {
+                fetched.insert(position, row);
+                archive_turn.iter().for_each(Permit::note_success);
+            }
+            Ok(())
+        };
+        let late = || Error::Unavailable(format!("no answer in {} s", FETCH_LIMIT.as_secs()));
+        timeout(FETCH_LIMIT, fetching).await.unwrap_or_else(|_| Err(late()))?;
+    }
 }
 
 /// The tables, for reading single rows of segments. A dropped row is its fetched copy, or else empty.
@@ -171,5 +190,33 @@ impl ReadTables for WithFetched<'_> {
         };
         let row = self.row(Position(u64::from_be_bytes(*end) - 1));
         Box::new(row.map(|row| (Bytes::copy_from_slice(from), row)).into_iter())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use kestrel_admission::{Reserve, Shape};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_reads_that_have_a_turn_on_the_archive_keep_fetched_rows() {
+        const ROUNDS: u64 = 4;
+        let (reserve, longest_wait) = (Reserve::NONE, Duration::from_secs(600));
+        let two = Shape { name: "test", capacity: 2, client_share: 2, reserve, longest_wait };
+        let (turns, row) =
+            (Turns { disk: Budget::new(two), archive: Budget::new(two) }, Arc::new(()));
+        let read = |rows: &BTreeMap<Position, Arc<()>>| {
+            let next = Some(rows.len() as u64).filter(|count| *count < ROUNDS);
+            (rows.len(), next.map(|it| (Position(it), ())).into_iter().collect())
+        };
+        let fetch = |position, ()| {
+            assert!(Arc::strong_count(&row) <= 2 * ROUNDS as usize);
+            std::future::ready(Ok((position, row.clone())))
+        };
+        for rows in join_all((0..20).map(|_| in_rounds(Some(&turns), read, &fetch))).await {
+            assert_eq!(rows.unwrap(), ROUNDS as usize);
+        }
     }
 }

@@ -1,30 +1,63 @@
 //! A call's one parameter object, read field by field so that each error names its field.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt};
 
 use alloy_primitives::{Address, B256};
 use jsonrpsee::types::Params;
 use kestrel_protocol::Amount;
-use serde::de::DeserializeOwned;
+use serde::{
+    Deserialize, Deserializer,
+    de::{self, DeserializeOwned, MapAccess, Visitor},
+};
 use serde_json::value::RawValue;
 
-use super::{error::Error, limits::NAME_BYTES};
+use super::{
+    error::Error,
+    limits::{FIELDS, NAME_BYTES},
+};
 use crate::rules::{BankId, GenesisConfig};
 
 /// How much of a client's own text an error repeats.
 const QUOTED_CHARS: usize = 200;
 
-type Object<'a> = BTreeMap<String, &'a RawValue>;
+#[derive(Default)]
+pub struct Fields<'a>(BTreeMap<String, &'a RawValue>);
 
-pub struct Fields<'a>(Object<'a>);
+/// It stops at the first field too many, since each takes far more memory than its text.
+impl<'a> Deserialize<'a> for Fields<'a> {
+    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_map(Self::default())
+    }
+}
+
+impl<'a> Visitor<'a> for Fields<'a> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'a>>(mut self, mut object: A) -> Result<Self, A::Error> {
+        for _ in 0..=FIELDS {
+            let Some((name, value)) = object.next_entry()? else { return Ok(self) };
+            self.0.insert(name, value);
+        }
+        Err(de::Error::custom("too many fields"))
+    }
+}
 
 impl<'a> Fields<'a> {
     pub fn new(params: &'a Params<'_>) -> Result<Self, Error> {
-        let list = serde_json::from_str::<Option<Vec<Object>>>(params.as_str().unwrap_or("null"));
-        match list.map(Option::unwrap_or_default) {
-            Ok(mut objects) if objects.len() <= 1 => Ok(Self(objects.pop().unwrap_or_default())),
-            _ => Err(Error::invalid("params", "must be a list of one object")),
-        }
+        let text = params.as_str().unwrap_or("null");
+        let none = || serde_json::from_str::<Option<[(); 0]>>(text).map(|_| Self::default());
+        serde_json::from_str(text).map(|[fields]: [Self; 1]| fields).or_else(|_| none()).map_err(
+            |_| {
+                Error::invalid(
+                    "params",
+                    format!("must be a list of one object of up to {FIELDS} fields"),
+                )
+            },
+        )
     }
 
     /// Refuses whatever was not taken, so that a misspelt option is never silently ignored.

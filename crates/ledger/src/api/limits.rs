@@ -13,6 +13,8 @@ pub const TRANSPORT: Limits = Limits {
     socket_requests: 64,
 };
 
+/// In a call's parameter object. No method has half as many.
+pub const FIELDS: usize = 32;
 /// For a command ID or a participant's name.
 pub const NAME_BYTES: usize = 128;
 pub const UPDATES_PER_PAGE: usize = 10_000;
@@ -25,6 +27,8 @@ pub const UPDATES_SCANNED_PER_LISTING: u64 = 65_536;
 
 /// What an open allocation or deposit takes of a replica's memory, with its indexes and their slack.
 pub const ALLOCATION_BYTES: usize = 512;
+/// One in this many is set aside, in equal parts for each bank.
+pub const SET_ASIDE_SHARE: usize = 8;
 
 /// Writes waiting to be replicated, on one replica. Beyond it the answer is `busy`.
 pub const QUEUED_WRITES: usize = 131_072;
@@ -66,7 +70,10 @@ pub const HISTORY_READERS: Shape = Shape {
     longest_wait: LONGEST_WAIT,
 };
 /// Those that wait for the archive at once.
-pub const ARCHIVE_READERS: Shape = Shape { name: "archive", ..HISTORY_READERS };
+pub const ARCHIVE_READERS: Shape =
+    Shape { name: "archive", longest_wait: Duration::from_secs(5), ..HISTORY_READERS };
+/// Repeated writes that wait for their first results, which only the archive has.
+pub const OLD_REPEATS: Shape = Shape { name: "old_repeats", ..CALLS };
 /// Only each party's number is bounded.
 pub const SUBSCRIPTIONS: Shape = Shape {
     name: "subscriptions",

@@ -24,7 +24,8 @@ use super::{
     error::Error,
     fields::Fields,
     limits::{
-        ALLOCATION_BYTES, ARCHIVE_READERS, CALLS, HISTORY_READERS, SUBSCRIPTIONS, TRANSPORT, WRITES,
+        ALLOCATION_BYTES, ARCHIVE_READERS, CALLS, HISTORY_READERS, OLD_REPEATS, SUBSCRIPTIONS,
+        TRANSPORT, WRITES,
     },
     methods::{COMMIT, Change, Read, UPDATES},
     subscription,
@@ -51,8 +52,9 @@ pub struct Api {
     /// Tokens that were valid a moment ago, and when.
     recent_tokens: Mutex<B256Map<(Party, Instant)>>,
     pub subscriptions: Budget,
+    pub old_repeats: Budget,
     pub reader: Arc<Reader>,
-    turns: Turns,
+    pub turns: Turns,
 }
 
 pub fn router(
@@ -69,9 +71,11 @@ pub fn router(
             replica,
             reader.clone(),
             settings.live_state_bytes() / ALLOCATION_BYTES,
+            genesis_config.banks().count(),
         ),
         recent_tokens: Mutex::default(),
         subscriptions: Budget::new(SUBSCRIPTIONS),
+        old_repeats: Budget::new(OLD_REPEATS),
         reader,
         turns: Turns { disk: Budget::new(HISTORY_READERS), archive: Budget::new(ARCHIVE_READERS) },
     });
@@ -110,7 +114,7 @@ fn methods(api: &Arc<Api>) -> Methods {
         );
     }
     register(&mut methods, api, COMMIT, true, |api, credential, params| async move {
-        api.commit(credential, &params).await
+        api.commit(credential, params).await
     });
     let api = api.clone();
     methods.add_subscription(UPDATES, move |params| subscription::open(api.clone(), params));

@@ -14,7 +14,7 @@ use super::{
     error::Error,
     limits::{
         ENTRIES_IN_FLIGHT, EXTRA_ENTRIES_IN_FLIGHT, QUEUED_WRITES, REPEAT_READERS,
-        REPEATS_PER_READ, WRITES_PER_ENTRY,
+        REPEATS_PER_READ, SET_ASIDE_SHARE, WRITES_PER_ENTRY,
     },
 };
 use crate::{
@@ -25,7 +25,15 @@ use crate::{
 /// A queued write applies within a second, unless the group has lost its quorum.
 const QUEUED_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// How many allocations and deposits may be open.
+#[derive(Clone, Copy)]
+struct Room {
+    most_open: usize,
+    banks: usize,
+}
+
 pub struct Writer {
+    replica: Replica<Ledger>,
     batcher: Batcher<Write, Result<Written, Error>>,
     /// Reads first results. After a failover thousands come at once, and most share their rows.
     repeats: Batcher<Write, Option<Outcome>>,
@@ -33,18 +41,19 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// All banks together may have `most_open` allocations and deposits.
+    /// All `banks` together may have `most_open` allocations and deposits.
     pub fn spawn(
         net: &Net,
         replica: &Replica<Ledger>,
         reader: Arc<Reader>,
         most_open: usize,
+        banks: usize,
     ) -> Self {
         let shape =
             Shape { queue: QUEUED_WRITES, batch: WRITES_PER_ENTRY, slots: ENTRIES_IN_FLIGHT };
         let answering = replica.clone();
         let batcher = Batcher::spawn_overtaking(shape, EXTRA_ENTRIES_IN_FLIGHT, move |writes| {
-            answer(answering.clone(), writes, most_open)
+            answer(answering.clone(), writes, Room { most_open, banks })
         });
         let shape = Shape { queue: QUEUED_WRITES, batch: REPEATS_PER_READ, slots: REPEAT_READERS };
         let repeats = Batcher::spawn(shape, move |writes: Vec<Write>| {
@@ -56,7 +65,7 @@ impl Writer {
         });
         let (ended, edit_waits_ended) = watch::channel(0);
         net.spawn(count_edit_waits(replica.clone(), ended));
-        Self { batcher, repeats, edit_waits_ended }
+        Self { replica: replica.clone(), batcher, repeats, edit_waits_ended }
     }
 
     /// Returns `None` if the write is a repeat, or has waited, and this disk has no result for it.
@@ -64,7 +73,16 @@ impl Writer {
     /// A write that the machine queues waits here, and not in the batcher, so that it does not
     /// hold up the operator's.
     pub async fn write(&self, write: Write) -> Result<Option<Outcome>, Error> {
-        match self.batcher.submit(write.clone()).await.map_err(|_| Error::Busy)?? {
+        let submit = async || self.batcher.submit(write.clone()).await.map_err(|_| Error::Busy)?;
+        let written = match submit().await {
+            // This replica may not have applied the write's first copy, or what made room for it.
+            Err(Error::OverShare) => {
+                self.replica.barrier().await?;
+                submit().await
+            }
+            written => written,
+        };
+        match written? {
             Written::Applied(outcome) => return Ok(Some(outcome)),
             Written::Repeated => {}
             Written::Queued { wait } => {
@@ -90,14 +108,14 @@ async fn count_edit_waits(replica: Replica<Ledger>, count: watch::Sender<u64>) {
 async fn answer(
     replica: Replica<Ledger>,
     mut writes: Vec<Write>,
-    most_open: usize,
+    room: Room,
 ) -> Vec<Result<Written, Error>> {
     // A replica that is cut off cannot tell whether a token still stands.
     if !replica.status().borrow().in_touch {
         return replicate(replica, writes, None).await;
     }
     let screened = Some(replica.read(|ledger, _| ledger.screened()));
-    let (over_share, view) = (over_share(&replica, &writes, most_open), replica.view());
+    let (over_share, view) = (over_share(&replica, &writes, room), replica.view());
     let at_once = |(write, is_over): (&Write, bool)| match write.is_repeat(&view) {
         true => Some(Ok(Written::Repeated)),
         false => is_over.then_some(Err(Error::OverShare)),
@@ -112,9 +130,18 @@ async fn answer(
     known.into_iter().filter_map(|known| known.or_else(|| rest.next())).collect()
 }
 
-/// Which writes would add to the live state of a bank that already has as much as is free. So one
-/// bank can take half, and any number of them leave room for a bank that has less than each.
-fn over_share(replica: &Replica<Ledger>, writes: &[Write], most_open: usize) -> Vec<bool> {
+impl Room {
+    /// A bank may always have its part of what is set aside. Beyond that it may have as much as it
+    /// leaves free, so one bank can take half, while more is free than is set aside.
+    fn is_over(self, own: usize, all: usize) -> bool {
+        let (free, set_aside) =
+            (self.most_open.saturating_sub(all), self.most_open / SET_ASIDE_SHARE);
+        own >= (set_aside / self.banks).max(1) && (own >= free || free <= set_aside)
+    }
+}
+
+/// Which writes would add to the live state of a bank that has its share.
+fn over_share(replica: &Replica<Ledger>, writes: &[Write], room: Room) -> Vec<bool> {
     let creator = |write: &Write| match (write.party, &write.action) {
         (Party::Bank(bank), Action::CreateAllocation { .. } | Action::CreateDeposit { .. }) => {
             Some(bank)
@@ -125,8 +152,10 @@ fn over_share(replica: &Replica<Ledger>, writes: &[Write], most_open: usize) -> 
         return vec![false; writes.len()];
     }
     replica.read(|ledger, _| {
-        let free = most_open.saturating_sub(ledger.open_count());
-        let is_over = |write| creator(write).is_some_and(|bank| ledger.open_count_of(bank) >= free);
+        let all = ledger.open_count();
+        let is_over = |write| {
+            creator(write).is_some_and(|bank| room.is_over(ledger.open_count_of(bank), all))
+        };
         writes.iter().map(is_over).collect()
     })
 }
@@ -151,5 +180,22 @@ async fn replicate(
     match written.await {
         Ok(written) => written.into_iter().map(Ok).collect(),
         Err(error) => vec![Err(error); count],
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_bank_gets_its_part_however_many_have_hoarded_before_it() {
+        let (room, mut all) = (Room { most_open: 1_572_864, banks: 40 }, 0);
+        let hoards = [(); 40].map(|()| {
+            let own = (0..).find(|own| room.is_over(*own, all + own)).unwrap();
+            all += own;
+            own
+        });
+        assert_eq!((hoards[0], hoards[39]), (room.most_open / 2, 4_915));
+        assert!(all <= room.most_open);
     }
 }

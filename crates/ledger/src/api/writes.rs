@@ -1,6 +1,8 @@
 //! The methods that change something.
 
 use jsonrpsee::types::Params;
+use kestrel_admission::leave_turn;
+use kestrel_net::blocking;
 use kestrel_protocol::{
     PublicKey, Submission,
     ledger::{Rejection, Verdict},
@@ -55,6 +57,9 @@ impl Api {
         if let Some(outcome) = self.writer.write(write.clone()).await? {
             return Ok(outcome?);
         }
+        // The archive may be slow, and new writes must not wait for it.
+        let _waiting = self.old_repeats.try_take(1).or(Err(kestrel_raft::Error::InDoubt))?;
+        leave_turn();
         let refusal = self.replica.read(|ledger, _| ledger.check_admission(&write));
         match self.history(move |tables, _| write.first_outcome(tables)).await? {
             Some(outcome) => Ok(outcome?),
@@ -63,18 +68,15 @@ impl Api {
         }
     }
 
-    pub async fn commit(&self, credential: Credential, params: &Params<'_>) -> Answer {
+    pub async fn commit(&self, credential: Credential, params: Params<'static>) -> Answer {
         self.admit(credential, |party| party == Party::Builder).await?;
-        let mut fields = Fields::new(params)?;
-        let submission = Submission {
-            header: fields.take("header")?,
-            manifest: fields.take("manifest")?,
-            proof: fields.take("proof")?,
-            confirmations: fields.take("confirmations")?,
-            gateway_proof: fields.take("gatewayProof")?,
-            legs: fields.take("legs")?,
-        };
-        fields.finish()?;
+        // A full block is too much to parse on a socket's thread.
+        let turn = self.turns.disk.take_patiently(1).await;
+        let parsing = blocking(move || {
+            let _turn = turn;
+            submission(Fields::new(&params)?)
+        });
+        let submission = parsing.await?;
 
         let verdict =
             calls::commit(&self.replica, &self.reader, self.genesis_config.clone(), submission)
@@ -92,6 +94,18 @@ impl Api {
             }
         }))
     }
+}
+
+fn submission(mut fields: Fields) -> Result<Submission, Error> {
+    let submission = Submission {
+        header: fields.take("header")?,
+        manifest: fields.take("manifest")?,
+        proof: fields.take("proof")?,
+        confirmations: fields.take("confirmations")?,
+        gateway_proof: fields.take("gatewayProof")?,
+        legs: fields.take("legs")?,
+    };
+    fields.finish().map(|()| submission)
 }
 
 fn action(

@@ -47,6 +47,7 @@ async fn errors_name_the_field() {
         ("getAllocation", json!([]), "id"),
         ("getHead", json!([{}, {}]), "params"),
         ("getHead", json!([1]), "params"),
+        ("getHead", json!([Value::from_iter((0..33).map(|at| (at.to_string(), 0)))]), "params"),
         ("getUpdates", json!([{ "limit": "0x2711" }]), "limit"),
         ("listAllocations", json!([{ "state": "lively" }]), "state"),
     ];

@@ -47,6 +47,10 @@ impl Group {
         self.injector.inject(Fault::cut(LEDGERS))
     }
 
+    pub fn slow_down_links(&self) -> Injected {
+        self.injector.inject(Fault::SlowLink { delay_ms: 30, except: [].into() })
+    }
+
     /// Each party's token is its name.
     pub async fn start() -> Self {
         Self::with(Settings::default()).await

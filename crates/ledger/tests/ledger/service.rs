@@ -173,3 +173,26 @@ async fn a_large_blocks_last_leg_and_its_commit_can_be_read_as_soon_as_it_has_co
     let page = group.read("operator", "getCommit", page).await;
     assert_eq!((&page["legCount"], &page["legs"]), (&json!("0x3e80"), &json!(legs[15_998..])));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_lags_does_not_say_that_a_bank_is_over_its_share() {
+    let group = Group::with(serde_json::from_value(json!({ "live_state_mib": 1 })).unwrap()).await;
+    let terms = || group.command(json!({ "recipient": "birch", "amount": "0x1", "drawer": "any" }));
+    let create = async || group.send(Some("alder"), "createAllocation", json!([terms()])).await;
+    let mut made = join_all((0..1_000).map(|_| create())).await;
+    while made.last().unwrap().is_ok() {
+        // Each replica must have applied the last one, or it would let one too many in.
+        join_all([(); 3].map(|()| group.read("alder", "getHead", json!({})))).await;
+        made.push(create().await);
+    }
+    let _slow = group.slow_down_links();
+    // Each call goes to the next replica, so one of these rounds starts at the leader.
+    for old in &made[..6] {
+        group
+            .write("alder", "revokeAllocation", json!({ "id": old.as_ref().unwrap()["id"] }))
+            .await;
+        create().await.unwrap();
+    }
+    join_all([(); 3].map(|()| group.read("alder", "getHead", json!({})))).await;
+    assert_eq!(create().await.unwrap_err()["reason"], "over_share");
+}
