@@ -27,4 +27,5 @@ mod devnet;
 #[cfg(target_os = "linux")]
 mod huge_pages;
 mod report;
+mod restore;
 pub mod wallet;

@@ -21,6 +21,8 @@ const SHOWN: usize = 12;
 pub struct Report {
     stalled: bool,
     waiting_for: String,
+    /// A restore from the archive would be refused. `refusals` says why.
+    unrestorable: bool,
     /// This program's release.
     version: &'static str,
     /// The version under which the next block is built. Absent when Harrowgate does not answer.
@@ -76,9 +78,9 @@ fn quantity<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error>
 }
 
 impl Report {
-    /// Whether the chain moves, and no node has an alarm.
+    /// Whether the chain moves, no node has an alarm, and a restore from the archive would work.
     pub fn is_well(&self) -> bool {
-        !self.stalled && self.nodes.iter().all(|node| node.alarm.is_none())
+        !self.stalled && !self.unrestorable && self.nodes.iter().all(|node| node.alarm.is_none())
     }
 
     pub async fn gather(client: &Client) -> Self {
@@ -110,10 +112,12 @@ impl Report {
         if pipeline.is_none() {
             missing.push("an rpc node (none answers)".into());
         }
-        let pipeline = pipeline.unwrap_or_default();
+        let (pipeline, unarchived) = (pipeline.unwrap_or_default(), unarchived(&nodes));
         Self {
             stalled: pipeline.stalled || !missing.is_empty(),
             waiting_for: if missing.is_empty() { pipeline.waiting_for } else { missing.join("; ") },
+            unrestorable: !unarchived.is_empty()
+                || nodes.iter().any(|node| node.details.contains_key("archiveTailProblem")),
             open_transactions: pipeline.head.is_some().then_some(pipeline.open_transactions),
             generation: nodes
                 .iter()
@@ -121,13 +125,29 @@ impl Report {
                 .max(),
             version: kestrel_node::RELEASE,
             protocol_version,
-            refusals: refusals(&nodes),
+            refusals: [refusals(&nodes), unarchived].concat(),
             strays: strays(&nodes),
             head: pipeline.head,
             blocks: pipeline.blocks,
             nodes,
         }
     }
+}
+
+/// A sentence for each leader that has found the archive damaged, or that alone has none.
+fn unarchived(nodes: &[NodeReport]) -> Vec<String> {
+    let has_archive = |node: &NodeReport| node.details.contains_key("hasArchive");
+    let describe = |node: &NodeReport| {
+        let is_replica = matches!(node.role, Role::Log | Role::Ledger);
+        if is_replica && node.leads() && !has_archive(node) && nodes.iter().any(has_archive) {
+            return Some(format!(
+                "{} leads and archives nothing: its config has no [archive]",
+                node.name
+            ));
+        }
+        Some(node.details.get("archiveDamage")?.as_str()?.to_owned())
+    };
+    nodes.iter().filter_map(describe).collect()
 }
 
 impl fmt::Display for Report {

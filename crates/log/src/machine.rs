@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kestrel_protocol::{
     Params, Position,
     batch::{Batch, PackedTxs},
@@ -148,6 +149,12 @@ impl Log {
     /// The position of the next record.
     pub fn end(&self) -> Position {
         self.marks.end.position
+    }
+
+    /// The position of the first record in a segment's row that ends at `end`, and its records.
+    pub fn records_in((end, row): (Position, Bytes)) -> (Position, Vec<Record>) {
+        let stored = StoredBatch::from_row((end, row));
+        (stored.first, stored.decode().into_records())
     }
 
     /// When the leader must send a [`Command::TICK`], unless another command comes first.

@@ -7,14 +7,16 @@ use kestrel_archive::Archive;
 use kestrel_net::blocking;
 use kestrel_node::Node;
 use kestrel_protocol::{Role, ledger::GetHead};
-use kestrel_raft::Replica;
-use kestrel_retention::{Owner, Progress, Step, Tail};
-use tokio::time::sleep;
+use kestrel_raft::{Identity, Replica};
+use kestrel_retention::{
+    Life, Lineage, Owner, PIECE_INTERVAL, Progress, Step, Tail, Watch, Witness, holding,
+};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use crate::{Command, Log, Request, reader::Reader, segments::Segments};
 
 const MIGRATION_PAUSE: Duration = Duration::from_millis(50);
-const TAIL_INTERVAL: Duration = Duration::from_secs(2);
 const CALL_LIMIT: Duration = Duration::from_secs(10);
 /// A follower's checkpoint can be about 25 blocks behind the head, and a restart replays from there.
 const KEPT_BLOCKS: u64 = 30;
@@ -31,21 +33,50 @@ pub(crate) async fn migrate(replica: &Replica<Log>) {
 
 /// While this replica leads, keeps the archive within seconds of the log's end.
 pub(crate) async fn archive_tail(node: Node, replica: &Replica<Log>, archive: Archive) {
-    let mut tail = Tail::new(archive, &node.name);
-    let is_failing = metrics::gauge!("kestrel_log_archive_tail_failing");
-    loop {
-        sleep(TAIL_INTERVAL).await;
-        let mut problem = None;
-        if replica.status().borrow().leading
-            && let Some(Segments { progress, .. }) = state(replica).await
-        {
-            let history = (replica.identity(), replica.forced_s());
-            problem = tail.store(history, progress, replica.view()).await.err();
+    let (mut tail, watch) = (Tail::new(archive), Watch::default());
+    let witness = Mutex::new(Witness::NotHeard);
+    let store = async {
+        loop {
+            sleep(PIECE_INTERVAL).await;
+            let (began, is_leading) = (Instant::now(), replica.status().borrow().leading);
+            let Some(Segments { progress, .. }) = state(replica).await.filter(|_| is_leading)
+            else {
+                continue;
+            };
+            let of = (Lineage::of(replica), *witness.lock());
+            let mut stored = tail.store(of, progress, replica.view()).await;
+            if let Ok(is_current) = stored {
+                // With sealed segments on their way, the archive is as old as their first record.
+                let view = replica.view();
+                let waiting = blocking(move || holding(&view, progress.archived_end)).await;
+                let waiting = waiting.filter(|_| !is_current);
+                let age_ms = waiting.map_or(0, |it| replica.now_ms().saturating_sub(it.first_ms));
+                watch.current_at(began.checked_sub(Duration::from_millis(age_ms)).unwrap_or(began));
+                stored = tail.check().await.map(|()| is_current);
+            }
+            watch.upload_problem(stored.err().map(|error| error.to_string()));
         }
-        let problem =
-            problem.map(|error| format!("the log's newest records are not archived: {error}"));
-        is_failing.set(u8::from(problem.is_some()));
-        node.health.set("archiveTailProblem", problem);
+    };
+    tokio::join!(store, watch.report(&node, replica), witness_ledger(&node, replica, &witness));
+}
+
+/// Notes until when Harrowgate ran, so that a restore can tell if its newest entries are missing.
+async fn witness_ledger(node: &Node, replica: &Replica<Log>, witness: &Mutex<Witness>) {
+    let ledger = node.net.group(Role::Ledger);
+    loop {
+        sleep(PIECE_INTERVAL).await;
+        if replica.status().borrow().leading
+            && let Ok(head) = ledger.call(&GetHead, CALL_LIMIT).await
+        {
+            let identity = Identity { generation: head.generation, ..replica.identity() };
+            let (lineage, last_ms) = (Lineage { identity, forced_s: head.forced_s }, head.time_ms);
+            let mut witness = witness.lock();
+            let first_ms = match *witness {
+                Witness::Heard(life) if life.lineage == lineage => life.first_ms,
+                _ => last_ms,
+            };
+            *witness = Witness::Heard(Life { lineage, first_ms, last_ms });
+        }
     }
 }
 

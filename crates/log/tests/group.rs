@@ -19,7 +19,7 @@ use kestrel_raft::{
     BackupId, Identity,
     admin::{self, Bootstrap, Origin},
 };
-use kestrel_retention::{Archived, open_archive};
+use kestrel_retention::{Survey, open_archive};
 use tokio::runtime::{Builder, Runtime};
 
 const LIMIT: Duration = Duration::from_secs(60);
@@ -169,8 +169,12 @@ fn a_log_is_rebuilt_from_its_archive_alone() {
         let (archive, _) = open_archive(node).unwrap().unwrap();
         for _ in 0..LIMIT.as_secs() {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            if let Some(archived) =
-                Archived::find(&archive).await.unwrap().filter(|it| it.end() >= end)
+            if let Some(archived) = Survey::take(&archive)
+                .await
+                .unwrap()
+                .histories
+                .into_iter()
+                .find(|it| it.end() >= end)
             {
                 let records = read(archived.end()).await;
                 return (archived, records);
@@ -182,7 +186,7 @@ fn a_log_is_rebuilt_from_its_archive_alone() {
     folders.iter().for_each(|folder| std::fs::remove_dir_all(folder).unwrap());
 
     let tables = kestrel_log::restored_tables(&archived, genesis.params.clone());
-    let from = BackupId { id: Default::default(), of: archived.identity };
+    let from = BackupId { id: Default::default(), of: archived.lineage.unwrap().identity };
     let of = (Origin { role: Role::Log, genesis: genesis.hash }, from);
     let now_ms = records.last().unwrap().timestamp_ms;
     admin::restore_tables::<kestrel_log::Log>((&tables, now_ms), of, LOGS[0], &folders[0]).unwrap();

@@ -175,6 +175,8 @@ impl Health {
     /// | `olderLedger`, `olderLog` | builder, verifier, rpc | why it refuses that group, whose generation is lower |
     /// | `archiveProblem` | log, ledger, rpc | why it can archive or drop no more, or what damage it has found |
     /// | `snapshotProblem` | log | why it has failed to archive the state, several times in a row |
+    /// | `hasArchive` | log, ledger | true if its config names an archive |
+    /// | `archiveDamage` | log, ledger | which dropped segments the archive has lost |
     /// | `archiveTailProblem` | log, ledger | why a restore from the archive would lack its newest records |
     /// | `timeProblem` | log, ledger | why its group does not take the time from its wall clocks |
     /// | `generation` | any | the generation of its data folder |

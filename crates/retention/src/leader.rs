@@ -78,7 +78,7 @@ impl<O: Owner> Retention<O> {
             let archive = archive.clone();
             async move { Ok(archive.size(&name).await.ok()) }
         });
-        tokio::join!(self.work(), self.report());
+        tokio::join!(self.work(), self.report(), self.scrub());
     }
 
     async fn work(&self) {
@@ -165,7 +165,7 @@ impl<O: Owner> Retention<O> {
         blocking(move || segments::sealed(&replica.view(), first).take(most).collect()).await
     }
 
-    async fn upload(&self, segment: Segment) -> anyhow::Result<()> {
+    pub(crate) async fn upload(&self, segment: Segment) -> anyhow::Result<()> {
         let replica = self.replica.clone();
         let file = blocking(move || {
             let file = Bytes::from(segment.object(&replica.view()));
@@ -203,12 +203,12 @@ impl<O: Owner> Retention<O> {
         Ok(())
     }
 
-    async fn progress(&self) -> Option<Progress> {
+    pub(crate) async fn progress(&self) -> Option<Progress> {
         let replica = self.replica.clone();
         blocking(move || replica.read(|machine, _| O::progress(machine))).await
     }
 
-    fn gauge(&self, name: &str) -> Gauge {
+    pub(crate) fn gauge(&self, name: &str) -> Gauge {
         gauge!(format!("kestrel_{}_{name}", self.node.role))
     }
 }

@@ -9,14 +9,22 @@
 //! - Segments follow from the commands, so every replica seals the same bytes under the same hash.
 //! - A segment is dropped only after its archived copy has been read back, and only by a command.
 //! - Whatever is read from the archive has been checked against the hash that the group recorded.
+//! - An object's name says what it holds, so no history overwrites another's.
 //! - No machine waits for the archive.
 
+mod archived;
 mod index;
 mod leader;
+mod lineage;
+mod scrub;
 mod segments;
 mod tail;
+mod watch;
 
+pub use archived::{Archived, Survey, find_damage};
 pub use index::Index;
 pub use leader::{Owner, Retention, group_archive, open_archive};
+pub use lineage::{Life, Lineage};
 pub use segments::{Progress, SEGMENT_LIST, SEGMENTS, Segment, Step, holding, sealed};
-pub use tail::{Archived, Tail};
+pub use tail::{Tail, Witness};
+pub use watch::{PIECE_INTERVAL, RESTORE_LOSS, Watch};

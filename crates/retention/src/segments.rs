@@ -106,10 +106,31 @@ impl Segment {
             Some(_) => crate::Index::check(self, index).is_some(),
             None => index.is_empty(),
         };
-        let rows = parse_segment(file)?.into_iter();
-        let rows: Vec<_> = rows.map(|(end, row)| (Position(end), object.slice_ref(row))).collect();
+        self.rows_after(&self.emptied(), &object.slice_ref(file)).filter(|_| has_index)
+    }
+
+    /// The rows in `file`, unless they are not what this segment has gained since it was `earlier`.
+    pub(crate) fn rows_after(
+        &self,
+        earlier: &Self,
+        file: &Bytes,
+    ) -> Option<Vec<(Position, Bytes)>> {
+        let fits =
+            earlier.start() == self.start() && earlier.bytes + file.len() as u64 == self.bytes;
+        let rows = fits.then(|| parse_segment(file))??.into_iter();
+        let rows: Vec<_> = rows.map(|(end, row)| (Position(end), file.slice_ref(row))).collect();
         let chain = |hash, (end, row): &(Position, Bytes)| chained(hash, *end, &row_hash(row));
-        (has_index && rows.iter().fold(self.hash_before, chain) == self.hash).then_some(rows)
+        (rows.iter().fold(earlier.hash, chain) == self.hash).then_some(rows)
+    }
+
+    /// The position and the hash that it goes on from.
+    pub(crate) fn start(&self) -> (Position, Hash) {
+        (self.first, self.hash_before)
+    }
+
+    /// The position and the hash that it leads to.
+    pub(crate) fn point(&self) -> (Position, Hash) {
+        (self.end, self.hash)
     }
 
     /// Its rows from the archive.

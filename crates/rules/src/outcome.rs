@@ -118,8 +118,7 @@ impl Outcome {
     }
 
     fn log_hash(&self, parent_log: B256) -> B256 {
-        let mut hasher = blake3::Hasher::new_keyed(&parent_log.0);
-        self.body.records.chunks().for_each(|chunk| _ = hasher.update(chunk.as_flattened()));
-        hasher.finalize().as_bytes().into()
+        let summaries = self.body.records.chunks().map(|chunk| chunk.as_flattened());
+        crate::tx::hash_summaries(parent_log, summaries)
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use alloy_consensus::{Transaction, TxEnvelope, transaction::SignerRecoverable};
-use alloy_primitives::{Address, Bytes, U256, keccak256};
+use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use kestrel_protocol::log::{Entry, Record, SignedTx};
 use kestrel_protocol::{Position, TxHash, tx::decode};
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,12 @@ pub enum Step {
 /// A step's timestamp, kind, hash and sender.
 pub(crate) type Summary = [u8; 8 + 1 + 32 + 20];
 
+pub(crate) fn hash_summaries(parent_log: B256, parts: impl Iterator<Item: AsRef<[u8]>>) -> B256 {
+    let mut hasher = blake3::Hasher::new_keyed(&parent_log.0);
+    parts.for_each(|part| _ = hasher.update(part.as_ref()));
+    hasher.finalize().as_bytes().into()
+}
+
 impl Step {
     /// Trusts the logged hash and sender; see [`Tx::is_authentic`].
     pub fn decode(position: Position, record: &Record) -> Self {
@@ -90,6 +96,11 @@ impl Step {
 
     pub fn tx(&self) -> Option<&Arc<Tx>> {
         if let Self::Tx(tx) = self { Some(tx) } else { None }
+    }
+
+    /// A manifest's `log`, for a block of these steps whose parent's is `parent_log`.
+    pub fn log_hash(parent_log: B256, steps: impl Iterator<Item = Self>) -> B256 {
+        hash_summaries(parent_log, steps.map(|step| step.summary()))
     }
 
     /// What the manifest's hash of the log covers. Only a transaction has a hash and a sender.

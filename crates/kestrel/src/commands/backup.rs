@@ -3,28 +3,29 @@
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
-    time::{Duration, UNIX_EPOCH},
 };
 
 use alloy_primitives::B128;
 use anstream::{eprintln, println};
 use anyhow::{Context, ensure};
-use kestrel_ledger::{
-    backup::Restored,
-    rules::{self, GenesisConfig, Ledger},
-};
+use kestrel_ledger::rules::Ledger;
 use kestrel_log::Log;
 use kestrel_net::files;
 use kestrel_node::config::Config;
 use kestrel_protocol::{Genesis, Role};
 use kestrel_raft::{
-    BackupId, Machine,
-    admin::{self, Contents, Origin},
+    Machine,
+    admin::{self, Origin},
 };
-use kestrel_retention::{Archived, group_archive};
+use kestrel_retention::Lineage;
 use tempfile::TempPath;
 
 use super::cluster_arg::ClusterArg;
+use crate::restore::{
+    archive::{Archives, Plan, last_record_ms},
+    backup::Checked,
+    date,
+};
 
 /// Copy the ledger and the log from a running cluster into a new folder
 ///
@@ -46,7 +47,8 @@ pub struct BackupArgs {
 /// Stop every log and ledger node, and move their data folders aside. Restore one of each from the
 /// same backup, start them all, and run `kestrel bootstrap`. The other nodes copy or recompute
 /// their data. Each of the two hosts needs the backup's whole folder. The archive is only a few
-/// seconds behind, so prefer it to a backup.
+/// seconds behind, so prefer it to a backup. If it would lose more than 10 s, or holds more than one
+/// history that may be the chain's, this changes nothing and says what is at stake.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
@@ -61,6 +63,12 @@ pub struct RestoreArgs {
     /// Take the newest of what the archive in the node's config holds, instead of a backup
     #[arg(long, conflicts_with = "folder")]
     from_archive: bool,
+    /// Restore from the archive even if that loses more than the last 10 s, or part of old history
+    #[arg(long, requires = "from_archive", conflicts_with = "folder")]
+    accept_loss: bool,
+    /// Restore this one of the archive's histories, and lose all that only the others hold
+    #[arg(long, value_name = "NAME", requires = "from_archive", conflicts_with = "folder")]
+    history: Option<Lineage>,
     /// The config of the node to restore
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
@@ -75,44 +83,6 @@ fn file(folder: &Path, role: Role) -> PathBuf {
 
 fn read_genesis(path: &Path) -> anyhow::Result<Genesis> {
     Ok(files::read_genesis(path)?)
-}
-
-/// A backup whose two files are whole, and belong together.
-struct Checked {
-    id: BackupId,
-    head: u64,
-    at_ms: u64,
-}
-
-impl Checked {
-    fn read(ledger_file: &Path, log_file: &Path, genesis: &Genesis) -> anyhow::Result<Self> {
-        let origin = |role| Origin { role, genesis: genesis.hash };
-        let ledger = Contents::read::<Ledger>(ledger_file, origin(Role::Ledger), rules::ROOT)?;
-        let log = Contents::read::<Log>(log_file, origin(Role::Log), kestrel_log::STATE)?;
-        let both = format!("{} and {}", ledger_file.display(), log_file.display());
-        let id = ledger.pair_with(&log);
-        let id = id.with_context(|| format!("{both} are from different backups"))?;
-
-        let config = GenesisConfig::new(genesis, &Default::default())?;
-        let head = Ledger::load(&config.into(), &ledger.tables).record();
-        let end = Log::load(&kestrel_log::Config::new(genesis.params.clone()), &log.tables).end();
-        ensure!(
-            head.end <= end,
-            "{both} do not belong together: the ledger's block {} needs the log's first {} records, \
-             and the log has {}",
-            head.number,
-            head.end.0,
-            end.0
-        );
-        Ok(Self { id, head: head.number, at_ms: ledger.now_ms })
-    }
-}
-
-impl std::fmt::Display for Checked {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let (Self { id, head, .. }, at) = (self, date(self.at_ms));
-        write!(f, "{id}, of generation {} at block {head}, as of {at}", id.of.generation)
-    }
 }
 
 /// The files get their names only once both have been synced and read back. A failure removes them.
@@ -144,17 +114,17 @@ pub async fn backup(BackupArgs { folder, cluster }: BackupArgs) -> anyhow::Resul
     Ok(())
 }
 
-pub fn restore(RestoreArgs { folder, config, .. }: RestoreArgs) -> anyhow::Result<()> {
-    let config = Config::read(&config)?;
+pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
+    let config = Config::read(&args.config)?;
     let Config { name, role, .. } = &config;
     ensure!(
         ROLES.contains(role),
         "{name} is a {role} node; it needs no backup, so start it with an empty folder"
     );
     let genesis = read_genesis(&config.genesis)?;
-    let source = match folder {
-        Some(folder) => from_backup(&folder, &config, &genesis)?.to_string(),
-        None => tokio::runtime::Runtime::new()?.block_on(from_archive(&config, &genesis))?,
+    let source = match &args.folder {
+        Some(folder) => from_backup(folder, &config, &genesis)?.to_string(),
+        None => tokio::runtime::Runtime::new()?.block_on(from_archive(&args, &config, &genesis))?,
     };
     println!(
         "Restored {name} from {source}.\nOnce one log node and one ledger node hold it, start \
@@ -178,35 +148,37 @@ fn from_backup(folder: &Path, config: &Config, genesis: &Genesis) -> anyhow::Res
     Ok(checked)
 }
 
-/// Both hosts name what they restore by the archived log's hash. So `kestrel bootstrap` refuses the
-/// pair if a log that is still running has added to the archive between the two commands.
-async fn from_archive(config: &Config, genesis: &Genesis) -> anyhow::Result<String> {
+async fn from_archive(
+    args: &RestoreArgs,
+    config: &Config,
+    genesis: &Genesis,
+) -> anyhow::Result<String> {
     let Config { name, role, data_dir, archive, .. } = config;
     let url = &archive.as_ref().with_context(|| format!("{name}'s config has no [archive]"))?.url;
-    let log = Archived::find(&group_archive(url, genesis.hash, Role::Log)?).await?;
-    let log = log.with_context(|| format!("{url} holds no log of chain {}", genesis.hash))?;
-    let id =
-        BackupId { id: B128::from_slice(&log.digest()[..B128::len_bytes()]), of: log.identity };
+    // Reading the archive can take long, so this is not left to the end.
+    admin::check_unused::<Log>(data_dir)?;
+    let archives = Archives::open(url, genesis)?;
+    let mut plan = archives.plan(genesis, args.history).await.with_context(|| url.to_string())?;
+    plan.losses.extend(archives.find_damage(&plan, *role).await?);
+    let Plan { id, ledger, stop, log, losses, notes } = plan;
+    notes.iter().for_each(|note| eprintln!("note: {note}"));
+    ensure!(
+        losses.is_empty() || args.accept_loss,
+        "{}.\nNothing was changed. Put back what the archive has lost, or give both groups' \
+         commands --accept-loss",
+        losses.join(";\n")
+    );
+    losses.iter().for_each(|loss| eprintln!("warning: {loss}"));
+
     if *role == Role::Log {
         let tables = kestrel_log::restored_tables(&log, genesis.params.clone());
         let now_ms =
             Log::load(&kestrel_log::Config::new(genesis.params.clone()), &tables).next_cut_ms();
         let origin = Origin { role: *role, genesis: genesis.hash };
         admin::restore_tables::<Log>((&tables, now_ms), (origin, id), name, data_dir)?;
-        return Ok(format!(
-            "the archive: {id}, with {} records, as of {}",
-            log.end().0,
-            date(now_ms)
-        ));
+        let at = date(last_record_ms(&log));
+        return Ok(format!("the archive: {id}, with {} records, as of {at}", log.end()));
     }
-    let archive = group_archive(url, genesis.hash, Role::Ledger)?;
-    let restored =
-        kestrel_ledger::backup::restore(&archive, genesis, (id, log.end()), (name, data_dir));
-    let Restored { head, now_ms, warnings } = restored.await?;
-    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
-    Ok(format!("the archive: {}", Checked { id, head, at_ms: now_ms }))
-}
-
-fn date(unix_ms: u64) -> humantime::Rfc3339Timestamp {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms))
+    let head = ledger.restore((&archives.ledger, genesis), (id, stop), (name, data_dir)).await?;
+    Ok(format!("the archive: {}", Checked { id, head, at_ms: stop.now_ms }))
 }

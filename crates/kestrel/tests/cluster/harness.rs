@@ -188,7 +188,8 @@ impl Devnet {
         let ran = self.run(&["status", "--json"]).await;
         let status: Value = serde_json::from_str(&ran.stdout).unwrap();
         let alarmed = status["nodes"].as_array().unwrap().iter().any(|n| n["alarm"].is_object());
-        assert_eq!(ran.code, Some(i32::from(status["stalled"] == true || alarmed)), "{ran:#?}");
+        let fails = status["stalled"] == true || status["unrestorable"] == true || alarmed;
+        assert_eq!(ran.code, Some(i32::from(fails)), "{ran:#?}");
         status
     }
 

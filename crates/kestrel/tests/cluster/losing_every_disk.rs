@@ -1,18 +1,29 @@
 //! With every data folder destroyed, the chain comes back from the archive alone.
 
+mod choosing;
+mod drawing;
+mod mending;
+
 use std::fs;
 
-use alloy_primitives::{Address, U64};
+use alloy_primitives::{Address, B256, U64};
 use kestrel::wallet::DEV_KEYS;
 use kestrel_protocol::Role;
+use kestrel_retention::RESTORE_LOSS;
 use serde_json::{Value, json};
 
 use crate::{
     archiving::files_under,
+    following::ONE_OF_EACH,
     harness::{Devnet, Ran, coins, eventually, outcome, pay},
     load::Load,
     restoring::{ask, updates},
 };
+
+/// Where a test is not about leaders, a group of one starts and is forced soonest.
+async fn start_small(flags: &[&str]) -> Devnet {
+    Devnet::start(&[ONE_OF_EACH, &["--ledgers", "1"], flags].concat()).await
+}
 
 async fn destroy(net: &mut Devnet) {
     net.stop().await;
@@ -20,8 +31,34 @@ async fn destroy(net: &mut Devnet) {
 }
 
 async fn restore(net: &Devnet, name: &str) -> Ran {
-    let config = net.node(name).config.to_str().unwrap();
-    net.run(&["restore", "--from-archive", "--config", config]).await
+    restore_with(net, name, &[]).await
+}
+
+/// A restore that is refused must leave no trace.
+async fn restore_with(net: &Devnet, name: &str, flags: &[&str]) -> Ran {
+    let (node, archived) = (net.node(name), objects(net, ""));
+    let (config, existed) = (node.config.to_str().unwrap(), node.data_dir.exists());
+    let ran = net.run(&[&["restore", "--from-archive", "--config", config], flags].concat()).await;
+    assert!(ran.code == Some(0) || node.data_dir.exists() == existed, "{ran:?}");
+    assert_eq!(objects(net, ""), archived);
+    ran
+}
+
+/// Restores both groups, and starts and reopens the chain.
+async fn bring_back(net: &mut Devnet, flags: &[&str]) {
+    for name in ["log-1", "ledger-1"] {
+        restore_with(net, name, flags).await.succeeded();
+    }
+    net.resume(&[]).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+}
+
+async fn is_final(net: &Devnet, hash: B256) -> bool {
+    // A node that has committed a new block has every earlier one.
+    pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
+    let status =
+        async || net.client.rpc::<Value>("kestrel_getTransactionStatus", json!([hash])).await.ok();
+    eventually("a status", status).await["status"] == "finalized"
 }
 
 /// The objects whose path has this part, the last first.
@@ -34,14 +71,15 @@ fn objects(net: &Devnet, part: &str) -> Vec<std::path::PathBuf> {
 /// Each group stores one piece after another, so the second from now was begun after this call. The
 /// third makes that one safe to rely on when the last is damaged.
 async fn until_archived(net: &Devnet) {
-    for part in ["/log/tail/", "/ledger/entries/"] {
+    let three_more = async |part| {
         for _ in 0..3 {
             let newest =
                 || objects(net, part).iter().flat_map(|it| it.metadata()?.modified()).max();
             let before = newest();
             eventually("another piece", async || (newest() > before).then_some(())).await;
         }
-    }
+    };
+    tokio::join!(three_more("/log/tail/"), three_more("/ledger/entries/"));
 }
 
 #[tokio::test]
@@ -66,11 +104,15 @@ async fn the_archive_alone_brings_back_all_but_the_last_seconds_and_clients_can_
 
     for name in ["ledger-2", "log-3"] {
         let restored = restore(&net, name).await;
-        // With proofs this quick, the ledger's last piece may be ahead of the log's.
-        assert!(restored.stderr.lines().all(|it| it.contains("archived log")), "{restored:?}");
+        assert!(restored.stderr.is_empty(), "{restored:?}");
         restored.succeeded();
     }
     restore(&net, "ledger-2").await.failed_naming(&["move it aside"]);
+    // A folder that has lost only its manifest still has everything else.
+    let manifest = net.node("ledger-2").data_dir.join("raft/manifest.json");
+    fs::rename(&manifest, net.home().join("manifest")).unwrap();
+    restore(&net, "ledger-2").await.failed_naming(&["move it aside"]);
+    fs::rename(net.home().join("manifest"), &manifest).unwrap();
     net.resume(&[]).await;
     net.run(&["operator", "reopen"]).await.succeeded();
     let client = net.client.clone();
@@ -88,39 +130,36 @@ async fn the_archive_alone_brings_back_all_but_the_last_seconds_and_clients_can_
     net.run(&["audit"]).await.succeeded();
 
     // The new generation is archived in its turn. A damaged piece costs only what follows it.
-    eventually("a snapshot", async || objects(&net, "/ledger/snapshots/").into_iter().nth(1)).await;
+    eventually("a snapshot", async || objects(&net, "/ledger/snapshots/1-").pop()).await;
     until_archived(&net).await;
     destroy(&mut net).await;
     let last = objects(&net, "/ledger/entries/").remove(0);
     fs::write(&last, vec![7; last.metadata().unwrap().len() as usize]).unwrap();
-    let restored = restore(&net, "ledger-1").await;
-    assert!(restored.code == Some(0) && restored.stderr.contains("is damaged"), "{restored:?}");
-    restore(&net, "log-1").await.succeeded();
-    net.resume(&[]).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    bring_back(&mut net, &[]).await;
     assert_eq!(outcome(&net.client, paid).await.status, "finalized");
     assert_eq!(net.status().await["generation"], 2);
     net.run(&["audit"]).await.succeeded();
 }
 
 #[tokio::test]
-async fn a_ledger_is_restored_no_further_than_the_archived_log_reaches() {
+async fn a_ledger_is_restored_no_further_than_the_archived_log_reaches_and_only_if_told_to() {
     let mut net = Devnet::start(&[]).await;
     eventually("a snapshot", async || objects(&net, "/ledger/snapshots/").pop()).await;
     let kept = pay(&net.client, DEV_KEYS[0], Address::repeat_byte(1)).await;
     until_archived(&net).await;
     let pieces = objects(&net, "/log/tail/");
     pay(&net.client, DEV_KEYS[1], Address::repeat_byte(2)).await;
+    // That is more than a restore may lose.
+    tokio::time::sleep(RESTORE_LOSS).await;
     until_archived(&net).await;
     destroy(&mut net).await;
     let later = objects(&net, "/log/tail/").into_iter().filter(|piece| !pieces.contains(piece));
     later.for_each(|piece| fs::remove_file(piece).unwrap());
 
-    let restored = restore(&net, "ledger-1").await;
-    assert!(restored.code == Some(0) && restored.stderr.contains("archived log"), "{restored:?}");
-    restore(&net, "log-1").await.succeeded();
-    net.resume(&[]).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    for name in ["ledger-1", "log-1"] {
+        restore(&net, name).await.failed_naming(&["would be lost", "--accept-loss"]);
+    }
+    bring_back(&mut net, &["--accept-loss"]).await;
     assert_eq!(outcome(&net.client, kept).await.status, "finalized");
     pay(&net.client, DEV_KEYS[2], Address::repeat_byte(3)).await;
     net.run(&["audit"]).await.succeeded();

@@ -2,29 +2,28 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `snapshots` | three slots, each with a copy of the tables |
+//! | `snapshots` | copies of the tables |
 //! | `entries` | every Raft entry, in pieces |
-//! | `upload` | the leader stores both |
+//! | `histories` | which lineage a restore takes |
+//! | `upload` | the leader stores snapshots and entries |
+//! | `check` | the leader checks that a restore would work |
 //! | `restore` | a snapshot and the entries after it become a replica's folder |
 
+mod check;
 mod entries;
+mod histories;
 mod restore;
 mod snapshots;
 mod upload;
 
-use kestrel_raft::{Bytes, Identity, encode};
-pub use restore::{Restored, restore};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub use histories::{Histories, History, lineages};
+use kestrel_raft::{Bytes, encode};
+pub use restore::{LAST_BLOCKS, Picker, Source, Summary};
+use serde::{Serialize, de::DeserializeOwned};
+pub use snapshots::Snapshot;
 pub(crate) use upload::keep_current;
 
 const FORMAT: u32 = 1;
-
-/// One line of entries. A restore or a forced recovery begins another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Lineage {
-    identity: Identity,
-    forced_s: u64,
-}
 
 /// No group is left to vouch for these objects, so each has its own hash in front.
 fn seal(value: &impl Serialize) -> Bytes {

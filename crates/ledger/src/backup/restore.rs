@@ -1,118 +1,154 @@
-//! Rebuilds a replica's folder from the archive alone.
+//! Finds out what a snapshot and the entries after it hold, and then rebuilds a replica's folder.
 
-use std::{path::Path, pin::pin, sync::Arc};
+use std::{collections::VecDeque, path::Path, sync::Arc};
 
-use anyhow::{Context, bail};
-use futures::{StreamExt, stream};
-use kestrel_archive::{Archive, Error};
+use anyhow::ensure;
+use futures::TryStreamExt;
+use kestrel_archive::Archive;
 use kestrel_net::blocking;
-use kestrel_protocol::{Genesis, Position, Role};
+use kestrel_protocol::{Genesis, Position, Proposal, Role};
 use kestrel_raft::{
-    BackupId,
-    admin::{AdminError, Origin, Replay},
+    BackupId, Bytes, Machine, MemoryTables, Table, Tables,
+    admin::{Contents, Origin, Place, Replay},
 };
+use kestrel_retention::{SEGMENT_LIST, Segment, sealed};
+use parking_lot::Mutex;
 
-use super::{
-    entries::{Chain, Piece},
-    snapshots::Snapshot,
-};
-use crate::rules::{Entry, GenesisConfig, Ledger};
+use super::{entries::Piece, snapshots::Snapshot};
+use crate::rules::{Command, Entry, GenesisConfig, Ledger, ROOT, read_proposal};
 
-const PIECES_AHEAD: usize = 8;
+/// How many of a copy's last blocks are kept, to compare with a log.
+pub const LAST_BLOCKS: usize = 9;
 
-#[derive(Debug)]
-pub struct Restored {
-    pub head: u64,
-    /// The ledger's time at its last entry.
-    pub now_ms: u64,
-    /// Why it is not all that the archive should have held.
-    pub warnings: Vec<String>,
-}
+/// Picks from a copy of the tables what [`Summary::of`] needs.
+#[derive(Clone, Default)]
+pub struct Picker(Arc<Mutex<VecDeque<(Bytes, Bytes)>>>);
 
-/// Fills the empty `data_dir` of the node `name` with the newest ledger of the history `id.of` that
-/// needs no more of the log than its first `log_end` records.
-pub async fn restore(
-    archive: &Archive,
-    genesis: &Genesis,
-    (id, log_end): (BackupId, Position),
-    (name, data_dir): (&str, &Path),
-) -> anyhow::Result<Restored> {
-    let mut snapshots = Snapshot::list(archive).await?;
-    snapshots.retain(|it| it.label.lineage.identity == id.of);
-    snapshots.sort_by_key(|it| std::cmp::Reverse((it.label.lineage.forced_s, it.label.index)));
-    let mut warnings = Vec::new();
-    for snapshot in snapshots {
-        let replay = match load(archive, &snapshot, genesis, (name, data_dir)).await? {
-            Ok(replay) if replay.machine.record().end <= log_end => replay,
-            Ok(_) => {
-                warnings.push(format!("{} lies past the end of the archived log", snapshot.name));
-                continue;
+impl Picker {
+    pub fn keep(&self, table: Table, key: &Bytes, value: &Bytes) -> bool {
+        if table == Ledger::PROPOSALS {
+            let mut last = self.0.lock();
+            last.push_back((key.clone(), value.clone()));
+            if last.len() > LAST_BLOCKS {
+                last.pop_front();
             }
-            Err(damage) => {
-                warnings.push(damage);
-                continue;
-            }
-        };
-        let chain = Chain::find(archive, snapshot.label.lineage, snapshot.label.index).await?;
-        let (replay, stopped) = apply(archive, replay, chain, log_end).await?;
-        warnings.extend(stopped);
-        let (head, now_ms) = (replay.machine.record().number, replay.position().1);
-        blocking(move || replay.finish(id, Ledger::drop_absent)).await?;
-        return Ok(Restored { head, now_ms, warnings });
-    }
-    warnings.insert(0, format!("the archive has no usable snapshot of the ledger in {}", id.of));
-    bail!("{}", warnings.join("; "))
-}
-
-/// The inner error says why this snapshot is of no use.
-async fn load(
-    archive: &Archive,
-    snapshot: &Snapshot,
-    genesis: &Genesis,
-    (name, data_dir): (&str, &Path),
-) -> anyhow::Result<Result<Replay<Ledger>, String>> {
-    // Every snapshot has the tokens of its own time.
-    let config = Arc::new(GenesisConfig::new(genesis, &Default::default())?);
-    let (input, source) = (snapshot.open(archive).await?, snapshot.name.clone());
-    let origin = Origin { role: Role::Ledger, genesis: genesis.hash };
-    let (name, data_dir) = (name.to_owned(), data_dir.to_owned());
-    let begin =
-        move || Replay::begin(&config, (input, source.as_ref()), origin, (&name, &data_dir));
-    match blocking(begin).await {
-        Err(damage @ AdminError::Backup { .. }) => Ok(Err(damage.to_string())),
-        begun => Ok(Ok(begun?)),
-    }
-}
-
-/// Also returns why it stopped before the archive's last entry, if it did.
-async fn apply(
-    archive: &Archive,
-    mut replay: Replay<Ledger>,
-    Chain { pieces, has_gap }: Chain,
-    log_end: Position,
-) -> anyhow::Result<(Replay<Ledger>, Option<String>)> {
-    let fetch = |piece: Piece| {
-        let archive = archive.clone();
-        tokio::spawn(async move { piece.fetch(&archive).await })
-    };
-    let mut fetched = pin!(stream::iter(pieces).map(fetch).buffered(PIECES_AHEAD));
-    while let Some(entries) = fetched.next().await {
-        let entries = match entries? {
-            Err(damage @ Error::Damaged(_)) => {
-                return Ok((replay, Some(format!("{damage}, so all later entries are lost"))));
-            }
-            // An archive that is only away must not cost what it holds.
-            fetched => fetched.context("nothing was restored")?,
-        };
-        let is_covered = move |entry: &Entry| entry.log_needed() <= log_end;
-        let went_on;
-        (went_on, replay) = blocking(move || (replay.apply(entries, is_covered), replay)).await;
-        if !went_on? {
-            return Ok((
-                replay,
-                Some("the ledger's last entries do not fit the archived log".into()),
-            ));
         }
+        table == ROOT || table == SEGMENT_LIST
     }
-    Ok((replay, has_gap.then(|| "some entries are missing, so all later ones are lost".into())))
+}
+
+/// The little that says how far a copy of the ledger got.
+pub struct Summary {
+    /// Its last blocks, the oldest first.
+    pub blocks: Vec<Proposal>,
+    /// The segments that it relies on the archive for.
+    pub archived: Vec<Segment>,
+    /// The time of the state that a restore went on from, unless the operator has reopened it since.
+    pub unreviewed_from_ms: Option<u64>,
+}
+
+impl Summary {
+    pub fn of(contents: &Contents, picker: Picker, genesis: &Genesis) -> anyhow::Result<Self> {
+        let (ledger, mut last) =
+            (Ledger::load(&config(genesis)?, &contents.tables), MemoryTables::default());
+        picker.0.lock().drain(..).for_each(|(key, row)| last.put(Ledger::PROPOSALS, &key, row));
+        let head = ledger.record().number;
+        let numbers = head.saturating_sub(LAST_BLOCKS as u64)..=head;
+        let archived_end = ledger.retention().unwrap_or_default().archived_end;
+        let archived = sealed(&contents.tables, Position(0));
+        Ok(Self {
+            blocks: numbers.filter_map(|number| read_proposal(number, &last)).collect(),
+            archived: archived.take_while(|segment| segment.end <= archived_end).collect(),
+            unreviewed_from_ms: ledger.unreviewed_from_ms(),
+        })
+    }
+}
+
+/// A whole snapshot, and the entries that lead on from it.
+pub struct Source {
+    /// Its blocks go on with those that the entries commit.
+    pub summary: Summary,
+    /// Where the entries stand before each of those commits, and then where they end.
+    stops: Vec<Place>,
+    snapshot: Snapshot,
+    pieces: Vec<Piece>,
+}
+
+impl Source {
+    /// Changes nothing. The inner error says why the snapshot is of no use.
+    pub async fn read(
+        archive: &Archive,
+        genesis: &Genesis,
+        snapshot: &Snapshot,
+    ) -> anyhow::Result<Result<Self, String>> {
+        let (picker, origin) = (Picker::default(), origin(genesis));
+        let picking = picker.clone();
+        let keep = move |table, key: &Bytes, value: &Bytes| picking.keep(table, key, value);
+        let contents = match snapshot.scan(archive, origin, keep).await? {
+            Ok(contents) => contents,
+            Err(damage) => return Ok(Err(damage)),
+        };
+        let (mut summary, mut at) = (Summary::of(&contents, picker, genesis)?, contents.place);
+        let (mut stops, mut pieces) = (Vec::new(), Vec::new());
+        let listed = Piece::after(archive, snapshot.label.lineage, at.index()).await?;
+        let mut fetched = Piece::fetch_each(archive, listed);
+        while let Some((piece, entries)) = fetched.try_next().await? {
+            let before = at;
+            for (place, commands) in entries.iter().flat_map(|entries| entries.after(before)) {
+                for command in commands {
+                    let entry: Entry = postcard::from_bytes(command)?;
+                    if matches!(entry, Entry::V2(Command::Reopen { .. })) {
+                        summary.unreviewed_from_ms = None;
+                    } else if let Some(block) = entry.into_commit() {
+                        summary.blocks.push(block);
+                        stops.push(at);
+                    }
+                }
+                at = place;
+            }
+            pieces.extend((at != before).then_some(piece));
+        }
+        stops.push(at);
+        Ok(Ok(Self { summary, stops, snapshot: snapshot.clone(), pieces }))
+    }
+
+    /// How far the entries may be applied if only the first `count` of the blocks may be committed.
+    /// `None` if the snapshot itself has more.
+    pub fn stop(&self, count: usize) -> Option<Place> {
+        let left_out = self.summary.blocks.len() - count;
+        self.stops.iter().rev().nth(left_out).copied()
+    }
+
+    /// Fills the empty `data_dir` of the node `name` with the ledger at `stop`, and returns its head.
+    pub async fn restore(
+        self,
+        (archive, genesis): (&Archive, &Genesis),
+        (id, stop): (BackupId, Place),
+        (name, data_dir): (&str, &Path),
+    ) -> anyhow::Result<u64> {
+        let (config, origin) = (config(genesis)?, origin(genesis));
+        let (input, source) = (self.snapshot.open(archive).await?, self.snapshot.name);
+        let (name, data_dir) = (name.to_owned(), data_dir.to_owned());
+        let begin =
+            move || Replay::begin(&config, (input, source.as_ref()), origin, (&name, &data_dir));
+        let mut replay: Replay<Ledger> = blocking(begin).await?;
+        let mut fetched = Piece::fetch_each(archive, self.pieces);
+        while let Some((_, Some(entries))) = fetched.try_next().await? {
+            let apply = move || replay.apply(&entries, stop.index()).map(|()| replay);
+            replay = blocking(apply).await?;
+        }
+        ensure!(replay.place() == stop, "the archive has changed, so nothing was restored");
+        let head = replay.machine.record().number;
+        blocking(move || replay.finish(id, Ledger::drop_absent)).await?;
+        Ok(head)
+    }
+}
+
+fn origin(genesis: &Genesis) -> Origin {
+    Origin { role: Role::Ledger, genesis: genesis.hash }
+}
+
+/// Every copy has the tokens of its own time.
+fn config(genesis: &Genesis) -> anyhow::Result<Arc<GenesisConfig>> {
+    Ok(Arc::new(GenesisConfig::new(genesis, &Default::default())?))
 }

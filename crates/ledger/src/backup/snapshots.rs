@@ -1,29 +1,31 @@
-//! Copies of the tables, named `snapshots/SLOT`. A new one replaces the oldest, once it is whole.
+//! Copies of the tables, named `snapshots/LINEAGE_INDEX_TIME`. Release 0.2.0 named them 0, 1 and 2.
 //!
 //! Each is a label and then a backup's file, less the segments that the archive has already.
 
-use std::io::{self, Read, Write};
+use std::{
+    io::{self, Read, Write},
+    sync::{Arc, OnceLock},
+};
 
 use alloy_primitives::B128;
 use futures::{StreamExt, TryStreamExt, stream};
 use kestrel_archive::{Archive, Error, PART_BYTES};
+use kestrel_net::blocking;
 use kestrel_protocol::Position;
 use kestrel_raft::{
-    BackupId, Bytes, Replica,
-    admin::{Export, Origin},
+    BackupId, Bytes, Replica, Table,
+    admin::{AdminError, Contents, Export, Origin},
     segment_key,
 };
-use kestrel_retention::SEGMENTS;
+use kestrel_retention::{Lineage, SEGMENTS};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::mpsc, task::spawn_blocking};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
-use super::{Lineage, seal, unseal};
+use super::{seal, unseal};
 use crate::rules::Ledger;
 
 const FOLDER: &str = "snapshots";
-/// One may be damaged, and another past the end of the archived log.
-const SLOTS: usize = 3;
 const LABEL_BYTES: usize = 128;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -31,40 +33,49 @@ pub(super) struct Label {
     pub lineage: Lineage,
     /// The last entry that it includes, and the group's time there.
     pub index: u64,
-    now_ms: u64,
+    pub now_ms: u64,
+}
+
+impl Label {
+    fn name(&self) -> String {
+        format!("{FOLDER}/{}_{:020}_{}", self.lineage, self.index, self.now_ms)
+    }
+
+    fn named(name: &str) -> Option<Self> {
+        let [lineage, index, now_ms] = Vec::from_iter(name.split('_')).try_into().ok()?;
+        let (index, now_ms) = (index.parse().ok()?, now_ms.parse().ok()?);
+        Some(Self { lineage: lineage.parse().ok()?, index, now_ms })
+    }
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct Snapshot {
+pub struct Snapshot {
     pub name: String,
-    pub bytes: u64,
-    pub label: Label,
+    pub(super) bytes: u64,
+    pub(super) label: Label,
 }
 
 impl Snapshot {
-    /// Those whose labels are whole, the newest first.
-    pub async fn list(archive: &Archive) -> Result<Vec<Self>, Error> {
+    /// The newest first.
+    pub(super) async fn list(archive: &Archive) -> Result<Vec<Self>, Error> {
         let mut found = Vec::new();
-        for (slot, size) in archive.list(FOLDER).await? {
-            let name = format!("{FOLDER}/{slot}");
-            let label = archive.read_start(&name, LABEL_BYTES as u64).await?;
-            let whole = label.and_then(|label| unseal(&label)).zip(size);
-            found.extend(whole.map(|(label, bytes)| Self { name, bytes, label }));
+        for (name, size) in archive.list(FOLDER).await? {
+            let (mut label, name) = (Label::named(&name), format!("{FOLDER}/{name}"));
+            if label.is_none() {
+                let start = archive.read_start(&name, LABEL_BYTES as u64).await?;
+                label = start.and_then(|start| unseal(&start));
+            }
+            found.extend(label.zip(size).map(|(label, bytes)| Self { name, bytes, label }));
         }
         found.sort_by_key(|it: &Self| std::cmp::Reverse((it.label.now_ms, it.label.index)));
         Ok(found)
     }
 
-    pub async fn store(
+    pub(super) async fn store(
         archive: Archive,
         replica: Replica<Ledger>,
         origin: Origin,
     ) -> anyhow::Result<Self> {
-        let held = Self::list(&archive).await?;
-        let mut names = (0..SLOTS).map(|slot| format!("{FOLDER}/{slot}"));
-        let free = names.find(|name| held.iter().all(|it| it.name != *name));
-        let name = free.unwrap_or_else(|| held[held.len() - 1].name.clone());
-
         // This comes first, so the tables know those segments to be archived too.
         let archived_end =
             replica.read(|ledger, _| ledger.retention().unwrap_or_default().archived_end);
@@ -78,18 +89,50 @@ impl Snapshot {
                 sender.blocking_send(Err(error)).ok();
             }
         });
+        let name = label.name();
         let bytes = archive.store_parts(&name, stream::poll_fn(|cx| parts.poll_recv(cx))).await?;
         tracing::info!(index = label.index, bytes, "archived a snapshot of the ledger");
         Ok(Self { name, bytes, label })
     }
 
     /// The backup's file, for a thread that may block.
-    pub async fn open(&self, archive: &Archive) -> Result<impl Read + use<>, Error> {
+    pub(super) async fn open(&self, archive: &Archive) -> Result<impl Read + use<>, Error> {
+        self.open_noting(archive, Arc::default()).await
+    }
+
+    async fn open_noting(
+        &self,
+        archive: &Archive,
+        failure: Arc<OnceLock<Error>>,
+    ) -> Result<impl Read + use<>, Error> {
         let mut skipped = LABEL_BYTES;
-        let parts = archive.read_parts(&self.name).await?.map_err(io::Error::other);
+        let parts = archive.read_parts(&self.name).await?;
+        let parts =
+            parts.map_err(move |error| io::Error::other(failure.get_or_init(|| error).clone()));
         let parts =
             parts.map_ok(move |part| part.slice(std::mem::take(&mut skipped).min(part.len())..));
         Ok(SyncIoBridge::new(StreamReader::new(parts.boxed())))
+    }
+
+    /// Reads and checks all of it, as [`Contents::scan`] does. The inner error is its damage.
+    pub(super) async fn scan(
+        &self,
+        archive: &Archive,
+        origin: Origin,
+        keep: impl FnMut(Table, &Bytes, &Bytes) -> bool + Send + 'static,
+    ) -> anyhow::Result<Result<Contents, String>> {
+        let (failure, name) = (Arc::<OnceLock<Error>>::default(), self.name.clone());
+        let input = match self.open_noting(archive, failure.clone()).await {
+            Err(missing @ Error::Missing(_)) => return Ok(Err(missing.to_string())),
+            input => input?,
+        };
+        let scan = move || Contents::scan::<Ledger>((input, name.as_ref()), origin, keep);
+        match (blocking(scan).await, failure.get()) {
+            // An archive that is only away must not cost what it holds.
+            (_, Some(failure)) => Err(failure.clone().into()),
+            (Err(damage @ AdminError::Backup { .. }), None) => Ok(Err(damage.to_string())),
+            (scanned, None) => Ok(Ok(scanned?)),
+        }
     }
 }
 

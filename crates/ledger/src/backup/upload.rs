@@ -7,18 +7,22 @@ use std::time::Duration;
 use kestrel_archive::Archive;
 use kestrel_node::Node;
 use kestrel_raft::{Replica, admin::Origin};
-use metrics::gauge;
-use tokio::time::sleep;
+use kestrel_retention::{Lineage, PIECE_INTERVAL, Watch};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    Lineage,
-    entries::{Chain, Piece},
+    check::{Checker, Finding},
+    entries::{Piece, reach},
     snapshots::Snapshot,
 };
 use crate::rules::Ledger;
 
-const INTERVAL: Duration = Duration::from_secs(2);
+const LEADER_POLL: Duration = Duration::from_millis(100);
+/// The pause after a check is this many times as long as it took, within these bounds.
+const CHECK_PAUSE_FACTOR: u32 = 4;
+const LONGEST_CHECK_PAUSE: Duration = Duration::from_secs(60);
 const PIECE_BYTES: usize = 8 << 20;
 /// A snapshot is due when the entries after the last one are this share of its size, and no less than
 /// this. To replay a byte takes about four times as long as to load one.
@@ -28,31 +32,32 @@ const LEAST_REPLAYED_BYTES: u64 = 512 << 20;
 const LEAST_PIECE_BYTES: u64 = 64 << 10;
 
 pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive: Archive) -> ! {
-    let origin = Origin { role: node.role, genesis: node.genesis.hash };
-    let mut uploader = Uploader { archive, replica: replica.clone(), origin, stored: None };
-    let failing = gauge!("kestrel_ledger_archive_tail_failing");
-    loop {
-        sleep(INTERVAL).await;
-        let is_leading = replica.status().borrow().leading;
-        let mut problem = None;
-        if is_leading {
-            problem = uploader.round().await.err().filter(|it| !it.is::<kestrel_raft::Error>());
-        } else {
-            uploader.stored = None;
-        }
-        let is_covered = uploader.stored.as_ref().is_some_and(|it| it.snapshot_bytes.is_some());
-        let is_failing = problem.is_some() || is_leading && !is_covered;
-        failing.set(u8::from(is_failing));
-        let describe = |error| format!("the ledger's newest entries are not archived: {error:#}");
-        node.health.set("archiveTailProblem", problem.map(describe));
+    let (origin, watch) =
+        (Origin { role: node.role, genesis: node.genesis.hash }, Watch::default());
+    let backing_up =
+        BackingUp { archive, replica: replica.clone(), origin, watch, shared: Mutex::default() };
+    tokio::select! {
+        never = backing_up.upload() => never,
+        never = backing_up.check() => never,
+        never = backing_up.watch.report(node, replica) => never,
     }
 }
 
-struct Uploader {
+struct BackingUp {
     archive: Archive,
     replica: Replica<Ledger>,
     origin: Origin,
-    stored: Option<Stored>,
+    watch: Watch,
+    shared: Mutex<Shared>,
+}
+
+/// What passes between the uploads and the checks.
+#[derive(Default)]
+struct Shared {
+    /// The last entry that the archive should be able to restore.
+    restorable: Option<(Lineage, u64)>,
+    /// A check has found that it cannot.
+    is_broken: bool,
 }
 
 /// What the archive has.
@@ -73,14 +78,30 @@ impl Stored {
         Self { lineage, last, snapshot_bytes: None, entry_bytes: 0, snapshotting: None }
     }
 
-    async fn find(archive: &Archive, lineage: Lineage, applied: u64) -> anyhow::Result<Self> {
+    async fn find(
+        archive: &Archive,
+        replica: &Replica<Ledger>,
+        lineage: Lineage,
+    ) -> anyhow::Result<Self> {
         let newest =
             Snapshot::list(archive).await?.into_iter().find(|it| it.label.lineage == lineage);
+        let applied = || replica.applied().borrow().index;
         let Some(Snapshot { bytes, label, .. }) = newest else {
-            return Ok(Self::uncovered(lineage, applied));
+            return Ok(Self::uncovered(lineage, applied()));
         };
-        let Chain { pieces, .. } = Chain::find(archive, lineage, label.index).await?;
+        let pieces = Piece::after(archive, lineage, label.index).await?;
+        let pieces = Vec::from_iter(reach(label.index, &pieces));
         let last = pieces.last().map_or(label.index, |piece| piece.last);
+        // A majority on old disks has other entries at the same indexes.
+        replica.barrier().await?;
+        let mut is_own = last <= applied();
+        if let Some(piece) = pieces.last().filter(|_| is_own) {
+            let both = piece.fetch_whole(archive).await?.zip(replica.entries_after(last, 0).await);
+            is_own = both.is_some_and(|(stored, own)| own.follow(&stored));
+        }
+        if !is_own {
+            return Ok(Self::uncovered(lineage, applied()));
+        }
         let entry_bytes = pieces.iter().map(|piece| piece.bytes.max(LEAST_PIECE_BYTES)).sum();
         Ok(Self { snapshot_bytes: Some(bytes), entry_bytes, ..Self::uncovered(lineage, last) })
     }
@@ -91,15 +112,69 @@ impl Stored {
     }
 }
 
-impl Uploader {
-    async fn round(&mut self) -> anyhow::Result<()> {
-        let Self { archive, replica, origin, stored } = self;
-        let lineage = Lineage { identity: replica.identity(), forced_s: replica.forced_s() };
-        let applied = replica.applied().borrow().index;
+impl BackingUp {
+    fn is_leading(&self) -> bool {
+        self.replica.status().borrow().leading
+    }
+
+    async fn upload(&self) -> ! {
+        let mut stored = None;
+        loop {
+            if !self.is_leading() {
+                (stored, *self.shared.lock()) = Default::default();
+                sleep(LEADER_POLL).await;
+                continue;
+            }
+            let (began, round) = (Instant::now(), self.round(&mut stored).await);
+            let covered = stored.as_ref().filter(|it| it.snapshot_bytes.is_some());
+            self.shared.lock().restorable = covered.map(|it| (it.lineage, it.last));
+            if round.is_ok() && covered.is_some() {
+                self.watch.current_at(began);
+            }
+            self.watch.upload_problem(problem(round));
+            sleep(PIECE_INTERVAL).await;
+        }
+    }
+
+    async fn check(&self) -> ! {
+        let (mut checker, mut is_broken) = (Checker::default(), false);
+        loop {
+            if !self.is_leading() {
+                is_broken = false;
+                sleep(LEADER_POLL).await;
+                continue;
+            }
+            let (began, own) = (Instant::now(), Lineage::of(&self.replica));
+            let restorable = self.shared.lock().restorable.filter(|(of, _)| *of == own);
+            let (of, last) = ((&self.archive, &self.replica, self.origin), restorable.unzip().1);
+            match checker.check(of, own, last).await {
+                Ok(Some(Finding::Broken(why))) => {
+                    tracing::warn!(why, "the archive needs a new snapshot of the ledger");
+                    *self.shared.lock() = Shared { restorable: None, is_broken: true };
+                    is_broken = true;
+                    self.watch.check_problem(Some(why));
+                }
+                Ok(Some(Finding::Contested(why))) => self.watch.check_problem(Some(why)),
+                // The new snapshot is still on its way.
+                Ok(None) if is_broken && last.is_none() => {}
+                checked => self.watch.check_problem(problem(checked)),
+            }
+            let pause = began.elapsed() * CHECK_PAUSE_FACTOR;
+            sleep(pause.clamp(PIECE_INTERVAL, LONGEST_CHECK_PAUSE)).await;
+        }
+    }
+
+    async fn round(&self, stored: &mut Option<Stored>) -> anyhow::Result<()> {
+        let Self { archive, replica, origin, shared, .. } = self;
+        let lineage = Lineage::of(replica);
         let stored = match stored.take().filter(|it| it.lineage == lineage) {
             Some(known) => stored.insert(known),
-            None => stored.insert(Stored::find(archive, lineage, applied).await?),
+            None => stored.insert(Stored::find(archive, replica, lineage).await?),
         };
+        if std::mem::take(&mut shared.lock().is_broken) {
+            stored.snapshot_bytes = None;
+        }
+        let applied = replica.applied().borrow().index;
         while stored.last < applied {
             match replica.entries_after(stored.last, PIECE_BYTES).await {
                 Some(entries) => {
@@ -122,4 +197,9 @@ impl Uploader {
         }
         Ok(())
     }
+}
+
+/// A lost election is no fault of the archive's.
+fn problem<T>(result: anyhow::Result<T>) -> Option<String> {
+    result.err().filter(|it| !it.is::<kestrel_raft::Error>()).map(|error| format!("{error:#}"))
 }

@@ -5,11 +5,11 @@ use kestrel_protocol::{
     judge::{GetSettledIds, SettledIds, fingerprint},
     v1,
 };
-use kestrel_raft::{Bytes, ReadTables, Tables, decode, encode};
+use kestrel_raft::{Bytes, ReadTables, Table, Tables, decode, encode};
 use serde::de::DeserializeOwned;
 
 use super::{
-    Ledger, ValidationContext,
+    Command, Entry, Ledger, ValidationContext,
     filing::read_legs,
     history::{Key, Subject},
     tables::{FINGERPRINTS, PROPOSALS, SUBMISSIONS},
@@ -23,7 +23,19 @@ const ROW_FORMAT: u8 = 2;
 const SETTLED_IDS_PER_REPLY: usize = 65_536;
 const BLOCKS_PER_REPLY: u64 = 1_024;
 
+impl Entry {
+    /// The block that this entry asks to commit.
+    pub fn into_commit(self) -> Option<Proposal> {
+        let Self::V2(Command::Commit(admitted)) = self else { return None };
+        let Submission { header, manifest, .. } = admitted.0.submission;
+        Some(Proposal { header, manifest })
+    }
+}
+
 impl Ledger {
+    /// The table that [`read_proposal`] reads, in the order of the blocks.
+    pub const PROPOSALS: Table = PROPOSALS;
+
     /// Records all of a block but its submission.
     pub(super) fn record_block(
         &mut self,

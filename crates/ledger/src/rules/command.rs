@@ -31,16 +31,6 @@ impl From<Command> for Entry {
     }
 }
 
-impl Entry {
-    /// How much of the log the ledger may depend on after this entry.
-    pub fn log_needed(&self) -> Position {
-        match self {
-            Self::V2(Command::Commit(admitted)) => admitted.0.submission.manifest.end(),
-            _ => Position(0),
-        }
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Only lets time pass.

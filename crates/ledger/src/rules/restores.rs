@@ -97,6 +97,13 @@ impl Ledger {
         self.v2.restores.is_closed
     }
 
+    /// The time of the state that it last went on from, until the operator has reviewed that.
+    pub fn unreviewed_from_ms(&self) -> Option<u64> {
+        let (jump, _) = self.v2.restores.kept.last().filter(|_| self.is_closed())?;
+        let age_s = jump.foreign_after % NUMBERS_PER_GENERATION / NUMBERS_PER_SECOND;
+        Some(self.genesis_config.params.created_ms + age_s * 1000)
+    }
+
     /// For a restore from the archive, whose snapshots leave out the segments that it has anyway.
     pub fn drop_absent(&mut self, tables: &mut dyn Tables) {
         self.history.drop_absent(tables);

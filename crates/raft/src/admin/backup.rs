@@ -1,8 +1,15 @@
 //! Copies a running group's tables to a file, checks such a file, and fills a folder from one.
 
-use std::{io, path::Path, sync::Arc, time::Duration};
+use std::{
+    fs::File,
+    io::{self, BufReader, Read},
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
 
 use alloy_primitives::B128;
+use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use kestrel_net::{CallError, Net, Replies};
 use kestrel_node::{Health, data_dir};
@@ -11,7 +18,7 @@ use tokio::{sync::mpsc, task::spawn_blocking};
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::{
-    AdminError, Origin,
+    AdminError, Origin, Place,
     backup_file::{Reader, Writer},
 };
 use crate::{
@@ -81,9 +88,9 @@ pub async fn backup<M: Machine>(
 
 /// What a whole file of a backup holds.
 pub struct Contents {
-    /// The group's time at the copy, in Unix milliseconds.
-    pub now_ms: u64,
-    /// The rows of the one table that was asked for.
+    /// The last entry that it includes, and the group's time there.
+    pub place: Place,
+    /// The rows that were asked for.
     pub tables: MemoryTables,
     id: Option<BackupId>,
     origin: Origin,
@@ -97,17 +104,33 @@ impl Contents {
         origin: Origin,
         wanted: Table,
     ) -> Result<Self, AdminError> {
-        let mut file = Reader::open(path, Schema::of::<M>(), origin)?;
-        let mut tables = MemoryTables::default();
+        Self::scan::<M>((Self::open(path)?, path), origin, |table, _, _| table == wanted)
+    }
+
+    pub fn open(path: &Path) -> Result<BufReader<File>, AdminError> {
+        File::open(path).map(BufReader::new).map_err(|error| AdminError::backup(path, error))
+    }
+
+    /// Reads and checks all of `input`, which errors call `source`. `keep` sees each table's rows in
+    /// the order of their keys, and says which to keep in memory.
+    pub fn scan<M: Machine>(
+        (input, source): (impl Read, &Path),
+        origin: Origin,
+        mut keep: impl FnMut(Table, &Bytes, &Bytes) -> bool,
+    ) -> Result<Self, AdminError> {
+        let (schema, mut tables) = (Schema::of::<M>(), MemoryTables::default());
+        let mut file = Reader::new(input, source, schema, origin)?;
         loop {
-            match file.chunk().map_err(|error| AdminError::backup(path, error))? {
-                Chunk::Rows { table, rows } if table == Schema::of::<M>().place(wanted) => {
-                    rows.into_iter().for_each(|(key, value)| tables.put(wanted, &key, value));
+            match file.chunk().map_err(|error| AdminError::backup(source, error))? {
+                Chunk::Rows { table, rows } => {
+                    let table = M::TABLES.iter().find(|it| schema.place(**it) == table);
+                    let Some(&table) = table else { continue };
+                    let kept = rows.into_iter().filter(|(key, value)| keep(table, key, value));
+                    kept.for_each(|(key, value)| tables.put(table, &key, value));
                 }
-                Chunk::Rows { .. } => {}
                 Chunk::End(at) => {
                     let (id, digest) = (file.id, file.digest());
-                    return Ok(Self { now_ms: at.now_ms, tables, id, origin, digest });
+                    return Ok(Self { place: Place::from(&at), tables, id, origin, digest });
                 }
             }
         }
@@ -132,7 +155,8 @@ pub fn restore<M: Machine>(
     name: &str,
     data_dir: &Path,
 ) -> Result<(), AdminError> {
-    let (mut file, mut read_error) = (Reader::open(path, Schema::of::<M>(), origin)?, None);
+    let mut file = Reader::new(Contents::open(path)?, path, Schema::of::<M>(), origin)?;
+    let mut read_error = None;
     let chunks = std::iter::from_fn(|| file.chunk().map_err(|e| read_error = Some(e)).ok());
     if !fill::<M>(chunks.fuse(), (origin, id), name, data_dir)? {
         let error = read_error.unwrap_or_else(|| io::Error::other("chunks are out of order"));
@@ -156,6 +180,18 @@ pub fn restore_tables<M: Machine>(
     fill::<M>(chunks.chain([end]), of, name, data_dir).map(drop)
 }
 
+/// Fails if `data_dir` has anything of a replica. A folder that has lost its manifest still has the
+/// tables and the log, which may be the only copy of what a restore would undo.
+pub fn check_unused<M: Machine>(data_dir: &Path) -> Result<(), AdminError> {
+    let folder = Folder::of::<M>(data_dir).path;
+    match folder.read_dir().map(|mut entries| entries.next().is_none()) {
+        Ok(true) => Ok(()),
+        Ok(false) => Err(AdminError::NotEmpty(data_dir.to_owned())),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(AdminError::backup(&folder, error)),
+    }
+}
+
 /// False, with the folder left unused, if the chunks break off.
 fn fill<M: Machine>(
     chunks: impl Iterator<Item = Chunk>,
@@ -163,10 +199,8 @@ fn fill<M: Machine>(
     name: &str,
     data_dir: &Path,
 ) -> Result<bool, AdminError> {
+    check_unused::<M>(data_dir)?;
     let folder = Folder::of::<M>(data_dir);
-    if folder.is_used() {
-        return Err(AdminError::NotEmpty(data_dir.to_owned()));
-    }
     let _claim = data_dir::claim(data_dir, origin.genesis, &Health::new(name, origin.role))?;
     let disk = folder.stage()?;
     if disk.import(chunks)?.is_none() {

@@ -6,7 +6,7 @@
 
 use std::{
     fs::File,
-    io::{self, BufReader, BufWriter, Read, Write},
+    io::{self, BufWriter, Read, Write},
     os::unix::fs::OpenOptionsExt,
     path::Path,
 };
@@ -86,13 +86,6 @@ pub struct Reader<R> {
 
 fn damaged() -> io::Error {
     io::Error::other("the backup is damaged or cut short")
-}
-
-impl Reader<BufReader<File>> {
-    pub fn open(path: &Path, schema: Schema, origin: Origin) -> Result<Self, AdminError> {
-        let file = File::open(path).map_err(|error| AdminError::backup(path, error))?;
-        Self::new(BufReader::new(file), path, schema, origin)
-    }
 }
 
 impl<R: Read> Reader<R> {

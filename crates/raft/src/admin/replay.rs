@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     AdminError, Origin,
     backup_file::{Reader, Writer},
+    check_unused,
 };
 use crate::{
     BackupId, Error, Fatal, Machine, Replica, Table, Tables, forced,
@@ -44,6 +45,46 @@ impl Entries {
     /// The index that they follow, and that of the last.
     pub fn span(&self) -> (u64, u64) {
         (self.before.index, self.entries.last().map_or(self.before, |(id, ..)| *id).index)
+    }
+
+    /// The earliest and the latest of their leaders' clocks, if any has one.
+    pub fn times_ms(&self) -> Option<(u64, u64)> {
+        let clocks = || self.entries.iter().map(|(_, ms, _)| *ms).filter(|ms| *ms > 0);
+        clocks().min().zip(clocks().max())
+    }
+
+    /// Whether these go on from the last of `earlier`, in the same history.
+    pub fn follow(&self, earlier: &Self) -> bool {
+        self.before == earlier.entries.last().map_or(earlier.before, |(id, ..)| *id)
+    }
+
+    /// Each entry after `place`, with its commands. There are none unless they pass through it.
+    pub fn after(&self, mut place: Place) -> impl Iterator<Item = (Place, &[Bytes])> {
+        let mut ids = std::iter::once(self.before).chain(self.entries.iter().map(|(id, ..)| *id));
+        let known = ids.position(|id| Some(id) == place.entry).unwrap_or(self.entries.len());
+        self.entries[known..].iter().map(move |(id, clock_ms, commands)| {
+            place = Place { entry: Some(*id), now_ms: place.now_ms.max(*clock_ms) };
+            (place, &commands[..])
+        })
+    }
+}
+
+/// One entry of one history, and the group's time there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Place {
+    entry: Option<LogId>,
+    pub now_ms: u64,
+}
+
+impl Place {
+    pub fn index(&self) -> u64 {
+        self.entry.map_or(0, |id| id.index)
+    }
+}
+
+impl From<&Checkpoint> for Place {
+    fn from(at: &Checkpoint) -> Self {
+        Self { entry: at.applied, now_ms: at.now_ms }
     }
 }
 
@@ -134,10 +175,8 @@ impl<M: Machine> Replay<M> {
         origin: Origin,
         (name, data_dir): (&str, &Path),
     ) -> Result<Self, AdminError> {
+        check_unused::<M>(data_dir)?;
         let folder = Folder::of::<M>(data_dir);
-        if folder.is_used() {
-            return Err(AdminError::NotEmpty(data_dir.to_owned()));
-        }
         let mut file = Reader::new(input, source, folder.schema, origin)?;
         let (_claim, _) =
             data_dir::claim(data_dir, origin.genesis, &Health::new(name, origin.role))?;
@@ -151,40 +190,31 @@ impl<M: Machine> Replay<M> {
         Ok(Self { machine: M::load(config, &tables), tables, at, folder, origin, _claim })
     }
 
-    /// The index of the last entry that has been applied, and the group's time there.
-    pub fn position(&self) -> (u64, u64) {
-        (self.at.applied.map_or(0, |id| id.index), self.at.now_ms)
+    /// The last entry that has been applied.
+    pub fn place(&self) -> Place {
+        Place::from(&self.at)
     }
 
-    /// Applies those of `entries` that are new. Returns false, and goes no further, if they are of
-    /// another history or one of them has a command that is not `wanted`.
-    pub fn apply(
-        &mut self,
-        Entries { mut before, entries }: Entries,
-        wanted: impl Fn(&M::Command) -> bool,
-    ) -> Result<bool, Fatal> {
-        for (id, clock_ms, commands) in entries {
-            let before = std::mem::replace(&mut before, id);
-            if id.index <= self.position().0 {
-                continue;
-            }
+    /// Applies those of `entries` that go on from the last one applied, as far as index `last`.
+    pub fn apply(&mut self, entries: &Entries, last: u64) -> Result<(), Fatal> {
+        let new = entries.after(self.place()).take_while(|(place, _)| place.index() <= last);
+        for (place, commands) in new {
             let decode = |raw: &Bytes| postcard::from_bytes(raw);
             let commands: Result<Vec<M::Command>, _> = commands.iter().map(decode).collect();
-            let commands = commands.map_err(|_| Fatal::UnknownCommand { index: id.index })?;
-            if Some(before) != self.at.applied || !commands.iter().all(&wanted) {
-                return Ok(false);
-            }
+            let commands = commands.map_err(|_| Fatal::UnknownCommand { index: place.index() })?;
             let Self { machine, tables, at, .. } = self;
-            if forced::lies_between(before, id) {
+            if let Some((before, id)) = at.applied.zip(place.entry)
+                && forced::lies_between(before, id)
+            {
                 machine.go_on_by_force(None, forced::unix_s(id.leader_id.term), tables);
             }
-            (at.applied, at.now_ms) = (Some(id), at.now_ms.max(clock_ms));
+            (at.applied, at.now_ms) = (place.entry, place.now_ms);
             commands.into_iter().for_each(|command| _ = machine.apply(at.now_ms, command, tables));
             if tables.open_bytes() >= CHECKPOINT_BYTES {
                 self.checkpoint()?;
             }
         }
-        Ok(true)
+        Ok(())
     }
 
     fn checkpoint(&mut self) -> Result<(), Fatal> {

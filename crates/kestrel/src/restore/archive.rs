@@ -1,0 +1,269 @@
+//! Picks a ledger and a log from the archive, and says what they would lose.
+//!
+//! The ledger's lineage is chosen first, since only it says what is final. The log is then the one
+//! that has the records of most of its blocks. Both groups' commands come to the same plan.
+
+use std::{cmp::Reverse, fmt::Write};
+
+use alloy_primitives::{B128, keccak256};
+use anyhow::{Context, bail, ensure};
+use kestrel_archive::{Archive, Error, Location};
+use kestrel_ledger::backup::{Histories, History, Source};
+use kestrel_log::Log;
+use kestrel_protocol::{Genesis, Proposal, Role};
+use kestrel_raft::{BackupId, Identity, admin::Place, encode};
+use kestrel_retention::{
+    Archived, Life, Lineage, RESTORE_LOSS, Survey, Witness, find_damage, group_archive,
+};
+
+use super::{date, pairing::LastBlocks};
+
+const LOSS_MS: u64 = RESTORE_LOSS.as_millis() as u64;
+
+/// One chain's part of an archive.
+pub struct Archives {
+    pub log: Archive,
+    pub ledger: Archive,
+}
+
+pub struct Plan {
+    /// It follows from what is restored, so `kestrel bootstrap` refuses a pair if the archive
+    /// changed between the two commands.
+    pub id: BackupId,
+    pub ledger: Source,
+    pub stop: Place,
+    pub log: Archived,
+    /// What would be lost beyond [`RESTORE_LOSS`].
+    pub losses: Vec<String>,
+    /// What was passed over.
+    pub notes: Vec<String>,
+}
+
+struct Pair {
+    ledger: Source,
+    stop: Place,
+    log: Archived,
+}
+
+impl Archives {
+    pub fn open(url: &Location, genesis: &Genesis) -> Result<Self, Error> {
+        let open = |role| group_archive(url, genesis.hash, role);
+        Ok(Self { log: open(Role::Log)?, ledger: open(Role::Ledger)? })
+    }
+
+    /// Plans the restore of `chosen`, or else of the one lineage that has replaced all others.
+    pub async fn plan(&self, genesis: &Genesis, chosen: Option<Lineage>) -> anyhow::Result<Plan> {
+        let mut histories = Histories::read(&self.ledger).await?;
+        let logs = Survey::take(&self.log).await?;
+        ensure!(!logs.histories.is_empty(), "the archive holds no log of chain {}", genesis.hash);
+        let (everything, newest) = (histories.all.clone(), choose(&histories, chosen)?.life);
+        let (mut notes, mut skipped) = (Vec::new(), Vec::new());
+        let (life, Pair { ledger, stop, log }) = loop {
+            let history = choose(&histories, chosen)?;
+            let (life, identity) = (history.life, newest.lineage.identity);
+            if let Some(pair) = self.pair(genesis, history, (&logs, identity), &mut notes).await? {
+                break (life, pair);
+            }
+            histories.all.retain(|other| other.life != life);
+            skipped.push(life);
+            ensure!(
+                chosen.is_none() && !histories.all.is_empty(),
+                "the archive has no usable snapshot of the ledger: {}",
+                notes.join("; ")
+            );
+        };
+        let others = histories.all.iter().map(|other| other.life).filter(|other| *other != life);
+        // The operator accepts what a restore undid by reopening it. Until then it may be a mistake.
+        if let (None, Some(from_ms)) = (chosen, ledger.summary.unreviewed_from_ms) {
+            let generation = |of: &Life| of.lineage.identity.generation;
+            let before = others.clone().filter(|other| generation(other) < generation(&life));
+            if before.map(|other| other.last_ms).max() > Some(from_ms + 2 * LOSS_MS) {
+                let why = format!(
+                    "{} went back to {}, and was never reopened",
+                    life.lineage,
+                    date(from_ms)
+                );
+                bail!(undecided(&histories, &why));
+            }
+        }
+        let later = others.filter(|other| other.last_ms > life.first_ms);
+        notes.extend(later.map(|other| format!("the history {} is left out", describe(other))));
+
+        let mut losses = Vec::from_iter(log_loss(&logs, &log, newest.lineage.identity));
+        let heard = heard_of(&logs, &log, life.lineage);
+        let own = heard.iter().filter(|it| it.lineage == life.lineage).map(|it| it.last_ms);
+        let last_ms = own.fold(life.last_ms, u64::max);
+        let is_unknown = |it: &&Life| {
+            everything.iter().all(|known| known.life.lineage != it.lineage)
+                && it.last_ms > life.last_ms
+                && chosen.is_none()
+        };
+        let unknown = heard.iter().filter(is_unknown).max_by_key(|it| it.last_ms);
+        skipped.extend(unknown.map(|it| Life { first_ms: it.first_ms.max(stop.now_ms), ..*it }));
+        let lives_ms = skipped.iter().map(|it| it.last_ms.saturating_sub(it.first_ms));
+        let lost_ms = last_ms.saturating_sub(stop.now_ms) + lives_ms.sum::<u64>();
+        if lost_ms > LOSS_MS {
+            let last_ms = skipped.iter().map(|it| it.last_ms).fold(last_ms, u64::max);
+            losses.push(format!(
+                "the ledger can be restored as of {}, but the chain ran until {}: {} s of final \
+                 blocks and banks' edits would be lost",
+                date(stop.now_ms),
+                date(last_ms),
+                lost_ms / 1000
+            ));
+        }
+
+        // The next generation must be above every one that clients may have seen.
+        let lineages = everything.iter().map(|history| history.life.lineage);
+        let lineages = lineages.chain(logs.witnesses.iter().map(|(of, _)| *of));
+        let generation = lineages.map(|it| it.identity.generation).max().unwrap_or(0);
+        let digest = keccak256(encode(&(log.digest(), life.lineage, stop)));
+        let of = Identity { generation, ..life.lineage.identity };
+        let id = BackupId { id: B128::from_slice(&digest[..B128::len_bytes()]), of };
+        Ok(Plan { id, ledger, stop, log, losses, notes })
+    }
+
+    /// Reads every segment that the group of `role` would leave in the archive.
+    pub async fn find_damage(&self, plan: &Plan, role: Role) -> Result<Vec<String>, Error> {
+        let damage = match role {
+            Role::Log => find_damage(&self.log, plan.log.sealed()).await?,
+            _ => find_damage(&self.ledger, plan.ledger.summary.archived.clone()).await?,
+        };
+        Ok(damage
+            .iter()
+            .map(|it| format!("{it}, so that part of history cannot be read"))
+            .collect())
+    }
+
+    /// The latest state of `history` whose blocks one of the logs has the records of.
+    async fn pair(
+        &self,
+        genesis: &Genesis,
+        history: &History,
+        logs: (&Survey, Identity),
+        notes: &mut Vec<String>,
+    ) -> anyhow::Result<Option<Pair>> {
+        let mut best: Option<Pair> = None;
+        notes.extend(
+            history.snapshots.is_empty().then(|| format!("{} has none", history.life.lineage)),
+        );
+        for snapshot in &history.snapshots {
+            let ledger = match Source::read(&self.ledger, genesis, snapshot).await? {
+                Ok(ledger) => ledger,
+                Err(damage) => {
+                    notes.push(damage);
+                    continue;
+                }
+            };
+            let (count, log) = self.best_log(&ledger.summary.blocks, logs).await?;
+            let Some(stop) = ledger.stop(count) else {
+                notes.push(format!("{} has blocks that the archived log lacks", snapshot.name));
+                continue;
+            };
+            if best.as_ref().is_none_or(|best| best.stop.now_ms < stop.now_ms) {
+                best = Some(Pair { ledger, stop, log: log.clone() });
+            }
+            if stop.now_ms + LOSS_MS >= history.life.last_ms {
+                break;
+            }
+        }
+        Ok(best)
+    }
+
+    /// The log that fits most of `blocks`, and how many. Of several, it is the latest of `identity`.
+    async fn best_log<'a>(
+        &self,
+        blocks: &[Proposal],
+        (logs, identity): (&'a Survey, Identity),
+    ) -> anyhow::Result<(usize, &'a Archived)> {
+        let mut logs = Vec::from_iter(&logs.histories);
+        logs.sort_by_cached_key(|log| {
+            let is_own = log.lineage.is_none_or(|lineage| lineage.identity == identity);
+            Reverse((is_own, last_record_ms(log), log.end(), log.digest()))
+        });
+        let mut best = None;
+        for log in logs {
+            let reached = blocks.iter().take_while(|it| it.manifest.end() <= log.end()).count();
+            if best.is_some_and(|(count, _)| count >= reached) {
+                continue;
+            }
+            // Where two histories have parted, no later block fits.
+            let (mut fitting, mut too_many, mut count) = (0, reached + 1, reached);
+            while count > fitting {
+                match self.fits(&blocks[..count], log).await? {
+                    true => fitting = count,
+                    false => too_many = count,
+                }
+                count = fitting.midpoint(too_many);
+            }
+            if best.is_none_or(|(count, _)| count < fitting) {
+                best = Some((fitting, log));
+            }
+        }
+        best.context("the archive holds no log")
+    }
+
+    async fn fits(&self, blocks: &[Proposal], log: &Archived) -> Result<bool, Error> {
+        let blocks = LastBlocks::of(blocks);
+        match log.rows(&self.log, blocks.records()).await {
+            Err(Error::Missing(_) | Error::Damaged(_)) => Ok(false),
+            rows => Ok(blocks.contradicted_by(&rows?).is_none()),
+        }
+    }
+}
+
+fn choose(histories: &Histories, chosen: Option<Lineage>) -> anyhow::Result<&History> {
+    ensure!(!histories.all.is_empty(), "the archive has no usable snapshot of the ledger");
+    let (found, why) = match chosen {
+        Some(chosen) => (histories.get(chosen), format!("the archive has no history {chosen}")),
+        None => (histories.current(), "more than one history may be the chain's".into()),
+    };
+    found.with_context(|| undecided(histories, &why))
+}
+
+fn undecided(histories: &Histories, why: &str) -> String {
+    let mut text = format!(
+        "{why}. Nothing was changed. Give both groups' commands --history with one of these, and \
+         all that only the others hold is lost:"
+    );
+    histories.all.iter().for_each(|it| _ = write!(text, "\n  {}", describe(it.life)));
+    text
+}
+
+fn describe(Life { lineage, first_ms, last_ms }: Life) -> String {
+    let (generation, first, last) = (lineage.identity.generation, date(first_ms), date(last_ms));
+    format!("{lineage} (generation {generation}, from {first} to {last})")
+}
+
+pub fn last_record_ms(log: &Archived) -> u64 {
+    let (_, records) = Log::records_in((log.end(), log.last_row.clone()));
+    records.last().map_or(0, |last| last.timestamp_ms)
+}
+
+/// When the ledger ran, as far as the logs of its chain heard. With no word of that, it may have
+/// run for as long as `log` did.
+fn heard_of(logs: &Survey, log: &Archived, lineage: Lineage) -> Vec<Life> {
+    let own = logs.witnesses.iter().filter(|(of, _)| of.identity.id == lineage.identity.id);
+    let mut heard = Vec::from_iter(own.clone().filter_map(|(_, witness)| match witness {
+        Witness::Heard(life) => Some(*life),
+        Witness::NotHeard | Witness::NotRecorded => None,
+    }));
+    if !own.clone().any(|(of, it)| Some(*of) == log.lineage && *it != Witness::NotRecorded) {
+        heard.push(Life { lineage, first_ms: 0, last_ms: last_record_ms(log) });
+    }
+    heard
+}
+
+fn log_loss(logs: &Survey, log: &Archived, identity: Identity) -> Option<String> {
+    let stranded = logs.stranded.iter().filter(|(lineage, _)| lineage.identity == identity);
+    let (reached_ms, last_ms) = (last_record_ms(log), stranded.map(|(_, ms)| *ms).max()?);
+    (last_ms > reached_ms + LOSS_MS).then(|| {
+        format!(
+            "the log can be restored as of {}, but it ran until {}: an object is missing or \
+             damaged, and {} s of accepted transactions would be lost",
+            date(reached_ms),
+            date(last_ms),
+            (last_ms - reached_ms) / 1000
+        )
+    })
+}

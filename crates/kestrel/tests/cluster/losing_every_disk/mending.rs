@@ -1,0 +1,87 @@
+//! While the chain runs, its leaders mend what the archive loses, and `status` fails until they have.
+
+use std::fs;
+
+use alloy_primitives::Address;
+use kestrel::wallet::DEV_KEYS;
+use kestrel_node::config::Config;
+
+use super::{bring_back, destroy, is_final, objects, restore, start_small, until_archived};
+use crate::{
+    archiving::flip_a_bit,
+    harness::{Devnet, eventually, pay},
+};
+
+async fn until_status(net: &Devnet, code: i32, words: &str) {
+    eventually(words, async || {
+        let ran = net.run(&["status"]).await;
+        (ran.code == Some(code) && ran.stdout.contains(words)).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn lost_pieces_and_a_damaged_snapshot_are_replaced() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    until_archived(&net).await;
+    fs::remove_file(objects(&net, "/log/tail/").pop().unwrap()).unwrap();
+    let snapshots = || objects(&net, "/ledger/snapshots/");
+    // The newest piece may not have been read back yet, and would then just be stored again.
+    for (part, newer) in [("/ledger/entries/", 1), ("/ledger/snapshots/", 0)] {
+        let count = snapshots().len();
+        flip_a_bit(&objects(&net, part)[newer]);
+        eventually("a new snapshot", async || (snapshots().len() > count).then_some(())).await;
+    }
+    let paid = pay(&net.client, DEV_KEYS[0], Address::repeat_byte(1)).await;
+    until_archived(&net).await;
+    until_status(&net, 0, "").await;
+    destroy(&mut net).await;
+    bring_back(&mut net, &[]).await;
+    assert!(is_final(&net, paid).await);
+}
+
+#[tokio::test]
+async fn a_segment_that_only_the_archive_has_fails_status_and_a_restore_while_it_is_damaged() {
+    let mut net = start_small(&["--logs", "1", "--retain", "30s"]).await;
+    let first = |net: &Devnet, role| objects(net, &format!("/{role}/{:020}-", 0)).pop();
+    let both = async || first(&net, "log").zip(first(&net, "ledger"));
+    let (log, ledger) = eventually("a segment of each group", both).await;
+    // A restored group has none of the segments that were archived before its snapshot.
+    objects(&net, "/ledger/snapshots/").iter().for_each(|it| fs::remove_file(it).unwrap());
+    until_archived(&net).await;
+    until_archived(&net).await;
+    destroy(&mut net).await;
+    for (name, segment) in [("log-1", &log), ("ledger-1", &ledger)] {
+        flip_a_bit(segment);
+        restore(&net, name).await.failed_naming(&["is damaged", "--accept-loss"]);
+        flip_a_bit(segment);
+    }
+    bring_back(&mut net, &[]).await;
+    until_status(&net, 0, "").await;
+
+    [&log, &ledger].into_iter().for_each(|segment| flip_a_bit(segment));
+    until_status(&net, 1, "lost 1 of the log's segments").await;
+    until_status(&net, 1, "lost 1 of the ledger's segments").await;
+    [&log, &ledger].into_iter().for_each(|segment| flip_a_bit(segment));
+    until_status(&net, 0, "").await;
+}
+
+#[tokio::test]
+async fn status_fails_while_the_archive_is_away_or_a_leader_has_none() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    let [archive, away] = [".kestrel/archive", "away"].map(|path| net.home().join(path));
+    fs::rename(&archive, &away).unwrap();
+    until_status(&net, 1, "the log cannot be restored from the archive").await;
+    fs::rename(&away, &archive).unwrap();
+    until_status(&net, 0, "").await;
+
+    let path = net.node("log-1").config.clone();
+    let config = Config { archive: None, ..Config::read(&path).unwrap() };
+    fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+    net.kill("log-1").await;
+    net.restart("log-1");
+    until_status(&net, 1, "log-1 leads and archives nothing").await;
+    eventually("the chain move", async || (net.status().await["stalled"] == false).then_some(()))
+        .await;
+    assert_eq!(net.status().await["unrestorable"], true);
+}

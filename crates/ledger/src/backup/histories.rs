@@ -1,0 +1,190 @@
+//! The ledger's lineages in the archive, and which of them is the chain.
+//!
+//! Neither the highest generation nor the latest clock says that: a drill, or a restore that was given
+//! up, has a higher generation than the chain that goes on, and clocks can be wrong. So each leader
+//! notes how far it has seen every other lineage get, as an empty object `seen/OWN_OTHER_INDEX`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_archive::{Archive, Error};
+use kestrel_retention::{Life, Lineage, PIECE_INTERVAL, RESTORE_LOSS};
+
+use super::{
+    entries::{self, Piece},
+    snapshots::Snapshot,
+};
+
+const SEEN: &str = "seen";
+/// A later lineage that has run beside an earlier one may be a drill, until it has outlived it by this.
+const SETTLED_AFTER_MS: u64 = 24 * 3_600_000;
+
+#[derive(Clone, Debug)]
+pub struct History {
+    pub life: Life,
+    /// The newest first.
+    pub snapshots: Vec<Snapshot>,
+    last_index: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Histories {
+    pub all: Vec<History>,
+    /// The last index of the second lineage that the first has seen.
+    seen: BTreeMap<(Lineage, Lineage), u64>,
+}
+
+/// Every lineage that has stored anything.
+pub async fn lineages(archive: &Archive) -> Result<BTreeSet<Lineage>, Error> {
+    lineages_with(archive, &Snapshot::list(archive).await?).await
+}
+
+async fn lineages_with(archive: &Archive, of: &[Snapshot]) -> Result<BTreeSet<Lineage>, Error> {
+    let folders = archive.list(entries::FOLDER).await?;
+    let with_entries = folders.iter().filter_map(|(name, _)| name.parse().ok());
+    Ok(with_entries.chain(of.iter().map(|it| it.label.lineage)).collect())
+}
+
+impl History {
+    async fn read(archive: &Archive, of: Lineage, all: &[Snapshot]) -> Result<Option<Self>, Error> {
+        let snapshots = Vec::from_iter(all.iter().filter(|it| it.label.lineage == of).cloned());
+        let pieces = Piece::oldest_and_newest(archive, of).await?;
+        let mut times = Vec::from_iter(snapshots.iter().map(|it| it.label.now_ms));
+        let first = first_time(archive, pieces.iter()).await?;
+        times.extend(first.map(|((first_ms, _), unread_ms)| first_ms.saturating_sub(unread_ms)));
+        let last = first_time(archive, pieces.iter().rev()).await?;
+        times.extend(last.map(|((_, last_ms), unread_ms)| last_ms + unread_ms));
+
+        let (first_ms, last_ms) = (times.iter().min(), times.iter().max());
+        let [first_ms, last_ms] = [first_ms, last_ms].map(|ms| ms.copied().unwrap_or(0));
+        let indexes = snapshots.iter().map(|it| it.label.index);
+        let last_index = indexes.chain(pieces.iter().map(|piece| piece.last)).max();
+        let life = Life { lineage: of, first_ms, last_ms };
+        Ok(last_index.map(|last_index| Self { life, snapshots, last_index }))
+    }
+}
+
+/// The times in the first of `pieces` that has any, and about how long the damaged ones before it took.
+async fn first_time(
+    archive: &Archive,
+    pieces: impl Iterator<Item = &Piece>,
+) -> Result<Option<((u64, u64), u64)>, Error> {
+    let mut unread_ms = 0;
+    for piece in pieces {
+        match piece.fetch_whole(archive).await?.map(|entries| entries.times_ms()) {
+            Some(Some(times)) => return Ok(Some((times, unread_ms))),
+            Some(None) => {}
+            None => unread_ms += PIECE_INTERVAL.as_millis() as u64,
+        }
+    }
+    Ok(None)
+}
+
+impl Histories {
+    pub async fn read(archive: &Archive) -> Result<Self, Error> {
+        let (snapshots, mut found) = (Snapshot::list(archive).await?, Self::default());
+        for (name, _) in archive.list(SEEN).await? {
+            let parse = || {
+                let [own, other, index] = Vec::from_iter(name.split('_')).try_into().ok()?;
+                Some(((own.parse().ok()?, other.parse().ok()?), index.parse().ok()?))
+            };
+            // The names are in order, so the highest index stays.
+            found.seen.extend(parse());
+        }
+        for lineage in lineages_with(archive, &snapshots).await? {
+            found.all.extend(History::read(archive, lineage, &snapshots).await?);
+        }
+        Ok(found)
+    }
+
+    pub fn get(&self, lineage: Lineage) -> Option<&History> {
+        self.all.iter().find(|it| it.life.lineage == lineage)
+    }
+
+    /// Notes how far `own` has seen the others get. Returns one that has moved since the last note.
+    pub(super) async fn note_seen(
+        &mut self,
+        archive: &Archive,
+        own: Lineage,
+    ) -> Result<Option<Lineage>, Error> {
+        let mut moving = None;
+        for History { life: Life { lineage: other, .. }, last_index, .. } in &self.all {
+            if *other != own && self.seen.get(&(own, *other)) < Some(last_index) {
+                let name = format!("{SEEN}/{own}_{other}_{last_index:020}");
+                archive.store(&name, Default::default()).await?;
+                moving = moving.or(self.seen.insert((own, *other), *last_index).and(Some(*other)));
+            }
+        }
+        Ok(moving)
+    }
+
+    /// The lineage that has taken the place of every other, if one has.
+    pub fn current(&self) -> Option<&History> {
+        let others = |of: Lineage| self.all.iter().filter(move |it| it.life.lineage != of);
+        let is_current = |it: &&History| others(it.life.lineage).all(|old| self.replaces(it, old));
+        let mut current = self.all.iter().filter(is_current);
+        current.next().filter(|_| current.next().is_none())
+    }
+
+    fn replaces(&self, new: &History, old: &History) -> bool {
+        let seen = |by: &History, of: &History| self.seen.get(&(by.life.lineage, of.life.lineage));
+        let outlived = |by, of: &History| seen(by, of) >= Some(&of.last_index);
+        let rank = |it: &History| (it.life.lineage.identity.generation, it.life.lineage.forced_s);
+        if seen(old, new).is_some() {
+            let is_settled = new.life.last_ms > old.life.last_ms + SETTLED_AFTER_MS;
+            return outlived(new, old)
+                && !outlived(old, new)
+                && (rank(new) < rank(old) || is_settled);
+        }
+        // Release 0.2.0 took no notes, and a new lineage needs a moment for its first.
+        let began_after = new.life.first_ms + RESTORE_LOSS.as_millis() as u64 >= old.life.last_ms;
+        outlived(new, old) || rank(new) > rank(old) && began_after
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_raft::Identity;
+
+    use super::*;
+
+    /// Each lineage is a generation, a recovery, and its first and last second, which is its last
+    /// index too. Each note is who saw whom, and how far.
+    fn current(all: &[(u64, u64, u64, u64)], notes: &[(usize, usize, u64)]) -> Option<usize> {
+        let history = |&(generation, forced_s, first_s, last_s): &(u64, u64, u64, u64)| {
+            let identity = Identity { id: Default::default(), generation };
+            let (first_ms, last_ms) = (first_s * 1000, last_s * 1000);
+            let life = Life { lineage: Lineage { identity, forced_s }, first_ms, last_ms };
+            History { life, snapshots: Vec::new(), last_index: last_s }
+        };
+        let all = Vec::from_iter(all.iter().map(history));
+        let name = |index: usize| all[index].life.lineage;
+        let seen = notes.iter().map(|&(by, of, index)| ((name(by), name(of)), index)).collect();
+        let histories = Histories { all: all.clone(), seen };
+        let current = histories.current()?.life.lineage;
+        all.iter().position(|it| it.life.lineage == current)
+    }
+
+    #[test]
+    fn a_restore_replaces_what_it_came_from_whatever_its_clock_shows() {
+        assert_eq!(current(&[(0, 0, 0, 100), (1, 5, 150, 151)], &[]), Some(1));
+        assert_eq!(current(&[(0, 0, 0, 100), (1, 5, 20, 30)], &[(1, 0, 100)]), Some(1));
+        // The first recovery's clock was ahead, and the second undid it.
+        let forced = [(0, 0, 0, 100), (0, 9000, 110, 120), (0, 130, 130, 140)];
+        assert_eq!(current(&forced, &[(1, 0, 100), (2, 0, 100), (2, 1, 120)]), Some(2));
+    }
+
+    #[test]
+    fn a_chain_that_goes_on_replaces_a_drill_or_a_restore_that_was_given_up() {
+        let all = [(0, 0, 0, 100), (1, 5, 50, 60)];
+        assert_eq!(current(&all, &[(1, 0, 58), (0, 1, 60)]), Some(0));
+    }
+
+    #[test]
+    fn nothing_is_current_if_a_drill_may_have_outlived_the_chain() {
+        let notes = [(1, 0, 100), (0, 1, 98)];
+        assert_eq!(current(&[(0, 0, 0, 100), (1, 5, 50, 200)], &notes), None);
+        assert_eq!(current(&[(0, 0, 0, 100), (1, 5, 50, 90_000)], &notes), Some(1));
+        // With no notes, the clocks and the generations disagree.
+        assert_eq!(current(&[(0, 0, 0, 100), (1, 5, 50, 60)], &[]), None);
+    }
+}

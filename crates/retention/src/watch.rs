@@ -1,0 +1,68 @@
+//! Tells the operator while a restore from the archive would not work.
+
+use std::time::Duration;
+
+use kestrel_node::Node;
+use kestrel_raft::{Machine, Replica};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+/// How often a leader stores what its group has gained.
+pub const PIECE_INTERVAL: Duration = Duration::from_secs(2);
+/// The most that a restore from the archive loses without being told to.
+pub const RESTORE_LOSS: Duration = Duration::from_secs(10);
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What a leader's uploads and checks have found.
+#[derive(Default)]
+pub struct Watch(watch::Sender<Found>);
+
+#[derive(Clone)]
+struct Found {
+    /// The archive can restore all that the group had at this moment.
+    current_at: Instant,
+    upload: Option<String>,
+    check: Option<String>,
+}
+
+impl Default for Found {
+    fn default() -> Self {
+        Self { current_at: Instant::now(), upload: None, check: None }
+    }
+}
+
+impl Watch {
+    pub fn current_at(&self, moment: Instant) {
+        self.0.send_modify(|found| found.current_at = found.current_at.max(moment));
+    }
+
+    pub fn upload_problem(&self, problem: Option<String>) {
+        self.0.send_modify(|found| found.upload = problem);
+    }
+
+    pub fn check_problem(&self, problem: Option<String>) {
+        self.0.send_modify(|found| found.check = problem);
+    }
+
+    /// It is apart from the work, so that an upload which hangs is reported as one that fails is.
+    pub async fn report<M: Machine>(&self, node: &Node, replica: &Replica<M>) -> ! {
+        let failing = metrics::gauge!(format!("kestrel_{}_archive_tail_failing", node.role));
+        node.health.set("hasArchive", true);
+        loop {
+            sleep(REPORT_INTERVAL).await;
+            if !replica.status().borrow().leading {
+                self.0.send_replace(Found::default());
+            }
+            let found = self.0.borrow().clone();
+            let behind = Some(found.current_at.elapsed()).filter(|it| *it > RESTORE_LOSS);
+            let behind = behind.map(|it| format!("it is {} s behind", it.as_secs()));
+            let problem = found.upload.or(found.check).or(behind);
+            let problem = problem
+                .map(|why| format!("the {} cannot be restored from the archive: {why}", node.role));
+            failing.set(u8::from(problem.is_some()));
+            node.health.set("archiveTailProblem", problem);
+        }
+    }
+}

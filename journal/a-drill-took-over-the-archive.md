@@ -1,0 +1,18 @@
+# A drill, or a restore that was given up, took over the archive
+
+**Found by** two models that tested restores and the operator's procedures from outside.
+
+**How it showed.** After a drill that shared the archive, the live chain's restore brought back the drill: head 70 came back as 13. A restore that was given up did the same, with 40 of 40 withdrawals.
+A second total loss just after a restore could not be restored at all.
+
+**Cause.** A restore took the highest generation, and looked at no other. Three snapshot slots were shared by all histories.
+
+**Fix.** Each of the ledger's leaders notes in the archive how far it has seen every other history get. A restore takes the history that has outlived all others. If a later history ran beside
+an earlier one and had the last word, or nothing says which came last, it lists them and needs `--history`. A history with no usable snapshot falls back to the one before, and its life counts as loss.
+The next generation is above every one in the archive.
+
+**What was considered.** Taking the history that was written last needs no notes. But it rests on clocks, and a restore on machines with slow clocks looks exactly like a drill.
+
+**Tests.** Those of `backup::histories` in `kestrel-ledger`, `a_restore_that_was_given_up_does_not_take_the_chains_place` and `a_second_loss_before_the_new_generations_first_snapshot_is_restored_too`.
+
+**Cost.** The ledger's leader lists the archive's histories as often as every 2 s. A drill that is begun and reopened after the chain has died is still taken for the chain's restore.
