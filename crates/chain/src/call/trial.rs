@@ -1,24 +1,26 @@
 //! Runs one request as often as needed, and judges each run as execution would.
 
-use alloy_primitives::{Address, U256};
+use std::convert::Infallible;
+
+use alloy_primitives::{Address, B256, U256, keccak256};
 use kestrel_protocol::Params;
 use kestrel_rules::evm::{self, ViewDb};
-use kestrel_rules::{Executed, StateView, legs};
-use revm::context::TxEnv;
+use kestrel_rules::{AccountView, Executed, StateView, legs};
 use revm::context::result::{EVMError, ExecutionResult, HaltReason, InvalidTransaction};
+use revm::context::{Transaction, TxEnv};
 use revm::context_interface::{TransactionType, either::Either};
 use revm::handler::{MainnetContext, MainnetEvm};
-use revm::interpreter::{CallInputs, CallOutcome, CreateInputs, CreateOutcome, InstructionResult};
-use revm::state::EvmState;
-use revm::{InspectEvm, Inspector};
+use revm::state::{AccountInfo, Bytecode, EvmState};
+use revm::{Database, InspectEvm};
 
-use super::{CallError, CallOutput, CallRequest};
+use super::{CallError, CallOutput, CallRequest, effects::Effects};
 
 pub struct Trial<'a> {
-    evm: MainnetEvm<MainnetContext<ViewDb<'a>>, Effects>,
+    evm: MainnetEvm<MainnetContext<TrialDb<'a>>, Effects>,
     params: &'a Params,
     view: &'a dyn StateView,
     pub tx: TxEnv,
+    /// What the request allows and its sender can pay for.
     pub most_gas: u64,
     /// Whether it is the sender's balance that sets `most_gas`.
     is_short_of_funds: bool,
@@ -32,35 +34,49 @@ pub struct Run {
     pub state: EvmState,
 }
 
-/// How much a run did. It leaves out the values, since a contract that bills for gas writes
-/// different ones in each run.
-#[derive(Debug, Default, PartialEq, Eq)]
-pub struct Effects {
-    calls_succeeded: u64,
-    calls_failed: u64,
-    /// Whether any call ran out of gas.
-    pub has_starved_call: bool,
-    logs: usize,
-    slots_changed: usize,
+/// Who pays in advance for a run's gas limit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Payer {
+    /// As in a block. The sender's own code then has that much less to spend.
+    Sender,
+    /// The sender is lent the fee, so the limit does not change what the run can spend.
+    Lender,
 }
 
-impl Effects {
-    fn count(&mut self, result: InstructionResult) {
-        use InstructionResult::{MemoryOOG, OutOfGas, PrecompileOOG, ReentrancySentryOOG};
-        self.calls_succeeded += u64::from(result.is_ok());
-        self.calls_failed += u64::from(!result.is_ok());
-        self.has_starved_call |=
-            matches!(result, OutOfGas | MemoryOOG | PrecompileOOG | ReentrancySentryOOG);
+/// The view, with the sender's loan, and with a hash for the view's own block.
+struct TrialDb<'a> {
+    view: &'a dyn StateView,
+    sender: Address,
+    loan: U256,
+}
+
+impl TrialDb<'_> {
+    fn account(&self, address: Address) -> AccountView {
+        let account = self.view.account(address);
+        let loan = if address == self.sender { self.loan } else { U256::ZERO };
+        AccountView { balance: account.balance.saturating_add(loan), ..account }
     }
 }
 
-impl<Context> Inspector<Context> for Effects {
-    fn call_end(&mut self, _: &mut Context, _: &CallInputs, outcome: &mut CallOutcome) {
-        self.count(outcome.result.result);
+impl Database for TrialDb<'_> {
+    type Error = Infallible;
+
+    fn basic(&mut self, address: Address) -> Result<Option<AccountInfo>, Infallible> {
+        Ok(evm::account_info(self.account(address)))
     }
 
-    fn create_end(&mut self, _: &mut Context, _: &CreateInputs, outcome: &mut CreateOutcome) {
-        self.count(outcome.result.result);
+    fn code_by_hash(&mut self, hash: B256) -> Result<Bytecode, Infallible> {
+        ViewDb(self.view).code_by_hash(hash)
+    }
+
+    fn storage(&mut self, address: Address, slot: U256) -> Result<U256, Infallible> {
+        ViewDb(self.view).storage(address, slot)
+    }
+
+    /// Only a run in the next block asks for the view's own hash, which nobody knows yet.
+    fn block_hash(&mut self, number: u64) -> Result<B256, Infallible> {
+        let is_own = number == self.view.number();
+        Ok(if is_own { keccak256(number.to_be_bytes()) } else { self.view.block_hash(number) })
     }
 }
 
@@ -79,7 +95,7 @@ impl<'a> Trial<'a> {
         let allowed = request.gas.unwrap_or(u64::MAX).min(params.limits.tx_gas);
         let most_gas = allowed.min(affordable.saturating_to());
 
-        let mut evm = evm::new(ViewDb(view));
+        let mut evm = evm::new(TrialDb { view, sender: request.from, loan: U256::ZERO });
         evm::enter(&mut evm, view.env());
         // A call that names no price is free, and still sees the base fee.
         evm.ctx.cfg.disable_base_fee = request.max_fee == 0;
@@ -109,6 +125,12 @@ impl<'a> Trial<'a> {
         Ok(Self { evm, params, view, tx, most_gas, is_short_of_funds: most_gas < allowed })
     }
 
+    /// Makes a free trial see a price, as every signed transaction does. Only the lender can pay it.
+    pub fn assume_price(&mut self, tip: u64) {
+        self.tx.gas_price = u128::from(tip) + u128::from(self.view.base_fee());
+        self.tx.gas_priority_fee = Some(tip.into());
+    }
+
     pub fn enter_next_block(&mut self) {
         let block = &mut self.evm.ctx.block;
         block.number += U256::ONE;
@@ -119,27 +141,36 @@ impl<'a> Trial<'a> {
         self.evm.precompiles.contains(&address)
     }
 
-    pub fn run(&mut self, gas: u64) -> Run {
-        let done = self.evm.inspect_tx(TxEnv { gas_limit: gas, ..self.tx.clone() });
+    pub fn run(&mut self, gas: u64, payer: Payer) -> Run {
+        let mut tx = TxEnv { gas_limit: gas, ..self.tx.clone() };
+        let mut loan = U256::ZERO;
+        // Fees that are invalid stay as they are, for revm to report.
+        if payer == Payer::Lender && tx.gas_priority_fee <= Some(tx.gas_price) {
+            tx.gas_price = tx.effective_gas_price(self.view.base_fee().into());
+            loan = U256::from(gas) * U256::from(tx.gas_price);
+        }
+        self.evm.ctx.journaled_state.database.loan = loan;
+        let done = self.evm.inspect_tx(tx);
         let mut effects = std::mem::take(&mut self.evm.inspector);
         let error = match done {
             Ok(done) => {
-                let changed = done.state.values().flat_map(|it| it.changed_storage_slots());
-                (effects.logs, effects.slots_changed) = (done.result.logs().len(), changed.count());
+                let fee_parties = [self.tx.caller, self.params.operator];
+                effects.finish(done.result.logs(), (self.view, &done.state), fee_parties);
                 let gas_used = done.result.tx_gas_used();
-                let result = self.judge(done.result, &done.state, gas);
+                let result = self.judge(done.result, &done.state);
                 return Run { result, gas_used, effects, state: done.state };
             }
             Err(EVMError::Transaction(
                 InvalidTransaction::CallGasCostMoreThanGasLimit { .. }
                 | InvalidTransaction::GasFloorMoreThanGasLimit { .. },
-            )) => self.out_of_gas(gas),
+            )) => self.out_of_gas(),
             Err(error) => CallError::Invalid(error.to_string()),
         };
         Run { result: Err(error), gas_used: 0, effects, state: EvmState::default() }
     }
 
-    pub fn out_of_gas(&self, gas: u64) -> CallError {
+    pub fn out_of_gas(&self) -> CallError {
+        let gas = self.most_gas;
         if !self.is_short_of_funds {
             return CallError::OutOfGas { gas };
         }
@@ -148,27 +179,23 @@ impl<'a> Trial<'a> {
         CallError::InsufficientFunds { balance, needed: at_least }
     }
 
-    fn judge(
-        &self,
-        result: ExecutionResult,
-        state: &EvmState,
-        gas: u64,
-    ) -> Result<CallOutput, CallError> {
+    fn judge(&self, result: ExecutionResult, state: &EvmState) -> Result<CallOutput, CallError> {
         let output = match &result {
             ExecutionResult::Success { output, .. } => output.data().clone(),
             ExecutionResult::Revert { output, .. } => {
                 return Err(CallError::Reverted(output.clone()));
             }
             ExecutionResult::Halt { reason: HaltReason::OutOfGas(_), .. } => {
-                return Err(self.out_of_gas(gas));
+                return Err(self.out_of_gas());
             }
             ExecutionResult::Halt { reason, .. } => {
                 return Err(CallError::Halted(reason.to_string()));
             }
         };
         let mut executed = Executed::new(result, 0);
+        let before = &self.evm.ctx.journaled_state.database;
         for (&address, account) in state.iter().filter(|(_, account)| account.is_touched()) {
-            executed.record(self.tx.caller, address, self.view.account(address), account);
+            executed.record(self.tx.caller, address, before.account(address), account);
         }
         let legs = legs::from_logs(&executed.logs);
         let base_fee = if self.tx.gas_price == 0 { 0 } else { self.view.base_fee() };

@@ -5,6 +5,7 @@ mod carrying;
 mod checkpoints;
 mod deferring;
 mod differential;
+mod estimates;
 mod fees;
 mod fuzzing;
 mod gateway;

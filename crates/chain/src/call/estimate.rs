@@ -1,0 +1,115 @@
+//! The search for the gas limit that a transaction should name.
+
+use kestrel_protocol::{Leg, Params, gateway};
+use kestrel_rules::{StateView, evm::TRANSFER_GAS};
+
+use super::effects::Ample;
+use super::trial::{Payer, Trial};
+use super::{CallError, CallOutput, CallRequest};
+
+/// An estimate is within this fraction of the least gas that works.
+const ESTIMATE_PRECISION: u64 = 64;
+/// What a leg costs more if its ID falls in an empty slot of the gateway's table: 17,100, and the
+/// sixty-fourths that five nested calls hold back. A contract may give the leg another ID by the
+/// time it runs, so an estimate does not count on a filled slot.
+const EMPTY_SLOT_GAS: u64 = 18_600;
+
+/// Finds a gas limit with which `request` would be accepted, and would do all that it does with the
+/// most gas, in this block or the next.
+pub fn estimate_gas(
+    params: &Params,
+    view: &dyn StateView,
+    request: &CallRequest,
+) -> Result<CallOutput, CallError> {
+    request.validate(params, view)?;
+    let is_free = request.max_fee == 0;
+    let trial = || {
+        let mut trial = Trial::new(params, view, request)?;
+        if is_free {
+            trial.assume_price(params.min_gas_price);
+        }
+        Ok::<_, CallError>(trial)
+    };
+    let mut now = Search::new(params, trial()?)?;
+    let mut gas = now.least_gas(0)?;
+    let mut next = None;
+    if gas > TRANSFER_GAS {
+        // The first call in a block often costs more, as when a pool notes the time.
+        let mut trial = trial()?;
+        trial.enter_next_block();
+        match Search::new(params, trial) {
+            Ok(search) => gas = next.insert(search).least_gas(gas)?,
+            Err(error @ (CallError::OutOfGas { .. } | CallError::InsufficientFunds { .. })) => {
+                return Err(error);
+            }
+            // A deadline that passes in between is left to the sender.
+            Err(_) => {}
+        }
+    }
+    let is_in_filled_slot =
+        |leg: &&Leg| !view.storage(gateway::ADDRESS, gateway::recent_id_slot(leg.id)).is_zero();
+    let margin = EMPTY_SLOT_GAS * now.output.legs.iter().filter(is_in_filled_slot).count() as u64;
+    let gas = (gas + margin).min(now.trial.most_gas);
+    if is_free {
+        return Ok(CallOutput { gas, ..now.output });
+    }
+    next.map(|mut next| next.pay_for(gas)).transpose()?;
+    now.pay_for(gas)
+}
+
+/// The search for a gas limit in one block. It takes at most two dozen runs.
+struct Search<'a> {
+    trial: Trial<'a>,
+    ample: Ample,
+    /// Of the run with the chain's limit.
+    output: CallOutput,
+}
+
+impl<'a> Search<'a> {
+    fn new(params: &Params, mut trial: Trial<'a>) -> Result<Self, CallError> {
+        // The request's own limit may already be one with which a contract skips work.
+        let limit = params.limits.tx_gas;
+        let most = trial.run(limit, Payer::Lender);
+        let less = trial.run(limit - limit / ESTIMATE_PRECISION, Payer::Lender);
+        let ample = Ample { most: most.effects, less: less.effects };
+        if ample.starves_a_call() {
+            return Err(trial.out_of_gas());
+        }
+        Ok(Self { output: most.result?, trial, ample })
+    }
+
+    /// A contract may ignore a failed inner call, so success alone is not the same outcome.
+    fn is_enough(&mut self, gas: u64) -> bool {
+        let run = self.trial.run(gas, Payer::Lender);
+        run.result.is_ok() && self.ample.is_matched_by(&run.effects)
+    }
+
+    fn least_gas(&mut self, at_least: u64) -> Result<u64, CallError> {
+        // Most calls need what they used, or a little more for refunds and the 63/64 rule.
+        let mut guess = self.output.gas.max(at_least);
+        let (mut too_little, mut enough) = (guess - 1, self.trial.most_gas);
+        while enough.saturating_sub(too_little) > enough / ESTIMATE_PRECISION {
+            if self.is_enough(guess) {
+                enough = guess;
+            } else {
+                too_little = guess;
+            }
+            guess = too_little.midpoint(enough).min(too_little * 2);
+        }
+        if enough == self.trial.most_gas && !self.is_enough(enough) {
+            return Err(self.trial.out_of_gas());
+        }
+        Ok(enough)
+    }
+
+    /// Runs it as a block would. Amounts may follow the sender's balance, as when it sends all.
+    fn pay_for(&mut self, gas: u64) -> Result<CallOutput, CallError> {
+        let run = self.trial.run(gas, Payer::Sender);
+        match run.result {
+            Ok(output) if run.effects.has_acts_of(&self.ample.most) => {
+                Ok(CallOutput { gas, ..output })
+            }
+            _ => Err(CallError::FeeLeavesTooLittle { gas }),
+        }
+    }
+}
