@@ -231,7 +231,13 @@ impl Builder {
             .flatten();
         let is_copy_stale = self.holds.awaits_fresher_copy(now_ms, self.book.version());
         let judges_legs = predicts && self.book.can_judge() && !is_copy_stale;
-        self.chain.advance_with(&mut Predictions { book: &mut self.book, judges_legs, ends })
+        let amendment = predictor::due_amendment(&self.chain);
+        self.chain.advance_with(&mut Predictions {
+            book: &mut self.book,
+            judges_legs,
+            ends,
+            amendment,
+        })
     }
 
     fn observe(&mut self, now_ms: u64, event: &Event) {

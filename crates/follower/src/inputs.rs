@@ -12,7 +12,8 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use super::decode::{decode_log, longest_gather};
 use super::provisional::{Fate, Guard};
 use super::replay::upgrade;
-use super::watchdog::{Watchdog, Witness};
+use super::signed_head::Keeper;
+use super::watchdog::{LogGate, Watchdog, Witness};
 
 /// Inputs of each kind that wait for the role. When they are full, the source waits.
 const QUEUE: usize = 64;
@@ -87,7 +88,8 @@ impl Inputs {
         let mut from = FollowLedger::after(&head.proposal());
         from.commit -= u64::from(guard.is_some());
         let (feed, (judged, fate)) = (net.ledger_feed(from, params), watch::channel(fate));
-        tokio::spawn(pass_on_updates(feed, witness.clone(), guard, judged, updates));
+        let checks = (witness.clone(), watchdog.log_gate(), Keeper::spawn(node));
+        tokio::spawn(pass_on_updates(feed, checks, guard, judged, updates));
 
         let ((to_upgrade, last), (done, upgraded)) = (oneshot::channel(), mpsc::channel(1));
         let node = node.clone();
@@ -157,19 +159,26 @@ impl Inputs {
 
 async fn pass_on_updates(
     mut feed: Feed<FollowLedger>,
-    witness: Witness,
+    (witness, mut gate, mut keeper): (Witness, LogGate, Keeper),
     mut guard: Option<Guard>,
     fate: watch::Sender<Fate>,
     out: mpsc::Sender<LedgerUpdate>,
 ) {
     loop {
-        let update = tokio::select! {
-            () = out.closed() => return,
-            verified = feed.next() => verified.update,
+        let next = async {
+            let verified = feed.next().await;
+            gate.pass(&verified.update.heartbeat).await;
+            verified
         };
-        if !witness.accepts(&update) {
+        let verified = tokio::select! {
+            () = out.closed() => return,
+            verified = next => verified,
+        };
+        if !witness.accepts(&verified.update) {
             return;
         }
+        keeper.offer(&verified);
+        let update = verified.update;
         let judged = guard.as_mut().map(|guard| guard.judge(&update));
         if let Some(settled) = judged.filter(|judged| *judged != Fate::InFlight) {
             guard = None;

@@ -56,6 +56,28 @@ struct Targets {
     log: Option<Position>,
     /// See [`Inputs::log_forced_s`](crate::Inputs::log_forced_s). It follows later answers too.
     log_forced_s: u64,
+    /// How many times the log has been found to have all that this node had read.
+    log_checks: u64,
+}
+
+/// Holds back a hold list that is for a recovered log, until this node's records have been checked
+/// against that log. Otherwise it could build or confirm new blocks from records that were lost.
+pub(super) struct LogGate {
+    targets: watch::Receiver<Targets>,
+    passed: u64,
+}
+
+impl LogGate {
+    pub async fn pass(&mut self, heartbeat: &Heartbeat) {
+        let Some(forced_s) = heartbeat.log_forced_s.filter(|it| *it != self.passed) else { return };
+        // The log may have been recovered again since. Of two checks, the second began after this call.
+        let enough = self.targets.borrow().log_checks + 2;
+        let is_checked = |it: &Targets| it.log_forced_s == forced_s || it.log_checks >= enough;
+        if self.targets.wait_for(is_checked).await.is_err() {
+            return std::future::pending().await;
+        }
+        self.passed = forced_s;
+    }
 }
 
 /// Told of everything that the feeds bring.
@@ -105,6 +127,10 @@ impl Watchdog {
 
     pub fn log_forced_s(&self) -> u64 {
         self.targets.borrow().log_forced_s
+    }
+
+    pub fn log_gate(&self) -> LogGate {
+        LogGate { targets: self.targets.clone(), passed: 0 }
     }
 
     pub fn has_caught_up(&mut self, chain: &Chain) -> bool {
@@ -273,7 +299,10 @@ impl Witness {
                     self.read.lock().seams.pop_front();
                     continue;
                 }
-                found.send_modify(|targets| targets.log_forced_s = log.forced_s);
+                found.send_modify(|targets| {
+                    (targets.log_forced_s, targets.log_checks) =
+                        (log.forced_s, targets.log_checks + 1);
+                });
             }
             sleep(period(&self.node)).await;
         }

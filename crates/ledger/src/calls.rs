@@ -7,7 +7,10 @@ use kestrel_protocol::{
     Denial, Submission,
     holds::{ExtendHolds, Extended, MAX_EXTENSION, Object, ProvingLate},
     judge::GetSettledIds,
-    ledger::{CheckLegs, GetConfirmers, GetHead, Reopen, Verdict},
+    ledger::{
+        CheckLegs, GetConfirmers, GetHead, GetReview, NoteLogRecovery, Reopen, ShowSignedHead,
+        Verdict,
+    },
 };
 use kestrel_raft::{Error, ReadTables, Replica};
 use metrics::counter;
@@ -38,10 +41,7 @@ pub fn serve(
         this.clone().object(verifier.and_then(|verifier| verifier.participant), call)
     });
     let this = server.clone();
-    net.handle(move |_: Caller, _: ProvingLate| {
-        let replica = this.replica.clone();
-        async move { Ok(replica.submit(Command::ProvingLate.into()).await.map(drop)?) }
-    });
+    net.handle(move |_: Caller, _: ProvingLate| this.clone().submit(Command::ProvingLate));
     let (this, reader) = (server.clone(), reader.clone());
     net.handle(move |_: Caller, submission: Submission| {
         let (Server { replica, genesis_config }, reader) = (this.clone(), reader.clone());
@@ -66,10 +66,17 @@ pub fn serve(
         async move { Ok(blocking(move || read_settled_ids(call, &replica.view())).await) }
     });
     let this = server.clone();
-    net.handle(move |_: Caller, Reopen { generation }| {
-        let replica = this.replica.clone();
-        async move { Ok(replica.submit(Command::Reopen { generation }.into()).await.map(drop)?) }
+    net.handle(move |_: Caller, _: GetReview| this.clone().read(|ledger, _| ledger.review()));
+    let this = server.clone();
+    net.handle(move |_: Caller, Reopen(recovery)| {
+        this.clone().submit(Command::ReopenAfter(recovery))
     });
+    let this = server.clone();
+    net.handle(move |_: Caller, NoteLogRecovery(log)| {
+        this.clone().submit(Command::NoteLogRecovery(log))
+    });
+    let this = server.clone();
+    net.handle(move |caller: Caller, call: ShowSignedHead| this.clone().check_head(caller, call));
     net.handle(move |_: Caller, call: CheckLegs| server.clone().check_legs(call));
 }
 
@@ -86,6 +93,24 @@ impl Server {
     ) -> Result<T, CallError> {
         self.replica.barrier().await?;
         Ok(self.replica.read(reader))
+    }
+
+    async fn submit(self, command: Command) -> Result<(), CallError> {
+        Ok(self.replica.submit(command.into()).await.map(drop)?)
+    }
+
+    async fn check_head(self, caller: Caller, call: ShowSignedHead) -> Result<(), CallError> {
+        let params = self.genesis_config.params();
+        let Some(update) = call.0.open(params.chain_id, &params.ledger_key) else {
+            return Err(CallError::Invalid("Harrowgate has not signed this update".into()));
+        };
+        let signed = update.heartbeat;
+        if !self.clone().read(|ledger, tables| ledger.has_silently_lost(&signed, tables)).await? {
+            return Ok(());
+        }
+        let (witness, number) = (&*caller.name, signed.number);
+        tracing::error!(witness, number, "a committed block has been lost; closing for review");
+        self.submit(Command::HeadLost(signed.recovery())).await
     }
 
     async fn extend(self, caller: Caller, call: ExtendHolds) -> Result<Extended, CallError> {
@@ -113,8 +138,7 @@ impl Server {
             return Err(CallError::Denied(problem.into()));
         };
         tracing::warn!(participant, entry = call.entry.len, "a verifier objects to the hold list");
-        self.replica.submit(Command::Object { participant, call }.into()).await?;
-        Ok(())
+        self.submit(Command::Object { participant, call }).await
     }
 
     async fn check_legs(self, CheckLegs(legs): CheckLegs) -> Result<Option<Denial>, CallError> {

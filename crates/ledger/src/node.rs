@@ -70,14 +70,19 @@ async fn keep_time(replica: &Replica<Ledger>) -> ! {
     let status = replica.status();
     loop {
         sleep(TICK_CHECK).await;
-        let is_due = |ledger: &Ledger| {
-            ledger.has_overdue()
+        let due = |ledger: &Ledger| {
+            if ledger.awaits_version_3() {
+                return Some(Command::BeginVersion3);
+            }
+            let is_due = ledger.has_overdue()
                 || ledger.unfiled_block().is_some()
-                || replica.now_ms() >= ledger.heartbeat().time_ms + IDLE_TICK_MS
+                || replica.now_ms() >= ledger.heartbeat().time_ms + IDLE_TICK_MS;
+            is_due.then_some(Command::Tick)
         };
-        if status.borrow().leading && replica.read(|ledger, _| is_due(ledger)) {
+        let is_leading = status.borrow().leading;
+        if is_leading && let Some(command) = replica.read(|ledger, _| due(ledger)) {
             // A tick that is lost with the leadership is made up for by the next leader.
-            let _ = replica.propose(Command::Tick.into()).await;
+            let _ = replica.propose(command.into()).await;
         }
     }
 }
@@ -90,7 +95,9 @@ async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
         let (head, open, held) = replica
             .read(|ledger, _| (ledger.record().number, ledger.open_count(), ledger.held_count()));
         health.set("head", head);
-        health.set("waitingFor", (!in_touch).then_some("a quorum of ledger replicas"));
+        let awaits_log = replica.read(|ledger, _| ledger.log_forced_s().is_none());
+        let lacks = (!in_touch).then_some("a quorum of ledger replicas");
+        health.set("waitingFor", lacks.or(awaits_log.then_some("the log, after a recovery")));
         gauge!("kestrel_ledger_head").set(head as f64);
         gauge!("kestrel_ledger_open_allocations").set(open as f64);
         gauge!("kestrel_ledger_held_legs").set(held as f64);

@@ -34,6 +34,7 @@ mod machine;
 mod node;
 mod reader;
 mod recent;
+mod recovery;
 mod retention;
 mod segments;
 mod tail;

@@ -46,6 +46,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let feed = Arc::new(Feed::new(tail.clone(), reader.clone(), replica.status(), generation, gap));
     serve_calls(&node.net, &replica, &tail, &reader);
     serve_followers(&node.net, &replica, &feed);
+    let net = node.net.clone();
     let retain = async {
         if let Some((archive, window)) = archive {
             let owner = LogOwner { node: node.clone(), replica: replica.clone(), reader };
@@ -60,6 +61,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
             tick(&replica, &tail),
             report(&feed, &tail),
             migrate(&replica),
+            crate::recovery::keep_reporting(&net, &replica),
             retain
         )
     };

@@ -172,6 +172,8 @@ pub enum Stopped {
     Barred,
     /// The next question has legs, and the operator has not reopened the ledger since a restore.
     ClosedForReview,
+    /// A group is being recovered, and the log has yet to [report](crate::ledger::NoteLogRecovery).
+    AwaitingLog,
 }
 
 /// A verifier's execution asks another question than the list's entry that ends at `entry`.

@@ -65,13 +65,43 @@ call!(GetHead => Heartbeat, "/ledger/GetHead", &[Role::Builder, Role::Verifier, 
 pub struct GetConfirmers;
 call!(GetConfirmers => BTreeMap<String, PublicKey>, "/ledger/GetConfirmers", Role::FOLLOWERS);
 
-/// Ends the review that follows the restore which began this generation. It takes the operator's
-/// certificate, because the operator's token is one of those that the restore may have brought back.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Reopen {
+/// Names one restore or forced recovery of the ledger, as its [`Heartbeat`] does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Recovery {
     pub generation: u64,
+    pub forced_s: u64,
 }
+
+/// Reads, linearizably, what Harrowgate is closed for, and for how many milliseconds it has been.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetReview;
+call!(GetReview => Option<(Recovery, u64)>, "/ledger/GetReview", &[Role::Operator]);
+
+/// Ends the review that follows this recovery, and no other. It takes the operator's certificate,
+/// because the operator's token is one of those that the recovery may have brought back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reopen(pub Recovery);
 call!(Reopen => (), "/ledger/Reopen", &[Role::Operator]);
+
+/// Says which history the log has. If that is news, no block in flight can commit any more, since it
+/// may cover records that the log has lost. With `None`, no block is built until the log reports.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NoteLogRecovery(pub Option<LogRecovery>);
+call!(NoteLogRecovery => (), "/ledger/NoteLogRecovery", &[Role::Log, Role::Operator]);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LogRecovery {
+    /// When the log was last restored or forced to go on, in Unix seconds, or 0.
+    pub forced_s: u64,
+    /// The log's present time, which is past every record that it has lost.
+    pub now_ms: u64,
+}
+
+/// Shows Harrowgate an update that it signed. If its history lacks that head, and no restore or forced
+/// recovery explains it, it closes for review as after one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShowSignedHead(pub SignedUpdate);
+call!(ShowSignedHead => (), "/ledger/ShowSignedHead", Role::FOLLOWERS);
 
 /// Streams commits and the hold list, with heartbeats. Served by any replica in touch with its
 /// leader, and by relays.
@@ -169,9 +199,25 @@ pub struct Heartbeat {
     pub generation: u64,
     /// When the ledger was last restored or forced to go on, in Unix seconds, or 0.
     pub forced_s: u64,
+    /// The history of the log that the hold list is for: see [`LogRecovery::forced_s`]. It is `None`,
+    /// and the list is empty, while Harrowgate waits for the log to report.
+    pub log_forced_s: Option<u64>,
     /// The version under which the head's child is built.
     pub protocol_version: u32,
     /// The first block past version 1, which is 0 on a chain that began later. It is `None` until
     /// Harrowgate has left version 1.
     pub first_v2_block: Option<u64>,
+}
+
+/// Differs whenever the confirming participants may. The epoch alone can repeat after a recovery.
+pub type ConfirmersVersion = (Recovery, u64);
+
+impl Heartbeat {
+    pub fn recovery(&self) -> Recovery {
+        Recovery { generation: self.generation, forced_s: self.forced_s }
+    }
+
+    pub fn confirmers_version(&self) -> ConfirmersVersion {
+        (self.recovery(), self.confirmers_epoch)
+    }
 }

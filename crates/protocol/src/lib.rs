@@ -47,6 +47,7 @@ pub use manifest::{Manifest, ManifestV2};
 pub use reason::Reason;
 
 /// The newest protocol version that this release knows.
-pub const VERSION: u32 = 2;
-/// The oldest under which it can work with other nodes. It reads older blocks, but makes none.
-pub const OLDEST_VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
+/// The oldest under which it can work with other nodes. It reads older blocks, and makes those
+/// of version 2 until Harrowgate amends the rules.
+pub const OLDEST_VERSION: u32 = 3;

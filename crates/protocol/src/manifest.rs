@@ -13,7 +13,7 @@ pub enum Manifest {
     V2(ManifestV2),
 }
 
-/// The manifest of protocol version 2.
+/// The manifest of protocol version 2 and later.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct ManifestV2 {

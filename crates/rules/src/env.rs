@@ -27,6 +27,10 @@ impl BlockEnv {
         self.version == 1
     }
 
+    pub fn is_v3(&self) -> bool {
+        self.version >= 3
+    }
+
     pub fn base_fee(&self) -> u64 {
         if self.is_v1() { 0 } else { BASE_FEE }
     }

@@ -100,7 +100,8 @@ struct Progress {
     end_ms: Option<u64>,
     /// The latest timestamp.
     now_ms: u64,
-    /// These count towards the block's limits, whether the transaction was included or refused.
+    /// These count towards the block's limits. Refused transactions count too, except for their gas
+    /// from version 3 on.
     gas: u64,
     bytes: u64,
     legs: u32,

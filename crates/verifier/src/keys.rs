@@ -30,7 +30,7 @@ pub fn follow(node: &Node, shared: Arc<Shared>) -> anyhow::Result<watch::Receive
     let (can_confirm, result) = watch::channel(false);
     let (ledger, health) = (node.net.group(Role::Ledger), node.health.clone());
     node.net.spawn(async move {
-        let mut epoch = shared.confirmers_epoch.subscribe();
+        let mut version = shared.confirmers_version.subscribe();
         loop {
             let Ok(confirmers) = ledger.call(&GetConfirmers, CHECK_TIMEOUT).await else {
                 tokio::time::sleep(RETRY_PAUSE).await;
@@ -43,7 +43,7 @@ pub fn follow(node: &Node, shared: Arc<Shared>) -> anyhow::Result<watch::Receive
             problem.iter().for_each(|problem| tracing::error!("cannot confirm: {problem}"));
             can_confirm.send_replace(problem.is_none());
             health.set("wrongKey", problem);
-            epoch.changed().await.expect("`shared` holds the sender");
+            version.changed().await.expect("`shared` holds the sender");
         }
     });
     Ok(result)
@@ -64,7 +64,8 @@ fn load(
     participant: &Participant,
     in_genesis: Option<&PublicKey>,
 ) -> anyhow::Result<Vec<SecretKey>> {
-    let text = if path.exists() { files::read_text(path)? } else { String::new() };
+    let exists = path.try_exists().with_context(|| path.display().to_string())?;
+    let text = if exists { files::read_text(path)? } else { String::new() };
     let lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty());
     let seed = |(line, number): (&str, u32)| {
         let problem = || format!("{}: line {number} is not a 32-byte seed in hex", path.display());

@@ -9,10 +9,13 @@ use std::time::Duration;
 use anyhow::Context;
 use kestrel_chain::{Chain, ChainOptions, Event, ExecutorKind, Mode};
 use kestrel_follower::{Follower, Options, follow_log_recoveries, longest_gather, on_own_thread};
-use kestrel_net::Net;
+use kestrel_net::{CallError, Net};
 use kestrel_node::Node;
+use kestrel_protocol::holds::Object;
+use kestrel_protocol::ledger::{ConfirmersVersion, Heartbeat};
+use kestrel_protocol::log::CheckLog;
 use kestrel_protocol::proving::Confirm;
-use kestrel_protocol::{NodeTag, Params, Role};
+use kestrel_protocol::{NodeTag, Params, Position, Role};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
@@ -29,7 +32,7 @@ const LONGEST_TURN: Duration = Duration::from_secs(1);
 pub(crate) struct Shared {
     pub verifier: RwLock<Verifier>,
     pub progress: Mutex<Progress>,
-    pub confirmers_epoch: watch::Sender<u64>,
+    pub confirmers_version: watch::Sender<ConfirmersVersion>,
     /// What `verifier` has been told of the log's last recovery.
     pub log_forced_s: watch::Sender<Option<u64>>,
     /// Whether a builder has asked for a block that has no verdict from the twin.
@@ -38,9 +41,9 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn note_confirmers(&self, epoch: u64) {
-        self.confirmers_epoch
-            .send_if_modified(|old| std::mem::replace(old, epoch.max(*old)) < epoch);
+    pub fn note_confirmers(&self, heartbeat: &Heartbeat) {
+        let new = heartbeat.confirmers_version();
+        self.confirmers_version.send_if_modified(|old| std::mem::replace(old, new) != new);
     }
 
     fn note_log_forced(&self, unix_s: u64) {
@@ -69,7 +72,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let shared = Arc::new(Shared {
         verifier: RwLock::new(Verifier::new(participant.name, participant.key)),
         progress: Mutex::default(),
-        confirmers_epoch: watch::Sender::new(0),
+        confirmers_version: watch::Sender::new(Heartbeat::default().confirmers_version()),
         log_forced_s: watch::Sender::new(None),
         is_missed: AtomicBool::new(false),
         is_standing_by: AtomicBool::new(true),
@@ -149,7 +152,7 @@ async fn derive(
         let (mut has_turn, mut is_ready, mut effort) = (false, false, Effort::new());
         loop {
             for report in reporter.reports(started.elapsed().as_millis() as u64, &chain) {
-                tokio::spawn(send(node.net.clone(), report));
+                tokio::spawn(send(node.net.clone(), report, chain.ledger().log_forced_s));
             }
             // A commit is applied at once, since the log waits behind it.
             has_turn |= !chain.has_capacity() || !inputs.has_caught_up(&chain);
@@ -160,7 +163,7 @@ async fn derive(
                     _ = turns.tick() => has_turn = true,
                     input = inputs.next(&chain) => {
                         input.feed(&mut chain);
-                        shared.note_confirmers(chain.ledger().confirmers_epoch);
+                        shared.note_confirmers(chain.ledger());
                         continue;
                     }
                 }
@@ -201,17 +204,26 @@ pub(crate) fn report_head(node: &Node, number: u64) {
     metrics::gauge!("kestrel_head_number").set(number as f64);
 }
 
-async fn send(net: Net, report: Report) {
+/// `log_forced_s` names the history of the log that this node's copy of the hold list is for.
+async fn send(net: Net, report: Report, log_forced_s: Option<u64>) {
     let sent = match report {
         Report::Forged(call) => net.group(Role::Log).call(&call, REPORT_TIMEOUT).await,
-        Report::FalseEntry(call) => {
-            tracing::error!(index = call.entry.len - 1, "objecting to an entry of the hold list");
-            net.group(Role::Ledger).call(&call, REPORT_TIMEOUT).await
-        }
+        Report::FalseEntry(call) => object(&net, call, log_forced_s).await,
     };
     if let Err(error) = sent {
         tracing::warn!(%error, "a report did not arrive, and will be made again");
     }
+}
+
+/// An entry for records that the log has since lost is no lie. Harrowgate drops it as soon as it hears
+/// of that recovery.
+async fn object(net: &Net, call: Object, log_forced_s: Option<u64>) -> Result<(), CallError> {
+    let log = net.group(Role::Log).call(&CheckLog { before: Position(0) }, REPORT_TIMEOUT).await?;
+    if Some(log.forced_s) != log_forced_s {
+        return Ok(());
+    }
+    tracing::error!(index = call.entry.len - 1, "objecting to an entry of the hold list");
+    net.group(Role::Ledger).call(&call, REPORT_TIMEOUT).await
 }
 
 fn accuse(net: &Net, origin: NodeTag) {

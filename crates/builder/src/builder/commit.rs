@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_chain::{Block, Chain};
-use kestrel_protocol::ledger::{Rejection, Verdict};
+use kestrel_protocol::ledger::{ConfirmersVersion, Rejection, Verdict};
 use kestrel_protocol::proving::{Confirm, Unconfirmed};
 use kestrel_protocol::{BlockHash, Confirmation, Proof, PublicKey, Submission};
 
@@ -29,7 +29,7 @@ pub struct Committer {
     verifiers: BTreeMap<String, String>,
     confirmers: BTreeMap<String, PublicKey>,
     /// The epoch that `confirmers` is at least as new as; `None` until they are read.
-    confirmers_epoch: Option<u64>,
+    confirmers_epoch: Option<ConfirmersVersion>,
     read_confirmers: Retry,
     /// At most one for each uncommitted block.
     blocks: BTreeMap<BlockHash, Gathering>,
@@ -54,8 +54,8 @@ impl Committer {
     /// Forgets blocks that are committed or dead, and keeps the list of confirmers current.
     pub fn refresh(&mut self, now_ms: u64, chain: &Chain, out: &mut Vec<Request>) {
         self.blocks.retain(|hash, _| chain.uncommitted_block(*hash).is_some());
-        let epoch = chain.ledger().confirmers_epoch;
-        if self.confirmers_epoch < Some(epoch) && self.read_confirmers.start(now_ms) {
+        let epoch = chain.ledger().confirmers_version();
+        if self.confirmers_epoch != Some(epoch) && self.read_confirmers.start(now_ms) {
             out.push(Request::Confirmers { epoch });
         }
     }
@@ -105,7 +105,7 @@ impl Committer {
     pub fn on_confirmers(
         &mut self,
         now_ms: u64,
-        epoch: u64,
+        epoch: ConfirmersVersion,
         confirmers: Option<BTreeMap<String, PublicKey>>,
     ) {
         let Some(confirmers) = confirmers else {

@@ -118,7 +118,9 @@ impl Holds {
             Some(Stopped::Barred | Stopped::ClosedForReview) => {
                 self.retry.fail(now_ms, BARRED_RETRY_MS)
             }
-            Some(Stopped::BadEnd | Stopped::BadQuestion | Stopped::ListFull) => {
+            Some(
+                Stopped::BadEnd | Stopped::BadQuestion | Stopped::ListFull | Stopped::AwaitingLog,
+            ) => {
                 self.retry.fail(now_ms, RETRY_MS);
             }
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kestrel_protocol::holds::{ExtendHolds, Extended};
 use kestrel_protocol::judge::{GetSettledIds, SettledIds};
-use kestrel_protocol::ledger::Verdict;
+use kestrel_protocol::ledger::{ConfirmersVersion, Verdict};
 use kestrel_protocol::proving::{Cancel, Confirm, Prove, Proving, Unconfirmed};
 use kestrel_protocol::{BlockHash, Confirmation, PublicKey, Submission};
 
@@ -50,7 +50,7 @@ pub enum Request {
     },
     /// Reads the confirming participants, as of this epoch or later.
     Confirmers {
-        epoch: u64,
+        epoch: ConfirmersVersion,
     },
     Confirm {
         verifier: String,
@@ -80,7 +80,7 @@ pub enum Reply {
         answer: Option<Option<BlockHash>>,
     },
     Confirmers {
-        epoch: u64,
+        epoch: ConfirmersVersion,
         confirmers: Option<BTreeMap<String, PublicKey>>,
     },
     Confirmed {

@@ -1,7 +1,7 @@
 //! Answering execution's questions as Harrowgate should.
 
-use kestrel_chain::Predictor;
-use kestrel_protocol::{Answer, Question};
+use kestrel_chain::{Chain, Predictor};
+use kestrel_protocol::{Amendment, Answer, Question};
 
 use super::book::Book;
 use super::ends::Ends;
@@ -11,6 +11,14 @@ pub struct Predictions<'a> {
     pub book: &'a mut Book,
     pub judges_legs: bool,
     pub ends: Option<Ends>,
+    pub amendment: Option<Amendment>,
+}
+
+/// What Harrowgate says that the head's child starts with, if that is the pending block.
+pub fn due_amendment(chain: &Chain) -> Option<Amendment> {
+    let version = chain.ledger().protocol_version;
+    let is_due = chain.tip().manifest.version().max(2) < version && !chain.is_sealing();
+    is_due.then(|| Amendment { version, params: chain.params().clone() })
 }
 
 impl Predictor for Predictions<'_> {
@@ -21,7 +29,8 @@ impl Predictor for Predictions<'_> {
     fn predict(&mut self, index: u64, question: &Question) -> Option<Answer> {
         match question {
             Question::Open { timestamp_ms, .. } => {
-                Some(Answer::End { end_ms: self.ends?.name(*timestamp_ms)?, amendment: None })
+                let end_ms = self.ends?.name(*timestamp_ms)?;
+                Some(Answer::End { end_ms, amendment: self.amendment.take() })
             }
             Question::Legs { legs, timestamp_ms } => self.judges_legs.then(|| {
                 self.book.rewind(index);

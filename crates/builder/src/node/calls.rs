@@ -34,7 +34,7 @@ async fn call(net: &Net, request: Request, peer_limit: Duration) -> Result<Reply
                 Some(why @ (Stopped::BadEnd | Stopped::BadQuestion | Stopped::ListFull)) => {
                     tracing::warn!(?why, "Harrowgate will not extend the hold list");
                 }
-                Some(Stopped::Stale | Stopped::Barred | Stopped::ClosedForReview) | None => {}
+                _ => {}
             }
             Reply::Extended(Some(reply))
         }

@@ -54,10 +54,17 @@ impl Harness {
     }
 
     pub fn among(wallets: Vec<Wallet>, change: impl FnOnce(&mut Params)) -> Self {
+        Self::under(kestrel_protocol::VERSION, wallets, change)
+    }
+
+    pub fn under(version: u32, wallets: Vec<Wallet>, change: impl FnOnce(&mut Params)) -> Self {
         let mut params = testing::params();
         change(&mut params);
-        let (_, head) =
-            testing::genesis(params, &Vec::from_iter(wallets.iter().map(|w| w.address)));
+        let (_, head) = testing::genesis_of_version(
+            version,
+            params,
+            &Vec::from_iter(wallets.iter().map(|w| w.address)),
+        );
         Self { params: head.params.clone(), wallets, head, log: Log::default() }
     }
 

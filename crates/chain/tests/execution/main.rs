@@ -21,3 +21,4 @@ mod upgrading;
 mod validating;
 mod vectors;
 mod verifying;
+mod version_3;

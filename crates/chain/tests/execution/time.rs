@@ -103,13 +103,13 @@ fn an_amendment_holds_from_its_block_on_and_through_a_checkpoint() {
         let answer = Answer::End { end_ms, amendment };
         (chain.run(&mut pending, usize::MAX, |_, _| Some(answer.clone())), pending)
     };
-    let (stop, pending) = amend(&chain, 3, &dearer);
-    assert_eq!((stop, pending.end()), (Stop::UnknownVersion(3), Position(0)));
-    let (_, mut undone) = amend(&chain, 2, &dearer);
+    let (stop, pending) = amend(&chain, 4, &dearer);
+    assert_eq!((stop, pending.end()), (Stop::UnknownVersion(4), Position(0)));
+    let (_, mut undone) = amend(&chain, 3, &dearer);
     undone.rewind_to_entry(0);
     assert_eq!(undone.params(), &chain.params);
 
-    let block = chain.commit(amend(&chain, 2, &dearer).1.seal());
+    let block = chain.commit(amend(&chain, 3, &dearer).1.seal());
     assert_eq!(refused(&block), [(first.hash, Reason::InvalidTransaction)]);
     let restored = Block::from_checkpoint(&chain.params, block.checkpoint(), block.state.clone());
     chain.head = Arc::new(restored.unwrap());
@@ -120,6 +120,6 @@ fn an_amendment_holds_from_its_block_on_and_through_a_checkpoint() {
     chain.send(first);
     let third = chain.send(alice.pay(0, bob.address, 3));
     chain.cut();
-    let block = chain.commit(amend(&chain, 2, &chain.params).1.seal());
+    let block = chain.commit(amend(&chain, 3, &chain.params).1.seal());
     assert_eq!(included(&block), [third.hash]);
 }

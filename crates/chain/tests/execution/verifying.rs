@@ -90,7 +90,7 @@ fn every_part_of_a_manifest_is_checked() {
     for (index, change) in changes.into_iter().enumerate() {
         assert_eq!(error_with(&chain, &block, change), DeriveError::WrongManifest, "{index}");
     }
-    assert_eq!(error_with(&chain, &block, |it| it.version = 3), DeriveError::UnknownVersion(3));
+    assert_eq!(error_with(&chain, &block, |it| it.version = 4), DeriveError::UnknownVersion(4));
 }
 
 #[test]

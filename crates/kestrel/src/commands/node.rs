@@ -81,8 +81,12 @@ async fn until_alarm(
     node: Node,
     role: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
+    let is_follower = Role::FOLLOWERS.contains(&node.role);
+    if is_follower {
+        kestrel_follower::show_signed_head(&node);
+    }
     if node.health.alarm().is_some() {
-        if Role::FOLLOWERS.contains(&node.role) {
+        if is_follower {
             kestrel_follower::until_restored(&node).await;
         }
         return std::future::pending().await;

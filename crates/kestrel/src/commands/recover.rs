@@ -8,7 +8,7 @@ use kestrel_ledger::rules::Ledger;
 use kestrel_log::Log;
 use kestrel_net::Net;
 use kestrel_node::{Status, cluster::Cluster, config::Config};
-use kestrel_protocol::Role;
+use kestrel_protocol::{Role, ledger::NoteLogRecovery};
 use kestrel_raft::admin::{self, GroupSurvey, Holding, Inspection};
 
 use crate::client::Client;
@@ -55,10 +55,13 @@ pub async fn running_replicas(cluster: Cluster, force: bool) -> anyhow::Result<(
         );
         return Ok(());
     }
-    for (role, group) in &halted {
+    // The ledger comes first, so that it can stop the blocks in flight before the log loses their records.
+    for (role, group) in halted {
+        if role == Role::Log {
+            let stopped = net.group(Role::Ledger).call(&NoteLogRecovery(None), RESUME_LIMIT).await;
+            stopped.context("Harrowgate has not stopped the blocks in flight; run this again")?;
+        }
         group.go_on(&net).await.with_context(|| format!("the {role} group; run this again"))?;
-    }
-    for (role, _) in halted {
         tokio::time::timeout(RESUME_LIMIT, until_running(&net, role)).await.with_context(|| {
             format!("the {role} group is not running yet; a replica may still be copying its data")
         })?;

@@ -14,7 +14,7 @@ use crate::{
     load::Load,
 };
 
-async fn set_fault(devnet: &Devnet, name: &str, fault: Option<Fault>) {
+pub async fn set_fault(devnet: &Devnet, name: &str, fault: Option<Fault>) {
     let control = Control::beside(&devnet.node(name).config);
     match fault {
         Some(fault) => control.add("test", &fault).unwrap(),

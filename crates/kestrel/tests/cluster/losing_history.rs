@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use crate::{
     following::{FOLLOWERS, ONE_OF_EACH},
     harness::{Devnet, coins, eventually, pay},
+    restoring::ask,
 };
 
 const PAYEE: Address = Address::repeat_byte(0xaa);
@@ -90,6 +91,15 @@ async fn lose_history(group: &str) {
     let alarm = format!("{group}_contradicted");
     let has_stopped = |node: &Value| node["alarm"]["name"] == alarm && node["state"] == "not_ready";
     until_followers_show(&net, "an alarm on every follower", has_stopped).await;
+    if group == "ledger" {
+        // The followers have Harrowgate's signature on a head that it now lacks.
+        let bank = &net.client.cluster.banks[0].token;
+        let is_closed = async || {
+            let answer = ask(&net.client, bank, "harrowgate_getBalance", json!({})).await;
+            answer.err().filter(|error| error["reason"] == "closed_for_review")
+        };
+        eventually("Harrowgate close for review", is_closed).await;
+    }
     net.kill("rpc-1").await;
     net.restart("rpc-1");
     until_followers_show(&net, "the alarm after a restart", has_stopped).await;
@@ -115,7 +125,7 @@ async fn running_followers_forget_what_a_restore_undoes() {
     let status = net.status().await;
     assert_eq!(
         (&status["protocolVersion"], &status["version"]),
-        (&json!(2), &json!(kestrel_node::RELEASE))
+        (&json!(kestrel_protocol::VERSION), &json!(kestrel_node::RELEASE))
     );
     restore_and_go_on(net).await;
 }

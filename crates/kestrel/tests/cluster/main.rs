@@ -12,6 +12,7 @@ mod deploying;
 mod failing;
 mod flooding;
 mod following;
+mod forcing;
 mod forging;
 mod harness;
 mod hosts;

@@ -97,7 +97,8 @@ impl Source {
             for (place, commands) in entries.iter().flat_map(|entries| entries.after(before)) {
                 for command in commands {
                     let entry: Entry = postcard::from_bytes(command)?;
-                    if matches!(entry, Entry::V2(Command::Reopen { .. })) {
+                    if matches!(entry, Entry::V2(Command::Reopen { .. } | Command::ReopenAfter(_)))
+                    {
                         summary.unreviewed_from_ms = None;
                     } else if let Some(block) = entry.into_commit() {
                         summary.blocks.push(block);

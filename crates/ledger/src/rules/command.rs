@@ -3,7 +3,7 @@
 use kestrel_protocol::{
     Position, Submission,
     holds::{ExtendHolds, Extended, Object},
-    ledger::Verdict,
+    ledger::{LogRecovery, Recovery, Verdict},
 };
 use kestrel_raft::Tables;
 use kestrel_retention::Step;
@@ -13,8 +13,8 @@ use super::{Admitted, Ledger, OldRows, Screened, Write, Written, v1};
 
 /// A command as it is stored, under the version of the rules that apply it.
 ///
-/// Version 1 stored bare commands, so each of those is a variant of its own. Every later version
-/// adds one variant. A replica that meets one that it does not know stops, and says so.
+/// Version 1 stored bare commands, so each of those is a variant of its own. Version 3 adds
+/// to version 2's commands. A replica that meets one that it does not know stops, and says so.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Entry {
     V1Tick,
@@ -47,7 +47,7 @@ pub enum Command {
         call: Object,
     },
     Commit(Box<Admitted>),
-    /// The operator has reviewed the restore that began this generation.
+    /// The operator has reviewed this generation. Only release 0.2.0 wrote it.
     Reopen {
         generation: u64,
     },
@@ -57,6 +57,13 @@ pub enum Command {
     Migrate(OldRows),
     /// `Writes` or `Extend`, whose IDs have been looked up already.
     Screened(Screened, Box<Command>),
+    BeginVersion3,
+    /// See [`NoteLogRecovery`](kestrel_protocol::ledger::NoteLogRecovery).
+    NoteLogRecovery(Option<LogRecovery>),
+    /// The operator has reviewed this restore or recovery.
+    ReopenAfter(Recovery),
+    /// A follower has Harrowgate's signature, from after this recovery, on a head that it now lacks.
+    HeadLost(Recovery),
 }
 
 impl Command {
@@ -124,7 +131,23 @@ impl Ledger {
                 Reply::Nothing
             }
             Command::Reopen { generation } => {
-                self.reopen(generation, tables);
+                self.reopen(Recovery { generation, ..self.recovery() }, tables);
+                Reply::Nothing
+            }
+            Command::ReopenAfter(recovery) => {
+                self.reopen(recovery, tables);
+                Reply::Nothing
+            }
+            Command::BeginVersion3 => {
+                self.begin_version_3();
+                Reply::Nothing
+            }
+            Command::NoteLogRecovery(log) => {
+                self.note_log_recovery(log, tables);
+                Reply::Nothing
+            }
+            Command::HeadLost(signed_after) => {
+                self.admit_lost_head(signed_after, tables);
                 Reply::Nothing
             }
         }

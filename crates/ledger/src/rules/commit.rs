@@ -41,6 +41,7 @@ impl Ledger {
             parent: self.root.record,
             confirmers: self.root.confirmers.clone(),
             confirmers_epoch: self.root.confirmers_epoch,
+            version: Some(self.inherited_version()),
         }
     }
 
@@ -103,8 +104,7 @@ impl Ledger {
 
     /// Checks that the list starts with this one block: its end, its denials and its legs.
     fn check_listed(&self, submission: &Submission, legs: &[Leg]) -> Result<(), Rejection> {
-        let manifest = submission.manifest.v2().filter(|manifest| manifest.version == 2);
-        let manifest = manifest.ok_or(Rejection::WrongManifest)?;
+        let manifest = submission.manifest.v2().ok_or(Rejection::WrongManifest)?;
         if !self.list.reaches(manifest.holds) {
             return Err(Rejection::NotHeld);
         }
@@ -178,6 +178,9 @@ impl Ledger {
         let (context, number) = (self.context(), submission.header.number);
         let (hash, end) = (submission.header.hash(), submission.manifest.end());
         self.root.record = ChainRecord { number, hash, end, running_hash: *running_hash };
+        if let Some(v3) = &mut self.v3 {
+            v3.head_version = submission.manifest.version();
+        }
         self.book.changes.record(None);
         let moved = self.root.backing.abs_diff(backing_before);
         self.tell(Party::Operator, Kind::Committed, moved, About::Block(number), tables);

@@ -31,6 +31,9 @@ pub struct ValidationContext {
     pub parent: ChainRecord,
     pub confirmers: BTreeMap<String, PublicKey>,
     pub confirmers_epoch: u64,
+    /// The protocol version that a new block inherits. A committed block's header vouches for its own.
+    #[serde(skip)]
+    pub version: Option<u32>,
 }
 
 /// A submission that passed [`ValidationContext::examine`], without its legs.
@@ -45,7 +48,11 @@ impl ValidationContext {
     pub fn examine(&self, params: &Params, submission: &Submission) -> Result<Examined, Rejection> {
         let Submission { header, manifest, proof, confirmations, gateway_proof, legs } = submission;
         self.check_link(submission)?;
-        if header.extra_data[..] != manifest.hash()[..] || manifest.end() < self.parent.end {
+        let amended = manifest.v2().and_then(|it| it.amendment.as_ref()).map(|it| it.version);
+        if header.extra_data[..] != manifest.hash()[..]
+            || manifest.end() < self.parent.end
+            || self.version.is_some_and(|version| amended.unwrap_or(version) != manifest.version())
+        {
             return Err(Rejection::WrongManifest);
         }
         if !proof.proves(params.chain_id, header.parent_hash, header.hash(), &params.prover_key) {

@@ -42,6 +42,9 @@ impl Ledger {
         if self.v2.bars.contains_key(&builder) {
             return Extended { stopped: Some(Stopped::Barred), ..reply };
         }
+        if self.log_forced_s().is_none() {
+            return Extended { stopped: Some(Stopped::AwaitingLog), ..reply };
+        }
         let Some(listed) = self.already_listed(&call) else {
             return Extended { stopped: Some(Stopped::Stale), ..reply };
         };
@@ -101,7 +104,8 @@ impl Ledger {
         }
         match (question, predicted) {
             (Question::Open { timestamp_ms, .. }, Answer::End { end_ms, .. }) => {
-                Ok(Answer::End { end_ms: self.name_end(*timestamp_ms, *end_ms)?, amendment: None })
+                let end_ms = self.name_end(*timestamp_ms, *end_ms)?;
+                Ok(Answer::End { end_ms, amendment: self.due_amendment() })
             }
             (Question::Legs { .. }, _) if self.is_closed() => Err(Stopped::ClosedForReview),
             (Question::Legs { legs, timestamp_ms }, Answer::Held | Answer::Denied(_))
@@ -140,7 +144,7 @@ impl Ledger {
             return Err(Stopped::BadEnd);
         }
         kept.clear();
-        Ok(wanted_ms)
+        Ok(wanted_ms.max(self.v3.as_ref().map_or(0, |v3| v3.earliest_end_ms)))
     }
 
     /// Whether one transaction could have made these legs, which bounds an entry's size.

@@ -28,7 +28,8 @@ impl Ledger {
             confirmers_epoch: self.root.confirmers_epoch,
             generation: self.v2.generation,
             forced_s: self.v2.restores.forced_s,
-            protocol_version: if self.v1.is_some() { 1 } else { 2 },
+            log_forced_s: self.log_forced_s(),
+            protocol_version: self.child_version(),
             first_v2_block: self.v1.is_none().then_some(self.v2.first_block),
         }
     }

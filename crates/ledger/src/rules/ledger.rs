@@ -26,6 +26,12 @@ use super::{
 const ROOT_KEY: &[u8] = b"root";
 /// A ledger that lacks this row is still under version 1, unless its chain began later.
 const ROOT_V2_KEY: &[u8] = b"root-2";
+/// This row exists once version 3 has begun.
+const ROOT_V3_KEY: &[u8] = b"root-3";
+
+/// Time moves only with commands, so holds lapse this much before an edit's deadline. An idle leader
+/// ticks several times in it.
+pub const LAPSE_AHEAD_MS: u64 = 250;
 
 /// Further expiries wait for the next command, so that a mass expiry stalls nobody. An edit looks
 /// at the time for itself, and a leg at its transaction's timestamp, so neither slips in meanwhile.
@@ -74,6 +80,24 @@ pub(super) struct RootV2 {
     pub unfiled: Option<Unfiled>,
 }
 
+/// What version 3 adds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RootV3 {
+    /// The head's protocol version, or 2 if that is older.
+    pub head_version: u32,
+    /// See [`Ledger::log_forced_s`].
+    pub log_forced_s: Option<u64>,
+    /// No block that opens from now on ends before this.
+    pub earliest_end_ms: u64,
+    /// The time of the first command after the last restore or recovery.
+    pub review_began_ms: Option<u64>,
+}
+
+impl RootV3 {
+    pub const OPENING: Self =
+        Self { head_version: 2, log_forced_s: Some(0), earliest_end_ms: 0, review_began_ms: None };
+}
+
 impl Root {
     fn opening(genesis_config: &GenesisConfig) -> Self {
         let account = |(_, free): &(String, Amount)| Account { free: *free, ..Account::default() };
@@ -103,6 +127,8 @@ pub struct Ledger {
     pub(super) genesis_config: Arc<GenesisConfig>,
     pub(super) root: Root,
     pub(super) v2: RootV2,
+    /// `None` until version 3 has begun.
+    pub(super) v3: Option<RootV3>,
     pub(super) book: Book,
     pub(super) list: HoldList,
     pub(super) history: History,
@@ -114,8 +140,8 @@ pub struct Ledger {
 
 impl PartialEq for Ledger {
     fn eq(&self, other: &Self) -> bool {
-        (&self.root, &self.v2, &self.book, &self.list)
-            == (&other.root, &other.v2, &other.book, &other.list)
+        (&self.root, &self.v2, &self.v3, &self.book, &self.list)
+            == (&other.root, &other.v2, &other.v3, &other.book, &other.list)
             && (&self.history, &self.feeds, &self.v1) == (&other.history, &other.feeds, &other.v1)
     }
 }
@@ -125,7 +151,7 @@ impl Machine for Ledger {
     type Command = Entry;
     type Reply = Reply;
 
-    const FORMAT: u32 = 2;
+    const FORMAT: u32 = 3;
     const OLDEST_FORMAT: u32 = 1;
     const TABLES: &'static [Table] = tables::ALL;
     const ADDED_TABLES: usize = tables::ADDED;
@@ -151,6 +177,7 @@ impl Machine for Ledger {
             genesis_config: genesis_config.clone(),
             root,
             v2,
+            v3: tables.get(ROOT, ROOT_V3_KEY).map(|row| decode(&row)),
             book,
             list,
             history: if is_version_1 { History::of_version_1() } else { history },
@@ -201,6 +228,9 @@ impl Machine for Ledger {
             let row = encode(&(&self.v2, &self.list.root, self.sources_version(), &self.history));
             tables.put(ROOT, ROOT_V2_KEY, row);
         }
+        if let Some(v3) = &self.v3 {
+            tables.put(ROOT, ROOT_V3_KEY, encode(v3));
+        }
         self.feeds.iter_mut().for_each(|feed| feed.checkpoint(self.v1.is_some(), tables));
         let last_updates: Vec<u64> = self.feeds.iter().map(Feed::last).collect();
         tables.put(ROOT, ROOT_KEY, encode(&(&self.root, last_updates)));
@@ -223,7 +253,10 @@ impl Ledger {
             self.leave_v1(tables);
         }
         self.file_if_due(tables);
-        self.lapse_holds_within(0, tables);
+        if let Some(v3) = &mut self.v3 {
+            v3.review_began_ms.get_or_insert(self.root.now_ms);
+        }
+        self.lapse_holds_within(if self.v3.is_some() { LAPSE_AHEAD_MS } else { 0 }, tables);
         if self.v2.edit_wait.is_overdue(self.root.now_ms) {
             self.end_edit_wait(tables);
         }

@@ -9,10 +9,12 @@
 //! | `follow`, `sources` | what followers and builders are sent |
 //! | `allocation`, `book`, `closed` | allocations, while they are open and afterwards |
 //! | `history`, `settled`, `updates`, `blocks`, `command_id`, `screening` | what has happened, and how it is stored and looked up |
-//! | `restores` | going on from a backup |
+//! | `restores`, `log_recovery` | going on after either group has lost history |
+//! | `amend` | moving the chain to protocol version 3 |
 //! | `v1`, `migration`, `policies` | the last entries and the tables of protocol version 1, and the policies kept for comparison |
 
 mod allocation;
+mod amend;
 mod blocks;
 mod book;
 mod closed;
@@ -31,6 +33,7 @@ mod history;
 mod hold_list;
 mod judging;
 mod ledger;
+mod log_recovery;
 mod migration;
 mod policies;
 mod queries;
@@ -57,7 +60,7 @@ pub use extend::is_within_bounds;
 pub use follow::{MAX_ENTRIES_PER_UPDATE, add_commits};
 pub use genesis_config::{BankId, GenesisConfig, GenesisConfigError, Party, token_hash};
 pub use history::DATED_GRACE_MS;
-pub use ledger::{Account, Ledger};
+pub use ledger::{Account, LAPSE_AHEAD_MS, Ledger};
 pub use migration::{Migration, OldRows};
 pub use restores::{NUMBERS_PER_GENERATION, Numbering, Undone};
 pub use screening::{Screened, has_only_new_ids};

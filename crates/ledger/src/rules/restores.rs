@@ -6,10 +6,11 @@
 //! freezes may be back to what they were, nothing that needs a bank's consent can happen until the
 //! operator has reviewed them and reopened the ledger.
 
-use kestrel_raft::Tables;
+use kestrel_protocol::ledger::{Heartbeat, Recovery};
+use kestrel_raft::{ReadTables, Tables};
 use serde::{Deserialize, Serialize};
 
-use super::{About, Kind, Ledger, Party, sources::Changes};
+use super::{About, Kind, Ledger, Party, read_proposal, sources::Changes};
 
 /// Generation `g` numbers a party's updates from `g` times this, plus one. It lasts 49 years at
 /// [`NUMBERS_PER_SECOND`], and the first nine generations fit a spreadsheet's 15 digits.
@@ -109,9 +110,41 @@ impl Ledger {
         self.history.drop_absent(tables);
     }
 
-    /// Does nothing unless the operator has reviewed this very generation.
-    pub(super) fn reopen(&mut self, generation: u64, tables: &mut dyn Tables) {
-        if self.is_closed() && generation == self.v2.generation {
+    pub fn recovery(&self) -> Recovery {
+        Recovery { generation: self.v2.generation, forced_s: self.v2.restores.forced_s }
+    }
+
+    /// What the ledger is closed for, and for how many milliseconds it has been running since.
+    pub fn review(&self) -> Option<(Recovery, u64)> {
+        let began_ms = self.v3.as_ref().and_then(|v3| v3.review_began_ms);
+        let age_ms = began_ms.map_or(0, |began_ms| self.root.now_ms - began_ms);
+        self.is_closed().then(|| (self.recovery(), age_ms))
+    }
+
+    /// Whether this history lacks a head that Harrowgate once signed, and clients have not been told
+    /// of a loss since. Only a ledger that is up to date can tell.
+    pub fn has_silently_lost(&self, signed: &Heartbeat, tables: &dyn ReadTables) -> bool {
+        let has_it = signed.number == 0
+            || read_proposal(signed.number, tables)
+                .is_some_and(|it| it.header.hash() == signed.hash);
+        !has_it && self.is_unexplained(signed.recovery())
+    }
+
+    fn is_unexplained(&self, signed_after: Recovery) -> bool {
+        signed_after.generation == self.v2.generation && signed_after >= self.recovery()
+    }
+
+    /// A majority has come back on old disks, which is a forced recovery that nobody ordered.
+    pub(super) fn admit_lost_head(&mut self, signed_after: Recovery, tables: &mut dyn Tables) {
+        if self.is_unexplained(signed_after) {
+            let unix_s = (self.root.now_ms / 1000).max(signed_after.forced_s + 1);
+            self.go_on_in(self.v2.generation, unix_s, tables);
+        }
+    }
+
+    /// Does nothing unless the operator has reviewed this very recovery.
+    pub(super) fn reopen(&mut self, reviewed: Recovery, tables: &mut dyn Tables) {
+        if self.is_closed() && reviewed == self.recovery() {
             self.v2.restores.is_closed = false;
             let about = About::Party(Party::Operator);
             self.tell(Party::Operator, Kind::Reopened, 0, about, tables);
@@ -172,8 +205,11 @@ impl Ledger {
             self.leave_v1(tables);
         }
         // A hold may be for a bank that was frozen later. The blocks in flight are made afresh.
-        self.cut_back(self.list.root.head.len, tables);
-        self.list.root.kept_ends_ms.clear();
+        self.abandon_blocks(0, tables);
+        if let Some(v3) = &mut self.v3 {
+            // What was lost may include a recovery of the log, or the log may be about to have one.
+            (v3.log_forced_s, v3.review_began_ms) = (None, None);
+        }
     }
 }
 

@@ -21,13 +21,25 @@ pub struct Builder {
     pub head: HoldPoint,
     /// The list past the head, and its hash after each entry.
     pub entries: VecDeque<(Question, Answer, HoldPoint)>,
+    /// A recovery raises the epoch of an empty list too.
+    pub is_recovering: bool,
+    /// The head's protocol version.
+    version: u32,
     position: u64,
 }
 
 impl Builder {
     pub fn after(parent: ChainRecord) -> Self {
         let (head, entries) = Default::default();
-        Self { parent, epoch: 0, head, entries, position: parent.end.0 }
+        Self {
+            parent,
+            epoch: 0,
+            head,
+            entries,
+            is_recovering: false,
+            version: 2,
+            position: parent.end.0,
+        }
     }
 
     pub fn tip(&self) -> HoldPoint {
@@ -61,7 +73,8 @@ impl Builder {
     /// Drops what Harrowgate has cut back. `whole` is its list past the head.
     pub fn on_list(&mut self, whole: &HoldUpdate) {
         let lost = self.entries.drain(whole.entries.len()..).count();
-        assert_eq!(whole.epoch > self.epoch, lost > 0, "only a cut raises the epoch");
+        let has_risen = whole.epoch > self.epoch;
+        assert!(has_risen == (lost > 0) || self.is_recovering, "only a cut raises the epoch");
         self.epoch = whole.epoch;
         assert_eq!(whole.entries.iter().fold(whole.after, HoldPoint::then), self.tip());
     }
@@ -72,11 +85,15 @@ impl Builder {
 
     /// The manifest and legs of the block that the list starts with.
     pub fn first_manifest(&self) -> (ManifestV2, Vec<Leg>) {
-        let (mut manifest, mut legs) = (ManifestV2 { version: 2, ..Default::default() }, vec![]);
+        let (mut manifest, mut legs) =
+            (ManifestV2 { version: self.version, ..Default::default() }, vec![]);
         for (question, answer, point) in &self.entries {
             match answer {
                 Answer::End { .. } if manifest.end_ms > 0 => break,
-                Answer::End { end_ms, .. } => manifest.end_ms = *end_ms,
+                Answer::End { end_ms, amendment } => {
+                    (manifest.end_ms, manifest.amendment) = (*end_ms, amendment.clone());
+                    manifest.version = amendment.as_ref().map_or(self.version, |it| it.version);
+                }
                 Answer::Denied(denial) => manifest.denials.push((point.len - 1, *denial)),
                 Answer::Held => legs.extend_from_slice(held(question, answer)),
             }
@@ -92,7 +109,7 @@ impl Builder {
 
     pub fn on_commit(&mut self, Submission { header, manifest, legs, .. }: &Submission) {
         self.entries.drain(..(manifest.holds().len - self.head.len) as usize);
-        self.head = manifest.holds();
+        (self.head, self.version) = (manifest.holds(), manifest.version());
         let running_hash = Leg::fold_all(self.parent.running_hash, legs);
         let (number, hash, end) = (header.number, header.hash(), manifest.end());
         self.parent = ChainRecord { number, hash, end, running_hash };

@@ -13,7 +13,7 @@ use kestrel_faults::{Fault, Injected, Injector};
 use kestrel_ledger::rules::token_hash;
 use kestrel_net::Net;
 use kestrel_node::{Node, Secrets, testing::TestCluster};
-use kestrel_protocol::{Answer, Genesis, Leg, Role, genesis};
+use kestrel_protocol::{Amendment, Answer, Genesis, Leg, Role, VERSION, genesis, ledger::GetHead};
 use serde_json::{Value, json};
 
 use crate::{
@@ -93,10 +93,14 @@ impl Group {
     /// Opens the first block, and has each of `legs` held in it.
     pub async fn list(&self, legs: &[Leg]) -> Builder {
         let mut builder = World::new().builder;
-        let mut asked = vec![builder.open(0, 2_000)];
+        let ledger = self.builder().group(Role::Ledger);
+        while ledger.call(&GetHead, TIMEOUT).await.unwrap().protocol_version < VERSION {}
+        let amendment =
+            Some(Amendment { version: VERSION, params: blocks::genesis().params.into() });
+        let mut asked = vec![(builder.open(0, 2_000).0, Answer::End { end_ms: 2_000, amendment })];
         asked.extend(legs.chunks(1).map(|legs| (builder.legs(0, legs), Answer::Held)));
         let call = builder.call(asked);
-        let mut reply = self.builder().group(Role::Ledger).call(&call, TIMEOUT).await.unwrap();
+        let mut reply = ledger.call(&call, TIMEOUT).await.unwrap();
         // A call that was sent twice finds its own entries in the list, and is stale.
         reply.answers = call.predictions.iter().map(|(_, answer)| answer.clone()).collect();
         builder.on_reply(call, &reply);

@@ -19,4 +19,5 @@ mod properties;
 mod restores;
 mod retention;
 mod service;
+mod version_3;
 mod world;

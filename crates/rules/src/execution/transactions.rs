@@ -224,7 +224,10 @@ impl<E: Executor> Execution<E> {
     }
 
     pub(super) fn drop_with_later(&mut self, tx: &Arc<Tx>, reason: Reason, wasted_gas: u64) {
-        self.progress.gas += wasted_gas;
+        // Nobody pays for this gas, so it must not make a block end. Its work has been counted.
+        if !self.env.is_v3() {
+            self.progress.gas += wasted_gas;
+        }
         self.refuse(tx, reason);
         if self.env.is_v1() {
             let limit = self.sender_limit(tx).after_refusal(tx.nonce, wasted_gas);
@@ -263,7 +266,9 @@ impl<E: Executor> Execution<E> {
         if self.env.is_v1() {
             return self.sender_limit(tx).blocks_in_v1(next_nonce);
         }
+        // A transaction that waits for its turn, or for room in a block, has taken its nonce.
         self.cross_block.blocked.get(&tx.sender) == Some(&next_nonce)
+            && !(self.env.is_v3() && self.queued_at_next_nonce(tx.sender).is_some())
     }
 
     fn is_under_price_floor(&self, tx: &Tx) -> bool {

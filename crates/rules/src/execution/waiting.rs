@@ -43,7 +43,7 @@ impl<E: Executor> Execution<E> {
         Some((self.queued_at_next_nonce(sender)?.clone(), Funding::Deferred))
     }
 
-    fn queued_at_next_nonce(&self, sender: Address) -> Option<&Arc<Tx>> {
+    pub(super) fn queued_at_next_nonce(&self, sender: Address) -> Option<&Arc<Tx>> {
         let nonce = self.nonce(sender);
         self.cross_block.queue.of_sender(sender, nonce).next().filter(|tx| tx.nonce == nonce)
     }
@@ -84,6 +84,8 @@ impl<E: Executor> Execution<E> {
         if self.cross_block.turns.has(tx.sender) && tx.nonce == self.nonce(tx.sender) {
             self.drop_with_later(&tx, Reason::DeferredTooLong, 0);
             self.end_turn_if_done(tx.sender);
+        } else if self.env.is_v3() && self.missing_nonce(&tx).is_none() {
+            self.refuse(&tx, Reason::DeferredTooLong);
         } else {
             self.refuse(&tx, Reason::NonceGap);
         }

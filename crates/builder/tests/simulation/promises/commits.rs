@@ -125,10 +125,11 @@ impl Promises {
                 *until = manifest.end;
             }
             let is_late = reason == Some(Reason::DeferredTooLong);
-            // Its heavy predecessor may have come later in the log, and run only in this block.
+            // Its heavy predecessor may have come later in the log, and have waited until this block.
             let precedes = |it: &Tx| it.sender == tx.sender && it.nonce < tx.nonce && is_heavy(it);
-            let is_behind_heavy =
-                || tx.position < *until || block.txs.iter().any(|it| precedes(it));
+            let refused = block.refusals.iter().map(|it| &it.tx);
+            let mut waited = block.txs.iter().chain(refused).chain(block.queued());
+            let mut is_behind_heavy = || tx.position < *until || waited.any(|it| precedes(it));
             assert!(!is_late || is_behind_heavy(), "P11: a light sender was deferred");
             self.counts.add(Count::DeferredTooLong, is_late.into());
             if !self.decided.insert(tx.hash) {

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::B256;
-use kestrel_ledger::rules::{BankId, Ledger, State};
+use kestrel_ledger::rules::{BankId, LAPSE_AHEAD_MS, Ledger, State};
 use kestrel_protocol::holds::{ExtendHolds, Extended, HoldEntry, Object, latest_end_ms};
-use kestrel_protocol::{Answer, HoldPoint, Leg, Position, Question};
+use kestrel_protocol::{Amendment, Answer, HoldPoint, Leg, Position, Question, VERSION};
 
 use super::oracle::{Earlier, could_settle, source_of};
 use super::{Count, Counts};
@@ -124,7 +124,11 @@ impl HoldList {
                 Answer::Held => assert!(could_settle, "P8: a leg that cannot settle was held"),
                 Answer::Denied(_) => assert!(!could_settle, "P8: a good leg was denied"),
                 Answer::End { end_ms, amendment } => {
-                    assert!(amendment.is_none(), "P2: a builder changed the rules");
+                    // Harrowgate moves the chain to the newest version with its first block.
+                    let params = ledger.genesis_config().params().clone().into();
+                    let due =
+                        self.entries.is_empty().then_some(Amendment { version: VERSION, params });
+                    assert_eq!(*amendment, due, "P2: a builder changed the rules");
                     self.check_end(&question, *end_ms, ledger);
                 }
             }
@@ -175,7 +179,7 @@ impl HoldList {
             self.closing_since_ms.values().any(|since_ms| since_ms + params.hold_ms <= at_ms)
         };
         let cut_to = match cause {
-            Cause::Time => lapses_by(now_ms).then_some(self.head),
+            Cause::Time => lapses_by(now_ms + LAPSE_AHEAD_MS).then_some(self.head),
             Cause::ProvingLate => lapses_by(now_ms + params.floor_ms()).then_some(self.head),
             Cause::Freeze(bank) => (self.head..self.entries.len()).find(|index| {
                 let source = |leg| ledger.allocation(source_of(leg)).expect("a hold has a source");

@@ -14,7 +14,8 @@ impl World {
     /// does only its own work.
     pub(super) fn tick_ledger(&mut self) {
         let Store { machine, tables, clock, .. } = &mut self.ledger;
-        machine.execute(clock.now_ms, Command::Tick, tables);
+        let tick = if machine.awaits_version_3() { Command::BeginVersion3 } else { Command::Tick };
+        machine.execute(clock.now_ms, tick, tables);
         self.promises.list.follow(Cause::Time, &self.ledger);
     }
 

@@ -10,7 +10,7 @@ use kestrel_net::files::{self, Access};
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{
     Role,
-    ledger::{GetHead, Reopen},
+    ledger::{GetReview, Reopen},
 };
 use serde_json::{Value, json};
 
@@ -20,6 +20,8 @@ use super::{
     updates,
 };
 
+/// A review is timed from the ledger's first command, which may come this long after it is ready.
+const FIRST_TICK: Duration = Duration::from_secs(1);
 const REOPEN_LIMIT: Duration = Duration::from_secs(30);
 const SHORTEST_TOKEN: usize = 32;
 
@@ -132,9 +134,17 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
 
 async fn reopen(cluster: &Cluster) -> anyhow::Result<()> {
     let ledger = cluster.operator_net()?.group(Role::Ledger);
-    let generation = ledger.call(&GetHead, REOPEN_LIMIT).await?.generation;
-    ledger.call(&Reopen { generation }, REOPEN_LIMIT).await?;
-    println!("Harrowgate is open to banks and legs, in generation {generation}.");
+    let started = std::time::Instant::now();
+    let Some((recovery, age_ms)) = ledger.call(&GetReview, REOPEN_LIMIT).await? else {
+        println!("Harrowgate is open to banks and legs already.");
+        return Ok(());
+    };
+    let unreviewed = "Harrowgate was restored or recovered while this command waited, and stays \
+        closed; review that recovery, and then run this again";
+    anyhow::ensure!(started.elapsed() <= Duration::from_millis(age_ms) + FIRST_TICK, unreviewed);
+    ledger.call(&Reopen(recovery), REOPEN_LIMIT).await?;
+    anyhow::ensure!(ledger.call(&GetReview, REOPEN_LIMIT).await?.is_none(), unreviewed);
+    println!("Harrowgate is open to banks and legs, in generation {}.", recovery.generation);
     Ok(())
 }
 

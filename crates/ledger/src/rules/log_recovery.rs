@@ -1,0 +1,39 @@
+//! Keeping blocks from committing over records that a recovery of the log has lost.
+//!
+//! Builders and verifiers that are cut off from the log may hold a proof and every confirmation for
+//! such a block. So when the log reports a recovery, the list is emptied, and every later block gets
+//! an end that no earlier one can have had. No earlier block is then on the list again. Followers
+//! read the new list only once they have checked their records against the recovered log.
+
+use kestrel_protocol::ledger::LogRecovery;
+use kestrel_raft::Tables;
+
+use super::{Ledger, hold_list::Listed};
+
+impl Ledger {
+    /// The history of the log that the list is for, unless the log has yet to report it.
+    pub fn log_forced_s(&self) -> Option<u64> {
+        self.v3.as_ref().map_or(Some(0), |v3| v3.log_forced_s)
+    }
+
+    pub(super) fn note_log_recovery(&mut self, log: Option<LogRecovery>, tables: &mut dyn Tables) {
+        let forced_s = log.map(|log| log.forced_s);
+        if std::mem::replace(&mut self.begin_version_3().log_forced_s, forced_s) != forced_s {
+            self.abandon_blocks(log.map_or(0, |log| log.now_ms), tables);
+        }
+    }
+
+    /// Empties the list. Later blocks end after those that it had, and after `past_ms`.
+    pub(super) fn abandon_blocks(&mut self, past_ms: u64, tables: &mut dyn Tables) {
+        let listed = self.list.range(0..u64::MAX).filter_map(Listed::end_ms);
+        let last_ms =
+            listed.chain(self.list.root.kept_ends_ms.iter().copied()).fold(past_ms, u64::max);
+        if let Some(v3) = &mut self.v3 {
+            let next_ms =
+                (last_ms + 1).next_multiple_of(self.genesis_config.params.block_interval_ms);
+            v3.earliest_end_ms = v3.earliest_end_ms.max(next_ms);
+        }
+        self.cut_back(self.list.root.head.len, tables);
+        self.list.root.kept_ends_ms.clear();
+    }
+}

@@ -1,0 +1,41 @@
+//! Telling Harrowgate which history the log has, so that no block commits over lost records.
+
+use std::time::Duration;
+
+use kestrel_net::{CallError, Net};
+use kestrel_protocol::{
+    Role,
+    ledger::{GetHead, LogRecovery, NoteLogRecovery},
+};
+use kestrel_raft::Replica;
+use tokio::time::sleep;
+
+use crate::Log;
+
+/// Harrowgate builds nothing after its own recovery until the log has reported, so the leader looks
+/// this often.
+const PERIOD: Duration = Duration::from_millis(250);
+const CALL_LIMIT: Duration = Duration::from_secs(2);
+
+pub(crate) async fn keep_reporting(net: &Net, replica: &Replica<Log>) {
+    let mut status = replica.status();
+    while status.wait_for(|status| status.leading).await.is_ok() {
+        if let Err(error) = report(net, replica).await {
+            tracing::debug!(%error, "cannot compare the log's history with Harrowgate's");
+        }
+        sleep(PERIOD).await;
+    }
+}
+
+async fn report(net: &Net, replica: &Replica<Log>) -> Result<(), CallError> {
+    let ledger = net.group(Role::Ledger);
+    let head = ledger.call(&GetHead, CALL_LIMIT).await?;
+    let is_news = || head.log_forced_s != Some(replica.forced_s());
+    if head.generation != replica.identity().generation || !is_news() {
+        return Ok(());
+    }
+    // A leader that has been deposed, or has yet to apply its own recovery, must not speak for the log.
+    replica.barrier().await?;
+    let log = LogRecovery { forced_s: replica.forced_s(), now_ms: replica.now_ms() };
+    ledger.call(&NoteLogRecovery(Some(log)), CALL_LIMIT).await
+}
