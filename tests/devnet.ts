@@ -36,7 +36,7 @@ interface Cluster {
   operatorToken: string;
   builderToken: string;
   banks: { name: string; token: string }[];
-  nodes: { name: string; role: string; pid: number }[];
+  nodes: { name: string; role: string; pid: number; config: string }[];
 }
 
 /** The key of a wallet that genesis gives coin and tokens. */

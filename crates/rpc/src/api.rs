@@ -22,10 +22,11 @@ use std::{future::Future, sync::Arc};
 use alloy_primitives::{Address, Bytes, U64, hex::FromHex};
 use axum::{Router, middleware::from_fn};
 use kestrel_admission::{
-    Budget, Permit, Settings,
+    Budget, Permit,
     jsonrpc::{self, Answer, Json, Params},
 };
 use kestrel_net::{Group, Net};
+use kestrel_node::Node;
 use kestrel_protocol::{Role, TxHash};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -43,8 +44,11 @@ use crate::{
 
 const SEND: &str = "eth_sendRawTransaction";
 
-pub fn router(shared: Arc<Shared>, net: &Net, settings: &Settings) -> Router {
-    let methods = Methods::all(Arc::new(Api::spawn(shared, net, settings)), net);
+pub fn router(shared: Arc<Shared>, node: &Node) -> Router {
+    let (net, settings) = (&node.net, &node.limits);
+    let api = Api::spawn(shared, node);
+    api.load_filters();
+    let methods = Methods::all(Arc::new(api), net);
     let service = jsonrpc::Service { methods, limits: limits::SERVER, tokens: None, losable: SEND };
     let router = service.router(settings, net).layer(from_fn(page::serve));
     // The node holds no keys and takes no cookies, so a page from any origin may call it.
@@ -65,13 +69,14 @@ struct Api {
 }
 
 impl Api {
-    fn spawn(shared: Arc<Shared>, net: &Net, settings: &Settings) -> Self {
+    fn spawn(shared: Arc<Shared>, node: &Node) -> Self {
+        let (net, settings) = (&node.net, &node.limits);
         let locator = Arc::new(Locator::spawn(shared.clone(), net.group(Role::Log)));
         Self {
             admission: Admission::spawn(shared.clone(), locator.clone(), net.group(Role::Log)),
             head_check: HeadCheck::spawn(shared.clone(), net.group(Role::Ledger)),
             ledger: net.group(Role::Ledger),
-            filters: Filters::default(),
+            filters: Filters::new(node.data_dir.join("history/filters")),
             subscriptions: jsonrpc::subscription_budget(settings),
             head_block: HeadMemo::default(),
             head_outcomes: HeadMemo::default(),

@@ -50,6 +50,9 @@ pub enum Error {
     Limit(String),
     #[error("{0} not found")]
     NotFound(String),
+    /// Clients know this wording and its code, and install the filter again.
+    #[error("filter not found")]
+    NoFilter,
     /// This node cannot tell. Another node, or this one later, may.
     #[error("{0}")]
     Unavailable(String),
@@ -92,7 +95,7 @@ impl Error {
     pub fn code(&self) -> i32 {
         match self {
             Self::Call(CallError::Reverted(_)) => 3,
-            Self::Call(_) | Self::LegDenied(_) => -32000,
+            Self::Call(_) | Self::LegDenied(_) | Self::NoFilter => -32000,
             Self::NotFound(_) => -32001,
             Self::History(error) if error.is_local() => -32603,
             Self::Unavailable(_) | Self::History(_) => -32002,

@@ -72,7 +72,7 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
     let serving = async {
         // If the driver stops first, its own error is the one to report.
         if ready.await.is_ok() {
-            node.serve_public(api::router(shared.clone(), &node.net, &node.limits))?;
+            node.serve_public(api::router(shared.clone(), &node))?;
             tokio::select! {
                 never = syncing::watch(&shared, &node.health) => never,
                 never = peer_heads::watch(&shared, &node.net) => never,

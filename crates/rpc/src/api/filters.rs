@@ -1,16 +1,19 @@
-//! Filters that a client polls. They live in this node's memory and end when left idle.
+//! Filters that a client polls. They live at this node, and end when left idle.
+
+mod saved;
 
 use std::{
+    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{U128, map::HashMap};
 use alloy_rpc_types_eth::Filter;
 use kestrel_admission::Permit;
 use parking_lot::Mutex;
 
+use self::saved::{Mark, Saved};
 use super::{Api, Args, Json, Methods, Params, json, logs};
 use crate::{
     error::{Error, Result},
@@ -24,11 +27,11 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 pub fn register(methods: &mut Methods) {
     methods.add("eth_newFilter", new_log_filter);
     methods.add("eth_newBlockFilter", |api, _| async move {
-        api.install(Cursor::Blocks { next: api.shared.head_number() + 1 })
+        api.install(Cursor::Blocks { next: api.shared.head_number() + 1 }).await
     });
     methods.add("eth_newPendingTransactionFilter", |api, _| async move {
         api.filters.expire();
-        api.install(Cursor::Transactions(api.shared.watchers.watch(Interest::arrivals())?))
+        api.install(Cursor::Transactions(api.shared.watchers.watch(Interest::arrivals())?)).await
     });
     methods.add_unchecked("eth_uninstallFilter", |api, params| async move {
         api.filters.remove(&params)
@@ -40,8 +43,8 @@ pub fn register(methods: &mut Methods) {
         api.filters.remove(params).ok();
     });
     methods.add("eth_getFilterLogs", |api, params| async move {
-        let cursor = api.filters.get(&params)?;
-        api.work(move |shared: &Shared| match &*cursor.lock() {
+        let state = api.filters.get(&params)?;
+        api.work(move |shared: &Shared| match &state.lock().cursor {
             Cursor::Logs { filter, .. } => logs::search_all(shared, filter),
             _ => Err(Error::param("filterId", "it is not a log filter")),
         })
@@ -54,16 +57,22 @@ fn random_id() -> U128 {
     U128::from(rand::random::<u128>() | 1 << 127)
 }
 
-#[derive(Default)]
 pub struct Filters {
+    folder: PathBuf,
     installed: Mutex<HashMap<U128, Installed>>,
     expired_at: Mutex<Option<Instant>>,
 }
 
 struct Installed {
-    cursor: Arc<Mutex<Cursor>>,
+    state: Arc<Mutex<State>>,
     polled_at: Instant,
     _room: Permit,
+}
+
+struct State {
+    cursor: Cursor,
+    /// Pending transactions are no history, so a filter of them ends with the process.
+    saved: Option<Saved>,
 }
 
 enum Cursor {
@@ -73,77 +82,134 @@ enum Cursor {
 }
 
 impl Api {
-    fn install(&self, cursor: Cursor) -> Result<U128> {
+    async fn install(&self, cursor: Cursor) -> Result<U128> {
         self.filters.expire();
-        let _room = self.room_to_watch(match &cursor {
-            Cursor::Logs { filter, .. } => logs::terms(filter).sum(),
-            _ => 0,
-        })?;
-        let (id, cursor) = (random_id(), Arc::new(Mutex::new(cursor)));
-        self.filters
-            .installed
-            .lock()
-            .insert(id, Installed { cursor, polled_at: Instant::now(), _room });
-        Ok(id)
+        let room = self.room_to_watch(cursor.terms())?;
+        let (id, folder, shared) = (random_id(), self.filters.folder.clone(), self.shared.clone());
+        let state = Arc::new(Mutex::new(State { cursor, saved: None }));
+        // It is listed first, so that its file expires even if the client hangs up.
+        self.filters.insert(id, state.clone(), room);
+        let save = move || {
+            let State { cursor, saved } = &mut *state.lock();
+            let logs =
+                if let Cursor::Logs { filter, .. } = &*cursor { Some(&**filter) } else { None };
+            let created = cursor.mark(&shared).map(|mark| Saved::create(&folder, id, mark, logs));
+            *saved = created.transpose().map_err(cannot_save)?;
+            Ok(id)
+        };
+        self.shared.workers.run(save).await
+    }
+
+    /// Installs the filters that an earlier run saved, as far as they fit one client's share.
+    pub(super) fn load_filters(&self) {
+        for (saved, logs) in Saved::load(&self.filters.folder) {
+            let (id, Mark { next, recovery }) = (saved.id, saved.mark);
+            let cursor = match logs {
+                Some(filter) => Cursor::Logs { filter: filter.into(), next },
+                None => Cursor::Blocks { next },
+            };
+            match self.room_to_watch(cursor.terms()) {
+                Ok(room) if recovery == self.shared.data.recovery() => {
+                    let state = State { cursor, saved: Some(saved) };
+                    self.filters.insert(id, Arc::new(state.into()), room);
+                }
+                _ => saved.delete(),
+            }
+        }
     }
 }
 
 impl Filters {
+    /// They are saved in `folder`, which must go with the history whose blocks they count.
+    pub fn new(folder: PathBuf) -> Self {
+        Self { folder, installed: Mutex::default(), expired_at: Mutex::default() }
+    }
+
+    fn insert(&self, id: U128, state: Arc<Mutex<State>>, _room: Permit) {
+        self.installed.lock().insert(id, Installed { state, polled_at: Instant::now(), _room });
+    }
+
     /// Looks at them all, so it does that only once in a while.
     fn expire(&self) {
         let now = Instant::now();
         let mut expired_at = self.expired_at.lock();
         if expired_at.is_none_or(|at| now - at > EXPIRY_INTERVAL) {
             *expired_at = Some(now);
-            self.installed.lock().retain(|_, filter| now - filter.polled_at < FILTER_IDLE_TIME);
+            let mut installed = self.installed.lock();
+            let idle = installed.extract_if(|_, it| now - it.polled_at >= FILTER_IDLE_TIME);
+            discard(idle.map(|(_, filter)| filter).collect());
         }
     }
 
     /// Returns whether it was installed.
     fn remove(&self, params: &Params) -> Result<bool> {
         let id: U128 = Args::new(params).required("filterId")?;
-        Ok(self.installed.lock().remove(&id).is_some())
+        let removed = self.installed.lock().remove(&id);
+        Ok(removed.map(|filter| discard(vec![filter])).is_some())
     }
 
-    fn get(&self, params: &Params) -> Result<Arc<Mutex<Cursor>>> {
+    fn get(&self, params: &Params) -> Result<Arc<Mutex<State>>> {
         let id: U128 = Args::new(params).required("filterId")?;
         let mut filters = self.installed.lock();
-        let filter = filters.get_mut(&id).ok_or_else(not_found)?;
+        let filter = filters.get_mut(&id).ok_or(Error::NoFilter)?;
         filter.polled_at = Instant::now();
-        Ok(filter.cursor.clone())
+        Ok(filter.state.clone())
     }
 }
 
-/// Clients know this wording, and install the filter again.
-fn not_found() -> Error {
-    Error::NotFound("filter".into())
+/// Each keeps its room until its file is gone.
+fn discard(filters: Vec<Installed>) {
+    let delete = |filter: Installed| filter.state.lock().saved.take().map(Saved::delete);
+    if !filters.is_empty() {
+        tokio::task::spawn_blocking(move || filters.into_iter().for_each(|it| _ = delete(it)));
+    }
+}
+
+fn cannot_save(error: std::io::Error) -> Error {
+    Error::Unavailable(format!("this node cannot save the filter: {error}"))
 }
 
 async fn new_log_filter(api: Arc<Api>, params: Params) -> Result<U128> {
     let filter = logs::bounded(Args::new(&params).required("filter")?)?;
-    if filter.get_block_hash().is_some() {
-        return Err(Error::param("blockHash", "a filter follows new blocks; use eth_getLogs"));
-    }
-    let next = filter.get_from_block().unwrap_or(0).max(api.shared.head_number() + 1);
-    api.install(Cursor::Logs { filter: Box::new(filter), next })
+    let next = *logs::followed(&filter, api.shared.head_number())?.start();
+    api.install(Cursor::Logs { filter: Box::new(filter), next }).await
 }
 
 async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
-    let cursor = api.filters.get(&params)?;
+    let state = api.filters.get(&params)?;
     api.head_check.wait().await;
-    api.work(move |shared: &Shared| cursor.lock().advance(shared)).await
+    api.work(move |shared: &Shared| {
+        let State { cursor, saved } = &mut *state.lock();
+        let changes = cursor.advance(shared)?;
+        if let Some((file, mark)) = saved.as_mut().zip(cursor.mark(shared))
+            && let Err(error) = file.move_to(mark)
+        {
+            tracing::warn!(%error, "a filter will not outlast a restart");
+            saved.take().into_iter().for_each(Saved::delete);
+        }
+        Ok(changes)
+    })
+    .await
 }
 
 impl Cursor {
+    fn terms(&self) -> usize {
+        if let Self::Logs { filter, .. } = self { logs::terms(filter).sum() } else { 0 }
+    }
+
+    fn mark(&self, shared: &Shared) -> Option<Mark> {
+        let (Self::Logs { next, .. } | Self::Blocks { next }) = *self else { return None };
+        Some(Mark { next, recovery: shared.data.recovery() })
+    }
+
     /// What is new since the last poll. Whatever does not fit one reply waits for the next.
     fn advance(&mut self, shared: &Shared) -> Result<Json> {
         let view = shared.view();
         let head = view.head_number();
         match self {
             Self::Logs { filter, next } => {
-                let to = filter.block_option.get_to_block().and_then(BlockNumberOrTag::as_number);
-                let (found, after) =
-                    logs::search(shared, &view, filter, *next..=to.unwrap_or(head).min(head))?;
+                let to = *logs::followed(filter, head)?.end();
+                let (found, after) = logs::search(shared, &view, filter, *next..=to.min(head))?;
                 *next = after;
                 json(&found)
             }
@@ -155,7 +221,7 @@ impl Cursor {
                 json(&hashes)
             }
             Self::Transactions(watch) => {
-                let changes = watch.drain().ok_or_else(not_found)?;
+                let changes = watch.drain().ok_or(Error::NoFilter)?;
                 json(
                     &changes
                         .iter()

@@ -2,6 +2,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
+use alloy_eips::BlockNumberOrTag;
 use alloy_rpc_types_eth::{Filter, FilterBlockOption, Log};
 
 use super::{Api, Args, Json, Methods, Params, capacity::ReplyCapacity, render};
@@ -40,13 +41,23 @@ pub fn bounded(filter: Filter) -> Result<Filter> {
     Ok(filter)
 }
 
+/// The blocks whose logs a filter or a subscription gives, if it starts at this `head`.
+pub fn followed(filter: &Filter, head: u64) -> Result<RangeInclusive<u64>> {
+    let FilterBlockOption::Range { from_block, to_block } = filter.block_option else {
+        return Err(Error::param("blockHash", "a filter follows new blocks; use eth_getLogs"));
+    };
+    let number = |tag: Option<BlockNumberOrTag>| match tag? {
+        BlockNumberOrTag::Earliest => Some(0),
+        tag => tag.as_number(),
+    };
+    Ok(number(from_block).unwrap_or(head + 1)..=number(to_block).unwrap_or(u64::MAX))
+}
+
 /// Every log in the filter's own range, or an error that names a range which fits the limits.
 pub fn search_all(shared: &Shared, filter: &Filter) -> Result<Vec<Json>> {
     let view = shared.view();
     let (from, to) = range(shared, &view, filter)?.into_inner();
-    if to - from >= LOG_RANGE_BLOCKS {
-        return Err(Error::Limit(format!("a log search may span {LOG_RANGE_BLOCKS} blocks")));
-    }
+    check_span(from, to)?;
     match search(shared, &view, filter, from..=to)? {
         (logs, next) if next > to => Ok(logs),
         (_, next) => Err(Error::Limit(format!(
@@ -56,6 +67,16 @@ pub fn search_all(shared: &Shared, filter: &Filter) -> Result<Vec<Json>> {
             next - 1
         ))),
     }
+}
+
+fn check_span(from: u64, to: u64) -> Result<()> {
+    let last = from + LOG_RANGE_BLOCKS - 1;
+    if to > last {
+        return Err(Error::Limit(format!(
+            "a log search may span {LOG_RANGE_BLOCKS} blocks; try the block range [{from:#x}, {last:#x}]"
+        )));
+    }
+    Ok(())
 }
 
 fn range(shared: &Shared, view: &View, filter: &Filter) -> Result<RangeInclusive<u64>> {
@@ -127,4 +148,16 @@ fn in_block(
         )?;
     }
     Ok(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_error_for_too_many_blocks_names_the_longest_range_that_fits() {
+        let error = check_span(0x10, 0x2720).unwrap_err().to_string();
+        assert!(error.ends_with("[0x10, 0x271f]"), "{error}");
+        assert!(check_span(0x10, 0x271f).is_ok());
+    }
 }

@@ -9,7 +9,7 @@ mod outcomes;
 mod patience;
 mod statuses;
 
-use std::{future::pending, pin::pin, sync::Arc};
+use std::{future::pending, ops::RangeInclusive, pin::pin, sync::Arc};
 
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::Filter;
@@ -21,7 +21,7 @@ use serde::Deserialize;
 use super::{Api, Args, Json, Methods, Params, json, logs, render};
 use crate::{
     error::{Error, Result},
-    limits::OUTCOMES_REPLAY_BLOCKS,
+    limits::{LOG_RANGE_BLOCKS, OUTCOMES_REPLAY_BLOCKS},
     shared::Shared,
     watchers::{Interest, Watch},
 };
@@ -50,7 +50,7 @@ pub fn register(methods: &mut Methods) {
 
 enum Subscription {
     Heads { from: u64 },
-    Logs { from: u64, filter: Arc<Filter> },
+    Logs { blocks: RangeInclusive<u64>, filter: Arc<Filter> },
     Outcomes { from: u64 },
     Arrivals(Watch),
     Statuses(Watch),
@@ -64,7 +64,12 @@ fn open_eth(shared: &Shared, args: &mut Args) -> Result<Subscription> {
         "newHeads" => Ok(Subscription::Heads { from }),
         "logs" => {
             let filter = logs::bounded(args.optional("filter")?.unwrap_or_default())?;
-            Ok(Subscription::Logs { from, filter: Arc::new(filter) })
+            let blocks = logs::followed(&filter, from - 1)?;
+            if from.saturating_sub(*blocks.start()) > LOG_RANGE_BLOCKS {
+                let problem = format!("it may lie at most {LOG_RANGE_BLOCKS} blocks back");
+                return Err(Error::param("fromBlock", problem));
+            }
+            Ok(Subscription::Logs { blocks, filter: Arc::new(filter) })
         }
         "newPendingTransactions" => match args.optional("fullTransactions")? {
             Some(true) => Err(Error::param("fullTransactions", "only hashes can be pushed")),
@@ -127,12 +132,13 @@ async fn push(api: &Api, subscription: Subscription, sink: &Sink) -> Result<()> 
             }
             Ok(())
         }
-        Subscription::Logs { from, filter } => {
-            for number in from..u64::MAX {
+        Subscription::Logs { blocks, filter } => {
+            for number in blocks {
                 finalized(shared, number).await;
                 log_pieces::push_block(api, number, &filter, sink).await?;
             }
-            Ok(())
+            // Ethereum's clients know no end of a subscription but that of its socket.
+            pending().await
         }
         Subscription::Outcomes { from } => {
             for number in from..u64::MAX {

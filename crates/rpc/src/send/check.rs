@@ -68,7 +68,12 @@ impl Checked {
     }
 
     pub fn against(&self, shared: &Shared, pending: &PendingAccount) -> Result<()> {
-        self.against_sender(shared, pending, shared.open.sender(self.record.sender))?;
+        // The open transactions that fill a quota may all be waiting for this nonce.
+        let is_always_taken = self.is_next_transfer()
+            && self.record.nonce == pending.account.nonce
+            && self.max_cost <= pending.account.balance;
+        let open = shared.open.sender(self.record.sender).filter(|_| !is_always_taken);
+        self.against_sender(shared, pending, open)?;
         let floor = floor_over(&shared.view().tip().block, &self.record);
         floor.map_or(Ok(()), |floor| Err(Error::under(floor)))
     }
@@ -78,11 +83,16 @@ impl Checked {
         self.max_cost > account.balance && account.balance.is_zero() && self.sealed_nonce == 0
     }
 
+    /// Whether it has its sender's nonce at the tip, and too little gas to do anything refusable.
+    fn is_next_transfer(&self) -> bool {
+        self.gas_limit == TRANSFER_GAS && self.record.nonce == self.sealed_nonce
+    }
+
     /// Counts it against its sender's allowance. `is_fresh` if it has just passed [`Self::against`]
     /// with everything accepted so far.
     pub fn let_in(&self, shared: &Shared, is_fresh: bool) -> Result<LetIn> {
-        let Self { record, gas_limit, sealed_nonce, .. } = self;
-        let must_pay = is_fresh && *gas_limit == TRANSFER_GAS && record.nonce == *sealed_nonce;
+        let Self { record, sealed_nonce, .. } = self;
+        let must_pay = is_fresh && self.is_next_transfer();
         let (sender, units) = (record.sender, weight(record));
         let applicant = Applicant { sender, units, sealed_nonce: *sealed_nonce, must_pay };
         let open = || shared.open.sender(sender).map_or(0, |sender| sender.open);

@@ -88,7 +88,7 @@ async fn logs_come_by_search_by_filter_and_by_push_and_only_when_final() {
     );
     assert_eq!(rpc.error("eth_getLogs", json!([{ "blockHash": leg.hash }])).await["code"], -32001);
     assert_eq!(rpc.call("eth_uninstallFilter", json!([log_filter])).await, true);
-    assert_eq!(rpc.error("eth_getFilterChanges", json!([log_filter])).await["code"], -32001);
+    assert_eq!(rpc.error("eth_getFilterChanges", json!([log_filter])).await["code"], -32000);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -55,7 +55,7 @@ def of_kestrel(world: World) -> Iterator[Probe]:
         )
     for method in NOT_SERVED:
         yield method, None, request(method), {"code": -32601}
-    yield "an unknown filter", None, request("eth_getFilterChanges", "0x1"), {"code": -32001}
+    yield "an unknown filter", None, request("eth_getFilterChanges", "0x1"), {"code": -32000}
     search = request("eth_getLogs", {"blockHash": UNKNOWN})
     yield "an unknown block's logs", None, search, {"code": -32001}
     bad = request("eth_getBalance", "0x12", "latest")
