@@ -31,12 +31,16 @@ use turn::{Task, Turn};
 
 /// With more of the log than this unread, a builder knows too little of the time and the provers.
 const UNREAD_RECORDS: u64 = 10_000;
+/// It waits this long to read that. Behind a link that is below the load it would wait for ever.
+const UNREAD_WAIT_MS: u64 = 5_000;
 
 pub struct Builder {
     settings: Settings,
     chain: Chain,
     /// Where the log was last heard to end.
     log_target: Position,
+    /// When it first had every commit, while too much of the log has been unread.
+    unread_since_ms: Option<u64>,
     turn: Turn,
     backlog: Backlog,
     book: Book,
@@ -59,6 +63,7 @@ impl Builder {
     ) -> Self {
         let mut builder = Self {
             log_target: chain.log_end(),
+            unread_since_ms: None,
             turn: Turn::new(&settings.name),
             backlog: Backlog::default(),
             book: Book::new(chain.head().header.number, settled),
@@ -82,6 +87,10 @@ impl Builder {
     pub fn step(&mut self, now_ms: u64) -> Result<(Vec<Request>, Vec<Event>), Diverged> {
         self.turn.update(now_ms, &self.chain, &self.holds, &self.provers, &mut self.requests);
         let extends_list = self.is_turn_to_extend_list(now_ms);
+        self.unread_since_ms = match self.has_read_log() {
+            true => None,
+            false => self.unread_since_ms.or((!self.chain.is_behind_ledger()).then_some(now_ms)),
+        };
 
         // Execute the log as far as the hold list answers, and in its turn on predictions. The
         // chain seals each block that the list has whole. A list cut back shows as blocks superseded.
@@ -90,7 +99,7 @@ impl Builder {
         self.holds.send(now_ms, &self.chain, extends_list, &mut self.requests);
 
         if !self.chain.is_behind_ledger() && !self.holds.is_barred() {
-            if self.has_read_log() {
+            if !self.waits_for_log(now_ms) {
                 self.release_provers(now_ms);
                 self.order_proofs(now_ms);
                 self.order_late_copies(now_ms);
@@ -216,6 +225,11 @@ impl Builder {
         self.log_target.0 <= self.chain.log_end().0 + UNREAD_RECORDS || !self.chain.has_capacity()
     }
 
+    fn waits_for_log(&self, now_ms: u64) -> bool {
+        !self.has_read_log()
+            && self.unread_since_ms.is_none_or(|since_ms| now_ms < since_ms + UNREAD_WAIT_MS)
+    }
+
     /// Whether the log already holds a further block, whose first prover comes before any copy.
     fn has_backlog(&self) -> bool {
         let tip_end_ms = ends::end_ms(self.chain.tip());
@@ -224,7 +238,7 @@ impl Builder {
 
     fn execute(&mut self, now_ms: u64, predicts: bool) -> Result<Vec<Event>, Diverged> {
         let opens_block =
-            predicts && self.chain.pending().entries().is_empty() && self.has_read_log();
+            predicts && self.chain.pending().entries().is_empty() && !self.waits_for_log(now_ms);
         self.provers.date_jobs(now_ms, self.chain.log_time_ms());
         let ends = opens_block
             .then(|| Ends::new(now_ms, &self.chain, &self.provers, &self.lost_ends))

@@ -25,7 +25,7 @@ use self::{
     patience::Patience,
     search::{Reply, Search, Source, Stream},
 };
-use crate::{CallError, Net, fanout::Sources};
+use crate::{CallError, Net, Progress, fanout::Sources};
 
 /// A source sends something at least this often, if only an empty batch.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -257,7 +257,7 @@ impl<C: Followed> Reader<C> {
 /// Tries sources beside the stream in use, so that a dead one costs the follower no time.
 async fn first_serving<C: Followed>(net: Net, sources: Vec<Source>, request: C) -> Option<Source> {
     for source in sources {
-        let attempt = source.open(net.clone(), request.clone());
+        let attempt = source.open(net.clone(), request.clone(), Progress::default());
         if let Ok(Ok((stream, _))) = timeout(REVIEW_LIMIT, attempt).await {
             return Some(stream.source);
         }

@@ -5,11 +5,15 @@
 //! election, and then that one takes the call: a failover costs the election and one probe, and a
 //! leader that is merely slow is not sent the call again. But a ledger's followers pass calls on to
 //! their leader, so `hedging` bounds how often that is done in vain.
+//!
+//! An attempt whose request or reply is still moving is not ended, and while it is the leader's no
+//! other is made. If the leader is out of this node's reach, the others are asked as a last resort,
+//! which makes a follower of the log pass the call on too.
 
 mod hedging;
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
     time::Duration,
 };
@@ -23,7 +27,7 @@ use tokio::{
 };
 
 use self::hedging::{Hedging, LEAST_DELAY, LONGEST_TIMEOUT};
-use crate::{CallError, Net, codec};
+use crate::{CallError, Net, Peer, Progress, codec, progress::Wait};
 
 /// A large request takes longer to answer and more to copy, so it is repeated more slowly.
 const PROBE_BYTES_PER_MS: usize = 4096;
@@ -34,6 +38,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(25);
 const AGE_PER_PAUSE: u32 = 20;
 /// The most that a request's size adds to a pause.
 const LONGEST_FOR_SIZE: Duration = Duration::from_secs(1);
+/// This many attempts for each replica prolong a call by moving, so that every call ends.
+const PROLONGING_ATTEMPTS: usize = 2;
 
 /// What a node remembers from its calls to the groups.
 #[derive(Debug, Default)]
@@ -56,6 +62,19 @@ impl Experience {
     }
 }
 
+impl Net {
+    /// The leaders, as this node last knew them, that do not answer it. Each comes with its role.
+    pub fn leaders_out_of_reach(&self) -> BTreeMap<String, String> {
+        let leaders = self.experience.lock().leaders.clone();
+        let is_cut_off = |(_, name): &(Role, String)| self.peer(name).is_out_of_reach();
+        leaders
+            .into_iter()
+            .filter(is_cut_off)
+            .map(|(role, name)| (name, role.to_string()))
+            .collect()
+    }
+}
+
 /// The log or the ledger, as one callee.
 #[derive(Clone, Debug)]
 pub struct Group {
@@ -70,7 +89,8 @@ impl Group {
         self.experience.lock().leaders.get(&self.role).cloned()
     }
 
-    /// Tries until a leader answers or `limit` passes. The call may be applied more than once.
+    /// Tries until a leader answers, or nothing has moved for `limit`. The call may be applied more
+    /// than once.
     ///
     /// The error is [`CallError::InDoubt`] if any attempt may have been applied, and never `NotLeader`.
     pub async fn call<C: Call>(&self, request: &C, limit: Duration) -> Result<C::Reply, CallError> {
@@ -84,27 +104,30 @@ impl Group {
         limit: Duration,
     ) -> Result<(C::Reply, bool), CallError> {
         let request = codec::encode(request)?;
-        let deadline = Instant::now() + limit;
         let hedging =
             self.experience.lock().hedging.get(&(self.role, C::PATH)).copied().unwrap_or_default();
-        let mut search = Search::new(self, request.len(), hedging.timeout());
+        let mut search = Search::new(self, request.len(), hedging.timeout(), limit);
         let mut news = self.experience.lock().news.subscribe();
         let (mut attempts, mut launched) = (FuturesUnordered::new(), 0);
         loop {
-            let now = Instant::now();
+            let (now, delay) = (Instant::now(), hedging.delay() + search.for_size);
+            search.allow_for_progress(delay);
+            let deadline = search.deadline;
             if now < deadline && search.launch_at.is_none_or(|at| at <= now) {
-                search.launch_at = Some(now + hedging.delay() + search.for_size);
-                if let Some(name) = search.pick() {
-                    let (peer, request) = (self.net.peer(&name), request.clone());
-                    let until = deadline.min(now + search.timeout);
+                search.launch_at = Some(now + delay);
+                if let Some((peer, wait)) = search.pick(now) {
+                    let (name, request) = (peer.name().to_owned(), request.clone());
                     launched += 1;
                     attempts.push(async move {
-                        (name, launched, now, peer.call_encoded::<C>(request, until).await)
+                        (name, launched, now, peer.call_encoded::<C>(request, wait).await)
                     });
                 }
             }
-            // Every attempt ends by the deadline, and says for itself whether it was sent.
-            let wake = search.launch_at.unwrap_or(now).min(deadline);
+            // Every attempt ends by itself, and says whether it was sent.
+            let wake = match now < deadline {
+                true => search.launch_at.unwrap_or(now).min(deadline),
+                false => now + LEAST_DELAY,
+            };
             tokio::select! {
                 Some((name, number, sent, result)) = attempts.next() => match result {
                     Ok(reply) => {
@@ -122,8 +145,14 @@ impl Group {
                     Err(error) => search.failed(name, error),
                 },
                 Ok(()) = news.changed(), if now < deadline => search.heard_of(self.leader()),
-                () = sleep_until(wake), if now < deadline => {}
-                else => return Err(search.give_up(self.role)),
+                () = sleep_until(wake), if now < deadline || !attempts.is_empty() => {}
+                else => {
+                    if search.has_timed_out {
+                        let mut experience = self.experience.lock();
+                        experience.hedging.entry((self.role, C::PATH)).or_default().unanswered();
+                    }
+                    return Err(search.give_up(self.role));
+                }
             }
         }
     }
@@ -131,15 +160,23 @@ impl Group {
 
 /// One call's search for the leader.
 struct Search {
+    net: Net,
     topology: Arc<crate::Topology>,
     role: Role,
     started: Instant,
+    /// No attempt starts after it. It stays `limit` ahead of the last progress.
+    deadline: Instant,
+    limit: Duration,
+    /// The progress of the attempts that count for that.
+    prolonging: Vec<Progress>,
     /// Where the round of the replicas has got to.
     turn: usize,
     /// The leader, as this node last knew it.
     known: Option<String>,
     hint: Option<String>,
-    open: HashSet<String>,
+    /// The leader, as this call last heard.
+    named: Option<String>,
+    open: HashMap<String, Wait>,
     /// Hints are followed at once only the first time, so stale ones cannot make a busy loop.
     tried: HashSet<String>,
     launch_at: Option<Instant>,
@@ -148,19 +185,26 @@ struct Search {
     /// Added to each pause while an attempt is open.
     for_size: Duration,
     in_doubt: bool,
+    has_timed_out: bool,
     last_error: Option<CallError>,
 }
 
 impl Search {
-    fn new(group: &Group, request_bytes: usize, timeout: Duration) -> Self {
+    fn new(group: &Group, request_bytes: usize, timeout: Duration, limit: Duration) -> Self {
         Self {
+            net: group.net.clone(),
+            deadline: Instant::now() + limit,
+            limit,
+            prolonging: Vec::new(),
+            named: group.leader(),
+            has_timed_out: false,
             topology: group.net.topology(),
             role: group.role,
             started: Instant::now(),
             turn: rand::random::<u16>().into(),
             known: group.leader(),
-            hint: group.leader(),
-            open: HashSet::new(),
+            hint: group.leader().filter(|name| !group.net.peer(name).is_out_of_reach()),
+            open: HashMap::new(),
             tried: HashSet::new(),
             launch_at: None,
             timeout,
@@ -171,30 +215,64 @@ impl Search {
         }
     }
 
-    fn pick(&mut self) -> Option<String> {
-        let name = self.hint.take().filter(|hint| !self.open.contains(hint)).or_else(|| {
-            let replicas: Vec<_> = self.topology.of_role(self.role).collect();
-            (0..replicas.len()).find_map(|_| {
-                self.turn += 1;
-                let name = &replicas[self.turn % replicas.len()].name;
-                (!self.open.contains(name)).then(|| name.clone())
-            })
+    /// Puts off the deadline while an attempt moves, and the next attempt while that would only
+    /// share the link with the leader's, or with two others.
+    fn allow_for_progress(&mut self, delay: Duration) {
+        let last_move = self.prolonging.iter().filter_map(Progress::moved_at).max();
+        self.deadline = last_move.map_or(self.deadline, |at| self.deadline.max(at + self.limit));
+        let moving = || self.open.iter().filter(|(_, it)| it.progress.has_moved_within(delay));
+        if moving().count() > 1 || moving().any(|(name, _)| Some(name) == self.named.as_ref()) {
+            let next = moving().filter_map(|(_, it)| Some(it.progress.moved_at()? + delay)).min();
+            self.launch_at = self.launch_at.map(|at| next.map_or(at, |next| at.max(next)));
+        }
+    }
+
+    /// The replica for the next attempt, and how long to wait for it.
+    fn pick(&mut self, now: Instant) -> Option<(Peer, Wait)> {
+        let is_out_of_reach = |name: &String| self.net.peer(name).is_out_of_reach();
+        let lost_leader = self.named.as_ref().filter(|name| is_out_of_reach(name));
+        let replicas: Vec<_> = self.topology.of_role(self.role).map(|it| &it.name).collect();
+        let is_free = |name: &String| !self.open.contains_key(name);
+        // A hint may be newer than what this node knows of its reach, so it is tried once.
+        let is_worth = |name: &String| Some(name) != lost_leader || !self.tried.contains(name);
+        let name = self.hint.take().filter(|it| is_free(it) && is_worth(it)).or_else(|| {
+            let turns = (1..=replicas.len()).map(|step| self.turn + step);
+            let at = |turn: usize| replicas[turn % replicas.len()];
+            let is_last = |turn: &usize| self.tried.is_empty() && is_out_of_reach(at(*turn));
+            self.turn = turns.filter(|turn| is_free(at(*turn))).min_by_key(is_last)?;
+            Some(at(self.turn).clone())
         })?;
-        self.open.insert(name.clone());
-        self.tried.insert(name.clone());
-        Some(name)
+        let peer = self.net.peer(&name).as_last_resort(lost_leader.is_some_and(|it| *it != name));
+        let wait = Wait {
+            until: self.deadline.min(now + self.timeout),
+            silence: self.timeout.min(self.limit),
+            credit_from: Some(now),
+            progress: Progress::default(),
+        };
+        if self.prolonging.len() < PROLONGING_ATTEMPTS * replicas.len() {
+            self.prolonging.push(wait.progress.clone());
+        }
+        self.open.insert(name.clone(), wait.clone());
+        self.tried.insert(name);
+        Some((peer, wait))
     }
 
     /// Another call has found a new leader. A large request would be slow to look for itself.
     fn heard_of(&mut self, leader: Option<String>) {
-        if leader != self.known && leader.as_ref().is_some_and(|name| !self.open.contains(name)) {
+        if leader != self.known && leader.as_ref().is_some_and(|name| !self.open.contains_key(name))
+        {
             (self.hint, self.launch_at) = (leader.clone(), None);
+        }
+        if leader != self.known {
+            self.named = leader.clone();
         }
         self.known = leader;
     }
 
     fn failed(&mut self, name: String, error: CallError) {
-        self.open.remove(&name);
+        let wait = self.open.remove(&name);
+        self.has_timed_out |=
+            error.may_have_applied() && wait.is_some_and(|it| it.until <= Instant::now());
         let for_age = (self.started.elapsed() / AGE_PER_PAUSE).clamp(RETRY_AFTER, 2 * LEAST_DELAY);
         let pause = if self.open.is_empty() { RETRY_AFTER } else { for_age + self.for_size };
         self.launch_at = Some(Instant::now() + pause);
@@ -203,7 +281,7 @@ impl Search {
                 if !self.tried.contains(hint) {
                     self.launch_at = None;
                 }
-                self.hint = Some(hint.clone());
+                (self.hint, self.named) = (Some(hint.clone()), Some(hint.clone()));
             }
             CallError::InDoubt(_) => {
                 self.in_doubt = true;

@@ -10,6 +10,7 @@
 //! - Only [`CallError::InDoubt`] leaves open whether a call took effect.
 //! - A feed yields each record or commit once and in order, whatever happens to its sources.
 //!   It takes nothing from a relay that a replica did not sign.
+//! - A time limit is a limit on silence: no call or feed is given up while its bytes move.
 //! - No call is served between two nodes that share no protocol version.
 //!
 //! # Crash recovery
@@ -30,6 +31,8 @@ mod group;
 pub mod listen;
 mod net;
 mod peer;
+mod progress;
+mod receipts;
 mod relay;
 mod server;
 mod signatures;
@@ -48,5 +51,6 @@ pub use feed::{BadBatch, Feed, Followed, HEARTBEAT_INTERVAL, LedgerKey, Verified
 pub use group::Group;
 pub use net::Net;
 pub use peer::{Peer, Replies};
+pub use progress::Progress;
 pub use server::Caller;
 pub use topology::{NodeInfo, Topology};

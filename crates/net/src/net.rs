@@ -32,7 +32,7 @@ pub struct Net {
     pub(crate) link: Arc<Link>,
     pub(crate) routes: Routes,
     peers: Arc<Mutex<HashMap<String, Peer>>>,
-    experience: Arc<Mutex<crate::group::Experience>>,
+    pub(crate) experience: Arc<Mutex<crate::group::Experience>>,
 }
 
 /// What both ends of every connection need.

@@ -1,4 +1,5 @@
-//! Calls to one node, over one connection that is made when needed.
+//! Calls to one node, over a connection that is made when needed. Large requests have a second one,
+//! and feeds a third, since a small call would wait behind their megabytes on a slow link.
 
 use std::{
     error::Error,
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use futures::{
     FutureExt, Stream, StreamExt, TryFutureExt,
     future::{BoxFuture, Shared},
-    stream::BoxStream,
+    stream::{self, BoxStream},
 };
 use http::{
     HeaderValue,
@@ -20,16 +21,18 @@ use hyper::{
     body::Incoming,
     client::conn::http2::{self, SendRequest},
 };
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use kestrel_faults::Remote;
-use kestrel_protocol::Call;
+use kestrel_protocol::{Call, call};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::{
     net::TcpStream,
     runtime::Handle,
     time::{Instant, timeout, timeout_at},
 };
 use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_util::io::InspectReader;
 use tonic::{Status, body::Body, client::Grpc, metadata::MetadataValue};
 
 use crate::{
@@ -37,14 +40,18 @@ use crate::{
     codec::{self, Postcard},
     listen::HANDSHAKE_TIMEOUT,
     net::{Link, Tasks},
-    stripes, versions,
+    progress::{PingTimer, Progress, Wait},
+    receipts, stripes, versions,
 };
 
 /// A stream's window covers 100 ms at 80 MB/s. A connection's is far larger, so that a stream that
 /// is not being read never holds up the others.
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
-pub(crate) const FRAME_BYTES: u32 = 256 << 10;
+/// A transfer is seen to move a frame at a time.
+pub(crate) const FRAME_BYTES: u32 = 64 << 10;
+/// A request or a streamed reply counts as large from this size.
+const LARGE_BYTES: usize = 128 << 10;
 /// Names HTTP/2 in the handshake of a connection that must stay off a group's thread.
 pub(crate) const BULK: &[u8] = b"kestrel-bulk";
 pub(crate) const GROUP: &str = "kestrel-group";
@@ -57,6 +64,8 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A silent connection with calls open is replaced, not left to TCP's ever longer retransmissions.
 const PING_AFTER: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
+/// A node that has sent nothing for this long since it was called is out of reach.
+const OUT_OF_REACH_AFTER: Duration = Duration::from_millis(750);
 
 static ORIGIN: LazyLock<Uri> = LazyLock::new(|| {
     format!("https://kestrel{}", versions::PATH_PREFIX).parse().expect("a constant that parses")
@@ -66,15 +75,85 @@ static ORIGIN: LazyLock<Uri> = LazyLock::new(|| {
 pub type Replies<T> = BoxStream<'static, Result<T, CallError>>;
 
 type Dial = Shared<BoxFuture<'static, Result<SendRequest<Body>, (Instant, String)>>>;
+type Slot = Arc<Mutex<Option<Dial>>>;
+
+/// No node serves it, and the refusal shows that the node can be reached.
+#[derive(Clone, Serialize, Deserialize)]
+struct Knock;
+call!(Knock => (), "/net/Knock", &[]);
+
+/// Whether the node answers, on any connection.
+#[derive(Default)]
+struct Reach {
+    /// The first call since anything last arrived.
+    unanswered_since: Option<Instant>,
+    knocked_at: Option<Instant>,
+}
+
+/// Takes a connection out of use if an exchange is abandoned with much on its way. Those bytes would
+/// stand before the next attempt, which would then be abandoned in its turn.
+struct Abandonment {
+    slot: Slot,
+    dial: Dial,
+    is_clogged: bool,
+}
+
+impl Drop for Abandonment {
+    fn drop(&mut self) {
+        if self.is_clogged {
+            self.slot.lock().take_if(|dial| dial.ptr_eq(&self.dial));
+        }
+    }
+}
+
+/// A streamed reply. A source that has sent much may have much more on its way.
+struct Download<T> {
+    replies: Replies<T>,
+    abandonment: Abandonment,
+    progress: Progress,
+    has_ended: bool,
+}
+
+impl<T> Download<T> {
+    /// `None` if it is silent for `limit`.
+    async fn next(&mut self, limit: Option<Duration>) -> Option<Option<Result<T, CallError>>> {
+        let item = match limit {
+            Some(limit) => self.progress.unless_silent(limit, self.replies.next()).await,
+            None => Some(self.replies.next().await),
+        };
+        self.abandonment.is_clogged = item.is_none();
+        self.has_ended = matches!(item, Some(None | Some(Err(_))));
+        item
+    }
+}
+
+impl<T> Drop for Download<T> {
+    fn drop(&mut self) {
+        self.abandonment.is_clogged |= !self.has_ended && self.progress.bytes() >= LARGE_BYTES;
+    }
+}
+
+/// What kind of request an exchange carries.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Small,
+    Large,
+    /// Its replies, or further requests, keep coming.
+    Streaming,
+}
 
 /// One node, by name. Clones share the connection.
 #[derive(Clone)]
 pub struct Peer {
     name: Arc<str>,
     link: Arc<Link>,
-    dial: Arc<Mutex<Option<Dial>>>,
+    dial: Slot,
+    for_large: Slot,
+    for_feeds: Slot,
     is_bulk: bool,
+    is_last_resort: bool,
     stripe: Option<String>,
+    reach: Arc<Mutex<Reach>>,
     /// The leader that its last reply named.
     leader: Arc<Mutex<Option<HeaderValue>>>,
 }
@@ -85,7 +164,11 @@ impl Peer {
             name: name.into(),
             link,
             dial: Arc::default(),
+            for_large: Arc::default(),
+            for_feeds: Arc::default(),
             is_bulk: false,
+            is_last_resort: false,
+            reach: Arc::default(),
             stripe: None,
             leader: Arc::default(),
         }
@@ -94,7 +177,18 @@ impl Peer {
     /// The same node over a new connection, which it never serves on its group's thread. A large
     /// transfer there holds up no other call.
     pub fn for_bulk(&self) -> Self {
-        Self { dial: Arc::default(), is_bulk: true, ..self.clone() }
+        let dial = Slot::default();
+        Self { for_large: dial.clone(), dial, is_bulk: true, ..self.clone() }
+    }
+
+    /// The same node over the connection that its feeds share.
+    pub(crate) fn for_feeds(&self) -> Self {
+        Self { dial: self.for_feeds.clone(), ..self.clone() }
+    }
+
+    /// The same connection, with this as [`Caller::last_resort`](crate::Caller) on each call.
+    pub(crate) fn as_last_resort(&self, is_last_resort: bool) -> Self {
+        Self { is_last_resort, ..self.clone() }
     }
 
     /// The same connection, with this [`stripes::HEADER`] on each call.
@@ -110,9 +204,34 @@ impl Peer {
         Some(self.leader.lock().as_ref()?.to_str().ok()?.to_owned())
     }
 
-    /// Makes one attempt. While the node is down this fails at once, so a loop around it must pause.
+    /// Whether the node has left this one's calls without any answer. If so it is asked again, in the
+    /// background, so that a caller who now avoids it still learns of its return.
+    pub(crate) fn is_out_of_reach(&self) -> bool {
+        let is_long = |since: Instant| since.elapsed() >= OUT_OF_REACH_AFTER;
+        let mut reach = self.reach.lock();
+        let is_out = reach.unanswered_since.is_some_and(is_long);
+        if is_out && reach.knocked_at.is_none_or(is_long) {
+            reach.knocked_at = Some(Instant::now());
+            let peer = self.clone();
+            tokio::spawn(async move { peer.call(&Knock, OUT_OF_REACH_AFTER).await });
+        }
+        is_out
+    }
+
+    /// Makes one attempt, which ends once nothing of the request or the reply has moved for `limit`.
+    /// While the node is down this fails at once, so a loop around it must pause.
     pub async fn call<C: Call>(&self, request: &C, limit: Duration) -> Result<C::Reply, CallError> {
-        self.call_encoded::<C>(codec::encode(request)?, Instant::now() + limit).await
+        self.call_as_part(request, limit, &Progress::default()).await
+    }
+
+    /// As [`Peer::call`], but it lasts for as long as any part of `transfer` moves.
+    pub async fn call_as_part<C: Call>(
+        &self,
+        request: &C,
+        limit: Duration,
+        transfer: &Progress,
+    ) -> Result<C::Reply, CallError> {
+        self.call_encoded::<C>(codec::encode(request)?, Wait::new(limit, transfer)).await
     }
 
     /// Opens a streamed reply within `limit`. The items themselves have no time limit.
@@ -121,7 +240,17 @@ impl Peer {
         request: &C,
         limit: Duration,
     ) -> Result<Replies<C::Reply>, CallError> {
-        self.open::<C>(codec::encode(request)?, false, Instant::now() + limit).await
+        self.open::<C>(codec::encode(request)?, Wait::new(limit, &Progress::default()), None).await
+    }
+
+    /// A streamed reply that fails once it has been waited for, with nothing moving, for `limit`.
+    pub async fn download<C: Call>(
+        &self,
+        request: &C,
+        limit: Duration,
+    ) -> Result<Replies<C::Reply>, CallError> {
+        let wait = Wait::new(limit, &Progress::default());
+        self.open::<C>(codec::encode(request)?, wait, Some(limit)).await
     }
 
     /// Sends `requests` in order on one stream, without waiting for replies. An oversized request
@@ -132,48 +261,78 @@ impl Peer {
         limit: Duration,
     ) -> Result<Replies<C::Reply>, CallError> {
         let encode = |_: &mut (), request| std::future::ready(codec::encode(&request).ok());
-        self.exchange::<C>(requests.scan((), encode).boxed(), false, Instant::now() + limit).await
+        let (requests, mut wait) =
+            (requests.scan((), encode).boxed(), Wait::new(limit, &Progress::default()));
+        Ok(self.exchange::<C>(requests, Kind::Streaming, &mut wait).await?.0)
     }
 
     pub(crate) async fn call_encoded<C: Call>(
         &self,
         request: Bytes,
-        deadline: Instant,
+        mut wait: Wait,
     ) -> Result<C::Reply, CallError> {
-        let mut replies = self.open::<C>(request, false, deadline).await?;
-        let reply = timeout_at(deadline, replies.next()).await.ok().flatten();
+        let kind = if request.len() < LARGE_BYTES { Kind::Small } else { Kind::Large };
+        let (mut replies, mut abandonment) =
+            self.exchange::<C>(stream::iter([request]).boxed(), kind, &mut wait).await?;
+        let reply = wait.on(replies.next()).await.flatten().ok_or_else(|| self.silent())?;
+        abandonment.is_clogged = false;
         // Reading on to the trailers closes the stream; dropping it before them would reset it.
-        let _ = timeout_at(deadline, replies.next()).await;
-        reply.unwrap_or_else(|| Err(self.silent()))
+        wait.on(replies.next()).await;
+        reply
     }
 
+    /// Opens a streamed reply, whose items may each be silent for `item_limit`.
     pub(crate) async fn open<C: Call>(
         &self,
         request: Bytes,
-        last_resort: bool,
-        deadline: Instant,
+        mut wait: Wait,
+        item_limit: Option<Duration>,
     ) -> Result<Replies<C::Reply>, CallError> {
-        self.exchange::<C>(futures::stream::iter([request]).boxed(), last_resort, deadline).await
+        let (replies, abandonment) =
+            self.exchange::<C>(stream::iter([request]).boxed(), Kind::Streaming, &mut wait).await?;
+        let progress = wait.progress;
+        let download = Download { replies, abandonment, progress, has_ended: false };
+        let state = (download, self.clone());
+        let replies = stream::try_unfold(state, move |(mut download, peer)| async move {
+            let item = download.next(item_limit).await.ok_or_else(|| peer.silent())?;
+            Ok(item.transpose()?.map(|item| (item, (download, peer))))
+        });
+        Ok(replies.fuse().boxed())
     }
 
     async fn exchange<C: Call>(
         &self,
         requests: BoxStream<'static, Bytes>,
-        last_resort: bool,
-        deadline: Instant,
-    ) -> Result<Replies<C::Reply>, CallError> {
-        let mut sender = timeout_at(deadline, self.connection())
-            .await
-            .unwrap_or_else(|_| Err("no connection in time".to_owned()))
-            .map_err(|cause| CallError::Unavailable(format!("{}: {cause}", self.name)))?;
+        kind: Kind,
+        wait: &mut Wait,
+    ) -> Result<(Replies<C::Reply>, Abandonment), CallError> {
+        let (started, is_large) = (Instant::now(), kind == Kind::Large);
+        self.reach.lock().unanswered_since.get_or_insert(started);
+        let slot = if is_large { &self.for_large } else { &self.dial };
+        let dial = self.connection(slot, self.is_bulk || is_large);
+        let mut sender = match timeout_at(wait.until, dial.clone()).await {
+            Ok(dialled) => dialled.map_err(|(_, cause)| cause),
+            Err(_) => Err("no connection in time".to_owned()),
+        }
+        .map_err(|cause| CallError::Unavailable(format!("{}: {cause}", self.name)))?;
+        if is_large || self.is_bulk {
+            // These connections do not outlast a failure, so every attempt would spend its time here.
+            wait.until += started.elapsed();
+        }
+        let mut abandonment = Abandonment { slot: slot.clone(), dial, is_clogged: is_large };
+        let progress = &wait.progress;
         let transport = tower::service_fn(|mut request: http::Request<Body>| {
             versions::state_ours(request.headers_mut());
-            sender.send_request(request).map_ok(|response| self.unless_incompatible(response))
+            if is_large {
+                request.headers_mut().insert(receipts::HEADER, receipts::YES);
+            }
+            let watch = |response| receipts::watch(response, is_large, progress.clone());
+            sender.send_request(request).map_ok(|it| self.unless_incompatible(it)).map_ok(watch)
         });
         let mut grpc = Grpc::with_origin(transport, ORIGIN.clone())
             .max_decoding_message_size(MAX_MESSAGE_BYTES);
         let mut request = tonic::Request::new(requests);
-        if last_resort {
+        if self.is_last_resort {
             request.metadata_mut().insert(LAST_RESORT, MetadataValue::from_static("1"));
         }
         if let Some(stripe) = self.stripe.as_ref().and_then(|stripe| stripe.parse().ok()) {
@@ -184,9 +343,11 @@ impl Peer {
         }
         let path = PathAndQuery::from_static(C::PATH);
         let exchange = grpc.streaming(request, path, Postcard::<C::Reply>::default());
-        let replies =
-            timeout_at(deadline, exchange).await.map_err(|_| self.silent())??.into_inner();
-        Ok(replies.map(|reply| Ok(reply?)).boxed())
+        let Some(response) = wait.on(exchange).await else {
+            abandonment.is_clogged = kind != Kind::Small;
+            return Err(self.silent());
+        };
+        Ok((response?.into_inner().map(|reply| Ok(reply?)).boxed(), abandonment))
     }
 
     fn unless_incompatible(&self, response: http::Response<Incoming>) -> http::Response<Body> {
@@ -203,33 +364,29 @@ impl Peer {
 
     /// Where the connection lives. One to the same group belongs on the group's thread whoever calls
     /// first, or each of Raft's messages would pass between threads twice.
-    fn runtime(&self) -> Handle {
+    fn runtime(&self, is_bulk: bool) -> Handle {
         let role = self.link.topology.borrow().node(&self.name).map(|node| node.role);
-        let own =
-            self.link.group_thread.get().filter(|(own, _)| Some(*own) == role && !self.is_bulk);
+        let own = self.link.group_thread.get().filter(|(own, _)| Some(*own) == role && !is_bulk);
         own.map_or_else(Handle::current, |(_, thread)| thread.clone())
     }
 
-    async fn connection(&self) -> Result<SendRequest<Body>, String> {
-        let dial = {
-            let mut slot = self.dial.lock();
-            slot.take_if(|dial| match dial.peek() {
-                None => false,
-                Some(Ok(sender)) => sender.is_closed(),
-                Some(Err((failed_at, _))) => failed_at.elapsed() >= REDIAL_AFTER,
-            });
-            slot.get_or_insert_with(|| {
-                let dial = dial(self.link.clone(), self.name.clone(), self.is_bulk);
-                // It carries on when its callers give up, so short calls still get a connection.
-                let dial = self.runtime().spawn(dial).map(|ended| ended?);
-                let dial = dial.map(|result| result.map_err(|e| (Instant::now(), e.to_string())));
-                let dial = dial.boxed().shared();
-                tokio::spawn(dial.clone());
-                dial
-            })
-            .clone()
+    fn connection(&self, slot: &Slot, is_bulk: bool) -> Dial {
+        let mut slot = slot.lock();
+        slot.take_if(|dial| match dial.peek() {
+            None => false,
+            Some(Ok(sender)) => sender.is_closed(),
+            Some(Err((failed_at, _))) => failed_at.elapsed() >= REDIAL_AFTER,
+        });
+        let start = || {
+            let dial = dial(self.link.clone(), self.name.clone(), is_bulk, self.reach.clone());
+            // It carries on when its callers give up, so short calls still get a connection.
+            let dial = self.runtime(is_bulk).spawn(dial).map(|ended| ended?);
+            let dial = dial.map(|result| result.map_err(|e| (Instant::now(), e.to_string())));
+            let dial = dial.boxed().shared();
+            tokio::spawn(dial.clone());
+            dial
         };
-        dial.await.map_err(|(_, cause)| cause)
+        slot.get_or_insert_with(start).clone()
     }
 }
 
@@ -237,6 +394,7 @@ async fn dial(
     link: Arc<Link>,
     name: Arc<str>,
     is_bulk: bool,
+    reach: Arc<Mutex<Reach>>,
 ) -> Result<SendRequest<Body>, Box<dyn Error + Send + Sync>> {
     if link.closed.is_cancelled() {
         return Err("this node has stopped".into());
@@ -255,8 +413,16 @@ async fn dial(
     };
     let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
     let stream = kestrel_faults::wrap(injector, remote, stream);
+    let heard = Progress::default();
+    let timer = PingTimer(heard.clone());
+    let stream = InspectReader::new(stream, move |bytes: &[u8]| {
+        if !bytes.is_empty() {
+            heard.note(bytes.len());
+            reach.lock().unanswered_since = None;
+        }
+    });
     let (sender, connection) = http2::Builder::new(Tasks(link.closed.clone()))
-        .timer(TokioTimer::new())
+        .timer(timer)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES)

@@ -4,7 +4,7 @@ use std::{collections::HashMap, convert::Infallible, error::Error, sync::Arc, ti
 
 use futures::{FutureExt, Stream, StreamExt, future::BoxFuture};
 use hyper::body::Incoming;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use kestrel_faults::{Injector, Remote};
 use kestrel_protocol::{Call, Role};
 use parking_lot::RwLock;
@@ -13,7 +13,7 @@ use tokio::{
     runtime::Handle,
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{io::InspectReader, task::AbortOnDropHandle};
 use tonic::{Status, body::Body, server::Grpc};
 
 use crate::{
@@ -23,6 +23,8 @@ use crate::{
     peer::{
         BULK, CONNECTION_WINDOW_BYTES, FRAME_BYTES, GROUP, LAST_RESORT, LEADER, STREAM_WINDOW_BYTES,
     },
+    progress::{PingTimer, Progress},
+    receipts,
     stripes::{self, Invited},
     threads, tls, versions,
 };
@@ -38,7 +40,8 @@ pub struct Caller {
     pub name: Arc<str>,
     pub role: Role,
     /// Set by a [`Feed`](crate::Feed) that no other replica would serve. A leader turns a follower
-    /// away, with any error, unless this is set.
+    /// away, with any error, unless this is set. A [`Group`](crate::Group) sets it on a call to
+    /// another replica when the leader is out of its reach.
     pub last_resort: bool,
     group: Option<http::HeaderValue>,
     stripe: Option<http::HeaderValue>,
@@ -51,7 +54,7 @@ impl Caller {
     }
 }
 
-type Request = http::Request<Incoming>;
+type Request = http::Request<Body>;
 type Response = http::Response<Body>;
 
 struct Route {
@@ -200,7 +203,8 @@ async fn serve_calls(
     let admitted = is_member(&topology.borrow());
     let caller =
         Caller { name: name.as_str().into(), role, last_resort: false, group: None, stripe: None };
-    let service = hyper::service::service_fn(move |request: Request| {
+    let service = hyper::service::service_fn(move |request: http::Request<Incoming>| {
+        let request = request.map(Body::new);
         let path = request.uri().path().strip_prefix(versions::PATH_PREFIX).unwrap_or_default();
         let route = match admitted {
             true => (net.link.refusals.check(net.name(), &caller.name, request.headers()))
@@ -220,7 +224,7 @@ async fn serve_calls(
         let link = net.link.clone();
         async move {
             let mut response = match route {
-                Ok(route) => (route.serve)(caller, request).await,
+                Ok(route) => receipts::answer(request, |it| (route.serve)(caller, it)).await,
                 Err(error) => Status::from(error).into_http(),
             };
             versions::state_ours(response.headers_mut());
@@ -230,8 +234,11 @@ async fn serve_calls(
             Ok::<_, Infallible>(response)
         }
     });
+    let heard = Progress::default();
+    let timer = PingTimer(heard.clone());
+    let stream = InspectReader::new(stream, move |bytes: &[u8]| heard.note(bytes.len()));
     let connection = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
-        .timer(TokioTimer::new())
+        .timer(timer)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES)

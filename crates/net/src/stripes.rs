@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::mpsc, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{CallError, Encoded, Peer, Replies, codec};
+use crate::{CallError, Encoded, Peer, Progress, Replies, codec, progress::Wait};
 
 /// Its value is the feed's random ID, and for a stripe also a slash and the stripe's number.
 pub(crate) const HEADER: &str = "kestrel-stripe";
@@ -64,20 +64,22 @@ impl<T> Stripe<T> {
     }
 }
 
-/// As [`Peer::open`], for a feed.
+/// As [`Peer::download`], for a feed. Whatever arrives on any stripe is noted in `progress`.
 pub(crate) async fn open<C: Call>(
     peer: Peer,
     request: Bytes,
-    last_resort: bool,
-    deadline: Instant,
+    limit: Duration,
+    progress: Progress,
 ) -> Result<Replies<C::Reply>, CallError> {
     let id: u64 = rand::random();
-    let first = peer.with_stripe(id.to_string());
-    let items = first.open::<Striped<C>>(request.clone(), last_resort, deadline).await?;
+    let first = peer.for_feeds().with_stripe(id.to_string());
+    let wait = Wait::new(limit, &progress);
+    let items = first.open::<Striped<C>>(request.clone(), wait, Some(limit)).await?;
     let open_stripe = move |number| {
         let (peer, request) =
             (peer.for_bulk().with_stripe(format!("{id}/{number}")), request.clone());
-        let open = async move { peer.open::<C>(request, false, Instant::now() + OPEN_LIMIT).await };
+        let wait = Wait::new(OPEN_LIMIT, &progress);
+        let open = async move { peer.open::<C>(request, wait, Some(limit)).await };
         Stripe::Opening(AbortOnDropHandle::new(tokio::spawn(open)))
     };
     let state = (items, Vec::<Stripe<C::Reply>>::new(), open_stripe);

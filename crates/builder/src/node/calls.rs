@@ -13,6 +13,9 @@ use crate::{Reply, Request};
 
 /// Long enough for the ledger to elect a leader. The builder asks again after it.
 const GROUP_LIMIT: Duration = Duration::from_secs(3);
+/// The same for a write, which cannot be made smaller and may take Harrowgate several slow syncs. The
+/// group repeats it within this time, with a timeout that doubles up to half of it.
+const WRITE_LIMIT: Duration = Duration::from_secs(16);
 
 pub async fn perform(net: &Net, request: Request, peer_limit: Duration) -> Reply {
     let unanswered = request.unanswered();
@@ -26,7 +29,7 @@ async fn call(net: &Net, request: Request, peer_limit: Duration) -> Result<Reply
     let ledger = net.group(Role::Ledger);
     Ok(match request {
         Request::Extend(call) => {
-            let reply = ledger.call(&*call, GROUP_LIMIT).await?;
+            let reply = ledger.call(&*call, WRITE_LIMIT).await?;
             metrics::counter!("kestrel_hold_calls_total").increment(1);
             let wrong_predictions = metrics::counter!("kestrel_wrong_predictions_total");
             match reply.stopped {
@@ -71,7 +74,7 @@ async fn call(net: &Net, request: Request, peer_limit: Duration) -> Result<Reply
         }
         Request::Submit(submission) => {
             let block = submission.header.hash();
-            let verdict = ledger.call(&*submission, GROUP_LIMIT).await?;
+            let verdict = ledger.call(&*submission, WRITE_LIMIT).await?;
             if let Verdict::Rejected(rejection) = &verdict {
                 let reason: &'static str = rejection.into();
                 metrics::counter!("kestrel_submissions_rejected_total", "reason" => reason)

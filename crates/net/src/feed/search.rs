@@ -1,28 +1,32 @@
 //! Finding a source: several are tried side by side, and the first good batch decides.
 //!
 //! No attempt is given up for being slow, so a far source serves if no near one does, and a dead one
-//! costs only a stagger.
+//! costs only a stagger. A batch that is slow to arrive is fetched from two sources at most: the
+//! second helps if the first is slow, and more would only divide this node's own link.
 
 use std::{
-    collections::{HashSet, VecDeque},
+    cmp::Reverse,
+    collections::{HashMap, VecDeque},
     time::Duration,
 };
 
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
-    future::{BoxFuture, Either},
+    future::{AbortHandle, Abortable, BoxFuture, Either, abortable},
     stream::FuturesUnordered,
 };
 use kestrel_protocol::Call;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use super::{Followed, patience};
-use crate::{CallError, Net, Replies, codec, fanout::Sources, stripes};
+use crate::{CallError, Net, Progress, Replies, codec, fanout::Sources, stripes};
 
-/// How long an attempt stays open with nothing to show.
+/// How long a stream stays open with nothing arriving.
 const ATTEMPT_LIMIT: Duration = patience::LONGEST.saturating_mul(2);
 /// The pause before a last resort while other attempts are open, which covers a far replica's answer.
 const LAST_RESORT_AFTER: Duration = Duration::from_millis(500);
+/// An attempt counts as receiving if some of its batch has arrived within this time.
+const RECEIVING: Duration = Duration::from_secs(2);
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
 
 /// A replica's reply, or a relay's.
@@ -46,20 +50,20 @@ impl Source {
     }
 
     /// Opens a stream, and waits for its first reply.
-    pub async fn open<C: Followed>(self, net: Net, request: C) -> Attempt<C> {
-        let (peer, deadline) = (net.peer(&self.name), Instant::now() + ATTEMPT_LIMIT);
+    pub async fn open<C: Followed>(self, net: Net, request: C, progress: Progress) -> Attempt<C> {
+        let (peer, noted) =
+            (net.peer(&self.name).as_last_resort(self.is_last_resort), progress.clone());
         let replies = async {
             if self.is_relay {
                 let request = codec::encode(&C::Relayed::from(request))?;
-                let replies = stripes::open::<C::Relayed>(peer, request, false, deadline).await?;
-                return Ok(replies.map_ok(Either::Right).boxed());
+                let replies = stripes::open::<C::Relayed>(peer, request, ATTEMPT_LIMIT, noted);
+                return Ok(replies.await?.map_ok(Either::Right).boxed());
             }
-            let replies =
-                stripes::open::<C>(peer, codec::encode(&request)?, self.is_last_resort, deadline);
+            let replies = stripes::open::<C>(peer, codec::encode(&request)?, ATTEMPT_LIMIT, noted);
             Ok(replies.await?.map_ok(Either::Left).boxed())
         };
         match replies.await {
-            Ok(replies) => Stream { source: self, replies }.next_by(deadline).await,
+            Ok(replies) => Stream { source: self, replies, progress, taken: 0 }.attempt().await,
             Err(error) => Err((self, error)),
         }
     }
@@ -68,6 +72,9 @@ impl Source {
 pub(super) struct Stream<C: Followed> {
     pub source: Source,
     replies: Replies<Reply<C>>,
+    progress: Progress,
+    /// How many bytes had arrived when the last reply was whole.
+    taken: usize,
 }
 
 pub(super) type Attempt<C> = Result<(Stream<C>, Reply<C>), (Source, CallError)>;
@@ -76,15 +83,33 @@ impl<C: Followed> Stream<C> {
     /// Safe to cancel.
     pub async fn next(&mut self) -> Result<Reply<C>, CallError> {
         let ended = || Err(CallError::Unavailable("the source ended the stream".into()));
-        self.replies.next().await.unwrap_or_else(ended)
+        let reply = self.replies.next().await.unwrap_or_else(ended);
+        self.taken = self.progress.bytes();
+        reply
     }
 
-    async fn next_by(mut self, deadline: Instant) -> Attempt<C> {
-        let silent = |_| Err(CallError::InDoubt("the source is silent".into()));
-        match timeout_at(deadline, self.next()).await.unwrap_or_else(silent) {
+    async fn attempt(mut self) -> Attempt<C> {
+        match self.next().await {
             Ok(reply) => Ok((self, reply)),
             Err(error) => Err((self.source, error)),
         }
+    }
+}
+
+/// An attempt that is under way.
+struct Open {
+    is_relay: bool,
+    progress: Progress,
+    /// The bytes of earlier batches.
+    taken: usize,
+    end: AbortHandle,
+}
+
+impl Open {
+    /// How much of the batch has arrived, if more is arriving.
+    fn receiving(&self) -> Option<usize> {
+        let bytes = self.progress.bytes() - self.taken;
+        (bytes > 0 && self.progress.has_moved_within(RECEIVING)).then_some(bytes)
     }
 }
 
@@ -93,8 +118,8 @@ pub(super) struct Search<C: Followed> {
     net: Net,
     request: C,
     stagger: Duration,
-    attempts: FuturesUnordered<BoxFuture<'static, Attempt<C>>>,
-    open: HashSet<String>,
+    attempts: FuturesUnordered<Abortable<BoxFuture<'static, Attempt<C>>>>,
+    open: HashMap<String, Open>,
     /// What is left of this round.
     untried: VecDeque<Source>,
     is_last_resort_next: bool,
@@ -108,7 +133,7 @@ impl<C: Followed> Search<C> {
             request,
             stagger,
             attempts: FuturesUnordered::new(),
-            open: HashSet::new(),
+            open: HashMap::new(),
             untried: VecDeque::new(),
             is_last_resort_next: false,
             launch_at: Instant::now(),
@@ -117,8 +142,39 @@ impl<C: Followed> Search<C> {
 
     /// Lets a stream that has gone silent run against the new ones.
     pub fn include(&mut self, silent: Stream<C>) {
-        self.open.insert(silent.source.name.clone());
-        self.attempts.push(silent.next_by(Instant::now() + ATTEMPT_LIMIT).boxed());
+        let (source, progress, taken) =
+            (silent.source.clone(), silent.progress.clone(), silent.taken);
+        self.add(source, progress, taken, silent.attempt().boxed());
+    }
+
+    fn add(
+        &mut self,
+        Source { name, is_relay, .. }: Source,
+        progress: Progress,
+        taken: usize,
+        attempt: BoxFuture<'static, Attempt<C>>,
+    ) {
+        let (attempt, end) = abortable(attempt);
+        self.open.insert(name, Open { is_relay, progress, taken, end });
+        self.attempts.push(attempt);
+    }
+
+    /// Whether two sources are sending the batch. If so it ends every other attempt. One of the two
+    /// is a replica, since relays could agree to send for ever.
+    fn settles_on_two(&mut self) -> bool {
+        let receiving = |(name, open): (&String, &Open)| {
+            Some((Reverse(open.receiving()?), open.is_relay, name.clone()))
+        };
+        let mut senders = Vec::from_iter(self.open.iter().filter_map(receiving));
+        senders.sort();
+        let Some(((_, is_relay, best), others)) = senders.split_first() else { return false };
+        let Some((_, _, next)) = others.iter().find(|(_, also, _)| !(*is_relay && *also)) else {
+            return false;
+        };
+        self.open
+            .extract_if(|name, _| name != best && name != next)
+            .for_each(|it| it.1.end.abort());
+        true
     }
 
     /// The next source to reply. If its reply is no good, the search can go on.
@@ -127,6 +183,7 @@ impl<C: Followed> Search<C> {
             tokio::select! {
                 biased;
                 Some(attempt) = self.attempts.next() => {
+                    let Ok(attempt) = attempt else { continue };
                     let source = attempt.as_ref().map_or_else(|it| &it.0, |it| &it.0.source);
                     self.open.remove(&source.name);
                     if !self.untried.is_empty() || (self.open.is_empty() && self.is_last_resort_next) {
@@ -143,6 +200,10 @@ impl<C: Followed> Search<C> {
 
     /// Rounds take turns: every source as it likes, and then every replica as a last resort.
     fn launch(&mut self, sources: impl Fn() -> Vec<Source>) {
+        if self.settles_on_two() {
+            self.launch_at = Instant::now() + ROUND_PAUSE;
+            return;
+        }
         if self.untried.is_empty() {
             self.untried = sources().into();
             if self.is_last_resort_next {
@@ -151,10 +212,12 @@ impl<C: Followed> Search<C> {
             }
             self.is_last_resort_next = !self.is_last_resort_next;
         }
-        self.untried.retain(|source| !self.open.contains(&source.name));
+        self.untried.retain(|source| !self.open.contains_key(&source.name));
         if let Some(source) = self.untried.pop_front() {
-            self.open.insert(source.name.clone());
-            self.attempts.push(source.open(self.net.clone(), self.request.clone()).boxed());
+            let progress = Progress::default();
+            let attempt =
+                source.clone().open(self.net.clone(), self.request.clone(), progress.clone());
+            self.add(source, progress, 0, attempt.boxed());
         }
         let pause = match (self.untried.is_empty(), self.is_last_resort_next) {
             (false, _) => self.stagger,

@@ -18,6 +18,9 @@ pub struct Hedging {
     usual: Duration,
     /// The calls that are still needed to pay for needless hedges.
     debt: u32,
+    /// The least timeout since calls last went unanswered. Without it, a group that takes longer than
+    /// the timeout would never be heard, and so never raise what is usual.
+    backed_off: Duration,
 }
 
 impl Hedging {
@@ -30,11 +33,17 @@ impl Hedging {
     }
 
     pub fn timeout(&self) -> Duration {
-        (4 * self.usual).clamp(LEAST_TIMEOUT, LONGEST_TIMEOUT)
+        (4 * self.usual).max(self.backed_off).clamp(LEAST_TIMEOUT, LONGEST_TIMEOUT)
+    }
+
+    /// Notes a call whose attempts ran out of time.
+    pub fn unanswered(&mut self) {
+        self.backed_off = 2 * self.timeout();
     }
 
     /// Notes an attempt that was answered, and how many were made after it.
     pub fn answered(&mut self, took: Duration, needless: u32) {
+        self.backed_off = self.backed_off.min(2 * took);
         self.usual = (self.usual * 7 + took) / 8;
         self.debt = MOST_DEBT.min(self.debt.saturating_sub(1) + needless * CALLS_PER_HEDGE);
     }

@@ -28,7 +28,7 @@ use crate::{
         disk::{Checkpoint, Chunk, Disk},
         folder::{Folder, Schema},
     },
-    wire::{calls::FetchTables, client::unless_silent},
+    wire::calls::FetchTables,
 };
 
 const CHUNKS_AHEAD: usize = 4;
@@ -54,10 +54,10 @@ async fn fetch_from_any(
     for node in net.topology().of_role(role) {
         let peer = net.peer(&node.name);
         let opened = async {
-            let chunks = peer.stream(&fetch, SILENCE).await?;
+            let chunks = peer.for_bulk().download(&fetch, SILENCE).await?;
             let identity = peer.call(&Identify, SILENCE).await?.identity();
             let emptied = || CallError::Unavailable(format!("{} has lost its data", node.name));
-            Ok((identity.ok_or_else(emptied)?, unless_silent(chunks, SILENCE)))
+            Ok((identity.ok_or_else(emptied)?, chunks))
         };
         match opened.await {
             Ok(opened) => return Ok(opened),

@@ -7,14 +7,18 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{TryStreamExt, future::join_all};
-use itertools::Itertools;
+use futures::{StreamExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
 use kestrel_disk::{Error, FileId, Files, Listing, Pool};
 use kestrel_net::{CallError, Net, Peer};
 use kestrel_node::Node;
 use kestrel_protocol::Role;
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, sync::mpsc, task::spawn_blocking, time::sleep};
+use tokio::{
+    runtime::Handle,
+    sync::mpsc,
+    task::spawn_blocking,
+    time::{sleep, timeout_at},
+};
 
 use super::{PIECES_AHEAD, source::Sources};
 use crate::{
@@ -25,20 +29,27 @@ use crate::{
         folder::Folder,
     },
     wire::{
-        calls::{FetchFile, KeepLog, PinFiles, Survey},
-        client::unless_silent,
+        calls::{FetchFile, Holdings, KeepLog, PinFiles, Survey},
+        client::CALL_LIMIT,
         server::stopped,
     },
 };
 
 /// Each has its own connection, so that encrypting, hashing and syncing go on side by side.
 const STREAMS: usize = 4;
-const SURVEY_LIMIT: Duration = Duration::from_millis(300);
-/// A source that needs longer goes on writing its files, and is quicker the next time.
+/// How long the other members are waited for, once one has answered that could be the source.
+const SURVEY_GRACE: Duration = Duration::from_millis(300);
+/// For the source to write its files, and to send anything of one. Both grow after a timeout.
 const PIN_LIMIT: Duration = Duration::from_secs(4);
 const SILENCE: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 const KEEP_LOG_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+struct Limits {
+    pin: Duration,
+    silence: Duration,
+}
 
 pub struct Fetcher {
     net: Net,
@@ -91,7 +102,11 @@ impl Fetcher {
             Some(source) => source,
             None => self.choose(sources, at_least).await?,
         };
-        self.copy(&self.net.peer(&source), at_least).await.map_err(|error| {
+        let limits = Limits { pin: sources.stretch(PIN_LIMIT), silence: sources.stretch(SILENCE) };
+        self.copy(&self.net.peer(&source), at_least, limits).await.map_err(|error| {
+            if error.may_have_applied() {
+                sources.timed_out();
+            }
             sources.failed(*self.last_piece.lock(), Instant::now());
             stopped(format!("{source}: {error}"))
         })
@@ -132,20 +147,34 @@ impl Fetcher {
         (self.own_tables)().files().unwrap_or_default()
     }
 
+    /// What the members hold, and why the others do not say.
+    async fn survey(&self, at_least: u64) -> (Vec<(String, Holdings)>, Vec<String>) {
+        let ask = async |peer: Peer| (peer.name().to_owned(), peer.call(&Survey, CALL_LIMIT).await);
+        let mut answers = FuturesUnordered::from_iter(self.others().into_iter().map(ask));
+        let (mut members, mut refusals) = (Vec::new(), Vec::new());
+        let mut deadline = tokio::time::Instant::now() + CALL_LIMIT;
+        while let Ok(Some((name, answer))) = timeout_at(deadline, answers.next()).await {
+            match answer {
+                Ok(holdings) => {
+                    if holdings.applied >= at_least {
+                        deadline = deadline.min(tokio::time::Instant::now() + SURVEY_GRACE);
+                    }
+                    members.push((name, holdings));
+                }
+                Err(why) => refusals.push(format!("{name}: {why}")),
+            }
+        }
+        // Among equals the choice follows the names, and not who happened to answer first.
+        members.sort_by(|(one, _), (other, _)| one.cmp(other));
+        (members, refusals)
+    }
+
     async fn choose(
         self: &Arc<Self>,
         sources: &mut Sources,
         at_least: u64,
     ) -> Result<String, CallError> {
-        let survey = |peer: Peer| async move {
-            let holdings = peer.call(&Survey, SURVEY_LIMIT).await;
-            let name = peer.name().to_owned();
-            holdings
-                .map(|holdings| (name.clone(), holdings))
-                .map_err(|why| format!("{name}: {why}"))
-        };
-        let answers = join_all(self.others().into_iter().map(survey)).await;
-        let (members, refusals): (Vec<_>, Vec<_>) = answers.into_iter().partition_result();
+        let (members, refusals) = self.survey(at_least).await;
         let files = members.iter().flat_map(|(_, holdings)| holdings.files.clone());
         let mut arrived: HashSet<_> = files.collect();
         let look = move |this: &Self| {
@@ -159,11 +188,16 @@ impl Fetcher {
         })
     }
 
-    async fn copy(self: &Arc<Self>, source: &Peer, at_least: u64) -> Result<Disk, CallError> {
+    async fn copy(
+        self: &Arc<Self>,
+        source: &Peer,
+        at_least: u64,
+        limits: Limits,
+    ) -> Result<Disk, CallError> {
         let started = Instant::now();
         let blank =
             self.on_disk(|this| BlankDisk::create(this.folder.new_tables(), this.folder.schema));
-        let (blank, gathered) = tokio::join!(blank, self.gather(source, at_least));
+        let (blank, gathered) = tokio::join!(blank, self.gather(source, at_least, limits));
         let (blank, (listing, fetched_bytes)) = (blank?, gathered?);
         let bytes: u64 = listing.files().map(|file| file.bytes).sum();
         let disk = self.on_disk(move |this| {
@@ -180,9 +214,10 @@ impl Fetcher {
         self: &Arc<Self>,
         source: &Peer,
         at_least: u64,
+        limits: Limits,
     ) -> Result<(Listing, u64), CallError> {
         let pin = PinFiles { formats: self.folder.schema.formats(), at_least };
-        let listing = source.for_bulk().call(&pin, PIN_LIMIT).await?;
+        let listing = source.for_bulk().call(&pin, limits.pin).await?;
         let prepare =
             move |this: &Self| Ok((this.pool.prepare(&listing, &this.own_files())?, listing));
         let (mut missing, listing) = self.on_disk(prepare).await?;
@@ -191,7 +226,8 @@ impl Fetcher {
         // The largest go first, so that the streams end together.
         missing.sort_by_key(|file| file.bytes);
         let missing = Arc::new(Mutex::new(missing));
-        let stream = |_| tokio::spawn(self.clone().drain(source.for_bulk(), missing.clone()));
+        let stream =
+            |_| tokio::spawn(self.clone().drain(source.for_bulk(), missing.clone(), limits));
         tokio::select! {
             streams = join_all((0..STREAMS).map(stream)) => {
                 streams.into_iter().try_for_each(|stream| stream.map_err(stopped)?)?;
@@ -206,15 +242,21 @@ impl Fetcher {
         self: Arc<Self>,
         source: Peer,
         missing: Arc<Mutex<Vec<FileId>>>,
+        limits: Limits,
     ) -> Result<(), CallError> {
         for file in std::iter::from_fn(|| missing.lock().pop()) {
-            self.fetch_file(&source, file).await.inspect_err(|_| missing.lock().clear())?;
+            self.fetch_file(&source, file, limits).await.inspect_err(|_| missing.lock().clear())?;
         }
         Ok(())
     }
 
-    async fn fetch_file(self: &Arc<Self>, source: &Peer, id: FileId) -> Result<(), CallError> {
-        let mut pieces = unless_silent(source.stream(&FetchFile(id), SILENCE).await?, SILENCE);
+    async fn fetch_file(
+        self: &Arc<Self>,
+        source: &Peer,
+        id: FileId,
+        limits: Limits,
+    ) -> Result<(), CallError> {
+        let mut pieces = source.download(&FetchFile(id), limits.silence).await?;
         let (sender, mut arrived) = mpsc::channel::<Bytes>(PIECES_AHEAD);
         let receive = async move {
             while let Some(piece) = pieces.try_next().await? {

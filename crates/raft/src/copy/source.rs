@@ -2,7 +2,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use kestrel_disk::FileId;
@@ -13,15 +13,29 @@ use crate::wire::calls::Holdings;
 const LEADER_COST: u64 = 8;
 /// About as much of a member's latest writes as are not yet in its files.
 const UNWRITTEN_BYTES: u64 = 64 << 20;
+/// Each timeout makes the limits this many times longer, up to the most.
+const STRETCH: u32 = 4;
+const MOST_STRETCH: u32 = 256;
 
 #[derive(Default)]
 pub struct Sources {
     /// The source in use, and since when.
     current: Option<(String, Instant)>,
     failures: HashMap<String, u32>,
+    timeouts: u32,
 }
 
 impl Sources {
+    /// A disk's work cannot be seen to move, and every source's disk may be slow. So `limit` grows
+    /// with each timeout. The connection's pings still notice a source that is dead or frozen.
+    pub fn stretch(&self, limit: Duration) -> Duration {
+        limit * STRETCH.saturating_pow(self.timeouts).min(MOST_STRETCH)
+    }
+
+    pub fn timed_out(&mut self) {
+        self.timeouts = self.timeouts.saturating_add(1);
+    }
+
     pub fn current(&self) -> Option<String> {
         self.current.as_ref().map(|(name, _)| name.clone())
     }
@@ -62,8 +76,6 @@ impl Sources {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::{decode, encode};
 

@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::{FutureExt, Stream, StreamExt, future::BoxFuture, stream::BoxStream};
-use kestrel_net::{CallError, Net, Peer, Replies};
+use kestrel_net::{CallError, Net, Peer, Progress, Replies};
 use openraft::{
     RaftNetworkFactory, RaftNetworkV2,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
@@ -52,12 +52,14 @@ fn gave_up(waiting_for: &str) -> RPCError<Types> {
     unreachable(CallError::Unavailable(format!("gave up waiting for {waiting_for}"))).into()
 }
 
-/// `replies`, with an error in place of any that takes longer than `limit`.
-pub fn unless_silent<T: Send + 'static>(replies: Replies<T>, limit: Duration) -> Replies<T> {
-    let stalled = |_| CallError::Unavailable("the stream has stalled".into());
-    tokio_stream::StreamExt::timeout(replies, limit)
-        .map(move |reply| reply.map_err(stalled)?)
-        .boxed()
+/// `answers`, with an error in place of any that takes too long while none of the `parcels` moves.
+fn unless_stalled<T: Send + 'static>(answers: Replies<T>, parcels: Progress) -> Replies<T> {
+    let next = |(mut answers, parcels): (Replies<T>, Progress)| async move {
+        let stalled = || Some(Err(CallError::Unavailable("the stream has stalled".into())));
+        let answer = parcels.unless_silent(SYNC_LIMIT, answers.next()).await;
+        Some((answer.unwrap_or_else(stalled)?, (answers, parcels)))
+    };
+    futures::stream::unfold((answers, parcels), next).boxed()
 }
 
 pub struct Network {
@@ -147,7 +149,7 @@ impl Link {
         };
         let answers =
             answers.take_until(lost).chain(unless_lost.into_stream().filter_map(ready)).boxed();
-        let counted = unless_silent(answers, SYNC_LIMIT).then(move |answer| {
+        let counted = unless_stalled(answers, self.carrier.progress.clone()).then(move |answer| {
             let leader = leader.get().copied();
             async move {
                 let answer = answer.map_err(unreachable)?;

@@ -14,13 +14,12 @@ use std::{
     time::Duration,
 };
 
-use kestrel_net::{Net, Peer};
+use kestrel_net::{Net, Peer, Progress};
 use openraft::raft::AppendEntriesRequest;
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
     sync::{Notify, Semaphore, oneshot},
-    time::timeout,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -32,7 +31,7 @@ const LEAST_PARCEL_BYTES: usize = 128 << 10;
 const CONNECTIONS: usize = 4;
 /// For each follower. It covers 300 ms at 100 MB/s.
 const BYTES_IN_FLIGHT: usize = 32 << 20;
-/// For a parcel to arrive and be taken.
+/// How long all the parcels for one member may stand still, neither arriving nor being taken.
 const PARCEL_LIMIT: Duration = Duration::from_secs(10);
 
 type Request = AppendEntriesRequest<Types>;
@@ -48,6 +47,8 @@ pub struct Carriers {
 /// The connections to one member, each made when it is first needed, with its bytes in flight.
 pub struct Carrier {
     connections: [(Peer, AtomicUsize); CONNECTIONS],
+    /// Of all its parcels, since each waits for its share of the link and then for its turn.
+    pub progress: Progress,
     room: Arc<Semaphore>,
     pool: Handle,
 }
@@ -61,6 +62,7 @@ impl Carriers {
     pub fn to(&self, member: &str) -> Arc<Carrier> {
         let new = || Carrier {
             connections: std::array::from_fn(|_| (self.net.peer(member).for_bulk(), 0.into())),
+            progress: Progress::default(),
             room: Semaphore::new(BYTES_IN_FLIGHT).into(),
             pool: self.pool.clone(),
         };
@@ -95,8 +97,8 @@ impl Carrier {
         self.connections[place].1.fetch_add(bytes, Relaxed);
         self.pool.clone().spawn(async move {
             let ((peer, in_flight), parcel) = (&self.connections[place], Parcel(ticket, request));
-            if let Some(Err(_)) = stream.run_until_cancelled(peer.call(&parcel, PARCEL_LIMIT)).await
-            {
+            let call = peer.call_as_part(&parcel, PARCEL_LIMIT, &self.progress);
+            if let Some(Err(_)) = stream.run_until_cancelled(call).await {
                 stream.cancel();
             }
             in_flight.fetch_sub(bytes, Relaxed);
@@ -130,21 +132,18 @@ impl Arrivals {
         is_taken.await.ok();
     }
 
-    /// `None` if its parcel does not come in time.
-    pub async fn open(&self, append: Append) -> Option<Request> {
+    /// Waits for as long as the stream lasts, which the sender ends if the parcel is lost.
+    pub async fn open(&self, append: Append) -> Request {
         let ticket = match append {
-            Append::Here(request) => return Some(request),
+            Append::Here(request) => return request,
             Append::Ticket(ticket) => ticket,
         };
-        let take = async {
-            loop {
-                let arrived = self.arrived.notified();
-                if let Some((request, _taken)) = self.waiting.lock().remove(&ticket) {
-                    return request;
-                }
-                arrived.await;
+        loop {
+            let arrived = self.arrived.notified();
+            if let Some((request, _taken)) = self.waiting.lock().remove(&ticket) {
+                return request;
             }
-        };
-        timeout(PARCEL_LIMIT, take).await.ok()
+            arrived.await;
+        }
     }
 }

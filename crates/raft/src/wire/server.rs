@@ -191,7 +191,7 @@ impl<M: Machine> Server<M> {
         let parcels = self.parcels.clone();
         let opened = appends.then(move |append| {
             let parcels = parcels.clone();
-            async move { parcels.open(append.ok()?).await }
+            async move { Some(parcels.open(append.ok()?).await) }
         });
         let requests = tokio_stream::StreamExt::map_while(opened, move |request| {
             let request = request?;

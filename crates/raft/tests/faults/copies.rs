@@ -1,5 +1,7 @@
 //! Copies of the tables, and whatever can interrupt one.
 
+use kestrel_faults::Fault;
+
 use crate::{
     disks::{change_file, files_named, outrun_every_log},
     group::{Group, eventually},
@@ -96,5 +98,49 @@ async fn a_leader_that_keeps_running_refills_every_other_member() {
     for &member in &followers {
         group.start(member);
     }
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn a_distant_member_copies_the_tables() {
+    let (mut group, emptied) = with_an_emptied_follower().await;
+    group.inject(emptied, Fault::SlowLink { delay_ms: 200, except: Default::default() });
+    group.start(emptied);
+    eventually("the copy", async || group.output(emptied).contains(FINISHED).then_some(())).await;
+    group.heal(emptied);
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn a_member_behind_a_narrow_link_catches_up_from_the_log() {
+    let mut group = Group::of(3).await;
+    let (leader, followers) = group.roles().await;
+    group.client.aim_at(leader);
+    group.kill(followers[0]);
+    // These take the link 14 s. They all travel at once, so none arrives much sooner.
+    group.client.put(7, 500_000).await;
+    group.inject(followers[0], Fault::CappedLink { kbit_s: 2_000.try_into().unwrap() });
+    group.start(followers[0]);
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn a_member_copies_from_sources_with_slow_disks() {
+    let mut group = Group::of(3).await;
+    outrun_every_log(&group).await;
+    let emptied = group.roles().await.1[0];
+    group.kill(emptied);
+    group.wipe(emptied);
+    for member in group.running() {
+        group.inject(member, Fault::SlowSync { delay_ms: 250, only: Default::default() });
+    }
+    group.start(emptied);
+    // A source that has taken writes has to write its files again for each attempt.
+    let copied = async || {
+        group.client.put(1, 100).await;
+        group.output(emptied).contains(FINISHED).then_some(())
+    };
+    eventually("the copy", copied).await;
+    group.running().into_iter().filter(|it| *it != emptied).for_each(|it| group.heal(it));
     group.verify().await;
 }

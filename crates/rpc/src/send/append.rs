@@ -18,6 +18,7 @@ use kestrel_protocol::{
     log::{Append, AppendBy, Appended, REMEMBERED_MS, SignedTx},
 };
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use super::{QUEUED_GROUPS, backoff::LetIn, in_groups};
 use crate::{
@@ -162,7 +163,10 @@ impl Appender {
             call.by_ms = self.log_time_at(by);
             call.append.since_ms = call.by_ms.saturating_sub(window.as_millis() as u64);
             let limit = by.saturating_duration_since(Instant::now());
-            let (reply, is_repeated) = self.log.call_noting_repeats(&call, limit).await?;
+            // A call that moves outlasts its limit, but the log takes nothing after `by`.
+            let late = |_| CallError::InDoubt("the log has not answered in time".into());
+            let answered = timeout(limit, self.log.call_noting_repeats(&call, limit)).await;
+            let (reply, is_repeated) = answered.map_err(late)??;
             // A call with no deadline yet only reads the clock.
             was_retried |= is_repeated && call.by_ms > 0;
             *self.reading.lock() = Some((reply.now_ms, Instant::now()));

@@ -50,3 +50,18 @@ fn a_block_whose_provers_are_all_slow_gets_another_once_its_proof_is_overdue() {
     assert!(world.promises.observer.longest_wait_ms > 2 * PROOF_MS);
     assert_waits_at_most(&world, FLOOR_MS + PROOF_MS + 550 + SLACK_MS);
 }
+
+#[test]
+fn builders_that_never_catch_up_with_the_log_still_move_the_head() {
+    let mut world = running(16);
+    for n in 0..3 {
+        let Some(Process::Builder(builder)) = &mut world.node(&format!("builder-{n}")).process
+        else {
+            panic!("it is alive")
+        };
+        let end = builder.chain().log_end();
+        builder.on_log(end, Vec::new(), kestrel_protocol::Position(end.0 + 1_000_000));
+    }
+    world.run_with_load(20_000);
+    finish(world);
+}

@@ -1,0 +1,123 @@
+//! Judging a transfer by whether it moves, so that no size and no link is too much for it.
+//!
+//! A time limit here is a limit on silence. A peer that is dead or frozen moves nothing, and is
+//! noticed after the limit. One that is slow is waited for, since a retry would start from nothing.
+
+use std::{
+    pin::{Pin, pin},
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, Sleep, sleep_until, timeout_at};
+
+/// When a transfer last moved, and how much has arrived. Clones share it, so that several calls
+/// can be judged as one transfer.
+#[derive(Clone, Debug, Default)]
+pub struct Progress(Arc<Mutex<(Option<Instant>, usize)>>);
+
+impl Progress {
+    pub(crate) fn note(&self, bytes: usize) {
+        let (moved_at, arrived) = &mut *self.0.lock();
+        (*moved_at, *arrived) = (Some(Instant::now()), arrived.saturating_add(bytes));
+    }
+
+    pub(crate) fn moved_at(&self) -> Option<Instant> {
+        self.0.lock().0
+    }
+
+    pub(crate) fn has_moved_within(&self, time: Duration) -> bool {
+        self.moved_at().is_some_and(|at| at.elapsed() < time)
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.0.lock().1
+    }
+
+    /// The output of `work`, or `None` once nothing has moved for `limit`.
+    pub async fn unless_silent<T>(
+        &self,
+        limit: Duration,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
+        Wait::new(limit, self).on(work).await
+    }
+}
+
+/// Lasts until a moment, and beyond it until the transfer has been silent for a while.
+#[derive(Clone)]
+pub(crate) struct Wait {
+    pub until: Instant,
+    pub silence: Duration,
+    pub progress: Progress,
+    /// If set, the silence may also last as long as the transfer has moved since then, which is what
+    /// repeating it would cost.
+    pub credit_from: Option<Instant>,
+}
+
+impl Wait {
+    pub fn new(limit: Duration, progress: &Progress) -> Self {
+        let (until, progress) = (Instant::now() + limit, progress.clone());
+        Self { until, silence: limit, progress, credit_from: None }
+    }
+
+    fn end(&self) -> Instant {
+        let Some(at) = self.progress.moved_at() else { return self.until };
+        let credit = self.credit_from.map_or(Duration::ZERO, |from| at - from);
+        self.until.max(at + self.silence + credit)
+    }
+
+    pub async fn on<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = pin!(work);
+        loop {
+            match timeout_at(self.end(), &mut work).await {
+                Ok(output) => return Some(output),
+                Err(_) if self.end() <= Instant::now() => return None,
+                Err(_) => {}
+            }
+        }
+    }
+}
+
+/// The timer for HTTP/2's pings, which starts again whenever the connection receives anything. The
+/// answer to a ping queues behind the data, so it is late on a connection that is merely full.
+pub(crate) struct PingTimer(pub Progress);
+
+impl hyper::rt::Timer for PingTimer {
+    fn sleep(&self, duration: Duration) -> Pin<Box<dyn hyper::rt::Sleep>> {
+        let wait = Wait::new(duration, &self.0);
+        Box::pin(Waiting { sleep: Box::pin(sleep_until(wait.until)), wait })
+    }
+
+    fn sleep_until(&self, deadline: std::time::Instant) -> Pin<Box<dyn hyper::rt::Sleep>> {
+        self.sleep(deadline.saturating_duration_since(self.now()))
+    }
+
+    fn now(&self) -> std::time::Instant {
+        Instant::now().into_std()
+    }
+}
+
+struct Waiting {
+    sleep: Pin<Box<Sleep>>,
+    wait: Wait,
+}
+
+impl hyper::rt::Sleep for Waiting {}
+
+impl Future for Waiting {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
+        loop {
+            ready!(self.sleep.as_mut().poll(cx));
+            let end = self.wait.end();
+            if end <= self.sleep.deadline() {
+                return Poll::Ready(());
+            }
+            self.sleep.as_mut().reset(end);
+        }
+    }
+}

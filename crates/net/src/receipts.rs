@@ -1,0 +1,80 @@
+//! Tells the sender of a large request that it is arriving.
+//!
+//! A sender cannot tell for itself, since sockets and proxies take megabytes at once. So it asks for
+//! *receipts*: single bytes that the callee puts ahead of its reply while the request comes in.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::{Buf, Bytes};
+use futures::{Stream, StreamExt, future::BoxFuture, stream};
+use http::HeaderValue;
+use http_body_util::{BodyExt, BodyStream, StreamBody};
+use hyper::body::Frame;
+use tokio::{sync::Notify, time::sleep};
+use tonic::{Status, body::Body};
+
+use crate::Progress;
+
+/// On a request it asks for receipts, and on a response it says that they come first.
+pub(crate) const HEADER: &str = "kestrel-receipts";
+pub(crate) const YES: HeaderValue = HeaderValue::from_static("1");
+/// No gRPC message starts with it.
+const RECEIPT: u8 = 0xff;
+/// The least time between two receipts.
+const GAP: Duration = Duration::from_millis(25);
+
+type Response = http::Response<Body>;
+
+/// Answers `request` by `serve`, with receipts if it asks for them.
+pub(crate) async fn answer(
+    request: http::Request<Body>,
+    serve: impl FnOnce(http::Request<Body>) -> BoxFuture<'static, Response>,
+) -> Response {
+    if !request.headers().contains_key(HEADER) {
+        return serve(request).await;
+    }
+    let arrived = Arc::new(Notify::new());
+    let tell = arrived.clone();
+    let note = move |frame| {
+        tell.notify_one();
+        frame
+    };
+    let response = serve(request.map(|body| Body::new(body.map_frame(note))));
+    let frames = stream::unfold(Some((response, arrived)), |state| async move {
+        let (mut response, arrived) = state?;
+        let receipt = Ok(Frame::data(Bytes::from_static(&[RECEIPT])));
+        Some(tokio::select! {
+            biased;
+            response = &mut response => (frames(response).left_stream(), None),
+            () = async { sleep(GAP).await; arrived.notified().await } => {
+                (stream::iter([receipt]).right_stream(), Some((response, arrived)))
+            }
+        })
+    });
+    let mut response = Response::new(Body::new(StreamBody::new(frames.flatten())));
+    response.headers_mut().insert(HEADER, YES);
+    response
+}
+
+/// What follows the receipts. gRPC puts an early error in the headers, which have left by now.
+fn frames(response: Response) -> impl Stream<Item = Result<Frame<Bytes>, Status>> {
+    let (head, body) = response.into_parts();
+    match head.headers.contains_key(Status::GRPC_STATUS) {
+        true => stream::iter([Ok(Frame::trailers(head.headers))]).left_stream(),
+        false => BodyStream::new(body).right_stream(),
+    }
+}
+
+/// The response without its receipts. Whatever arrives of it is noted in `progress`.
+pub(crate) fn watch(response: Response, was_asked: bool, progress: Progress) -> Response {
+    let mut is_before_reply = was_asked && response.headers().contains_key(HEADER);
+    let mut note = move |mut data: Bytes| {
+        if is_before_reply {
+            data.advance(data.iter().take_while(|byte| **byte == RECEIPT).count());
+            is_before_reply = data.is_empty();
+        }
+        progress.note(data.len());
+        data
+    };
+    response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&mut note))))
+}

@@ -1,0 +1,172 @@
+//! Transfers that take longer than their time limits, between real nodes on loopback.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use alloy_primitives::Bytes;
+use futures::{StreamExt, stream};
+use kestrel_faults::{Fault, Injected, Injector};
+use kestrel_net::{CallError, Caller, HEARTBEAT_INTERVAL};
+use kestrel_node::{
+    Node, Secrets,
+    testing::{TestCluster, empty_genesis},
+};
+use kestrel_protocol::{
+    Position, Role, call,
+    log::{Entry, FollowLog, LogBatch, Record, SignedTx},
+};
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+const LONG: Duration = Duration::from_secs(60);
+const LIMIT: Duration = Duration::from_secs(3);
+/// What the capped link carries in a second.
+const SECOND: usize = 1_000_000;
+
+/// Asks for this many bytes in return.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Swap(Bytes, usize);
+call!(Swap => Bytes, "/test/Swap", &[Role::Rpc]);
+
+fn zeros(count: usize) -> Bytes {
+    vec![0; count].into()
+}
+
+fn record(bytes: usize) -> Record {
+    let (hash, sender, key, origin) = Default::default();
+    let tx = SignedTx { hash, sender, key, raw: zeros(bytes), origin };
+    Record { timestamp_ms: 0, entry: Entry::Transaction(tx) }
+}
+
+/// Five replicas, of which the first leads, and a caller.
+struct Rig {
+    logs: Vec<(Node, Injector)>,
+    caller: (Node, Injector),
+    /// The calls that have arrived whole.
+    arrived: Arc<AtomicUsize>,
+    _dir: TempDir,
+}
+
+impl Rig {
+    async fn start() -> Self {
+        let (dir, arrived) = (TempDir::new().unwrap(), Arc::<AtomicUsize>::default());
+        let names = ["log-0", "log-1", "log-2", "log-3", "log-4"];
+        let nodes = names.map(|name| (name, Role::Log));
+        let nodes = [&nodes[..], &[("rpc", Role::Rpc)]].concat();
+        let cluster = TestCluster::new(dir.path(), &empty_genesis().0, &nodes);
+        let open = async |name| {
+            let injector = Injector::default();
+            (cluster.open(name, Secrets::default(), Some(injector.clone())).await, injector)
+        };
+        let mut logs = Vec::new();
+        for name in names {
+            let (log, arrived) = (open(name).await, arrived.clone());
+            log.0.net.name_leader(Some("log-0"));
+            log.0.net.handle(move |caller: Caller, Swap(_, wanted)| {
+                arrived.fetch_add(1, SeqCst);
+                std::future::ready(match name == "log-0" || caller.last_resort {
+                    true => Ok(zeros(wanted)),
+                    false => Err(CallError::NotLeader { hint: Some("log-0".into()) }),
+                })
+            });
+            logs.push(log);
+        }
+        Self { logs, caller: open("rpc").await, arrived, _dir: dir }
+    }
+
+    fn cap(&self) -> Injected {
+        self.caller.1.inject(Fault::CappedLink { kbit_s: 8_000.try_into().unwrap() })
+    }
+
+    async fn call_group(&self, swap: Swap) -> Result<usize, CallError> {
+        Ok(self.caller.0.net.group(Role::Log).call(&swap, LIMIT).await?.len())
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_outlasts_its_limit_and_the_pings_reaches_the_leader() {
+    let rig = Rig::start().await;
+    rig.call_group(Swap::default()).await.unwrap();
+    let _cap = rig.cap();
+    assert_eq!(rig.call_group(Swap(zeros(6 * SECOND), 7)).await, Ok(7));
+}
+
+#[tokio::test]
+async fn a_reply_that_outlasts_its_limit_arrives() {
+    let rig = Rig::start().await;
+    let _cap = rig.cap();
+    let peer = rig.caller.0.net.peer("log-0");
+    let reply = peer.call(&Swap(zeros(0), 6 * SECOND), LIMIT).await;
+    assert_eq!(reply.map(|bytes| bytes.len()), Ok(6 * SECOND));
+}
+
+#[tokio::test]
+async fn a_large_request_gets_the_callees_own_error() {
+    let rig = Rig::start().await;
+    let reply = rig.caller.0.net.peer("log-1").call(&Swap(zeros(SECOND), 0), LONG).await;
+    assert_eq!(reply, Err(CallError::NotLeader { hint: Some("log-0".into()) }));
+}
+
+#[tokio::test]
+async fn a_transfer_that_stops_moving_ends_and_does_not_hold_up_the_next() {
+    let rig = Rig::start().await;
+    let (_cap, peer) = (rig.cap(), rig.caller.0.net.peer("log-0"));
+    let cut = async {
+        sleep(Duration::from_secs(1)).await;
+        rig.logs[0].1.inject(Fault::cut(["rpc"]))
+    };
+    let swap = Swap(zeros(100 * SECOND), 0);
+    let (reply, cut) = tokio::join!(timeout(LONG, peer.call(&swap, LIMIT)), cut);
+    assert!(matches!(reply, Ok(Err(CallError::InDoubt(_)))), "{reply:?}");
+    drop(cut);
+    assert_eq!(peer.call(&Swap(zeros(SECOND), 0), LIMIT).await, Ok(zeros(0)));
+    assert_eq!(rig.arrived.load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn a_feed_gets_a_batch_that_all_sources_at_once_could_not_bring_in_time() {
+    const RECORDS: usize = 40;
+    let rig = Rig::start().await;
+    for (log, _) in &rig.logs {
+        log.net.handle_stream(|_, FollowLog { from }| async move {
+            let batch = |records| LogBatch { first: from, records, end: from, generation: 0 };
+            let large = batch(vec![record(5 * SECOND / RECORDS); RECORDS]);
+            let rest = stream::repeat(batch(Vec::new())).then(async |heartbeat| {
+                sleep(HEARTBEAT_INTERVAL).await;
+                heartbeat
+            });
+            Ok(stream::iter([large]).chain(rest).map(Ok))
+        });
+    }
+    let _cap = rig.cap();
+    let mut feed = rig.caller.0.net.feed(FollowLog { from: Position(0) });
+    assert_eq!(timeout(LONG, feed.next()).await.unwrap().records.len(), RECORDS);
+}
+
+#[tokio::test]
+async fn a_leader_out_of_reach_is_named_and_called_through_another_replica_until_it_is_back() {
+    let rig = Rig::start().await;
+    let net = &rig.caller.0.net;
+    rig.call_group(Swap::default()).await.unwrap();
+    let cut = rig.logs[0].1.inject(Fault::cut(["rpc"]));
+    net.group(Role::Log).call(&Swap::default(), LONG).await.unwrap();
+    assert_eq!(net.leaders_out_of_reach(), [("log-0".into(), "log".into())].into());
+    // No copy is left on its way to the leader, so an answer such as `Busy` is the whole truth.
+    let (_, is_repeated) =
+        net.group(Role::Log).call_noting_repeats(&Swap::default(), LONG).await.unwrap();
+    assert!(!is_repeated);
+
+    drop(cut);
+    let back = async {
+        while !net.leaders_out_of_reach().is_empty() {
+            sleep(HEARTBEAT_INTERVAL).await;
+        }
+    };
+    timeout(LONG, back).await.unwrap();
+}
