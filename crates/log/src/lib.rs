@@ -39,6 +39,7 @@ mod retention;
 mod segments;
 mod tail;
 mod v1;
+mod writes;
 
 pub use command::{Command, Request};
 pub use machine::{Config, Log, STATE, restored_tables};

@@ -8,23 +8,19 @@ use kestrel_net::{CallError, Caller, Encoded, Net};
 use kestrel_node::Node;
 use kestrel_protocol::{
     Position,
-    log::{
-        AppendReply, CheckLog, FollowLog, FollowSignedLog, GetLogEnd, GetLogStart, LogChecked,
-        Publish,
-    },
+    log::{CheckLog, FollowLog, FollowSignedLog, GetLogEnd, GetLogStart, LogChecked},
 };
 use kestrel_raft::Replica;
 use kestrel_retention::{Retention, open_archive};
-use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::{
     Command, Config, Log,
-    allowance::Allowances,
     feed::Feed,
     reader::{Reader, ViewTables},
     retention::{LogOwner, archive_tail, migrate},
     tail::Tail,
+    writes,
 };
 
 /// How long the leader waits for a tick to commit before it sends another.
@@ -72,14 +68,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
 }
 
 fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>, reader: &Arc<Reader>) {
-    let log = replica.clone();
-    net.handle(move |caller: Caller, call| {
-        let log = log.clone();
-        async move {
-            let answer = log.propose(Command::append(&caller.name, call)?).await?;
-            Ok(AppendReply { now_ms: log.now_ms(), answer })
-        }
-    });
+    writes::serve(net, replica);
     let (log, tail) = (replica.clone(), tail.clone());
     net.handle(move |_, GetLogEnd| {
         let (log, tail) = (log.clone(), tail.clone());
@@ -87,18 +76,15 @@ fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>, reader: &Arc
     });
     let log = replica.clone();
     net.handle(move |_, GetLogStart| {
-        ready(Ok(log.read(|log, _| log.segments.unwrap_or_default().progress.kept_from)))
+        let log = log.clone();
+        async move {
+            // A replica that has yet to catch up would say that nothing has been dropped.
+            log.barrier().await?;
+            Ok(log.read(|log, _| log.segments.unwrap_or_default().progress.kept_from))
+        }
     });
     let (log, reader) = (replica.clone(), reader.clone());
     net.handle(move |_, CheckLog { before }| check(log.clone(), reader.clone(), before));
-    let (log, allowances) = (replica.clone(), Arc::<Mutex<Allowances>>::default());
-    net.handle(move |Caller { name, role, .. }, Publish(records)| {
-        let (log, allowances) = (log.clone(), allowances.clone());
-        async move {
-            allowances.lock().take(log.now_ms(), &name, &records)?;
-            Ok(log.propose(Command::publish(&name, role, records)?).await.map(drop)?)
-        }
-    });
 }
 
 async fn check(

@@ -171,6 +171,7 @@ impl Health {
     /// | `head` | ledger, builder, verifier, rpc | the committed block number |
     /// | `version`, `protocolVersion` | any | its release, and the newest protocol version that it knows |
     /// | `incompatible` | any | the nodes that share no protocol version with it, each with a message |
+    /// | `outOfReach` | any | the leaders, as it last knew them, that do not answer it, each with its role |
     /// | `falseSources` | any | the nodes that it has caught sending false data, each with what they did |
     /// | `olderLedger`, `olderLog` | builder, verifier, rpc | why it refuses that group, whose generation is lower |
     /// | `archiveProblem` | log, ledger, rpc | why it can archive or drop no more, or what damage it has found |

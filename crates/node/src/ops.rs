@@ -47,12 +47,16 @@ pub(crate) fn router(health: &Health) -> Router {
     probes(health).route("/status", get(status).with_state(health.clone()))
 }
 
-/// Keeps the status's lists of the nodes that this one has caught lying, or cannot work with, and
-/// whether it is cut off.
+/// Keeps the status's lists of the nodes that this one has caught lying, cannot work with or cannot
+/// reach, and whether it is cut off.
 pub(crate) async fn report_peers(net: Net, health: Health) {
     loop {
-        for (key, nodes) in [("falseSources", net.accused()), ("incompatible", net.incompatible())]
-        {
+        let lists = [
+            ("falseSources", net.accused()),
+            ("incompatible", net.incompatible()),
+            ("outOfReach", net.leaders_out_of_reach()),
+        ];
+        for (key, nodes) in lists {
             health.set(key, (!nodes.is_empty()).then_some(nodes));
         }
         health.set_cut_off(net.is_cut_off());

@@ -103,8 +103,8 @@ pub async fn protocol_version(net: &Net, nodes: &[NodeReport]) -> Option<u32> {
     Some(head.protocol_version)
 }
 
-/// A sentence for each node that is of the last release, that another cannot work with, that
-/// has been caught sending false data, or that cannot use the archive.
+/// A sentence for each node that is of the last release, that another cannot work with or reach,
+/// that has been caught sending false data, or that cannot use the archive.
 pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
     let (mut by_peer, mut others) = (BTreeMap::new(), Vec::new());
     for node in nodes {
@@ -120,6 +120,13 @@ pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
         for (peer, what) in named("falseSources") {
             by_peer
                 .insert((peer, "false"), format!("{} says that {peer} {}", node.name, text(what)));
+        }
+        for (peer, role) in named("outOfReach") {
+            if nodes.iter().any(|other| other.name == *peer && other.leads()) {
+                let (name, role) = (&node.name, text(role));
+                let why = format!("{name} cannot reach {peer}, the {role}'s leader");
+                by_peer.entry((peer, "out of reach")).or_insert(why);
+            }
         }
         let keys = [
             "olderLedger",

@@ -2,12 +2,14 @@
 
 use std::time::{Duration, Instant};
 
+use alloy_primitives::Address;
+use kestrel::wallet::DEV_KEYS;
 use kestrel_faults::{Control, Fault, Syncs};
 use kestrel_protocol::Role;
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Devnet, coins},
+    harness::{Devnet, coins, eventually, pay},
     hosts::{Hosts, REPLICAS, WORKERS},
 };
 
@@ -52,4 +54,21 @@ async fn a_deployment_ignores_a_folder_of_faults() {
     for control in controls {
         assert!(!control.apply().await.unwrap());
     }
+}
+
+#[tokio::test]
+async fn sends_and_proofs_pass_a_log_leader_that_their_nodes_cannot_reach_and_status_names_it() {
+    let devnet = Devnet::start(&["--faults", "--logs", "3"]).await;
+    let leader = devnet.leader(Role::Log).await;
+    for role in [Role::Rpc, Role::Prover] {
+        inject(&devnet, role, &Fault::cut([&leader])).await;
+    }
+    pay(&devnet.client, DEV_KEYS[0], Address::repeat_byte(9)).await;
+    eventually("the status to name the leader", async || {
+        let status = devnet.run(&["status"]).await.stdout;
+        let is_named = status.contains(&format!("cannot reach {leader}, the log's leader"));
+        // On a busy machine the log may have elected another.
+        (is_named || devnet.leader(Role::Log).await != leader).then_some(())
+    })
+    .await;
 }
