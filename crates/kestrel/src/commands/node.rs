@@ -37,6 +37,8 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     #[cfg(target_os = "linux")]
     crate::huge_pages::start_without();
+    // A node that has started over would otherwise be listed as `exe`.
+    std::fs::write("/proc/self/comm", "kestrel").ok();
     let config = Config::read(&args.config)?;
     crate::allocator::keep_freed_memory(Some(config.role));
     start_logging()?;
@@ -103,8 +105,17 @@ async fn until_alarm(
 /// Ends every task, thread and connection of the role at once, by running this program again in
 /// place. The process keeps its ID, so it goes on whether or not anything would restart it.
 fn start_over() -> io::Error {
-    match std::env::current_exe() {
-        Ok(program) => Command::new(program).args(std::env::args_os().skip(1)).exec(),
+    // The program's file may have been replaced, and on Linux this link still leads to what runs.
+    let program = if cfg!(target_os = "linux") {
+        Ok("/proc/self/exe".into())
+    } else {
+        std::env::current_exe()
+    };
+    let mut args = std::env::args_os();
+    match program {
+        Ok(program) => {
+            Command::new(program).arg0(args.next().unwrap_or_default()).args(args).exec()
+        }
         Err(error) => error,
     }
 }

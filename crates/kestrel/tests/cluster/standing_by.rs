@@ -6,8 +6,9 @@ use alloy_primitives::{Address, U64};
 use kestrel::wallet::DEV_KEYS;
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
+use tokio::process::{Child, Command};
 
-use crate::harness::{Devnet, coins, eventually, pay};
+use crate::harness::{Devnet, KESTREL, coins, eventually, pay};
 use crate::recovering::force_the_log;
 
 /// With shorter proofs no verifier stands by.
@@ -72,6 +73,17 @@ fn provisional(net: &Devnet) -> Option<OsString> {
     names.filter(|name| name.to_string_lossy().ends_with(".provisional")).max()
 }
 
+/// Installing a program again removes the file that the running nodes were started from.
+fn restart_from_a_removed_file(net: &Devnet, name: &str) -> Child {
+    let folder = tempfile::tempdir_in(std::path::Path::new(KESTREL).parent().unwrap()).unwrap();
+    let (program, node) = (folder.path().join("kestrel"), net.node(name));
+    fs::hard_link(KESTREL, &program).unwrap();
+    let log = || fs::File::options().append(true).open(node.log_file()).unwrap();
+    let mut command = Command::new(program);
+    command.args(["node", "--config"]).arg(&node.config).stdout(log()).stderr(log());
+    command.kill_on_drop(true).spawn().unwrap()
+}
+
 /// Pauses the other participant, so that a held leg stays in flight until a checkpoint is past it.
 async fn save_a_leg_in_flight(net: &Devnet) {
     let allocation = net.client.live_allocation(2, 1, coins(5)).await.unwrap();
@@ -101,7 +113,7 @@ async fn a_lone_verifier_restarts_from_a_block_in_flight_and_goes_back_if_that_i
     save_a_leg_in_flight(&net).await;
     net.kill("verifier-1").await;
     net.run(&["operator", "freeze", "bank-02"]).await.succeeded();
-    net.restart("verifier-1");
+    let _verifier = restart_from_a_removed_file(&net, "verifier-1");
     net.signal("verifier-2", Signal::SIGCONT);
     pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
     assert!(log(&net).contains("the saved block was lost") && !log(&net).contains("objecting"));
