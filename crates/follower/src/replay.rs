@@ -1,10 +1,11 @@
 //! Deriving committed blocks one after another, from the log and their manifests alone.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kestrel_chain::{Block, Diverged, Step, Upgrade, derive};
 use kestrel_net::{Feed, Net, blocking};
 use kestrel_protocol::{Position, Proposal, ledger::FollowLedger, log::FollowLog};
+use tokio::time::{error::Elapsed, timeout};
 
 /// The most records of the old log that an upgrade holds at once.
 const UPGRADE_STEPS: u64 = 16_384;
@@ -47,35 +48,54 @@ impl Replay {
     /// Waits for the next commit, and derives it. After an error, or if the future is dropped, the
     /// replay cannot go on.
     pub async fn next(&mut self) -> Result<Replayed, Diverged> {
-        let commit = loop {
-            match self.commits.pop_front() {
-                Some(commit) => break commit,
-                None => self.commits = self.ledger.next().await.update.commits.into(),
+        self.next_unless_silent(Duration::MAX).await.expect("that limit never passes")
+    }
+
+    /// As [`Replay::next`], unless the log or Harrowgate is waited for and gives nothing new for
+    /// `limit`. The whole may take any time, as the first block of version 2 does.
+    pub async fn next_unless_silent(
+        &mut self,
+        limit: Duration,
+    ) -> Result<Result<Replayed, Diverged>, Elapsed> {
+        let commit = async {
+            loop {
+                match self.commits.pop_front() {
+                    Some(commit) => break commit,
+                    None => self.commits = self.ledger.next().await.update.commits.into(),
+                }
             }
         };
-        let mut parent = self.head.clone();
+        let (commit, mut parent) = (timeout(limit, commit).await?, self.head.clone());
         if commit.manifest.version() > 1 && parent.needs_upgrade() {
-            parent = upgrade(&self.net, parent).await;
+            parent = upgrade_unless_silent(&self.net, parent, limit).await?;
         }
-        let steps = self.steps.take_until(commit.manifest.end()).await;
+        let steps = self.steps.take_until(commit.manifest.end(), limit).await?;
         let replayed = blocking(move || {
             let number = commit.header.number;
             let block = derive(parent.clone(), &steps, &commit);
             let block = block.map_err(|cause| Diverged { number, cause })?;
             Ok(Replayed { block: Arc::new(block), parent, steps })
         });
-        replayed.await.inspect(|replayed| self.head = replayed.block.clone())
+        Ok(replayed.await.inspect(|replayed| self.head = replayed.block.clone()))
     }
 }
 
 /// Prepares the last block of protocol version 1 as the parent of version 2, which takes the whole
 /// log before its end.
 pub(super) async fn upgrade(net: &Net, last: Arc<Block>) -> Arc<Block> {
+    upgrade_unless_silent(net, last, Duration::MAX).await.expect("that limit never passes")
+}
+
+async fn upgrade_unless_silent(
+    net: &Net,
+    last: Arc<Block>,
+    limit: Duration,
+) -> Result<Arc<Block>, Elapsed> {
     let (number, end) = (last.header.number, last.manifest.end());
     tracing::info!(number, records = end.0, "reading the old log, to leave protocol version 1");
     let (mut log, mut upgrade) = (Steps::new(net, Position(0)), Upgrade::new(last));
     while log.next < end {
-        let steps = log.take_until(end.min(Position(log.next.0 + UPGRADE_STEPS))).await;
+        let steps = log.take_until(end.min(Position(log.next.0 + UPGRADE_STEPS)), limit).await?;
         upgrade = blocking(move || {
             steps.iter().for_each(|step| upgrade.push(step));
             upgrade
@@ -83,7 +103,7 @@ pub(super) async fn upgrade(net: &Net, last: Arc<Block>) -> Arc<Block> {
         .await;
         metrics::gauge!("kestrel_upgrade_records_left").set((end.0 - log.next.0) as f64);
     }
-    Arc::new(blocking(move || upgrade.finish()).await)
+    Ok(Arc::new(blocking(move || upgrade.finish()).await))
 }
 
 /// The log, read in ranges of the caller's choosing.
@@ -99,10 +119,18 @@ impl Steps {
         Self { feed: net.feed(FollowLog { from }), next: from, arrived: VecDeque::new() }
     }
 
-    async fn take_until(&mut self, end: Position) -> Vec<Step> {
+    async fn take_until(&mut self, end: Position, limit: Duration) -> Result<Vec<Step>, Elapsed> {
         let count = end.0.saturating_sub(self.next.0) as usize;
         while self.arrived.len() < count {
-            let batch = self.feed.next().await;
+            let records = async {
+                loop {
+                    match self.feed.next().await {
+                        heartbeat if heartbeat.records.is_empty() => {}
+                        batch => break batch,
+                    }
+                }
+            };
+            let batch = timeout(limit, records).await?;
             let decode = move || {
                 let records = (batch.first.0..).map(Position).zip(&batch.records);
                 Vec::from_iter(records.map(|(position, record)| Step::decode(position, record)))
@@ -110,6 +138,6 @@ impl Steps {
             self.arrived.extend(blocking(decode).await);
         }
         self.next.0 += count as u64;
-        self.arrived.drain(..count).collect()
+        Ok(self.arrived.drain(..count).collect())
     }
 }

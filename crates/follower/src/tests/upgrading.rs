@@ -1,8 +1,13 @@
 //! Following and replaying a chain that began under protocol version 1.
 
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
 use kestrel_chain::StateView;
 use kestrel_chain::testing::Wallet;
-use tokio::time::timeout;
+use kestrel_protocol::Position;
+use kestrel_protocol::log::{FollowLog, LogBatch};
+use tokio::time::{sleep, timeout};
 
 use super::History;
 use super::cluster::{Cluster, LIMIT, OPTIONS, store};
@@ -32,4 +37,33 @@ async fn a_replay_gives_every_block_of_both_versions_with_its_range_of_the_log()
         assert_eq!((replayed.parent.hash(), replayed.block.hash()), (parent.hash(), block.hash()));
         assert_eq!(replayed.steps.len() as u64, block.end().0 - parent.end().0);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replay_reads_the_old_log_for_as_long_as_records_come_and_no_longer() {
+    const SILENCE: Duration = Duration::from_secs(3);
+    let cluster = Cluster::new(History::across_the_upgrade()).await;
+    let history = cluster.history();
+    let last_old = history.blocks.iter().rfind(|block| block.manifest.version() == 1).unwrap();
+    let (old_end, end) =
+        (last_old.end().0, history.blocks[last_old.header.number as usize + 1].end());
+    // The old log takes twice the limit. After one more block there are only heartbeats.
+    let served = history.clone();
+    cluster.net.handle_stream(move |_, FollowLog { from }| {
+        let served = served.clone();
+        let batches = stream::iter(from.0..).then(move |at| {
+            let first = Position(at.min(end.0));
+            let records = Vec::from_iter((at < end.0).then(|| served.records[at as usize].clone()));
+            async move {
+                let slowly = 2 * SILENCE / old_end as u32;
+                sleep(if at < old_end { slowly } else { Duration::from_millis(10) }).await;
+                Ok(LogBatch { first, records, end, generation: 0 })
+            }
+        });
+        async { Ok(batches) }
+    });
+    let mut replay = Replay::new(&cluster.open("new").await.net, last_old.clone());
+    let first = replay.next_unless_silent(SILENCE).await.unwrap().unwrap();
+    assert_eq!(first.block.end(), end);
+    assert!(timeout(LIMIT, replay.next_unless_silent(SILENCE)).await.unwrap().is_err());
 }

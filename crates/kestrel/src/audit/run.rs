@@ -187,7 +187,7 @@ async fn derive(
     if end > log_end {
         return Ok(Err(format!("ends at {end}, but the log at {log_end}")));
     }
-    let next = tokio::time::timeout(TIMEOUT, replay.next()).await;
+    let next = replay.next_unless_silent(TIMEOUT).await;
     Ok(match next.context("the log or Harrowgate stopped answering")? {
         Ok(Replayed { block, .. })
             if (&block.header, &block.manifest) != (&commit.header, &commit.manifest) =>
