@@ -11,6 +11,7 @@
 //! - Nothing is ever deleted.
 
 mod large;
+mod patience;
 mod s3;
 mod settings;
 #[cfg(test)]
@@ -35,7 +36,9 @@ use tokio::{
     time::timeout,
 };
 
-/// For one call, its wait for a turn included.
+use crate::patience::Patience;
+
+/// For one call, its wait for a turn included. It grows while calls need longer.
 const TIMEOUT: Duration = Duration::from_secs(60);
 const CALLS_AT_ONCE: usize = 8;
 
@@ -72,7 +75,7 @@ pub struct Archive {
     backend: Backend,
     prefix: String,
     turns: Arc<Semaphore>,
-    timeout: Duration,
+    patience: Arc<Patience>,
     is_apart: bool,
 }
 
@@ -98,7 +101,7 @@ impl Archive {
             backend,
             prefix,
             turns: Arc::new(Semaphore::new(CALLS_AT_ONCE)),
-            timeout: TIMEOUT,
+            patience: Patience::new(TIMEOUT).into(),
             is_apart: false,
         })
     }
@@ -111,7 +114,8 @@ impl Archive {
 
     /// The same archive, with bounds of its own.
     pub fn with_limits(&self, calls_at_once: usize, timeout: Duration) -> Self {
-        Self { turns: Arc::new(Semaphore::new(calls_at_once)), timeout, ..self.clone() }
+        let (turns, patience) = (Semaphore::new(calls_at_once), Patience::new(timeout));
+        Self { turns: turns.into(), patience: patience.into(), ..self.clone() }
     }
 
     /// Stores an object durably, and reads it back.
@@ -201,6 +205,7 @@ impl Archive {
     }
 
     /// The work keeps its turn until it really ends, since a call on a hung mount cannot be cancelled.
+    /// One to a bucket can, and ends at the limit.
     async fn call<T, Work>(
         &self,
         name: &str,
@@ -211,20 +216,22 @@ impl Archive {
         Work: Future<Output = object_store::Result<T>> + Send,
     {
         let (backend, path) = (self.backend.clone(), self.path(name));
+        let is_bucket = matches!(backend, Backend::Bucket(_));
+        let limit = if is_bucket { self.patience.limit() } else { Duration::MAX };
         let call = async {
             let turn = self.turns.clone().acquire_owned().await.map_err(unavailable)?;
             let runtime = if self.is_apart { APART.handle().clone() } else { Handle::current() };
             let task = runtime.spawn(async move {
                 let _turn = turn;
-                work(backend.open().await?, path.clone()).await.map_err(|error| match error {
+                let done = timeout(limit, work(backend.open().await?, path.clone())).await;
+                done.map_err(|_| late(limit))?.map_err(|error| match error {
                     object_store::Error::NotFound { .. } => Error::Missing(path.to_string()),
                     other => unavailable(other),
                 })
             });
             task.await.map_err(unavailable)?
         };
-        let late = |_| Err(unavailable(format!("no answer in {} s", self.timeout.as_secs())));
-        timeout(self.timeout, call).await.unwrap_or_else(late).map_err(counted)
+        self.patience.wait_for(call).await.map_err(late).flatten().map_err(counted)
     }
 }
 
@@ -239,6 +246,10 @@ impl Backend {
             }
         }
     }
+}
+
+fn late(limit: Duration) -> Error {
+    unavailable(format!("no answer in {} s", limit.as_secs()))
 }
 
 fn unavailable(cause: impl ToString) -> Error {

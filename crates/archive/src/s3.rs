@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use object_store::{ObjectStore, RetryConfig, aws::AmazonS3Builder};
+use object_store::{ClientOptions, ObjectStore, RetryConfig, aws::AmazonS3Builder};
 use url::Url;
 
 use crate::Error;
@@ -28,7 +28,8 @@ impl S3Access {
             let problem = || format!("an s3:// archive needs the environment variable {name}");
             optional(name).ok_or_else(|| Error::Setup(problem()))
         };
-        let endpoint = optional("AWS_ENDPOINT").map_or_else(|| required("AWS_ENDPOINT_URL"), Ok)?;
+        let endpoint =
+            required("AWS_ENDPOINT_URL").or_else(|error| optional("AWS_ENDPOINT").ok_or(error))?;
         if !Url::parse(&endpoint).is_ok_and(|url| matches!(url.scheme(), "http" | "https")) {
             return Err(Error::Setup(
                 "AWS_ENDPOINT_URL must start with https:// or http://".into(),
@@ -50,6 +51,8 @@ impl S3Access {
         let retry =
             RetryConfig { max_retries: RETRIES, retry_timeout: RETRY_FOR, ..Default::default() };
         let mut builder = AmazonS3Builder::new()
+            // Each call has the archive's own limit.
+            .with_client_options(ClientOptions::new().with_timeout_disabled())
             .with_bucket_name(bucket)
             .with_allow_http(self.endpoint.starts_with("http://"))
             .with_endpoint(self.endpoint)

@@ -24,7 +24,7 @@ pub use fetch::archived_state;
 pub(super) use fetch::{Wanted, fetch};
 pub(super) use serve::serve;
 #[cfg(test)]
-pub(super) use slots::Slots;
+pub(super) use slots::{ListArchived, Slots};
 pub use upload::archive_states;
 #[cfg(test)]
 pub(super) use upload::upload;

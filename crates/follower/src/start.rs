@@ -142,7 +142,9 @@ async fn wanted_snapshot(
     if committed <= head.end() {
         return None;
     }
-    let log_start = timeout(limit, ask(node, Role::Log, &GetLogStart)).await.unwrap_or_default();
+    // A silent log may have dropped any part, so a long replay is no alternative to the archive.
+    let log_start = timeout(limit, ask(node, Role::Log, &GetLogStart)).await.ok();
+    let (is_known, log_start) = (log_start.is_some(), log_start.unwrap_or_default());
     let longest_replay = LONGEST_REPLAY.max(store.snapshot_bytes() / SNAPSHOT_BYTES_PER_RECORD);
     let far = Position(head.end().0 + longest_replay);
     // However short the replay, it should not depend on the archive.
@@ -154,7 +156,7 @@ async fn wanted_snapshot(
     (committed >= earliest_end).then(|| Wanted {
         from_peer: GetSnapshot { generation: node.data.generation(), earliest_end, latest_number },
         earliest_archived: if is_before_window { head.end().next() } else { far },
-        waits_for_archive: is_before_window,
+        waits_for_archive: is_before_window || !is_known,
     })
 }
 

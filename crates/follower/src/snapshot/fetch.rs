@@ -2,6 +2,8 @@
 
 use std::collections::HashSet;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -9,6 +11,7 @@ use futures::{Stream, StreamExt, stream};
 use kestrel_chain::Block;
 use kestrel_net::{CallError, Net, Replies, blocking};
 use kestrel_protocol::ledger::{FollowLedger, GetHead};
+use kestrel_protocol::log::GetLogStart;
 use kestrel_protocol::{BlockHash, Params, Position, Role};
 use kestrel_state::ReadError;
 use rand::seq::SliceRandom;
@@ -19,15 +22,23 @@ use super::slots::{GetArchived, ListArchived};
 use super::{GetSnapshot, OPEN_LIMIT, Part, STALL, next_part};
 use crate::format::{FormatError, Summary};
 
-/// The receiver gives up on a transfer that is slower than this, by more than one stall.
+/// The receiver leaves the first peer that is slower than this, by more than one stall.
 const LEAST_BYTES_PER_S: f64 = 1e6;
+/// This node's own link may be to blame. So each later peer may be this many times slower, up to the
+/// most, and only a peer that trickles on purpose is always left.
+const SLACK_STEP: u32 = 4;
+const MOST_SLACK: u32 = 64;
 const PEERS_PER_ROUND: usize = 16;
 const ROUND_PAUSE: Duration = Duration::from_secs(1);
 /// While some source is only busy, the node asks again for this many rounds.
 const BUSY_ROUNDS: usize = 120;
 /// The same, while some source is silent or its snapshot fails.
 const FAILED_ROUNDS: usize = 3;
+/// For a replica to get an answer from the archive. A node that waits for the archive doubles it
+/// after each timeout, up to the longest.
 const LIST_LIMIT: Duration = Duration::from_secs(3);
+/// A replica ends its own calls to the archive, and pings show if it is dead or frozen.
+const LONGEST_ARCHIVE_LIMIT: Duration = Duration::from_secs(20 * 60);
 
 /// The snapshots that would save a starting node time.
 pub(crate) struct Wanted {
@@ -84,16 +95,51 @@ impl FetchError {
     }
 }
 
+/// How a snapshot's source is held to time.
+#[derive(Clone)]
+enum Pace {
+    /// A peer is not trusted to end. This is how many times slower than the least it may be.
+    Peer(Arc<AtomicU32>),
+    /// A replica is, and pauses for each part that it reads from the archive.
+    Replica,
+}
+
+impl Pace {
+    fn stall(&self) -> Duration {
+        match self {
+            Self::Peer(_) => STALL,
+            Self::Replica => LONGEST_ARCHIVE_LIMIT,
+        }
+    }
+
+    fn slack(&self) -> u32 {
+        match self {
+            Self::Peer(slack) => slack.load(Relaxed),
+            Self::Replica => SLACK_STEP,
+        }
+    }
+
+    fn relax(&self) {
+        if let Self::Peer(slack) = self {
+            slack.store(MOST_SLACK.min(self.slack() * SLACK_STEP), Relaxed);
+        }
+    }
+}
+
 /// A checked snapshot, or `None` if neither the peers that were asked nor the archive could give one.
 pub(crate) async fn fetch(net: &Net, params: &Params, wanted: &Wanted) -> Option<Block> {
     let archived = GetSnapshot { earliest_end: wanted.earliest_archived, ..wanted.from_peer };
-    let mut archive = Archived { net, params, wanted: archived, unusable: HashSet::new() };
+    let mut archive = Archived::new(net, params, archived, wanted.waits_for_archive);
+    let pace = Pace::Peer(Arc::new(1.into()));
     for round in 1.. {
         let (mut is_busy, mut has_failed) = (false, false);
+        // A silent peer may only be far away.
+        let open_limit = OPEN_LIMIT * (1 << (round.min(FAILED_ROUNDS) - 1));
         for peer in peers(net) {
+            let asked = Instant::now();
             let take = async {
-                let parts = net.peer(&peer).stream(&wanted.from_peer, OPEN_LIMIT).await?;
-                read(net, params, parts, &wanted.from_peer).await
+                let parts = net.peer(&peer).stream(&wanted.from_peer, open_limit).await?;
+                read(net, params, parts, &wanted.from_peer, &pace).await
             };
             match take.await {
                 Ok(block) => {
@@ -101,7 +147,8 @@ pub(crate) async fn fetch(net: &Net, params: &Params, wanted: &Wanted) -> Option
                     return Some(block);
                 }
                 Err(FetchError::Busy) => is_busy = true,
-                Err(FetchError::Call(CallError::Unavailable(_))) => {}
+                Err(FetchError::Call(CallError::Unavailable(_)))
+                    if asked.elapsed() < open_limit => {}
                 Err(error) if error.is_dishonest() => {
                     net.accuse(&peer, format_args!("sent a false snapshot: {error}"))
                 }
@@ -134,15 +181,19 @@ pub(crate) async fn fetch(net: &Net, params: &Params, wanted: &Wanted) -> Option
 }
 
 /// The newest state in the archive, up to block `latest_number`, that Harrowgate has committed.
-/// `None` if there is none, or the archive cannot be read.
+/// `None` if there is none, or if the archive cannot be read and the log can do without it.
 pub async fn archived_state(net: &Net, params: &Params, latest_number: u64) -> Option<Block> {
     let wanted = GetSnapshot { generation: 0, earliest_end: Position(0), latest_number };
-    let mut archive = Archived { net, params, wanted, unusable: HashSet::new() };
-    for _ in 0..BUSY_ROUNDS {
+    let log_start = net.group(Role::Log).call(&GetLogStart, STALL).await;
+    let mut archive = Archived::new(net, params, wanted, log_start != Ok(Position(0)));
+    for round in 1.. {
         match archive.take().await {
-            Err(FetchError::Busy) => sleep(ROUND_PAUSE).await,
-            taken => return taken.ok().flatten(),
+            Ok(taken) => return taken,
+            Err(FetchError::Busy) if round < BUSY_ROUNDS => {}
+            Err(error) if archive.is_awaited => tracing::warn!(%error, "waiting for the archive"),
+            Err(_) => break,
         }
+        sleep(ROUND_PAUSE).await;
     }
     None
 }
@@ -154,9 +205,16 @@ struct Archived<'a> {
     wanted: GetSnapshot,
     /// The uploads that have proved damaged, or to be of blocks that a restore undid.
     unusable: HashSet<u64>,
+    /// Whether the node has no better way than to wait for it.
+    is_awaited: bool,
+    limit: Duration,
 }
 
-impl Archived<'_> {
+impl<'a> Archived<'a> {
+    fn new(net: &'a Net, params: &'a Params, wanted: GetSnapshot, is_awaited: bool) -> Self {
+        Self { net, params, wanted, unusable: HashSet::new(), is_awaited, limit: LIST_LIMIT }
+    }
+
     /// Asks the log's replicas in turn, until one has read the archive for this node.
     async fn take(&mut self) -> Result<Option<Block>, FetchError> {
         let topology = self.net.topology();
@@ -166,6 +224,11 @@ impl Archived<'_> {
         for replica in replicas {
             match self.take_through(&replica.name).await {
                 Ok(taken) => return Ok(taken),
+                // The replicas share the archive, so the peers get their turn before the next one.
+                Err(late @ FetchError::Call(CallError::InDoubt(_))) if self.is_awaited => {
+                    self.limit = LONGEST_ARCHIVE_LIMIT.min(2 * self.limit);
+                    return Err(late);
+                }
                 Err(_) if matches!(outcome, Err(FetchError::Busy)) => {}
                 Err(error) => outcome = Err(error),
             }
@@ -175,7 +238,7 @@ impl Archived<'_> {
 
     async fn take_through(&mut self, replica: &str) -> Result<Option<Block>, FetchError> {
         let replica = self.net.peer(replica);
-        let mut labels = replica.call(&ListArchived, LIST_LIMIT).await?;
+        let mut labels = replica.call(&ListArchived, self.limit).await?;
         labels.retain(|label| {
             self.wanted.accepts(label.number, label.end) && !self.unusable.contains(&label.sequence)
         });
@@ -187,8 +250,8 @@ impl Archived<'_> {
         labels.sort_by_key(|label| label.number);
         while let Some(label) = labels.pop() {
             let (number, sequence) = (label.number, label.sequence);
-            let parts = replica.for_bulk().stream(&GetArchived(label), LIST_LIMIT).await?;
-            match read(self.net, self.params, parts, &self.wanted).await {
+            let parts = replica.for_bulk().stream(&GetArchived(label), self.limit).await?;
+            match read(self.net, self.params, parts, &self.wanted, &Pace::Replica).await {
                 Ok(block) => {
                     tracing::info!(number, "took a snapshot from the archive");
                     return Ok(Some(block));
@@ -228,13 +291,15 @@ async fn read(
     params: &Params,
     mut parts: Replies<Part>,
     wanted: &GetSnapshot,
+    pace: &Pace,
 ) -> Result<Block, FetchError> {
-    let first = match next_part(&mut parts, STALL).await? {
+    let first = match next_part(&mut parts, pace.stall()).await? {
         Some(Part::Snapshot(first)) => first,
         Some(Part::Busy) => return Err(FetchError::Busy),
         None => Bytes::new(),
     };
-    let mut input = SyncIoBridge::new(StreamReader::new(snapshot_bytes(first, parts).boxed()));
+    let bytes = snapshot_bytes(first, parts, pace.clone()).boxed();
+    let mut input = SyncIoBridge::new(StreamReader::new(bytes));
     let (summary, input) = blocking(move || (Summary::read(&mut input), input)).await;
     let summary = summary?;
 
@@ -243,7 +308,8 @@ async fn read(
     if number == 0 || !wanted.accepts(number, proposal.manifest.end()) {
         return Err(FetchError::Unwanted(number));
     }
-    let commits = timeout(STALL / 2, committed(net, params, number)).await;
+    let commits = timeout(STALL / 2 * pace.slack(), committed(net, params, number)).await;
+    let commits = commits.inspect_err(|_| pace.relax());
     let (start, committed) = commits.map_err(|_| FetchError::Unconfirmed(number))?;
     if committed != hash {
         return Err(FetchError::NotCommitted { number, hash });
@@ -254,18 +320,25 @@ async fn read(
 }
 
 /// A snapshot says where it ends, so this stream has no good end: reading past the last part fails.
-fn snapshot_bytes(first: Bytes, parts: Replies<Part>) -> impl Stream<Item = io::Result<Bytes>> {
-    let rest = stream::unfold((parts, Instant::now() + STALL), |(mut parts, due)| async move {
-        let bytes = match next_part(&mut parts, STALL).await {
-            Ok(_) if Instant::now() > due => Err(io::Error::other("the snapshot comes too slowly")),
+fn snapshot_bytes(
+    first: Bytes,
+    parts: Replies<Part>,
+    pace: Pace,
+) -> impl Stream<Item = io::Result<Bytes>> {
+    let next = |(mut parts, due, pace): (Replies<Part>, Instant, Pace)| async move {
+        let bytes = match next_part(&mut parts, pace.stall()).await {
+            Ok(_) if matches!(pace, Pace::Peer(_)) && Instant::now() > due => {
+                pace.relax();
+                Err(io::Error::other("the snapshot comes too slowly"))
+            }
             Ok(Some(Part::Snapshot(bytes))) => Ok(bytes),
             Ok(_) => Err(io::ErrorKind::UnexpectedEof.into()),
             Err(error) => Err(io::Error::other(error)),
         };
         let earned = bytes.as_ref().map_or(0.0, |bytes| bytes.len() as f64 / LEAST_BYTES_PER_S);
-        Some((bytes, (parts, due + Duration::from_secs_f64(earned))))
-    });
-    stream::iter([Ok(first)]).chain(rest)
+        Some((bytes, (parts, due + Duration::from_secs_f64(earned) * pace.slack(), pace)))
+    };
+    stream::iter([Ok(first)]).chain(stream::unfold((parts, Instant::now() + STALL, pace), next))
 }
 
 /// Where Harrowgate says that block `number` starts in the log, and its hash.

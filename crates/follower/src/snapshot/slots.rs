@@ -69,7 +69,7 @@ fn slot_name(slot: u32) -> String {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct ListArchived;
+pub(crate) struct ListArchived;
 call!(ListArchived => Vec<Label>, "/log/ListSnapshots", Role::FOLLOWERS);
 
 /// Streams what is in this snapshot's slot, which may be a later one by now.
@@ -95,11 +95,7 @@ impl Slots {
             let start = self.0.read_start(&slot_name(slot), Label::BYTES as u64).await?;
             Ok::<_, Error>(start.and_then(|bytes| Label::decode(&bytes)))
         };
-        let mut labels = Vec::new();
-        // Segments share the archive's connections, so only a few are asked for at once.
-        for some in Vec::from_iter(0..SLOTS).chunks(4) {
-            labels.extend(try_join_all(some.iter().copied().map(label)).await?);
-        }
+        let labels = try_join_all((0..SLOTS).map(label)).await?;
         Ok(labels.into_iter().flatten().collect())
     }
 

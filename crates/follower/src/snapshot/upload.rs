@@ -185,7 +185,7 @@ async fn two_sources(net: &Net, wanted: &AwaitSnapshot) -> anyhow::Result<[Sourc
         let owner = Some(node.participant.as_ref().unwrap_or(&node.name));
         if sources.len() < 2
             && owner != taken
-            && let Ok(parts) = net.peer(&node.name).for_bulk().stream(wanted, OPEN_LIMIT).await
+            && let Ok(parts) = net.peer(&node.name).for_bulk().stream(wanted, STALL).await
         {
             sources.push(Source::new(&node.name, parts));
             taken = owner;

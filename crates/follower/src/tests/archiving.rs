@@ -3,16 +3,20 @@
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use kestrel_archive::{Archive, Location};
 use kestrel_chain::Block;
+use kestrel_net::CallError;
+use kestrel_protocol::Position;
 use kestrel_protocol::ledger::Heartbeat;
+use kestrel_protocol::log::GetLogStart;
 
 use super::History;
-use super::cluster::{Cluster, OPTIONS};
+use super::cluster::{Cluster, LIMIT, OPTIONS};
 use super::starting::LONG;
-use crate::snapshot::{self, Slots};
+use crate::snapshot::{self, ListArchived, Slots};
 use crate::{Checkpoints, archived_state};
 
 struct Archived {
@@ -127,4 +131,27 @@ async fn a_reader_passes_over_snapshots_that_are_damaged_cut_short_or_undone_by_
     damage("01", |label| label[30] ^= 1);
     assert_eq!(archive.numbers().await, [2, 4, 5, 6]);
     assert_eq!(archive.start_of_a_new_node().await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_that_is_away_and_then_slow_is_waited_for_once_the_log_has_dropped_records() {
+    let archive = Archived::new().await;
+    archive.keep(1, &archive.blocks[4]).await;
+    let (net, slots) = (&archive.cluster.net, archive.slots.clone());
+    net.handle(|_, GetLogStart| async { Ok(Position(1)) });
+    let is_away = Arc::new(AtomicBool::new(true));
+    net.handle(move |_, ListArchived| {
+        let (slots, is_away) = (slots.clone(), is_away.swap(false, SeqCst));
+        async move {
+            if is_away {
+                return Err(CallError::Unavailable("the archive is away".into()));
+            }
+            tokio::time::sleep(Duration::from_secs(4)).await;
+            Ok(slots.list().await.unwrap())
+        }
+    });
+    let reader = archive.cluster.open("other").await;
+    let block = archived_state(&reader.net, &reader.genesis.params, 6);
+    let block = tokio::time::timeout(LIMIT, block).await.unwrap();
+    assert_eq!(block.map(|it| it.hash()), Some(archive.blocks[4].hash()));
 }

@@ -38,6 +38,8 @@ const CHUNK: u32 = 128;
 /// A page ends with the outcome that takes it past this size.
 const PAGE_BYTES: usize = 1 << 20;
 const FETCH_TIME: Duration = Duration::from_secs(10);
+/// A call lasts while it moves, but a peer is not trusted to end its page.
+const PAGE_TIME: Duration = Duration::from_secs(60);
 /// The pause after a round in which no peer had the next block.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// After this many such rounds the node derives the blocks itself.
@@ -226,9 +228,11 @@ async fn fetch(
     // A block can refuse all that the log may hold. A byte of logs, or of legs, costs over 4 gas.
     let most_bytes = limits.backlog_bytes + limits.block_bytes + commit.header.gas_used / 4;
     let (number, mut outcomes, mut bytes) = (commit.header.number, Vec::new(), 0);
+    let source = net.peer(peer);
     loop {
         let request = FetchBlock { number, first: outcomes.len() as u32 };
-        let Page { mut result, is_last } = net.peer(peer).call(&request, FETCH_TIME).await.ok()?;
+        let page = tokio::time::timeout(PAGE_TIME, source.call(&request, FETCH_TIME)).await;
+        let Page { mut result, is_last } = page.ok()?.ok()?;
         let page_bytes = size_of_outcomes(&result.outcomes).ok()?;
         bytes += page_bytes as u64;
         outcomes.append(&mut result.outcomes);
@@ -240,15 +244,16 @@ async fn fetch(
     }
 }
 
-/// Derives and stores blocks up to `last`, or until the history has no gap. It starts from the last
-/// archived state before the gap, or else from genesis, and holds a second copy of the state.
+/// Derives and stores blocks up to `last`, or until the gap closes or moves far on. It starts from the
+/// last archived state before the gap, or else from genesis, and holds a second copy of the state.
 async fn derive(node: &Node, shared: &Arc<Shared>, last: u64) -> anyhow::Result<()> {
     let store = async |block| {
         let (live, node) =
             (LiveBlock::new(block, BlockStage::Proved, Times::default()), shared.clone());
         blocking(move || store(&node.history, &live)).await
     };
-    let archived = match shared.history.complete_below().checked_sub(1) {
+    let gap_start = shared.history.complete_below();
+    let archived = match gap_start.checked_sub(1) {
         Some(stored @ 1..) => archived_state(&node.net, &shared.params, stored).await,
         _ => None,
     };
@@ -260,6 +265,10 @@ async fn derive(node: &Node, shared: &Arc<Shared>, last: u64) -> anyhow::Result<
     while replay.head().header.number < last && shared.history_gap().is_err() {
         store(replay.next().await?.block).await?;
         report_missing(shared);
+        // The archive's catalog has closed much of the gap, so there may be a later state to start from.
+        if shared.history.complete_below() > gap_start.max(replay.head().header.number) + SPAN {
+            break;
+        }
     }
     Ok(())
 }
