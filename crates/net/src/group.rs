@@ -138,10 +138,8 @@ impl Group {
                         hedging.answered(sent.elapsed(), launched - number);
                         return Ok((reply, search.in_doubt || !attempts.is_empty()));
                     }
-                    Err(error @ (CallError::Denied(_) | CallError::Invalid(_))) => {
-                        let in_doubt = search.in_doubt || !attempts.is_empty();
-                        return Err(if in_doubt { CallError::InDoubt(error.to_string()) } else { error });
-                    }
+                    // The attempts that are open still say whether they may have been applied.
+                    Err(error @ (CallError::Denied(_) | CallError::Invalid(_))) => search.refuse(error),
                     Err(error) => search.failed(name, error),
                 },
                 Ok(()) = news.changed(), if now < deadline => search.heard_of(self.leader()),
@@ -187,6 +185,8 @@ struct Search {
     in_doubt: bool,
     has_timed_out: bool,
     last_error: Option<CallError>,
+    /// An error that no further attempt could change.
+    refusal: Option<CallError>,
 }
 
 impl Search {
@@ -212,6 +212,7 @@ impl Search {
                 .min(LONGEST_FOR_SIZE),
             in_doubt: false,
             last_error: None,
+            refusal: None,
         }
     }
 
@@ -269,6 +270,11 @@ impl Search {
         self.known = leader;
     }
 
+    fn refuse(&mut self, error: CallError) {
+        (self.refusal, self.deadline) = (Some(error), self.started);
+        self.prolonging.clear();
+    }
+
     fn failed(&mut self, name: String, error: CallError) {
         let wait = self.open.remove(&name);
         self.has_timed_out |=
@@ -293,6 +299,9 @@ impl Search {
     }
 
     fn give_up(self, role: Role) -> CallError {
+        if let Some(refusal) = self.refusal {
+            return if self.in_doubt { CallError::InDoubt(refusal.to_string()) } else { refusal };
+        }
         let last = self.last_error.map_or("no replica was tried".to_owned(), |e| e.to_string());
         let message = format!("no {role} leader answered ({last})");
         if self.in_doubt { CallError::InDoubt(message) } else { CallError::Unavailable(message) }

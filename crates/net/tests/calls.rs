@@ -18,7 +18,7 @@ use kestrel_node::{
 };
 use kestrel_protocol::{
     Call, Position, Role, call,
-    log::{Entry, FollowLog, LogBatch, Record},
+    log::{Entry, FollowLog, GetLogEnd, LogBatch, Record},
 };
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
@@ -207,6 +207,8 @@ async fn a_group_that_is_slow_for_everybody_is_not_sent_each_call_several_times(
     let rig = Rig::start().await;
     for (node, _) in &rig.logs {
         let applied = rig.applied.clone();
+        // As real replicas do. Otherwise each hedge that wins would count as a change of leader.
+        node.net.name_leader(Some("log-0"));
         node.net.handle(move |_, Forwarded| {
             applied.fetch_add(1, SeqCst);
             async {
@@ -335,4 +337,25 @@ async fn calls_within_a_group_need_only_its_threads_whoever_made_the_first() {
     thread.spawn(async move { answer.send(peer.call(&Ping, LONG).await) });
     // This blocks the only other thread that either node has.
     answered.recv().unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_refusal_stays_one_when_the_call_was_hedged() {
+    let rig = Rig::start().await;
+    let arrivals = Arc::new(tokio::sync::watch::Sender::new(0));
+    for (node, _) in &rig.logs {
+        let arrivals = arrivals.clone();
+        node.net.handle(move |_, Echo(_)| {
+            arrivals.send_modify(|count| *count += 1);
+            let mut count = arrivals.subscribe();
+            async move {
+                count.wait_for(|count| *count > 1).await.unwrap();
+                Err(CallError::Denied("no".into()))
+            }
+        });
+        // With the connections made, no attempt runs out of time on a busy machine.
+        rig.rpc.peer(&node.name).call(&GetLogEnd, LONG).await.unwrap_err();
+    }
+    let reply = rig.rpc.group(Role::Log).call(&Echo::default(), LONG).await;
+    assert_eq!(reply, Err(CallError::Denied("no".into())));
 }
