@@ -6,7 +6,6 @@
 
 **Cause.** A follower gave the list of snapshots 3 s, and the replica made it in five rounds of calls. "Cannot read the archive" counted as "there is no state", and a derivation never looked again for a later start.
 The bucket's client had a limit of its own, of 30 s. Reading the code showed three more: a snapshot had to come at 1 MB/s, a read of old history had 3 s, and a log replica that had yet to catch up said that the log starts at 0.
-The last may be why followers replayed from genesis after the restore in [the long run](../docs/scale.md), which was not run again.
 
 **Fix.** Neither a bucket's client nor a folder shows how far a call has got. So every call to the archive has one limit, which doubles after each timeout, up to 16 times, and returns once calls are quick again.
 A follower that needs the archive waits for it, with a limit that doubles likewise, and takes its snapshot at any pace. Each further peer may be four times slower than the last, down to 16 kB/s.

@@ -150,8 +150,10 @@ async fn wanted_snapshot(
     // However short the replay, it should not depend on the archive.
     let is_before_window = log_start > head.end();
     let earliest_end = match is_before_window {
-        true if committed < far => log_start,
-        _ => far.max(log_start),
+        // A log that was restored from the archive can start past the committed head.
+        true if committed < far => log_start.min(committed),
+        true => far.max(log_start).min(committed),
+        false => far,
     };
     (committed >= earliest_end).then(|| Wanted {
         from_peer: GetSnapshot { generation: node.data.generation(), earliest_end, latest_number },

@@ -155,3 +155,12 @@ async fn an_archive_that_is_away_and_then_slow_is_waited_for_once_the_log_has_dr
     let block = tokio::time::timeout(LIMIT, block).await.unwrap();
     assert_eq!(block.map(|it| it.hash()), Some(archive.blocks[4].hash()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_archived_state_is_taken_when_a_restored_log_starts_past_the_committed_head() {
+    let archive = Archived::new().await;
+    archive.keep(1, &archive.blocks[4]).await;
+    let start = archive.cluster.history().head().end().next();
+    archive.cluster.net.handle(move |_, GetLogStart| async move { Ok(start) });
+    assert_eq!(archive.start_of_a_new_node().await, 4);
+}
