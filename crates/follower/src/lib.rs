@@ -29,6 +29,7 @@
 //! see `watchdog`. [`Replay`] derives old blocks, for a reader that needs no uncommitted ones.
 
 mod checkpoints;
+mod committed;
 mod decode;
 mod format;
 mod inputs;
@@ -45,6 +46,7 @@ mod thread;
 mod watchdog;
 
 pub use checkpoints::{Checkpoints, Saved};
+pub use committed::commits;
 pub use decode::longest_gather;
 pub use format::{read_snapshot, write_snapshot};
 pub use inputs::{Input, Inputs, LogInput};
@@ -56,4 +58,4 @@ pub use snapshot::{archive_states, archived_state};
 pub use start::{Follower, Options, StartError, load_genesis, start, stored_bytes};
 pub use store::discard_provisional;
 pub use thread::on_own_thread;
-pub use watchdog::{follow_log_recoveries, until_restored};
+pub use watchdog::{LEDGER_ALARM, follow_log_recoveries, ledger_head, until_restored};

@@ -23,6 +23,8 @@ use kestrel_protocol::{
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::sleep};
 
+use crate::committed::log_contradicts;
+
 const ATTEMPT: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(100);
 /// Each node asks this often, or less often if all together would ask more than 25 times a second.
@@ -32,7 +34,7 @@ const PERIOD_PER_NODE: Duration = Duration::from_millis(40);
 /// Further changes of stream go unchecked until the log has answered about these.
 const MAX_SEAMS: usize = 64;
 
-const LEDGER_ALARM: &str = "ledger_contradicted";
+pub const LEDGER_ALARM: &str = "ledger_contradicted";
 const LOG_ALARM: &str = "log_contradicted";
 
 /// The furthest that this node has read, whether or not it has executed it.
@@ -284,6 +286,7 @@ impl Witness {
 
     /// Returns once the node must stop. Only the ledger's generation makes it start over.
     async fn keep_checking_log(&self, found: &watch::Sender<Targets>) {
+        let mut compared_recovery = 0;
         loop {
             let read = self.read.lock().clone();
             let before = read.record_to_check().map_or(Position(0), |(after, _)| *after);
@@ -292,6 +295,11 @@ impl Witness {
             if log.generation == self.node.data.generation() {
                 self.node.data.note_forced(Role::Log, log.forced_s);
                 if !self.is_clear(read.check_log(&log)) {
+                    return;
+                }
+                if std::mem::replace(&mut compared_recovery, log.forced_s) != log.forced_s
+                    && !self.is_clear(self.check_committed_records().await)
+                {
                     return;
                 }
                 found.send_modify(|targets| _ = targets.log.get_or_insert(log.end));
@@ -308,6 +316,22 @@ impl Witness {
         }
     }
 
+    /// A node that has just started has read no record, and cuts soon regrow a log that lost some.
+    async fn check_committed_records(&self) -> Result<(), Alarm> {
+        let head = ledger_head(&self.node).await;
+        let log = ask(&self.node, Role::Log, &CheckLog { before: Position(0) }).await;
+        if log.generation != head.generation {
+            // The ledger's check is about to find the restore.
+            return Ok(());
+        }
+        Read::new(head.number, head.hash, head.end).check_log(&log)?;
+        if log_contradicts(&self.node, &head).await {
+            let detail = format!("The log has lost records of committed block {}.", head.number);
+            return Err(Alarm::new(LOG_ALARM, detail));
+        }
+        Ok(())
+    }
+
     /// Shows in the status, under `key`, whether this node refuses a group as too old.
     fn note_generation(&self, group: &str, key: &str, found: u64) {
         let (name, own) = (&self.node.name, self.node.data.generation());
@@ -318,6 +342,17 @@ impl Witness {
         });
         refusal.iter().for_each(|refusal| tracing::error!("{refusal}"));
         self.node.health.set(key, refusal);
+    }
+}
+
+/// Harrowgate's head now. It waits while Harrowgate is away, or is of another generation.
+pub async fn ledger_head(node: &Node) -> Heartbeat {
+    loop {
+        let head = ask(node, Role::Ledger, &GetHead).await;
+        if head.generation == node.data.generation() {
+            return head;
+        }
+        sleep(period(node)).await;
     }
 }
 

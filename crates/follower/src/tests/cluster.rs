@@ -34,6 +34,8 @@ pub struct Cluster {
     pub log: watch::Sender<Held>,
     /// While it is false, the log turns checks away.
     pub log_is_checked: watch::Sender<bool>,
+    /// When the log was last forced to go on.
+    pub log_forced_s: watch::Sender<u64>,
     /// The log replica's.
     pub net: Net,
     nodes: TestCluster,
@@ -59,13 +61,14 @@ impl Cluster {
         let [ledger, log] =
             [0, 0].map(|generation| watch::Sender::new((history.clone(), generation)));
         let log_is_checked = watch::Sender::new(true);
+        let log_forced_s = watch::Sender::new(0);
         let net = nodes.open("log", Secrets::default(), None).await.net;
-        serve_log(&net, log.subscribe(), log_is_checked.subscribe());
+        serve_log(&net, log.subscribe(), log_is_checked.subscribe(), log_forced_s.subscribe());
         Slots::serve(None, &net);
         let (ledger_key, token_hashes) = (Some(testing::ledger_key()), Some(Default::default()));
         let secrets = Secrets { ledger_key, token_hashes, ..Secrets::default() };
         serve_ledger(&nodes.open("ledger", secrets, None).await.net, ledger.subscribe());
-        Self { ledger, log, log_is_checked, net, nodes, dir }
+        Self { ledger, log, log_is_checked, log_forced_s, net, nodes, dir }
     }
 
     /// The ledger's.
@@ -130,7 +133,12 @@ fn feed<R: Send, T>(
     replies.filter_map(ready)
 }
 
-fn serve_log(net: &Net, held: watch::Receiver<Held>, is_checked: watch::Receiver<bool>) {
+fn serve_log(
+    net: &Net,
+    held: watch::Receiver<Held>,
+    is_checked: watch::Receiver<bool>,
+    forced_s: watch::Receiver<u64>,
+) {
     net.handle(|_, GetLogStart| ready(Ok(Position(0))));
     let checked = held.clone();
     net.handle(move |_, CheckLog { before }| {
@@ -143,7 +151,7 @@ fn serve_log(net: &Net, held: watch::Receiver<Held>, is_checked: watch::Receiver
         ready(Ok(LogChecked {
             end,
             generation,
-            forced_s: 0,
+            forced_s: *forced_s.borrow(),
             record: record.map(|record| record.digest()),
         }))
     });

@@ -81,6 +81,33 @@ async fn a_log_that_loses_records_and_grows_past_the_follower_before_it_asks_sto
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_starts_after_a_forced_recovery_compares_the_log_with_the_committed_head() {
+    for (head, has_lost) in [(6, true), (6, false), (1, true), (1, false), (0, false)] {
+        let cluster = Cluster::new(History::new(0).up_to(head)).await;
+        let mut regrown = History::new(0).up_to(head);
+        regrown
+            .records
+            .last_mut()
+            .into_iter()
+            .for_each(|it| it.timestamp_ms += u64::from(has_lost));
+        cluster.log.send_replace((Arc::new(regrown), 0));
+        cluster.log_forced_s.send_replace(1);
+        let node = cluster.open("new").await;
+        if head > 0 {
+            store(&node, &History::new(0), head);
+        }
+        let has_caught_up = tokio::select! {
+            _ = cluster.catch_up(&node, OPTIONS) => true,
+            _ = node.health.alarmed() => false,
+        };
+        assert_eq!(has_caught_up, !has_lost, "at block {head}");
+        if has_lost {
+            assert_alarm(&cluster, node, "log_contradicted").await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_ends_before_the_committed_head_stops_even_a_new_follower() {
     let cluster = Cluster::new(History::new(0)).await;
     cluster.log.send_replace((Arc::new(History::new(0).up_to(2)), 0));

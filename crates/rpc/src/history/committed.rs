@@ -7,33 +7,20 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use kestrel_follower::{LEDGER_ALARM, commits, ledger_head};
 use kestrel_history::{History, HistoryError, Reach};
 use kestrel_net::blocking;
 use kestrel_node::{Alarm, Node};
-use kestrel_protocol::{
-    BlockHash, BlockHeader, Proposal, Role,
-    ledger::{FollowLedger, GetHead, Heartbeat},
-};
+use kestrel_protocol::{BlockHash, BlockHeader, Proposal};
 
 const READS_AT_ONCE: usize = 32;
-const ATTEMPT: Duration = Duration::from_secs(5);
-const RETRY_AFTER: Duration = Duration::from_millis(200);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 type Result<T> = std::result::Result<T, HistoryError>;
 
 pub fn alarm(evidence: &HistoryError) -> Alarm {
-    Alarm::new("ledger_contradicted", evidence)
-}
-
-/// Harrowgate's head now. It waits while Harrowgate is away, or is of another generation.
-pub async fn ledger_head(node: &Node) -> Heartbeat {
-    loop {
-        match node.net.group(Role::Ledger).call(&GetHead, ATTEMPT).await {
-            Ok(head) if head.generation == node.data.generation() => return head,
-            _ => tokio::time::sleep(RETRY_AFTER).await,
-        }
-    }
+    Alarm::new(LEDGER_ALARM, evidence)
 }
 
 /// Fails with [`HistoryError::Undone`] unless Harrowgate has every block of the history.
@@ -121,14 +108,4 @@ async fn read_hash(
             read => return Ok(read.ok()),
         }
     }
-}
-
-/// Harrowgate's signed commits, from block `first` on.
-fn commits(node: &Node, first: u64) -> stream::BoxStream<'static, Proposal> {
-    let start = FollowLedger { commit: first, holds_epoch: 0, holds_len: 0 };
-    let feed = node.net.ledger_feed(start, &node.genesis.params);
-    let next = |mut feed: kestrel_net::Feed<FollowLedger>| async move {
-        Some((stream::iter(feed.next().await.update.commits), feed))
-    };
-    stream::unfold(feed, next).flatten().boxed()
 }

@@ -3,11 +3,12 @@
 
 use std::{sync::Arc, time::Duration};
 
+use kestrel_follower::ledger_head;
 use kestrel_history::{History, HistoryError, Part, Recalled};
 use kestrel_net::blocking;
 use kestrel_node::Node;
 
-use super::committed::{first_undone, is_committed, ledger_head};
+use super::committed::{first_undone, is_committed};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
