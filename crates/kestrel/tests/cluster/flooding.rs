@@ -1,5 +1,7 @@
 //! One client floods the first rpc node or ledger, from the address that everybody else has too.
 
+mod every_method;
+
 use std::fs;
 
 use alloy_primitives::Address;

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{Address, U128};
+use alloy_primitives::{Address, B256, U128};
+use futures::future::join_all;
 use kestrel::wallet::{self, DEV_KEYS};
 use kestrel_faults::{Control, Fault, Syncs};
 use kestrel_protocol::Role;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::{
     harness::{Devnet, eventually, outcome},
@@ -34,9 +36,13 @@ async fn until_shown(devnet: &Devnet, name: &str, key: &str, value: &str) {
 }
 
 async fn ask_first_rpc(devnet: &Devnet, method: &str, params: Value) -> Value {
+    reply_of_first_rpc(devnet, method, params).await["result"].take()
+}
+
+async fn reply_of_first_rpc(devnet: &Devnet, method: &str, params: Value) -> Value {
     let request = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
     let reply = reqwest::Client::new().post(&devnet.client.cluster.rpc[0]).json(&request).send();
-    reply.await.unwrap().json::<Value>().await.unwrap()["result"].take()
+    reply.await.unwrap().json().await.unwrap()
 }
 
 #[tokio::test]
@@ -161,6 +167,18 @@ async fn an_rpc_node_whose_disk_is_stuck_is_not_ready_and_still_takes_sends() {
         to: Address::repeat_byte(0x10).into(),
         ..TxEip1559::default()
     };
+    // What it cannot judge, it neither turns away nor waits for.
+    let newcomer = wallet::sign(B256::repeat_byte(0x11), tx.clone()).unwrap();
+    let unknown = [
+        ("eth_sendRawTransaction", json!([newcomer]), -32010),
+        ("kestrel_getWithdrawalStatus", json!([B256::ZERO]), -32002),
+    ];
+    join_all(unknown.map(async |(method, params, code)| {
+        let reply = timeout(Duration::from_secs(60), reply_of_first_rpc(&devnet, method, params));
+        let reply = reply.await.expect(method);
+        assert_eq!(reply["error"]["code"], code, "{reply}");
+    }))
+    .await;
     let mut hashes = Vec::new();
     for nonce in 0..40 {
         let raw = wallet::sign(DEV_KEYS[0], TxEip1559 { nonce, ..tx.clone() }).unwrap();
