@@ -117,6 +117,8 @@ pub const WATCHERS_OF_A_CHANGE: usize = 256;
 /// How many of those one client may have, and one of its connections.
 pub const WATCHERS_PER_CLIENT: usize = 128;
 pub const WATCHERS_PER_CONNECTION: usize = 32;
+/// The last so many of those are for clients that have none.
+pub const WATCHERS_SET_ASIDE: usize = 64;
 /// Hashes plus senders in one status subscription.
 pub const SUBSCRIPTION_TERMS: usize = 10_000;
 /// Status changes that one subscriber may fall behind by.

@@ -20,7 +20,7 @@ use crate::{
     error::{Error, Result},
     limits::{
         BACKLOG_BYTES, LAGGING_SHARE, SUBSCRIBER_BACKLOG, WATCHERS_OF_A_CHANGE,
-        WATCHERS_PER_CLIENT, WATCHERS_PER_CONNECTION,
+        WATCHERS_PER_CLIENT, WATCHERS_PER_CONNECTION, WATCHERS_SET_ASIDE,
     },
     status::{Stage, Status},
 };
@@ -232,6 +232,7 @@ type Lists<Key> = HashMap<Key, Vec<Arc<Watcher>>>;
 fn is_full(list: &[Arc<Watcher>], owner: Owner) -> bool {
     let clients = || list.iter().filter(|it| it.owner.0 == owner.0);
     list.len() >= WATCHERS_OF_A_CHANGE
+        || (list.len() >= WATCHERS_OF_A_CHANGE - WATCHERS_SET_ASIDE && clients().next().is_some())
         || clients().count() >= WATCHERS_PER_CLIENT
         || clients().filter(|it| it.owner == owner).count() >= WATCHERS_PER_CONNECTION
 }
@@ -349,6 +350,8 @@ mod tests {
             };
             assert_eq!([0, 1, 2, 3, 4].map(|it| take_all(owner(1, it))), [32, 32, 32, 32, 0]);
             assert_eq!(take_all(owner(2, 5)), 32);
+            assert_eq!([6, 7, 8].map(|it| take_all(owner(2, it))), [32, 0, 0]);
+            assert!((3..=66).all(|client| take_all(owner(client, 9)) == 1));
         }
     }
 
