@@ -26,6 +26,10 @@ use crate::{
 
 /// The most that one connection reads ahead, which is also the limit for a request's headers.
 const BUFFER_BYTES: usize = 64 << 10;
+/// Linux would take megabytes that it cannot send yet, and a slow reader would then seem to have
+/// stopped, since no write returns until it has read a third of them.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 32 << 10;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 struct Port {
@@ -71,8 +75,10 @@ impl Port {
 
     /// Counts the connection at once, and returns the task that serves it.
     fn open(self: Arc<Self>, stream: TcpStream, peer: IpAddr) -> impl Future<Output = ()> {
-        // This fails only on a socket that is already dead, which serving it will find.
+        // These fail only on a socket that is already dead, which serving it will find.
         let _ = stream.set_nodelay(true);
+        #[cfg(target_os = "linux")]
+        let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES);
         let connection = Arc::new(Connection::new(Client::at(peer), self.settings.trusts(peer)));
         let (place, writer) = (self.connections.add(connection.clone()), connection.clone());
         // A WebSocket takes the stream away from this task, and the place must go with it.

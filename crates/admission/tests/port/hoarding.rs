@@ -7,7 +7,10 @@ use futures::future::{join_all, select_all};
 use http::Request;
 use hyper_util::rt::TokioExecutor;
 use serde_json::json;
-use tokio::{io::AsyncWriteExt, time::timeout};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::timeout,
+};
 
 use crate::{LIMITS, PAGE_BYTES, Peer, Port, TIMEOUT, call};
 
@@ -139,4 +142,17 @@ async fn replies_that_are_never_withheld_are_bounded_although_their_connection_m
         }
         assert!(unread.len() >= 8);
     }
+}
+
+#[tokio::test]
+async fn a_subscriber_that_reads_slowly_is_not_taken_for_one_that_has_stopped() {
+    let port = Port::start(json!({ "stall_seconds": 3 }), None).await;
+    let (mut socket, mut piece) = (port.websocket().await, vec![0; 16 << 10]);
+    let endless = call(0, "subscribe", json!([u64::MAX, 100_000, false]));
+    socket.send_frame(0x81, &endless.to_string()).await;
+    for _ in 0..90 {
+        socket.0.read_exact(&mut piece).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(80)).await;
+    }
+    socket.0.read_exact(&mut vec![0; REPLY_BYTES]).await.unwrap();
 }
