@@ -38,20 +38,34 @@ const NEEDS_A_SOCKET: &str = "need a WebSocket";
 
 struct Port {
     node: ClusterNode,
-    /// Parameters that fill a request, and that would take a hundred times as much if parsed.
-    largest: String,
+    request_bytes: usize,
+    http: reqwest::Client,
     never_read: Vec<TcpStream>,
     mib_before: u64,
 }
 
 impl Port {
     fn new(node: ClusterNode, request_bytes: usize) -> Self {
-        let values = r#"{"":{"":0}},"#.repeat((request_bytes - 200) / 12);
-        let largest = match node.role {
-            Role::Ledger => format!("[{values}{{}}]"),
-            _ => format!(r#"[{{"unknown":[{values}0]}}]"#),
-        };
-        Self { mib_before: peak_mib(&node), node, largest, never_read: Vec::new() }
+        Self {
+            mib_before: peak_mib(&node),
+            node,
+            request_bytes,
+            http: reqwest::Client::new(),
+            never_read: Vec::new(),
+        }
+    }
+
+    /// Parameters that fill a request, with values that would take a hundred times as much if
+    /// parsed. Those take long even to skip, so after a port's first method most is one string.
+    fn largest(&self) -> String {
+        let room = self.request_bytes - 200;
+        let dense_bytes = if self.never_read.is_empty() { room } else { 1 << 19 };
+        let (values, text) =
+            (r#"{"":{"":0}},"#.repeat(dense_bytes / 12), "a".repeat(room - dense_bytes));
+        match self.node.role {
+            Role::Ledger => format!(r#"[{values}{{"":"{text}"}}]"#),
+            _ => format!(r#"[{{"unknown":[{values}"{text}"]}}]"#),
+        }
     }
 
     /// Sends a request, and leaves the answer unread.
@@ -88,13 +102,13 @@ impl Port {
         let call = |id: &str, params: &str| {
             format!(r#"{{"jsonrpc":"2.0","id":"{id}","method":"{method}","params":{params}}}"#)
         };
-        let (largest, long_reply) = (call("", &self.largest), call(&"a".repeat(1 << 19), "[]"));
+        let (largest, long_reply) = (call("", &self.largest()), call(&"a".repeat(1 << 19), "[]"));
         drop(self.send(token, &largest, true).await);
         drop(self.send(token, &long_reply, false).await);
         for is_socket in [false, true] {
             self.never_read.push(self.send(token, &long_reply, is_socket).await);
         }
-        let post = reqwest::Client::new().post(self.node.url.as_ref().unwrap()).bearer_auth(token);
+        let post = self.http.post(self.node.url.as_ref().unwrap()).bearer_auth(token);
         let reply = post.header("content-type", "application/json").body(largest).send().await;
         let reply: Value = reply.unwrap().json().await.unwrap();
         let grown = peak_mib(&self.node) - self.mib_before;
