@@ -1,5 +1,7 @@
 //! A small client for a cluster's public endpoints, for commands, the demo and tests.
 
+mod json_rpc;
+
 use std::{sync::Arc, time::Duration};
 
 use alloy_consensus::TxEip1559;
@@ -13,42 +15,13 @@ use kestrel_node::{
 };
 use kestrel_protocol::gateway;
 use serde::{Deserialize, de::DeserializeOwned};
-use serde_json::{Value, json, value::RawValue};
+use serde_json::{Value, json};
 
+pub use self::json_rpc::{ClientError, JsonRpc, RpcError};
 use crate::wallet;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const CALL_TIMEOUT: Duration = Duration::from_secs(30);
-/// The JSON-RPC error of a node that cannot tell whether the call took effect.
-const IN_DOUBT: i64 = -32010;
-/// `busy` and `unauthenticated`. They speak of one attempt, and say nothing of an earlier one.
-const TURNED_AWAY: [i64; 2] = [-32005, -32001];
 /// Enough for a transfer, or for one call to the gateway.
 const GAS_LIMIT: u64 = 300_000;
-
-#[derive(Debug, thiserror::Error)]
-pub enum ClientError {
-    #[error("{}", .0.message)]
-    Refused(RpcError),
-    #[error("no endpoint answered {method}; the last said: {last}")]
-    Unreachable { method: String, last: String },
-    #[error("the reply to {method} is not what this release expects: {cause}")]
-    Unexpected { method: String, cause: serde_json::Error },
-}
-
-#[derive(Debug, Deserialize)]
-pub struct RpcError {
-    pub code: i64,
-    pub message: String,
-    #[serde(default)]
-    pub data: Value,
-}
-
-#[derive(Deserialize)]
-struct Response {
-    result: Option<Box<RawValue>>,
-    error: Option<RpcError>,
-}
 
 /// What `kestrel_getTransactionStatus` says.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -62,63 +35,6 @@ pub struct TxStatus {
 impl TxStatus {
     pub fn is_final(&self) -> bool {
         matches!(self.status.as_str(), "finalized" | "refused")
-    }
-}
-
-/// JSON-RPC over HTTP or HTTPS.
-#[derive(Clone)]
-pub struct JsonRpc {
-    http: reqwest::Client,
-}
-
-impl JsonRpc {
-    /// Trusts the public authorities, and this one too.
-    pub fn new(authority_pem: Option<&[u8]>) -> anyhow::Result<Self> {
-        let mut http = reqwest::Client::builder()
-            .no_proxy()
-            .connect_timeout(CONNECT_TIMEOUT)
-            .timeout(CALL_TIMEOUT);
-        if let Some(pem) = authority_pem {
-            http = http.add_root_certificate(reqwest::Certificate::from_pem(pem)?);
-        }
-        Ok(Self { http: http.build()? })
-    }
-
-    /// Tries the endpoints in turn, until one gives a definite answer.
-    pub async fn call<T: DeserializeOwned>(
-        &self,
-        urls: &[String],
-        token: Option<&str>,
-        method: &str,
-        params: Value,
-    ) -> Result<T, ClientError> {
-        let body = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
-        let (method, mut last) = (method.to_owned(), "there are none".to_owned());
-        let mut is_in_doubt = false;
-        for url in urls {
-            let mut request = self.http.post(url).json(&body);
-            if let Some(token) = token {
-                request = request.bearer_auth(token);
-            }
-            match async { request.send().await?.json().await }.await {
-                Ok(Response { error: Some(error), .. })
-                    if error.code == IN_DOUBT
-                        || (is_in_doubt && TURNED_AWAY.contains(&error.code)) =>
-                {
-                    (is_in_doubt, last) = (true, error.message);
-                }
-                Ok(Response { error: Some(error), .. }) => return Err(ClientError::Refused(error)),
-                Ok(Response { result, .. }) => {
-                    return serde_json::from_str(result.as_deref().unwrap_or(RawValue::NULL).get())
-                        .map_err(|cause| ClientError::Unexpected { method, cause });
-                }
-                Err(error) => {
-                    is_in_doubt |= !error.is_connect();
-                    last = format!("{:#}", anyhow::Error::from(error));
-                }
-            }
-        }
-        Err(ClientError::Unreachable { method, last })
     }
 }
 

@@ -10,7 +10,7 @@ use kestrel_protocol::Role;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 
-use crate::client::Client;
+use crate::client::{Client, JsonRpc};
 
 const PIPELINE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most blocks or node names on one screen. `--json` has them all.
@@ -83,7 +83,7 @@ impl Report {
         !self.stalled && !self.unrestorable && self.nodes.iter().all(|node| node.alarm.is_none())
     }
 
-    pub async fn gather(client: &Client) -> Self {
+    pub async fn gather(client: &Client) -> anyhow::Result<Self> {
         let listed = &client.cluster.nodes;
         let statuses = client.node_statuses(listed).await;
         let nodes: Vec<_> = listed
@@ -99,8 +99,9 @@ impl Report {
             listed.iter().zip(&nodes).filter(|(_, node)| node.role == Role::Rpc && node.is_ready());
         let best = rpcs.max_by_key(|(_, node)| node.details.get("head").and_then(Value::as_u64));
         let urls: Vec<_> = best.and_then(|(listed, _)| listed.url.clone()).into_iter().collect();
-        let pipeline =
-            client.json_rpc.call::<Pipeline>(&urls, None, "kestrel_getPipeline", json!([]));
+        // Its certificate may be from the operator's own authority, or for a balancer's name.
+        let json_rpc = JsonRpc::for_monitoring()?;
+        let pipeline = json_rpc.call::<Pipeline>(&urls, None, "kestrel_getPipeline", json!([]));
         let pipeline =
             tokio::time::timeout(PIPELINE_TIMEOUT, pipeline).await.ok().and_then(Result::ok);
 
@@ -108,12 +109,12 @@ impl Report {
             Ok(net) => tokio::join!(confirmers(&net, &nodes), protocol_version(&net, &nodes)),
             Err(_) => (None, None),
         };
-        let mut missing = missing(&nodes, current.as_ref().unwrap_or(&client.cluster.confirmers));
+        let mut missing = missing(&nodes, &current.unwrap_or_else(|| shown_confirmers(&nodes)));
         if pipeline.is_none() {
             missing.push("an rpc node (none answers)".into());
         }
         let (pipeline, unarchived) = (pipeline.unwrap_or_default(), unarchived(&nodes));
-        Self {
+        Ok(Self {
             stalled: pipeline.stalled || !missing.is_empty(),
             waiting_for: if missing.is_empty() { pipeline.waiting_for } else { missing.join("; ") },
             unrestorable: !unarchived.is_empty()
@@ -130,8 +131,15 @@ impl Report {
             head: pipeline.head,
             blocks: pipeline.blocks,
             nodes,
-        }
+        })
     }
+}
+
+/// The participants in the status of Harrowgate's leader, for a caller with no operator's keys.
+fn shown_confirmers(nodes: &[NodeReport]) -> Vec<String> {
+    let mut leaders = nodes.iter().filter(|node| node.role == Role::Ledger && node.leads());
+    let shown = leaders.find_map(|node| Vec::deserialize(node.details.get("confirmers")?).ok());
+    shown.unwrap_or_default()
 }
 
 /// A sentence for each leader that has found the archive damaged, or that alone has none.

@@ -104,6 +104,9 @@ async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
         let is_closed = replica.read(|ledger, _| ledger.is_closed());
         health.set("closedForReview", is_closed.then_some(true));
         gauge!("kestrel_ledger_closed_for_review").set(u8::from(is_closed));
+        let confirmers =
+            replica.read(|ledger, _| Vec::from_iter(ledger.confirmers().keys().cloned()));
+        health.set("confirmers", confirmers);
         barred = report_bars(replica, health, &barred);
         sleep(REPORT_INTERVAL).await;
     }

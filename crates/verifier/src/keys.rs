@@ -27,6 +27,7 @@ pub fn follow(node: &Node, shared: Arc<Shared>) -> anyhow::Result<watch::Receive
     let participant = node.secrets.participant.clone().context("a verifier needs a participant")?;
     let in_genesis = node.genesis.confirmers.get(&participant.name);
     let keys = load(&node.keys_dir.join(FILE), &participant, in_genesis)?;
+    node.health.set("keys", Vec::from_iter(keys.iter().map(SecretKey::public)));
     let (can_confirm, result) = watch::channel(false);
     let (ledger, health) = (node.net.group(Role::Ledger), node.health.clone());
     node.net.spawn(async move {

@@ -75,7 +75,7 @@ pub struct Update {
 #[derive(Deserialize)]
 pub struct UpdatePage {
     pub updates: Vec<Update>,
-    pub last: U64,
+    last: U64,
     #[serde(default)]
     base: U64,
 }
@@ -133,12 +133,12 @@ impl Records {
         self.ledger("harrowgate_getCommit", params).await
     }
 
-    /// A bank's statement past update `from`, at least as far as the `last` of its first page.
+    /// The number of a bank's latest update, and its statement from past `from` to at least there.
     pub async fn statement(
         &self,
         bank: &str,
         from: u64,
-    ) -> anyhow::Result<impl Stream<Item = anyhow::Result<UpdatePage>>> {
+    ) -> anyhow::Result<(u64, impl Stream<Item = anyhow::Result<UpdatePage>>)> {
         let UpdatePage { last, base, .. } = self.updates(bank, u64::MAX).await?;
         let (last, base) = (last.to::<u64>(), base.to::<u64>());
         // Where the numbers before a jump end is not known, so their pages come one by one.
@@ -156,13 +156,53 @@ impl Records {
             let (this, bank) = (self.clone(), bank.to_owned());
             tokio::spawn(async move { this.updates(&bank, after).await }).await?
         });
-        Ok(earlier.chain(latest.buffered(PAGES_AHEAD)))
+        Ok((last, earlier.chain(latest.buffered(PAGES_AHEAD))))
     }
 
     /// The number past which updates have no gaps.
     pub async fn numbers_base(&self) -> anyhow::Result<u64> {
         let params = json!({ "after": U64::MAX });
         Ok(self.ledger::<UpdatePage>("harrowgate_getUpdates", params).await?.base.to())
+    }
+
+    /// Whether the chain began under protocol version 1, and had not left it by this Unix time. It
+    /// holds only while the updates' numbers have never jumped.
+    pub async fn had_version_1_at(&self, unix_s: u64) -> anyhow::Result<bool> {
+        #[derive(Deserialize)]
+        #[serde(rename_all = "camelCase")]
+        struct Told {
+            time: U64,
+            block_number: Option<U64>,
+        }
+        #[derive(Deserialize)]
+        struct Page {
+            updates: Vec<Told>,
+        }
+        let head: Backing = self.ledger("harrowgate_getBacking", json!({})).await?;
+        let head: u64 = head.block_number.to();
+        let (mut last_old, mut first_new) = (0, head + 1);
+        while last_old + 1 < first_new {
+            let middle = last_old.midpoint(first_new);
+            match self.commit_page(middle, 0).await? {
+                Some(commit) if commit.submission.manifest.version() == 1 => last_old = middle,
+                _ => first_new = middle,
+            }
+        }
+        if last_old == 0 || last_old == head {
+            return Ok(last_old > 0);
+        }
+        // The operator has an update for each commit, with Harrowgate's time, and a few others.
+        let mut after = last_old;
+        loop {
+            let params = json!({ "after": U64::from(after), "limit": U64::from(UPDATES_PAGE) });
+            let Page { updates } = self.ledger("harrowgate_getUpdates", params).await?;
+            after += updates.len() as u64;
+            match updates.iter().find(|told| told.block_number == Some(U64::from(first_new))) {
+                Some(told) => return Ok(told.time.to::<u64>() / 1000 >= unix_s),
+                None if updates.is_empty() => return Ok(false),
+                None => {}
+            }
+        }
     }
 
     /// Whether a restore or a recovery has undone this update.

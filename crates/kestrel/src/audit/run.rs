@@ -113,7 +113,8 @@ fn at_genesis(genesis: &Genesis, folder: &Path) -> anyhow::Result<Point> {
 }
 
 /// The saved point, unless history has been undone behind it. Only a restore or a forced recovery
-/// may do that, and both make the updates' numbers jump.
+/// may do that, and both make the updates' numbers jump. Release 0.1.0's restore does not, but the
+/// chain then leaves protocol version 1 a second time, after the point's block was made.
 async fn still_standing(
     saved: Option<Point>,
     numbers_base: u64,
@@ -123,7 +124,9 @@ async fn still_standing(
     let Some((summary, block)) = &saved else { return Ok(None) };
     let (number, hash) = (block.header.number, block.hash());
     if number > 0 && records.hash(number).await? != Some(hash) {
-        if summary.numbers_base == numbers_base {
+        let went_back =
+            numbers_base == 0 && records.had_version_1_at(block.header.timestamp).await?;
+        if summary.numbers_base == numbers_base && !went_back {
             report.find(
                 Check::Chain,
                 format!("block {number} was {hash} at the last audit, and is not now"),
@@ -247,10 +250,9 @@ async fn check_statements(
     let head = report.blocks;
     let mut settlements = Settlements::new(&blocks.legs, head);
     for (bank, statement) in &mut statements {
-        let mut pages = pin!(records.statement(bank, statement.seq.to()).await?);
-        let (mut last, mut at_head) = (None, None);
+        let (last, pages) = records.statement(bank, statement.seq.to()).await?;
+        let (mut pages, mut at_head) = (pin!(pages), None);
         while let Some(page) = pages.try_next().await? {
-            last.get_or_insert(page.last);
             for update in &page.updates {
                 if update
                     .leg
@@ -262,7 +264,7 @@ async fn check_statements(
                 statement.read(update, &mut settlements, report);
             }
         }
-        if let Some(last) = last.filter(|last| statement.seq < *last) {
+        if statement.seq.to::<u64>() < last {
             report.find(Check::Cash, format!("{bank}'s updates stop before number {last}"));
         }
         report.updates += statement.rows;

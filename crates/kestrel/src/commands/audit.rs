@@ -2,7 +2,7 @@
 
 use std::{io::IsTerminal, path::PathBuf, process::ExitCode};
 
-use super::cluster_arg::ClusterArg;
+use super::{cluster_arg::ClusterArg, harrowgate::credentials::Credentials};
 use crate::{
     audit::{Resume, audit},
     client::Client,
@@ -24,6 +24,8 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArg,
+    #[command(flatten)]
+    credentials: Credentials,
     /// Where a clean audit leaves its point for the next [default: audit.point, beside genesis.json]
     #[arg(long, value_name = "FILE")]
     point: Option<PathBuf>,
@@ -47,7 +49,10 @@ pub fn run(args: Args) -> ExitCode {
 }
 
 fn is_clean(args: Args) -> anyhow::Result<bool> {
-    let client = Client::new(args.cluster.read()?)?;
+    let mut cluster = args.cluster.read()?;
+    cluster.operator_token = args.credentials.token()?.unwrap_or(cluster.operator_token);
+    cluster.authority = args.credentials.authorities(&cluster.authority)?;
+    let client = Client::new(cluster)?;
     let path = args.point.unwrap_or_else(|| client.cluster.genesis.with_file_name("audit.point"));
     let resume = Resume { path, from_genesis: args.from_genesis };
     let report = tokio::runtime::Runtime::new()?.block_on(audit(client, resume, show_progress))?;

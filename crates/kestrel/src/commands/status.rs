@@ -17,7 +17,7 @@ Examples:
   kestrel status
   kestrel status --cluster deployment/cluster.json --json")]
 pub struct Args {
-    /// The cluster.json that `devnet` or `init` wrote, or its folder
+    /// The cluster.json that `devnet` or `init` wrote, or its folder; or monitor.json, which has no token
     #[arg(long, visible_alias = "dir", value_name = "FILE", env = "KESTREL_CLUSTER", default_value = cluster::DEFAULT_PATH)]
     cluster: PathBuf,
     /// Print JSON, with every node's own status
@@ -26,7 +26,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let report = Report::gather(&Client::new(Cluster::read(&args.cluster)?)?).await;
+    let report = Report::gather(&Client::new(Cluster::read(&args.cluster)?)?).await?;
     if args.json {
         println!("{}", serde_json::to_string_pretty(&report)?);
     } else {

@@ -8,7 +8,10 @@ use kestrel_net::files;
 use kestrel_protocol::gateway;
 use serde_json::{Value, json};
 
-use crate::harness::{Devnet, coins, outcome, pay};
+use crate::{
+    harness::{Devnet, coins, outcome, pay},
+    upgrading::start_on_fixture,
+};
 
 /// Changes the result of one method.
 type Lie = fn(&mut Value);
@@ -129,10 +132,59 @@ async fn an_audit_passes_and_catches_each_falsified_record() {
         assert_eq!(broken_by(&net, method, lie).await, json!([check]), "{method}");
     }
 
+    // A bank may edit between any two of the audit's reads.
+    let edited_since: Lie = |page| {
+        if updates(page).next().is_some() {
+            page["last"] = json!("0xffff");
+        }
+    };
+    assert_eq!(broken_by(&net, "harrowgate_getUpdates", edited_since).await, json!([]));
+    let cut_short: Lie = |page| page["updates"] = json!([]);
+    let broken = broken_by(&net, "harrowgate_getUpdates", cut_short).await;
+    assert!(broken.as_array().unwrap().contains(&json!("cash")), "{broken}");
+
+    let rotate = ["operator", "rotate-token", "operator", "--new-token-file", "token"];
+    net.run(&rotate).await.succeeded();
+    assert_eq!(net.run(&["audit"]).await.code, Some(2), "cluster.json has the old token");
+    net.run(&["audit", "--token-file", "token"]).await.succeeded();
+
     for ledger in ["ledger-1", "ledger-2", "ledger-3"] {
         net.kill(ledger).await;
     }
-    assert_eq!(net.run(&["audit"]).await.code, Some(2), "no records is not a finding");
+    let unread = net.run(&["audit", "--token-file", "token"]).await;
+    assert_eq!(unread.code, Some(2), "no records is not a finding");
+}
+
+/// Release 0.1.0 restores its backup with no mark, so going back is like unpacking its folders again.
+#[tokio::test]
+async fn going_back_to_release_0_1_and_upgrading_again_is_no_fork() {
+    let points = tempfile::tempdir().unwrap();
+    let point = format!("--point={}", points.path().join("point").display());
+    for attempt in 0..2 {
+        let net = start_on_fixture("0.1.0").await;
+        // The point's block is then younger than the upgrade, by more than a timestamp's rounding.
+        for _ in 0..2 {
+            pay(&net.client, DEV_KEYS[5], Address::repeat_byte(attempt)).await;
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        }
+        pay(&net.client, DEV_KEYS[5], Address::repeat_byte(attempt)).await;
+        let report = net.run(&["audit", "--json", &point]).await.succeeded();
+        let report: Value = serde_json::from_str(&report).unwrap();
+        assert_eq!(report["resumedAt"], 0);
+
+        let reached = json!(format!("{:#x}", report["blocks"].as_u64().unwrap()));
+        let rewrite = move |commit: &mut Value| {
+            if commit["number"] == reached {
+                *commit = Value::Null;
+            }
+        };
+        let mut cluster = (*net.client.cluster).clone();
+        cluster.ledger =
+            vec![liar(cluster.ledger[0].clone(), "harrowgate_getCommit", rewrite).await];
+        std::fs::write(net.home().join("lying.json"), json!(cluster).to_string()).unwrap();
+        let ran = net.run(&["audit", &point, "--cluster", "lying.json"]).await;
+        assert!(ran.stdout.contains("at the last audit, and is not now"), "{ran:#?}");
+    }
 }
 
 #[tokio::test]

@@ -98,6 +98,13 @@ async fn the_operator_freezes_a_bank_changes_confirmers_and_rotates_a_token() {
     pay(&devnet.client, BulkWallets::dev_key(0), Default::default()).await;
     assert_eq!(json(&devnet, &format!("operator remove-confirmer {name}")).await[0], listed[1]);
     pay(&devnet.client, BulkWallets::dev_key(0), Default::default()).await;
+    let set = async |rest: String| run(&devnet, &format!("operator set-confirmer {rest}")).await;
+    let (others, url) = (listed[1]["key"].as_str().unwrap(), &devnet.client.cluster.ledger[0]);
+    set(format!("{name}x {key}")).await.failed_naming(&["lists no verifier", "--unchecked"]);
+    set(format!("{name} {others}")).await.failed_naming(&["no running verifier", others]);
+    set(format!("{name} {key} --url {url}")).await.failed_naming(&["cannot be checked"]);
+    set(format!("extra {key} --unchecked")).await.succeeded();
+    run(&devnet, "operator remove-confirmer extra").await.succeeded();
     assert_eq!(json(&devnet, &format!("operator set-confirmer {name} {key}")).await, listed);
     pay(&devnet.client, BulkWallets::dev_key(0), Default::default()).await;
 
@@ -122,7 +129,7 @@ async fn the_operator_freezes_a_bank_changes_confirmers_and_rotates_a_token() {
 async fn a_change_that_one_replica_left_in_doubt_is_not_reported_as_refused_by_the_next() {
     let mut urls = Vec::new();
     for code in [-32010, -32005] {
-        let reply = serde_json::json!({ "error": { "code": code, "message": "not now" } });
+        let reply = serde_json::json!({ "jsonrpc": "2.0", "id": 1, "error": { "code": code, "message": "not now" } });
         let replica = axum::Router::new().fallback(async move || axum::Json(reply));
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         urls.push(format!("http://{}", listener.local_addr().unwrap()));

@@ -2,6 +2,8 @@
 
 pub mod bank;
 mod coins;
+mod confirmer;
+pub mod credentials;
 pub mod operator;
 mod output;
 mod session;

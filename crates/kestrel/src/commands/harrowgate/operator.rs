@@ -16,7 +16,9 @@ use serde_json::{Value, json};
 
 use super::{
     bank::BALANCE,
-    session::{Options, Session, random_text, read_token},
+    confirmer,
+    credentials::read_token,
+    session::{Options, Session, random_text},
     updates,
 };
 
@@ -61,6 +63,9 @@ enum Command {
         participant: String,
         /// Its ed25519 public key, in hex
         key: B256,
+        /// Do not check that one of its verifiers is running with that key. --url needs this
+        #[arg(long)]
+        unchecked: bool,
     },
     /// Let blocks commit without a participant
     RemoveConfirmer { participant: String },
@@ -86,6 +91,9 @@ enum Command {
 pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
     if let Command::Reopen = command {
         return reopen(&Cluster::read(&options.cluster)?).await;
+    }
+    if let Command::SetConfirmer { participant, key, unchecked: false } = &command {
+        confirmer::check(options.cluster()?, participant, *key).await?;
     }
     let session = Session::open(options, |cluster| Ok(cluster.operator_token.clone()))?;
     let output = session.output;
@@ -115,7 +123,7 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
             output
                 .record(&session.write("unfreezeBank", json!({ "bank": bank })).await?, BALANCE)?;
         }
-        Command::SetConfirmer { participant, key } => {
+        Command::SetConfirmer { participant, key, .. } => {
             session
                 .write("setConfirmer", json!({ "participant": participant, "key": key }))
                 .await?;

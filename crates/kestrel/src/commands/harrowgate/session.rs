@@ -1,15 +1,13 @@
 //! Where Harrowgate is, and who is speaking to it.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, bail};
 use kestrel_node::cluster::{self, Cluster};
 use serde_json::{Value, json};
 
-use super::{coins::Coins, output::Output};
+use super::{coins::Coins, credentials::Credentials, output::Output};
 use crate::client::{ClientError, JsonRpc};
-
-const TOKEN_VARIABLE: &str = "HARROWGATE_TOKEN";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection and output")]
@@ -20,12 +18,8 @@ pub struct Options {
     /// Ledger replicas to try in turn, separated by commas
     #[arg(long, global = true, env = "HARROWGATE_URL", value_delimiter = ',')]
     url: Vec<reqwest::Url>,
-    /// The PEM certificate behind an https --url
-    #[arg(long, global = true, value_name = "FILE", env = "HARROWGATE_CA")]
-    ca: Option<PathBuf>,
-    /// A file that holds your token; or set HARROWGATE_TOKEN [default: the one in cluster.json]
-    #[arg(long, global = true, value_name = "FILE")]
-    token_file: Option<PathBuf>,
+    #[command(flatten)]
+    credentials: Credentials,
     /// Names a change, so that running the command again cannot apply it twice [default: a new one]
     #[arg(long, global = true, value_name = "TEXT")]
     command_id: Option<String>,
@@ -42,28 +36,30 @@ pub struct Session {
     pub output: Output,
 }
 
+impl Options {
+    /// `None` with `--url`, which takes its place.
+    pub fn cluster(&self) -> anyhow::Result<Option<Cluster>> {
+        Ok(self.url.is_empty().then(|| Cluster::read(&self.cluster)).transpose()?)
+    }
+}
+
 impl Session {
     /// `listed_token` picks the token from cluster.json when the user gives none.
     pub fn open(
         options: Options,
         listed_token: impl FnOnce(&Cluster) -> anyhow::Result<String>,
     ) -> anyhow::Result<Self> {
-        let given = match &options.token_file {
-            Some(path) => Some(read_token(path)?),
-            None => std::env::var(TOKEN_VARIABLE).ok().filter(|token| !token.is_empty()),
-        };
-        let (urls, authority, token) = if options.url.is_empty() {
-            let cluster = Cluster::read(&options.cluster)?;
+        let given = options.credentials.token()?;
+        let (urls, authority, token) = if let Some(cluster) = options.cluster()? {
             let token = given.map_or_else(|| listed_token(&cluster), Ok)?;
-            (cluster.ledger, Some(cluster.authority), token)
+            (cluster.ledger, cluster.authority, token)
         } else {
             let urls = options.url.iter().map(private_url).collect::<Result<_, _>>()?;
-            let authority = options.ca.as_deref().map(read).transpose()?;
             let token = given.context("with --url, give --token-file or set HARROWGATE_TOKEN")?;
-            (urls, authority, token)
+            (urls, String::new(), token)
         };
         Ok(Self {
-            rpc: JsonRpc::new(authority.as_ref().map(String::as_bytes))?,
+            rpc: JsonRpc::new(Some(options.credentials.authorities(&authority)?.as_bytes()))?,
             urls,
             token,
             command_id: options.command_id.unwrap_or_else(crate::client::new_command_id),
@@ -111,18 +107,6 @@ pub fn explain(error: ClientError) -> anyhow::Error {
 /// 256 random bits as hex.
 pub fn random_text() -> String {
     alloy_primitives::hex::encode(rand::random::<[u8; 32]>())
-}
-
-pub fn read_token(path: &Path) -> anyhow::Result<String> {
-    let token = read(path)?.trim_start_matches('\u{feff}').trim().to_owned();
-    if token.is_empty() || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
-        bail!("{}: must hold a token and nothing else", path.display());
-    }
-    Ok(token)
-}
-
-fn read(path: &Path) -> anyhow::Result<String> {
-    std::fs::read_to_string(path).with_context(|| path.display().to_string())
 }
 
 fn private_url(url: &reqwest::Url) -> anyhow::Result<String> {

@@ -160,9 +160,13 @@ fn row(update: &Value) -> Vec<String> {
     STATEMENT.iter().map(|key| cell(update, key)).chain(payment).map(as_text).collect()
 }
 
-/// Keeps a spreadsheet from taking a name for a formula.
+/// Keeps a spreadsheet from taking a text for a formula. Dropping one leading apostrophe undoes it.
 fn as_text(cell: String) -> String {
-    if cell.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{cell}") } else { cell }
+    if cell.trim_start().starts_with(['=', '+', '-', '@', '\'']) {
+        format!("'{cell}")
+    } else {
+        cell
+    }
 }
 
 #[cfg(test)]
@@ -173,6 +177,14 @@ mod tests {
     fn a_payers_text_stays_text() {
         let update = json!({ "details": { "reference": "=cmd()", "beneficiary": "A\r\nB" } });
         assert_eq!(row(&update)[STATEMENT.len()..], ["'=cmd()", "A\u{fffd}\u{fffd}B"]);
+    }
+
+    #[test]
+    fn dropping_one_apostrophe_gives_each_text_back() {
+        for text in ["-17", "'-17", "''-17", "'", "'t Hooft", " 'a", "O'Neil", ""] {
+            let cell = as_text(text.into());
+            assert_eq!(cell.strip_prefix('\'').unwrap_or(&cell), text);
+        }
     }
 
     #[test]

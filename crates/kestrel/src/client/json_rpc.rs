@@ -1,0 +1,235 @@
+//! JSON-RPC over HTTP or HTTPS, to whichever of several endpoints gives a definite answer.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use anyhow::{bail, ensure};
+use futures::{StreamExt, stream::FuturesUnordered};
+use serde::{Deserialize, Deserializer, de::DeserializeOwned};
+use serde_json::{Value, json, value::RawValue};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a ledger replica may be silent before the next is asked as well.
+const HEAD_START: Duration = Duration::from_secs(1);
+const ID: u64 = 1;
+/// `unavailable` and an internal error. Neither tells whether the call took effect.
+const IN_DOUBT: [i64; 2] = [-32010, -32603];
+/// `busy` and `unauthenticated`. They speak of one attempt, and say nothing of another.
+const TURNED_AWAY: [i64; 2] = [-32005, -32001];
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error("{}", .0.message)]
+    Refused(RpcError),
+    #[error("no endpoint answered {method}; the last said: {last}")]
+    Unreachable { method: String, last: String },
+    #[error("the reply to {method} is not what this release expects: {cause}")]
+    Unexpected { method: String, cause: serde_json::Error },
+}
+
+#[derive(Debug, Deserialize)]
+pub struct RpcError {
+    pub code: i64,
+    pub message: String,
+    #[serde(default)]
+    pub data: Value,
+}
+
+#[derive(Deserialize)]
+struct Response {
+    jsonrpc: String,
+    id: Option<u64>,
+    #[serde(default, deserialize_with = "even_if_null")]
+    result: Option<Box<RawValue>>,
+    error: Option<RpcError>,
+}
+
+fn even_if_null<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Box<RawValue>>, D::Error> {
+    Box::deserialize(input).map(Some)
+}
+
+/// A node's own answer. It fails on anything else, such as a proxy's error.
+async fn answer(reply: reqwest::Response) -> anyhow::Result<Result<Box<RawValue>, RpcError>> {
+    let (status, url) = (reply.status(), reply.url().clone());
+    let response = serde_json::from_slice::<Response>(&reply.bytes().await?).ok();
+    match response.filter(|response| response.jsonrpc == "2.0") {
+        Some(Response { id: Some(ID), result: Some(result), error: None, .. })
+            if status.is_success() =>
+        {
+            Ok(Ok(result))
+        }
+        Some(Response { id: Some(ID) | None, result: None, error: Some(error), .. }) => {
+            ensure!(!status.is_server_error() && !IN_DOUBT.contains(&error.code), error.message);
+            Ok(Err(error))
+        }
+        _ => bail!("{url} gave HTTP {status}, with no JSON-RPC reply to this call"),
+    }
+}
+
+#[derive(Clone)]
+pub struct JsonRpc {
+    pub(super) http: reqwest::Client,
+    /// The ledger replica that last gave a result.
+    preferred: Arc<Mutex<String>>,
+}
+
+impl JsonRpc {
+    /// Trusts the public authorities, and those in this bundle too.
+    pub fn new(authorities_pem: Option<&[u8]>) -> anyhow::Result<Self> {
+        let authorities = reqwest::Certificate::from_pem_bundle(authorities_pem.unwrap_or(b""))?;
+        let http = reqwest::Client::builder();
+        Self::with(authorities.into_iter().fold(http, |http, it| http.add_root_certificate(it)))
+    }
+
+    /// Takes any certificate, so its answers deserve only the trust of an ops port's, which has no
+    /// TLS at all. It must never be given a token.
+    pub(crate) fn for_monitoring() -> anyhow::Result<Self> {
+        Self::with(reqwest::Client::builder().danger_accept_invalid_certs(true))
+    }
+
+    fn with(http: reqwest::ClientBuilder) -> anyhow::Result<Self> {
+        let http =
+            http.no_proxy().connect_timeout(CONNECT_TIMEOUT).timeout(CALL_TIMEOUT).build()?;
+        Ok(Self { http, preferred: Arc::default() })
+    }
+
+    /// Tries each endpoint at most once, until one gives a definite answer.
+    ///
+    /// A call with a token is for Harrowgate. Its replicas all answer alike and apply a command
+    /// once, so the call starts at the one that last answered, and does not wait out a silent one.
+    /// Rpc nodes may lag one another, so they are tried one at a time, in order.
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        urls: &[String],
+        token: Option<&str>,
+        method: &str,
+        params: Value,
+    ) -> Result<T, ClientError> {
+        let body = json!({ "jsonrpc": "2.0", "id": ID, "method": method, "params": params });
+        let preferred = || self.preferred.lock().expect("nothing panics with the lock");
+        let first = urls.iter().position(|url| *url == *preferred()).unwrap_or(0);
+        let mut untried = (first..urls.len()).chain(0..first);
+        let mut attempts = FuturesUnordered::new();
+        let (method, mut last) = (method.to_owned(), "there are none".to_owned());
+        let (mut is_in_doubt, mut turned_away) = (false, None);
+        loop {
+            if let Some(index) = untried.next() {
+                let mut request = self.http.post(&urls[index]).json(&body);
+                if let Some(token) = token {
+                    request = request.bearer_auth(token);
+                }
+                attempts.push(async move { (index, request.send().await) });
+            }
+            let ended = tokio::select! {
+                biased;
+                ended = attempts.next() => ended,
+                () = tokio::time::sleep(HEAD_START), if token.is_some() => continue,
+            };
+            let Some((index, sent)) = ended else { break };
+            let is_unsent = sent.as_ref().is_err_and(reqwest::Error::is_connect);
+            // No other attempt starts while a reply arrives, since it would share the same link.
+            match async { answer(sent?).await }.await {
+                Ok(Ok(result)) => {
+                    if token.is_some() {
+                        preferred().clone_from(&urls[index]);
+                    }
+                    return serde_json::from_str(result.get())
+                        .map_err(|cause| ClientError::Unexpected { method, cause });
+                }
+                Ok(Err(error))
+                    if TURNED_AWAY.contains(&error.code)
+                        && (is_in_doubt || !attempts.is_empty()) =>
+                {
+                    last.clone_from(&error.message);
+                    turned_away = Some(error);
+                }
+                Ok(Err(error)) => return Err(ClientError::Refused(error)),
+                Err(error) => {
+                    is_in_doubt |= !is_unsent;
+                    last = format!("{error:#}");
+                }
+            }
+        }
+        Err(match turned_away {
+            Some(error) if !is_in_doubt => ClientError::Refused(error),
+            _ => ClientError::Unreachable { method, last },
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use axum::{Json, Router, http::StatusCode};
+
+    use super::*;
+
+    /// An endpoint that gives this reply after `delay`, and how often it has been called.
+    async fn endpoint(delay: Duration, status: u16, reply: Value) -> (String, Arc<AtomicUsize>) {
+        let calls = Arc::new(AtomicUsize::new(0));
+        let counted = calls.clone();
+        let router = Router::new().fallback(move || async move {
+            counted.fetch_add(1, Ordering::Relaxed);
+            tokio::time::sleep(delay).await;
+            (StatusCode::from_u16(status).unwrap(), Json(reply))
+        });
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, router).into_future());
+        (url, calls)
+    }
+
+    fn result(value: &str) -> Value {
+        json!({ "jsonrpc": "2.0", "id": 1, "result": value })
+    }
+
+    fn error(code: i64) -> Value {
+        json!({ "jsonrpc": "2.0", "id": 1, "error": { "code": code, "message": "no" } })
+    }
+
+    async fn call(rpc: &JsonRpc, urls: &[String]) -> Result<Value, ClientError> {
+        rpc.call(urls, Some("token"), "method", json!([])).await
+    }
+
+    #[tokio::test]
+    async fn a_reply_that_is_not_the_nodes_own_is_neither_a_result_nor_a_refusal() {
+        let (healthy, _) = endpoint(Duration::ZERO, 200, result("true")).await;
+        for (status, reply) in [
+            (503, json!({ "message": "Service Unavailable" })),
+            (200, json!({})),
+            (200, json!({ "jsonrpc": "2.0", "id": 1 })),
+            (200, json!({ "jsonrpc": "2.0", "id": 2, "result": "another call's" })),
+            (429, json!({ "error": { "code": 429, "message": "slow down" } })),
+            (504, error(-32000)),
+            (200, error(-32603)),
+        ] {
+            let (proxy, _) = endpoint(Duration::ZERO, status, reply.clone()).await;
+            let (rpc, urls) = (JsonRpc::new(None).unwrap(), [proxy, healthy.clone()]);
+            let alone = call(&rpc, &urls[..1]).await;
+            assert!(matches!(alone, Err(ClientError::Unreachable { .. })), "{reply}: {alone:?}");
+            assert_eq!(call(&rpc, &urls).await.unwrap(), "true", "{reply}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_silent_replica_is_not_waited_out_and_the_next_call_starts_elsewhere() {
+        let (slow, calls) = endpoint(CALL_TIMEOUT * 2 / 3, 200, result("late")).await;
+        let (healthy, _) = endpoint(Duration::ZERO, 200, result("prompt")).await;
+        let (rpc, urls) = (JsonRpc::new(None).unwrap(), [slow, healthy]);
+        for _ in 0..5 {
+            assert_eq!(call(&rpc, &urls).await.unwrap(), "prompt");
+        }
+        assert!(calls.load(Ordering::Relaxed) < 5);
+    }
+
+    #[tokio::test]
+    async fn a_busy_replica_does_not_speak_for_an_attempt_that_is_still_under_way() {
+        let (slow, _) = endpoint(HEAD_START * 2, 200, result("applied")).await;
+        let (busy, _) = endpoint(Duration::ZERO, 200, error(-32005)).await;
+        assert_eq!(call(&JsonRpc::new(None).unwrap(), &[slow, busy]).await.unwrap(), "applied");
+    }
+}

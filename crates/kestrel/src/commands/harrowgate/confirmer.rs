@@ -1,0 +1,27 @@
+//! Keeps a mistyped participant or key from stalling the chain.
+
+use alloy_primitives::B256;
+use anyhow::{Context, ensure};
+use kestrel_node::cluster::Cluster;
+use serde_json::json;
+
+use crate::client::Client;
+
+const ADVICE: &str = "No block commits until it confirms, so nothing was changed. To go on all \
+                      the same, give --unchecked";
+
+/// Fails unless a running verifier of `participant` has `key`.
+pub async fn check(cluster: Option<Cluster>, participant: &str, key: B256) -> anyhow::Result<()> {
+    let cluster = cluster
+        .with_context(|| format!("with --url, {participant}'s key cannot be checked. {ADVICE}"))?;
+    let mut verifiers = cluster.nodes.clone();
+    verifiers.retain(|node| node.participant.as_deref() == Some(participant));
+    ensure!(!verifiers.is_empty(), "cluster.json lists no verifier of {participant:?}. {ADVICE}");
+    let statuses = Client::new(cluster)?.node_statuses(&verifiers).await;
+    let mut held = statuses.iter().flatten().filter_map(|it| it.details.get("keys")?.as_array());
+    ensure!(
+        held.any(|keys| keys.contains(&json!(key))),
+        "no running verifier of {participant} has the key {key}. {ADVICE}"
+    );
+    Ok(())
+}
