@@ -178,7 +178,7 @@ def time_commands(chain: Chain, withdrawal: str) -> None:
     for name, rest in [
         ("bank revoke", own),
         ("bank cancel-deposit", deposit),
-        ("operator set-confirmer", f"extra {key}"),
+        ("operator set-confirmer", f"extra {key} --unchecked"),
         ("operator remove-confirmer", "extra"),
         ("operator rotate-token", "bank-39 --new-token-file new.token"),
         ("audit", ""),
@@ -199,7 +199,7 @@ def time_offline(chain: Chain, scale: int) -> None:
         f"builders = 1\nprovers = 5\nrpcs = 3\nverifiers = ['bank-{n % 5}']\n"
         for n in range(10 * scale)
     )
-    (chain.home / "hosts.toml").write_text("".join(hosts))
+    (chain.home / "hosts.toml").write_text("chain.dev_accounts = true\n" + "".join(hosts))
     chain.command("init", "hosts.toml", count=1)
 
 

@@ -119,7 +119,7 @@ mod tests {
                 }
             })
         });
-        Topology { version: Topology::VERSION, nodes: nodes.collect() }
+        Topology::new(nodes.collect())
     }
 
     /// How many followers each node serves while `dead` is down.

@@ -197,10 +197,11 @@ async fn serve_calls(
     let stream = kestrel_faults::wrap(net.injector(), Remote::Node(name.as_str().into()), stream);
     // Taking a node out of the topology shuts it out, though its certificate is still good.
     let mut topology = net.watch_topology();
-    let is_member = |topology: &Arc<crate::Topology>| {
-        role == Role::Operator || topology.node(&name).is_some_and(|node| node.role == role)
-    };
+    let is_member = |topology: &Arc<crate::Topology>| topology.admits(&name, role);
     let admitted = is_member(&topology.borrow());
+    if !admitted && role == Role::Operator {
+        tracing::warn!(name, "refusing an operator's certificate that the topology does not name");
+    }
     let caller =
         Caller { name: name.as_str().into(), role, last_resort: false, group: None, stripe: None };
     let service = hyper::service::service_fn(move |request: http::Request<Incoming>| {

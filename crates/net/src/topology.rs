@@ -1,7 +1,7 @@
 //! Which nodes exist and where they are.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashSet},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -21,6 +21,12 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Topology {
     pub version: u32,
     pub nodes: Vec<NodeInfo>,
+    /// The names of removed nodes. Their certificates are still good, so no new node may have one.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub removed: BTreeSet<String>,
+    /// The name in the operator's certificate, once that has been replaced. No other is then good.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub operator: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +63,10 @@ fn port(address: &str) -> Option<u16> {
 impl Topology {
     pub const VERSION: u32 = 1;
 
+    pub fn new(nodes: Vec<NodeInfo>) -> Self {
+        Self { version: Self::VERSION, nodes, removed: BTreeSet::new(), operator: None }
+    }
+
     pub fn read(path: &Path) -> Result<Self, SetupError> {
         let topology: Self = files::read_versioned(path, Self::VERSION)?;
         let mut names = HashSet::new();
@@ -77,6 +87,14 @@ impl Topology {
 
     pub fn node(&self, name: &str) -> Option<&NodeInfo> {
         self.nodes.iter().find(|node| node.name == name)
+    }
+
+    /// Whether the holder of a certificate with this name and role may call nodes.
+    pub fn admits(&self, name: &str, role: Role) -> bool {
+        match role {
+            Role::Operator => self.operator.as_ref().is_none_or(|current| current == name),
+            _ => self.node(name).is_some_and(|node| node.role == role),
+        }
     }
 
     /// The nodes of one role, in the file's order.

@@ -37,7 +37,7 @@ impl TestCluster {
         let mut free =
             ports.to_vec().into_iter().map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
         let mut next = || free.next().expect("three ports for each node");
-        let mut topology = Topology { version: Topology::VERSION, nodes: Vec::new() };
+        let mut topology = Topology::new(Vec::new());
         let mut configs = HashMap::new();
         for &(name, role) in nodes {
             let is_public = matches!(role, Role::Ledger | Role::Rpc);

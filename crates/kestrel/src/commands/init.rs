@@ -13,7 +13,7 @@ use kestrel_node::cluster::{Cluster, ClusterNode};
 use kestrel_protocol::Role;
 use serde_json::{Value, json};
 
-use crate::deploy::{Description, Folder, Placement, voters};
+use crate::deploy::{Description, Folder, Placement, hazards, node_files, voters};
 
 const EXAMPLE: &str = include_str!("../deploy/example.toml");
 
@@ -26,7 +26,7 @@ const EXAMPLE: &str = include_str!("../deploy/example.toml");
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
-  kestrel init --example > hosts.toml     # then put your hosts in it
+  kestrel init --example > hosts.toml     # then put your hosts and an account in it
   kestrel init hosts.toml --dir deployment")]
 pub struct Args {
     /// A TOML description of the hosts and what runs on each
@@ -41,6 +41,12 @@ pub struct Args {
     /// A replica to remove although its group cannot answer, before a forced recovery or a restore
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     lost: Vec<String>,
+    /// Replace the archive or the window in the nodes' configs with the description's
+    #[arg(long)]
+    change_archive: bool,
+    /// Write a deployment that would be refused as unsafe or unusable, such as one for a benchmark
+    #[arg(long)]
+    allow_unsafe: bool,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -52,11 +58,20 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let folder = Folder::lock(&args.dir)?;
     let before = folder.nodes()?;
     let nodes = description.place(&folder).with_context(|| path.display().to_string())?;
+    let warnings = hazards::check(&description.chain, &before, &nodes, args.allow_unsafe)
+        .with_context(|| path.display().to_string())?;
+    if !args.change_archive {
+        node_files::check_archives(&folder, &nodes)?;
+    }
     voters::check_removals(&folder, &nodes, &args.lost).await?;
+    let replaces_operator = !before.is_empty() && !folder.has_operator_keys();
     let published = folder.cluster_file();
     let published = published.exists().then(|| Cluster::read(&published)).transpose()?;
     let cluster = for_publishing(folder.lay_out(&description.chain, &nodes)?, published);
     folder.publish(&cluster)?;
+    let (operator_token, builder_token, banks) = Default::default();
+    let tokenless = Cluster { operator_token, builder_token, banks, ..cluster.clone() };
+    files::write_json(&folder.path.join("monitor.json"), &tokenless, Access::Everyone)?;
     files::write_json(
         &folder.path.join("targets.json"),
         &scrape_targets(&cluster),
@@ -67,10 +82,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     for old in before.iter().filter(|old| nodes.iter().all(|node| node.name != old.name)) {
         println!("  removed from {}: {}", old.host, old.name);
     }
+    if replaces_operator {
+        println!(
+            "\nThe operator has a new certificate. A node takes only that one once it has the new topology.json."
+        );
+    }
     for (name, key) in folder.later_participants()? {
         println!("\n{name} confirms nothing until the operator adds its key, {}", B256::from(key));
     }
-    for weakness in weaknesses(&nodes) {
+    for weakness in warnings.into_iter().chain(weaknesses(&nodes)) {
         println!("\nwarning: {weakness}");
     }
     let dir = args.dir.display();

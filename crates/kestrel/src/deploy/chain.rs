@@ -135,6 +135,18 @@ impl ChainSpec {
         Ok(())
     }
 
+    pub fn funds_anybody(&self) -> bool {
+        let is_some = |amount: &String| coins(amount).is_ok_and(|amount| !amount.is_zero());
+        self.dev_accounts || self.dev_wallets > 0 || self.accounts.values().any(is_some)
+    }
+
+    pub fn funds_known_keys(&self) -> anyhow::Result<bool> {
+        let known = wallet::DEV_KEYS.into_iter().map(wallet::address_of);
+        let known = known.collect::<anyhow::Result<Vec<_>>>()?;
+        let is_listed = known.iter().any(|address| self.accounts.contains_key(address));
+        Ok(self.dev_accounts || self.dev_wallets > 0 || is_listed)
+    }
+
     /// Fails, naming the key, unless `self` asks for the chain that `existing` made.
     pub fn check_unchanged(&self, existing: &Self) -> anyhow::Result<()> {
         let (asked, existing) = (toml::Table::try_from(self)?, toml::Table::try_from(existing)?);

@@ -7,9 +7,10 @@ use std::{
     path::Path,
 };
 
+use alloy_primitives::Address;
 use anyhow::{Context, ensure};
 use kestrel_archive::Location;
-use kestrel_net::{NodeInfo, files};
+use kestrel_net::{NodeInfo, Topology, files};
 use kestrel_protocol::Role;
 use serde::Deserialize;
 
@@ -118,6 +119,10 @@ impl Description {
     pub fn read(path: &Path, is_new: bool) -> anyhow::Result<Self> {
         let description: Self = files::read_toml(path)?;
         description.check(is_new).with_context(|| path.display().to_string())?;
+        if is_new {
+            check_checksums(&files::read_toml(path)?)
+                .with_context(|| path.display().to_string())?;
+        }
         Ok(description)
     }
 
@@ -174,9 +179,9 @@ impl Description {
     /// Names each node and gives it ports. A node that `folder` already has keeps both, and the name
     /// of one that was removed is never used again.
     pub fn place(&self, folder: &Folder) -> anyhow::Result<Vec<Placement>> {
-        let mut existing = folder.nodes()?;
+        let Topology { nodes: mut existing, removed, .. } = folder.topology()?;
         self.check_participants(&existing)?;
-        let taken: HashSet<_> = existing.iter().map(|node| node.name.clone()).collect();
+        let taken: Vec<_> = existing.iter().map(|node| node.name.clone()).chain(removed).collect();
         let mut used = BTreeMap::<String, BTreeSet<u16>>::new();
         let mut numbers = BTreeMap::<Role, usize>::new();
         let mut wanted = Vec::new();
@@ -231,11 +236,29 @@ impl Description {
     }
 }
 
-fn unused_name(folder: &Folder, taken: &HashSet<String>, role: Role, last: &mut usize) -> String {
+/// An address in mixed case carries a checksum. Coin that genesis gives to a mistyped one is lost.
+fn check_checksums(description: &toml::Table) -> anyhow::Result<()> {
+    let accounts = description.get("chain").and_then(|chain| chain.get("accounts")?.as_table());
+    for text in accounts.into_iter().flat_map(toml::Table::keys) {
+        let digits = &text[text.len() - 2 * Address::len_bytes()..];
+        let is_one_case = digits == digits.to_lowercase() || digits == digits.to_uppercase();
+        ensure!(
+            is_one_case || Address::parse_checksummed(format!("0x{digits}"), None).is_ok(),
+            "[chain.accounts]: {text} has a wrong checksum, so it is probably mistyped"
+        );
+    }
+    Ok(())
+}
+
+/// It is past every name that is `taken`, since an earlier release kept no list of those in between.
+fn unused_name(folder: &Folder, taken: &[String], role: Role, last: &mut usize) -> String {
+    let prefix = format!("{role}-");
+    let numbers = taken.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok());
+    *last = numbers.fold(*last, usize::max);
     loop {
         *last += 1;
-        let name = format!("{role}-{last}");
-        if !taken.contains(&name) && !folder.node_dir(&name).exists() {
+        let name = format!("{prefix}{last}");
+        if !folder.node_dir(&name).exists() {
             return name;
         }
     }

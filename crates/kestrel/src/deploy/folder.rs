@@ -16,6 +16,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use alloy_primitives::B256;
 use anyhow::{Context, ensure};
 use kestrel_net::{
     NodeInfo, Topology,
@@ -40,6 +41,7 @@ const SECRETS: &str = "secrets.json";
 const GENESIS: &str = "genesis.json";
 const TOPOLOGY: &str = "topology.json";
 const OPERATOR_KEYS: &str = "operator.keys.json";
+const FIRST_OPERATOR: &str = "operator";
 
 /// Where a node runs.
 #[derive(Clone, Debug)]
@@ -78,7 +80,7 @@ pub struct Placement {
 }
 
 impl Placement {
-    fn info(&self) -> NodeInfo {
+    pub(super) fn info(&self) -> NodeInfo {
         let scheme = if self.public_tls { "https" } else { "http" };
         NodeInfo {
             name: self.name.clone(),
@@ -145,22 +147,30 @@ impl Folder {
         Self::holds_chain(&self.path)
     }
 
+    pub fn has_operator_keys(&self) -> bool {
+        self.path.join(OPERATOR_KEYS).exists()
+    }
+
     pub fn holds_chain(path: &Path) -> bool {
         path.join(GENESIS).exists()
     }
 
     /// The nodes as last laid out.
     pub fn nodes(&self) -> anyhow::Result<Vec<NodeInfo>> {
+        Ok(self.topology()?.nodes)
+    }
+
+    pub(super) fn topology(&self) -> anyhow::Result<Topology> {
         let path = self.path.join(TOPOLOGY);
         if path.exists() {
-            return Ok(Topology::read(&path)?.nodes);
+            return Ok(Topology::read(&path)?);
         }
         ensure!(
             !self.has_chain() || Record::read(&self.path)? == Some(Record::New),
             "{} is missing, and only it says which nodes the chain has: copy it back from any host",
             path.display()
         );
-        Ok(Vec::new())
+        Ok(Topology::new(Vec::new()))
     }
 
     pub fn node_dir(&self, name: &str) -> PathBuf {
@@ -199,31 +209,57 @@ impl Folder {
         files::write_json(&self.path.join(SECRETS), &secrets, Access::Owner)?;
 
         let genesis_digest = genesis_digest(&self.path.join(GENESIS))?;
-        let operator_keys = self.path.join(OPERATOR_KEYS);
-        if !operator_keys.exists() {
-            let identity = secrets.authority.issue("operator", Role::Operator)?;
+        let mut topology = self.topology()?;
+        self.keep_operator_keys(&secrets, genesis_digest, &mut topology)?;
+        nodes.par_iter().try_for_each(|node| {
+            node_files::write(&self.node_dir(&node.name), &secrets, genesis_digest, node)
+        })?;
+        let before =
+            std::mem::replace(&mut topology.nodes, nodes.iter().map(Placement::info).collect());
+        topology.removed.extend(before.into_iter().map(|node| node.name));
+        topology.removed.retain(|name| nodes.iter().all(|node| node.name != *name));
+        files::write_json(&self.path.join(TOPOLOGY), &topology, Access::Everyone)?;
+        Ok(self.cluster(secrets, genesis, topology))
+    }
+
+    /// Issues the operator's certificate if the folder has none. One that replaces another gets a
+    /// name of its own, which `topology` then holds, so that nodes shut the earlier ones out.
+    fn keep_operator_keys(
+        &self,
+        secrets: &ChainSecrets,
+        genesis_digest: B256,
+        topology: &mut Topology,
+    ) -> anyhow::Result<()> {
+        let path = self.path.join(OPERATOR_KEYS);
+        if !path.exists() {
+            if !topology.nodes.is_empty() {
+                topology.operator = Some(format!("operator-{:016x}", rand::random::<u64>()));
+                // This comes first, so that an interrupted run cannot leave the old one good.
+                files::write_json(&self.path.join(TOPOLOGY), topology, Access::Everyone)?;
+            }
+            let name = topology.operator.as_deref().unwrap_or(FIRST_OPERATOR);
+            let identity = secrets.authority.issue(name, Role::Operator)?;
             let keys = Keys {
                 version: Keys::VERSION,
                 genesis_digest,
                 identity,
                 secrets: Secrets::default(),
             };
-            files::write_json(&operator_keys, &keys, Access::Owner)?;
+            files::write_json(&path, &keys, Access::Owner)?;
         }
+        let keys = Keys::read(&path)?;
         ensure!(
-            Keys::read(&operator_keys)?.genesis_digest == genesis_digest,
+            keys.genesis_digest == genesis_digest,
             "{} was edited, and a chain's genesis cannot change: restore it",
             self.path.join(GENESIS).display()
         );
-        nodes.par_iter().try_for_each(|node| {
-            node_files::write(&self.node_dir(&node.name), &secrets, genesis_digest, node)
-        })?;
-        let topology = Topology {
-            version: Topology::VERSION,
-            nodes: nodes.iter().map(Placement::info).collect(),
-        };
-        files::write_json(&self.path.join(TOPOLOGY), &topology, Access::Everyone)?;
-        Ok(self.cluster(secrets, genesis, topology))
+        ensure!(
+            keys.identity.subject()?.0 == topology.operator.as_deref().unwrap_or(FIRST_OPERATOR),
+            "{} is not the certificate that {TOPOLOGY} names, so one of them is an old copy: put \
+             the latest one back",
+            path.display()
+        );
+        Ok(())
     }
 
     pub fn cluster_file(&self) -> PathBuf {

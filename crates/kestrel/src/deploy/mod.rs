@@ -4,7 +4,8 @@ pub mod bootstrap;
 mod chain;
 mod description;
 mod folder;
-mod node_files;
+pub mod hazards;
+pub mod node_files;
 mod timing;
 pub mod voters;
 

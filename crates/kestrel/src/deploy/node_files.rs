@@ -4,7 +4,7 @@
 use std::{fs, path::Path};
 
 use alloy_primitives::B256;
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use kestrel_net::{
     files::{self, Access},
     tls::{self, Authority, TlsFiles},
@@ -15,9 +15,9 @@ use kestrel_node::{
 };
 use kestrel_protocol::Role;
 
-use super::{Placement, chain::ChainSecrets};
+use super::{Folder, Placement, chain::ChainSecrets};
 
-pub fn write(
+pub(super) fn write(
     dir: &Path,
     chain: &ChainSecrets,
     genesis_digest: B256,
@@ -52,6 +52,31 @@ pub fn write(
         }
     }
     Ok(files::write(&path, toml::to_string(&config)?.as_bytes(), Access::Everyone)?)
+}
+
+/// Fails if the description would replace the archive that a node's config names, or would give a
+/// new node none although its peers have one. The archive may have history's only copy.
+pub fn check_archives(folder: &Folder, nodes: &[Placement]) -> anyhow::Result<()> {
+    const ADVICE: &str = "Nothing was changed. Put the archive that is in use under [archive] in \
+                          the description, or if that is right as it stands, give --change-archive";
+    let path = |node: &Placement| folder.node_dir(&node.name).join("config.toml");
+    let (old, new): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| path(node).exists());
+    for node in old {
+        let Some(has) = files::read_toml::<Config>(&path(node))?.archive else { continue };
+        let has_text =
+            format!("{}'s config keeps {} and archives to {}", node.name, has.retain, has.url);
+        if let Some(asked) = node.archive.as_ref().filter(|asked| **asked != has) {
+            bail!(
+                "{has_text}, but the description says {} and {}. {ADVICE}",
+                asked.retain,
+                asked.url
+            );
+        }
+        if let Some(peer) = new.iter().find(|new| new.role == node.role && new.archive.is_none()) {
+            bail!("{has_text}, but {} would have no archive. {ADVICE}", peer.name);
+        }
+    }
+    Ok(())
 }
 
 fn write_public_certificate(

@@ -5,13 +5,14 @@ use std::fs;
 use alloy_primitives::{Address, U256};
 use kestrel::{client::Client, wallet::DEV_KEYS};
 use kestrel_net::files;
-use kestrel_node::config::Config;
+use kestrel_node::{cluster::Cluster, config::Config};
 use kestrel_protocol::{Genesis, Role};
 use serde_json::json;
 use tempfile::TempDir;
 
 use crate::{
-    harness::{coins, kestrel, pay},
+    bootstrapping::stalled_saying,
+    harness::{coins, eventually, kestrel, pay},
     hosts::{Hosts, REPLICAS, WORKERS, init},
 };
 
@@ -19,11 +20,14 @@ use crate::{
 async fn the_example_is_safe_and_survives_any_host() {
     let home = TempDir::new().unwrap();
     let example = kestrel(home.path(), &["init", "--example"]).await.succeeded();
+    fs::write(home.path().join("hosts.toml"), &example).unwrap();
+    kestrel(home.path(), &["init", "hosts.toml"]).await.failed_naming(&["[chain.accounts]"]);
+    let example = example.replace("# \"0x", "\"0x");
     let as_saved_on_windows = format!("\u{feff}{}", example.replace('\n', "\r\n"));
     let cluster = init(home.path(), &as_saved_on_windows).await;
 
     let genesis: Genesis = files::read_json(&cluster.genesis).unwrap();
-    assert_eq!(genesis.circulation(), U256::ZERO, "no known key is funded");
+    assert_eq!(genesis.circulation(), coins(250_075) / U256::from(100), "no known key is funded");
     assert_eq!(cluster.confirmers, ["alder", "birch", "cedar"]);
     assert!(cluster.ledger.iter().all(|url| url.starts_with("https://")));
     for node in &cluster.nodes {
@@ -114,4 +118,41 @@ async fn harrowgate_serves_https_and_only_to_a_client_that_trusts_it() {
     untrusted.failed_naming(&["certificate"]);
     unencrypted.failed_naming(&[clear]);
     assert!(freeze(&secure, "ours").await.succeeded().contains(r#""frozen": true"#));
+
+    // To these files, the endpoints' certificate is from an authority of the operator's own.
+    let _workers = hosts.start(&cluster, "workers").await;
+    let own = Cluster { authority: stranger.authority, ledger: vec![secure], ..cluster.clone() };
+    fs::write(hosts.home().join("own.json"), json!(own).to_string()).unwrap();
+    let run = async |line: &str| {
+        let line = format!("{line} --cluster own.json");
+        kestrel(hosts.home(), &Vec::from_iter(line.split(' '))).await
+    };
+    eventually("status finds the chain well", async || {
+        (run("status").await.code == Some(0)).then_some(())
+    })
+    .await;
+    run("audit").await.failed_naming(&["certificate"]);
+    assert!(!run("audit --ca ours").await.succeeded().contains("Not checked"));
+    run("operator banks --ca ours").await.succeeded();
+    run("operator banks --ca token").await.failed_naming(&["--ca", "no PEM certificate"]);
+}
+
+#[tokio::test]
+async fn status_needs_no_secret_and_still_knows_who_must_confirm() {
+    let hosts = Hosts::new().await;
+    let core = format!("{REPLICAS}\n{WORKERS}");
+    let cluster = hosts.init(&[("core", &core), ("birch", "verifiers = ['birch']")]).await;
+    let text = fs::read_to_string(hosts.home().join("deployment/monitor.json")).unwrap();
+    let tokens = [&cluster.operator_token, &cluster.builder_token, &cluster.banks[0].token];
+    assert!(tokens.iter().all(|token| !text.contains(*token)));
+    fs::write(hosts.home().join("monitor.json"), text).unwrap();
+    let _core = hosts.start(&cluster, "core").await;
+    stalled_saying(hosts.home(), "monitor.json", "a verifier of birch").await;
+    let remove = ["operator", "--cluster", "deployment", "remove-confirmer", "birch"];
+    kestrel(hosts.home(), &remove).await.succeeded();
+    let status = async || kestrel(hosts.home(), &["status", "--cluster", "monitor.json"]).await;
+    eventually("status finds the chain well", async || {
+        (status().await.code == Some(0)).then_some(())
+    })
+    .await;
 }

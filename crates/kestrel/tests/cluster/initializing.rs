@@ -1,18 +1,20 @@
 //! Running `kestrel init` again destroys no key and drops no voter.
 
-use std::fs;
+mod refusing;
+
+use std::{fs, time::Duration};
 
 use alloy_primitives::{Address, B256};
 use kestrel::{client::Client, wallet::DEV_KEYS};
-use kestrel_net::{Topology, files};
+use kestrel_net::{Net, Topology, files};
 use kestrel_node::cluster::Cluster;
-use kestrel_protocol::{Role, SecretKey};
+use kestrel_protocol::{Role, SecretKey, ledger::GetHead};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::{
     bootstrapping::stalled_saying,
-    harness::{kestrel, pay, until_ready},
+    harness::{eventually, kestrel, pay, until_ready},
     hosts::{Hosts, REPLICAS, WORKERS, init},
     load::Load,
 };
@@ -120,6 +122,39 @@ async fn voters_stay_although_the_chain_was_bootstrapped_from_a_copy_of_the_fold
 
     layout[1].0 = "second";
     hosts.try_init(&layout, &[]).await.failed_naming(&["this would remove", " on b"]);
+}
+
+#[tokio::test]
+async fn a_removed_nodes_name_is_not_used_again_although_its_folder_is_gone() {
+    let home = TempDir::new().unwrap();
+    let first = format!("[[host]]\nname = 'one'\n{REPLICAS}\n{WORKERS}\n");
+    let with = |host: &str| format!("{first}[[host]]\nname = '{host}'\nrpcs = 1");
+    init(home.path(), &with("two")).await;
+    init(home.path(), &first).await;
+    fs::remove_dir_all(home.path().join("deployment/nodes/rpc-2")).unwrap();
+    init(home.path(), &first).await;
+    let cluster = init(home.path(), &with("three")).await;
+    let names = Vec::from_iter(cluster.of_role(Role::Rpc).map(|node| &node.name));
+    assert_eq!(names, ["rpc-1", "rpc-3"]);
+}
+
+#[tokio::test]
+async fn a_replaced_operators_certificate_is_shut_out_also_on_an_open_connection() {
+    let (hosts, layout) = (Hosts::new().await, [("core", REPLICAS), ("workers", WORKERS)]);
+    let cluster = hosts.init(&layout).await;
+    let _core = hosts.start(&cluster, "core").await;
+    let ask = async |net: &Net| net.peer("ledger-1").call(&GetHead, Duration::from_secs(30)).await;
+    let (old, old_keys) = (cluster.operator_net().unwrap(), hosts.home().join("old.keys.json"));
+    eventually("the first certificate works", async || ask(&old).await.ok()).await;
+
+    fs::rename(&cluster.operator_keys, &old_keys).unwrap();
+    let new = hosts.init(&layout).await.operator_net().unwrap();
+    let refusal = async || ask(&old).await.err().filter(|it| it.to_string().contains("topology"));
+    eventually("the first certificate is refused", refusal).await;
+    eventually("the second certificate works", async || ask(&new).await.ok()).await;
+
+    fs::rename(&old_keys, &cluster.operator_keys).unwrap();
+    hosts.try_init(&layout, &[]).await.failed_naming(&["operator.keys.json", "old copy"]);
 }
 
 #[tokio::test]

@@ -56,7 +56,7 @@ async fn two_nodes() -> ([Identity; 2], Topology, TcpListener) {
         url: None,
         participant: None,
     };
-    let topology = Topology { version: Topology::VERSION, nodes: nodes.map(info).into() };
+    let topology = Topology::new(nodes.map(info).into());
     (nodes.map(|(name, role)| authority.issue(name, role).unwrap()), topology, listener)
 }
 

@@ -1,0 +1,90 @@
+//! What makes a deployment unsafe, or of no use.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+};
+
+use anyhow::ensure;
+use kestrel_net::NodeInfo;
+use kestrel_protocol::Role;
+
+use super::{ChainSpec, Placement};
+
+/// Refuses the hazards that `nodes` would bring in, unless they are `allowed`, and returns the rest as
+/// warnings. `before` is empty for a new chain. A chain that has a hazard must stay manageable.
+pub fn check(
+    chain: &ChainSpec,
+    before: &[NodeInfo],
+    nodes: &[Placement],
+    allowed: bool,
+) -> anyhow::Result<Vec<String>> {
+    let nodes: Vec<_> = nodes.iter().map(Placement::info).collect();
+    let (mut refused, known) = (of_addresses(chain, &nodes)?, of_addresses(chain, before)?);
+    let mut warnings: Vec<_> = refused.extract_if(.., |it| known.contains(it)).collect();
+    // Neither can be mended in one step later: genesis is fixed, and replicas move one at a time.
+    let is_local = nodes.iter().all(is_on_loopback);
+    if before.is_empty() { &mut refused } else { &mut warnings }.extend(of_sites(&nodes));
+    if !chain.funds_anybody() {
+        if before.is_empty() && !is_local { &mut refused } else { &mut warnings }.push(
+            "no account is funded, so nobody can ever pay for gas, not even to claim a deposit; a \
+             new chain needs an opening balance under [chain.accounts]"
+                .into(),
+        );
+    }
+    ensure!(
+        allowed || refused.is_empty(),
+        "this deployment would be unsafe or unusable:\n- {}\nNothing was changed. If you mean it, \
+         give --allow-unsafe.",
+        refused.join("\n- ")
+    );
+    Ok([refused, warnings].concat())
+}
+
+fn is_on_loopback(node: &NodeInfo) -> bool {
+    let host = node.address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
+    host.eq_ignore_ascii_case("localhost")
+        || host.parse().is_ok_and(|ip: IpAddr| ip.to_canonical().is_loopback())
+}
+
+fn of_addresses(chain: &ChainSpec, nodes: &[NodeInfo]) -> anyhow::Result<Vec<String>> {
+    let (local, remote): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| is_on_loopback(node));
+    if remote.is_empty() {
+        return Ok(Vec::new());
+    }
+    let local = BTreeSet::from_iter(local.iter().map(|node| &node.host));
+    let unreachable = |host| {
+        format!("{host} has no `address` beyond loopback, so the other hosts cannot reach it")
+    };
+    let mut found: Vec<_> = local.into_iter().map(unreachable).collect();
+    if chain.funds_known_keys()? {
+        found.push(
+            "[chain] funds development keys, which everybody knows, and hosts beyond loopback \
+             would let anybody spend their coin"
+                .into(),
+        );
+    }
+    Ok(found)
+}
+
+/// A deployment at one site, or a group of under three, makes no claim to outlast a site.
+fn of_sites(nodes: &[NodeInfo]) -> Vec<String> {
+    let mut found = Vec::new();
+    if nodes.iter().all(|node| node.site == nodes[0].site) {
+        return found;
+    }
+    for role in [Role::Ledger, Role::Log] {
+        let mut sites = BTreeMap::<&str, usize>::new();
+        for node in nodes.iter().filter(|node| node.role == role) {
+            *sites.entry(&node.site).or_default() += 1;
+        }
+        let total: usize = sites.values().sum();
+        for (site, here) in sites.into_iter().filter(|(_, here)| total >= 3 && 2 * here > total) {
+            found.push(format!(
+                "the site {site} has {here} of the {total} {role}s, so losing it would stop the \
+                 chain and could lose what was acknowledged"
+            ));
+        }
+    }
+    found
+}

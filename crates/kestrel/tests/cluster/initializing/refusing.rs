@@ -1,0 +1,76 @@
+//! `kestrel init` refuses what is unsafe or of no use. No node runs here, so no address is dialled.
+
+use std::{fs, path::Path};
+
+use tempfile::TempDir;
+
+use crate::{
+    harness::{Ran, kestrel},
+    hosts::{REPLICAS, WORKERS},
+};
+
+const FUNDED: &str = "chain.accounts.0x00000000000000000000000000000000000000aa = '5'\n";
+/// The first of the Anvil and Hardhat accounts.
+const KNOWN: &str = "0xf39Fd6e51aad88F6F4ce6aB8827279cffFb92266";
+
+/// A host with two replicas at each of these sites. The first has the other nodes too.
+fn hosts(sites: &[&str]) -> String {
+    let host = |(n, site)| {
+        let workers = if n == 1 { WORKERS } else { "" };
+        let place = format!("name = 'h{n}'\nsite = '{site}'\naddress = '192.0.2.{n}'");
+        format!("[[host]]\n{place}\n{REPLICAS}\n{workers}\n")
+    };
+    (1..).zip(sites).map(host).collect()
+}
+
+async fn init(home: &Path, description: &str, flags: &[&str]) -> Ran {
+    fs::write(home.join("hosts.toml"), description).unwrap();
+    kestrel(home, &[&["init", "hosts.toml"], flags].concat()).await
+}
+
+#[tokio::test]
+async fn an_unsafe_deployment_is_refused_and_one_that_exists_stays_manageable() {
+    let spread = hosts(&["a", "a", "b", "b", "c"]);
+    for (description, why) in [
+        (format!("chain.dev_accounts = true\n{spread}"), "everybody knows"),
+        (format!("chain.dev_wallets = 1\n{spread}"), "everybody knows"),
+        (format!("chain.accounts.{KNOWN} = '5'\n{spread}"), "everybody knows"),
+        (spread.clone(), "no account is funded"),
+        (FUNDED.replace("'5'", "'0'") + &spread, "no account is funded"),
+        (FUNDED.to_owned() + &hosts(&["a", "a", "a", "b", "c"]), "3 of the 5 ledgers"),
+        (FUNDED.to_owned() + &spread.replace("address = '192.0.2.2'", ""), "h2 has no `address`"),
+    ] {
+        let home = TempDir::new().unwrap();
+        init(home.path(), &description, &[]).await.failed_naming(&[why, "--allow-unsafe"]);
+        assert!(!home.path().join("deployment/genesis.json").exists());
+        init(home.path(), &description, &["--allow-unsafe"]).await.succeeded();
+        let grown = description.replace("provers = 1", "provers = 2");
+        assert!(init(home.path(), &grown, &[]).await.succeeded().contains(why));
+    }
+
+    let (home, sound) = (TempDir::new().unwrap(), FUNDED.to_owned() + &spread);
+    let mistyped = format!("chain.accounts.{} = '5'\n{sound}", KNOWN.replace("266", "267"));
+    init(home.path(), &mistyped, &[]).await.failed_naming(&["checksum"]);
+    init(home.path(), &sound, &[]).await.succeeded();
+    let added = sound + "[[host]]\nname = 'late'\nprovers = 1";
+    init(home.path(), &added, &[]).await.failed_naming(&["late has no `address`"]);
+}
+
+#[tokio::test]
+async fn an_archive_that_was_changed_in_a_nodes_config_is_not_put_back() {
+    let (home, nodes) = (TempDir::new().unwrap(), FUNDED.to_owned() + &hosts(&["a"]));
+    let (home, first) = (home.path(), format!("{nodes}[archive]\nurl = 'file:///mnt/first'"));
+    init(home, &first, &[]).await.succeeded();
+    let config = home.join("deployment/nodes/log-1/config.toml");
+    let written = fs::read_to_string(&config).unwrap();
+    for (from, to) in [("/mnt/first", "/mnt/second"), ("1day", "30days")] {
+        let edited = written.replace(from, to);
+        fs::write(&config, &edited).unwrap();
+        init(home, &first, &[]).await.failed_naming(&["log-1", from, to, "--change-archive"]);
+        assert_eq!(fs::read_to_string(&config).unwrap(), edited);
+    }
+    let grown = nodes.replace("logs = 1", "logs = 2");
+    init(home, &grown, &[]).await.failed_naming(&["log-2 would have no archive"]);
+    init(home, &first, &["--change-archive"]).await.succeeded();
+    assert_eq!(fs::read_to_string(&config).unwrap(), written);
+}
