@@ -21,8 +21,8 @@ const LOAD_THREADS: usize = 6;
 /// The share of its time that a start may be expected to take. To stand by again it must be lower.
 const SHARE_TO_WAKE: f64 = 0.8;
 const SHARE_TO_REST: f64 = 0.6;
-/// A standby that starts waits this long for its twin to answer, and this long for it to be ready,
-/// from when Harrowgate first answers.
+/// A standby that starts waits this long for its twin to answer, and this long for one that is getting
+/// further to be ready, from when Harrowgate first answers.
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
 const READY_WAIT: Duration = Duration::from_secs(20);
 /// How many times its twin's CPU time a machine must leave idle, to have room for another verifier.
@@ -186,18 +186,23 @@ impl Standby {
     }
 
     fn need(&self, now: Duration) -> Option<Need> {
+        // With time to spare it waits longer, so that a short stall wakes no standby.
+        let patience = (self.proof.saturating_sub(self.start_time()) / 2).saturating_sub(self.lag);
+        let patience = patience.max(LEAST_PATIENCE);
         if self.ready_at.is_none() {
-            // Both may be starting, and then this one would be no sooner.
-            let waited = now - self.ledger_since?;
-            let is_absent = self.twin.is_none() && self.head.0 > 0 && waited >= ANSWER_WAIT;
-            return (is_absent || waited >= READY_WAIT).then_some(Need::TwinDown);
+            // Both may be starting, and while the twin gets further this one would be no sooner.
+            let since = self.ledger_since?;
+            let has_failed = match self.twin {
+                Some(_) => now >= self.advanced_at.max(since) + patience,
+                None => now >= since + ANSWER_WAIT,
+            };
+            let is_needed = (has_failed && self.head.0 > 0) || now >= since + READY_WAIT;
+            return is_needed.then_some(Need::TwinDown);
         }
         if self.outdated.is_some_and(|(_, since)| now >= since + COPY_WAIT) {
             return Some(Need::NoCopy);
         }
-        // With time to spare it waits longer, so that a short stall wakes no standby.
-        let patience = (self.proof.saturating_sub(self.start_time()) / 2).saturating_sub(self.lag);
-        self.trouble(now, patience.max(LEAST_PATIENCE), SHARE_TO_WAKE)
+        self.trouble(now, patience, SHARE_TO_WAKE)
     }
 
     /// Whether a verifier that has started could stand by again.

@@ -10,6 +10,7 @@ mod fees;
 mod fuzzing;
 mod gateway;
 mod harness;
+mod known_issues;
 mod probe;
 mod properties;
 mod sample;

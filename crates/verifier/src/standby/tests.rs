@@ -145,3 +145,9 @@ fn a_machine_with_no_cores_to_spare_wakes_its_standby_only_for_a_twin_that_fails
 fn a_standby_waits_for_a_chain_that_has_yet_to_be_bootstrapped() {
     assert_eq!(standby(PROOF).need(10 * READY_WAIT), None);
 }
+
+#[test]
+fn a_new_standby_waits_no_longer_than_any_other_for_a_twin_that_gets_nowhere() {
+    let (need, after) = play(0, 0, |_, tick| tick.twin = Some(Progress::default())).unwrap();
+    assert!(need == Need::TwinDown && after <= Duration::from_millis(5_400) + TICK, "{after:?}");
+}

@@ -143,3 +143,15 @@ fn a_log_whose_clock_is_far_ahead_delays_blocks_and_the_builder_says_so() {
     assert_eq!(waiting_for(&mut world), WaitingFor::LedgerClock);
     finish(world);
 }
+
+/// This bug is still open.
+#[test]
+#[should_panic(expected = "a transaction saw a time that had not come")]
+fn with_provers_short_no_transaction_sees_a_time_far_past_its_acceptance() {
+    let world = finish(running(1));
+    for block in &world.promises.committed {
+        let is_timely = |accepted_ms| block.header.timestamp * 1000 <= accepted_ms + 2_000;
+        let are_timely = block.txs.iter().all(|tx| is_timely(tx.timestamp_ms));
+        assert!(are_timely, "a transaction saw a time that had not come");
+    }
+}
