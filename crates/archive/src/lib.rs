@@ -10,6 +10,8 @@
 //! - An archive that hangs holds a few tasks and threads, however many calls are made.
 //! - Nothing is ever deleted.
 
+mod bucket;
+mod folder;
 mod large;
 mod patience;
 mod s3;
@@ -24,9 +26,11 @@ use std::{
     time::Duration,
 };
 
+use bucket::Bucket;
 use bytes::Bytes;
+use folder::Folder;
 pub use large::PART_BYTES;
-use object_store::{ObjectStore, ObjectStoreExt, local::LocalFileSystem, path::Path};
+use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 pub use s3::S3Access;
 pub use settings::{Location, Retention, Settings};
 use tokio::{
@@ -66,7 +70,7 @@ pub enum Error {
 #[derive(Clone)]
 enum Backend {
     Folder(PathBuf),
-    Bucket(Arc<dyn ObjectStore>),
+    Bucket(Arc<Bucket>),
 }
 
 /// Clones share their bound on calls.
@@ -91,15 +95,15 @@ impl Archive {
         prefix: &str,
         access: impl FnOnce() -> Result<S3Access, Error>,
     ) -> Result<Self, Error> {
-        let (backend, prefix) = match location {
-            Location::Folder(path) => (Backend::Folder(path.clone()), prefix.to_owned()),
+        let backend = match location {
+            Location::Folder(path) => Backend::Folder(path.clone()),
             Location::S3 { bucket, path } => {
-                (Backend::Bucket(access()?.connect(bucket)?), format!("{path}/{prefix}"))
+                Backend::Bucket(Bucket::new(access()?.connect(bucket)?, path, prefix).into())
             }
         };
         Ok(Self {
             backend,
-            prefix,
+            prefix: prefix.to_owned(),
             turns: Arc::new(Semaphore::new(CALLS_AT_ONCE)),
             patience: Patience::new(TIMEOUT).into(),
             is_apart: false,
@@ -236,14 +240,10 @@ impl Archive {
 }
 
 impl Backend {
-    /// A folder is never made here: one that is missing may be a volume that is not mounted.
     async fn open(self) -> Result<Arc<dyn ObjectStore>, Error> {
         match self {
-            Self::Bucket(store) => Ok(store),
-            Self::Folder(path) => {
-                let opened = spawn_blocking(|| LocalFileSystem::new_with_prefix(path)).await;
-                Ok(Arc::new(opened.map_err(unavailable)?.map_err(unavailable)?.with_fsync(true)))
-            }
+            Self::Bucket(bucket) => bucket.open().await.map_err(unavailable),
+            Self::Folder(path) => Ok(Arc::new(Folder::open(path).await.map_err(unavailable)?)),
         }
     }
 }

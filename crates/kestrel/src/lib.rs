@@ -26,6 +26,7 @@ mod deploy;
 mod devnet;
 #[cfg(target_os = "linux")]
 mod huge_pages;
+mod past;
 mod report;
 mod restore;
 pub mod wallet;

@@ -77,6 +77,11 @@ impl ClusterNode {
 impl Cluster {
     pub const VERSION: u32 = 1;
 
+    /// The deployment's folder, where the operator's commands keep their records.
+    pub fn folder(&self) -> &Path {
+        self.topology.parent().unwrap_or(Path::new(""))
+    }
+
     /// Reads the file, or the `cluster.json` in a folder. `init` names the other files relative
     /// to it. A devnet and release 0.1 name them in full, and if those have moved they lie beside it.
     pub fn read(path: &Path) -> Result<Self, SetupError> {

@@ -80,7 +80,8 @@ pub async fn by_force<M: Machine>(
     let now = SystemTime::UNIX_EPOCH.elapsed().map_err(Fatal::raft)?;
     let vote = log.read_vote().await.map_err(Fatal::raft)?.map(|vote| vote.leader_id);
     let known = vote.max(applier.durable().applied.map(|id| id.leader_id));
-    let term = forced::term(known.map_or(0, |leader| leader.term));
+    let unix_s = forced::last_recovery(&node.data_dir)?.unwrap_or(now.as_secs());
+    let term = forced::term(unix_s, known.map_or(0, |leader| leader.term));
     let index = (now.as_micros() as u64).max(end).max(from);
 
     let (node_id, members) = first_members(node)?;

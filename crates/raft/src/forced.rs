@@ -3,14 +3,46 @@
 //! It leaps, as no run of elections can, and it holds the time. So the Raft log itself shows every
 //! replica where entries may be missing, whoever leads and whatever crashes afterwards.
 
-use crate::types::LogId;
+use std::{fs, io::ErrorKind, path::Path};
+
+use kestrel_net::{
+    checked,
+    files::{self, Access},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Fatal, types::LogId};
+
+const FILE: &str = "recovery.json";
 
 /// A forced term is the Unix time in seconds times this, and leaps at least this far.
 const LEAP: u64 = 1 << 20;
 
-/// A term beyond any that an absent replica can have won, if `known` is the highest in sight.
-pub fn term(known: u64) -> u64 {
-    (kestrel_net::unix_ms() / 1000 * LEAP).max(known.saturating_add(LEAP))
+#[derive(Serialize, Deserialize)]
+struct Numbered {
+    unix_s: u64,
+}
+
+/// The term of the recovery numbered `unix_s`. It is beyond any that an absent replica can have won,
+/// if `known` is the highest in sight.
+pub fn term(unix_s: u64, known: u64) -> u64 {
+    unix_s.saturating_mul(LEAP).max(known.saturating_add(LEAP))
+}
+
+/// Records a recovery's number in `folder`. In a data folder, it is that of the next forced start.
+pub fn number_recovery(folder: &Path, unix_s: u64) -> Result<(), Fatal> {
+    let (path, text) = (folder.join(FILE), checked::encode(&Numbered { unix_s }));
+    files::replace(&path, text.as_bytes(), Access::Everyone).map_err(|it| Fatal::io(&path, &it))
+}
+
+/// The number that was last recorded in `folder`.
+pub fn last_recovery(folder: &Path) -> Result<Option<u64>, Fatal> {
+    let path = folder.join(FILE);
+    match fs::read(&path).map(|file| checked::decode::<Numbered>(&file)) {
+        Ok(read) => Ok(Some(read.map_err(|error| Fatal::damaged(&path, error))?.value.unix_s)),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(Fatal::io(&path, &error)),
+    }
 }
 
 /// The Unix time, in seconds, at which `term` was forced.

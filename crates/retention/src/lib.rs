@@ -26,5 +26,5 @@ pub use index::Index;
 pub use leader::{Owner, Retention, group_archive, open_archive};
 pub use lineage::{Life, Lineage};
 pub use segments::{Progress, SEGMENT_LIST, SEGMENTS, Segment, Step, holding, sealed};
-pub use tail::{Tail, Witness};
+pub use tail::{Tail, Witness, lineages};
 pub use watch::{PIECE_INTERVAL, RESTORE_LOSS, Watch};

@@ -78,6 +78,11 @@ impl Piece {
     }
 }
 
+/// Every lineage that has stored a piece, but for those of release 0.2.0.
+pub async fn lineages(archive: &Archive) -> Result<Vec<Lineage>, Error> {
+    Ok(archive.list(FOLDER).await?.iter().filter_map(|(name, _)| name.parse().ok()).collect())
+}
+
 pub(crate) fn segment_folder(lineage: Lineage, (first, before): (Position, Hash)) -> String {
     format!("{FOLDER}/{lineage}/{:020}-{}", first.0, blake3::Hash::from(before))
 }

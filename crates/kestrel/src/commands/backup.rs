@@ -94,11 +94,16 @@ pub async fn backup(BackupArgs { folder, cluster }: BackupArgs) -> anyhow::Resul
     let directory = File::open(&folder).with_context(in_folder)?;
     ensure!(directory.try_lock().is_ok(), "another backup is being written to {}", in_folder());
     let paths = ROLES.map(|role| file(&folder, role));
+    let partial = |path: &PathBuf| path.with_added_extension("partial");
+    // A command that was killed between its two renames has left half a backup.
+    if paths[0].exists() && !paths[1].exists() && partial(&paths[1]).exists() {
+        fs::rename(&paths[0], partial(&paths[0])).with_context(in_folder)?;
+    }
     for path in &paths {
         ensure!(!path.exists(), "{} exists; a backup never overwrites another", path.display());
     }
 
-    let partial = |path: &PathBuf| TempPath::try_from_path(path.with_added_extension("partial"));
+    let partial = |path: &PathBuf| TempPath::try_from_path(partial(path));
     let (ledger, log) = (partial(&paths[0])?, partial(&paths[1])?);
     let (id, origin) =
         (B128::from(rand::random::<u128>()), |role| Origin { role, genesis: genesis.hash });

@@ -121,6 +121,9 @@ fn start_over() -> io::Error {
 }
 
 async fn run_role(node: Node) -> anyhow::Result<()> {
+    if matches!(node.role, Role::Ledger | Role::Log) {
+        crate::past::serve(&node);
+    }
     match node.role {
         Role::Ledger => kestrel_ledger::run(node).await,
         Role::Log => tokio::select! {

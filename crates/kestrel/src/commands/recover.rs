@@ -11,7 +11,7 @@ use kestrel_node::{Status, cluster::Cluster, config::Config};
 use kestrel_protocol::{Role, ledger::NoteLogRecovery};
 use kestrel_raft::admin::{self, GroupSurvey, Holding, Inspection};
 
-use crate::client::Client;
+use crate::{client::Client, past::Past};
 
 /// How long the command watches a group that it has told to go on.
 const RESUME_LIMIT: Duration = Duration::from_secs(120);
@@ -57,11 +57,16 @@ pub async fn running_replicas(cluster: Cluster, force: bool) -> anyhow::Result<(
     }
     // The ledger comes first, so that it can stop the blocks in flight before the log loses their records.
     for (role, group) in halted {
+        let past = Past::ask(&net, group.present().map(|(name, _)| name)).await;
+        let number = past.context("run this again")?.next_recovery(client.cluster.folder())?;
         if role == Role::Log {
             let stopped = net.group(Role::Ledger).call(&NoteLogRecovery(None), RESUME_LIMIT).await;
             stopped.context("Harrowgate has not stopped the blocks in flight; run this again")?;
         }
-        group.go_on(&net).await.with_context(|| format!("the {role} group; run this again"))?;
+        group
+            .go_on(&net, number)
+            .await
+            .with_context(|| format!("the {role} group; run this again"))?;
         tokio::time::timeout(RESUME_LIMIT, until_running(&net, role)).await.with_context(|| {
             format!("the {role} group is not running yet; a replica may still be copying its data")
         })?;
@@ -142,17 +147,21 @@ fn risk(group: &GroupSurvey) -> Vec<String> {
 }
 
 /// Shows how far one stopped replica got, and with `force` makes it its group's only source.
-pub fn stopped_replica(config: &Config, force: bool) -> anyhow::Result<()> {
+pub async fn stopped_replica(config: &Config, force: bool) -> anyhow::Result<()> {
     let Config { name, role, data_dir, .. } = config;
-    let holding = match (role, force) {
-        (Role::Log, false) => admin::holding::<Log>(data_dir),
-        (Role::Log, true) => admin::force_recovery::<Log>(data_dir),
-        (Role::Ledger, false) => admin::holding::<Ledger>(data_dir),
-        (Role::Ledger, true) => admin::force_recovery::<Ledger>(data_dir),
+    let holding = match role {
+        Role::Log => admin::holding::<Log>(data_dir),
+        Role::Ledger => admin::holding::<Ledger>(data_dir),
         _ => bail!("{name} is a {role} node; only the log and the ledger have replicas"),
     }?;
     println!("{name} got to {holding}.");
     if force {
+        let genesis = kestrel_net::files::read_genesis(&config.genesis)?.hash;
+        Past::read(config.archive.as_ref(), genesis).await.next_recovery(data_dir)?;
+        match role {
+            Role::Log => admin::force_recovery::<Log>(data_dir),
+            _ => admin::force_recovery::<Ledger>(data_dir),
+        }?;
         println!(
             "At its next start it bootstraps the {role} group anew. Start every {role} node in the \
              topology; the others will drop their data and copy {name}'s."

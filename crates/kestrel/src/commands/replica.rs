@@ -80,7 +80,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Replace { old, new, cluster } => replace(&cluster.read()?, old, new).await,
         Action::ConfirmTime { cluster } => confirm_time(&cluster.read()?.operator_net()?).await,
         Action::Recover { config: Some(config), force, .. } => {
-            recover::stopped_replica(&Config::read(&config)?, force)
+            recover::stopped_replica(&Config::read(&config)?, force).await
         }
         Action::Recover { config: None, force, cluster } => {
             recover::running_replicas(cluster.read()?, force).await

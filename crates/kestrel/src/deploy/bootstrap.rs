@@ -2,7 +2,8 @@
 //!
 //! Every data folder can be empty at once, so the proof that a chain has never started has to lie
 //! elsewhere. It is the deployment's `bootstrap.json`, which says [`Record::New`] only from when the
-//! chain's keys are made until the first bootstrap. A missing file allows nothing but a restore.
+//! chain's keys are made until the first bootstrap. A missing file allows nothing but a restore, and
+//! so does an archive that has anything of the chain, since the file may be an old copy.
 
 mod plan;
 
@@ -12,7 +13,7 @@ use std::{
 };
 
 use anstream::eprintln;
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use futures::future::join_all;
 use kestrel_net::{
     Net,
@@ -25,13 +26,17 @@ use kestrel_raft::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::client::Client;
-use plan::{Plan, Replica, Seen};
+use crate::{
+    client::Client,
+    past::{NumberRecovery, Past},
+};
+use plan::{InArchive, Plan, Replica, Seen};
 
 const FILE: &str = "bootstrap.json";
 const VERSION: u32 = 1;
 const ASK_LIMIT: Duration = Duration::from_secs(2);
 const ASK_INTERVAL: Duration = Duration::from_millis(50);
+const NUMBER_LIMIT: Duration = Duration::from_secs(60);
 const REPORT_AFTER: Duration = Duration::from_secs(10);
 
 /// How far the chain has got.
@@ -81,17 +86,29 @@ pub async fn run(
     wait: Duration,
 ) -> anyhow::Result<Outcome> {
     let net = client.cluster.operator_net()?;
-    let folder = client.cluster.topology.parent().unwrap_or(Path::new(""));
+    let folder = client.cluster.folder();
     let replicas = survey(&net, wait).await?;
     let record = Record::read(folder)?;
     let statuses = client.node_statuses(&client.cluster.nodes).await;
     let highest = |key| {
         statuses.iter().flatten().filter_map(|status| status.details.get(key)?.as_u64()).max()
     };
-    let seen =
-        Seen { generation: highest("generation").max(last_generation), head: highest("head") };
+    let generation = highest("generation").max(last_generation);
+    let mut seen = Seen { generation, head: highest("head"), archive: InArchive::Nothing };
+    // A chain that runs already does not wait for the archive.
+    let is_due = matches!(plan::make(&replicas, record, seen)?, Plan::Start { .. });
+    let past = Past::ask(&net, replicas.iter().filter(|_| is_due).map(|it| &*it.name)).await?;
+    seen.archive = match (past.archived(), past.unread()) {
+        (Some(archived), _) => InArchive::Generation(archived.generation),
+        (None, Some(_)) => InArchive::Unknown,
+        (None, None) => InArchive::Nothing,
+    };
 
-    match plan::make(&replicas, record, seen)? {
+    let plan = plan::make(&replicas, record, seen).map_err(|refused| match past.unread() {
+        Some(why) => anyhow!("{refused}: {why}"),
+        None => refused.into(),
+    });
+    match plan? {
         Plan::AlreadyStarted(identity) => {
             let is_behind = record.and_then(plan::generation) <= Some(identity.generation);
             if is_behind && record != Some(Record::Started(identity)) {
@@ -108,7 +125,12 @@ pub async fn run(
                 );
             }
             Record::Starting { identity, from }.write(folder)?;
+            let number = from.map(|_| past.next_recovery(folder)).transpose()?;
             for name in first_members {
+                if let Some(number) = number {
+                    let told = net.peer(&name).call(&NumberRecovery(number), NUMBER_LIMIT).await;
+                    told.with_context(|| format!("cannot start {name}; run this command again"))?;
+                }
                 let told = admin::bootstrap(&net, &name, &order).await;
                 told.with_context(|| format!("cannot start {name}; run this command again"))?;
             }

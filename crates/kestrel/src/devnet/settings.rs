@@ -133,9 +133,13 @@ impl Settings {
         Ok(self)
     }
 
-    /// Also makes the archive's folder, or checks that its bucket's keys are set.
+    /// Also makes the archive's folder, or checks that its bucket's keys are set. A folder elsewhere
+    /// that has been used before is not made again, since its volume may only be away.
     pub fn save(&self, folder: &Folder) -> anyhow::Result<()> {
+        let saved = files::read_versioned::<Self>(&folder.path.join(FILE), VERSION).ok();
+        let used = saved.and_then(|saved| saved.archive).filter(|_| folder.has_chain());
         match self.archive.clone().unwrap_or(Location::Folder(folder.path.join(ARCHIVE))) {
+            Location::Folder(_) if used.is_some() && used == self.archive => {}
             Location::Folder(path) => std::fs::create_dir_all(&path)
                 .with_context(|| format!("--archive: cannot make {}", path.display()))?,
             bucket => drop(Archive::open(&bucket, "").context("--archive")?),

@@ -127,3 +127,13 @@ async fn only_both_whole_files_of_one_backup_restore_the_chain() {
     assert_eq!(outcome(&net.client, paid).await.status, "finalized");
     net.run(&["audit"]).await.succeeded();
 }
+
+#[tokio::test]
+async fn a_backup_that_was_killed_between_its_renames_can_be_taken_again() {
+    let net = Devnet::start(crate::following::ONE_OF_EACH).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    let log = net.home().join("monday/log.backup");
+    fs::rename(&log, log.with_added_extension("partial")).unwrap();
+    net.run(&["backup", "monday"]).await.succeeded();
+    net.run(&["backup", "monday"]).await.failed_naming(&["never overwrites"]);
+}

@@ -3,6 +3,7 @@
 mod choosing;
 mod drawing;
 mod mending;
+mod numbering;
 
 use std::fs;
 

@@ -33,12 +33,7 @@ pub struct Histories {
     seen: BTreeMap<(Lineage, Lineage), u64>,
 }
 
-/// Every lineage that has stored anything.
-pub async fn lineages(archive: &Archive) -> Result<BTreeSet<Lineage>, Error> {
-    lineages_with(archive, &Snapshot::list(archive).await?).await
-}
-
-async fn lineages_with(archive: &Archive, of: &[Snapshot]) -> Result<BTreeSet<Lineage>, Error> {
+async fn lineages(archive: &Archive, of: &[Snapshot]) -> Result<BTreeSet<Lineage>, Error> {
     let folders = archive.list(entries::FOLDER).await?;
     let with_entries = folders.iter().filter_map(|(name, _)| name.parse().ok());
     Ok(with_entries.chain(of.iter().map(|it| it.label.lineage)).collect())
@@ -90,7 +85,7 @@ impl Histories {
             // The names are in order, so the highest index stays.
             found.seen.extend(parse());
         }
-        for lineage in lineages_with(archive, &snapshots).await? {
+        for lineage in lineages(archive, &snapshots).await? {
             found.all.extend(History::read(archive, lineage, &snapshots).await?);
         }
         Ok(found)

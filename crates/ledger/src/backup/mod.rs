@@ -16,7 +16,7 @@ mod restore;
 mod snapshots;
 mod upload;
 
-pub use histories::{Histories, History, lineages};
+pub use histories::{Histories, History};
 use kestrel_raft::{Bytes, encode};
 pub use restore::{LAST_BLOCKS, Picker, Source, Summary};
 use serde::{Serialize, de::DeserializeOwned};

@@ -137,10 +137,12 @@ impl GroupSurvey {
         self.newest().is_some_and(|(_, best)| best.configs.iter().all(has_majority))
     }
 
-    /// Gives up whatever the replicas that answered do not hold. It can be repeated.
-    pub async fn go_on(&self, net: &Net) -> Result<(), CallError> {
+    /// Gives up whatever the replicas that answered do not hold, in the recovery numbered `unix_s`.
+    /// It can be repeated.
+    pub async fn go_on(&self, net: &Net, unix_s: u64) -> Result<(), CallError> {
         // The absent may have won terms that nobody here knows of, and no log ID may be used twice.
-        let term = forced::term(self.present().map(|(_, replica)| replica.term).fold(0, u64::max));
+        let term =
+            forced::term(unix_s, self.present().map(|(_, replica)| replica.term).fold(0, u64::max));
         let present = self.present().map(|(name, replica)| (member_id(name), replica.boot));
         let order = GoOn { present: present.collect(), term };
         let tell = async |(name, _)| net.peer(name).call(&order, LIMIT).await;

@@ -21,6 +21,7 @@ pub use replay::{Entries, Export, Place, Replay};
 
 pub use crate::{
     clock::confirm_time,
+    forced::{last_recovery, number_recovery},
     identity::{Bootstrap, Identify},
     quorum::mark::{erase_mark, mark_path},
 };

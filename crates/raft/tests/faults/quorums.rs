@@ -65,7 +65,7 @@ impl Group {
     async fn go_on(&self) {
         let survey = GroupSurvey::take(&self.client.net, Role::Log).await;
         assert!(survey.can_go_on() && !survey.is_running());
-        survey.go_on(&self.client.net).await.unwrap();
+        survey.go_on(&self.client.net, kestrel_net::unix_ms() / 1000).await.unwrap();
     }
 }
 

@@ -8,6 +8,9 @@ use super::Record;
 /// The ledger is started last, since nothing is final without it.
 const GROUPS: [Role; 2] = [Role::Log, Role::Ledger];
 
+/// Each generation has a range of the ledger's 64-bit numbers, and those run out just above this.
+const LAST_GENERATION: u64 = 23_000;
+
 pub struct Replica {
     pub name: String,
     pub role: Role,
@@ -19,6 +22,17 @@ pub struct Replica {
 pub struct Seen {
     pub generation: Option<u64>,
     pub head: Option<u64>,
+    pub archive: InArchive,
+}
+
+/// What the replicas find of this chain in their archive, if they have one.
+#[derive(Clone, Copy, Default)]
+pub enum InArchive {
+    #[default]
+    Nothing,
+    Unknown,
+    /// The highest.
+    Generation(u64),
 }
 
 #[derive(Debug)]
@@ -34,6 +48,16 @@ pub enum Refused {
          cannot start from genesis again: mount their volumes and restart them, or restore a backup"
     )]
     DataMissing(Role),
+    #[error(
+        "the archive shows that this chain has been started before, so bootstrap.json is an old \
+         copy. It cannot start from genesis again: mount the replicas' volumes and restart them, or \
+         restore from the archive"
+    )]
+    Archived,
+    #[error("only the archive can show that this chain has never been started")]
+    ArchiveUnread,
+    #[error("generation {0} would be past the last, {LAST_GENERATION}; check --last-generation")]
+    NoGenerationLeft(u64),
     #[error(
         "{restored} holds a restored backup, but {members} still hold the chain. To restore, stop \
          every replica and move their data folders aside; otherwise move {restored}'s aside"
@@ -91,6 +115,11 @@ pub fn make(replicas: &[Replica], record: Option<Record>, seen: Seen) -> Result<
             let empty = GROUPS.into_iter().rfind(|role| identity_of(*role).is_none());
             return Err(Refused::DataMissing(empty.unwrap_or(Role::Ledger)));
         }
+        match (&begun, seen.archive) {
+            (None, InArchive::Generation(_)) => return Err(Refused::Archived),
+            (None, InArchive::Unknown) => return Err(Refused::ArchiveUnread),
+            _ => {}
+        }
         let order = begun.unwrap_or(Bootstrap { identity: Identity::random(), from: None });
         let first = |role: &Role| Some(of(*role).next()?.name.clone());
         return Ok(Plan::Start { order, first_members: left.iter().filter_map(first).collect() });
@@ -99,7 +128,11 @@ pub fn make(replicas: &[Replica], record: Option<Record>, seen: Seen) -> Result<
     let sources = left.iter().map(|role| only_restored(of(*role), *role, restored));
     let sources = sources.collect::<Result<Vec<_>, _>>()?;
     let (backup, known) = (sources[0].1, record.and_then(generation).max(seen.generation));
-    let generation = known.unwrap_or(0).max(backup.of.generation).saturating_add(1);
+    let archived = if let InArchive::Generation(highest) = seen.archive { highest } else { 0 };
+    let generation = known.unwrap_or(0).max(archived).max(backup.of.generation).saturating_add(1);
+    if generation > LAST_GENERATION {
+        return Err(Refused::NoGenerationLeft(generation));
+    }
     let identity = Identity { generation, ..backup.of };
     let order = begun.unwrap_or(Bootstrap { identity, from: Some(backup) });
     if sources.iter().any(|(_, backup)| Some(*backup) != order.from) {
@@ -198,6 +231,18 @@ mod tests {
     }
 
     #[test]
+    fn the_archive_outweighs_an_old_record() {
+        let (new, seen) = (Some(Record::New), |archive| Seen { archive, ..Seen::default() });
+        let [archived, unknown] = [InArchive::Generation(7), InArchive::Unknown].map(seen);
+        assert_eq!(plan("--- ---", new, archived).unwrap_err(), Refused::Archived);
+        assert_eq!(plan("--- ---", new, unknown).unwrap_err(), Refused::ArchiveUnread);
+        assert_eq!(start("a-- a--", new, archived).0, 8);
+        // The log of an interrupted command has begun to archive.
+        let starting = Some(Record::Starting { identity: identity(0), from: None });
+        assert_eq!(start("00- ---", starting, archived), (0, "ledger-1".into()));
+    }
+
+    #[test]
     fn an_interrupted_command_is_finished_with_the_same_identity() {
         let starting =
             |generation, from| Some(Record::Starting { identity: identity(generation), from });
@@ -210,13 +255,16 @@ mod tests {
 
     #[test]
     fn a_restore_takes_a_generation_above_every_one_that_is_known() {
-        let seen = |generation| Seen { generation: Some(generation), head: Some(9) };
+        let seen =
+            |generation| Seen { generation: Some(generation), head: Some(9), ..Seen::default() };
         let started = |generation| Some(Record::Started(identity(generation)));
         for (record, seen, next) in
             [(None, seen(0), 2), (started(4), seen(0), 5), (started(1), seen(6), 7)]
         {
             assert_eq!(start("--a a--", record, seen), (next, "log-3 ledger-1".into()));
         }
+        let refused = plan("--a a--", None, seen(LAST_GENERATION)).unwrap_err();
+        assert_eq!(refused, Refused::NoGenerationLeft(LAST_GENERATION + 1));
     }
 
     #[test]

@@ -1,0 +1,64 @@
+//! No genesis and no recovery's number is used twice, whatever an old file or a wrong clock says.
+
+use std::fs;
+
+use alloy_primitives::U64;
+use kestrel_raft::admin::number_recovery;
+use serde_json::json;
+
+use super::{bring_back, destroy, objects, start_small, until_archived};
+use crate::harness::{Devnet, eventually};
+
+async fn until_recovery_is_above(net: &Devnet, least: u64) -> u64 {
+    let recovery = async || {
+        let number = net.client.rpc::<U64>("kestrel_getRecovery", json!([])).await.ok()?;
+        Some(number.to()).filter(|number| *number > least)
+    };
+    eventually("a higher recovery", recovery).await
+}
+
+#[tokio::test]
+async fn an_old_record_does_not_start_an_archived_chain_again() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    eventually("a snapshot", async || objects(&net, "/ledger/snapshots/").pop()).await;
+    destroy(&mut net).await;
+    fs::write(net.home().join(".kestrel/bootstrap.json"), r#"{"version":1,"chain":"new"}"#)
+        .unwrap();
+    ["log-1", "ledger-1"].into_iter().for_each(|name| net.restart(name));
+    net.run(&["bootstrap"]).await.failed_naming(&["the archive shows", "started before"]);
+    fs::rename(net.home().join(".kestrel/archive"), net.home().join("unmounted")).unwrap();
+    net.run(&["bootstrap"]).await.failed_naming(&["only the archive can show", "cannot be used"]);
+}
+
+#[tokio::test]
+async fn a_recovery_whose_clock_was_ahead_does_not_outnumber_the_next() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    let (ledger, ahead_s) = (net.node("ledger-1").clone(), kestrel_net::unix_ms() / 1000 + 86_400);
+    net.kill("ledger-1").await;
+    let config = ledger.config.to_str().unwrap();
+    net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+    // This is what the command writes on a machine whose clock is a day ahead.
+    number_recovery(&ledger.data_dir, ahead_s).unwrap();
+    net.restart("ledger-1");
+    net.until_ready("ledger-1").await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+    until_recovery_is_above(&net, ahead_s - 1).await;
+    until_archived(&net).await;
+
+    // Only the archive knows that number. A client sees the sum of both groups' numbers.
+    destroy(&mut net).await;
+    bring_back(&mut net, &[]).await;
+    let restored = until_recovery_is_above(&net, 2 * ahead_s).await;
+
+    // Only the deployment's folder knows the next.
+    destroy(&mut net).await;
+    let archive = net.home().join(".kestrel/archive");
+    fs::remove_dir_all(&archive).and_then(|()| fs::create_dir(archive)).unwrap();
+    for name in ["log-1", "ledger-1"] {
+        let config = net.node(name).config.to_str().unwrap();
+        net.run(&["restore", "monday", "--config", config]).await.succeeded();
+    }
+    net.resume(&[]).await;
+    until_recovery_is_above(&net, restored).await;
+}
