@@ -9,8 +9,10 @@ The bucket's client had a limit of its own, of 30 s. Reading the code showed thr
 
 **Fix.** Neither a bucket's client nor a folder shows how far a call has got. So every call to the archive has one limit, which doubles after each timeout, up to 16 times, and returns once calls are quick again.
 A follower that needs the archive waits for it, with a limit that doubles likewise, and takes its snapshot at any pace. Each further peer may be four times slower than the last, down to 16 kB/s.
-A derivation starts again when the catalog has closed much of its gap. A replica says where the log starts only after a barrier, and a silent log counts as one that may have dropped records.
+An rpc node derives nothing from dropped records until it has looked for its catalog, and asks its peers again meanwhile. A first attempt only restarted the derivation once the catalog had come, and the node still read 15 of 17 segments.
+A replica says where the log starts only after a barrier, and a silent log counts as one that may have dropped records.
 
-**Tests.** `an_archive_that_is_away_and_then_slow_is_waited_for_once_the_log_has_dropped_records` and `a_slow_call_gets_through_among_quick_ones_and_a_calm_restores_the_usual_limit`.
+**Tests.** `an_archive_that_is_away_and_then_slow_is_waited_for_once_the_log_has_dropped_records`,
+`a_wiped_node_does_not_replay_dropped_records_while_its_catalog_cannot_be_read` and `a_slow_call_gets_through_among_quick_ones_and_a_calm_restores_the_usual_limit`.
 
 **Cost.** After a long hang, a call that began during it can hold its turn for up to 16 minutes.

@@ -7,16 +7,24 @@
 //! Harrowgate's signed feed. Blocks that no peer has, and those of protocol version 1, whose
 //! refusals have no root, are derived here from the log.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use kestrel_follower::{Replay, archived_state, load_genesis};
 use kestrel_history::{HistoryError, Reach, Times};
 use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_node::Node;
 use kestrel_protocol::{
-    Proposal, Role, call,
+    Position, Proposal, Role, call,
     genesis::Limits,
     ledger::FollowLedger,
+    log::GetLogStart,
     result::{BlockResult, Outcome},
 };
 use postcard::experimental::serialized_size;
@@ -103,10 +111,16 @@ fn size_of_outcomes(outcomes: &[Outcome]) -> postcard::Result<usize> {
 /// Returns once the history has every block up to the one that this node started from.
 pub async fn fill(node: &Node, shared: &Arc<Shared>) -> anyhow::Result<()> {
     let recalling = recall(node, &shared.history).await;
-    tokio::try_join!(recalling, fill_gap(node, shared)).map(drop)
+    let has_recalled = AtomicBool::new(false);
+    let recalling = async { recalling.await.map(|()| has_recalled.store(true, Relaxed)) };
+    tokio::try_join!(biased; recalling, fill_gap(node, shared, &has_recalled)).map(drop)
 }
 
-async fn fill_gap(node: &Node, shared: &Arc<Shared>) -> anyhow::Result<()> {
+async fn fill_gap(
+    node: &Node,
+    shared: &Arc<Shared>,
+    has_recalled: &AtomicBool,
+) -> anyhow::Result<()> {
     fetch_window(node, shared).await?;
     while shared.history_gap().is_err() {
         let number = shared.history.complete_below();
@@ -114,8 +128,17 @@ async fn fill_gap(node: &Node, shared: &Arc<Shared>) -> anyhow::Result<()> {
             0 => Some(0),
             _ => fetch_all(node, shared, number..=shared.started_from).await?,
         };
-        if let Some(last) = derive_to {
+        let Some(last) = derive_to else { continue };
+        // A replay of records that the log has dropped needs the archive too, and the catalog there
+        // may leave only a short one. The peers are asked again meanwhile.
+        let log = node.net.group(Role::Log);
+        if last == 0
+            || has_recalled.load(Relaxed)
+            || log.call(&GetLogStart, FETCH_TIME).await == Ok(Position(0))
+        {
             derive(node, shared, last).await?;
+        } else {
+            tokio::time::sleep(RETRY_AFTER).await;
         }
     }
     report_missing(shared);
@@ -244,31 +267,31 @@ async fn fetch(
     }
 }
 
-/// Derives and stores blocks up to `last`, or until the gap closes or moves far on. It starts from the
-/// last archived state before the gap, or else from genesis, and holds a second copy of the state.
+/// Derives and stores blocks up to `last`, or until the history has no gap. It starts from the last
+/// archived state before the gap, or else from genesis, and holds a second copy of the state.
 async fn derive(node: &Node, shared: &Arc<Shared>, last: u64) -> anyhow::Result<()> {
     let store = async |block| {
         let (live, node) =
             (LiveBlock::new(block, BlockStage::Proved, Times::default()), shared.clone());
         blocking(move || store(&node.history, &live)).await
     };
-    let gap_start = shared.history.complete_below();
-    let archived = match gap_start.checked_sub(1) {
+    let archived = match shared.history.complete_below().checked_sub(1) {
         Some(stored @ 1..) => archived_state(&node.net, &shared.params, stored).await,
         _ => None,
     };
     let (genesis, folder) = (node.genesis.clone(), node.genesis_dir.clone());
     let start = move || archived.map_or_else(|| load_genesis(&genesis, &folder), Ok);
-    let mut replay = Replay::new(&node.net, Arc::new(blocking(start).await?));
+    let start = Arc::new(blocking(start).await?);
     // Any start but genesis is stored already.
-    store(replay.head().clone()).await?;
+    store(start.clone()).await?;
+    // A replay reads the log ahead as soon as it exists.
+    if start.header.number >= last {
+        return Ok(());
+    }
+    let mut replay = Replay::new(&node.net, start);
     while replay.head().header.number < last && shared.history_gap().is_err() {
         store(replay.next().await?.block).await?;
         report_missing(shared);
-        // The archive's catalog has closed much of the gap, so there may be a later state to start from.
-        if shared.history.complete_below() > gap_start.max(replay.head().header.number) + SPAN {
-            break;
-        }
     }
     Ok(())
 }

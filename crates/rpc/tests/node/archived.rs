@@ -5,6 +5,7 @@ use std::{fs, path::Path};
 use alloy_primitives::keccak256;
 use kestrel_archive::{Location, Settings};
 use kestrel_chain::testing;
+use kestrel_protocol::Position;
 use serde_json::{Value, json};
 
 use crate::{
@@ -143,4 +144,31 @@ async fn a_catalog_is_taken_back_only_as_far_as_its_blocks_are_still_committed()
     let rpc = launch(&world, "rpc-1", archive.path()).await;
     assert_eq!(rpc.status(&undone).await, Value::Null);
     assert_eq!(rpc.status(&kept).await["blockNumber"], hex(20));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wiped_node_does_not_replay_dropped_records_while_its_catalog_cannot_be_read() {
+    let (folder, world) = (tempfile::tempdir().unwrap(), World::new(testing::params()).await);
+    let [archive, away] = ["archive", "away"].map(|name| folder.path().join(name));
+    fs::create_dir(&archive).unwrap();
+    let rpc = launch(&world, "rpc-1", &archive).await;
+    let txs = some_history(&world, &rpc).await;
+    outlast_window(&world, rpc).await;
+    fs::remove_dir_all(world.data_dir("rpc-1").join("history")).unwrap();
+    fs::rename(&archive, &away).unwrap();
+
+    world.stores().log_start.0 = Position(1);
+    world.stores().was_read_from_start = false;
+    let rpc = launch(&world, "rpc-1", &archive).await;
+    let asked = world.stores().log_start.1;
+    until(async || {
+        let stores = world.stores();
+        stores.was_read_from_start || stores.log_start.1 > asked + 1
+    })
+    .await;
+    assert!(!world.stores().was_read_from_start);
+
+    world.stores().log_start.0 = Position(0);
+    fs::rename(&away, &archive).unwrap();
+    until(async || answers(&rpc, &txs).await.is_ok()).await;
 }

@@ -47,6 +47,9 @@ pub struct Stores {
     pub races_next_append: Option<SignedTx>,
     /// The log's feed cannot be opened at position 0.
     pub hides_start: bool,
+    /// Where the log says that its replicas' disks start, and how often it has been asked.
+    pub log_start: (Position, usize),
+    pub was_read_from_start: bool,
     /// The log does not say where it ends, though its feed goes on.
     pub holds_log_end: bool,
     pub backlog_is_full: bool,
@@ -110,6 +113,8 @@ impl Stores {
             feed_resumes_on_append: false,
             races_next_append: None,
             hides_start: false,
+            log_start: Default::default(),
+            was_read_from_start: false,
             holds_log_end: false,
             backlog_is_full: false,
             loses_replies: false,
@@ -354,7 +359,10 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
         let is_lost = std::mem::take(&mut stores.loses_one_reply) || stores.loses_replies;
         if is_lost { Err(CallError::InDoubt("lost".into())) } else { Ok(answers) }
     });
-    answer(net, stores, |_, (_, GetLogStart)| Ok(Position(0)));
+    answer(net, stores, |stores, (_, GetLogStart)| {
+        stores.log_start.1 += 1;
+        Ok(stores.log_start.0)
+    });
     answer(net, stores, |stores, (_, GetLogEnd)| {
         unless(stores.log_is_down || stores.holds_log_end).map(|()| stores.end())
     });
@@ -370,6 +378,7 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
     });
     let stores = stores.clone();
     net.handle_stream(move |_: Caller, call: FollowLog| {
+        stores.lock().was_read_from_start |= call.from == Position(0);
         std::future::ready(Ok(feed(stores.clone(), call.from.0, |stores, from| {
             unless(stores.log_is_down || (stores.hides_start && *from == 0))?;
             let end = stores.feed_stops_at.unwrap_or(stores.end());
