@@ -1,13 +1,19 @@
-"""Batches of JSON-RPC calls, through web3.py. Each batch may reach a different rpc node."""
+"""Batches of JSON-RPC calls. Each batch may reach a different rpc node."""
 
+import time
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 
-from requests import RequestException
-from web3 import HTTPProvider
-from web3.types import RPCEndpoint
+import requests
 
 Call = tuple[str, list[Any]]
+
+# How often in a row a call is made. A round-robin balancer gives each attempt to its next node.
+ATTEMPTS = 8
+BATCH = 500
+# The node cannot tell, is busy, or cannot read its disk.
+ASK_ANOTHER = {-32002, -32005, -32603}
 
 
 class NoAnswer(Exception):
@@ -15,37 +21,76 @@ class NoAnswer(Exception):
 
 
 class Node:
-    def __init__(self, url: str, timeout_s: float) -> None:
-        self.provider = HTTPProvider(
-            url, request_kwargs={"timeout": timeout_s}, exception_retry_configuration=None
-        )
+    """With `must_be_fresh`, a reply that may be of an earlier block is no answer."""
 
-    def replies(self, calls: Sequence[Call]) -> list[Any]:
-        """Each reply has a `result` or an `error`."""
-        if not calls:
-            return []
-        batch = [(RPCEndpoint(method), params) for method, params in calls]
+    def __init__(self, url: str, timeout_s: float, must_be_fresh: bool = False) -> None:
+        self.url, self.timeout_s, self.must_be_fresh = url, timeout_s, must_be_fresh
+        self.session = requests.Session()
+        # The highest `kestrel_getRecovery` seen. A node with a lower one has an undone history.
+        self.recovery = 0
+
+    def post(self, calls: Sequence[Call]) -> list[Any]:
+        batch: Any = [
+            {"jsonrpc": "2.0", "id": index, "method": method, "params": params}
+            for index, (method, params) in enumerate([*calls, ("kestrel_checkHead", [])])
+        ]
         try:
-            replies = self.provider.make_batch_request(batch)
-        except (RequestException, ValueError) as error:
+            response = self.session.post(self.url, json=batch, timeout=self.timeout_s)
+            response.raise_for_status()
+            body = response.json()
+        except requests.RequestException as error:
             raise NoAnswer(error) from error
-        if not isinstance(replies, list) or len(replies) != len(calls):
-            raise NoAnswer(replies)
+        if not isinstance(body, list) or len(body) != len(batch):
+            raise NoAnswer(body)
+        *replies, check = body
+        head = result(check)
+        if int(head["recovery"], 16) < self.recovery:
+            raise NoAnswer("the node has not heard of the chain's last recovery")
+        self.recovery = int(head["recovery"], 16)
+        if self.must_be_fresh and (head["stale"] or "Kestrel-Stale" in response.headers):
+            raise NoAnswer("the node's reply is stale: it is behind, or cannot reach Harrowgate")
         return replies
 
-    def results(self, calls: Sequence[Call]) -> list[Any]:
-        replies = self.replies(calls)
-        for reply in replies:
-            if "error" in reply:
-                raise NoAnswer(reply["error"])
-        return [reply["result"] for reply in replies]
+    def replies(self, calls: Sequence[Call]) -> list[Any]:
+        """Each reply has a `result` or an `error`. A call that was answered is not made again."""
+        replies: dict[int, Any] = {}
+        left = list(range(len(calls)))
+        for attempt in range(ATTEMPTS):
+            if not left:
+                break
+            time.sleep(attempt * self.timeout_s / 100)
+            try:
+                replies.update(zip(left, self.post([calls[i] for i in left]), strict=True))
+                left = [i for i in left if replies[i].get("error", {}).get("code") in ASK_ANOTHER]
+            except NoAnswer as error:
+                failure = error
+        if len(replies) < len(calls):
+            raise failure
+        return [replies[index] for index in range(len(calls))]
 
     def numbers(self, *calls: Call) -> list[int]:
-        return [int(result, 16) for result in self.results(calls)]
+        return [int(result(reply), 16) for reply in self.replies(calls)]
 
-    def by_hash(self, method: str, hashes: Sequence[str]) -> dict[str, Any]:
-        found: dict[str, Any] = {}
-        for start in range(0, len(hashes), 500):
-            part = hashes[start : start + 500]
-            found.update(zip(part, self.results([(method, [each]) for each in part]), strict=True))
+    def receipts(self, hashes: Sequence[str]) -> dict[str, Any]:
+        """`None` means that the chain has no such receipt."""
+        replies = []
+        for start in range(0, len(hashes), BATCH):
+            part = hashes[start : start + BATCH]
+            replies += self.replies([("eth_getTransactionReceipt", [each]) for each in part])
+        return dict(zip(hashes, map(result, replies), strict=True))
+
+    def news(self, method: str, hashes: Sequence[str]) -> dict[str, Any]:
+        """What a node can say of each hash, or `None`, from which nothing follows."""
+        found = dict.fromkeys(hashes)
+        for start in range(0, len(hashes), BATCH):
+            part = hashes[start : start + BATCH]
+            with suppress(NoAnswer):
+                replies = self.replies([(method, [each]) for each in part])
+                found.update(zip(part, (reply.get("result") for reply in replies), strict=True))
         return found
+
+
+def result(reply: Any) -> Any:
+    if "result" not in reply:
+        raise NoAnswer(reply.get("error"))
+    return reply["result"]

@@ -1,9 +1,7 @@
 """A payment, its checks, and the transaction fields that make it."""
 
-import csv
 import re
 from dataclasses import dataclass
-from pathlib import Path
 
 from eth_abi.abi import encode
 from web3 import Web3
@@ -11,7 +9,6 @@ from web3 import Web3
 GATEWAY = "0x0000000000000000000000000000000000007447"
 WITHDRAW_FOR = ["bytes32", "bytes32", "string", "string", "string"]
 SELECTOR = Web3.keccak(text=f"withdrawFor({','.join(WITHDRAW_FOR)})")[:4]
-COLUMNS = ["id", "to", "coins", "allocation", "reference", "beneficiary"]
 
 
 class PayoutError(Exception):
@@ -31,8 +28,9 @@ class Payment:
 
     def check(self) -> None:
         require("id", self.id, r"[A-Za-z0-9][\w./:-]{0,63}", "1 to 64 letters, digits or _./:-")
-        if not 0 < self.amount < 2**128:
-            raise PayoutError("the amount must be from 1 to 2^128 - 1 base units")
+        if type(self.amount) is not int or not 0 < self.amount < 2**128:
+            rule = "an integer from 1 to 2^128 - 1 base units"
+            raise PayoutError(f"the amount must be {rule}, not {self.amount!r}")
         if self.allocation:
             require("allocation", self.allocation, "0x[0-9a-fA-F]{64}", "0x and 64 hex digits")
             require("to", self.to, "[ -~]{1,64}", "1 to 64 printable ASCII characters")
@@ -63,43 +61,12 @@ class Payment:
 
 
 def require(name: str, text: str, pattern: str, rule: str) -> None:
-    if not re.fullmatch(pattern, text, re.ASCII):
+    if not isinstance(text, str) or not re.fullmatch(pattern, text, re.ASCII):
         raise PayoutError(f"`{name}` must be {rule}, not {text!r}")
 
 
 def base_units(coins: str) -> int:
-    require("coins", coins, r"\d{1,21}(\.\d{1,18})?", "a number with at most 18 decimals")
+    rule = "a number such as 1250.5, with no grouping and at most 18 decimals"
+    require("coins", coins, r"\d{1,21}(\.\d{1,18})?", rule)
     whole, _, fraction = coins.partition(".")
     return int(whole + fraction.ljust(18, "0"))
-
-
-def read_csv(path: Path, required: list[str]) -> list[dict[str, str]]:
-    """Rows by lower-case column name."""
-    try:
-        with path.open(newline="", encoding="utf-8-sig") as file:
-            header, *rows = [row for row in csv.reader(file, strict=True) if row] or [[]]
-    except (OSError, UnicodeError, csv.Error) as error:
-        raise PayoutError(f"cannot read {path} as CSV in UTF-8: {error}") from error
-    names = [name.strip().lower() for name in header]
-    if missing := [name for name in required if names.count(name) != 1]:
-        raise PayoutError(f"{path} needs one comma-separated column each for {', '.join(missing)}")
-    for number, row in enumerate(rows, 2):
-        if len(row) != len(names):
-            raise PayoutError(f"{path}, row {number}: {len(row)} fields, not {len(names)}")
-    return [dict(zip(names, row, strict=True)) for row in rows]
-
-
-def read_payments(path: Path) -> list[Payment]:
-    payments: dict[str, Payment] = {}
-    for number, row in enumerate(read_csv(path, COLUMNS[:3]), 2):
-        try:
-            if unknown := row.keys() - COLUMNS:
-                raise PayoutError(f"unknown columns {sorted(unknown)}")
-            payment = Payment(amount=base_units(row.pop("coins")), **row)
-            payment.check()
-            if payment.id in payments:
-                raise PayoutError(f"an earlier row has the ID {payment.id}")
-        except PayoutError as error:
-            raise PayoutError(f"{path}, row {number}: {error}") from error
-        payments[payment.id] = payment
-    return list(payments.values())

@@ -10,8 +10,9 @@ from pathlib import Path
 
 from eth_account import Account
 from eth_account.signers.local import LocalAccount
+from files import check_respelt_ids, read_payments
 from node import NoAnswer, Node
-from payment import PayoutError, base_units, read_payments, require
+from payment import PayoutError, base_units, require
 from reconcile import reconcile
 from store import Store, Wallet
 from worker import Worker
@@ -55,6 +56,7 @@ def init(store: Store, node: Node, address: str) -> None:
         if pending != finalized:
             raise PayoutError(f"{address} has transactions in flight: wait until they are final")
         store.set_wallet(Wallet(address, chain_id, generation, finalized, str(balance)))
+        store.set_recovery(node.recovery)
 
 
 def main(args: argparse.Namespace) -> None:
@@ -62,19 +64,22 @@ def main(args: argparse.Namespace) -> None:
     if args.command != "init" and not args.db.exists():
         raise PayoutError(f"there is no {args.db}: run `init`")
     store = Store(args.db)
+    fresh_node = Node(args.url, timeout_s=15, must_be_fresh=True)
     match args.command:
         case "init":
-            init(store, Node(args.url, timeout_s=30), account().address)
+            init(store, fresh_node, account().address)
         case "add":
-            print(f"added {store.add(read_payments(args.csv))} new payments")
+            payments = read_payments(args.csv)
+            check_respelt_ids(payments, store.payments())
+            print(f"added {store.add(payments)} new payments")
         case "work":
             Worker(store, Node(args.url, args.timeout), account()).run()
         case "list":
             header = ("id", "state", "reason", "hash", "ended_at")
             csv.writer(sys.stdout).writerows([header, *store.outcomes()])
         case "reconcile":
-            node, received = Node(args.url, timeout_s=30), base_units(args.received)
-            if differences := reconcile(store, node, args.statements, received):
+            received = base_units(args.received)
+            if differences := reconcile(store, fresh_node, args.statements, received):
                 raise PayoutError("\n".join(["the books differ:", *differences]))
             print("reconciled")
 
@@ -83,7 +88,9 @@ if __name__ == "__main__":
     logging.basicConfig(format="%(asctime)s %(message)s")
     try:
         main(arguments())
-    except (PayoutError, NoAnswer, sqlite3.Error) as error:
+    except NoAnswer as error:
+        sys.exit(f"error: cannot tell, so ask another node, or later: {error}")
+    except (PayoutError, sqlite3.Error) as error:
         sys.exit(f"error: {error}")
     except KeyboardInterrupt:
         sys.exit(130)

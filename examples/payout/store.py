@@ -16,6 +16,8 @@ PRAGMA synchronous = FULL;
 CREATE TABLE IF NOT EXISTS wallet (
     address TEXT, chain_id INTEGER, generation INTEGER, first_nonce INTEGER, opening_balance TEXT
 );
+-- The values of `kestrel_getRecovery` at which the chain had all that this file holds to be final.
+CREATE TABLE IF NOT EXISTS recoveries (number INTEGER PRIMARY KEY);
 CREATE TABLE IF NOT EXISTS payments (
     id TEXT PRIMARY KEY,
     terms TEXT NOT NULL,
@@ -70,6 +72,16 @@ class Copy:
     rejection: str | None = None
 
 
+@dataclass(frozen=True)
+class Spent:
+    """The final transaction at one nonce."""
+
+    hash: str
+    payment: str
+    is_filler: bool
+    has_paid: bool
+
+
 class Store:
     """Call the methods that write, other than `add`, inside `transaction()`."""
 
@@ -105,6 +117,16 @@ class Store:
     def set_wallet(self, wallet: Wallet) -> None:
         self.db.execute("INSERT INTO wallet VALUES (?, ?, ?, ?, ?)", [*asdict(wallet).values()])
 
+    def recovery(self) -> int:
+        return int(self.db.execute("SELECT coalesce(max(number), 0) FROM recoveries").fetchone()[0])
+
+    def set_recovery(self, number: int) -> None:
+        self.db.execute("INSERT OR IGNORE INTO recoveries VALUES (?)", (number,))
+
+    def payments(self) -> list[Payment]:
+        rows = self.db.execute("SELECT terms FROM payments").fetchall()
+        return [Payment(**json.loads(terms)) for (terms,) in rows]
+
     def payment(self, payment_id: str) -> Payment:
         row = self.db.execute("SELECT terms FROM payments WHERE id = ?", (payment_id,)).fetchone()
         return Payment(**json.loads(row[0]))
@@ -124,11 +146,29 @@ class Store:
     def assign_nonces(self, limit: int) -> list[int]:
         """Gives the oldest waiting payments the next nonces."""
         query = "SELECT id FROM payments WHERE state = 'waiting' ORDER BY rowid LIMIT ?"
-        ids = [row[0] for row in self.db.execute(query, (limit,))]
+        waiting = [row[0] for row in self.db.execute(query, (limit,))]
+        ids = [payment_id for payment_id in waiting if not self.fail_if_invalid(payment_id)]
         rows = list(enumerate(ids, self.next_nonce()))
         self.db.executemany("INSERT INTO nonces (nonce, payment) VALUES (?, ?)", rows)
         self.db.executemany("UPDATE payments SET state = 'sent' WHERE id = ?", zip(ids))
         return [nonce for nonce, _ in rows]
+
+    def fail_if_invalid(self, payment_id: str) -> bool:
+        """Release 0.2.0 stored amounts that cannot be signed."""
+        try:
+            self.payment(payment_id).check()
+        except PayoutError:
+            self.set_state(payment_id, "failed", "invalid_terms")
+            return True
+        return False
+
+    def fillers(self, start: int) -> int:
+        """How many nonces from `start` on have a filler."""
+        query = "SELECT count(DISTINCT nonce) FROM copies WHERE nonce >= ? AND is_filler"
+        return int(self.db.execute(query, (start,)).fetchone()[0])
+
+    def highest_price(self) -> int:
+        return int(self.db.execute("SELECT max(price) FROM copies").fetchone()[0])
 
     def copies(self, nonce: int) -> list[Copy]:
         """Oldest first."""
@@ -148,7 +188,8 @@ class Store:
         """Open nonces under `below` that no worker has looked up lately. This only saves work."""
         query = """UPDATE nonces SET checked_at = :now WHERE nonce IN (
             SELECT nonce FROM nonces WHERE spent_by IS NULL AND nonce < :below
-            AND abs(:now - checked_at) > :retry ORDER BY nonce LIMIT :limit) RETURNING nonce"""
+            AND abs(:now - checked_at) > :retry ORDER BY checked_at, nonce LIMIT :limit)
+            RETURNING nonce"""
         values = {"now": time.time(), "below": below, "retry": retry_s, "limit": limit}
         return [row[0] for row in self.db.execute(query, values)]
 
@@ -157,13 +198,18 @@ class Store:
         query = """UPDATE nonces SET spent_by = ? WHERE nonce = ? AND spent_by IS NULL
             RETURNING payment"""
         for (payment_id,) in self.db.execute(query, (final.hash, final.nonce)).fetchall():
-            paid_by = final.hash if state == "paid" else None
-            ended_at = None if state == "waiting" else time.time()
-            self.db.execute(
-                "UPDATE payments SET state = ?, reason = ?, hash = ?, ended_at = ? WHERE id = ?",
-                (state, reason, paid_by, ended_at, payment_id),
-            )
+            self.set_state(payment_id, state, reason, final.hash if state == "paid" else None)
 
-    def final_hashes(self) -> list[str]:
-        query = "SELECT spent_by FROM nonces WHERE spent_by IS NOT NULL"
-        return [row[0] for row in self.db.execute(query)]
+    def set_state(
+        self, payment_id: str, state: str, reason: str | None, paid_by: str | None = None
+    ) -> None:
+        self.db.execute(
+            "UPDATE payments SET state = ?, reason = ?, hash = ?, ended_at = ? WHERE id = ?",
+            (state, reason, paid_by, None if state == "waiting" else time.time(), payment_id),
+        )
+
+    def spent(self) -> list[Spent]:
+        query = """SELECT spent_by, payment, is_filler, payments.hash IS spent_by FROM nonces
+            JOIN copies ON copies.nonce = nonces.nonce AND copies.hash = spent_by
+            JOIN payments ON id = payment ORDER BY nonces.nonce"""
+        return [Spent(*row) for row in self.db.execute(query)]

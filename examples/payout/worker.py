@@ -6,6 +6,7 @@ prompts a further copy at the same nonce, so a stale or lost one can cost time a
 """
 
 import logging
+import sqlite3
 import time
 from dataclasses import replace
 from typing import Any
@@ -13,23 +14,23 @@ from typing import Any
 from eth_account.signers.local import LocalAccount
 from node import NoAnswer, Node
 from payment import PayoutError
+from recovery import undone
 from store import Copy, Store, Wallet
 
 WINDOW = 64  # The most nonces past the pending one. A refusal has all of them signed again.
+# A wallet may have 8 units refused for each transaction that it pays for, and a withdrawal is at
+# most 2. So the refusals among `WINDOW` nonces may together take this many transactions with them.
+REFUSED_PER_WINDOW = WINDOW * 8 // 2
 SETTLE_BATCH = 256
 POLL_S = 0.02
 RETRY_S = 0.5
 GAS = 200_000
-MAX_SUGGESTED_PRICE = 100 * 10**9
 
-# These reasons are no fault of the payment, so it is signed again. Any other makes it fail.
+# These reasons are no fault of the payment, so it is sent again. Any other makes it fail.
 BEHIND_ANOTHER = {"earlier_transaction_refused", "nonce_gap"}
-PASSING = BEHIND_ANOTHER | {
-    "nonce_used",
-    "deferred_too_long",
-    "price_floor",
-    "underpriced",
-}
+OVER_ALLOWANCE = {"sender_backoff", "sender_quota"}
+NEEDS_NEW_COPY = {"nonce_used", "deferred_too_long", "price_floor", "underpriced", "below_base_fee"}
+PASSING = BEHIND_ANOTHER | OVER_ALLOWANCE | NEEDS_NEW_COPY
 # These rejections only say that some copy has been accepted, which the next reads will show.
 ALREADY_SENT = {"nonce_pending", "nonce_too_low", "refused"}
 
@@ -48,9 +49,14 @@ class Worker:
             except NoAnswer as error:
                 log.warning("will ask again: %s", error)
                 time.sleep(5 * POLL_S)
+            except sqlite3.OperationalError as error:
+                if error.sqlite_errorcode & 0xFF != sqlite3.SQLITE_BUSY:
+                    raise
+                log.warning("still waiting for another process that has locked the file")
 
     def step(self) -> None:
         address = self.account.address
+        self.node.recovery = max(self.node.recovery, self.store.recovery())
         chain_id, generation, finalized, pending, price = self.node.numbers(
             ("eth_chainId", []),
             ("kestrel_getGeneration", []),
@@ -62,7 +68,10 @@ class Worker:
         if not wallet:
             raise PayoutError("this file has no wallet yet: run `init`")
         self.check(wallet, chain_id, generation, pending)
-        self.send(self.prepare(wallet, pending, min(price, MAX_SUGGESTED_PRICE)))
+        if self.node.recovery > self.store.recovery():
+            self.check_recovery()
+            return
+        self.send(self.prepare(wallet, pending, price, is_idle=pending == finalized))
         self.settle(finalized)
 
     def check(self, wallet: Wallet, chain_id: int, generation: int, pending: int) -> None:
@@ -76,35 +85,63 @@ class Worker:
                 "signs with its key, or the file is an old copy"
             )
 
-    def prepare(self, wallet: Wallet, pending: int, price: int) -> list[Copy]:
+    def check_recovery(self) -> None:
+        """After a forced recovery, paying goes on only if nothing final was undone."""
+        node = Node(self.node.url, self.node.timeout_s, must_be_fresh=True)
+        node.recovery, spent = self.node.recovery, self.store.spent()
+        if lost := list(undone(spent, node.receipts([each.hash for each in spent]))):
+            raise PayoutError("\n".join(["a forced recovery has undone final payments:", *lost]))
+        with self.store.transaction():
+            if self.store.spent() == spent:
+                self.store.set_recovery(self.node.recovery)
+                log.warning("the chain had a forced recovery, which undid nothing of this file")
+
+    def prepare(
+        self, wallet: Wallet, pending: int, price: int, is_idle: bool = False
+    ) -> list[Copy]:
         """Saves and returns what to send, in the order of nonces."""
-        newest = [self.store.copies(n)[-1] for n in self.store.open_nonces(pending, WINDOW)]
-        statuses = self.node.by_hash("kestrel_getTransactionStatus", [c.hash for c in newest])
+        fillers = self.store.fillers(pending - WINDOW)
+        window = min(WINDOW, REFUSED_PER_WINDOW // max(fillers, 1))
+        newest = [self.store.copies(n)[-1] for n in self.store.open_nonces(pending, window)]
+        # The chain knows nothing of a copy that was turned away, and would search its archive.
+        sent = [copy.hash for copy in newest if not copy.rejection]
+        statuses = self.node.news("kestrel_getTransactionStatus", sent)
         batch = []
         with self.store.transaction():
             for copy in newest:
                 # Another worker may have dealt with this nonce meanwhile.
                 unchanged = self.store.copies(copy.nonce)[-1] == copy
-                if unchanged and (again := self.repair(wallet, copy, statuses[copy.hash], price)):
+                status, is_next = statuses.get(copy.hash), is_idle and copy.nonce == pending
+                if unchanged and (again := self.repair(wallet, copy, status, price, is_next)):
                     batch.append(self.store.save(again))
                 elif copy.nonce == pending:
                     return []  # Nothing can run before this one, so wait for it.
-            room = pending + WINDOW - self.store.next_nonce()
+            room = pending + window - self.store.next_nonce()
             for nonce in self.store.assign_nonces(max(room, 0)):
                 batch.append(self.store.save(self.sign(wallet, nonce, price, is_filler=False)))
         return batch
 
-    def repair(self, wallet: Wallet, copy: Copy, status: Any, price: int) -> Copy | None:
-        """What to send for a nonce that the chain still lacks, given its newest copy's status."""
+    def repair(
+        self, wallet: Wallet, copy: Copy, status: Any, price: int, is_next: bool
+    ) -> Copy | None:
+        """What to send for a nonce that the chain still lacks, given its newest copy's status.
+
+        It `is_next` if every nonce before it is final.
+        """
         overdue = abs(time.time() - copy.sent_at) > RETRY_S
-        price = max(price, copy.price + 1)
         reason = status.get("reason") if status else copy.rejection
-        if reason and reason not in PASSING and not copy.is_filler:
+        last_price = self.store.highest_price() if reason == "price_floor" else copy.price
+        price = max(price, last_price + 1)
+        # With nothing left to become final, only a plain transfer restores the wallet's allowance.
+        needs_filler = is_next if reason in OVER_ALLOWANCE else reason and reason not in PASSING
+        if needs_filler and not copy.is_filler:
             return self.sign(wallet, copy.nonce, price, is_filler=True)
-        if reason in BEHIND_ANOTHER or (overdue and reason and (status or reason in PASSING)):
+        if reason in BEHIND_ANOTHER or (
+            overdue and reason and (status or reason in NEEDS_NEW_COPY)
+        ):
             return self.sign(wallet, copy.nonce, price, copy.is_filler)
         if overdue and not status:
-            return replace(copy, sent_at=time.time())
+            return replace(copy, sent_at=time.time(), rejection=None)
         return None
 
     def sign(self, wallet: Wallet, nonce: int, price: int, is_filler: bool) -> Copy:
@@ -140,9 +177,15 @@ class Worker:
         with self.store.transaction():
             nonces = self.store.claim_spent(finalized, RETRY_S, SETTLE_BATCH)
         groups = [self.store.copies(nonce) for nonce in nonces]
-        hashes = [copy.hash for copies in groups for copy in copies]
-        receipts = self.node.by_hash("eth_getTransactionReceipt", hashes)
+        receipts: dict[str, Any] = {}
+        # A copy that was turned away needs the archive, so it is looked up only if no other ran.
+        for was_rejected in False, True:
+            unsettled = (copy for each in groups if not outcome(each, receipts) for copy in each)
+            hashes = [copy.hash for copy in unsettled if bool(copy.rejection) == was_rejected]
+            receipts |= self.node.news("eth_getTransactionReceipt", hashes)
         with self.store.transaction():
+            if self.node.recovery != self.store.recovery():
+                return  # These receipts and the file may be of different histories.
             for copies in groups:
                 if ending := outcome(copies, receipts):
                     self.store.close_nonce(*ending)
@@ -154,7 +197,7 @@ def outcome(copies: list[Copy], receipts: dict[str, Any]) -> tuple[Copy, str, st
     """The copy that spent a nonce, with the payment's new state and the reason for a failure."""
     final, fault = None, None
     for copy in copies:
-        receipt = receipts[copy.hash]
+        receipt = receipts.get(copy.hash)
         reason = receipt.get("refusalReason") if receipt else copy.rejection
         if receipt and not reason:
             final = copy

@@ -12,8 +12,9 @@ from books import RECIPIENT, Books
 from devnet import Devnet, call, wait_for
 from drive import allocate, wait_until_ended
 from example import Example
+from files import read_payments
 from node import Node
-from payment import GATEWAY, Payment, PayoutError, read_payments
+from payment import GATEWAY, Payment, PayoutError
 from store import Copy, Store
 from worker import Worker, outcome
 

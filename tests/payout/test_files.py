@@ -1,0 +1,73 @@
+"""What `add` does with files as people and spreadsheets save them."""
+
+import tempfile
+import unittest
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+from example import Example
+from files import check_respelt_ids, read_payments
+from payment import Payment, PayoutError
+from store import Store
+
+TO = "0x" + "a1" * 20
+ONE = Payment("a", TO, 1250 * 10**18)
+
+
+class Files(unittest.TestCase):
+    def setUp(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+    def write(self, text: str) -> Path:
+        path = self.folder / "payments.csv"
+        path.write_bytes(text.encode())
+        return path
+
+    def test_padding_and_empty_rows_and_columns_change_nothing(self) -> None:
+        for text in [
+            f" ID , To,Coins \n a , {TO}\u00a0,1250.00 \n",
+            f",,\r\nid,to,coins\r\n\r\na,{TO},1250\r\n,,\r\n , ,\r\n",
+            f"id,to,coins,,\ra,{TO},1250,,\r",
+        ]:
+            self.assertEqual(read_payments(self.write(text)), [ONE])
+
+    def test_a_file_that_could_be_misread_is_refused_with_the_cause(self) -> None:
+        for text, complaint in [
+            (f"id,to,coins\na,{TO},12", "cut off"),
+            (f"id,to,coins,reference,Reference\na,{TO},1,,\n", "more than one column reference"),
+            (f"id;to;coins\na;{TO};1\n", "commas between them, and is 'id;to;coins'"),
+            (f"Run 7\nid,to,coins\na,{TO},1\n", "first row must name the columns"),
+            (f"id,to,coins,\na,{TO},1,250\n", "row 2: .* no name"),
+            (f'id,to,coins\n\na,{TO},"1,250"\n', "row 3: .*no grouping"),
+        ]:
+            with self.assertRaisesRegex(PayoutError, complaint):
+                read_payments(self.write(text))
+
+    def test_an_id_that_a_spreadsheet_rewrote_is_not_a_new_payment(self) -> None:
+        for first, second in [
+            ("00123", "123"),
+            ("7.10", "7.1"),
+            ("12E3", "12000"),
+            ("2027-01-07", "1/7/2027"),
+            ("2027-1", "Jan-27"),
+            ("true", "TRUE"),
+        ]:
+            with self.assertRaisesRegex(PayoutError, f"may be {first} as a spreadsheet"):
+                check_respelt_ids([replace(ONE, id=second)], [replace(ONE, id=first)])
+        for first, second in ("123", "123"), ("123", "124"), ("7-1", "1-7"), ("a-01", "a-1"):
+            check_respelt_ids([replace(ONE, id=second)], [replace(ONE, id=first)])
+
+        example = Example(self.folder, "http://127.0.0.1:1")
+        Store(example.db).add([replace(ONE, id="00123")])
+        result = example.run("add", self.write(f"id,to,coins\n123,{TO},1250\n"))
+        self.assertIn("may be 00123", result.stderr)
+        self.assertEqual(list(example.outcomes()), ["00123"])
+
+    def test_a_program_cannot_add_terms_of_the_wrong_type(self) -> None:
+        store = Store(self.folder / "payout.db")
+        wrong: list[Any] = [{"amount": 2.5 * 10**18}, {"amount": True}, {"amount": "1"}, {"id": 7}]
+        for terms in wrong:
+            with self.assertRaises(PayoutError):
+                store.add([ONE, replace(ONE, **{"id": "b"} | terms)])
+        self.assertEqual(store.outcomes(), [])
