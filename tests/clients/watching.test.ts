@@ -1,8 +1,10 @@
-// Stock clients right after a heavy deployment, and a watcher of logs across a restart of its node.
+// Stock clients right after a heavy deployment, and their watchers of logs across a restart.
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
+import { createInterface } from "node:readline";
 import { test } from "node:test";
+import { Contract, JsonRpcProvider } from "ethers";
 import { type Hex, createPublicClient, erc20Abi, getContractAddress, http } from "viem";
 import { eventually, post, request, startDevnet } from "../devnet.ts";
 import { clientsOf } from "./clients.ts";
@@ -26,7 +28,7 @@ test("a call that is estimated right after its contract's deployment has enough 
   }
 });
 
-test("viem's watcher gets each event once, from a past block and across a restart", async (t) => {
+test("each client's watcher gets each event once, from a past block and across a restart", async (t) => {
   const [payer, url] = [viem(), net.cluster.rpc[1]];
   const token = { address: net.cluster.token, abi: erc20Abi } as const;
   const paid: Hex[] = [];
@@ -39,6 +41,7 @@ test("viem's watcher gets each event once, from a past block and across a restar
     paid.push(hash);
     return BigInt((await receipt(hash)).blockNumber);
   };
+  const fromBlock = await pay();
   const seen: Hex[] = [];
   let isUninstalled = false;
   const onFetchResponse = async (response: Response) => {
@@ -47,7 +50,7 @@ test("viem's watcher gets each event once, from a past block and across a restar
   const stop = createPublicClient({ transport: http(url, { onFetchResponse }) }).watchContractEvent(
     {
       ...token,
-      fromBlock: await pay(),
+      fromBlock,
       pollingInterval: 100,
       onLogs: (logs) => seen.push(...logs.map((log) => log.transactionHash)),
     },
@@ -57,7 +60,26 @@ test("viem's watcher gets each event once, from a past block and across a restar
     stop();
     await eventually("the filter's end", () => isUninstalled);
   });
-  await eventually("the past event", () => seen.length > 0);
+
+  const watcher = ["tests/clients/web3_watch.py", url, token.address, `${fromBlock}`];
+  const python = spawn("python", watcher, { stdio: ["ignore", "pipe", "inherit"] });
+  t.after(() => python.kill("SIGKILL"));
+  const byWeb3: string[] = [];
+  createInterface(python.stdout).on("line", (hash) => byWeb3.push(hash));
+
+  // ethers' watcher cannot start in the past, so it is owed what follows its filter's creation.
+  const provider = new JsonRpcProvider(url);
+  t.after(() => provider.destroy());
+  const byEthers: string[] = [];
+  let isPolling = false;
+  await provider.on("debug", ({ payload }) => {
+    isPolling ||= JSON.stringify(payload ?? "").includes("eth_getFilterChanges");
+  });
+  await eventually("the past event", () => seen.length > 0 && byWeb3.length > 0);
+  await new Contract(token.address, erc20Abi, provider).on("Transfer", (...args) => {
+    byEthers.push(args.at(-1).log.transactionHash);
+  });
+  await eventually("ethers' filter", () => isPolling);
 
   const node = net.cluster.nodes.find(({ name }) => name === "rpc-2");
   assert.ok(node);
@@ -69,6 +91,7 @@ test("viem's watcher gets each event once, from a past block and across a restar
   t.after(() => restarted.kill("SIGKILL"));
   await eventually("the restart", () => post(url, request("eth_chainId")).catch(() => null));
   await pay();
-  await eventually("the last event", () => seen.includes(paid[2]));
-  assert.deepEqual(seen, paid);
+  const lists: string[][] = [seen, byWeb3, byEthers];
+  await eventually("the last event", () => lists.every((list) => list.includes(paid[2])));
+  assert.deepEqual(lists, [paid, paid, paid.slice(1)]);
 });

@@ -90,7 +90,9 @@ impl Api {
 fn parse(api: &Api, params: &Params, default: BlockId) -> Result<(CallRequest, BlockId)> {
     let mut args = Args::new(params);
     let request = allowing_unsigned_authorizations(args.required("transaction")?)?;
-    let id = args.optional("block")?.unwrap_or(default);
+    // web3.py estimates at `latest` unasked, which lacks all that is not final. A transaction that is
+    // sent now runs on the pending state, so for an estimate that tag means the default.
+    let id = args.optional("block")?.filter(|id: &BlockId| !id.is_latest()).unwrap_or(default);
     for field in ["stateOverrides", "blockOverrides"] {
         let overrides: Option<BTreeMap<String, IgnoredAny>> = args.optional(field)?;
         if overrides.is_some_and(|overrides| !overrides.is_empty()) {
