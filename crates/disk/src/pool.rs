@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -23,11 +23,18 @@ impl Pool {
         self.path(id).exists()
     }
 
-    /// Drops what `listing` has no use for, takes what `own` has of it, and returns the files that
+    /// Drops what `listing` has no use for or is damaged, takes what `own` has of it, and returns the files that
     /// are still to be fetched.
     pub fn prepare(&self, listing: &Listing, own: &Files) -> Result<Vec<FileId>, Error> {
         fs::create_dir_all(&self.0)?;
-        let wanted: HashSet<_> = listing.files().map(|id| self.path(id)).collect();
+        let is_whole = |path: &Path, id| {
+            FileReader::open(path, id).is_ok_and(|mut file| {
+                std::iter::from_fn(|| file.next_piece().transpose()).all(|piece| piece.is_ok())
+            })
+        };
+        // What an earlier attempt left may have been damaged since.
+        let kept = listing.files().filter(|id| is_whole(&self.path(*id), *id));
+        let wanted: HashSet<_> = kept.map(|id| self.path(id)).collect();
         for entry in fs::read_dir(&self.0)? {
             let path = entry?.path();
             if !wanted.contains(&path) {
@@ -36,10 +43,7 @@ impl Pool {
         }
         let mut missing = Vec::new();
         for id in listing.files().filter(|id| !self.has(*id)) {
-            let is_whole = |mut file: FileReader| {
-                std::iter::from_fn(|| file.next_piece().transpose()).all(|piece| piece.is_ok())
-            };
-            match own.path(id).filter(|path| FileReader::open(path, id).is_ok_and(is_whole)) {
+            match own.path(id).filter(|path| is_whole(path, id)) {
                 Some(path) => fs::hard_link(path, self.path(id))?,
                 None => missing.push(id),
             }

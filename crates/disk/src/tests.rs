@@ -164,6 +164,19 @@ fn copy_into(
 }
 
 #[test]
+fn a_file_that_was_damaged_after_it_arrived_is_fetched_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let [source, own] = ["source", "own"].map(|name| open(&folder.path().join(name)).unwrap());
+    write(&source, 0..5, 1_000);
+    let (snapshot, own) = (source.file_snapshot().unwrap(), own.files().unwrap());
+    let pool = Pool(folder.path().join("pool"));
+    let missing = pool.prepare(&snapshot.listing, &own).unwrap();
+    missing.iter().for_each(|id| carry(&snapshot, *id, &pool).unwrap());
+    flip_a_bit(&pool.path(missing[0]), |bytes| bytes / 2);
+    assert_eq!(pool.prepare(&snapshot.listing, &own).unwrap(), missing[..1]);
+}
+
+#[test]
 fn a_snapshot_is_one_state_whatever_is_written_and_compacted_meanwhile() {
     let folder = tempfile::tempdir().unwrap();
     let (source, done) = (open(&folder.path().join("source")).unwrap(), AtomicBool::new(false));

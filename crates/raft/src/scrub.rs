@@ -1,7 +1,8 @@
-//! Reads the tables' files against their checksums, so that damage is found while other members
-//! still have good copies, and not when the rows are needed.
+//! Reads the files of the tables and the Raft log against their checksums, so that damage is found
+//! while other members still have good copies, and not when the rows are needed.
 
 use std::{
+    fmt::Display,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -10,7 +11,10 @@ use kestrel_disk::{FileId, Files};
 use kestrel_net::{CallError, blocking};
 use tokio::time::sleep;
 
-use crate::{Machine, Replica, store::disk::Disk};
+use crate::{
+    Fatal, Machine, Replica,
+    store::{disk::Disk, log::Log},
+};
 
 const FIRST_PASS_AFTER: Duration = Duration::from_secs(10);
 const BETWEEN_PASSES: Duration = Duration::from_secs(6 * 3600);
@@ -27,14 +31,36 @@ pub async fn run<M: Machine>(replica: &Replica<M>) -> ! {
         match some_files(replica.0.applier.disk(), &mut last).await {
             Ok(()) if last.is_some() => {}
             Ok(()) => {
+                check_log(replica.0.applier.log()).await;
                 metrics::counter!("kestrel_raft_scrubs_total").increment(1);
                 sleep(BETWEEN_PASSES).await;
             }
             Err(error) => {
-                tracing::warn!(%error, "the scrub passes over a file that it cannot read");
-                metrics::counter!("kestrel_raft_scrub_failures_total").increment(1);
+                pass_over(error);
                 sleep(RETRY_AFTER).await;
             }
+        }
+    }
+}
+
+fn pass_over(error: impl Display) {
+    tracing::warn!(%error, "the scrub passes over a file that it cannot read");
+    metrics::counter!("kestrel_raft_scrub_failures_total").increment(1);
+}
+
+/// It ends at the entries that the log had at first, since those can come faster than it reads.
+async fn check_log(log: Log) {
+    let (mut last, end) = (None, log.span().end);
+    loop {
+        let log = log.clone();
+        match blocking(move || log.check_file_after(last)).await {
+            Some(Ok((number, bytes))) if number < end => {
+                last = Some(number);
+                sleep(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND)).await;
+            }
+            Some(Err(damage @ Fatal::Damaged { .. })) => damage.stop(),
+            Some(Err(error)) => return pass_over(error),
+            Some(Ok(_)) | None => return,
         }
     }
 }

@@ -185,6 +185,25 @@ impl Log {
         Some(Loan { number, path, prefix, place: end - bytes as u64..end })
     }
 
+    /// Checks the entries in the file after the one numbered `last`, and gives its number and length.
+    pub fn check_file_after(&self, last: Option<u64>) -> Option<Result<(u64, u64), Fatal>> {
+        let (removals, (number, bytes)) = {
+            let index = self.writer.index.lock();
+            (index.removals, index.file_after(last)?)
+        };
+        let is_unchanged = || {
+            // A truncation that is under way has yet to count the file that it replaces.
+            futures::executor::block_on(self.synced()).is_ok()
+                && self.writer.index.lock().removals == removals
+        };
+        Some(match files::read(&self.folder, number, 0..bytes) {
+            Err(error) if is_unchanged() => {
+                Err(Fatal::io(&files::path(&self.folder, number), &error))
+            }
+            _ => Ok((number, bytes)),
+        })
+    }
+
     /// Tells the quorum tracker of the entries that a start finds unapplied.
     pub fn note_entries_after(&self, applied: Option<LogId>) {
         let mut entries = self.read_some(applied.map_or(0, |last| last.index + 1)..u64::MAX);

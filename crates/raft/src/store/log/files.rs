@@ -97,6 +97,12 @@ impl Index {
         Some((file.first, file.prefixes[(index - file.first) as usize]))
     }
 
+    /// The number and the synced length of the first file after the one numbered `last`.
+    pub fn file_after(&self, last: Option<u64>) -> Option<(u64, u64)> {
+        let file = self.files.iter().find(|file| Some(file.first) > last)?;
+        Some((file.first, file.prefixes.last()?.bytes))
+    }
+
     /// The file and the bytes of the first of these entries, and of more until they reach `limit`.
     pub fn span(&self, entries: Range<u64>, limit: u64) -> Option<(u64, Range<u64>)> {
         let Indexed { first, prefixes } = self.holding(entries.start)?;

@@ -177,6 +177,27 @@ async fn a_flipped_bit_in_a_last_entry_whose_checksum_ends_in_zero_is_not_taken_
     assert!(records::split(&record.into(), true).is_err());
 }
 
+#[tokio::test]
+async fn the_scrub_finds_a_bit_that_flips_in_any_file_while_the_log_is_open() {
+    let folder = tempdir().unwrap();
+    let (paths, log) = (filled(folder.path(), 0..50).await, open(folder.path()).unwrap());
+    let scrub = || {
+        let mut last = None;
+        while let Some(checked) = log.check_file_after(last) {
+            last = Some(checked?.0);
+        }
+        Ok(())
+    };
+    for path in paths {
+        let mut bytes = fs::read(&path).unwrap();
+        for is_damaged in [true, false] {
+            bytes[20] ^= 1;
+            fs::write(&path, &bytes).unwrap();
+            assert_eq!(matches!(scrub(), Err(Fatal::Damaged { .. })), is_damaged);
+        }
+    }
+}
+
 #[test]
 fn after_any_failed_sync_and_a_power_cut_all_that_was_synced_is_there() {
     for (after, restarts_first) in (0..).flat_map(|after| [(after, false), (after, true)]) {
