@@ -15,7 +15,7 @@ use openraft::{
     raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse},
     type_config::alias::SnapshotOf,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -95,9 +95,16 @@ pub struct Link {
 
 impl Link {
     async fn until_counted(&self, counted: impl Future<Output = bool>) -> Sent<()> {
-        match timeout(HOLD_MARGIN + self.elections.election_time(), counted).await {
-            Ok(true) => Ok(()),
-            _ => {
+        // The limit can grow meanwhile, since a slow voter's sync is known only as it goes on.
+        let (started, limit) = (Instant::now(), || HOLD_MARGIN + self.elections.election_time());
+        let expired = async {
+            while started.elapsed() < limit() {
+                sleep_until(started + limit()).await;
+            }
+        };
+        match tokio::select! { is_counted = counted => is_counted, () = expired => false } {
+            true => Ok(()),
+            false => {
                 metrics::counter!("kestrel_raft_answers_without_quorum_total").increment(1);
                 Err(gave_up("a quorum"))
             }
