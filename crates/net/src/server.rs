@@ -54,6 +54,10 @@ impl Caller {
     }
 }
 
+/// The one call that a node outside the topology may make. A replica that was given up learns by it
+/// that its chain has gone on without it.
+const OPEN_PATH: &str = "/raft/Lineage";
+
 type Request = http::Request<Body>;
 type Response = http::Response<Body>;
 
@@ -207,7 +211,7 @@ async fn serve_calls(
     let service = hyper::service::service_fn(move |request: http::Request<Incoming>| {
         let request = request.map(Body::new);
         let path = request.uri().path().strip_prefix(versions::PATH_PREFIX).unwrap_or_default();
-        let route = match admitted {
+        let route = match admitted || path == OPEN_PATH {
             true => (net.link.refusals.check(net.name(), &caller.name, request.headers()))
                 .and_then(|()| net.routes.find(path, role)),
             false => Err(CallError::Unavailable(format!(

@@ -49,6 +49,11 @@ impl Identity {
         Self { id: B128::from_slice(&genesis[..B128::len_bytes()]), generation: 0 }
     }
 
+    /// Whether this is a later generation of the same chain.
+    pub(crate) fn supersedes(self, other: Self) -> bool {
+        self.id == other.id && self.generation > other.generation
+    }
+
     /// Reads what [`fmt::Display`] writes.
     fn parse(text: &str) -> Option<Self> {
         let (generation, id) = text.strip_prefix("generation ")?.split_once(" of group ")?;
@@ -263,9 +268,7 @@ impl Gate {
             tracing::error!("refusing a replica of another history: {problem}");
         }
         // Enough folders from before a restore could otherwise elect a leader among themselves.
-        if Identity::parse(theirs)
-            .is_some_and(|theirs| theirs.id == identity.id && theirs > *identity)
-        {
+        if Identity::parse(theirs).is_some_and(|theirs| theirs.supersedes(*identity)) {
             let detail = format!("This data is from before a restore: {problem}.");
             self.health.raise(Alarm::new("superseded", detail));
         }

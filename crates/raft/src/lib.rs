@@ -44,6 +44,7 @@ mod evidence;
 mod forced;
 mod identity;
 mod lapse;
+mod lineage;
 mod machine;
 mod propose;
 mod queue;

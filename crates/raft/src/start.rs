@@ -16,7 +16,7 @@ use crate::{
     descriptors,
     elect::{self, Elections, standing::has_a_later_leader},
     evidence::{self, HistoryCheck},
-    identity, lapse,
+    identity, lapse, lineage,
     propose::Proposer,
     quorum::{
         QuorumTracker,
@@ -147,7 +147,7 @@ impl<M: Machine> Replica<M> {
             health.clone(),
         ));
         let electing = thread.spawn(elect::run(replica.clone(), node.net.clone(), health.clone()));
-        let net = node.net.clone();
+        let (net, role) = (node.net.clone(), node.role);
         tokio::spawn(async move {
             let stopped = tokio::select! {
                 stopped = status::run(&this, &set_status, &health) => stopped,
@@ -160,6 +160,7 @@ impl<M: Machine> Replica<M> {
                 never = this.0.applier.clock.keep_saved() => never,
                 never = members::finish_changes(&this) => never,
                 never = lapse::serve(&this, &net) => never,
+                never = lineage::run(&this, &net, role, &health) => never,
                 never = scrub::run(&this) => never,
                 never = descriptors::keep_reserve() => never,
                 never = copies.tidy(&set_status) => never,
