@@ -56,9 +56,9 @@ fn reason(
     }
 }
 
-/// Withdraws the folder's order, or makes it final, since a forced start must not stop half way.
-pub async fn review(node: &Node, folder: &Folder) -> Result<(), Fatal> {
-    let Some(ordered_ms) = folder.ordered_ms()? else { return Ok(()) };
+/// Whether the folder's order stands, if it has one that may lapse.
+pub async fn review(node: &Node, folder: &Folder) -> Result<Option<bool>, Fatal> {
+    let Some(ordered_ms) = folder.ordered_ms()? else { return Ok(None) };
     let topology = node.net.topology();
     let peers = topology.of_role(node.role).filter(|peer| peer.name != node.name);
     let ask = async |name| node.net.peer(name).call(&TimeInTouch, ASK_LIMIT).await.ok().flatten();
@@ -71,7 +71,7 @@ pub async fn review(node: &Node, folder: &Folder) -> Result<(), Fatal> {
              as an ordinary member. To force one, stop every replica of the group and give the order again"
         );
     }
-    folder.set_forced(reason.is_none(), None)
+    Ok(Some(reason.is_none()))
 }
 
 #[cfg(test)]

@@ -77,10 +77,13 @@ impl<M: Machine> Replica<M> {
         node.health.alarm().map_or(Ok(()), |alarm| Err(Fatal::Alarm(alarm)))?;
         let folder = Folder::of::<M>(&node.data_dir);
         let identity = identity::establish(node, &folder).await?;
+        // It is asked first, so that the time which large tables take to open counts for nothing.
+        let order_stands = lapse::review(node, &folder).await?;
         let id = member_id(&node.name);
         let quorum = QuorumTracker::new(id, BootId(rand::random()));
         let (log, applier) = open(node, identity, folder, config, quorum.clone()).await?;
-        lapse::review(node, &applier.folder).await?;
+        // An order that stands becomes final, since a forced start must not stop half way.
+        order_stands.map_or(Ok(()), |stands| applier.folder.set_forced(stands, None))?;
         if applier.folder.is_forced()? {
             bootstrap::by_force(node, log.clone(), &applier).await?;
         } else if applier.folder.is_first_member()? {
