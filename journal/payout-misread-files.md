@@ -15,5 +15,3 @@ with the same payee, in another spelling. Semicolons, title rows and grouped amo
 **Tests.** `tests/payout/test_files.py`.
 
 **Cost.** A file with no last line end must be given one. `add` reads all known payments. Two IDs such as `7.1` and `7.10` for one payee must come in one file.
-
-**What is left.** A spreadsheet that adds a year to an ID, as in `1-2` saved as `1/2/2027`, or that zeroes digits past the fifteenth, still makes a new ID.

@@ -66,9 +66,15 @@ def check_respelt_ids(read: Iterable[Payment], known: Iterable[Payment]) -> None
     """A spreadsheet saves the ID `00123` as `123`, which must not count as a new payment."""
     spellings: dict[tuple[str, object], list[str]] = {}
     for payment in known:
-        spellings.setdefault((payment.to.lower(), meaning(payment.id)), []).append(payment.id)
+        # A spreadsheet keeps only 15 digits of a number.
+        cut = re.sub(r"^(0*\d{15})(\d+)$", lambda it: it[1] + "0" * len(it[2]), payment.id)
+        for text in {payment.id, cut}:
+            spellings.setdefault((payment.to.lower(), meaning(text)), []).append(payment.id)
     for payment in read:
-        ids = spellings.get((payment.to.lower(), meaning(payment.id)), [])
+        # It adds a year to a day and a month.
+        date = re.fullmatch(r"\d{4}-(\d\d-\d\d)|(\w+[-/.]\w+)[-/.](?:\d\d){1,2}", payment.id)
+        texts = [payment.id, (date[1] or date[2]).replace(".", "-")] if date else [payment.id]
+        ids = [i for text in texts for i in spellings.get((payment.to.lower(), meaning(text)), [])]
         # `7-1` and `1-7` are two IDs, and not two spellings.
         others = [other for other in ids if sorted(other) != sorted(payment.id)]
         if others and payment.id not in ids:

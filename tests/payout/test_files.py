@@ -51,11 +51,22 @@ class Files(unittest.TestCase):
             ("12E3", "12000"),
             ("2027-01-07", "1/7/2027"),
             ("2027-1", "Jan-27"),
+            ("1-2", "1/2/2027"),
+            ("1/2", "02.01.27"),
+            ("1-2", "2027-01-02"),
+            ("12345678901234567", "12345678901234500"),
             ("true", "TRUE"),
         ]:
             with self.assertRaisesRegex(PayoutError, f"may be {first} as a spreadsheet"):
                 check_respelt_ids([replace(ONE, id=second)], [replace(ONE, id=first)])
-        for first, second in ("123", "123"), ("123", "124"), ("7-1", "1-7"), ("a-01", "a-1"):
+        for first, second in [
+            ("123", "123"),
+            ("123", "124"),
+            ("7-1", "1-7"),
+            ("a-01", "a-1"),
+            ("2026-01-07", "2027-01-07"),
+            ("12345678901234567", "12345678901234568"),
+        ]:
             check_respelt_ids([replace(ONE, id=second)], [replace(ONE, id=first)])
 
         example = Example(self.folder, "http://127.0.0.1:1")
