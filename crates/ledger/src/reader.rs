@@ -69,6 +69,15 @@ impl Reader {
         })
     }
 
+    /// Reads the last row that has been dropped, if any has.
+    pub async fn try_archive(&self) -> Result<(), Error> {
+        let progress = self.replica.read(|ledger, _| ledger.retention());
+        let Some(end) = progress.map(|it| it.kept_from.0).filter(|end| *end > 0) else {
+            return Ok(());
+        };
+        self.read(None, move |tables| drop(tables.range(SEGMENTS, &end.to_be_bytes(), None))).await
+    }
+
     async fn row(&self, segment: Segment, position: Position) -> Result<(Position, Bytes), Error> {
         let unset = || Error::Setup("this replica's config names no archive".into());
         let (archive, cell) = (self.archive.as_ref().ok_or_else(unset)?, self.index_of(&segment));

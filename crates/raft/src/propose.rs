@@ -78,8 +78,13 @@ impl<M: Machine> Proposer<M> {
         self.to_raft.push(commands, priority).await
     }
 
-    /// Attempts through whoever leads, until one succeeds or [`PATIENCE`] runs out.
-    pub async fn anywhere(&self, commands: Vec<Bytes>, priority: Priority) -> Outcome<M> {
+    /// Attempts through whoever leads, until one succeeds or [`PATIENCE`] runs out. Also says
+    /// whether an attempt before that one was left in doubt.
+    pub async fn anywhere(
+        &self,
+        commands: Vec<Bytes>,
+        priority: Priority,
+    ) -> Result<(Done<M::Reply>, bool), Error> {
         let (deadline, mut in_doubt) = (Instant::now() + PATIENCE, false);
         loop {
             let Status { leading, recovering, .. } = *self.status.borrow();
@@ -89,7 +94,7 @@ impl<M: Machine> Proposer<M> {
                 (false, false) => &self.to_leader,
             };
             match queue.push(commands.clone(), priority).await {
-                Ok(done) => return Ok(done),
+                Ok(done) => return Ok((done, in_doubt)),
                 Err(Error::InDoubt) => in_doubt = true,
                 Err(Error::Busy) if !in_doubt => return Err(Error::Busy),
                 Err(_) => {}

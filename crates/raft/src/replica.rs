@@ -61,8 +61,17 @@ impl<M: Machine> Replica<M> {
     /// Like [`Replica::propose`], on any replica: forwards to the leader and retries through
     /// elections for a few seconds. The command may be applied twice, so it must be idempotent.
     pub async fn submit(&self, command: M::Command) -> Result<M::Reply, Error> {
+        Ok(self.submit_noting_doubt(command).await?.0)
+    }
+
+    /// Like [`Replica::submit`], and says whether an earlier attempt may have been applied too.
+    pub async fn submit_noting_doubt(
+        &self,
+        command: M::Command,
+    ) -> Result<(M::Reply, bool), Error> {
         let priority = priority::<M>(&command);
-        self.0.proposer.anywhere(vec![checked(command)?], priority).await.map(only_reply)
+        let (done, in_doubt) = self.0.proposer.anywhere(vec![checked(command)?], priority).await?;
+        Ok((only_reply(done), in_doubt))
     }
 
     /// Returns once this replica has applied everything acknowledged before the call, so that the
@@ -74,7 +83,7 @@ impl<M: Machine> Replica<M> {
             Some(entry) => entry,
             None => match self.0.proposer.anywhere(Vec::new(), Priority::Urgent).await {
                 Err(Error::InDoubt) => return Err(Error::NoQuorum),
-                written => written?.entry,
+                written => written?.0.entry,
             },
         };
         self.until(|applied| applied.index >= entry.index).await

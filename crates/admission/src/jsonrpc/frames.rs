@@ -7,7 +7,9 @@ use soketto::{
     Parsing,
     base::{Codec, Header, OpCode},
 };
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{
+    AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt,
+};
 
 use super::{
     Server,
@@ -30,11 +32,17 @@ pub struct Reader<R> {
     partial: Option<Body>,
 }
 
-impl<R: AsyncRead + Unpin> Reader<R> {
+impl<R: AsyncBufRead + Unpin> Reader<R> {
     pub fn new(stream: R) -> Self {
         let mut codec = Codec::new();
         codec.set_max_data_size(usize::MAX);
         Self { stream, codec, partial: None }
+    }
+
+    /// Waits until the next frame has begun, or the stream has ended.
+    pub async fn until_frame(&mut self) -> Result<(), Unread> {
+        let begun = async { self.stream.fill_buf().await.map(drop).or(Err(Unread::Broken)) };
+        within(&mut self.partial, begun).await
     }
 
     /// Reads a control frame, or a whole message of at most `most` bytes.

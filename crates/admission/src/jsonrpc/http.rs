@@ -60,10 +60,9 @@ impl Server {
                 (StatusCode::OK, text.unwrap_or(Bytes::from_static(b"null")))
             }
             (Err(Unread::TooLarge), Some(refusal)) if announced <= limit => {
-                let is_in_doubt = refusal.code() == UNAVAILABLE;
-                let status = match is_in_doubt {
-                    true => StatusCode::SERVICE_UNAVAILABLE,
-                    false => StatusCode::UNAUTHORIZED,
+                let status = match refusal.code() {
+                    UNAUTHENTICATED => StatusCode::UNAUTHORIZED,
+                    _ => StatusCode::SERVICE_UNAVAILABLE,
                 };
                 (status, wire::refusal(refusal).into())
             }
@@ -107,8 +106,8 @@ impl Server {
     }
 }
 
-/// The code with which a replica says that it cannot tell.
-const UNAVAILABLE: i32 = -32010;
+/// The code for a bad token. After any other refusal, the same token may work later.
+const UNAUTHENTICATED: i32 = -32001;
 
 fn bearer_token(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;

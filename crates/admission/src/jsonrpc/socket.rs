@@ -82,7 +82,7 @@ pub fn upgrade(
     let connection = caller.connection.clone();
     let speak = async move {
         let Ok(stream) = hyper::upgrade::on(request).await else { return };
-        let refusal = server.identify(&mut caller, token).await;
+        server.identify(&mut caller, token).await;
         let ((outbox, frames), limits) = (mpsc::unbounded_channel(), server.service.limits);
         let socket = Arc::new(Socket {
             server,
@@ -94,9 +94,8 @@ pub fn upgrade(
             subscriptions: Mutex::default(),
         });
         let (reading, writing) = tokio::io::split(TokioIo::new(stream));
-        let read = caller.clone().scope(socket.read(reading, token, refusal.is_some()));
         tokio::select! {
-            () = read => {}
+            () = socket.read(reading, token) => {}
             _ = socket.write(writing, frames) => {}
             () = caller.connection.idled(socket.server.idle, socket.server.idle) => {
                 caller.connection.close("idle");
@@ -111,17 +110,22 @@ pub fn upgrade(
 }
 
 impl Socket {
-    async fn read(
-        self: &Arc<Self>,
-        stream: impl AsyncRead + Unpin,
-        token: Option<[u8; 32]>,
-        is_refused: bool,
-    ) {
+    async fn read(self: &Arc<Self>, stream: impl AsyncRead + Unpin, token: Option<[u8; 32]>) {
         let mut reader = Reader::new(BufReader::new(stream));
         let (code, reason) = loop {
             let place = self.requests.clone().acquire_owned().await.ok();
-            match reader.next(&self.server, self.server.most_bytes(is_refused)).await {
-                Ok(Incoming::Message(body)) => self.spawn(self.clone().answer(body, token, place)),
+            let (mut caller, mut refusal) = (self.caller.clone(), None);
+            let incoming = async {
+                reader.until_frame().await?;
+                // A token can become valid, or cease to be, while its socket is open.
+                refusal = self.server.identify(&mut caller, token).await;
+                let most = self.server.most_bytes(refusal.is_some());
+                caller.clone().scope(reader.next(&self.server, most)).await
+            };
+            match incoming.await {
+                Ok(Incoming::Message(body)) => {
+                    Self::spawn(caller, self.clone().answer(body, refusal, place))
+                }
                 Ok(Incoming::Ping(payload)) => {
                     self.queue(Frame(OpCode::Pong, payload.into(), place))
                 }
@@ -141,11 +145,9 @@ impl Socket {
     async fn answer(
         self: Arc<Self>,
         body: Body,
-        token: Option<[u8; 32]>,
+        refusal: Option<ErrorObjectOwned>,
         place: Option<OwnedSemaphorePermit>,
     ) {
-        // A token can be rotated while its socket is open.
-        let refusal = self.server.identify(&mut self.caller.clone(), token).await;
         let reply = self.server.answer(&body.bytes, refusal, Some(&self)).await;
         if let Some(text) = reply.text {
             self.queue(Frame(OpCode::Text, text, place));
@@ -153,7 +155,7 @@ impl Socket {
         reply
             .subscriptions
             .into_iter()
-            .for_each(|accepted| self.spawn(self.clone().push(accepted)));
+            .for_each(|accepted| Self::spawn(Caller::current(), self.clone().push(accepted)));
     }
 
     /// Returns after a close frame, or when the client has stopped reading.
@@ -231,10 +233,10 @@ impl Socket {
         self.unsubscribe(&id);
     }
 
-    /// Runs `work` as this socket's caller, until the socket closes.
-    fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
-        let closing = self.caller.connection.closing.clone();
-        tokio::spawn(closing.run_until_cancelled_owned(self.caller.clone().scope(work)));
+    /// Runs `work` as `caller`, until its socket closes.
+    fn spawn(caller: Caller, work: impl Future<Output = ()> + Send + 'static) {
+        let closing = caller.connection.closing.clone();
+        tokio::spawn(closing.run_until_cancelled_owned(caller.scope(work)));
     }
 
     fn close(&self, code: u16, reason: &str) {

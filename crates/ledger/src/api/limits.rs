@@ -74,6 +74,8 @@ pub const ARCHIVE_READERS: Shape =
     Shape { name: "archive", longest_wait: Duration::from_secs(5), ..HISTORY_READERS };
 /// Repeated writes that wait for their first results, which only the archive has.
 pub const OLD_REPEATS: Shape = Shape { name: "old_repeats", ..CALLS };
+/// Notifications that are being fetched from the archive, or have been and wait for their socket.
+pub const OLD_UPDATES: Shape = Shape { name: "old_updates", client_share: 2, ..SUBSCRIPTIONS };
 /// Only each party's number is bounded.
 pub const SUBSCRIPTIONS: Shape = Shape {
     name: "subscriptions",

@@ -1,4 +1,7 @@
 //! A bank's allocations, oldest first. The cursor is the place of an allocation's `created` update.
+//!
+//! A search takes too long to hold the machine for, so it only chooses what may be on the page. The
+//! page is then read at one moment, together with whatever has changed since the search began.
 
 use alloy_primitives::B256;
 use kestrel_raft::{ReadTables, Replica};
@@ -11,9 +14,13 @@ use super::{
     server::{Answer, Api},
     views::{self, Quantity, render},
 };
-use crate::rules::{About, Allocation, BankId, Kind, Ledger, Party, Payee, SHARDS, State};
+use crate::rules::{
+    About, Allocation, BankId, Kind, Ledger, Listed, Party, Payee, SHARDS, State, Update,
+};
 
 const UPDATES_PER_READ: usize = 4_096;
+/// The machine waits while these are read again, for a millisecond or two.
+const MOST_CANDIDATES: usize = 4_096;
 
 #[derive(Clone, Copy, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -32,7 +39,7 @@ struct Query {
 }
 
 struct Page {
-    found: Vec<(B256, Allocation)>,
+    found: Vec<Listed>,
     /// The place after which more may follow.
     cursor: Option<u64>,
 }
@@ -42,7 +49,7 @@ impl Api {
         let bank = self.subject_bank(caller, &mut fields)?;
         let state = fields.optional("state", Fields::take)?;
         let side = fields.optional("role", Fields::take)?;
-        let (numbering, after) = self.resume(Party::Bank(bank), &mut fields, "cursor")?;
+        let after = self.resume(Party::Bank(bank), &mut fields, "cursor")?;
         let limit =
             fields.limit(limits::ALLOCATIONS_PER_DEFAULT_PAGE, limits::ALLOCATIONS_PER_PAGE)?;
         fields.finish()?;
@@ -52,7 +59,8 @@ impl Api {
             let Page { found, cursor } =
                 query.among_open(&replica).unwrap_or_else(|| query.in_statement(&replica, tables));
             let found =
-                found.iter().map(|(id, found)| views::allocation(*id, found, genesis_config));
+                found.iter().map(|(_, id, found)| views::allocation(*id, found, genesis_config));
+            let numbering = replica.read(|ledger, _| ledger.numbering(Party::Bank(bank)));
             let cursor = cursor.map(|cursor| Quantity::from(numbering.number(cursor)));
             render(&json!({ "allocations": found.collect::<Vec<_>>(), "cursor": cursor }))
         });
@@ -62,15 +70,25 @@ impl Api {
 
 impl Query {
     fn wants(&self, allocation: &Allocation) -> bool {
-        self.state.is_none_or(|state| allocation.state() == state)
-            && self.side.is_none_or(|side| match side {
-                Side::Owner => allocation.owner == self.bank,
-                Side::Recipient => allocation.recipient() == Some(self.bank),
-            })
+        self.state.is_none_or(|state| allocation.state() == state) && self.is_on_side(allocation)
     }
 
-    fn last_update(&self, replica: &Replica<Ledger>) -> u64 {
-        replica.read(|ledger, _| ledger.updates(Party::Bank(self.bank), u64::MAX).last)
+    fn is_on_side(&self, allocation: &Allocation) -> bool {
+        self.side.is_none_or(|side| match side {
+            Side::Owner => allocation.owner == self.bank,
+            Side::Recipient => allocation.recipient() == Some(self.bank),
+        })
+    }
+
+    /// `found` has all that are wanted up to the place `searched`, or all that there are.
+    fn page(&self, mut found: Vec<Listed>, searched: Option<u64>) -> Page {
+        let range = self.after.saturating_add(1)..=searched.unwrap_or(u64::MAX);
+        found.retain(|(place, _, allocation)| range.contains(place) && self.wants(allocation));
+        found.sort_unstable_by_key(|(place, ..)| *place);
+        found.dedup_by_key(|(place, ..)| *place);
+        let cursor = (found.len() > self.limit).then(|| found[self.limit - 1].0).or(searched);
+        found.truncate(self.limit);
+        Page { found, cursor }
     }
 
     /// Allocations that are open are listed from memory, so neither the length of the history nor
@@ -78,9 +96,10 @@ impl Query {
     fn among_open(&self, replica: &Replica<Ledger>) -> Option<Page> {
         self.state
             .filter(|state| matches!(state, State::Offered | State::Live | State::Closing))?;
-        // One that is created meanwhile could be missed, and then skipped by the cursor.
-        let (mut last, mut found) = (self.last_update(replica), Vec::new());
+        let version = replica.read(|ledger, _| ledger.sources_version());
+        let (mut searched, mut found) = (None, Vec::new());
         for shard in 0..SHARDS {
+            let last = searched.unwrap_or(u64::MAX);
             replica.read(|ledger, _| {
                 let listed = ledger.open_listing(self.bank, shard)?;
                 let listed = listed.filter(|(place, ..)| self.after < *place && *place <= last);
@@ -88,40 +107,70 @@ impl Query {
                 Some(())
             })?;
             if found.len() > self.limit + 1 {
-                last = found.select_nth_unstable_by_key(self.limit, |(place, ..)| *place).1.0;
+                searched = Some(found.select_nth_unstable_by_key(self.limit, |it| it.0).1.0);
                 found.truncate(self.limit + 1);
             }
         }
-        found.sort_unstable_by_key(|(place, ..)| *place);
-        let cursor = (found.len() > self.limit).then(|| found[self.limit - 1].0);
-        let found = found.into_iter().take(self.limit).map(|(_, id, allocation)| (id, allocation));
-        Some(Page { found: found.collect(), cursor })
+        let ids = found.iter().map(|(_, id, _)| *id);
+        let now = replica.read(|it, _| Some(it.relisting(self.bank, ids, version)?.collect()))?;
+        Some(self.page(now, searched))
     }
 
     fn in_statement(&self, replica: &Replica<Ledger>, tables: &dyn ReadTables) -> Page {
-        let (mut found, mut place) = (Vec::new(), self.after);
-        let last = self.last_update(replica);
-        let end = last.min(self.after.saturating_add(limits::UPDATES_SCANNED_PER_LISTING));
+        let (mut found, place) = self.search_statement(replica, tables);
+        let searched = replica.read(|ledger, tables| {
+            for (_, id, allocation) in found.iter_mut().filter(|(.., it)| !it.ended) {
+                *allocation = ledger.allocation(*id, tables).unwrap_or(*allocation);
+            }
+            let rest = ledger.updates(Party::Bank(self.bank), place);
+            if !rest.is_in_memory() {
+                return Some(place);
+            }
+            let rest = rest.read(UPDATES_PER_READ, tables);
+            found.extend(rest.iter().zip(1..).filter_map(|(update, count)| {
+                let id = created(update)?;
+                Some((place + count, id, ledger.allocation(id, tables)?))
+            }));
+            None
+        });
+        self.page(found, searched)
+    }
+
+    /// The allocations that are wanted or may yet be, and the place up to which it has looked.
+    fn search_statement(
+        &self,
+        replica: &Replica<Ledger>,
+        tables: &dyn ReadTables,
+    ) -> (Vec<Listed>, u64) {
+        let (mut found, mut wanted, mut place) = (Vec::new(), 0, self.after);
+        let end = self.after.saturating_add(limits::UPDATES_SCANNED_PER_LISTING);
         while place < end {
             let recent = replica.read(|ledger, _| ledger.updates(Party::Bank(self.bank), place));
-            let wanted = UPDATES_PER_READ.min((end - place) as usize);
-            let updates = recent.read(wanted, tables);
+            let count = UPDATES_PER_READ.min((end - place) as usize);
+            let updates = recent.read(count, tables);
             for update in &updates {
-                if let (Kind::Created, &About::Allocation { id, payee: Payee::Bank(_), .. }) =
-                    (update.kind, &update.about)
-                {
-                    if found.len() == self.limit {
-                        return Page { found, cursor: Some(place) };
+                if let Some(id) = created(update) {
+                    if wanted == self.limit || found.len() == MOST_CANDIDATES {
+                        return (found, place);
                     }
                     let now = replica.read(|ledger, tables| ledger.allocation(id, tables));
-                    found.extend(now.filter(|now| self.wants(now)).map(|now| (id, now)));
+                    let now = now.filter(|it| self.wants(it) || (!it.ended && self.is_on_side(it)));
+                    wanted += usize::from(now.is_some_and(|now| self.wants(&now)));
+                    found.extend(now.map(|now| (place + 1, id, now)));
                 }
                 place += 1;
             }
-            if updates.len() < wanted {
+            if updates.len() < count {
                 break;
             }
         }
-        Page { found, cursor: (place < last).then_some(place) }
+        (found, place)
+    }
+}
+
+fn created(update: &Update) -> Option<B256> {
+    match (update.kind, &update.about) {
+        (Kind::Created, &About::Allocation { id, payee: Payee::Bank(_), .. }) => Some(id),
+        _ => None,
     }
 }

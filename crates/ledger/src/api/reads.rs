@@ -19,7 +19,12 @@ use crate::rules::{
 impl Api {
     pub async fn read(&self, method: Read, credential: Credential, params: &Params<'_>) -> Answer {
         let party = self.admit(credential, |party| method.allows(party)).await?;
-        let fields = Fields::new(params)?;
+        let answer = self.read_for(party, method, Fields::new(params)?).await;
+        self.still_admits(credential, party)?;
+        answer
+    }
+
+    async fn read_for(&self, party: Party, method: Read, fields: Fields<'_>) -> Answer {
         match method {
             Read::GetHead => self.summary(fields, |ledger| {
                 let head = ledger.heartbeat();
@@ -101,7 +106,13 @@ impl Api {
         self.until_filed(|ledger| ledger.unfiled_block_of(id)).await?;
         let found = self.history(move |tables, _| read_settlement(id, tables)).await?;
         let found = found.filter(|found| may_see(party, found.owner, found.payee));
-        Ok(render(&found.and_then(|found| views::withdrawal(id, &found, &self.genesis_config))))
+        let view = found.and_then(|found| views::withdrawal(id, &found, &self.genesis_config));
+        // Only the archive knows whose an old withdrawal is. If `null` did not need it too, its
+        // failure would tell a bank that other banks' withdrawal exists.
+        if view.is_none() && party != Party::Operator {
+            self.archive_check.submit(()).await.or(Err(Error::Busy))??;
+        }
+        Ok(render(&view))
     }
 
     /// Waits until the block that `needed` names, if it names one, can be read.
@@ -151,10 +162,11 @@ impl Api {
 
     async fn get_updates(&self, caller: Party, mut fields: Fields<'_>) -> Answer {
         let party = self.subject(caller, &mut fields)?;
-        let (numbering, after) = self.resume(party, &mut fields, "after")?;
+        let after = self.resume(party, &mut fields, "after")?;
         let limit = fields.limit(limits::UPDATES_PER_DEFAULT_PAGE, limits::UPDATES_PER_PAGE)?;
         fields.finish()?;
-        let recent = self.replica.read(|ledger, _| ledger.updates(party, after));
+        let (numbering, recent) =
+            self.replica.read(|ledger, _| (ledger.numbering(party), ledger.updates(party, after)));
         let answer = self.history(move |view, genesis_config| {
             let last = numbering.number(recent.last).into();
             let updates = recent.read(limit, view);

@@ -13,6 +13,7 @@ use kestrel_admission::{
     Budget, Caller, Client,
     jsonrpc::{Methods, Service, Tokens},
 };
+use kestrel_net::batcher::{Batcher, Shape};
 use kestrel_node::Node;
 use kestrel_raft::{ReadTables, Replica};
 use metrics::{Histogram, histogram};
@@ -24,8 +25,8 @@ use super::{
     error::Error,
     fields::Fields,
     limits::{
-        ALLOCATION_BYTES, ARCHIVE_READERS, CALLS, HISTORY_READERS, OLD_REPEATS, SUBSCRIPTIONS,
-        TRANSPORT, WRITES,
+        ALLOCATION_BYTES, ARCHIVE_READERS, CALLS, HISTORY_READERS, OLD_REPEATS, OLD_UPDATES,
+        SUBSCRIPTIONS, TRANSPORT, WRITES,
     },
     methods::{COMMIT, Change, Read, UPDATES},
     subscription,
@@ -33,7 +34,7 @@ use super::{
 };
 use crate::{
     reader::{Reader, Turns},
-    rules::{CommandError, GenesisConfig, Ledger, Numbering, Party, token_hash},
+    rules::{CommandError, GenesisConfig, Ledger, Party, token_hash},
 };
 
 const TOKEN_MEMORY: Duration = Duration::from_millis(100);
@@ -53,6 +54,9 @@ pub struct Api {
     recent_tokens: Mutex<B256Map<(Party, Instant)>>,
     pub subscriptions: Budget,
     pub old_repeats: Budget,
+    pub old_updates: Budget,
+    /// Tries the archive once for all who are waiting to know whether it can be read.
+    pub archive_check: Batcher<(), Result<(), kestrel_archive::Error>>,
     pub reader: Arc<Reader>,
     pub turns: Turns,
 }
@@ -76,12 +80,22 @@ pub fn router(
         recent_tokens: Mutex::default(),
         subscriptions: Budget::new(SUBSCRIPTIONS),
         old_repeats: Budget::new(OLD_REPEATS),
+        old_updates: Budget::new(OLD_UPDATES),
+        archive_check: archive_check(reader.clone()),
         reader,
         turns: Turns { disk: Budget::new(HISTORY_READERS), archive: Budget::new(ARCHIVE_READERS) },
     });
     let service =
         Service { methods: methods(&api), limits: TRANSPORT, tokens: Some(api), losable: COMMIT };
     service.router(settings, net)
+}
+
+fn archive_check(reader: Arc<Reader>) -> Batcher<(), Result<(), kestrel_archive::Error>> {
+    let shape = Shape { queue: CALLS.capacity, batch: CALLS.capacity, slots: 1 };
+    Batcher::spawn(shape, move |askers: Vec<()>| {
+        let reader = reader.clone();
+        async move { vec![reader.try_archive().await; askers.len()] }
+    })
 }
 
 fn methods(api: &Arc<Api>) -> Methods {
@@ -181,7 +195,7 @@ impl Api {
     }
 
     /// As [`Api::party`], but it seldom waits for the machine. Only for sharing out the replica,
-    /// and for writes, whose tokens the machine checks again.
+    /// and for writes, whose tokens are checked again before any answer.
     pub fn likely_party(&self, credential: Credential) -> Result<Party, Error> {
         let recent = self.recent_tokens.lock().get(&credential.0).copied();
         if let Some((party, _)) = recent.filter(|(_, seen)| seen.elapsed() < TOKEN_MEMORY) {
@@ -203,17 +217,22 @@ impl Api {
         allows(party).then_some(party).ok_or(CommandError::Forbidden.into())
     }
 
-    /// How `party`'s updates are numbered, and the place of the one that `field` names, if any.
+    /// Checks a token again after a read. If it still stands here, all that the read saw came
+    /// before its rotation, however long the read waited.
+    pub fn still_admits(&self, credential: Credential, party: Party) -> Result<(), Error> {
+        (self.party(credential)? == party).then_some(()).ok_or(CommandError::Unauthenticated.into())
+    }
+
+    /// The place of the update of `party` that `field` names, or 0.
     pub fn resume(
         &self,
         party: Party,
         fields: &mut Fields,
         field: &'static str,
-    ) -> Result<(Numbering, u64), Error> {
+    ) -> Result<u64, Error> {
         let number = fields.optional(field, Fields::number)?.unwrap_or(0);
-        let numbering = self.replica.read(|ledger, _| ledger.numbering(party));
-        let place = numbering.place(number).map_err(|undone| Error::Undone { field, undone })?;
-        Ok((numbering, place))
+        let place = self.replica.read(|ledger, _| ledger.numbering(party).place(number));
+        place.map_err(|undone| Error::Undone { field, undone })
     }
 
     /// Runs a read that may take long, a few at a time and without holding up the machine.

@@ -9,6 +9,7 @@ use kestrel_admission::{
     Permit,
     jsonrpc::{Push, Sink, push},
 };
+use kestrel_net::blocking;
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -19,21 +20,22 @@ use super::{
     server::{Api, Credential},
     views::{self, render},
 };
-use crate::rules::{Numbering, Party};
+use crate::rules::{Party, Recent, Update};
 
 /// Updates that come closer together than this share a notification.
 const GATHER: Duration = Duration::from_millis(20);
 /// Even an idle ledger applies something ten times a second. A replica that has not for this long
 /// is cut off, and ends its subscriptions so that their clients go elsewhere.
 const STALL: Duration = Duration::from_secs(5);
+/// How often a subscription that is waiting looks at its token and its replica.
+const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
 struct Subscription {
     _permit: Permit,
+    api: Arc<Api>,
     credential: Credential,
+    caller: Party,
     party: Party,
-    numbering: Numbering,
-    /// The place of the last update that was sent.
-    after: u64,
 }
 
 pub async fn open(api: Arc<Api>, params: Params<'static>) -> Result<Push, ErrorObjectOwned> {
@@ -42,45 +44,83 @@ pub async fn open(api: Arc<Api>, params: Params<'static>) -> Result<Push, ErrorO
     let caller = api.admit(credential, |party| Read::GetUpdates.allows(party)).await?;
     let mut fields = Fields::new(&params)?;
     let party = api.subject(caller, &mut fields)?;
-    let (numbering, after) = api.resume(party, &mut fields, "after")?;
+    let place = api.resume(party, &mut fields, "after")?;
+    let after = api.replica.read(|ledger, _| ledger.numbering(party).number(place));
     fields.finish()?;
-    let subscription = Subscription { _permit, credential, party, numbering, after };
-    Ok(push(async move |sink| subscription.push(&api, &sink).await.map_err(|why| why.to_string())))
+    let subscription = Subscription { _permit, api, credential, caller, party };
+    Ok(push(async move |sink| {
+        let ended = tokio::select! {
+            ended = subscription.watch() => ended,
+            ended = subscription.push(after, &sink) => ended,
+        };
+        ended.map_err(|why| why.to_string())
+    }))
 }
 
 impl Subscription {
-    async fn push(mut self, api: &Api, sink: &Sink) -> anyhow::Result<()> {
-        let mut applied = api.replica.applied();
+    /// Fails once the token is rotated, or this replica would not know, whatever is left to send.
+    async fn watch(&self) -> anyhow::Result<()> {
+        let mut applied = self.api.replica.applied();
         loop {
+            let stalled = "this replica has lost touch with its leader; subscribe at another";
+            timeout(STALL, applied.changed()).await.context(stalled)??;
+            self.api.still_admits(self.credential, self.caller)?;
+            sleep(WATCH_INTERVAL).await;
+        }
+    }
+
+    /// Sends the updates past the number `after`.
+    async fn push(&self, mut after: u64, sink: &Sink) -> anyhow::Result<()> {
+        let Self { api, party, .. } = self;
+        let (mut applied, mut status) = (api.replica.applied(), api.replica.status());
+        loop {
+            // A replica that is cut off cannot tell whether the token still stands.
+            status.wait_for(|status| status.in_touch).await?;
             applied.mark_unchanged();
-            let recent = api.replica.read(|ledger, _| ledger.updates(self.party, self.after));
+            // A forced recovery changes how later updates are numbered.
+            let read = api.replica.read(|ledger, _| {
+                let numbering = ledger.numbering(*party);
+                numbering.place(after).map(|at| (numbering, at, ledger.updates(*party, at)))
+            });
+            let (numbering, mut place, recent) =
+                read.map_err(|undone| Error::Undone { field: "after", undone })?;
             // After the read, so that a rotated token sees nothing from past its rotation.
-            api.party(self.credential)?;
-            let last = recent.last;
-            if last > self.after {
-                let _turn = sink.turn().await;
-                let updates = match recent.is_in_memory() {
-                    true => recent.read(UPDATES_PER_NOTIFICATION, &api.replica.view()),
-                    false => {
-                        api.history(move |view, _| recent.read(UPDATES_PER_NOTIFICATION, view))
-                            .await?
-                    }
-                };
-                let message = render(&views::updates(
-                    self.party,
-                    &self.numbering,
-                    self.after,
-                    &updates,
-                    &api.genesis_config,
-                ));
-                sink.send(message).await;
-                self.after += updates.len() as u64;
+            api.still_admits(self.credential, self.caller)?;
+            let (last, recent) = (recent.last, Arc::new(recent));
+            if last > place {
+                let (mut turn, mut _fetched) = (sink.turn().await, None);
+                let mut updates = self.read_here(recent.clone()).await;
+                if updates.is_empty() {
+                    // The socket's other subscriptions do not wait for the archive.
+                    drop(turn);
+                    _fetched = Some(api.old_updates.take_patiently(1).await);
+                    let read = api.history(move |it, _| recent.read(UPDATES_PER_NOTIFICATION, it));
+                    updates = read.await?;
+                    turn = sink.turn().await;
+                }
+                let view = views::updates(*party, &numbering, place, &updates, &api.genesis_config);
+                sink.send(render(&view)).await;
+                drop(turn);
+                place += updates.len() as u64;
+                after = numbering.number(place);
             }
-            if self.after >= last {
+            if place >= last {
                 sleep(GATHER).await;
-                let stalled = "this replica has lost touch with its leader; subscribe at another";
-                timeout(STALL, applied.changed()).await.context(stalled)??;
+                applied.changed().await?;
             }
         }
+    }
+
+    /// The next updates, or none if only the archive has them.
+    async fn read_here(&self, recent: Arc<Recent>) -> Vec<Update> {
+        if recent.is_in_memory() {
+            return recent.read(UPDATES_PER_NOTIFICATION, &self.api.replica.view());
+        }
+        let (turn, reader) = (self.api.turns.disk.take_patiently(1).await, self.api.reader.clone());
+        let reading = blocking(move || {
+            let _turn = turn;
+            reader.read_here(|tables| recent.read(UPDATES_PER_NOTIFICATION, tables))
+        });
+        reading.await
     }
 }

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     reader::Reader,
-    rules::{Action, Command, Ledger, Outcome, Party, Screened, Write, Written},
+    rules::{Action, Command, CommandError, Ledger, Outcome, Party, Screened, Write, Written},
 };
 
 /// A queued write applies within a second, unless the group has lost its quorum.
@@ -32,9 +32,19 @@ struct Room {
     banks: usize,
 }
 
+/// What became of a write, and whether an attempt whose reply was lost came before.
+type Reply = Result<(Written, bool), Error>;
+
+pub enum Answered {
+    /// The machine has judged this very request, and so its token too.
+    Now(Outcome),
+    /// It is a repeat, or has waited. `outcome` is on record, unless this disk has none for it.
+    Earlier { outcome: Option<Outcome>, may_be_own: bool },
+}
+
 pub struct Writer {
     replica: Replica<Ledger>,
-    batcher: Batcher<Write, Result<Written, Error>>,
+    batcher: Batcher<Write, Reply>,
     /// Reads first results. After a failover thousands come at once, and most share their rows.
     repeats: Batcher<Write, Option<Outcome>>,
     edit_waits_ended: watch::Receiver<u64>,
@@ -68,11 +78,9 @@ impl Writer {
         Self { replica: replica.clone(), batcher, repeats, edit_waits_ended }
     }
 
-    /// Returns `None` if the write is a repeat, or has waited, and this disk has no result for it.
-    ///
     /// A write that the machine queues waits here, and not in the batcher, so that it does not
     /// hold up the operator's.
-    pub async fn write(&self, write: Write) -> Result<Option<Outcome>, Error> {
+    pub async fn write(&self, write: Write) -> Result<Answered, Error> {
         let submit = async || self.batcher.submit(write.clone()).await.map_err(|_| Error::Busy)?;
         let written = match submit().await {
             // This replica may not have applied the write's first copy, or what made room for it.
@@ -82,8 +90,15 @@ impl Writer {
             }
             written => written,
         };
-        match written? {
-            Written::Applied(outcome) => return Ok(Some(outcome)),
+        let (written, was_retried) = written?;
+        match written {
+            // These leave no record, so they say nothing about the attempt before.
+            Written::Applied(Err(
+                CommandError::CommandExpired
+                | CommandError::ClosedForReview
+                | CommandError::Unauthenticated,
+            )) if was_retried => return Err(kestrel_raft::Error::InDoubt.into()),
+            Written::Applied(outcome) => return Ok(Answered::Now(outcome)),
             Written::Repeated => {}
             Written::Queued { wait } => {
                 let mut ended = self.edit_waits_ended.clone();
@@ -92,7 +107,8 @@ impl Writer {
             }
         }
         // The write may have applied just now, so even a full queue leaves it to the caller.
-        Ok(self.repeats.submit(write).await.ok().flatten())
+        let outcome = self.repeats.submit(write).await.ok().flatten();
+        Ok(Answered::Earlier { outcome, may_be_own: was_retried || written != Written::Repeated })
     }
 }
 
@@ -105,11 +121,7 @@ async fn count_edit_waits(replica: Replica<Ledger>, count: watch::Sender<u64>) {
 }
 
 /// Replicates the writes that are new. A resend of one that has applied costs one read.
-async fn answer(
-    replica: Replica<Ledger>,
-    mut writes: Vec<Write>,
-    room: Room,
-) -> Vec<Result<Written, Error>> {
+async fn answer(replica: Replica<Ledger>, mut writes: Vec<Write>, room: Room) -> Vec<Reply> {
     // A replica that is cut off cannot tell whether a token still stands.
     if !replica.status().borrow().in_touch {
         return replicate(replica, writes, None).await;
@@ -117,7 +129,7 @@ async fn answer(
     let screened = Some(replica.read(|ledger, _| ledger.screened()));
     let (over_share, view) = (over_share(&replica, &writes, room), replica.view());
     let at_once = |(write, is_over): (&Write, bool)| match write.is_repeat(&view) {
-        true => Some(Ok(Written::Repeated)),
+        true => Some(Ok((Written::Repeated, false))),
         false => is_over.then_some(Err(Error::OverShare)),
     };
     let known: Vec<_> = writes.iter().zip(over_share).map(at_once).collect();
@@ -164,23 +176,21 @@ async fn replicate(
     replica: Replica<Ledger>,
     writes: Vec<Write>,
     screened: Option<Screened>,
-) -> Vec<Result<Written, Error>> {
+) -> Vec<Reply> {
     let (count, mut command) = (writes.len(), Command::Writes(writes));
     if let Some(screened) = screened {
         command = Command::Screened(screened, command.into());
     }
     let written = async {
-        let written = replica.submit(command.into()).await?.written();
+        let (reply, was_retried) = replica.submit_noting_doubt(command.into()).await?;
+        let written = reply.written();
         // The leader may have the first copy before this replica does.
         if written.contains(&Written::Repeated) {
             replica.barrier().await.or(Err(kestrel_raft::Error::InDoubt))?;
         }
-        Ok::<_, Error>(written)
+        Ok::<_, Error>(written.into_iter().map(|it| Ok((it, was_retried))).collect())
     };
-    match written.await {
-        Ok(written) => written.into_iter().map(Ok).collect(),
-        Err(error) => vec![Err(error); count],
-    }
+    written.await.unwrap_or_else(|error| vec![Err(error); count])
 }
 
 #[cfg(test)]

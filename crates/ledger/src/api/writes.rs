@@ -15,10 +15,11 @@ use super::{
     methods::Change,
     server::{Answer, Api, Credential},
     views::{self, Quantity, render},
+    writer::Answered,
 };
 use crate::{
     calls,
-    rules::{Action, Done, Drawer, Edit, Expiry, GenesisConfig, Party, Write},
+    rules::{Action, Done, Drawer, Edit, Expiry, GenesisConfig, Outcome, Party, Write},
 };
 
 impl Api {
@@ -33,10 +34,11 @@ impl Api {
             Ok(party) if method.allows(party) => party,
             _ => self.admit(credential, |party| method.allows(party)).await?,
         };
-        let mut fields = Fields::new(params)?;
-        let command_id = fields.name("commandId")?;
-        let action = action(method, &mut fields, &self.genesis_config)?;
-        fields.finish()?;
+        let (command_id, action) = match command(method, params, &self.genesis_config) {
+            Ok(command) => command,
+            // The error may say which banks there are.
+            Err(error) => return self.still_admits(credential, party).and(Err(error)),
+        };
 
         let write = Write { party, token_hash: credential.0, command_id, action };
         let genesis_config = &self.genesis_config;
@@ -54,18 +56,37 @@ impl Api {
     }
 
     async fn write(&self, write: Write) -> Result<Done, Error> {
-        if let Some(outcome) = self.writer.write(write.clone()).await? {
-            return Ok(outcome?);
+        let (credential, party) = (Credential(write.token_hash), write.party);
+        let (outcome, may_be_own) = match self.writer.write(write.clone()).await {
+            Ok(Answered::Now(outcome)) => return Ok(outcome?),
+            Ok(Answered::Earlier { outcome: Some(outcome), may_be_own }) => {
+                (Ok(outcome), may_be_own)
+            }
+            Ok(Answered::Earlier { outcome: None, may_be_own }) => {
+                (self.old_outcome(write).await, may_be_own)
+            }
+            Err(Error::OverShare) => (Err(Error::OverShare), false),
+            Err(error) => return Err(error),
+        };
+        // The machine has not checked the token for this answer, which may be another request's.
+        let admitted = self.admit(credential, |now| now == party).await;
+        match admitted.and(outcome) {
+            Ok(outcome) => Ok(outcome?),
+            Err(Error::Refused(_) | Error::Busy) if may_be_own => {
+                Err(kestrel_raft::Error::InDoubt.into())
+            }
+            Err(error) => Err(error),
         }
+    }
+
+    async fn old_outcome(&self, write: Write) -> Result<Outcome, Error> {
         // The archive may be slow, and new writes must not wait for it.
         let _waiting = self.old_repeats.try_take(1).or(Err(kestrel_raft::Error::InDoubt))?;
         leave_turn();
         let refusal = self.replica.read(|ledger, _| ledger.check_admission(&write));
-        match self.history(move |tables, _| write.first_outcome(tables)).await? {
-            Some(outcome) => Ok(outcome?),
-            // Its token was rotated while it waited, or its result has just been forgotten.
-            None => Err(refusal.map_or_else(Error::from, |()| kestrel_raft::Error::InDoubt.into())),
-        }
+        let outcome = self.history(move |tables, _| write.first_outcome(tables)).await?;
+        // Its token was rotated while it waited, or its result has just been forgotten.
+        outcome.ok_or(refusal.map_or_else(Error::from, |()| kestrel_raft::Error::InDoubt.into()))
     }
 
     pub async fn commit(&self, credential: Credential, params: Params<'static>) -> Answer {
@@ -77,6 +98,7 @@ impl Api {
             submission(Fields::new(&params)?)
         });
         let submission = parsing.await?;
+        self.still_admits(credential, Party::Builder)?;
 
         let verdict =
             calls::commit(&self.replica, &self.reader, self.genesis_config.clone(), submission)
@@ -84,6 +106,7 @@ impl Api {
         Ok(render(&match verdict {
             Verdict::Committed => json!({ "outcome": "committed" }),
             Verdict::Rejected(rejection) => {
+                self.still_admits(credential, Party::Builder)?;
                 let (reason, message) = (<&str>::from(&rejection), rejection.to_string());
                 let mut reply =
                     json!({ "outcome": "rejected", "reason": reason, "message": message });
@@ -106,6 +129,16 @@ fn submission(mut fields: Fields) -> Result<Submission, Error> {
         legs: fields.take("legs")?,
     };
     fields.finish().map(|()| submission)
+}
+
+fn command(
+    method: Change,
+    params: &Params,
+    genesis_config: &GenesisConfig,
+) -> Result<(String, Action), Error> {
+    let mut fields = Fields::new(params)?;
+    let command = (fields.name("commandId")?, action(method, &mut fields, genesis_config)?);
+    fields.finish().map(|()| command)
 }
 
 fn action(

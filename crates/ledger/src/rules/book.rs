@@ -20,6 +20,9 @@ pub const SHARDS: usize = 256;
 /// has none, and nor has an allocation of release 0.1.0 until its listings have moved.
 type Places = [u64; 2];
 
+/// An allocation, after the place of its `created` update among one bank's and its ID.
+pub type Listed = (u64, B256, Allocation);
+
 /// Where an allocation lies in this process for as long as it is open. Finding one by its ID waits
 /// for memory three times in a row, and a commit has no time for that.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,6 +39,11 @@ struct Open {
 }
 
 impl Open {
+    fn listed(&self, bank: BankId) -> Option<Listed> {
+        let sides = [self.allocation.owner, self.allocation.recipient()?];
+        Some((self.places[sides.iter().position(|it| *it == bank)?], self.id, self.allocation))
+    }
+
     fn from_row(id: &[u8], row: &[u8]) -> Self {
         let (allocation, rest) = postcard::take_from_bytes(row).expect("an allocation was stored");
         let places = if rest.is_empty() { Places::default() } else { decode(rest) };
@@ -174,15 +182,12 @@ impl Book {
         self.shards[index].open.iter().map(|(_, open)| (&open.id, &open.allocation))
     }
 
-    pub fn listing(
-        &self,
-        bank: BankId,
-        shard: usize,
-    ) -> impl Iterator<Item = (u64, B256, Allocation)> {
-        self.shards[shard].open.iter().filter_map(move |(_, Open { id, allocation, places })| {
-            let sides = [allocation.owner, allocation.recipient()?];
-            Some((places[sides.iter().position(|it| *it == bank)?], *id, *allocation))
-        })
+    pub fn listing(&self, bank: BankId, shard: usize) -> impl Iterator<Item = Listed> {
+        self.shards[shard].open.iter().filter_map(move |(_, open)| open.listed(bank))
+    }
+
+    pub fn listed(&self, bank: BankId, id: B256) -> Option<Listed> {
+        self.shards[shard(id)].get(id)?.listed(bank)
     }
 
     /// Notes the place of an allocation's `created` update among those of the party with this index.

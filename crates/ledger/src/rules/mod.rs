@@ -48,7 +48,7 @@ mod writes;
 
 pub use allocation::{Allocation, Closure, Drawer, Payee, State};
 pub use blocks::{read_context, read_proposal, read_settled_ids, read_submission};
-pub use book::SHARDS;
+pub use book::{Listed, SHARDS};
 pub use command::{Command, Entry, Reply};
 pub use command_id::dated_command_id;
 pub use commit::Admitted;

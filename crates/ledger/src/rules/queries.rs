@@ -7,7 +7,9 @@ use kestrel_protocol::{Amount, PublicKey};
 use kestrel_raft::ReadTables;
 use kestrel_retention::Progress;
 
-use super::{Account, Allocation, BankId, ChainRecord, Ledger, Migration, Party, Recent, closed};
+use super::{
+    Account, Allocation, BankId, ChainRecord, Ledger, Listed, Migration, Party, Recent, closed,
+};
 
 impl Ledger {
     pub fn record(&self) -> ChainRecord {
@@ -40,12 +42,21 @@ impl Ledger {
 
     /// The open allocations in one of [`SHARDS`](super::SHARDS) that `bank` owns or receives, each
     /// with the place of its `created` update. `None` while those places are not all known.
-    pub fn open_listing(
+    pub fn open_listing(&self, bank: BankId, shard: usize) -> Option<impl Iterator<Item = Listed>> {
+        self.has_moved_listings().then(|| self.book.listing(bank, shard))
+    }
+
+    /// Those of `ids` that are in `bank`'s [listing](Self::open_listing) now, and all that have entered
+    /// it or changed their state since that [version](Self::sources_version). Some may come twice.
+    /// `None` if the version is too old.
+    pub fn relisting(
         &self,
         bank: BankId,
-        shard: usize,
-    ) -> Option<impl Iterator<Item = (u64, B256, Allocation)>> {
-        self.has_moved_listings().then(|| self.book.listing(bank, shard))
+        ids: impl Iterator<Item = B256>,
+        version: u64,
+    ) -> Option<impl Iterator<Item = Listed>> {
+        let changed = self.book.changes.since(version)?.flatten().copied();
+        Some(ids.chain(changed).filter_map(move |id| self.book.listed(bank, id)))
     }
 
     /// How far history has been archived and dropped, once there is any.

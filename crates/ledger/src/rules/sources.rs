@@ -43,7 +43,7 @@ impl Changes {
         self.version += 1;
     }
 
-    fn since(&self, version: u64) -> Option<impl ExactSizeIterator<Item = &Option<B256>>> {
+    pub fn since(&self, version: u64) -> Option<impl ExactSizeIterator<Item = &Option<B256>>> {
         let behind = usize::try_from(self.version.checked_sub(version)?).ok()?;
         Some(self.latest.range(self.latest.len().checked_sub(behind)?..))
     }

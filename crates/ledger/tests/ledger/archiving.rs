@@ -1,15 +1,17 @@
 //! A real group whose history goes to the archive, and is served from there.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, path::PathBuf, process::Command, time::Duration};
 
 use alloy_primitives::B256;
 use kestrel_archive::{Location, Retention, Settings};
+use kestrel_ledger::rules::token_hash;
 use kestrel_protocol::{Role, ledger::Verdict};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     group::{Group, TIMEOUT, offer, request, until},
+    sockets::{call, next, subscribe},
     world::leg,
 };
 
@@ -76,8 +78,11 @@ async fn old_history_is_served_from_the_archive_or_not_at_all_and_live_state_nev
     let local: [Call; 3] = [
         ("alder", "listAllocations", json!({ "state": "offered" })),
         ("alder", "getAllocation", json!({ "id": revoked })),
-        ("birch", "getWithdrawal", json!({ "id": live })),
+        ("operator", "getWithdrawal", json!({ "id": live })),
     ];
+    // A bank cannot tell other banks' withdrawal from one that does not exist.
+    let absent: [Call; 2] =
+        [settled.id, live].map(|id| ("cedar", "getWithdrawal", json!({ "id": id })));
     let ask = async |calls: &[Call]| {
         futures::future::join_all(calls.iter().map(|call| answers(&group, call))).await.concat()
     };
@@ -92,10 +97,11 @@ async fn old_history_is_served_from_the_archive_or_not_at_all_and_live_state_nev
     fs::create_dir(&folder).unwrap();
     until(|| has_dropped_all(&group)).await;
     assert_eq!(ask(&old).await, old_answers);
+    assert_eq!(ask(&absent).await, vec![Ok(Value::Null); 6]);
     assert_eq!(ledger.call(&submission, TIMEOUT).await, Ok(Verdict::Committed));
 
     fs::rename(&folder, &away).unwrap();
-    for call in &old {
+    for call in old.iter().chain(&absent) {
         assert_unavailable(&group, call).await;
     }
     assert_eq!(ask(&local).await, local_answers);
@@ -115,4 +121,59 @@ async fn old_history_is_served_from_the_archive_or_not_at_all_and_live_state_nev
     assert_eq!(ask(&old).await, old_answers);
     let topped = group.write("alder", "topUpAllocation", json!({ "id": live, "amount": "0x1" }));
     assert_eq!(topped.await["amount"], "0x5e");
+}
+
+fn segments(archive: PathBuf) -> Vec<PathBuf> {
+    objects(archive).into_iter().filter(|path| path.parent().unwrap().ends_with("ledger")).collect()
+}
+
+/// Stands pipes in for the archive's segments, so that reads of them hang until this is dropped.
+struct Hung(Vec<PathBuf>);
+
+impl Hung {
+    fn new(folder: PathBuf) -> Self {
+        let paths = segments(folder);
+        paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+        assert!(Command::new("mkfifo").args(&paths).status().unwrap().success());
+        Self(paths)
+    }
+}
+
+impl Drop for Hung {
+    fn drop(&mut self) {
+        for path in &self.0 {
+            let _writer = fs::File::options().read(true).write(true).open(path);
+            fs::remove_file(path).ok();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_read_that_waits_for_the_archive_holds_up_no_subscription_and_ends_with_its_token() {
+    let home = tempfile::tempdir().unwrap();
+    let retain = Retention(Duration::from_secs(1));
+    let settings = Settings { url: Location::Folder(home.path().into()), retain };
+    let group = Group::configured(|node| node.archive = Some(settings.clone())).await;
+    let create = async || group.write("alder", "createAllocation", offer()).await;
+    futures::future::join_all((0..100).map(|_| create())).await;
+    until(|| !segments(home.path().into()).is_empty() && has_dropped_all(&group)).await;
+    let hung = Hung::new(home.path().into());
+
+    let socket = group.socket(Some("alder")).await;
+    let mut live = subscribe(&socket, json!({ "after": "0x64" })).await;
+    let mut waiting = std::pin::pin!(call(&socket, "getUpdates", json!({})));
+    let meanwhile = async {
+        let _old = subscribe(&socket, json!({})).await;
+        let made = create().await;
+        assert_eq!(next(&mut live).await.unwrap()[0]["id"], made["id"]);
+        let rotation = json!({ "party": "alder", "tokenHash": token_hash("new") });
+        group.write("operator", "rotateToken", rotation).await;
+        while next(&mut live).await.is_some() {}
+    };
+    tokio::select! {
+        biased;
+        ended = &mut waiting => panic!("the rest took until the read had ended: {ended:?}"),
+        () = meanwhile => drop(hung),
+    }
+    assert_eq!(waiting.await, Err(-32001));
 }

@@ -3,7 +3,7 @@
 use std::{
     path::PathBuf,
     sync::atomic::{AtomicU64, Ordering},
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use alloy_primitives::B256;
@@ -14,6 +14,7 @@ use kestrel_ledger::rules::token_hash;
 use kestrel_net::Net;
 use kestrel_node::{Node, Secrets, testing::TestCluster};
 use kestrel_protocol::{Amendment, Answer, Genesis, Leg, Role, VERSION, genesis, ledger::GetHead};
+use kestrel_raft::admin::GroupSurvey;
 use serde_json::{Value, json};
 
 use crate::{
@@ -45,6 +46,22 @@ impl Group {
     /// Cuts the replicas off from each other.
     pub fn partition(&self) -> Injected {
         self.injector.inject(Fault::cut(LEDGERS))
+    }
+
+    /// Writes that a follower passes on are applied, and it never hears so.
+    pub fn lose_leaders_replies(&self) -> Injected {
+        let calls = ["/raft/Forward".to_owned()].into();
+        self.injector.inject(Fault::DropReplies { calls, share: 1.0 })
+    }
+
+    /// Goes on in a new term, as after the loss of a majority's disks.
+    pub async fn force_recovery(&self) {
+        let operator = self.cluster.client("operator", Role::Operator);
+        let (survey, now) =
+            (GroupSurvey::take(&operator, Role::Ledger).await, UNIX_EPOCH.elapsed());
+        survey.go_on(&operator, now.unwrap().as_secs()).await.unwrap();
+        let is_open = async || self.send(Some("alder"), "getHead", json!([])).await.is_ok();
+        tokio::time::timeout(TIMEOUT, async { while is_open().await {} }).await.unwrap();
     }
 
     pub fn slow_down_links(&self) -> Injected {

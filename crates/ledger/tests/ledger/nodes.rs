@@ -141,7 +141,9 @@ async fn only_a_confirmers_verifier_bars_a_builder_and_the_operator_sees_and_lif
     let (mut builder, net) = (group.list(&[]).await, group.builder());
     let verifier = group.cluster.client("verifier-1", Role::Verifier).group(Role::Ledger);
     let objection = Object { entry: builder.tip(), blames_builder: true };
-    let refused = verifier.call(&objection, Duration::from_secs(30)).await;
+    // One replica, since a refusal is in doubt while a hedged attempt is still open.
+    let replica = group.cluster.client("verifier-1", Role::Verifier).peer("ledger-1");
+    let refused = replica.call(&objection, Duration::from_secs(30)).await;
     assert!(matches!(refused, Err(CallError::Denied(_))), "{refused:?}");
 
     let key = B256::from(key("east").public());
