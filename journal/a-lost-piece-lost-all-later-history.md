@@ -12,6 +12,9 @@ or a dropped segment a second time.
 would be lost or a segment is damaged. The log's pieces record until when Harrowgate answered, so entries that are missing at the very end leave a trace, and a ledger that was merely down
 does not look like a loss. Leaders read their objects again and replace lost ones, and `status` fails until they have. Snapshots are no longer evicted, so one that the log covers remains.
 
+**A first attempt** checked only the ledger's segments that its snapshot left out. The seeded test then removed one that the entries dropped later, and the restore
+succeeded with a hole. They are now checked after the replay.
+
 **Tests.** `whole_segments_are_followed_past_every_piece_and_what_is_lost_is_known` and `the_leader_finds_a_lost_piece_and_stores_its_rows_again` in `kestrel-retention`, and the cluster tests
 in `losing_every_disk`, above all those of `mending`.
 

@@ -8,16 +8,17 @@ use std::{
 use alloy_primitives::B128;
 use anstream::{eprintln, println};
 use anyhow::{Context, ensure};
+use kestrel_archive::Error;
 use kestrel_ledger::rules::Ledger;
 use kestrel_log::Log;
-use kestrel_net::files;
+use kestrel_net::{blocking, files};
 use kestrel_node::config::Config;
 use kestrel_protocol::{Genesis, Role};
 use kestrel_raft::{
     Machine,
     admin::{self, Origin},
 };
-use kestrel_retention::Lineage;
+use kestrel_retention::{Lineage, find_damage};
 use tempfile::TempPath;
 
 use super::cluster_arg::ClusterArg;
@@ -72,6 +73,20 @@ pub struct RestoreArgs {
     /// The config of the node to restore
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+}
+
+impl RestoreArgs {
+    /// Fails unless there are no `losses`, or the operator accepts them.
+    fn accept(&self, losses: Vec<String>) -> anyhow::Result<()> {
+        ensure!(
+            losses.is_empty() || self.accept_loss,
+            "{}.\nNothing was changed. Put back what the archive has lost, or give both groups' \
+             commands --accept-loss",
+            losses.join(";\n")
+        );
+        losses.iter().for_each(|loss| eprintln!("warning: {loss}"));
+        Ok(())
+    }
 }
 
 /// The ledger is copied first, so that the log's copy holds every block that the ledger's commits.
@@ -163,19 +178,16 @@ async fn from_archive(
     // Reading the archive can take long, so this is not left to the end.
     admin::check_unused::<Log>(data_dir)?;
     let archives = Archives::open(url, genesis)?;
-    let mut plan = archives.plan(genesis, args.history).await.with_context(|| url.to_string())?;
-    plan.losses.extend(archives.find_damage(&plan, *role).await?);
+    let plan = archives.plan(genesis, args.history).await.with_context(|| url.to_string())?;
     let Plan { id, ledger, stop, log, losses, notes } = plan;
     notes.iter().for_each(|note| eprintln!("note: {note}"));
-    ensure!(
-        losses.is_empty() || args.accept_loss,
-        "{}.\nNothing was changed. Put back what the archive has lost, or give both groups' \
-         commands --accept-loss",
-        losses.join(";\n")
-    );
-    losses.iter().for_each(|loss| eprintln!("warning: {loss}"));
+    args.accept(losses)?;
+    let unreadable = |damage: Vec<Error>| {
+        damage.iter().map(|it| format!("{it}, so that part of history cannot be read")).collect()
+    };
 
     if *role == Role::Log {
+        args.accept(unreadable(find_damage(&archives.log, log.sealed()).await?))?;
         let tables = kestrel_log::restored_tables(&log, genesis.params.clone());
         let now_ms =
             Log::load(&kestrel_log::Config::new(genesis.params.clone()), &tables).next_cut_ms();
@@ -184,6 +196,18 @@ async fn from_archive(
         let at = date(last_record_ms(&log));
         return Ok(format!("the archive: {id}, with {} records, as of {at}", log.end()));
     }
-    let head = ledger.restore((&archives.ledger, genesis), (id, stop), (name, data_dir)).await?;
+    // The entries drop segments too, so only their replay shows which the archive must have.
+    let existed = data_dir.try_exists()?;
+    let replayed = ledger.replay((&archives.ledger, genesis), stop, (name, data_dir));
+    let (replay, dropped) = replayed.await?;
+    if let Err(refused) = args.accept(unreadable(find_damage(&archives.ledger, dropped).await?)) {
+        drop(replay);
+        if !existed {
+            fs::remove_dir_all(data_dir)?;
+        }
+        return Err(refused);
+    }
+    let head = replay.machine.record().number;
+    blocking(move || replay.finish(id)).await?;
     Ok(format!("the archive: {}", Checked { id, head, at_ms: stop.now_ms }))
 }

@@ -12,9 +12,7 @@ use kestrel_ledger::backup::{Histories, History, Source};
 use kestrel_log::Log;
 use kestrel_protocol::{Genesis, Proposal, Role};
 use kestrel_raft::{BackupId, Identity, admin::Place, encode};
-use kestrel_retention::{
-    Archived, Life, Lineage, RESTORE_LOSS, Survey, Witness, find_damage, group_archive,
-};
+use kestrel_retention::{Archived, Life, Lineage, RESTORE_LOSS, Survey, Witness, group_archive};
 
 use super::{date, pairing::LastBlocks};
 
@@ -121,18 +119,6 @@ impl Archives {
         let of = Identity { generation, ..life.lineage.identity };
         let id = BackupId { id: B128::from_slice(&digest[..B128::len_bytes()]), of };
         Ok(Plan { id, ledger, stop, log, losses, notes })
-    }
-
-    /// Reads every segment that the group of `role` would leave in the archive.
-    pub async fn find_damage(&self, plan: &Plan, role: Role) -> Result<Vec<String>, Error> {
-        let damage = match role {
-            Role::Log => find_damage(&self.log, plan.log.sealed()).await?,
-            _ => find_damage(&self.ledger, plan.ledger.summary.archived.clone()).await?,
-        };
-        Ok(damage
-            .iter()
-            .map(|it| format!("{it}, so that part of history cannot be read"))
-            .collect())
     }
 
     /// The latest state of `history` whose blocks one of the logs has the records of.

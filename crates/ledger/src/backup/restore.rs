@@ -8,10 +8,10 @@ use kestrel_archive::Archive;
 use kestrel_net::blocking;
 use kestrel_protocol::{Genesis, Position, Proposal, Role};
 use kestrel_raft::{
-    BackupId, Bytes, Machine, MemoryTables, Table, Tables,
+    Bytes, Machine, MemoryTables, Table, Tables,
     admin::{Contents, Origin, Place, Replay},
 };
-use kestrel_retention::{SEGMENT_LIST, Segment, sealed};
+use kestrel_retention::{Segment, sealed};
 use parking_lot::Mutex;
 
 use super::{entries::Piece, snapshots::Snapshot};
@@ -33,7 +33,7 @@ impl Picker {
                 last.pop_front();
             }
         }
-        table == ROOT || table == SEGMENT_LIST
+        table == ROOT
     }
 }
 
@@ -41,8 +41,6 @@ impl Picker {
 pub struct Summary {
     /// Its last blocks, the oldest first.
     pub blocks: Vec<Proposal>,
-    /// The segments that it relies on the archive for.
-    pub archived: Vec<Segment>,
     /// The time of the state that a restore went on from, unless the operator has reopened it since.
     pub unreviewed_from_ms: Option<u64>,
 }
@@ -54,11 +52,8 @@ impl Summary {
         picker.0.lock().drain(..).for_each(|(key, row)| last.put(Ledger::PROPOSALS, &key, row));
         let head = ledger.record().number;
         let numbers = head.saturating_sub(LAST_BLOCKS as u64)..=head;
-        let archived_end = ledger.retention().unwrap_or_default().archived_end;
-        let archived = sealed(&contents.tables, Position(0));
         Ok(Self {
             blocks: numbers.filter_map(|number| read_proposal(number, &last)).collect(),
-            archived: archived.take_while(|segment| segment.end <= archived_end).collect(),
             unreviewed_from_ms: ledger.unreviewed_from_ms(),
         })
     }
@@ -120,13 +115,14 @@ impl Source {
         self.stops.iter().rev().nth(left_out).copied()
     }
 
-    /// Fills the empty `data_dir` of the node `name` with the ledger at `stop`, and returns its head.
-    pub async fn restore(
+    /// Rebuilds the ledger at `stop` in the empty `data_dir` of the node `name`, which stays unused
+    /// until the replay is finished. Also returns the segments that only the archive has by then.
+    pub async fn replay(
         self,
         (archive, genesis): (&Archive, &Genesis),
-        (id, stop): (BackupId, Place),
+        stop: Place,
         (name, data_dir): (&str, &Path),
-    ) -> anyhow::Result<u64> {
+    ) -> anyhow::Result<(Replay<Ledger>, Vec<Segment>)> {
         let (config, origin) = (config(genesis)?, origin(genesis));
         let (input, source) = (self.snapshot.open(archive).await?, self.snapshot.name);
         let (name, data_dir) = (name.to_owned(), data_dir.to_owned());
@@ -139,9 +135,12 @@ impl Source {
             replay = blocking(apply).await?;
         }
         ensure!(replay.place() == stop, "the archive has changed, so nothing was restored");
-        let head = replay.machine.record().number;
-        blocking(move || replay.finish(id, Ledger::drop_absent)).await?;
-        Ok(head)
+        let dropped = |ledger: &mut Ledger, tables: &mut dyn Tables| {
+            ledger.drop_absent(tables);
+            Vec::from_iter(sealed(tables, Position(0)).take_while(|segment| segment.is_dropped))
+        };
+        let (dropped, replay) = blocking(move || (replay.edit(dropped), replay)).await;
+        Ok((replay, dropped))
     }
 }
 

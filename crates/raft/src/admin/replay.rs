@@ -223,13 +223,13 @@ impl<M: Machine> Replay<M> {
         self.tables.disk().write(&layer, &self.at, None)
     }
 
-    /// Lets `last` change the machine, and makes the folder one that was restored from the backup `id`.
-    pub fn finish(
-        mut self,
-        id: BackupId,
-        last: impl FnOnce(&mut M, &mut dyn Tables),
-    ) -> Result<(), Fatal> {
-        last(&mut self.machine, &mut self.tables);
+    /// Reads or changes the machine and its tables, outside any entry.
+    pub fn edit<T>(&mut self, edit: impl FnOnce(&mut M, &mut dyn Tables) -> T) -> T {
+        edit(&mut self.machine, &mut self.tables)
+    }
+
+    /// Makes the folder one that was restored from the backup `id`.
+    pub fn finish(mut self, id: BackupId) -> Result<(), Fatal> {
         self.checkpoint()?;
         self.folder.select_restored(self.tables.disk(), id, self.origin.genesis)
     }

@@ -1,6 +1,6 @@
 //! While the chain runs, its leaders mend what the archive loses, and `status` fails until they have.
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
 use alloy_primitives::Address;
 use kestrel::wallet::DEV_KEYS;
@@ -8,7 +8,7 @@ use kestrel_node::config::Config;
 
 use super::{bring_back, destroy, is_final, objects, restore, start_small, until_archived};
 use crate::{
-    archiving::flip_a_bit,
+    archiving::{files_under, flip_a_bit},
     harness::{Devnet, eventually, pay},
 };
 
@@ -46,9 +46,14 @@ async fn a_segment_that_only_the_archive_has_fails_status_and_a_restore_while_it
     let first = |net: &Devnet, role| objects(net, &format!("/{role}/{:020}-", 0)).pop();
     let both = async || first(&net, "log").zip(first(&net, "ledger"));
     let (log, ledger) = eventually("a segment of each group", both).await;
-    // A restored group has none of the segments that were archived before its snapshot.
-    objects(&net, "/ledger/snapshots/").iter().for_each(|it| fs::remove_file(it).unwrap());
-    until_archived(&net).await;
+    // The ledger drops its first segment after its only snapshot, so the entries do so again.
+    let is_first = |file: &PathBuf| {
+        let number = file.file_name().and_then(|name| name.to_str()?.parse::<u64>().ok());
+        file.parent().unwrap().ends_with("segments") && number == Some(0)
+    };
+    let is_dropped =
+        async || (!files_under(&net.node("ledger-1").data_dir).iter().any(is_first)).then_some(());
+    eventually("the first segment go", is_dropped).await;
     until_archived(&net).await;
     destroy(&mut net).await;
     for (name, segment) in [("log-1", &log), ("ledger-1", &ledger)] {
