@@ -345,3 +345,14 @@ async fn no_flipped_bit_in_the_file_gives_another_time() {
         assert_eq!(std::fs::read(&path).unwrap(), flipped);
     }
 }
+
+/// A known issue: nothing then says where in its round trip the answer was made.
+#[test]
+#[should_panic(expected = "lags by the round trip")]
+fn a_slow_answer_does_not_leave_a_replica_with_a_wrong_wall_clock_behind() {
+    let slow = Reading { wall_ms: START_MS, group_ms: START_MS, is_set: true, leads: false };
+    let mut clock = GroupClock::new(None, 0);
+    clock.hear("own", clock.reading(START_MS - HOUR_MS as u64, false, 1_000), [1_000; 2]);
+    clock.hear("slow", slow, [0, 1_000]);
+    assert!(clock.now_ms(1_000) > START_MS + 750, "lags by the round trip");
+}

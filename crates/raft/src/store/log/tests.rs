@@ -333,3 +333,17 @@ async fn a_replica_that_applies_ahead_of_its_disk_rejoins_only_once_it_has_synce
     log.quorum.synced_locally(next.log_id);
     assert!(would_vouch(folder.path(), &log) && log.quorum.sender().has_rejoined());
 }
+
+/// A known issue: those are also the bytes of a write that lost its last one.
+#[test]
+#[should_panic(expected = "taken for a tear")]
+fn a_flip_that_zeroes_the_last_byte_of_the_log_is_damage() {
+    let record = |term| {
+        let mut record = Vec::new();
+        records::push_entry(&mut record, entry(term, 0));
+        record
+    };
+    let mut record = (1..).map(record).find(|record| record.ends_with(&[1])).unwrap();
+    *record.last_mut().unwrap() ^= 1;
+    assert!(records::split(&record.into(), true).is_err(), "taken for a tear");
+}
