@@ -2,6 +2,7 @@
 
 mod choosing;
 mod drawing;
+mod known_issues;
 mod mending;
 mod numbering;
 
