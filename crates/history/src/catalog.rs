@@ -38,6 +38,8 @@ pub(crate) struct Contents {
     pub recent: VecDeque<Arc<BlockKeys>>,
     /// The archive has had every block below this.
     pub archived_below: u64,
+    /// The IDs of the parts that were made on this disk, and that the archive may lack.
+    pub unarchived: Vec<Hash>,
     pub complete_below: u64,
     pub is_one_chain: bool,
 }
@@ -50,6 +52,9 @@ pub(crate) struct Catalog {
     /// See [`History::is_one_chain`]. It follows the rest, and release 0.2.0 did not write it.
     #[serde(skip)]
     pub is_one_chain: bool,
+    /// See [`Contents::unarchived`]. It comes last, and release 0.2.0 did not write it either.
+    #[serde(skip)]
+    pub unarchived: Vec<Hash>,
 }
 
 /// What a node last recorded in the archive.
@@ -63,7 +68,8 @@ pub struct Recalled {
 
 impl Catalog {
     pub fn seal(&self, key: &Hash) -> Result<Vec<u8>> {
-        let bytes = postcard::to_stdvec(&(FORMAT_VERSION, self, self.is_one_chain))?;
+        let bytes =
+            postcard::to_stdvec(&(FORMAT_VERSION, self, self.is_one_chain, &self.unarchived))?;
         Ok([&bytes[..], blake3::keyed_hash(key, &bytes).as_bytes()].concat())
     }
 
@@ -73,8 +79,12 @@ impl Catalog {
         let Some((bytes, _)) = sealed.split_last_chunk().filter(is_true) else { return Ok(None) };
         match postcard::take_from_bytes(bytes)? {
             (FORMAT_VERSION, rest) => {
-                let (catalog, mark) = postcard::take_from_bytes(rest)?;
-                Ok(Some(Self { is_one_chain: mark.first() == Some(&1), ..catalog }))
+                let (catalog, added) = postcard::take_from_bytes(rest)?;
+                let (is_one_chain, unarchived) = match added {
+                    [] | [_] => (added == [1], Vec::new()),
+                    _ => postcard::from_bytes(added)?,
+                };
+                Ok(Some(Self { is_one_chain, unarchived, ..catalog }))
             }
             (other, _) => Err(HistoryError::Version(other)),
         }
@@ -128,6 +138,12 @@ impl Contents {
         covered
     }
 
+    /// As [`Self::insert`], for a part that has been written to this disk.
+    pub fn insert_local(&mut self, part: Arc<Part>) -> Vec<Arc<Part>> {
+        self.unarchived.push(part.id);
+        self.insert(part)
+    }
+
     fn close_gap(&mut self) {
         while self.contains(self.complete_below) {
             let part = self.part_with(self.complete_below);
@@ -147,12 +163,14 @@ impl History {
         let mut new = Contents::clone(&old);
         let retired = change(&mut new);
         new.close_gap();
-        if (&new.parts, new.archived_below, new.is_one_chain)
-            != (&old.parts, old.archived_below, old.is_one_chain)
+        new.unarchived.retain(|id| new.parts.iter().any(|part| part.id == *id));
+        if (&new.parts, new.archived_below, new.is_one_chain, &new.unarchived)
+            != (&old.parts, old.archived_below, old.is_one_chain, &old.unarchived)
         {
             let (parts, archived_below) = (new.parts.clone(), new.archived_below);
             let (scrubbed_to, is_one_chain) = (self.scrubbed_to.load(Relaxed), new.is_one_chain);
-            let sealed = Catalog { parts, archived_below, scrubbed_to, is_one_chain }
+            let unarchived = new.unarchived.clone();
+            let sealed = Catalog { parts, archived_below, scrubbed_to, is_one_chain, unarchived }
                 .seal(&self.setup.chain.0)?;
             self.storage.write(&self.storage.folder.join(FILE), &sealed)?;
         }
@@ -181,7 +199,7 @@ impl History {
             let store =
                 |object: Object, _, bytes: Bytes| Ok(self.storage.write(&object.path, &bytes)?);
             let part = Part::of_blocks(&self.storage, &run, &store)?;
-            self.update(changes, |contents| contents.insert(Arc::new(part)))?;
+            self.update(changes, |contents| contents.insert_local(Arc::new(part)))?;
         }
         Ok(())
     }

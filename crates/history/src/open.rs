@@ -53,8 +53,11 @@ impl History {
 
         let remote = setup.archive.clone().map(Remote::new).transpose()?;
         let storage = Storage::new(setup.folder.clone(), remote);
-        let Catalog { mut parts, archived_below, scrubbed_to, is_one_chain } =
+        let Catalog { mut parts, archived_below, scrubbed_to, is_one_chain, unarchived } =
             read_catalog(&setup)?;
+        // A catalog that was copied from another node may name a part that only that node had.
+        let lost = parts.iter().find(|it| unarchived.contains(&it.id) && !it.is_local(&storage));
+        let archived_below = lost.map_or(archived_below, |it| it.blocks.start.min(archived_below));
         parts.retain(|part| {
             let has_blocks = storage.block_path(part.blocks.end - 1).exists();
             part.blocks.end <= archived_below || (part.is_local(&storage) && has_blocks)
@@ -62,10 +65,14 @@ impl History {
         let archived = parts.iter().filter(|part| part.blocks.start < archived_below);
         let archived_below =
             archived.map(|part| part.blocks.end).max().unwrap_or(0).min(archived_below);
+        // The archive is asked again about each part that is here.
+        let local = parts.iter().filter(|part| part.is_local(&storage));
+        let unarchived = local.map(|part| part.id).collect();
         let history = Self {
             contents: Arc::new(Contents {
                 parts,
                 archived_below,
+                unarchived,
                 is_one_chain,
                 ..Contents::default()
             })

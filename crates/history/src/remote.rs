@@ -91,6 +91,11 @@ impl Remote {
         Ok(self.run(async move { archive.find(&name).await }).await? == Some(whole.len.into()))
     }
 
+    pub async fn answers(&self) -> bool {
+        let archive = self.quick.clone();
+        self.run(async move { archive.find(PROBE).await }).await.is_ok()
+    }
+
     /// Reads an object, and fails unless it is `whole`.
     pub async fn check(&self, name: &str, whole: Page) -> Result<()> {
         let (archive, name) = (self.bulk.clone(), name.to_owned());

@@ -36,7 +36,8 @@ impl Upkeep {
         metrics::counter!("kestrel_rpc_archive_read_failures_total").increment(0);
         let upkeep = Self { history, jobs: Arc::default() };
         upkeep.spawn("merge", "merge the index", |history, _| history.merge(Reach::Disk))?;
-        let mut scrub = Scrub::default();
+        let mut scrub = Scrub::resume(&upkeep.history);
+        upkeep.jobs.report("damage", scrub.damage(&upkeep.history.setup.node));
         upkeep.spawn("scrub", "check its old history", move |history, jobs| {
             let stepped = scrub.step(history);
             jobs.report("damage", scrub.damage(&history.setup.node));

@@ -223,3 +223,106 @@ fn an_operator_can_give_a_new_node_the_catalog_of_one_that_they_trust() {
     assert_eq!((history.complete_below(), history.last()), (168, None));
     check(&history, 0..168).unwrap();
 }
+
+#[test]
+fn a_copied_catalog_gives_no_part_that_the_archive_lacks() {
+    let site = archived_site();
+    let history = History::open(site.setup("a")).unwrap();
+    put(&history, 170..184);
+    // The blocks are archived, and the parts are not yet.
+    let archive_blocks = |contents: &mut Contents| {
+        contents.archived_below = 184;
+        Vec::new()
+    };
+    history.update(&mut history.changes().unwrap(), archive_blocks).unwrap();
+    fs::create_dir(site.folder("b")).unwrap();
+    fs::copy(site.folder("a/catalog"), site.folder("b/catalog")).unwrap();
+
+    let (history, _upkeep) = start(site.setup("b"));
+    assert_eq!(earliest(&history, TxHash::ZERO, Reach::Archive).unwrap(), None);
+    put(&history, history.complete_below()..190);
+    until("the uploads", || history.contents().unarchived.is_empty());
+    check(&history, 0..190).unwrap();
+}
+
+#[test]
+fn a_catalog_that_ends_where_an_earlier_release_ended_it_opens_whole() {
+    let site = archived_site();
+    let (path, key) = (site.folder("a/catalog"), site.setup("a").chain.0);
+    let catalog = catalog::Catalog::unseal(&fs::read(&path).unwrap(), &key).unwrap().unwrap();
+    let bytes = postcard::to_stdvec(&(2u32, catalog)).unwrap();
+    fs::write(path, [&bytes[..], blake3::keyed_hash(&key, &bytes).as_bytes()].concat()).unwrap();
+    let history = History::open(site.setup("a")).unwrap();
+    assert_eq!(history.complete_below(), 170);
+    check(&history, 0..170).unwrap();
+}
+
+#[test]
+fn a_merge_takes_a_damaged_input_from_the_archive() {
+    let site = Site::new();
+    let setup = || Setup { window: Duration::from_secs(1_000), ..site.setup("a") };
+    let (history, upkeep) = start(setup());
+    history.adopt(Vec::new()).unwrap();
+    put(&history, 0..24);
+    until("the uploads", || history.recall().is_ok_and(|it| it.parts.len() == 3));
+    drop(upkeep);
+    for (index, part) in history.contents().parts[..2].iter().enumerate() {
+        let path = part.object(&history.storage, 0).path;
+        if index == 0 { drop(damage(&path)) } else { fs::remove_file(path).unwrap() }
+    }
+    let history = History::open(setup()).unwrap();
+    put(&history, 24..64);
+    history.merge(Reach::Disk).unwrap();
+    assert_eq!(part_sizes(&history), [64]);
+    check(&history, 0..64).unwrap();
+}
+
+/// The archive's objects of the blocks, in order.
+fn archived_blocks(site: &Site) -> Vec<PathBuf> {
+    files_under(&site.archive().join("chain/blocks"))
+}
+
+fn eager(site: &Site) -> Setup {
+    Setup { window: Duration::from_secs(1), ..site.setup("a") }
+}
+
+#[test]
+fn a_restart_keeps_the_report_of_damage_until_it_is_mended() {
+    let site = archived_site();
+    let block = &archived_blocks(&site)[5];
+    let whole = damage(block);
+    let (history, upkeep) = start(eager(&site));
+    until("the report", || problem_has(&upkeep, "a has found 1 of"));
+    drop((history, upkeep));
+
+    let (_history, upkeep) = start(Setup { window: Duration::from_secs(9_999), ..site.setup("a") });
+    assert!(problem_has(&upkeep, "a has found 1 of"));
+    fs::write(block, whole).unwrap();
+    until("the report go", || upkeep.problem().is_none());
+}
+
+#[test]
+fn restarts_do_not_put_off_the_next_pass_of_the_scrub() {
+    let site = archived_site();
+    let history = History::open(site.setup("a")).unwrap();
+    history.scrubbed_to.store(168, std::sync::atomic::Ordering::Relaxed);
+    history.mark_one_chain().unwrap();
+    damage(&archived_blocks(&site)[0]);
+    until("the report", || {
+        let (_history, upkeep) = start(eager(&site));
+        std::thread::sleep(Duration::from_millis(300));
+        problem_has(&upkeep, "a has found 1 of")
+    });
+}
+
+#[test]
+fn the_scrub_names_an_object_that_cannot_be_read_and_goes_on() {
+    let site = archived_site();
+    let blocks = archived_blocks(&site);
+    // Nobody can open a link to itself, whatever their permissions.
+    fs::remove_file(&blocks[5]).unwrap();
+    std::os::unix::fs::symlink(&blocks[5], &blocks[5]).unwrap();
+    damage(&blocks[70]);
+    let (_history, upkeep) = start(eager(&site));
+    until("both found", || problem_has(&upkeep, "a has found 2 of"));
+}

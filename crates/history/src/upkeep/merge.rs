@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::ROUND;
 use crate::{
-    History, HistoryError, Part, Reach,
+    History, Part, Reach,
     catalog::Contents,
     error::Result,
     part::FAN_OUT,
@@ -18,7 +18,7 @@ use crate::{
 };
 
 impl History {
-    /// Makes the smallest merge that needs exactly this reach, if there is one.
+    /// Makes the smallest merge whose inputs are all at exactly this reach, if there is one.
     pub(crate) fn merge(&self, reach: Reach) -> Result<Duration> {
         self.remove_retired()?;
         let Some(run) = self.next_merge(&self.contents(), reach) else { return Ok(ROUND) };
@@ -29,12 +29,12 @@ impl History {
                 None => Ok(self.storage.write(&object.path, &bytes)?),
             }
         };
-        let part = match Part::merged(&self.storage, &run, reach, &store) {
-            // An input has left this disk meanwhile, so the other thread will merge it.
-            Err(HistoryError::OutOfReach) => return Ok(ROUND),
-            part => Arc::new(part?),
-        };
-        self.update(&mut *self.changes()?, |contents| contents.insert(part))?;
+        // The archive's copy serves for an input that is damaged, or has just left this disk.
+        let part = Arc::new(Part::merged(&self.storage, &run, Reach::Archive, &store)?);
+        self.update(&mut *self.changes()?, |contents| match reach {
+            Reach::Archive => contents.insert(part),
+            _ => contents.insert_local(part),
+        })?;
         Ok(Duration::ZERO)
     }
 

@@ -27,8 +27,6 @@ const MOST_TURNS: u64 = 15;
 
 #[derive(Default)]
 pub(super) struct Retention {
-    /// The parts on this disk that the archive has too.
-    uploaded: Vec<Hash>,
     /// The parts in this node's catalog in the archive, as this run last wrote it.
     published: Vec<Hash>,
 }
@@ -45,28 +43,12 @@ impl Retention {
         let has_more_to_upload =
             Step { history, remote, contents: history.contents() }.upload_blocks()?;
         let step = Step { history, remote, contents: history.contents() };
-        if self.upload_parts(&step)? {
+        if step.upload_parts()? {
             self.publish(&step)?;
         }
         let has_more_to_drop = step.drop_blocks()?;
         step.drop_parts()?;
         Ok(if has_more_to_upload || has_more_to_drop { Duration::ZERO } else { ROUND })
-    }
-
-    /// Returns whether the archive has them all.
-    fn upload_parts(&mut self, step: &Step) -> Result<bool> {
-        self.uploaded.retain(|id| step.contents.parts.iter().any(|part| part.id == *id));
-        for part in step.archived_parts() {
-            if !self.uploaded.contains(&part.id) && part.is_local(&step.history.storage) {
-                let objects = part.objects(&step.history.storage)?;
-                let turns = (part.blocks.end / FAN_OUT..).map(|turn| step.is_due(turn, part));
-                if step.upload(&objects, turns)? < objects.len() {
-                    return Ok(false);
-                }
-                self.uploaded.push(part.id);
-            }
-        }
-        Ok(true)
     }
 
     /// Records in the archive what this node would need if it lost its disk.
@@ -78,7 +60,7 @@ impl Retention {
         let is_whole = parts.last().is_some_and(|last| last.blocks.end == archived_below);
         if is_whole && self.published != ids && history.changes()?.has_recalled {
             let is_one_chain = step.contents.is_one_chain;
-            let sealed = Catalog { parts, archived_below, scrubbed_to: 0, is_one_chain }
+            let sealed = Catalog { parts, archived_below, is_one_chain, ..Catalog::default() }
                 .seal(&history.setup.secret)?;
             Reach::Archive
                 .wait(step.remote.store(&history.archived_catalog_name(), sealed.into()))?;
@@ -129,6 +111,26 @@ impl Step<'_> {
         Ok(archived == BLOCKS_PER_STEP)
     }
 
+    /// Returns whether the archive has them all.
+    fn upload_parts(&self) -> Result<bool> {
+        for part in self.archived_parts().filter(|it| self.contents.unarchived.contains(&it.id)) {
+            let objects = part.objects(&self.history.storage)?;
+            let turns = (part.blocks.end / FAN_OUT..).map(|turn| self.is_due(turn, part));
+            if self.upload(&objects, turns)? < objects.len() {
+                return Ok(false);
+            }
+            self.note_archived(part)?;
+        }
+        Ok(true)
+    }
+
+    fn note_archived(&self, part: &Part) -> Result<()> {
+        self.history.update(&mut *self.history.changes()?, |contents| {
+            contents.unarchived.retain(|id| *id != part.id);
+            Vec::new()
+        })
+    }
+
     /// Returns whether more blocks may be due.
     fn drop_blocks(&self) -> Result<bool> {
         let (storage, archived_below) = (&self.history.storage, self.contents.archived_below);
@@ -159,6 +161,7 @@ impl Step<'_> {
         for part in self.archived_parts() {
             if self.is_old(part.last_timestamp) && part.is_local(storage) {
                 self.confirm(part.objects(storage)?)?;
+                self.note_archived(part)?;
                 self.history.remove_local(part)?;
             }
         }

@@ -3,10 +3,11 @@
 use std::{
     collections::VecDeque,
     sync::atomic::Ordering::Relaxed,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use kestrel_archive::Error;
+use serde::{Deserialize, Serialize};
 
 use super::ROUND;
 use crate::{
@@ -20,8 +21,9 @@ const BYTES_PER_S: f64 = 4e6;
 const LEAST_PAUSE: Duration = Duration::from_millis(if cfg!(test) { 0 } else { 20 });
 /// The damaged objects that are remembered. Each is read again in turn, until it is mended.
 const MOST_DAMAGED: usize = 1_024;
+const FILE: &str = "scrub";
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Target {
     Block(u64),
     /// A part's ID, and one of its objects.
@@ -32,42 +34,62 @@ enum Target {
 pub(super) struct Scrub {
     /// What is left of the block that it has got to, and of a part that ends there.
     next: VecDeque<Target>,
-    damaged: VecDeque<(Target, String)>,
+    kept: Kept,
+    is_saved: bool,
     /// Where this pass ends.
     end: u64,
-    /// Passes start at least a window apart.
-    next_pass_at: Option<Instant>,
     next_recheck_at: Option<Instant>,
 }
 
+/// What outlasts a restart. The catalog says how far the pass has got.
+#[derive(Default, Serialize, Deserialize)]
+struct Kept {
+    damaged: VecDeque<(Target, String)>,
+    /// Passes start at least a window apart.
+    pass_began_at: Option<SystemTime>,
+}
+
 impl Scrub {
+    /// Goes on from where the last run had got to. With no record of that, a new pass is due.
+    pub fn resume(history: &History) -> Self {
+        let bytes = std::fs::read(history.storage.folder.join(FILE)).unwrap_or_default();
+        let kept = postcard::from_bytes(&bytes).unwrap_or_default();
+        Self { kept, is_saved: true, end: history.indexed_below(), ..Self::default() }
+    }
+
     pub fn step(&mut self, history: &History) -> Result<Duration> {
         let now = Instant::now();
-        match self.damaged.front().filter(|_| self.next_recheck_at <= Some(now)) {
+        let pause = match self.kept.damaged.front().filter(|_| self.next_recheck_at <= Some(now)) {
             Some((target, _)) => {
                 self.next_recheck_at = Some(now + 2 * ROUND);
-                self.check(history, *target)
+                self.check(history, *target)?
             }
-            None => self.advance(history, now),
+            None => self.advance(history)?,
+        };
+        if !self.is_saved {
+            let (storage, _changes) = (&history.storage, history.changes()?);
+            storage.write(&storage.folder.join(FILE), &postcard::to_stdvec(&self.kept)?)?;
+            self.is_saved = true;
         }
+        Ok(pause)
     }
 
     pub fn damage(&self, node: &str) -> Option<String> {
-        let ((_, cause), count) = (self.damaged.front()?, self.damaged.len());
+        let ((_, cause), count) = (self.kept.damaged.front()?, self.kept.damaged.len());
         Some(format!("{node} has found {count} of its history's objects lost or damaged ({cause})"))
     }
 
-    fn advance(&mut self, history: &History, now: Instant) -> Result<Duration> {
+    fn advance(&mut self, history: &History) -> Result<Duration> {
         let (contents, number) = (history.contents(), history.scrubbed_to.load(Relaxed));
         if number >= self.end {
-            if self.next_pass_at > Some(now) {
+            // After the clock has gone back, a pass is due.
+            let age = self.kept.pass_began_at.and_then(|at| at.elapsed().ok());
+            if age.is_some_and(|age| age < history.setup.window) {
                 return Ok(ROUND);
             }
-            // A start goes on from where the last run had got to.
-            if self.next_pass_at.replace(now + history.setup.window).is_some() {
-                history.scrubbed_to.store(0, Relaxed);
-            }
-            self.end = contents.prefix().last().map_or(0, |last| last.blocks.end);
+            (self.kept.pass_began_at, self.is_saved) = (Some(SystemTime::now()), false);
+            history.scrubbed_to.store(0, Relaxed);
+            self.end = history.indexed_below();
             return Ok(Duration::ZERO);
         }
         if self.next.is_empty() {
@@ -90,19 +112,25 @@ impl Scrub {
     /// It fails only if it cannot tell.
     fn check(&mut self, history: &History, target: Target) -> Result<Duration> {
         let checked = match history.check(target) {
+            // If it fails again while the archive answers, the fault is this object's.
+            Err(HistoryError::Archive(Error::Unavailable(_))) if history.archive_answers() => {
+                history.check(target)
+            }
             Err(error @ (HistoryError::Archive(Error::Unavailable(_)) | HistoryError::Closed)) => {
                 return Err(error);
             }
             checked => checked,
         };
-        let known = self.damaged.iter().position(|(other, _)| *other == target);
-        let known = known.and_then(|at| self.damaged.remove(at));
+        let damaged = &mut self.kept.damaged;
+        let known = damaged.iter().position(|(other, _)| *other == target);
+        let known = known.and_then(|at| damaged.remove(at));
+        self.is_saved &= known.is_some() == checked.is_err();
         let bytes = checked.unwrap_or_else(|error| {
             if known.is_none() {
                 tracing::error!(%error, "the scrub has found damage");
             }
-            if self.damaged.len() < MOST_DAMAGED {
-                self.damaged.push_back((target, error.to_string()));
+            if damaged.len() < MOST_DAMAGED {
+                damaged.push_back((target, error.to_string()));
             }
             0
         });
@@ -111,6 +139,14 @@ impl Scrub {
 }
 
 impl History {
+    fn indexed_below(&self) -> u64 {
+        self.contents().prefix().last().map_or(0, |last| last.blocks.end)
+    }
+
+    fn archive_answers(&self) -> bool {
+        self.storage.remote.as_ref().is_some_and(|remote| Reach::Archive.wait(remote.answers()))
+    }
+
     /// Returns the size of the object, which is 0 for a part that is no longer in use.
     fn check(&self, target: Target) -> Result<u32> {
         let contents = self.contents();
