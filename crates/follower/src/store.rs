@@ -135,7 +135,7 @@ impl Store {
             head = block;
             used.extend(&deltas);
         } else {
-            // A delta whose last sync failed may lie between two that follow each other.
+            // Some may be damaged, or not follow the one before.
             for &path in &deltas {
                 if let Some((block, _)) = read(path, params, Some(&Base::from(&head)))? {
                     head = block;
@@ -230,6 +230,8 @@ impl Store {
         let mut writer = SyncingWriter { file: temporary.as_file(), bytes: 0 };
         format::write(block, base, offer.note.clone(), &mut writer)?;
         let bytes = writer.bytes;
+        // After a failure here the file may be in the folder or not, so no delta can follow.
+        self.last.base = None;
         temporary.persist(&path)?;
         File::open(&self.folder)?.sync_all()?;
         metrics::counter!("kestrel_checkpoint_bytes_total", "kind" => kind).increment(bytes);

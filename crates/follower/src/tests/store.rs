@@ -233,3 +233,23 @@ fn a_provisional_snapshot_replaces_the_older_files_only_once_it_is_committed() {
     assert_eq!(names(&disk), ["4.image", "5.delta.provisional", "6.delta.provisional"]);
     assert_eq!(disk.restart(u64::MAX), 6);
 }
+
+#[test]
+fn whichever_sync_of_a_delta_fails_a_restart_gives_the_blocks_saved_after_it() {
+    use kestrel_faults::{Fault, Injector, Syncs};
+
+    for after in 0.. {
+        let (disk, record) = (Disk::new(None, &[1]), TempDir::new().unwrap());
+        let injector = Injector::default();
+        let _machine = injector.catch_syncs(disk.dir.path(), record.path()).unwrap();
+        let mut store = disk.try_open(u64::MAX).unwrap().0;
+        let mut save = |number: usize| store.save(&disk.history.blocks[number].clone().into());
+        let fault = injector.inject(Fault::FailSync { only: Syncs { after, ..Syncs::default() } });
+        if save(2).is_ok() {
+            return assert!(after > 1);
+        }
+        drop(fault);
+        save(3).and_then(|()| save(4)).unwrap();
+        assert_eq!(disk.restart(u64::MAX), 4, "after {after} syncs");
+    }
+}
