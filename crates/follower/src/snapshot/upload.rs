@@ -6,9 +6,11 @@
 
 use std::future::{pending, ready};
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use bytes::{Bytes, BytesMut};
 use futures::stream::{self, Fuse};
 use futures::{StreamExt, future::join_all};
@@ -44,15 +46,18 @@ call!(GetFitness => Fitness, "/log/GetUploadFitness", &[Role::Log]);
 /// The least uploads. The leader's network is the busiest, so it comes after the others.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Fitness {
+    /// It could not ask Harrowgate or the log whether a snapshot is due.
+    is_cut_off: bool,
     is_failing: bool,
     leads: bool,
 }
 
 impl Fitness {
-    fn of(health: &Health) -> Self {
+    fn of(health: &Health, is_cut_off: &AtomicBool) -> Self {
         let details = health.status().details;
         let leads = details.get("leader").is_some_and(|leader| *leader == true);
-        Self { is_failing: details.contains_key(PROBLEM), leads }
+        let is_cut_off = is_cut_off.load(Relaxed);
+        Self { is_cut_off, is_failing: details.contains_key(PROBLEM), leads }
     }
 }
 
@@ -61,10 +66,7 @@ pub async fn archive_states(node: Node) -> anyhow::Result<()> {
     let slots = Slots::open(&node)?;
     Slots::serve(slots.clone(), &node.net);
     let Some(slots) = slots else { return pending().await };
-    let health = node.health.clone();
-    node.net.handle(move |_, GetFitness| ready(Ok(Fitness::of(&health))));
-
-    let mut uploader = Uploader { node, slots, newest: None };
+    let mut uploader = Uploader::new(node, slots);
     let mut failures = 0;
     let is_failing = metrics::gauge!("kestrel_state_archive_failing");
     loop {
@@ -84,7 +86,7 @@ pub async fn archive_states(node: Node) -> anyhow::Result<()> {
 
 enum Progress {
     Current,
-    /// It is another replica's turn, or a group is away, which has its own alerts.
+    /// It is another replica's turn, or the log is away, which has its own alerts.
     Unknown,
 }
 
@@ -93,20 +95,31 @@ struct Uploader {
     slots: Slots,
     /// The last upload that this replica has seen, and when it first did.
     newest: Option<(Label, Instant)>,
+    is_cut_off: Arc<AtomicBool>,
 }
 
 impl Uploader {
+    fn new(node: Node, slots: Slots) -> Self {
+        let is_cut_off = Arc::new(AtomicBool::new(false));
+        let (health, shared) = (node.health.clone(), is_cut_off.clone());
+        node.net.handle(move |_, GetFitness| ready(Ok(Fitness::of(&health, &shared))));
+        Self { node, slots, newest: None, is_cut_off }
+    }
+
     async fn upload_if_due(&mut self) -> anyhow::Result<Progress> {
         let net = self.node.net.clone();
         let (ledger, log) = (net.group(Role::Ledger), net.group(Role::Log));
-        let asked = tokio::try_join!(ledger.call(&GetHead, STALL), log.call(&GetLogStart, STALL));
-        let Ok((head, log_start)) = asked else { return Ok(Progress::Unknown) };
-        if self.is_due(&head, log_start) {
+        let (head, log_start) =
+            tokio::join!(ledger.call(&GetHead, STALL), log.call(&GetLogStart, STALL));
+        self.is_cut_off.store(head.is_err() || log_start.is_err(), Relaxed);
+        let Ok(log_start) = log_start else { return Ok(Progress::Unknown) };
+        if self.is_due(head.as_ref().ok(), log_start) {
             self.look().await?;
         }
-        if !self.is_due(&head, log_start) {
+        if !self.is_due(head.as_ref().ok(), log_start) {
             return Ok(Progress::Current);
         }
+        let Ok(head) = head else { bail!("a snapshot is due, and Harrowgate does not answer") };
         if !self.is_fittest().await {
             return Ok(Progress::Unknown);
         }
@@ -117,11 +130,13 @@ impl Uploader {
         Ok(Progress::Current)
     }
 
-    fn is_due(&self, head: &Heartbeat, log_start: Position) -> bool {
-        let newest = self.newest.filter(|(label, _)| label.generation == head.generation);
+    /// With no head, only the log's window shows it.
+    fn is_due(&self, head: Option<&Heartbeat>, log_start: Position) -> bool {
+        let is_current = |label: &Label| head.is_none_or(|it| label.generation == it.generation);
+        let newest = self.newest.filter(|(label, _)| is_current(label));
         let end = newest.map_or(0, |(label, _)| label.end.0);
         newest.is_none_or(|(_, seen)| seen.elapsed() >= REST)
-            && (end < log_start.0 || end + DUE_RECORDS <= head.end.0)
+            && (end < log_start.0 || head.is_some_and(|head| end + DUE_RECORDS <= head.end.0))
     }
 
     async fn look(&mut self) -> Result<(), kestrel_archive::Error> {
@@ -141,7 +156,7 @@ impl Uploader {
             Some((fitness.ok()?, other.name.clone()))
         };
         let others = join_all(Vec::from_iter(topology.of_role(Role::Log).map(ask))).await;
-        let own = (Fitness::of(health), name.clone());
+        let own = (Fitness::of(health, &self.is_cut_off), name.clone());
         others.into_iter().flatten().all(|other| other.1 == own.1 || own < other)
     }
 }
@@ -226,5 +241,38 @@ impl Source {
             return Err(io::Error::other(format!("{} sent no snapshot: {problem}", self.name)));
         }
         Ok(self.arrived.split_to(len.min(self.arrived.len())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_archive::{Archive, Location};
+    use kestrel_node::Secrets;
+    use kestrel_node::testing::{TestCluster, empty_genesis};
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_replica_that_cannot_reach_harrowgate_gives_up_its_turn_and_reports_a_due_state() {
+        let dir = tempfile::tempdir().unwrap();
+        let nodes = [("log-1", Role::Log), ("log-2", Role::Log), ("ledger-1", Role::Ledger)];
+        let cluster = TestCluster::new(dir.path(), &empty_genesis().0, &nodes);
+        let slots = Slots(Archive::open(&Location::Folder(dir.path().into()), "state").unwrap());
+        let open = async |name| {
+            let node = cluster.open(name, Secrets::default(), None).await;
+            node.net.handle(|_, GetLogStart| ready(Ok(Position(1))));
+            Uploader::new(node, slots.clone())
+        };
+        let (mut first, second) = (open("log-1").await, open("log-2").await);
+        let ask_first = async || second.node.net.peer("log-1").call(&GetFitness, STALL).await;
+        while ask_first().await.is_err() {
+            sleep(Duration::from_millis(20)).await;
+        }
+
+        let error = first.upload_if_due().await.err().expect("it fails");
+        assert!(error.to_string().contains("Harrowgate does not answer"), "{error}");
+        let own = Fitness::of(&second.node.health, &second.is_cut_off);
+        assert!(own < ask_first().await.unwrap());
+        assert!(second.is_fittest().await);
     }
 }
