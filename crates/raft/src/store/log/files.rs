@@ -202,7 +202,7 @@ impl Files {
                 Err(damaged("its state is missing"))?
             }
             read => {
-                let last = records::split(&read?.into(), true)?.pop();
+                let last = records::split(&records::mend(read?.into()), true)?.pop();
                 let last = last.ok_or_else(|| damaged("its state is empty"))?;
                 postcard::from_bytes(records::body(&last)).map_err(damaged)?
             }
@@ -212,6 +212,7 @@ impl Files {
         for (place, number) in numbers.iter().enumerate() {
             let is_last = place + 1 == numbers.len();
             let contents = Bytes::from(fs::read(path(folder, *number))?);
+            let contents = if is_last { records::mend(contents) } else { contents };
             let naming = |error| damaged(format!("{number:020}.wal: {error}"));
             let records = records::split(&contents, is_last).map_err(naming)?;
             let end = number + records.len() as u64;

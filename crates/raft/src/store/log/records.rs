@@ -96,6 +96,21 @@ fn is_torn(file: &[u8], bad: Range<usize>) -> bool {
     written < bad.end && (bad.len() == HEADER_BYTES || written <= trailer || is_right_so_far())
 }
 
+/// Completes the checksum of a last record, if only zeros follow a first half that matches. A flipped
+/// bit can leave the same bytes as such a tear, and keeping the record is right after either.
+pub fn mend(file: Bytes) -> Bytes {
+    let (_, Some(bad)) = scan(&file) else { return file };
+    let is_there = bad.len() > HEADER_BYTES && bad.end <= file.len();
+    if !is_there || !is_torn(&file, bad.clone()) {
+        return file;
+    }
+    let whole = xxh3_64(body(&file[bad.clone()]));
+    if whole as u32 != checksum(&file[bad.clone()]) as u32 {
+        return file;
+    }
+    [&file[..bad.end - TRAILER_BYTES], &whole.to_le_bytes()].concat().into()
+}
+
 /// The whole records in a file. If it `may_be_torn`, its last may break off or run into zeros.
 pub fn split(file: &Bytes, may_be_torn: bool) -> io::Result<Vec<Bytes>> {
     match scan(file) {

@@ -128,7 +128,9 @@ async fn a_torn_end_loses_only_the_entries_that_it_cuts_into() {
     let lengths: Vec<_> = records::split(&whole, false).unwrap().iter().map(Bytes::len).collect();
     for (kept, zeros) in (0..whole.len()).step_by(5).flat_map(|kept| [(kept, 0), (kept, 4_096)]) {
         fs::write(&path, [&whole[..kept], &vec![0; zeros]].concat()).unwrap();
-        let expected = (1..=3).filter(|count| lengths[..*count].iter().sum::<usize>() <= kept);
+        // Half of a checksum is enough, if zeros stand for the rest.
+        let reach = kept + zeros.min(records::TRAILER_BYTES / 2);
+        let expected = (1..=3).filter(|count| lengths[..*count].iter().sum::<usize>() <= reach);
         assert_eq!(open(folder.path()).unwrap().span().end, expected.count() as u64, "{kept}");
     }
 }
@@ -334,16 +336,18 @@ async fn a_replica_that_applies_ahead_of_its_disk_rejoins_only_once_it_has_synce
     assert!(would_vouch(folder.path(), &log) && log.quorum.sender().has_rejoined());
 }
 
-/// A known issue: those are also the bytes of a write that lost its last one.
-#[test]
-#[should_panic(expected = "taken for a tear")]
-fn a_flip_that_zeroes_the_last_byte_of_the_log_is_damage() {
-    let record = |term| {
-        let mut record = Vec::new();
-        records::push_entry(&mut record, entry(term, 0));
-        record
-    };
-    let mut record = (1..).map(record).find(|record| record.ends_with(&[1])).unwrap();
-    *record.last_mut().unwrap() ^= 1;
-    assert!(records::split(&record.into(), true).is_err(), "taken for a tear");
+#[tokio::test]
+async fn a_last_entry_and_a_last_vote_outlast_a_zeroed_last_byte() {
+    let folder = tempdir().unwrap();
+    let last = filled(folder.path(), 0..3).await.remove(0);
+    open(folder.path()).unwrap().save_vote(&Vote::new(5, 7)).await.unwrap();
+    for path in [&last, &folder.path().join(files::STATE)] {
+        let mut bytes = fs::read(path).unwrap();
+        assert_ne!(std::mem::take(bytes.last_mut().unwrap()), 0);
+        fs::write(path, bytes).unwrap();
+    }
+    for _ in 0..2 {
+        let mut log = open(folder.path()).unwrap();
+        assert_eq!((log.span(), log.read_vote().await.unwrap()), (0..3, Some(Vote::new(5, 7))));
+    }
 }
