@@ -50,6 +50,10 @@ impl HoldList {
         }
         for entry in update.entries {
             let index = point.len;
+            // A replica that is behind the head may have a list that never led to it.
+            if index == self.start.len && point != self.start {
+                break;
+            }
             point = match self.get(index) {
                 Some((known, after)) if *known == entry => *after,
                 _ if index < self.start.len => point.then(&entry),
@@ -141,5 +145,14 @@ mod tests {
         list.forget_before(point("ab"));
         assert_eq!(list.apply(update(2, "", "abcd")), None);
         assert_eq!((list.get(1), list.end()), (None, point("abcd")));
+    }
+
+    #[test]
+    fn an_old_update_that_passes_the_head_by_adds_nothing() {
+        let mut list = HoldList::new(point("ab"));
+        list.apply(update(1, "", "axcd"));
+        assert_eq!(list.end(), point("ab"));
+        list.apply(update(2, "ab", "c"));
+        assert_eq!(list.end(), point("abc"));
     }
 }
