@@ -61,8 +61,9 @@ pub async fn run<M: Machine>(replica: &Replica<M>, net: &Net, role: Role, health
         let last = replica.0.quorum.last_synced().max(replica.0.quorum.last_applied());
         if let Some(event) = theirs.supersedes(identity, last.filter(|_| is_voter)) {
             let detail = format!(
-                "This data is from before {event}: {name} has gone on, in {}.",
-                theirs.identity
+                "This data is from before {event}: {name} has gone on, in {}, but {} holds {identity}.",
+                theirs.identity,
+                net.name()
             );
             health.raise(Alarm::new("superseded", detail));
         }
