@@ -1,6 +1,6 @@
 # The journal
 
-Each entry records one design decision: the problem, the options, what was measured and what failed. An entry describes the product as it was
+Each entry records one design decision: the problem, the options, what was measured and what failed. Or it records [one bug](#bugs). An entry describes the product as it was
 when the entry was written, sometimes in older words. [The manual](../README.md#documentation) describes it as it is.
 
 The last column names the later entry that overturned a decision. Where only a part was overturned, it says which.
@@ -80,7 +80,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [old-disk-rule](old-disk-rule.md) | A restarted replica counts only after it has rejoined, which survives one bad disk. | [bad-disk-rule](bad-disk-rule.md) |
 | [bad-disk-rule](bad-disk-rule.md) | A quorum is a majority that vouches for its disks, or else every voter. | |
 | [going-on-after-a-halt](going-on-after-a-halt.md) | One command lets a halted group go on with its running replicas. | |
-| [recoveries-that-show](recoveries-that-show.md) | Banks see a forced recovery of the ledger as they see a restore. | |
+| [recoveries-that-show](recoveries-that-show.md) | Banks see a forced recovery of the ledger as they see a restore. | Their numbers: [recovery-numbers-came-from-the-operators-clock](recovery-numbers-came-from-the-operators-clock.md) |
 | [bootstrapping-once](bootstrapping-once.md) | Only an operator starts a chain from genesis, and only once. | |
 | [restores-that-show](restores-that-show.md) | A restore raises a generation, never reuses a number, and stays closed for review. | |
 | [copying-a-replica](copying-a-replica.md) | A replica that is far behind copies files, not rows. | |
@@ -106,12 +106,12 @@ The last column names the later entry that overturned a decision. Where only a p
 | [log-hash-index](log-hash-index.md) | The log takes each hash once, and only its leader reads the index. | [log-without-an-index](log-without-an-index.md), [tombstones](tombstones.md) |
 | [log-without-an-index](log-without-an-index.md) | The log takes any number of copies and cuts for ever; old entries keep their old rules. | |
 | [read-index](read-index.md) | A linearizable read asks a vouching majority for its ballots, and writes nothing. | |
-| [the-log-from-the-archive](the-log-from-the-archive.md) | The open segment goes to the archive every 2 s, and segments' names form a chain. | |
+| [the-log-from-the-archive](the-log-from-the-archive.md) | The open segment goes to the archive every 2 s, and segments' names form a chain. | Its names: [a-late-upload-broke-the-tail](a-late-upload-broke-the-tail.md) |
 | [segment-files](segment-files.md) | Records lie in compressed batches, in segment files that are written when entries apply. | The second write: [written-once](written-once.md) |
 | [written-once](written-once.md) | Segments point into the Raft log's files, and large appends travel on several connections. | |
 | [retention](retention.md) | A segment is dropped only when the archive is known to hold it. | |
 | [ledger-history](ledger-history.md) | The ledger archives its history as one stream of records, and keeps only digests. A command states its time in its ID. | |
-| [the-ledger-from-the-archive](the-ledger-from-the-archive.md) | A snapshot and the Raft entries after it rebuild the ledger, and an audit goes on from the last. | |
+| [the-ledger-from-the-archive](the-ledger-from-the-archive.md) | A snapshot and the Raft entries after it rebuild the ledger, and an audit goes on from the last. | Its slots, and the choice of a history: [a-drill-took-over-the-archive](a-drill-took-over-the-archive.md) |
 | [fan-out](fan-out.md) | In a large cluster, one level of rpc nodes relays the feeds. | Trust in relays: [signed-feeds](signed-feeds.md) |
 | [signed-feeds](signed-feeds.md) | A follower takes nothing from a relay that its source did not sign. | |
 | [checkpoints](checkpoints.md) | Followers restart from their own checkpoints, and join from a peer's snapshot. | |
@@ -131,8 +131,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | [repeated-sends](repeated-sends.md) | A quick repeat of a send gets `already known`, not its hash. | How a node knows: [repeats-named-by-the-log](repeats-named-by-the-log.md) |
 | [repeats-named-by-the-log](repeats-named-by-the-log.md) | The log remembers a few seconds of fingerprints, so a send waits for no feed. | |
 | [paying-once](paying-once.md) | A payment keeps its nonce until every copy is finally refused. | |
-| [reads-that-never-go-back](reads-that-never-go-back.md) | A read waits for a shared check of Harrowgate's head, or is marked stale. | |
-| [estimates-that-hold](estimates-that-hold.md) | An estimate applies the chain's own rules, and covers inner calls and the next block. | |
+| [reads-that-never-go-back](reads-that-never-go-back.md) | A read waits for a shared check of Harrowgate's head, or is marked stale. | At a node that knows it is behind: [old-answers-from-a-cut-off-node](old-answers-from-a-cut-off-node.md) |
+| [estimates-that-hold](estimates-that-hold.md) | An estimate applies the chain's own rules, and covers inner calls and the next block. | What it compares: [estimates-with-other-effects](estimates-with-other-effects.md) |
 | [suggested-prices](suggested-prices.md) | Suggested prices change with time, so a payment that is signed again has a new hash. | |
 | [rpc-reads-and-the-driver](rpc-reads-and-the-driver.md) | Reads are served without holding up the thread that executes. | Hashes in a gap of the history: [first-outcomes](first-outcomes.md) |
 | [rpc-cost](rpc-cost.md) | Where an rpc node's time goes, and which savings were kept. | |
@@ -174,8 +174,146 @@ The last column names the later entry that overturned a decision. Where only a p
 | --- | --- | --- |
 | [baseline](baseline.md) | The first complete version, against which later ones are timed. | |
 | [figures-over-time](figures-over-time.md) | Earlier figures, commit by commit. | |
+| [figures-of-release-0-1](figures-of-release-0-1.md) | Release 0.1.0 and the builds before it, on one machine. | |
 | [fifty-thousand-on-one-machine](fifty-thousand-on-one-machine.md) | Why 50,000 transactions a second were first missed on one machine. | The design that it proposed: [hold-list](hold-list.md) |
 | [rate-on-dedicated-machines](rate-on-dedicated-machines.md) | With a machine for each node, one executing thread limits the rate. | |
 | [many-machines](many-machines.md) | What only separate machines showed, such as both of a block's proofs at one site. | |
 | [floods-and-faults-on-eight-cores](floods-and-faults-on-eight-cores.md) | The first timings of floods and machine faults under version 2, and what they missed. | Floods: [an-income-for-heavy-work](an-income-for-heavy-work.md) |
 | [the-rate-on-thirty-machines](the-rate-on-thirty-machines.md) | Parts that each carry 400,000 a second make a cluster that carries about 200,000, and why. | |
+
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause, the fix and its test. The README lists those that [are still open](../README.md#known-issues).
+
+### Restores and recoveries
+
+- [A late upload, or a second copy, broke the log's archived tail](a-late-upload-broke-the-tail.md)
+- [One lost piece lost all later history, and the restore exited with 0](a-lost-piece-lost-all-later-history.md)
+- [A drill, or a restore that was given up, took over the archive](a-drill-took-over-the-archive.md)
+- [A forced log was paired with blocks of the records that it had lost](a-forced-log-was-paired-with-the-old-ledger.md)
+- [After a restore, followers replayed from block 0 although the archive had a state](a-restore-ignored-the-archived-state.md)
+- [A restore took a folder that had lost only its manifest](a-restore-took-a-folder-without-its-manifest.md)
+- [A backup that was killed between its renames blocked the next](a-killed-backup-blocked-the-next.md)
+- [An old `bootstrap.json` started the chain from genesis again](a-second-genesis.md)
+- [A recovery's number came from the operator's clock](recovery-numbers-came-from-the-operators-clock.md)
+- [A block committed over records that a forced recovery had lost](commit-over-lost-records.md)
+- [A restarted follower checked the log by its length alone](a-log-that-regrew-unnoticed.md)
+- [An rpc node kept undone blocks for good](undone-blocks-in-the-history.md)
+- [Harrowgate went on from old disks although a follower could prove the loss](old-disks-with-a-witness.md)
+- [Hosts that were given up for a restore woke as a second chain](given-up-hosts-woke-as-a-second-chain.md)
+- [An order to force a recovery, used late, wiped a healthy group](an-unused-order-to-force.md)
+- [A forced recovery of the log got an honest builder barred](honest-builder-barred.md)
+- [A verifier went on signing with a key that a recovery had undone](undone-confirmer-key.md)
+- [A `reopen` that was held up skipped the next review](held-up-reopen.md)
+- [A dry run, or a start that failed, converted an earlier release's folder](a-dry-run-converted-the-folder.md)
+
+### Replicas, disks and clocks
+
+- [A flipped bit in the clock file](a-flipped-bit-in-the-clock-file.md)
+- [A flipped bit in one manifest stopped the other replicas](a-flipped-generation.md)
+- [A flipped bit in the last entry was taken for a torn write](a-flip-taken-for-a-tear.md)
+- [A torn write that had lost its middle counted as damage](a-write-that-lost-its-middle.md)
+- [Damage in a copy's files or in the Raft log was found late](damage-that-nothing-reread.md)
+- [Rejoining raised the mark past the disk](a-mark-past-the-disk.md)
+- [A process restart just after a truncation halted the group](a-restart-after-a-truncation.md)
+- [A leader that reached one follower of four stopped a healthy majority](a-half-cut-leader.md)
+- [After a power cut, one slow disk kept the group down](one-slow-disk-after-a-power-cut.md)
+- [A leader that was being replaced kept the group down after a power cut](a-retiring-leader-with-the-longest-log.md)
+- [Moving a group of one back to its first name forked it](a-former-name-forked-the-group.md)
+- [`replica replace` trusted old evidence](replacements-that-trusted-old-evidence.md)
+- [One slow clock, or one slow answer, set the group's time behind](one-slow-clock.md)
+
+### Links and followers
+
+- [A block whose legs took over 3 s to upload never committed](a-large-block-never-committed.md)
+- [One burst stopped the chain behind a capped link](a-burst-behind-a-capped-link.md)
+- [A replica could not catch up from afar, on a narrow link, or from slow disks](a-replica-that-could-not-catch-up.md)
+- [An empty replica over 500 ms away never learnt its group's identity](a-distant-empty-replica.md)
+- [A log leader that only the rpc nodes could not reach stopped every send](a-log-leader-out-of-reach.md)
+- [One failed sync cost every later checkpoint](a-failed-sync-between-deltas.md)
+- [A stale hold list was joined to a newer head](a-stale-hold-list-past-the-head.md)
+- [A new standby waited 20 s for a twin that got nowhere](new-standby-waited.md)
+- [A node that had to start over exited if its program had been installed again](starting-over-after-a-reinstall.md)
+
+### The archive and history
+
+- [A write made the archive's folder again while its volume was away](a-missing-archive-folder-was-made-again.md)
+- [A bucket's path was escaped twice](a-buckets-path-was-escaped-twice.md)
+- [A slow archive stopped new followers and large uploads](a-slow-archive.md)
+- [No state was archived while one log replica could not reach Harrowgate](the-uploader-that-was-cut-off.md)
+- [A copied catalog named a part that the archive never got](a-copied-catalog-with-a-missing-part.md)
+- [One damaged index file stopped every merge](a-damaged-part-stopped-merges.md)
+- [The history's scrub forgot damage, and stopped at an unreadable object](what-the-scrub-forgot.md)
+- [Bursts of reads of old history failed](bursts-of-old-reads.md)
+
+### Rules of the chain
+
+- [A good payment was refused for an earlier transaction that succeeded](blocked-behind-a-deferred-retry.md)
+- [`nonce_gap` with no gap](nonce-gap-without-a-gap.md)
+- [Refused transactions filled blocks with gas that nobody paid for](refused-gas-filled-blocks.md)
+- [A block of the wrong version got `bad_proof`](version-checked-late.md)
+- [With provers short, a transaction sees a time after its acceptance](time-ahead-when-provers-are-short.md)
+- [Wallets that pay nothing can time out heavy calls, and give new wallets a price floor](free-refusals-crowd-out-new-wallets.md)
+
+### Wallets
+
+- [An estimate gave a limit with which the transaction did something else](estimates-with-other-effects.md)
+- [web3.py estimated on a state that lacked the sender's last transactions](web3-estimates-at-latest.md)
+- [Pending reads forgot deferred transactions](pending-reads-and-deferred-transactions.md)
+- [Subscriptions skipped final refusals](skipped-refusals.md)
+- [Pushed statuses went back, and a withdrawal named an older attempt](statuses-out-of-order.md)
+- [Log filters skipped events](filters-that-skipped-logs.md)
+- [A node that was cut off gave old answers](old-answers-from-a-cut-off-node.md)
+- [A node with a stuck disk hung queries, and turned sends away](stuck-node-hangs-and-says-busy.md)
+- [The quota turned away the transfer that is always taken](the-quota-and-the-gap.md)
+- [The payout program failed good payments for good](payout-fails-good-payments.md)
+- [The payout program vouched for books that were wrong](payout-false-books.md)
+- [The payout program misread files](payout-misread-files.md)
+- [One fault stopped the whole payout run](payout-stalls.md)
+
+### Banks
+
+- [A page of allocations showed part of a block](listing-showed-part-of-a-block.md)
+- [A repeat of an acknowledged command got over_share](repeat-gets-over-share.md)
+- [A command that had applied was told that it changed nothing](refused-but-applied.md)
+- [A rotated token went on reading](rotated-token-read-on.md)
+- [A WebSocket called a good token bad, for good](socket-stayed-unauthenticated.md)
+- [A subscription gave wrong numbers after a forced recovery](subscription-across-a-recovery.md)
+- [A subscription that waited for the archive held up its socket's others](archive-held-up-a-socket.md)
+- [An edit completed after its `closesBy`](edit-past-its-deadline.md)
+- [A bank could tell that other banks' withdrawal exists](stranger-told-a-withdrawal-exists.md)
+- [The CSV statement turned two references into one](statement-merges-references.md)
+
+### Admission and load
+
+- [A client that hung up stopped everybody's sends](hang-up-frees-permits.md)
+- [One request took over 2 GB](parameters-fill-memory.md)
+- [Unread replies had no bound](slow-reader-fills-memory.md)
+- [One bank's listings filled a replica's memory](archived-reads-fill-memory.md)
+- [A few batches froze an rpc node, and one starved itself](batches-hold-the-node.md)
+- [Senders with no coin filled memory during an outage](senders-with-no-coin.md)
+- [Hoarding banks locked the others out](hoarders-leave-no-room.md)
+- [Resends that waited for the archive made others' edits busy](old-resends-keep-edits-out.md)
+- [Two clients could take every subscription to a hash](two-clients-take-all-subscriptions.md)
+- [A slow subscriber was closed as if it read nothing](slow-subscriber-is-dropped.md)
+- [HTTP/2 refused headers that HTTP/1.1 took](http2-headers.md)
+- [A forwarded IPv6 address counted as its proxy](forwarded-address-in-brackets.md)
+
+### The operator's tools and the manual
+
+- [`init` removed voters if the chain was bootstrapped from a copy of the folder](init-removed-voters.md)
+- [`init` gave a removed node's name to a new node](init-reuses-removed-name.md)
+- [`init` put back an archive's old URL and window](init-reverts-archive.md)
+- [`init` wrote deployments that were unsafe or of no use](init-accepts-unsafe-deployments.md)
+- [A replaced operator's certificate still worked](replaced-operator-certificate.md)
+- [A mistyped `set-confirmer` stalled the chain](mistyped-confirmer.md)
+- [`status` needed the file with every party's token](status-needs-every-token.md)
+- [`status` called a healthy chain stalled during a replacement](status-counted-newcomers.md)
+- [`status` and `audit` failed with the operator's own authority or a rotated token](own-authority-and-rotated-token.md)
+- [An audit of a healthy chain said that cash was not conserved](audit-false-cash-finding.md)
+- [After a return to 0.1.0, every audit reported a fork](audit-fork-after-going-back.md)
+- [An audit could not pass the upgrade if the old log took over 30 s to read](an-audit-of-a-long-old-log.md)
+- [The commands took a proxy's error for success](proxy-error-taken-for-success.md)
+- [One frozen ledger replica cost the commands 30 s a call](commands-wait-for-frozen-replica.md)
+- [The documented systemd unit gave up, and could not read its keys](systemd-unit.md)
+- [The documents disagreed in twenty places](documents-that-disagreed.md)

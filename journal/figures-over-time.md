@@ -165,3 +165,14 @@ The table has single runs of release 0.1.0, whose schedule had no aimed faults, 
 | --- | --- | --- | --- | --- |
 | 11 | 462 | None of 2,702,321 | None | 16.1 s, 17.4 s, 19.9 s |
 | 2 | 481 | None of 2,702,322 | None | 16.2 s, 17.9 s, 27.8 s |
+
+## The simulation and the independent check on release 0.2.0
+
+Of the simulation's seeds 0 to 9,999, one failed. Seed 2269 found that a transaction could stay `refusing` after a rebuilt block had included it.
+Since that was fixed, all of them have been run again, and pass. All 23 planted bugs are caught: 19 by the 60 quick seeds, and four by scenarios.
+
+In the independent check, on one overloaded machine, seeds 1, 201, 203 to 205, 207 and 208 passed all 64 checks, and all 108 doctored records were caught. They covered CI's scenarios,
+`past-the-window` between two spells of `random`, `standbys`, `deposed-leaders`, `damaged-blobs` and `resends`. Seed 202 added `equal-sends` and `slow-machines`, and passed 63:
+the log's time [lagged](../docs/replication.md#time) by 0.3 s from its start, and `timestamps_keep_their_rules` allows 0.25 s.
+`one-by-one` under a crowd of 3,000 a second passed on an earlier build. `snapshots` and `old-journal` last passed before protocol
+version 2, as did the check on [five machines](../docs/scale.md#three-sites), under real partitions and power cuts.
