@@ -19,4 +19,7 @@ does not read. Without it, and if Harrowgate has ever been forced or restored, e
 
 **Tests.** `undoing` in `crates/rpc/tests/node`.
 
+One of them failed now and then, and the test was at fault. It made a catalog of release 0.2.0 by cutting off one byte, and a later field had made that two, so the mark stayed. It passed only
+when the first catalog to be uploaded ended before the undone blocks. It now checks what it cuts off, and waits until the catalog covers them.
+
 **Cost.** A start makes up to four more calls to Harrowgate. The first start after the upgrade, on a chain that has been forced or restored, reads the head of every block, 32 at a time. That was not timed on a long chain.

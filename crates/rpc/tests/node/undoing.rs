@@ -7,7 +7,7 @@ use kestrel_protocol::log::SignedTx;
 use serde_json::{Value, json};
 
 use crate::{
-    archived::launch,
+    archived::{launch, outlast_window},
     world::{PAYEE, Rpc, TIMEOUT, World, bob, hex, until},
 };
 
@@ -80,10 +80,11 @@ async fn a_history_that_an_earlier_release_mixed_raises_an_alarm() {
     assert_alarm(mixed_history().await.launch("rpc-1").await).await;
 }
 
-/// Takes off the mark that release 0.2.0 did not write, and seals the catalog again.
+/// Takes off what release 0.2.0 did not write, and seals the catalog again.
 fn as_release_2_wrote(catalog: &Path) {
     let sealed = fs::read(catalog).unwrap();
-    let bytes = &sealed[..sealed.len() - 33];
+    // That is the mark of one chain, and an empty list of parts that the archive may lack.
+    let bytes = sealed[..sealed.len() - 32].strip_suffix(&[1, 0]).unwrap();
     let seal = blake3::keyed_hash(&alloy_primitives::keccak256("rpc-1").0, bytes);
     fs::write(catalog, [bytes, seal.as_bytes()].concat()).unwrap();
 }
@@ -105,9 +106,8 @@ async fn a_mixed_catalog_is_taken_back_from_the_archive_only_up_to_its_first_und
     assert_eq!(rpc.status(&undone).await["status"], "finalized");
     let catalog = format!("{:x}/history/catalogs/rpc-1", rpc.node.genesis.hash);
     let catalog = archive.path().join(catalog);
-    while world.finalize(&rpc).await.header.number < 90 {}
-    until(async || catalog.exists()).await;
-    rpc.stop().await;
+    // The first catalog that it uploads may end before the undone blocks.
+    outlast_window(&world, rpc).await;
     as_release_2_wrote(&catalog);
 
     world.stores().forced_s = 1;
