@@ -40,7 +40,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::patience::Patience;
+use crate::{patience::Patience, s3::unmasked};
 
 /// For one call, its wait for a turn included. It grows while calls need longer.
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -138,7 +138,7 @@ impl Archive {
         check: impl FnOnce(Bytes) -> Option<T> + Send + 'static,
     ) -> Result<T, Error> {
         let read = self.call(name, move |store, path| async move {
-            let object = store.get(&path).await?;
+            let object = unmasked(&store, &path, store.get(&path).await).await?;
             match object.meta.size == size {
                 true => object.bytes().await.map(Some),
                 false => Ok(None),
@@ -155,7 +155,7 @@ impl Archive {
         check: impl FnOnce(Bytes) -> Option<T> + Send + 'static,
     ) -> Result<T, Error> {
         let read = self.call(name, |store, path| async move {
-            match store.get_range(&path, range.clone()).await {
+            match unmasked(&store, &path, store.get_range(&path, range.clone()).await).await {
                 // An object that has been cut short is damaged, which is no outage.
                 Err(_) if store.head(&path).await.is_ok_and(|it| it.size < range.end) => Ok(None),
                 read => read.map(Some),
@@ -190,13 +190,16 @@ impl Archive {
 
     /// The size of an object, which is not read.
     pub async fn size(&self, name: &str) -> Result<u64, Error> {
-        Ok(self.call(name, |store, path| async move { store.head(&path).await }).await?.size)
+        let head = |store: Arc<dyn ObjectStore>, path| async move {
+            unmasked(&store, &path, store.head(&path).await).await
+        };
+        Ok(self.call(name, head).await?.size)
     }
 
     /// As [`Archive::size`], for an object that need not exist.
     pub async fn find(&self, name: &str) -> Result<Option<u64>, Error> {
         let find = |store: Arc<dyn ObjectStore>, path| async move {
-            match store.head(&path).await {
+            match unmasked(&store, &path, store.head(&path).await).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
                 found => found.map(|object| Some(object.size)),
             }

@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use object_store::{ClientOptions, ObjectStore, RetryConfig, aws::AmazonS3Builder};
+use futures::{TryStreamExt, future::ready};
+use object_store::{ClientOptions, ObjectStore, RetryConfig, aws::AmazonS3Builder, path::Path};
 use url::Url;
 
 use crate::Error;
@@ -62,5 +63,28 @@ impl S3Access {
         builder = self.region.into_iter().fold(builder, AmazonS3Builder::with_region);
         builder = self.token.into_iter().fold(builder, AmazonS3Builder::with_token);
         Ok(Arc::new(builder.build().map_err(|error| Error::Setup(error.to_string()))?))
+    }
+}
+
+/// To keys that may list only part of a bucket, S3 says that a missing object is forbidden. So this
+/// turns such a `read` into a missing object, if a listing of its folder lacks it.
+pub(crate) async fn unmasked<T>(
+    store: &Arc<dyn ObjectStore>,
+    path: &Path,
+    read: object_store::Result<T>,
+) -> object_store::Result<T> {
+    let Err(object_store::Error::PermissionDenied { .. }) = &read else { return read };
+    let mut just_before = path.to_string();
+    just_before.pop();
+    let folder =
+        path.as_ref().rsplit_once('/').map(|(folder, _)| Path::parse(folder)).transpose()?;
+    let listing = store.list_with_offset(folder.as_ref(), &Path::parse(just_before)?);
+    let next = listing.try_skip_while(|it| ready(Ok(it.location < *path))).try_next().await?;
+    match next.is_some_and(|it| it.location == *path) {
+        true => read,
+        false => {
+            let source = "its folder does not list it".into();
+            Err(object_store::Error::NotFound { path: path.to_string(), source })
+        }
     }
 }

@@ -1,6 +1,9 @@
 use std::fs;
 
-use tokio::net::TcpListener;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    net::TcpListener,
+};
 
 use super::*;
 
@@ -98,4 +101,40 @@ async fn a_folder_is_listed_in_order_and_part_of_an_object_is_read() {
         Ok(listed.map(|(name, size)| (name.into(), size)).into())
     );
     assert_eq!(archive.fetch_range(NAME, 2..5, Some).await, Ok("sto".into()));
+}
+
+/// A bucket that has only `chain/log/secret`, lets it be listed, and forbids all else.
+async fn serve_only_listings(listener: TcpListener) {
+    loop {
+        let mut socket = BufReader::new(listener.accept().await.unwrap().0);
+        let mut request = String::new();
+        while !request.ends_with("\r\n\r\n") && socket.read_line(&mut request).await.unwrap() > 0 {}
+        let listing = "<ListBucketResult><Contents><Key>chain/log/secret</Key><Size>7</Size>\
+            <LastModified>2027-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>";
+        let (status, body) = match request.contains("prefix=chain%2Flog%2F") {
+            true => ("200 OK", listing),
+            false => ("403 Forbidden", ""),
+        };
+        let head = format!("connection: close\r\ncontent-length: {}", body.len());
+        let reply = format!("HTTP/1.1 {status}\r\n{head}\r\n\r\n{body}");
+        socket.write_all(reply.as_bytes()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_forbidden_object_is_missing_only_if_a_listing_lacks_it() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(serve_only_listings(listener));
+    let location = "s3://bucket".parse().unwrap();
+    let archive = Archive::open_with(&location, "chain", || access(endpoint)).unwrap();
+    for missing in [NAME, "log/sec", "log/third"] {
+        assert_eq!(archive.find(missing).await, Ok(None));
+        assert!(matches!(archive.size(missing).await, Err(Error::Missing(_))));
+    }
+    assert!(matches!(read(&archive, "history").await, Err(Error::Missing(_))));
+    assert!(matches!(archive.fetch_range(NAME, 0..1, Some).await, Err(Error::Missing(_))));
+    for forbidden in ["log/secret", "ledger/first"] {
+        assert!(matches!(archive.find(forbidden).await, Err(Error::Unavailable(_))));
+    }
 }
