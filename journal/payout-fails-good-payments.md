@@ -12,6 +12,6 @@ Under a price floor the worker signs above the highest price that it has ever us
 
 **Rejected.** Starting from a small window after every refusal would slow the usual file, in which about 1% of rows are bad.
 
-**Tests.** `test_a_wallet_over_its_allowance_…` and `test_after_many_bad_rows_…` in `tests/payout/test_bad_replies.py`. In the case above, all 250 transfers are now paid. The price floor has no test.
+**Tests.** `test_a_wallet_over_its_allowance_…` and `test_after_many_bad_rows_…` in `tests/payout/test_bad_replies.py`. In the case above, all 250 transfers are now paid. `test_under_a_price_floor_…` covers the price floor.
 
 **Cost.** A file with over four bad rows in 64 has fewer payments in flight. Regaining the allowance costs a filler's 21,000 gas.

@@ -143,6 +143,27 @@ class BadReplies(unittest.TestCase):
         self.assertEqual(self.pay(GOOD), PAID)
         self.assertEqual(self.store.copies(0)[0].price, price)
 
+    def test_under_a_price_floor_it_outbids_every_price_that_it_has_used(self) -> None:
+        floor = 250 * 10**9
+        self.balancer.answers = lambda call, ask: (
+            {"result": hex(floor)} if call["method"] == "eth_gasPrice" else ask()
+        )
+        self.pay(GOOD[:1])
+        error = {"code": -32003, "message": "price floor", "data": {"reason": "price_floor"}}
+        turned_away: list[Any] = []
+
+        def answers(call: Any, ask: Any) -> Any:
+            if call["method"] == "eth_sendRawTransaction" and turned_away in ([], call["params"]):
+                turned_away[:] = call["params"]
+                return {"error": error}
+            return ask()
+
+        self.balancer.answers = answers
+        self.assertEqual(set(self.pay(GOOD[1:2]).values()), {("paid", "")})
+        first, second = self.store.copies(1)[:2]
+        self.assertLess(first.price, floor)
+        self.assertEqual(second.price, floor + 1)
+
     def test_nothing_is_concluded_from_a_stale_node(self) -> None:
         self.pay(GOOD)
         self.balancer.report(stale=True)
