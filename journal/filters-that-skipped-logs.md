@@ -13,4 +13,4 @@ The error for a search of over 10,000 blocks named no range that fits, although 
 
 **Tests.** `filtering` in `crates/rpc/tests/node`, `tests/clients/watching.test.ts`, and `the_error_for_too_many_blocks_names_the_longest_range_that_fits`. Three tests that expected -32001 for a missing filter now expect -32000.
 
-**Cost.** Installing a filter writes a file, and a poll that passes a block renames it. Neither is synced, so a power cut can lose a filter or make it repeat its last changes.
+**Cost.** Installing a filter writes a file, and a poll that passes a block renames it. [A later fix](filters-and-power-cuts.md) syncs both.

@@ -16,4 +16,4 @@ the last commit before an outage would have been unready for all of it.
 
 **Tests.** `cut_off` in `crates/rpc/tests/node`. Two tests asserted the old behaviour, and now assert the new: `a_node_that_has_not_read_the_log_denies_nothing`, and the cluster's `an_rpc_node_that_is_cut_off_is_not_ready_unless_every_one_has_lost_harrowgate`.
 
-**Cost.** A node that is behind or cut off no longer answers reads of old blocks either. The only rpc node of a deployment still cannot tell, and marks its replies stale.
+**Cost.** A node that is behind or cut off no longer answers reads of old blocks either. The only rpc node of a deployment could not tell [until it asked the builders too](the-only-rpc-node-was-cut-off.md).

@@ -14,7 +14,7 @@ account that it is about, and on any that creates or delegates that account or t
 only for such a creation or delegation, since it counts the others without running them. If one of those waits for the hold list, the read fails too. A send is clear at the tip
 only if the tip has spent all its sender's open nonces, and the funds of a sender with something deferred are left to execution.
 
-**Rejected.** Making every read wait for every deferred transaction would let one heavy sender delay all estimates by a block. So another sender's deferred call is still not in the pending state, and the manual says so.
+**Rejected.** Making every read wait for every deferred transaction would let one heavy sender delay all estimates by a block. Reads of the state [have since come to wait](another-senders-deferred-payment.md) for other senders' too.
 
 **Tests.** `deferring` in `crates/rpc/tests/node`. All six fail without the fix.
 

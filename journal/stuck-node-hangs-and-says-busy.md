@@ -8,7 +8,7 @@
 
 **Fix.** Every question to the driver ends after 3 s. The method waits for execution before it takes a worker, and otherwise answers -32002. A send that the node cannot judge is `in doubt`.
 
-**Not fixed.** A node that is behind still passes on a send that its last state allows, so it can give a hash for bytes that were finally refused. Its state cannot tell those from new bytes.
+A node that is behind also gave a hash for bytes that were finally refused, which has [its own entry](sends-at-a-lagging-node.md).
 
 **Tests.** `a_question_to_a_stuck_driver_fails` in `crates/rpc/src/read/pending.rs`, and `an_rpc_node_whose_disk_is_stuck_is_not_ready_and_still_takes_sends` among the cluster tests.
 

@@ -197,6 +197,10 @@ impl PendingBlock {
         self.execution.cross_block().is_deferred(sender)
     }
 
+    pub fn first_deferred(&self) -> Option<Position> {
+        self.execution.cross_block().first_deferred()
+    }
+
     pub fn first_free_nonce(&self, sender: Address) -> u64 {
         self.execution.first_free_nonce(sender)
     }

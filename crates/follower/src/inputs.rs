@@ -10,6 +10,7 @@ use kestrel_protocol::ledger::{FollowLedger, LedgerUpdate};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::decode::{decode_log, longest_gather};
+use super::heard::Heard;
 use super::provisional::{Fate, Guard};
 use super::replay::upgrade;
 use super::signed_head::Keeper;
@@ -89,7 +90,7 @@ impl Inputs {
         from.commit -= u64::from(guard.is_some());
         let (feed, (judged, fate)) = (net.ledger_feed(from, params), watch::channel(fate));
         let checks = (witness.clone(), watchdog.log_gate(), Keeper::spawn(node));
-        tokio::spawn(pass_on_updates(feed, checks, guard, judged, updates));
+        tokio::spawn(pass_on_updates(feed, checks, guard, judged, Heard::serve(node), updates));
 
         let ((to_upgrade, last), (done, upgraded)) = (oneshot::channel(), mpsc::channel(1));
         let node = node.clone();
@@ -162,6 +163,7 @@ async fn pass_on_updates(
     (witness, mut gate, mut keeper): (Witness, LogGate, Keeper),
     mut guard: Option<Guard>,
     fate: watch::Sender<Fate>,
+    heard: Heard,
     out: mpsc::Sender<LedgerUpdate>,
 ) {
     loop {
@@ -179,6 +181,7 @@ async fn pass_on_updates(
         }
         keeper.offer(&verified);
         let update = verified.update;
+        heard.note(update.heartbeat.number);
         let judged = guard.as_mut().map(|guard| guard.judge(&update));
         if let Some(settled) = judged.filter(|judged| *judged != Fate::InFlight) {
             guard = None;

@@ -59,7 +59,7 @@ struct Api {
     shared: Arc<Shared>,
     admission: Admission,
     locator: Arc<Locator>,
-    head_check: HeadCheck,
+    head_check: Arc<HeadCheck>,
     ledger: Group,
     filters: Filters,
     /// The memory of subscriptions and filters.
@@ -72,11 +72,12 @@ impl Api {
     fn spawn(shared: Arc<Shared>, node: &Node) -> Self {
         let (net, settings) = (&node.net, &node.limits);
         let locator = Arc::new(Locator::spawn(shared.clone(), net.group(Role::Log)));
+        let head_check = Arc::new(HeadCheck::spawn(shared.clone(), net.group(Role::Ledger)));
         Self {
-            admission: Admission::spawn(shared.clone(), locator.clone(), net.group(Role::Log)),
-            head_check: HeadCheck::spawn(shared.clone(), net.group(Role::Ledger)),
+            admission: Admission::spawn(shared.clone(), locator.clone(), head_check.clone(), net),
+            head_check,
             ledger: net.group(Role::Ledger),
-            filters: Filters::new(node.data_dir.join("history/filters")),
+            filters: Filters::new(node.data_dir.join("history/filters"), net.clone()),
             subscriptions: jsonrpc::subscription_budget(settings),
             head_block: HeadMemo::default(),
             head_outcomes: HeadMemo::default(),

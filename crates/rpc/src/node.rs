@@ -34,6 +34,7 @@ use crate::{
     },
     history::{self, backfill, committed, writer},
     read::pending,
+    send::backoff::SavedDebts,
     shared::Shared,
 };
 
@@ -58,13 +59,15 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
     let (chain, (pending, questions)) = (Chain::new(head.clone()), pending::pair());
     let (doubted, doubts) = tokio::sync::mpsc::channel(doubts::QUEUED_DOUBTS);
     let shared = Arc::new(Shared::new(params, node.data.clone(), head, history, pending, doubted)?);
+    let debts = node.data_dir.join("history/debts");
+    let debts = SavedDebts::load(debts, node.data.recovery(), &shared.backoff);
     backfill::serve(&node.net, shared.clone());
 
     // Each stage is a thread, with a bounded queue to the next.
     let arrivals = Arrivals::before(&mut inputs.log, shared.clone(), node.net.name());
     let (turns, taken) = mpsc::sync_channel(QUEUED_TURNS);
     let driver = Driver { shared: shared.clone(), chain, inputs, questions, turns };
-    let (writer, encoding, storing) = writer::stages(shared.clone(), checkpoints);
+    let (writer, encoding, storing) = writer::stages(shared.clone(), checkpoints, debts);
     let (caught_up, ready) = oneshot::channel();
     let (health, caught_up) = (node.health.clone(), Some(caught_up));
     let publisher = Publisher { shared: shared.clone(), writer, health, caught_up };

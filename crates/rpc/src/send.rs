@@ -9,6 +9,7 @@ pub mod backoff;
 mod check;
 mod checker;
 mod known;
+mod lagging;
 mod pace;
 mod unfunded;
 
@@ -17,20 +18,22 @@ use std::{sync::Arc, time::Instant};
 use alloy_primitives::Bytes;
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use kestrel_admission::{Budget, Permit};
-use kestrel_net::{Group, batcher::Batcher};
-use kestrel_protocol::TxHash;
+use kestrel_net::{Net, batcher::Batcher};
+use kestrel_protocol::{Role, TxHash};
 
 use self::{
+    alone::Arrival,
     append::{Answer, Appender},
     check::{Checked, Verdict},
     checker::Checker,
+    known::Known,
     pace::Pace,
     unfunded::Unfunded,
 };
 use crate::{
     error::{Error, Result},
     limits::{SEND_UNIT_BYTES, SENDS},
-    read::locator::Locator,
+    read::{head_check::HeadCheck, locator::Locator},
     shared::Shared,
 };
 
@@ -43,10 +46,12 @@ const CROWDED: &str = "too many sends are waiting at this node";
 pub struct Admission {
     shared: Arc<Shared>,
     locator: Arc<Locator>,
+    head_check: Arc<HeadCheck>,
+    net: Net,
     sends: Budget,
     pace: Pace,
     unfunded: Unfunded,
-    checker: Checker,
+    checker: Arc<Checker>,
     appends: Batcher<Vec<append::Request>, Vec<Answer>>,
 }
 
@@ -56,6 +61,7 @@ type Permits = Result<(Permit, Permit), &'static str>;
 /// How far a send got with its group.
 enum Reached {
     Answer(Box<Result<TxHash>>),
+    Known(Box<Known>),
     Closed(&'static str),
     /// It was closed, and its sender is known by now.
     Shed(Box<Checked>, &'static str),
@@ -64,13 +70,22 @@ enum Reached {
 }
 
 impl Admission {
-    pub fn spawn(shared: Arc<Shared>, locator: Arc<Locator>, log: Group) -> Self {
+    pub fn spawn(
+        shared: Arc<Shared>,
+        locator: Arc<Locator>,
+        head_check: Arc<HeadCheck>,
+        net: &Net,
+    ) -> Self {
+        let checker = Arc::new(Checker::spawn(shared.clone()));
+        lagging::serve(net, shared.clone(), Arc::downgrade(&checker));
         Self {
             sends: Budget::new(SENDS),
             pace: Pace::new(),
             unfunded: Unfunded::new(Instant::now()),
-            checker: Checker::spawn(shared.clone()),
-            appends: Appender::spawn(shared.clone(), log),
+            checker,
+            appends: Appender::spawn(shared.clone(), net.group(Role::Log)),
+            net: net.clone(),
+            head_check,
             shared,
             locator,
         }
@@ -109,6 +124,7 @@ impl Admission {
         permits: Permits,
         now: Instant,
     ) -> Vec<Result<TxHash>> {
+        let arrival = Arrival { at: now, head_number: self.shared.head_number() };
         let (sending, mut reached) = match permits {
             Ok((sending, turn)) => {
                 let sending = Arc::new(sending);
@@ -127,7 +143,7 @@ impl Admission {
                 Reached::Log(hash, Answer::Accepted) => *answer = Ok(hash),
                 reached => {
                     let concluding =
-                        self.conclude(raw, reached, sending.clone(), now, has_read.clone());
+                        self.conclude(raw, reached, sending.clone(), arrival, has_read.clone());
                     alone.push(async move { *answer = concluding.await });
                 }
             }
@@ -145,15 +161,20 @@ impl Admission {
         now: Instant,
     ) -> Vec<Reached> {
         let mut reached: Vec<_> = raws.iter().map(|_| Reached::Closed(CROWDED)).collect();
+        let may_hide_refusal = self.may_hide_refusal(raws).await;
         let Ok(mut checks) = self.checker.check(raws, turn).await else { return reached };
         check::settle_doubts(&self.shared, &mut checks).await;
         let (mut appending, mut requests) =
             (Vec::with_capacity(raws.len()), Vec::with_capacity(raws.len()));
-        for (place, check) in reached.iter_mut().zip(checks) {
+        for ((place, check), may_be_refused) in reached.iter_mut().zip(checks).zip(may_hide_refusal)
+        {
             match check {
                 Err(rejection) => *place = Reached::Answer(Err(rejection).into()),
                 Ok(checked) => match &checked.verdict {
-                    Verdict::Known(known) => *place = Reached::Answer(known.answer(now).into()),
+                    Verdict::Known(known) => *place = Reached::Known(known.clone()),
+                    Verdict::Clear | Verdict::Doubtful if may_be_refused => {
+                        *place = Reached::Answer(Err(Error::InDoubt(checked.hash())).into());
+                    }
                     Verdict::Clear | Verdict::Doubtful
                         if let Ok(let_in) = checked.let_in(&self.shared, false) =>
                     {

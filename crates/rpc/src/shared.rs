@@ -10,6 +10,7 @@ use std::{
 
 use kestrel_admission::Budget;
 use kestrel_chain::{Block, Tx};
+use kestrel_follower::HEARING_LASTS;
 use kestrel_history::{History, HistoryError, Times};
 use kestrel_node::data_dir::DataIdentity;
 use kestrel_protocol::Params;
@@ -147,6 +148,18 @@ impl Shared {
             self.progress.is_lag_light(reading.read_end),
             shed_draw,
         )
+    }
+
+    /// Whether a committed block may have ended a transaction that this node has yet to read.
+    pub fn may_lack_outcomes(&self) -> bool {
+        self.progress.heartbeat().end > self.progress.read()
+            || !self.hears_harrowgate()
+            || self.is_left_behind()
+    }
+
+    /// Stricter than [`Self::harrowgate_reachable`], which outlasts an election.
+    pub fn hears_harrowgate(&self) -> bool {
+        self.progress.has_heard_harrowgate(HEARING_LASTS, Instant::now())
     }
 
     pub fn harrowgate_reachable(&self) -> bool {

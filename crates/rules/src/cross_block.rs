@@ -79,6 +79,12 @@ impl CrossBlockState {
         self.turns.has(sender)
     }
 
+    /// Where the oldest deferred transaction was accepted.
+    pub fn first_deferred(&self) -> Option<Position> {
+        let mut queued = self.queued().take_while(|_| !self.turns.by_ticket.is_empty());
+        queued.find(|tx| self.is_deferred(tx.sender)).map(|tx| tx.position)
+    }
+
     /// Whether this transaction was refused, and its nonce is still unspent.
     pub fn is_tombstoned(&self, sender: Address, nonce: u64, hash: TxHash) -> bool {
         self.tombstones.has(sender, nonce, hash)

@@ -78,9 +78,23 @@ async fn an_rpc_node_that_is_cut_off_is_not_ready_unless_every_one_has_lost_harr
     until_shown(&devnet, "rpc-1", "slow", "behind").await;
     until_shown(&devnet, "rpc-1", "state", "not_ready").await;
 
+    // With no rpc node that hears Harrowgate, a builder shows that the chain goes on.
+    set_fault(&devnet, "rpc-2", Some(without_harrowgate.clone())).await;
+    until_shown(&devnet, "rpc-2", "state", "not_ready").await;
+
     for node in cluster.of_role(Role::Rpc) {
-        set_fault(&devnet, &node.name, Some(without_harrowgate.clone())).await;
+        set_fault(&devnet, &node.name, None).await;
+        until_shown(&devnet, &node.name, "state", "ready").await;
     }
+    for node in cluster.of_role(Role::Ledger) {
+        set_fault(&devnet, &node.name, Some(Fault::cut(cluster.nodes.iter().map(|it| &it.name))))
+            .await;
+    }
+    let has_noticed = async || {
+        let pipeline = ask_first_rpc(&devnet, "kestrel_getPipeline", json!([])).await;
+        (pipeline["harrowgateReachable"] == false).then_some(())
+    };
+    eventually("it to lose Harrowgate", has_noticed).await;
     until_shown(&devnet, "rpc-1", "state", "ready").await;
     let is_following =
         async || (ask_first_rpc(&devnet, "eth_syncing", json!([])).await == false).then_some(());

@@ -37,7 +37,7 @@ async fn estimate_gas(api: Arc<Api>, params: Params) -> Result<U64> {
     let (request, id) = parse(&api, &params, BlockId::pending())?;
     let (from, tip) = (request.from, request.tip);
     let sender = async { if id.is_pending() { api.check_sender(from, tip).await } else { Ok(()) } };
-    let estimate = api.read_state(id, Subjects::call(&request), move |_, state| {
+    let estimate = api.read_state(id, Subjects::estimate(&request), move |_, state| {
         Ok(kestrel_chain::estimate_gas(&state.env().params, state, &request)?)
     });
     let (estimate, sender) = tokio::join!(estimate, sender);
@@ -47,7 +47,7 @@ async fn estimate_gas(api: Arc<Api>, params: Params) -> Result<U64> {
 
 async fn access_list(api: Arc<Api>, params: Params) -> Result<Json> {
     let (request, id) = parse(&api, &params, BlockId::pending())?;
-    let accessed = api.read_state(id, Subjects::call(&request), move |_, state| {
+    let accessed = api.read_state(id, Subjects::estimate(&request), move |_, state| {
         Ok(kestrel_chain::access_list(&state.env().params, state, &request)?)
     });
     let Accessed { list, gas_used, result } = accessed.await?;

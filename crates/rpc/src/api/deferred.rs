@@ -1,10 +1,14 @@
 //! Makes a `pending` read wait for the deferred transactions that it depends on.
 //!
-//! The pending block lacks a deferred transaction until a cut lets it run. A read waits for those
-//! of the account that it is about, and for any that gives that account or the one that it calls
-//! code. It waits for no others, or one heavy sender could hold up everybody's estimates.
+//! The pending block lacks a deferred transaction until a cut lets it run. Only running one shows
+//! what it touches, so a read of the state waits for them all. A nonce or an estimate is for a
+//! transaction that overtakes other senders' deferred ones, and one heavy sender must not hold those
+//! up. So an estimate waits only for its sender's, and both for any that gives their accounts code.
 
-use std::time::{Duration, Instant};
+use std::{
+    fmt::Display,
+    time::{Duration, Instant},
+};
 
 use alloy_primitives::Address;
 use kestrel_chain::{CallRequest, StateView};
@@ -21,26 +25,33 @@ const CUTS: u32 = 2;
 const EXECUTION_TIME: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(50);
 
-/// The accounts that a read depends on.
+/// What a read depends on.
 #[derive(Clone, Copy)]
 pub struct Subjects {
     /// All its accepted transactions must have run.
     account: Option<Address>,
     /// Only its code and its nonce must be right.
     code: Option<Address>,
+    /// Whether no sender's deferred transaction may be left out.
+    is_whole: bool,
 }
 
 impl Subjects {
-    pub fn account(address: Address) -> Self {
-        Self { account: Some(address), code: None }
+    /// An account's balance, storage or code.
+    pub fn state(address: Address) -> Self {
+        Self { is_whole: true, ..Self::nonce(address) }
     }
 
-    pub fn code(address: Address) -> Self {
-        Self { account: None, code: Some(address) }
+    pub fn nonce(address: Address) -> Self {
+        Self { account: None, code: Some(address), is_whole: false }
     }
 
     pub fn call(request: &CallRequest) -> Self {
-        Self { account: Some(request.from), code: request.to }
+        Self { is_whole: true, ..Self::estimate(request) }
+    }
+
+    pub fn estimate(request: &CallRequest) -> Self {
+        Self { account: Some(request.from), code: request.to, is_whole: false }
     }
 }
 
@@ -51,6 +62,12 @@ impl Api {
         let interval = Duration::from_millis(shared.params.block_interval_ms);
         let deadline = Instant::now() + CUTS * interval + EXECUTION_TIME;
         self.locator.reach(end).await?;
+        while subjects.is_whole && self.locator.has_deferred(end).await? {
+            if Instant::now() >= deadline {
+                return Err(unrun("some sender", "waits for capacity"));
+            }
+            tokio::time::sleep(POLL).await;
+        }
         if let Some(sender) = subjects.account.filter(|it| shared.open.sender(*it).is_some()) {
             let PendingAccount { account, deferred_from, .. } =
                 self.locator.pending_account(sender, end).await?;
@@ -93,7 +110,7 @@ impl Api {
     }
 }
 
-fn unrun(sender: Address, why: &str) -> Error {
+fn unrun(sender: impl Display, why: &str) -> Error {
     Error::Unavailable(format!(
         "cannot tell: the answer depends on an accepted transaction of {sender} that {why}; ask \
          again later"

@@ -8,12 +8,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use alloy_primitives::{U128, map::HashMap};
+use alloy_primitives::{U128, keccak256, map::HashMap};
 use alloy_rpc_types_eth::Filter;
 use kestrel_admission::Permit;
+use kestrel_net::Net;
+use kestrel_protocol::Role;
 use parking_lot::Mutex;
 
-use self::saved::{Mark, Saved};
+use self::saved::{Mark, Saved, Syncer};
 use super::{Api, Args, Json, Methods, Params, json, logs};
 use crate::{
     error::{Error, Result},
@@ -52,13 +54,18 @@ pub fn register(methods: &mut Methods) {
     });
 }
 
-/// An ID that another client cannot guess.
-fn random_id() -> U128 {
-    U128::from(rand::random::<u128>() | 1 << 127)
+/// A filter's ID ends with this many random bits, so that no other client can guess it.
+const RANDOM_BITS: usize = 96;
+
+/// What the IDs of a node's filters start with.
+fn id_prefix(node: &str) -> U128 {
+    (U128::from_be_slice(&keccak256(node)[..16]) | U128::ONE << 127) >> RANDOM_BITS
 }
 
 pub struct Filters {
+    net: Net,
     folder: PathBuf,
+    syncer: Syncer,
     installed: Mutex<HashMap<U128, Installed>>,
     expired_at: Mutex<Option<Instant>>,
 }
@@ -85,7 +92,8 @@ impl Api {
     async fn install(&self, cursor: Cursor) -> Result<U128> {
         self.filters.expire();
         let room = self.room_to_watch(cursor.terms())?;
-        let (id, folder, shared) = (random_id(), self.filters.folder.clone(), self.shared.clone());
+        let (id, folder, shared) =
+            (self.filters.new_id(), self.filters.folder.clone(), self.shared.clone());
         let state = Arc::new(Mutex::new(State { cursor, saved: None }));
         // It is listed first, so that its file expires even if the client hangs up.
         self.filters.insert(id, state.clone(), room);
@@ -95,9 +103,12 @@ impl Api {
                 if let Cursor::Logs { filter, .. } = &*cursor { Some(&**filter) } else { None };
             let created = cursor.mark(&shared).map(|mark| Saved::create(&folder, id, mark, logs));
             *saved = created.transpose().map_err(cannot_save)?;
-            Ok(id)
+            Ok(saved.as_ref().map(Saved::file))
         };
-        self.shared.workers.run(save).await
+        if let Some(file) = self.shared.workers.run(save).await? {
+            self.filters.syncer.sync(Some(file)).await.map_err(cannot_save)?;
+        }
+        Ok(id)
     }
 
     /// Installs the filters that an earlier run saved, as far as they fit one client's share.
@@ -121,8 +132,30 @@ impl Api {
 
 impl Filters {
     /// They are saved in `folder`, which must go with the history whose blocks they count.
-    pub fn new(folder: PathBuf) -> Self {
-        Self { folder, installed: Mutex::default(), expired_at: Mutex::default() }
+    pub fn new(folder: PathBuf, net: Net) -> Self {
+        Self {
+            net,
+            syncer: Syncer::spawn(folder.clone()),
+            folder,
+            installed: Mutex::default(),
+            expired_at: Mutex::default(),
+        }
+    }
+
+    fn new_id(&self) -> U128 {
+        id_prefix(self.net.name()) << RANDOM_BITS
+            | U128::from(rand::random::<u128>() >> (128 - RANDOM_BITS))
+    }
+
+    /// viem gives up a filter that is gone, which it must not do when a balancer has only sent one
+    /// poll to another node.
+    fn missing(&self, id: U128) -> Error {
+        let topology = self.net.topology();
+        let mut others = topology.of_role(Role::Rpc).filter(|node| node.name != self.net.name());
+        match others.any(|node| id_prefix(&node.name) == id >> RANDOM_BITS) {
+            true => Error::NotFound("this filter lives at another rpc node, so it was".into()),
+            false => Error::NoFilter,
+        }
     }
 
     fn insert(&self, id: U128, state: Arc<Mutex<State>>, _room: Permit) {
@@ -151,7 +184,10 @@ impl Filters {
     fn get(&self, params: &Params) -> Result<Arc<Mutex<State>>> {
         let id: U128 = Args::new(params).required("filterId")?;
         let mut filters = self.installed.lock();
-        let filter = filters.get_mut(&id).ok_or(Error::NoFilter)?;
+        let Some(filter) = filters.get_mut(&id) else {
+            drop(filters);
+            return Err(self.missing(id));
+        };
         filter.polled_at = Instant::now();
         Ok(filter.state.clone())
     }
@@ -178,7 +214,7 @@ async fn new_log_filter(api: Arc<Api>, params: Params) -> Result<U128> {
 async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
     let state = api.filters.get(&params)?;
     api.head_check.wait().await;
-    api.work(move |shared: &Shared| {
+    let polling = api.shared.work(move |shared: &Shared| {
         let State { cursor, saved } = &mut *state.lock();
         let changes = cursor.advance(shared)?;
         if let Some((file, mark)) = saved.as_mut().zip(cursor.mark(shared))
@@ -187,9 +223,17 @@ async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
             tracing::warn!(%error, "a filter will not outlast a restart");
             saved.take().into_iter().for_each(Saved::delete);
         }
-        Ok(changes)
-    })
-    .await
+        Ok((changes, saved.is_some()))
+    });
+    let (changes, is_saved) = polling.await?;
+    // Blocks that gave nothing would give nothing again.
+    if is_saved
+        && changes.get() != "[]"
+        && let Err(error) = api.filters.syncer.sync(None).await
+    {
+        tracing::warn!(%error, "a filter may repeat its changes after a power cut");
+    }
+    Ok(changes)
 }
 
 impl Cursor {

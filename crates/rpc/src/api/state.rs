@@ -95,8 +95,7 @@ impl Api {
 }
 
 async fn balance(api: Arc<Api>, params: Params) -> Result<U256> {
-    let PendingAccount { account, is_partial, .. } =
-        api.account(&params, Subjects::account).await?;
+    let PendingAccount { account, is_partial, .. } = api.account(&params, Subjects::state).await?;
     if is_partial {
         mark_stale();
     }
@@ -104,14 +103,14 @@ async fn balance(api: Arc<Api>, params: Params) -> Result<U256> {
 }
 
 async fn nonce(api: Arc<Api>, params: Params) -> Result<U64> {
-    Ok(U64::from(api.account(&params, Subjects::code).await?.account.nonce))
+    Ok(U64::from(api.account(&params, Subjects::nonce).await?.account.nonce))
 }
 
 async fn code(api: Arc<Api>, params: Params) -> Result<Json> {
     let mut args = Args::new(&params);
     let address: Address = args.required("address")?;
     let id = args.optional("block")?.unwrap_or_default();
-    api.read_state(id, Subjects::code(address), move |_, state| json(&state.code(address))).await
+    api.read_state(id, Subjects::state(address), move |_, state| json(&state.code(address))).await
 }
 
 async fn storage(api: Arc<Api>, params: Params) -> Result<B256> {
@@ -119,7 +118,7 @@ async fn storage(api: Arc<Api>, params: Params) -> Result<B256> {
     let address: Address = args.required("address")?;
     let slot = args.required::<JsonStorageKey>("slot")?.as_b256().into();
     let id = args.optional("block")?.unwrap_or_default();
-    api.read_state(id, Subjects::account(address), move |_, state| {
+    api.read_state(id, Subjects::state(address), move |_, state| {
         Ok(state.storage(address, slot).into())
     })
     .await

@@ -90,6 +90,10 @@ impl Progress {
         self.executed.store(end.0, Ordering::Release);
     }
 
+    pub fn read(&self) -> Position {
+        *self.read.borrow()
+    }
+
     pub fn set_read(&self, end: Position) {
         self.read.send_if_modified(|read| std::mem::replace(read, end) != end);
     }

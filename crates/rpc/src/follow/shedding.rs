@@ -46,13 +46,13 @@ pub async fn watch(shared: &Arc<Shared>, net: &Net, health: &Health) -> ! {
 }
 
 async fn some_peer_keeps_up(net: &Net) -> bool {
-    ask_peers(net, KeepsUp).any(ready).await
+    ask_peers(net, Role::Rpc, KeepsUp).any(ready).await
 }
 
-/// The answers of a few other rpc nodes, as they come.
-pub fn ask_peers<C: Call + Clone>(net: &Net, call: C) -> BoxStream<'_, C::Reply> {
+/// The answers of a few other nodes of a role, as they come.
+pub fn ask_peers<C: Call + Clone>(net: &Net, role: Role, call: C) -> BoxStream<'_, C::Reply> {
     let topology = net.topology();
-    let others = topology.of_role(Role::Rpc).filter(|node| node.name != net.name());
+    let others = topology.of_role(role).filter(|node| node.name != net.name());
     let peers = others.map(|node| &node.name).choose_multiple(&mut rand::rng(), PEERS_ASKED);
     let ask = |name: &String| {
         let (peer, call) = (net.peer(name), call.clone());

@@ -17,6 +17,7 @@ use kestrel_history::{Encoded, History, HistoryError};
 use super::committed;
 use crate::{
     read::{live_block::LiveBlock, open::weight},
+    send::backoff::SavedDebts,
     shared::Shared,
 };
 
@@ -43,6 +44,7 @@ pub struct Encoding {
 pub struct Storing {
     shared: Arc<Shared>,
     checkpoints: Checkpoints,
+    debts: SavedDebts,
     /// With no file for a block that an earlier run stored.
     encoded: mpsc::Receiver<(Arc<LiveBlock>, Option<Encoded>)>,
     written_below: Arc<AtomicU64>,
@@ -50,13 +52,17 @@ pub struct Storing {
 
 pub struct Stopped;
 
-pub fn stages(shared: Arc<Shared>, checkpoints: Checkpoints) -> (Writer, Encoding, Storing) {
+pub fn stages(
+    shared: Arc<Shared>,
+    checkpoints: Checkpoints,
+    debts: SavedDebts,
+) -> (Writer, Encoding, Storing) {
     let (sender, jobs) = mpsc::sync_channel(QUEUED_BLOCKS);
     let (encoded, to_store) = mpsc::sync_channel(0);
     let written_below = Arc::new(AtomicU64::new(shared.started_from + 1));
     let writer = Writer { jobs: sender, written_below: written_below.clone() };
     let encoding = Encoding { history: shared.history.clone(), jobs, encoded };
-    (writer, encoding, Storing { shared, checkpoints, encoded: to_store, written_below })
+    (writer, encoding, Storing { shared, checkpoints, debts, encoded: to_store, written_below })
 }
 
 impl Writer {
@@ -91,14 +97,14 @@ impl Encoding {
 }
 
 impl Storing {
-    pub fn run(self) -> Result<(), HistoryError> {
+    pub fn run(mut self) -> Result<(), HistoryError> {
         for (live, encoded) in self.encoded {
             if let Some(encoded) = encoded {
                 self.shared.history.store(encoded)?;
                 count(&live);
             }
             // A refusal becomes a debt before it stops being open, so it always counts as one.
-            settle_debts(&self.shared, &live);
+            settle_debts(&self.shared, &live, &mut self.debts);
             self.shared.open.close(&live.block);
             self.written_below.store(live.id().number + 1, Ordering::Release);
             self.checkpoints.offer(live.block.clone());
@@ -127,11 +133,18 @@ pub fn store(history: &History, live: &LiveBlock) -> Result<(), HistoryError> {
     encode(history, live)?.map_or(Ok(()), |encoded| history.store(encoded))
 }
 
-fn settle_debts(shared: &Shared, live: &LiveBlock) {
+fn settle_debts(shared: &Shared, live: &LiveBlock, saved: &mut SavedDebts) {
+    let number = live.id().number;
+    if saved.counts(number) {
+        return;
+    }
     let paid = live.block.txs.iter().map(|tx| tx.sender);
     // A later copy became a debt when it was found to be one.
     let refused = live.refusals().map(|(it, _)| (it.tx.sender, weight(&it.tx), it.next_nonce));
     shared.backoff.settle(paid, refused, Instant::now());
+    if let Err(error) = saved.save(&shared.backoff, number) {
+        tracing::warn!(%error, "senders' debts will not outlast a restart");
+    }
 }
 
 fn count(live: &LiveBlock) {

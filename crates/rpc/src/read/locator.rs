@@ -24,6 +24,8 @@ use crate::{
 const LOG_ENDS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: QUEUED_LOOKUPS, slots: 2 };
 /// Small batches, because the driver reads them.
 const PENDING_READS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 256, slots: 1 };
+/// One look at the queue answers all who waited for it.
+const DEFERRALS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: QUEUED_LOOKUPS, slots: 1 };
 
 /// The hashes of a batch that one worker looks for in the history.
 const SEARCHED_TOGETHER: usize = 64;
@@ -38,6 +40,8 @@ pub struct Locator {
     shared: Arc<Shared>,
     log_ends: Batcher<(), Option<Position>>,
     pending_reads: Batcher<(Address, Position), Option<PendingAccount>>,
+    /// For each end, whether a transaction before it is deferred.
+    deferrals: Batcher<Position, Option<bool>>,
 }
 
 impl Locator {
@@ -50,7 +54,9 @@ impl Locator {
         let node = shared.clone();
         let pending_reads =
             Batcher::spawn(PENDING_READS, move |reads| read_all(node.clone(), reads));
-        Self { shared, log_ends, pending_reads }
+        let node = shared.clone();
+        let deferrals = Batcher::spawn(DEFERRALS, move |ends| find_deferred(node.clone(), ends));
+        Self { shared, log_ends, pending_reads, deferrals }
     }
 
     /// Everything that any node has accepted so far lies before this.
@@ -92,6 +98,11 @@ impl Locator {
     pub async fn pending_account(&self, address: Address, end: Position) -> Result<PendingAccount> {
         self.reach(end).await?;
         self.pending_reads.submit((address, end)).await.map_err(|Full| CROWDED)?.ok_or(BEHIND)
+    }
+
+    /// Whether any transaction before `end` is deferred.
+    pub async fn has_deferred(&self, end: Position) -> Result<bool> {
+        self.deferrals.submit(end).await.map_err(|Full| CROWDED)?.ok_or(BEHIND)
     }
 
     /// `None` only if the log has never accepted the hash.
@@ -250,6 +261,12 @@ async fn read_all(
         Some(accounts) => accounts.into_iter().map(Some).collect(),
         None => vec![None; ends.len()],
     }
+}
+
+async fn find_deferred(shared: Arc<Shared>, ends: Vec<Position>) -> Vec<Option<bool>> {
+    let first = shared.pending.first_deferred(ends.iter().copied().max().unwrap_or_default()).await;
+    let is_before = |end: Position| Some(first.as_ref().ok()?.is_some_and(|first| first < end));
+    ends.into_iter().map(is_before).collect()
 }
 
 async fn ask_log_end(shared: Arc<Shared>, log: Group) -> Option<Position> {

@@ -82,7 +82,7 @@ pub struct Pending {
 /// The driver's end.
 pub struct Questions {
     waiting: mpsc::Receiver<Question>,
-    /// Those that the pending block is too short for: at most one copy, and one batch of accounts.
+    /// Those that the pending block is too short for: at most one copy, and one of each batch.
     kept: Vec<Question>,
     /// How far execution has got, and since when it has stood there with records ahead of it.
     executed: (Position, Instant),
@@ -187,6 +187,11 @@ impl Pending {
         end: Position,
     ) -> Option<Vec<PendingAccount>> {
         self.read_at(end, move |chain, reach| read_accounts(chain, &addresses, reach)).await.ok()
+    }
+
+    /// Where the oldest deferred transaction was accepted, after every record before `end`.
+    pub async fn first_deferred(&self, end: Position) -> Result<Option<Position>> {
+        self.read_at(end, |chain: &Chain, _| chain.pending().first_deferred()).await
     }
 
     /// The transaction in the pending block that has made leg `id`, after every record before `end`.

@@ -19,21 +19,22 @@ use super::{
     Admission, CROWDED, Reached,
     append::{self, Answer},
     backoff::LetIn,
-    check::{Checked, Verdict},
+    check::{Checked, NONCE_PENDING, Verdict},
     known::Known,
 };
 use crate::{
     error::{Error, Result},
     read::open::weight,
+    shared::Shared,
 };
 
 const LOG_IS_FULL: &str = "the log's backlog is at its limit";
 
-/// One send on its way.
+/// When a send came, and this node's head before it was checked.
 #[derive(Clone, Copy)]
-struct Sending {
-    hash: TxHash,
-    arrived_at: Instant,
+pub(super) struct Arrival {
+    pub at: Instant,
+    pub head_number: u64,
 }
 
 impl Admission {
@@ -64,7 +65,7 @@ impl Admission {
         for (place, why) in places {
             *place = match checks.next() {
                 Some(Ok(checked)) => match &checked.verdict {
-                    Verdict::Known(known) => Reached::Answer(known.answer(arrived_at).into()),
+                    Verdict::Known(known) => Reached::Known(known.clone()),
                     Verdict::Clear | Verdict::Doubtful | Verdict::Suspect if is_sure => {
                         Reached::Answer(Err(Error::Busy(why)).into())
                     }
@@ -81,31 +82,32 @@ impl Admission {
         raw: &Bytes,
         reached: Reached,
         permit: Option<Arc<Permit>>,
-        arrived_at: Instant,
+        arrival: Arrival,
         has_read: impl Future<Output = bool>,
     ) -> Result<TxHash> {
-        let send = Sending { hash: keccak256(raw), arrived_at };
+        let hash = keccak256(raw);
         let (checked, why) = match reached {
             Reached::Answer(answer) => return *answer,
-            Reached::Log(_, appended) => return send.answer(appended).await,
-            Reached::Closed(_) => return Err(Error::InDoubt(send.hash)),
+            Reached::Known(known) => return self.answer_resend(*known, arrival).await,
+            Reached::Log(_, appended) => return self.answer(hash, appended, arrival).await,
+            Reached::Closed(_) => return Err(Error::InDoubt(hash)),
             Reached::Shed(checked, why) => (checked, why),
             Reached::Suspect(checked) => {
                 let let_in = match Box::pin(self.check_afresh(&checked)).await? {
                     Continue(counted) => counted,
-                    Break(known) => return known.answer(send.arrived_at),
+                    Break(known) => return self.answer_resend(known, arrival).await,
                 };
-                let (tx, arrived_at) = (Checked::clone(&checked).into_signed(), send.arrived_at);
+                let (tx, arrived_at) = (Checked::clone(&checked).into_signed(), arrival.at);
                 let request = append::Request { tx, arrived_at, let_in };
                 let appended = self.appends.submit_holding(vec![request], permit).await;
                 match appended.map(|mut it| it.remove(0)) {
                     Ok(Answer::Busy) => (checked, LOG_IS_FULL),
-                    Ok(appended) => return send.answer(appended).await,
+                    Ok(appended) => return self.answer(hash, appended, arrival).await,
                     Err(Full) => (checked, CROWDED),
                 }
             }
         };
-        Box::pin(self.turn_away(send, &checked, why, has_read)).await
+        Box::pin(self.turn_away(arrival, &checked, why, has_read)).await
     }
 
     /// Checks a transaction against everything accepted so far. It continues if it may be appended.
@@ -121,9 +123,16 @@ impl Admission {
         if let Some(known) = checked.known(&self.shared).await? {
             return Ok(Break(known));
         }
-        let account = self.locator.pending_account(checked.record.sender, end).await;
-        let account = account.map_err(in_doubt)?;
-        let passed = checked.against(&self.shared, &account);
+        let judge = async || {
+            let account = self.locator.pending_account(checked.record.sender, end).await?;
+            Ok((account, checked.against(&self.shared, &account)))
+        };
+        let (mut account, mut passed) = judge().await.map_err(in_doubt)?;
+        // A commit that this node lacks may have made that nonce final.
+        if matches!(passed, Err(Error::Rejected { reason: NONCE_PENDING, .. })) {
+            self.head_check.before_read().await.map_err(in_doubt)?;
+            (account, passed) = judge().await.map_err(in_doubt)?;
+        }
         let rejection = match passed.and_then(|()| checked.let_in(&self.shared, true)) {
             Ok(_)
                 if checked.has_no_coin(&account)
@@ -141,31 +150,45 @@ impl Admission {
     /// Says `busy`, once it is sure that the log does not have the transaction.
     async fn turn_away(
         &self,
-        send: Sending,
+        arrival: Arrival,
         checked: &Checked,
         why: &'static str,
         has_read: impl Future<Output = bool>,
     ) -> Result<TxHash> {
         if let Some(known) = checked.known(&self.shared).await? {
-            return known.answer(send.arrived_at);
+            return self.answer_resend(known, arrival).await;
         } else if !has_read.await {
-            return Err(Error::InDoubt(send.hash));
+            return Err(Error::InDoubt(checked.hash()));
         }
-        checked.known(&self.shared).await?.ok_or(Error::Busy(why))?.answer(send.arrived_at)
+        let known = checked.known(&self.shared).await?.ok_or(Error::Busy(why))?;
+        self.answer_resend(known, arrival).await
     }
-}
 
-impl Sending {
-    async fn answer(self, appended: Answer) -> Result<TxHash> {
+    /// Gives an open transaction its hash only once no block that this node lacks can have refused it.
+    async fn answer_resend(&self, known: Known, arrival: Arrival) -> Result<TxHash> {
+        let hash = known.answer(arrival.at)?;
+        if known.is_finalized() {
+            return Ok(hash);
+        }
+        let in_doubt = |_| Error::InDoubt(hash);
+        Box::pin(self.head_check.before_read()).await.map_err(in_doubt)?;
+        if self.shared.head_number() == arrival.head_number {
+            return Ok(hash);
+        }
+        let updated = self.shared.read(move |shared: &Shared| known.updated(shared)).await;
+        updated.map_err(in_doubt)?.answer(arrival.at)
+    }
+
+    async fn answer(&self, hash: TxHash, appended: Answer, arrival: Arrival) -> Result<TxHash> {
         match appended {
-            Answer::Accepted => Ok(self.hash),
-            Answer::Repeat(first) => Known::in_log(self.hash, first).answer(self.arrived_at),
+            Answer::Accepted => Ok(hash),
+            Answer::Repeat(first) => self.answer_resend(Known::in_log(hash, first), arrival).await,
             // It may be a resend, which only `turn_away` can rule out.
-            Answer::Busy => Err(Error::InDoubt(self.hash)),
+            Answer::Busy => Err(Error::InDoubt(hash)),
             Answer::InDoubt(until) => {
                 // After this the log takes no copy, so any node's answer to a resend will be true.
                 Box::pin(tokio::time::sleep_until(until.into())).await;
-                Err(Error::InDoubt(self.hash))
+                Err(Error::InDoubt(hash))
             }
         }
     }

@@ -7,6 +7,8 @@
 //! Amounts are in units of [`QUOTA_UNIT_BYTES`](crate::limits::QUOTA_UNIT_BYTES), each transaction's
 //! rounded up.
 
+mod saved;
+
 use std::{
     sync::{
         Arc,
@@ -17,7 +19,9 @@ use std::{
 
 use alloy_primitives::{Address, map::AddressMap};
 use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
 
+pub use self::saved::SavedDebts;
 use crate::limits::{CROWDED_UNITS, FORGIVEN_UNITS_PER_S, LEAST_ALLOWANCE, PAID_UNITS};
 
 const FORGIVING_INTERVAL: Duration = Duration::from_secs(10);
@@ -39,7 +43,7 @@ struct Debts {
     forgiven_at: Instant,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Debt {
     units: f64,
     /// The sender's next nonce at its latest refusal.

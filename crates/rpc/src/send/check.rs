@@ -28,6 +28,8 @@ const PENDING_TIMEOUT: Duration = Duration::from_millis(5);
 /// With no more gas than this, a transaction can run no code.
 const TRANSFER_GAS: u64 = 21_000;
 
+pub const NONCE_PENDING: &str = "nonce_pending";
+
 pub type Check = Result<Checked>;
 
 /// A transaction that passed the stateless checks.
@@ -179,7 +181,7 @@ fn taken_nonce(nonce: u64, finalized: u64, pending: u64) -> (&'static str, Strin
         "replacement transaction underpriced: an accepted transaction has nonce {nonce}, and no \
          price replaces it on this chain; wait for its receipt"
     );
-    ("nonce_pending", message)
+    (NONCE_PENDING, message)
 }
 
 pub fn check_all(shared: &Shared, raws: Vec<Bytes>) -> Vec<Check> {

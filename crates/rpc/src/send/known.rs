@@ -49,6 +49,21 @@ impl Known {
         Self { hash, status: Status::Accepted, accepted_by: Some(accepted_by) }
     }
 
+    pub fn is_refused(&self) -> bool {
+        matches!(self.status, Status::Refused(..))
+    }
+
+    pub fn is_finalized(&self) -> bool {
+        matches!(self.status, Status::Finalized(_))
+    }
+
+    /// The same copy, with the status that it has now.
+    pub fn updated(self, shared: &Shared) -> Result<Self> {
+        let head_number = shared.head_number();
+        let Some(first) = shared.first(self.hash)? else { return Ok(self) };
+        Ok(Self { status: shared.status_of(&first, head_number)?, ..self })
+    }
+
     /// A resend gets the hash, unless its sender is likely to take that for more than it means.
     pub fn answer(self, sent_at: Instant) -> Result<TxHash> {
         let Self { hash, status, accepted_by } = self;

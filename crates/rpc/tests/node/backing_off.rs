@@ -66,3 +66,24 @@ async fn copies_that_reach_the_log_count_as_refused() {
     assert_eq!(accepted_of(&rpc, [bulky(1, 0)].into_iter()).await, 0);
     rpc.send(&alice().pay(1, PAYEE, 1)).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restart_neither_forgets_a_debt_nor_counts_it_twice() {
+    for has_checkpoint in [true, false] {
+        let (world, rpc) = start().await;
+        let bad_leg = withdrawal(alice(), 0);
+        world.stores().deny(bad_leg.hash, Reason::AllocationMissing);
+        world.stores().append(bad_leg);
+        assert_eq!(accepted_of(&rpc, (1..=6).map(|nonce| bulky(nonce, 0))).await, 6);
+        settle(&world, &rpc).await;
+        if has_checkpoint {
+            world.checkpoint(&rpc).await;
+        }
+        rpc.stop().await;
+        let rpc = world.launch("rpc-1").await.ready().await;
+        rpc.wait_until_none_is_open().await;
+        // Time forgives a little, so a slow machine may have room for more, but not for all.
+        let accepted = accepted_of(&rpc, (1..=10).map(|nonce| bulky(nonce, 1))).await;
+        assert!((3..10).contains(&accepted), "{accepted} were accepted");
+    }
+}

@@ -1,9 +1,38 @@
 //! A node that has lost one group gives no old answer that a stock client would take for true.
 
-use kestrel_protocol::NodeTag;
+use std::time::Duration;
+
+use kestrel_chain::Mode;
+use kestrel_follower::Options;
+use kestrel_protocol::{NodeTag, Reason, log::SignedTx};
 use serde_json::json;
 
-use crate::world::{PAYEE, World, alice, hex, until};
+use crate::world::{PAYEE, Rpc, World, alice, bob, hex, until, withdrawal};
+
+/// Longer than the log looks back for equal bytes.
+pub const PAST_REPEATS: Duration = Duration::from_millis(1_200);
+
+/// Commits everything in the log, and `rpc-1` does not hear of it.
+pub fn commit_unheard(world: &World) {
+    let mut stores = world.stores();
+    stores.ledger_is_down_for = Some(NodeTag::of("rpc-1"));
+    let block = stores.propose();
+    stores.commit(&block);
+}
+
+/// A withdrawal that another node accepts after the log's feed has stopped, and that is denied.
+fn refuse_unread(world: &World) -> SignedTx {
+    let (refused, mut stores) = (withdrawal(alice(), 0), world.stores());
+    stores.feed_stops_at = Some(stores.end());
+    stores.deny(refused.hash, Reason::AllocationRevoked);
+    stores.append(refused.clone());
+    refused
+}
+
+async fn assert_in_doubt(rpc: &Rpc, tx: &SignedTx) {
+    let error = rpc.try_send(tx).await.unwrap_err();
+    assert!(error["message"].as_str().unwrap().starts_with("in doubt"), "{error}");
+}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_that_alone_has_lost_harrowgate_is_not_ready_and_cannot_tell() {
@@ -44,4 +73,91 @@ async fn a_node_that_cannot_read_the_log_gives_no_null_for_a_transaction() {
     world.stores().append(payment.clone());
     let error = rpc.error("eth_getTransactionByHash", json!([payment.hash])).await;
     assert_eq!(error["code"], -32002);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_only_node_learns_from_a_builder_that_it_alone_has_lost_harrowgate() {
+    let (world, rpc) = World::start().await;
+    let (builder, options) =
+        (world.open("builder-1").await, Options { mode: Mode::Speculate, latest_start: None });
+    let mut follower = kestrel_follower::start(&builder, options).await.unwrap();
+    let following = async {
+        let chain = kestrel_chain::Chain::new(follower.head.clone());
+        loop {
+            follower.inputs.next(&chain).await;
+        }
+    };
+    rpc.send(&alice().pay(0, PAYEE, 1)).await;
+    commit_unheard(&world);
+    commit_unheard(&world);
+    let noticing =
+        until(async || rpc.call("eth_syncing", json!([])).await["highestBlock"] == hex(2));
+    tokio::select! {
+        () = noticing => {}
+        () = following => unreachable!(),
+    }
+    // It does not forget that when the builder loses Harrowgate too.
+    world.stores().ledger_is_down = true;
+    for _ in 0..2 {
+        let nonce = rpc.error("eth_getTransactionCount", json!([alice().address, "latest"])).await;
+        assert_eq!(nonce["code"], -32002);
+        tokio::time::sleep(kestrel_follower::HEARING_LASTS * 3 / 2).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_has_not_read_finally_refused_bytes_gives_them_no_hash() {
+    for hears_the_commit in [true, false] {
+        let (world, rpc) = World::start().await;
+        let refused = refuse_unread(&world);
+        if hears_the_commit {
+            let block = world.stores().propose();
+            world.stores().commit(&block);
+            until(async || !rpc.node.health.is_ready()).await;
+        } else {
+            commit_unheard(&world);
+        }
+        tokio::time::sleep(PAST_REPEATS).await;
+        assert_in_doubt(&rpc, &refused).await;
+        world.stores().feed_stops_at = None;
+        world.stores().ledger_is_down_for = None;
+        rpc.wait_for_status(&refused, "refused").await;
+        assert_eq!(rpc.resend(&refused).await.unwrap_err()["data"]["reason"], "refused");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_cannot_read_the_log_passes_on_what_a_peer_has_not_seen_refused() {
+    let (world, rpc) = World::start().await;
+    let peer = world.launch("rpc-2").await.ready().await;
+    world.stores().feed_is_frozen_for = Some(NodeTag::of("rpc-1"));
+    let refused = withdrawal(alice(), 0);
+    world.stores().deny(refused.hash, Reason::AllocationRevoked);
+    peer.send(&refused).await;
+    world.finalize(&peer).await;
+    until(async || !rpc.node.health.is_ready()).await;
+    assert_in_doubt(&rpc, &refused).await;
+    let payment = bob().pay(0, PAYEE, 1);
+    until(async || rpc.try_send(&payment).await.is_ok() || world.stores().has(payment.hash)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_lacks_a_commit_takes_nothing_that_it_ended_for_open() {
+    let (world, rpc) = World::start().await;
+    let _peer = world.launch("rpc-2").await.ready().await;
+    let (payment, queued) = (alice().pay(0, PAYEE, 1), bob().pay(1, PAYEE, 1));
+    rpc.send(&payment).await;
+    rpc.send(&queued).await;
+    world.stores().propose();
+    rpc.wait_for_status(&payment, "proposed").await;
+    commit_unheard(&world);
+    until(async || !rpc.node.health.is_ready()).await;
+    let rival = alice().pay(0, PAYEE, 2);
+    assert_in_doubt(&rpc, &rival).await;
+    // For all that it knows, a block has refused this one.
+    assert_in_doubt(&rpc, &queued).await;
+
+    world.stores().ledger_is_down_for = None;
+    rpc.wait_for_status(&payment, "finalized").await;
+    assert_eq!(rpc.resend(&rival).await.unwrap_err()["data"]["reason"], "nonce_too_low");
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use alloy_consensus::TxEip7702;
 use alloy_eips::eip7702::Authorization;
-use alloy_primitives::{Address, TxKind, U256};
+use alloy_primitives::{Address, B256, TxKind, U256};
 use kestrel_chain::testing::{BALANCE, Then, Wallet, unsigned};
 use kestrel_protocol::log::SignedTx;
 use serde_json::{Value, json};
@@ -24,9 +24,15 @@ async fn with_alice_deferred() -> (World, Rpc) {
     (world, rpc)
 }
 
-fn delegation(sender: Wallet, nonce: u64, authority: Wallet, authority_nonce: u64) -> SignedTx {
+pub fn delegation(
+    sender: Wallet,
+    nonce: u64,
+    authority: Wallet,
+    authority_nonce: u64,
+    code: Address,
+) -> SignedTx {
     let authorization =
-        Authorization { chain_id: U256::ZERO, address: PAYEE, nonce: authority_nonce };
+        Authorization { chain_id: U256::ZERO, address: code, nonce: authority_nonce };
     let signature = authority.sign_hash(authorization.signature_hash());
     let plain = unsigned(nonce, TxKind::Create, 0, Vec::new());
     sender.sign(TxEip7702 {
@@ -77,17 +83,17 @@ async fn an_estimate_waits_for_the_deferred_deployment_that_it_calls_whoever_ask
 async fn the_pending_nonce_counts_a_deferred_authorization() {
     for (authority, nonce, next) in [(alice(), 2, 3), (bob(), 0, 1)] {
         let (world, rpc) = with_alice_deferred().await;
-        rpc.send(&delegation(alice(), 1, authority, nonce)).await;
+        rpc.send(&delegation(alice(), 1, authority, nonce, PAYEE)).await;
         let params = json!([authority.address, "pending"]);
         assert_eq!(across_cut(&world, &rpc, "eth_getTransactionCount", params).await, hex(next));
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_read_fails_while_its_deferred_transaction_does_not_run_and_others_do_not_wait() {
+async fn a_read_fails_while_a_deferred_transaction_does_not_run_and_others_can_still_send() {
     let (_world, rpc) = with_alice_deferred().await;
     let balance = |address: Address| rpc.try_call("eth_getBalance", json!([address, "pending"]));
-    assert_eq!(balance(bob().address).await, Ok(json!(U256::from(BALANCE))));
+    assert_eq!(rpc.pending_nonce(bob()).await, hex(0));
     let estimate = json!([{ "from": bob().address, "to": alice().address }]);
     assert_eq!(rpc.call("eth_estimateGas", estimate).await, hex(21_000));
     assert_eq!(balance(alice().address).await.unwrap_err()["code"], -32002);
@@ -99,7 +105,7 @@ async fn an_authorization_that_waits_for_the_hold_list_gives_no_nonce_that_it_wi
     rpc.send(&bob().pay(0, PAYEE, 1)).await;
     world.stores().pause_builder();
     rpc.send(&withdrawal(bob(), 1)).await;
-    rpc.send(&delegation(alice(), 0, alice(), 1)).await;
+    rpc.send(&delegation(alice(), 0, alice(), 1, PAYEE)).await;
     let error = rpc.error("eth_getTransactionCount", json!([alice().address, "pending"])).await;
     assert_eq!(error["code"], -32002);
     world.stores().resume_builder();
@@ -121,4 +127,20 @@ async fn a_send_is_checked_against_a_transaction_that_a_sealed_block_left_deferr
 async fn execution_decides_on_the_funds_of_a_sender_whose_deferred_transaction_may_bring_them() {
     let (_world, rpc) = with_alice_deferred().await;
     rpc.send(&alice().pay(1, PAYEE, BALANCE)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_pending_state_counts_another_senders_deferred_payment_and_call() {
+    let (world, rpc) = World::start().await;
+    let setter = bob().address.create(0);
+    rpc.send(&bob().sign(unsigned(0, TxKind::Create, 0, SETTER.into()))).await;
+    world.finalize(&rpc).await;
+    rpc.send(&alice().heavy(0, 100_000, Then::Stop)).await;
+    rpc.send(&alice().pay(1, PAYEE, 5)).await;
+    rpc.send(&alice().sign(unsigned(2, setter.into(), 0, Vec::new()))).await;
+    let (balance, slot) = tokio::join!(
+        across_cut(&world, &rpc, "eth_getBalance", json!([PAYEE, "pending"])),
+        across_cut(&world, &rpc, "eth_getStorageAt", json!([setter, "0x0", "pending"])),
+    );
+    assert_eq!((balance, slot), (hex(5), json!(B256::with_last_byte(1))));
 }

@@ -1,5 +1,6 @@
 //! Filters and subscriptions of logs miss nothing, from a past block or across a restart.
 
+use kestrel_faults::Injector;
 use serde_json::{Value, json};
 
 use crate::world::{PAYEE, Rpc, World, alice, hex, until};
@@ -65,4 +66,37 @@ async fn filters_go_on_after_a_restart_unless_they_were_uninstalled() {
     assert_eq!(changes(&rpc, &of_nobody).await.len(), 0);
     assert_eq!(changes(&rpc, &blocks).await.len(), 2);
     assert_eq!(rpc.error("eth_getFilterChanges", json!([uninstalled])).await["code"], -32000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_power_cut_neither_loses_a_filter_nor_repeats_its_changes() {
+    let (world, rpc) = World::start().await;
+    let (injector, record) = (Injector::default(), tempfile::tempdir().unwrap());
+    let history = world.data_dir("rpc-1").join("history");
+    let machine = injector.catch_syncs(&history, record.path()).unwrap();
+    let filter = rpc.call("eth_newFilter", json!([{}])).await;
+    commit_log(&world, 1);
+    reach(&rpc, 1).await;
+    assert_eq!(blocks_of_logs(&rpc, &filter).await, [hex(1)]);
+    rpc.wait_until_none_is_open().await;
+    rpc.stop().await;
+    machine.cut_power().unwrap();
+    drop(machine);
+
+    commit_log(&world, 2);
+    let rpc = world.launch("rpc-1").await.ready().await;
+    assert_eq!(blocks_of_logs(&rpc, &filter).await, [hex(2)]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_a_filters_own_node_says_that_it_is_gone() {
+    let (world, own) = World::start().await;
+    let other = world.launch("rpc-2").await.ready().await;
+    let filter = own.call("eth_newFilter", json!([{}])).await;
+    commit_log(&world, 1);
+    assert_eq!(other.error("eth_getFilterChanges", json!([filter])).await["code"], -32001);
+    reach(&own, 1).await;
+    assert_eq!(blocks_of_logs(&own, &filter).await, [hex(1)]);
+    own.call("eth_uninstallFilter", json!([filter])).await;
+    assert_eq!(own.error("eth_getFilterChanges", json!([filter])).await["code"], -32000);
 }

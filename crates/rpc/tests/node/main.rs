@@ -12,6 +12,7 @@ mod deferring;
 mod doubting;
 mod estimating;
 mod filtering;
+mod known_issues;
 mod large_blocks;
 mod pushing;
 mod quota;

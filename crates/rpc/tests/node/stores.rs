@@ -39,8 +39,11 @@ pub struct Stores {
     holds: Vec<(Question, HoldEntry)>,
     /// The log's clock counts from here, so it is decades from the rpc nodes'.
     started: Instant,
+    clock_stopped_at: Option<Instant>,
     /// The log's feed carries nothing from here on, though its leader still answers.
     pub feed_stops_at: Option<Position>,
+    /// The same from now on, for this node alone.
+    pub feed_is_frozen_for: Option<NodeTag>,
     /// The next call to append lets the feed go on.
     pub feed_resumes_on_append: bool,
     /// Another node appends this just ahead of the next append that is in time.
@@ -109,7 +112,9 @@ impl Stores {
             epoch: 0,
             holds: Vec::new(),
             started: Instant::now(),
+            clock_stopped_at: None,
             feed_stops_at: None,
+            feed_is_frozen_for: None,
             feed_resumes_on_append: false,
             races_next_append: None,
             hides_start: false,
@@ -314,8 +319,12 @@ impl Stores {
         unless(self.ledger_is_down || self.ledger_is_down_for == Some(caller))
     }
 
+    pub fn stop_clock(&mut self) {
+        self.clock_stopped_at = Some(Instant::now());
+    }
+
     fn clock_ms(&self) -> u64 {
-        1 + self.started.elapsed().as_millis() as u64
+        1 + (self.clock_stopped_at.unwrap_or_else(Instant::now) - self.started).as_millis() as u64
     }
 }
 
@@ -377,11 +386,13 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
         })
     });
     let stores = stores.clone();
-    net.handle_stream(move |_: Caller, call: FollowLog| {
+    net.handle_stream(move |caller: Caller, call: FollowLog| {
+        let caller = NodeTag::of(&caller.name);
         stores.lock().was_read_from_start |= call.from == Position(0);
-        std::future::ready(Ok(feed(stores.clone(), call.from.0, |stores, from| {
+        std::future::ready(Ok(feed(stores.clone(), call.from.0, move |stores, from| {
             unless(stores.log_is_down || (stores.hides_start && *from == 0))?;
-            let end = stores.feed_stops_at.unwrap_or(stores.end());
+            let frozen_at = (stores.feed_is_frozen_for == Some(caller)).then_some(Position(*from));
+            let end = frozen_at.or(stores.feed_stops_at).unwrap_or(stores.end());
             let first = Position(std::mem::replace(from, end.0));
             let records = stores.records[first.0 as usize..end.0 as usize].to_vec();
             Ok(LogBatch { first, records, end, generation: 0 })

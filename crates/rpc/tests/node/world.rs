@@ -64,6 +64,7 @@ impl World {
         let nodes = [
             ("log-1", Role::Log),
             ("ledger-1", Role::Ledger),
+            ("builder-1", Role::Builder),
             ("rpc-1", Role::Rpc),
             ("rpc-2", Role::Rpc),
             ("rpc-3", Role::Rpc),

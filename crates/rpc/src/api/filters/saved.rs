@@ -2,15 +2,44 @@
 //! another at the head, and either way miss what happened while the node was down.
 //!
 //! Each has a file, which holds what it matches. The name says where it has got to, so a poll costs
-//! one rename. Nothing is synced: after a power cut a filter may be gone, or repeat its last changes.
+//! one rename. Syncs are shared, and have a thread of their own, so a slow disk takes no worker.
 
 use std::{
     fs, io,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use alloy_primitives::U128;
 use alloy_rpc_types_eth::Filter;
+use kestrel_net::batcher::{Batcher, Shape};
+
+const SYNCS: Shape = Shape { queue: 4_096, batch: 4_096, slots: 1 };
+/// How long a reply waits for the disk. A client that gave up on a poll would lose its changes.
+const SYNC_TIME: Duration = Duration::from_secs(3);
+
+/// Makes the names in the folder durable, and each new file that it is given.
+pub struct Syncer(Batcher<Option<PathBuf>, bool>);
+
+impl Syncer {
+    pub fn spawn(folder: PathBuf) -> Self {
+        let sync = |path: &Path| fs::File::open(path).and_then(|it| it.sync_all()).is_ok();
+        Self(Batcher::spawn_blocking(SYNCS, move |files: Vec<Option<PathBuf>>| {
+            // The first file makes the folder.
+            let is_listed = files.iter().all(Option::is_none) || sync(&folder.join(".."));
+            let are_synced = Vec::from_iter(files.iter().map(|it| it.as_deref().is_none_or(sync)));
+            let are_named = is_listed && sync(&folder);
+            are_synced.into_iter().map(|is_synced| is_synced && are_named).collect()
+        }))
+    }
+
+    pub async fn sync(&self, new_file: Option<PathBuf>) -> io::Result<()> {
+        match tokio::time::timeout(SYNC_TIME, self.0.submit(new_file)).await {
+            Ok(Ok(true)) => Ok(()),
+            _ => Err(io::Error::other("the disk has not synced it")),
+        }
+    }
+}
 
 /// Where a filter has got to.
 #[derive(Clone, Copy, PartialEq)]
@@ -63,6 +92,10 @@ impl Saved {
         if let Err(error) = fs::remove_file(self.path(self.mark)) {
             tracing::warn!(%error, "cannot delete a filter's file");
         }
+    }
+
+    pub fn file(&self) -> PathBuf {
+        self.path(self.mark)
     }
 
     fn path(&self, Mark { next, recovery }: Mark) -> PathBuf {

@@ -1,0 +1,19 @@
+# A lagging node misjudged sends
+
+**Found by** a model that read the promises against the code.
+
+**How it showed.** A node that had missed a commit gave a hash for bytes that the block had refused, and `nonce_pending` for a nonce that the block had made final.
+
+**Cause.** Reads waited for a check of Harrowgate's head, and sends never did. A node that had not even read the first copy took the bytes for new ones, since the log remembers a copy only for seconds.
+
+**Fix.** The two answers that call a transaction open, a resend's hash and `nonce_pending`, wait for the check of the head and are then judged again. Where a read would fail, the send is in doubt.
+A node that is not ready, has not heard Harrowgate for 1 s, or has heard of a commit past what it has read, first reads the log to its end. After 200 ms it also asks up to three peers whether the bytes were finally refused. With neither, the send is in doubt.
+
+**Rejected.** Putting every send at such a node in doubt would break the promise that a node with a stuck disk still takes sends. Checking the head for every new send would put Harrowgate on the path of each payment.
+
+**Tests.** The three `cut_off` tests about sends in `crates/rpc/tests/node`, which all fail without the fix.
+
+**Cost.** A resend and a rival wait for one check of the head. While Harrowgate is away, each group of sends waits for the node to read the log to its end. Neither was timed.
+A node that is behind, cannot read the log and reaches no peer takes no sends. There is one new call between rpc nodes.
+
+**What is left.** A node whose feed of the log has stalled can still give the hash until it hears of the refusing commit, or for the first second after it loses Harrowgate. The bytes never run, and their status says `refused`.
