@@ -5,7 +5,7 @@ import json
 import random
 import ssl
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -33,6 +33,11 @@ def now() -> float:
 
 def request(method: str, *params: Json) -> Json:
     return {"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
+
+
+def first_block(params: Sequence[Json]) -> str | None:
+    """The `fromBlock` of a filter or a subscription."""
+    return next((p.get("fromBlock") for p in params if isinstance(p, dict)), None)
 
 
 def is_accepted(send: Json) -> bool:
@@ -214,6 +219,7 @@ class Recorder:
             with suppress(*TRANSPORT_ERRORS, TypeError):
                 async with self.subscribe(url, method, params, party) as socket:
                     tags = {"url": url, "party": party, "topic": topic, "since": now()}
+                    tags["from"] = first_block(params)
                     while True:
                         async with asyncio.timeout(ATTEMPT_S):
                             pushed = (await socket.receive_json())["params"]

@@ -15,6 +15,7 @@ from blackbox.checks import (
     operator,
     pending,
     probes,
+    readers,
     refusals,
     state,
     times,
@@ -82,6 +83,28 @@ def lies_about_blocks(record: Record) -> Iterator[Lie]:
     final = next(f for f in max(finals, key=len) if f["hash"] in record.accepted)
     yield blocks.statuses_are_pushed, final, "blockHash", OTHER
     yield blocks.statuses_are_pushed, final, "status", "proposed"
+
+
+def lies_about_readers(record: Record) -> Iterator[Lie]:
+    opening = hex(record.opening["head"] + 1)
+    late = next(p for p in record.pushes["logs"] if p["result"] != record.kestrel["logs"][0])
+    yield readers.subscriptions_start_in_time, late, None, {"since": 0, "from": opening}
+    yield readers.subscriptions_start_in_time, record.pushes["newHeads"][-1], "since", 0
+    ran = {tx["hash"] for _, tx in record.included if tx["hash"] in record.accepted}
+    arrivals = max(blocks.subscriptions(record, "newPendingTransactions"), key=len)
+    first, *_, last = (
+        p for p in arrivals if p["result"] in ran and record.first_sent[p["result"]] > p["since"]
+    )
+    yield readers.arrivals_are_pushed_in_order, first, "result", OTHER
+    yield readers.arrivals_are_pushed_in_order, first, "result", last["result"]
+    statuses = max(blocks.subscriptions(record, "transactionStatus"), key=len)
+    first, *_, last = (push for push in statuses if push["result"]["status"] == "finalized")
+    yield readers.finalized_is_pushed_in_order, first, "result", last["result"]
+    cut, head = record.notes("one rpc node cut off")[0], record.answered("eth_blockNumber")[-1]
+    old = {"url": cut["url"], "t0": cut["t"] + readers.NOTICE_S, "result": "0x0"}
+    yield readers.a_cut_off_node_gives_no_old_answer, head, None, old
+    found = record.answered("eth_getTransactionByHash")[-1]
+    yield readers.an_accepted_transaction_is_never_null, found, "result", None
 
 
 def lies_about_the_operator(record: Record) -> Iterator[Lie]:
@@ -299,12 +322,12 @@ def write(thing: Json, changes: Json) -> None:
 
 
 def report(path: Path) -> bool:
-    """Needs a record of `second-chance`, `freeze-in-flight`, `contract-legs` and `outages`."""
+    """Needs a record of the scenarios that `run` gives it by default."""
     lines = load(path)
     sources = [lies_about_the_chain, lies_about_blocks, lies_about_transactions]
     sources += [lies_about_cash, lies_about_banks, lies_about_the_operator]
     sources += [lies_about_batches, lies_about_drafts, lies_about_pending, lies_about_state]
-    sources += [lies_about_holds, lies_about_time_and_sends]
+    sources += [lies_about_holds, lies_about_time_and_sends, lies_about_readers]
     lies = [lie for source in sources for lie in source(Record(lines))]
     missed = [check.__name__ for check in verdict.CHECKS if check not in {lie[0] for lie in lies}]
     for check, thing, key, value in lies:

@@ -9,6 +9,7 @@ from blackbox.faults import catching_up, disks, leaders
 from blackbox.faults.blobs import damaged_blobs
 from blackbox.faults.missed_records import missed_records
 from blackbox.faults.nemesis import GROUPS, LEAPS_MS, MILD
+from blackbox.faults.readers import lagging_readers
 from blackbox.faults.second_chance import second_chance
 from blackbox.faults.stage import Stage, kill, start
 from blackbox.faults.standbys import standbys
@@ -241,6 +242,7 @@ SCENARIOS: dict[str, Callable[[Stage], Awaitable[None]]] = {
     "freeze-in-flight": freeze_in_flight,
     "second-chance": second_chance,
     "missed-records": missed_records,
+    "lagging-readers": lagging_readers,
     "contract-legs": contract_legs,
     "bad-disks": disks.bad_disks,
     "failed-syncs": disks.failed_syncs,

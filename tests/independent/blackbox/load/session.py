@@ -116,13 +116,19 @@ class Session:
             feeds.append(watchers.follow_outcomes(world, first["head"]))
             follow = partial(watchers.follow_from_now, world)
             poll = partial(watchers.poll_filter, world)
+            past = {"address": first["gateway"], "fromBlock": hex(first["head"] + 1)}
             feeds += [
                 follow("kestrel_subscribe", "transactionStatus", {"senders": first["watched"]}),
                 follow("eth_subscribe", "newHeads"),
                 follow("eth_subscribe", "logs", {"address": first["gateway"]}),
                 poll("logs", "eth_newFilter", {"address": first["gateway"]}),
                 poll("blockHashes", "eth_newBlockFilter"),
+                watchers.follow_logs_from_the_past(world, first["gateway"], first["head"] + 1),
+                poll("logs", "eth_newFilter", past),
             ]
+            # One process could not record a crowd's arrivals as well.
+            if not self.crowd_addresses:
+                feeds.append(follow("eth_subscribe", "newPendingTransactions"))
             for refusals in (Refusals(world, url) for url in world.recorder.cluster["rpc"]):
                 feeds += [refusals.follow(), refusals.ask_often(), refusals.note_blind_spells()]
             followers = [group.create_task(feed) for feed in feeds]

@@ -5,7 +5,7 @@ from contextlib import suppress
 from functools import partial
 
 from blackbox.load.world import HOT_SLOTS, World
-from blackbox.recorder import ATTEMPT_S, TRANSPORT_ERRORS, Json, now, request
+from blackbox.recorder import ATTEMPT_S, TRANSPORT_ERRORS, Json, first_block, now, request
 
 TALLY_WAYS = ("balance", "storage", "call")
 
@@ -101,6 +101,7 @@ async def poll_filter(world: World, topic: str, method: str, *params: Json) -> N
     while True:
         made = await recorder.settle(method, *params)
         tags = {"url": made["url"], "party": None, "topic": topic, "since": now()}
+        tags["from"] = first_block(params)
         poll = request("eth_getFilterChanges", made.get("result"))
         with suppress(*TRANSPORT_ERRORS):
             while "result" in (reply := await recorder.post(made["url"], None, poll, ATTEMPT_S)):
@@ -108,6 +109,13 @@ async def poll_filter(world: World, topic: str, method: str, *params: Json) -> N
                     recorder.write("push", **tags, result=change)
                 await asyncio.sleep(world.random.uniform(0, 2))
         await asyncio.sleep(0.2)
+
+
+async def follow_logs_from_the_past(world: World, address: str, start: int) -> None:
+    """Each new subscription starts a few blocks before the last log that was seen."""
+    terms = {"address": address, "fromBlock": hex(start)}
+    async for log in world.recorder.follow("eth_subscribe", ["logs", terms]):
+        terms["fromBlock"] = hex(max(start, int(log["blockNumber"], 16) - 3))
 
 
 async def follow_updates(world: World, bank: str, after: int) -> None:
