@@ -17,3 +17,4 @@ A node that is not ready, has not heard Harrowgate for 1 s, or has heard of a co
 A node that is behind, cannot read the log and reaches no peer takes no sends. There is one new call between rpc nodes.
 
 **What is left.** A node whose feed of the log has stalled can still give the hash until it hears of the refusing commit, or for the first second after it loses Harrowgate. The bytes never run, and their status says `refused`.
+Closing that gap would make every new send wait for Harrowgate or for the feed. `a_node_that_has_only_just_lost_harrowgate_gives_no_hash_for_finally_refused_bytes` is expected to fail.

@@ -21,7 +21,7 @@ pub fn commit_unheard(world: &World) {
 }
 
 /// A withdrawal that another node accepts after the log's feed has stopped, and that is denied.
-fn refuse_unread(world: &World) -> SignedTx {
+pub fn refuse_unread(world: &World) -> SignedTx {
     let (refused, mut stores) = (withdrawal(alice(), 0), world.stores());
     stores.feed_stops_at = Some(stores.end());
     stores.deny(refused.hash, Reason::AllocationRevoked);
