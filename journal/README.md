@@ -245,6 +245,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [One damaged index file stopped every merge](a-damaged-part-stopped-merges.md)
 - [The history's scrub forgot damage, and stopped at an unreadable object](what-the-scrub-forgot.md)
 - [Bursts of reads of old history failed](bursts-of-old-reads.md)
+- [A missing object could look like an outage of the bucket](forbidden-or-missing.md)
 
 ### Rules of the chain
 
@@ -270,6 +271,12 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [The payout program vouched for books that were wrong](payout-false-books.md)
 - [The payout program misread files](payout-misread-files.md)
 - [One fault stopped the whole payout run](payout-stalls.md)
+- [A lagging node misjudged sends](sends-at-a-lagging-node.md)
+- [The only rpc node gave old answers when it was cut off](the-only-rpc-node-was-cut-off.md)
+- [The pending state left out another sender's deferred payment](another-senders-deferred-payment.md)
+- [A power cut lost filters](filters-and-power-cuts.md)
+- [viem's watcher lost events behind a balancer](a-filter-behind-a-balancer.md)
+- [Three answers to wallets that cannot be mended](three-limits-of-a-wallets-answers.md)
 
 ### Banks
 
@@ -298,6 +305,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A slow subscriber was closed as if it read nothing](slow-subscriber-is-dropped.md)
 - [HTTP/2 refused headers that HTTP/1.1 took](http2-headers.md)
 - [A forwarded IPv6 address counted as its proxy](forwarded-address-in-brackets.md)
+- [A restart forgave senders their refusals](debts-forgotten-at-a-restart.md)
 
 ### The operator's tools and the manual
 
