@@ -153,6 +153,8 @@ impl Archives {
                 break;
             }
         }
+        let damaged = best.iter().flat_map(|best| &best.ledger.damaged);
+        notes.extend(damaged.map(|piece| format!("{piece} is damaged")));
         Ok(best)
     }
 

@@ -137,7 +137,11 @@ async fn the_archive_alone_brings_back_all_but_the_last_seconds_and_clients_can_
     destroy(&mut net).await;
     let last = objects(&net, "/ledger/entries/").remove(0);
     fs::write(&last, vec![7; last.metadata().unwrap().len() as usize]).unwrap();
-    bring_back(&mut net, &[]).await;
+    let restored = restore(&net, "ledger-1").await;
+    assert!(restored.code == Some(0) && restored.stderr.contains("is damaged"), "{restored:?}");
+    restore(&net, "log-1").await.succeeded();
+    net.resume(&[]).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
     assert_eq!(outcome(&net.client, paid).await.status, "finalized");
     assert_eq!(net.status().await["generation"], 2);
     net.run(&["audit"]).await.succeeded();

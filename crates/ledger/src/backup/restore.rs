@@ -63,6 +63,8 @@ impl Summary {
 pub struct Source {
     /// Its blocks go on with those that the entries commit.
     pub summary: Summary,
+    /// The names of the damaged pieces that would have led further.
+    pub damaged: Vec<String>,
     /// Where the entries stand before each of those commits, and then where they end.
     stops: Vec<Place>,
     snapshot: Snapshot,
@@ -84,12 +86,16 @@ impl Source {
             Err(damage) => return Ok(Err(damage)),
         };
         let (mut summary, mut at) = (Summary::of(&contents, picker, genesis)?, contents.place);
-        let (mut stops, mut pieces) = (Vec::new(), Vec::new());
+        let (mut stops, mut pieces, mut unread) = (Vec::new(), Vec::new(), Vec::new());
         let listed = Piece::after(archive, snapshot.label.lineage, at.index()).await?;
         let mut fetched = Piece::fetch_each(archive, listed);
         while let Some((piece, entries)) = fetched.try_next().await? {
+            let Some(entries) = entries else {
+                unread.push(piece);
+                continue;
+            };
             let before = at;
-            for (place, commands) in entries.iter().flat_map(|entries| entries.after(before)) {
+            for (place, commands) in entries.after(before) {
                 for command in commands {
                     let entry: Entry = postcard::from_bytes(command)?;
                     if matches!(entry, Entry::V2(Command::Reopen { .. } | Command::ReopenAfter(_)))
@@ -105,7 +111,9 @@ impl Source {
             pieces.extend((at != before).then_some(piece));
         }
         stops.push(at);
-        Ok(Ok(Self { summary, stops, snapshot: snapshot.clone(), pieces }))
+        let damaged =
+            unread.into_iter().filter(|it| it.last > at.index()).map(|it| it.name).collect();
+        Ok(Ok(Self { summary, damaged, stops, snapshot: snapshot.clone(), pieces }))
     }
 
     /// How far the entries may be applied if only the first `count` of the blocks may be committed.
