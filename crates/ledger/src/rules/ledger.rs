@@ -31,7 +31,7 @@ const ROOT_V3_KEY: &[u8] = b"root-3";
 
 /// Time moves only with commands, so holds lapse this much before an edit's deadline. An idle leader
 /// ticks several times in it.
-pub const LAPSE_AHEAD_MS: u64 = 250;
+const LAPSE_AHEAD_MS: u64 = 250;
 
 /// Further expiries wait for the next command, so that a mass expiry stalls nobody. An edit looks
 /// at the time for itself, and a leg at its transaction's timestamp, so neither slips in meanwhile.

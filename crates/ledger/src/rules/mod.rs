@@ -60,7 +60,7 @@ pub use extend::is_within_bounds;
 pub use follow::{MAX_ENTRIES_PER_UPDATE, add_commits};
 pub use genesis_config::{BankId, GenesisConfig, GenesisConfigError, Party, token_hash};
 pub use history::DATED_GRACE_MS;
-pub use ledger::{Account, LAPSE_AHEAD_MS, Ledger};
+pub use ledger::{Account, Ledger};
 pub use migration::{Migration, OldRows};
 pub use restores::{NUMBERS_PER_GENERATION, Numbering, Undone};
 pub use screening::{Screened, has_only_new_ids};

@@ -74,7 +74,8 @@ impl Builder {
     pub fn on_list(&mut self, whole: &HoldUpdate) {
         let lost = self.entries.drain(whole.entries.len()..).count();
         let has_risen = whole.epoch > self.epoch;
-        assert!(has_risen == (lost > 0) || self.is_recovering, "only a cut raises the epoch");
+        assert!(has_risen || lost == 0, "a cut raises the epoch");
+        assert!(!has_risen || lost > 0 || self.is_recovering, "only a cut raises the epoch");
         self.epoch = whole.epoch;
         assert_eq!(whole.entries.iter().fold(whole.after, HoldPoint::then), self.tip());
     }

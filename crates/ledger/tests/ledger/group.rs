@@ -23,7 +23,7 @@ use crate::{
     world::World,
 };
 
-const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
+pub const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
 /// Only ends a test that has hung.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 

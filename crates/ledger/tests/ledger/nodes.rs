@@ -17,7 +17,7 @@ use crate::{
     blocks::{self, key},
     builder::{Builder, DENIED},
     feeds::{FROM_GENESIS, SourceCopy},
-    group::{Group, TIMEOUT, until},
+    group::{Group, LEDGERS, TIMEOUT, until},
     world::{HOLD_MS, leg},
 };
 
@@ -141,10 +141,12 @@ async fn only_a_confirmers_verifier_bars_a_builder_and_the_operator_sees_and_lif
     let (mut builder, net) = (group.list(&[]).await, group.builder());
     let verifier = group.cluster.client("verifier-1", Role::Verifier).group(Role::Ledger);
     let objection = Object { entry: builder.tip(), blames_builder: true };
-    // One replica, since a refusal is in doubt while a hedged attempt is still open.
-    let replica = group.cluster.client("verifier-1", Role::Verifier).peer("ledger-1");
-    let refused = replica.call(&objection, Duration::from_secs(30)).await;
-    assert!(matches!(refused, Err(CallError::Denied(_))), "{refused:?}");
+    // Each replica by itself, since a group's call is in doubt once an attempt has run out of time.
+    for name in LEDGERS {
+        let replica = group.cluster.client("verifier-1", Role::Verifier).peer(name);
+        let refused = replica.call(&objection, Duration::from_secs(30)).await;
+        assert!(matches!(refused, Err(CallError::Denied(_))), "{name}: {refused:?}");
+    }
 
     let key = B256::from(key("east").public());
     let participant = json!({ "participant": "participant-01", "key": key });

@@ -174,6 +174,10 @@ def lies_about_time_and_sends(record: Record) -> Iterator[Lie]:
     head, payment = record.answered("harrowgate_getHead")[5], record.included[0][1]["hash"]
     yield times.the_ledgers_time_never_leaps, head["result"], "time", OTHER
     yield times.the_ledgers_time_never_leaps, head["result"], "time", "0x1"
+    # The last read is then a second behind a command that was answered before it.
+    command = next(first for first, *_ in record.commands.values() if "result" in first)
+    last_read = record.answered("harrowgate_getHead")[-1]
+    yield times.the_ledgers_time_never_leaps, command, "t0", last_read["t"] + 1
     yield times.timestamps_keep_their_rules, record.sends[payment][0], "t0", head["t"] + 1000
     block = record.kestrel["blocks"][0]
     yield cash.burnt_fees_reach_the_operator, block, "gasUsed", hex(num(block["gasUsed"]) + 1)

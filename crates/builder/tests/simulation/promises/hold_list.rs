@@ -3,13 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::B256;
-use kestrel_ledger::rules::{BankId, LAPSE_AHEAD_MS, Ledger, State};
+use kestrel_ledger::rules::{BankId, Ledger, State};
 use kestrel_protocol::holds::{ExtendHolds, Extended, HoldEntry, Object, latest_end_ms};
 use kestrel_protocol::{Amendment, Answer, HoldPoint, Leg, Position, Question, VERSION};
 
 use super::oracle::{Earlier, could_settle, source_of};
 use super::{Count, Counts};
 use crate::stores::Store;
+
+/// How long before an edit's deadline the holds lapse, as Harrowgate's manual has it.
+const LAPSE_AHEAD_MS: u64 = 250;
 
 /// What Harrowgate has just done.
 #[derive(Clone, Copy)]

@@ -103,6 +103,25 @@ async fn any_history_of_writes_restarts_and_power_cuts_reads_back() {
     }
 }
 
+/// Not every file system keeps a new file's name with its first sync, but the injector does. So the
+/// folder's sync shows in the name of a bystander, which nothing else would keep.
+#[tokio::test]
+async fn the_first_entry_of_each_file_waits_for_a_sync_of_the_folder() {
+    let [folder, record] = [(); 2].map(|()| tempdir().unwrap());
+    let machine = Injector::default().catch_syncs(folder.path(), record.path()).unwrap();
+    let count = || files::list(folder.path()).unwrap().len();
+    for index in 0..50 {
+        let (log, before) = (open(folder.path()).unwrap(), count());
+        let bystander = folder.path().join(format!("bystander-{index}"));
+        fs::write(&bystander, []).unwrap();
+        append(&log, [entry(1, index)]).await;
+        drop(log);
+        machine.cut_power().unwrap();
+        assert!(count() == before || bystander.exists(), "entry {index}");
+    }
+    assert!(count() > 1);
+}
+
 #[tokio::test]
 async fn replicas_write_the_same_files_wherever_they_began_and_whatever_they_truncated() {
     let [steady, late] = [(); 2].map(|()| tempdir().unwrap());
