@@ -1,18 +1,30 @@
 //! Binding a port and accepting its connections.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque, hash_map::Entry},
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
+use rustix::process::{Resource, getrlimit};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
     sync::Semaphore,
+    task::{self, AbortHandle, JoinSet},
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 use crate::SetupError;
 
-/// Open connections on one port. Further ones wait in the kernel's backlog.
+/// Connections on one port that have shown a certificate. Further ones are closed.
 const MAX_CONNECTIONS: usize = 16_384;
+/// Those that have yet to show one get this share of the process's descriptors, within these bounds.
+const DESCRIPTORS_PER_HANDSHAKE: u64 = 8;
+const FEWEST_HANDSHAKES: u64 = 16;
+const MOST_HANDSHAKES: u64 = 4_096;
 const BACKLOG: u32 = 4096;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -31,28 +43,89 @@ pub fn bind(address: SocketAddr, key: &'static str) -> Result<TcpListener, Setup
     })
 }
 
-/// Serves each connection in its own task, for ever.
-pub async fn accept<F>(listener: TcpListener, serve: impl Fn(TcpStream, SocketAddr) -> F) -> !
+/// Serves each connection that passes the handshake in its own task, for ever.
+pub(crate) async fn accept<F>(
+    listener: TcpListener,
+    tls: TlsAcceptor,
+    serve: impl Fn(TlsStream<TcpStream>, SocketAddr) -> F,
+) -> !
 where
     F: Future<Output: Send> + Send + 'static,
 {
     let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let (mut handshakes, mut strangers) = (JoinSet::new(), Strangers::default());
     loop {
-        let slot = slots.clone().acquire_owned().await;
-        match listener.accept().await {
-            Ok((stream, remote)) => {
-                // This fails only on a socket that is already dead, which serving it will find.
-                let _ = stream.set_nodelay(true);
-                let connection = serve(stream, remote);
-                tokio::spawn(async move {
-                    connection.await;
-                    drop(slot);
-                });
+        let limit = handshake_limit();
+        tokio::select! {
+            biased;
+            Some(ended) = handshakes.join_next_with_id() => {
+                // One that was dropped to make room has been forgotten already.
+                let Ok((task, (shaken, remote))) = ended else { continue };
+                strangers.forget(remote, task);
+                match (shaken, slots.clone().try_acquire_owned()) {
+                    (Ok(stream), Ok(slot)) => {
+                        let connection = serve(stream, remote);
+                        tokio::spawn(async move {
+                            connection.await;
+                            drop(slot);
+                        });
+                    }
+                    (Ok(_), Err(_)) => tracing::warn!(%remote, "too many nodes are connected"),
+                    (Err(error), _) => tracing::debug!(%remote, %error, "a handshake failed"),
+                }
             }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(Duration::from_millis(100)).await;
+            // A handshake that is dropped has its descriptor until it is joined.
+            accepted = listener.accept(), if handshakes.len() <= limit => match accepted {
+                Ok((stream, remote)) => {
+                    // This fails only on a socket that is already dead, which the handshake will find.
+                    let (_, tls) = (stream.set_nodelay(true), tls.clone());
+                    let shaking = async move { (handshake(&tls, stream).await, remote) };
+                    strangers.add(remote, handshakes.spawn(shaking));
+                    if handshakes.len() > limit {
+                        strangers.drop_one();
+                    }
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            },
+        }
+    }
+}
+
+/// The descriptor limit can change while the process runs.
+fn handshake_limit() -> usize {
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (descriptors / DESCRIPTORS_PER_HANDSHAKE).clamp(FEWEST_HANDSHAKES, MOST_HANDSHAKES) as usize
+}
+
+/// Each address's handshakes in progress, the oldest first. No list is empty.
+#[derive(Default)]
+struct Strangers(HashMap<IpAddr, VecDeque<AbortHandle>>);
+
+impl Strangers {
+    fn add(&mut self, remote: SocketAddr, handshake: AbortHandle) {
+        self.0.entry(remote.ip()).or_default().push_back(handshake);
+    }
+
+    fn forget(&mut self, remote: SocketAddr, task: task::Id) {
+        if let Entry::Occupied(mut list) = self.0.entry(remote.ip()) {
+            list.get_mut().retain(|handshake| handshake.id() != task);
+            if list.get().is_empty() {
+                list.remove();
             }
+        }
+    }
+
+    /// Ends the oldest handshake of the address that has most.
+    fn drop_one(&mut self) {
+        let Some((&address, list)) = self.0.iter_mut().max_by_key(|(_, list)| list.len()) else {
+            return;
+        };
+        list.pop_front().inspect(AbortHandle::abort);
+        if list.is_empty() {
+            self.0.remove(&address);
         }
     }
 }

@@ -164,8 +164,8 @@ pub(crate) async fn serve(
     acceptor: TlsAcceptor,
     group: Option<(Role, Handle)>,
 ) {
-    listen::accept(listener, |stream, remote| {
-        let connection = serve_connection(net.clone(), acceptor.clone(), stream, group.clone());
+    listen::accept(listener, acceptor, |stream, remote| {
+        let connection = serve_connection(net.clone(), stream, group.clone());
         net.link.closed.clone().run_until_cancelled_owned(async move {
             if let Err(error) = connection.await {
                 tracing::debug!(%remote, %error, "connection ended");
@@ -177,11 +177,9 @@ pub(crate) async fn serve(
 
 async fn serve_connection(
     net: Net,
-    acceptor: TlsAcceptor,
-    stream: TcpStream,
+    mut stream: TlsStream<TcpStream>,
     group: Option<(Role, Handle)>,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
-    let mut stream = listen::handshake(&acceptor, stream).await?;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let (name, role) = certificate.and_then(tls::subject).ok_or("the certificate has no role")?;
     let is_bulk = stream.get_ref().1.alpn_protocol() == Some(BULK);
