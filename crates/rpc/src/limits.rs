@@ -112,7 +112,8 @@ pub const FILTER_IDLE_TIME: Duration = Duration::from_secs(300);
 pub const SUBSCRIPTION_BYTES: usize = 4 << 10;
 pub const TERM_BYTES: usize = 256;
 /// Subscriptions and filters that take every transaction's changes, and those that list any one
-/// hash or sender. It bounds what publishing one change can cost.
+/// hash or sender. It bounds what publishing one change can cost. Only a client's first
+/// subscription to a hash may pass it.
 pub const WATCHERS_OF_A_CHANGE: usize = 256;
 /// How many of those one client may have, and one of its connections.
 pub const WATCHERS_PER_CLIENT: usize = 128;

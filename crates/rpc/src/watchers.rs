@@ -154,6 +154,9 @@ impl Watchers {
         let interest = &watcher.interest;
         let by_hash = interest.hashes.iter().filter_map(|it| index.by_hash.get(it));
         let by_sender = interest.senders.iter().filter_map(|it| index.by_sender.get(it));
+        // A hash changes only a few times, so what its watchers cost is bounded by their terms. No
+        // crowd, then, keeps a client from its first subscription to one.
+        let by_hash = by_hash.filter(|list| list.iter().any(|it| it.owner.0 == owner.0));
         if by_hash.chain(by_sender).any(|list| is_full(list, owner)) {
             return Err(Error::Busy("one of these hashes or senders has too many subscribers"));
         }
@@ -353,6 +356,15 @@ mod tests {
             assert_eq!([6, 7, 8].map(|it| take_all(owner(2, it))), [32, 0, 0]);
             assert!((3..=66).all(|client| take_all(owner(client, 9)) == 1));
         }
+    }
+
+    #[test]
+    fn a_wallet_can_watch_its_hash_whoever_else_does() {
+        let watchers = Arc::new(Watchers::default());
+        let watch = |owner| watchers.watch_for(owner, interest(&[1], &[], Stage::Accepted)).ok();
+        let owners = (1..=66).flat_map(|client| (0..4).map(move |it| owner(client, it)));
+        let _kept = Vec::from_iter(owners.flat_map(|it| std::iter::from_fn(move || watch(it))));
+        assert!(watch(owner(67, 0)).is_some(), "66 addresses took every subscription to a hash");
     }
 
     #[test]
