@@ -50,6 +50,8 @@ pub struct Reading {
     pub unsealed_records: u64,
     /// Cuts that have passed since the oldest of those records.
     pub unsealed_cuts: usize,
+    /// How many records past the head came while Harrowgate was away.
+    pub outage_records: u64,
     /// Whether execution waits for an entry of the hold list.
     pub awaits_holds: bool,
     /// Whether empty blocks are committing on time, and no transaction is open.
@@ -64,6 +66,27 @@ pub struct Reading {
     pub stalled_for: Duration,
     pub harrowgate_reachable: bool,
     pub log_reachable: bool,
+}
+
+/// Counts the records that came while Harrowgate was away, until they are committed. They are late
+/// through no fault of the load, so they do not count as an overload.
+#[derive(Default)]
+pub struct OutageBacklog {
+    records: u64,
+    /// They all lie before this.
+    end: Position,
+    read_end: Position,
+}
+
+impl OutageBacklog {
+    pub fn count(&mut self, head_end: Position, read_end: Position, is_away: bool) -> u64 {
+        let arrived = read_end.0.saturating_sub(std::mem::replace(&mut self.read_end, read_end).0);
+        if is_away {
+            (self.records, self.end) = (self.records + arrived, read_end);
+        }
+        self.records = self.records.min(self.end.0.saturating_sub(head_end.0));
+        self.records
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -111,6 +134,7 @@ impl Reading {
         let block = Duration::from_millis(params.block_interval_ms).max(LEAST_LAG);
         let unsealed = if self.unsealed_cuts > 1 { self.unsealed_records } else { 0 };
         let unconfirmed = if self.proved_for > block { self.proved_txs } else { 0 };
+        let overdue = (unsealed + unconfirmed).saturating_sub(self.outage_records);
         let longest_lag =
             if is_light { block * PATIENT_BLOCKS } else { block.mul_f64(1.0 + shed_draw) };
         if lag > longest_lag {
@@ -118,8 +142,7 @@ impl Reading {
         } else if !self.harrowgate_reachable {
             // Nothing is overloaded, and the log's own backlog limit bounds the wait.
             None
-        } else if (unsealed + unconfirmed) as f64 > OVERDUE_TRANSACTIONS as f64 * (1.0 + shed_draw)
-        {
+        } else if overdue as f64 > OVERDUE_TRANSACTIONS as f64 * (1.0 + shed_draw) {
             Some("blocks are being finished more slowly than transactions arrive")
         } else {
             None
@@ -180,5 +203,28 @@ mod tests {
         assert!(!is_busy(away, 1));
         assert!(is_busy(away, 3));
         assert_eq!(away.waiting_for(), WaitingFor::Harrowgate);
+    }
+
+    /// Three minutes at 1,500 a second is no overload.
+    #[test]
+    fn admission_stays_open_when_harrowgate_returns_from_a_long_outage() {
+        let mut backlog = OutageBacklog::default();
+        let mut is_busy_at = |head_end, read_end, is_away: bool| {
+            let reading = Reading {
+                outage_records: backlog.count(Position(head_end), Position(read_end), is_away),
+                unsealed_records: read_end - head_end,
+                unsealed_cuts: 2,
+                harrowgate_reachable: !is_away,
+                ..healthy()
+            };
+            is_busy(reading, 0)
+        };
+        assert!(!is_busy_at(0, 30_000, false));
+        assert!(!is_busy_at(0, 300_000, true));
+        assert!(!is_busy_at(0, 330_000, false), "the backlog of an outage closed admission");
+        assert!(is_busy_at(0, 500_000, false), "an overload on top of it");
+        assert!(!is_busy_at(0, 501_000, true));
+        assert!(is_busy_at(0, 501_000, false), "a short absence excuses no earlier overload");
+        assert!(is_busy_at(501_000, 720_000, false), "the outage's records are committed");
     }
 }

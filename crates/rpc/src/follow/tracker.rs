@@ -16,7 +16,7 @@ use crate::{
         driver::TICK,
         turn::{Proposed, Turn},
     },
-    health::Reading,
+    health::{OutageBacklog, Reading},
     read::{
         first::may_refuse_copy,
         live_block::{BlockStage, LiveBlock, Standing},
@@ -31,6 +31,8 @@ use crate::{
 
 /// How many orders are remembered for blocks that have not reached the preferred branch.
 const EARLY_ORDERS: usize = 256;
+/// An overloaded node misses Harrowgate for some seconds at a time, which must excuse no backlog.
+const OUTAGE: Duration = Duration::from_secs(15);
 
 pub struct Tracker {
     shared: Arc<Shared>,
@@ -43,6 +45,7 @@ pub struct Tracker {
     harrowgate_reachable: bool,
     /// The last commit. Every interval has a block, so one is always due.
     moved_at: Instant,
+    outage_backlog: OutageBacklog,
     /// Whether events are happening now, rather than being replayed after a start.
     pub is_live: bool,
 }
@@ -56,6 +59,7 @@ impl Tracker {
             reviewed_at: Instant::now(),
             harrowgate_reachable: true,
             moved_at: Instant::now(),
+            outage_backlog: OutageBacklog::default(),
             is_live: false,
             shared,
         }
@@ -202,7 +206,10 @@ impl Tracker {
         let oldest = self.view.in_flight.front();
         let proved_at = oldest.and_then(|live| live.proved_at.get());
         let proved = self.view.in_flight.iter().filter(|l| *l.proving.lock() == BlockStage::Proved);
+        let is_outage = !progress.has_heard_harrowgate(OUTAGE, now);
+        let (head_end, read_end) = (self.view.head().block.end(), of_pending_block.read_end);
         let reading = Reading {
+            outage_records: self.outage_backlog.count(head_end, read_end, is_outage),
             oldest: oldest.map(|live| *live.proving.lock()),
             proved_for: proved_at.map_or(Duration::ZERO, |at| now.saturating_duration_since(*at)),
             proved_txs: proved.map(|live| live.outcome_count() as u64).sum(),
