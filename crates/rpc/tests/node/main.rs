@@ -14,6 +14,7 @@ mod estimating;
 mod filtering;
 mod known_issues;
 mod large_blocks;
+mod overload;
 mod pushing;
 mod quota;
 mod reading;
