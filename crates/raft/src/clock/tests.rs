@@ -356,3 +356,12 @@ fn a_slow_answer_does_not_leave_a_replica_with_a_wrong_wall_clock_behind() {
     clock.hear("slow", slow, [0, 1_000]);
     assert!(clock.now_ms(1_000) > START_MS + 750, "lags by the round trip");
 }
+
+/// A known issue: nothing on those machines can tell such a leap from an outage.
+#[test]
+#[should_panic(expected = "the group's time took the leap")]
+fn a_leap_does_not_move_the_time_even_if_every_machine_has_rebooted() {
+    let mut world = after_downtime(60_000, &[600_000; 5]);
+    world.run(2 * STEADY_TO_SET_MS);
+    assert!(world.error_ms().is_none_or(|ms| ms < 500), "the group's time took the leap");
+}
