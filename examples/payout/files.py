@@ -75,13 +75,18 @@ def check_respelt_ids(read: Iterable[Payment], known: Iterable[Payment]) -> None
         date = re.fullmatch(r"\d{4}-(\d\d-\d\d)|(\w+[-/.]\w+)[-/.](?:\d\d){1,2}", payment.id)
         texts = [payment.id, (date[1] or date[2]).replace(".", "-")] if date else [payment.id]
         ids = [i for text in texts for i in spellings.get((payment.to.lower(), meaning(text)), [])]
-        # `7-1` and `1-7` are two IDs, and not two spellings.
-        others = [other for other in ids if sorted(other) != sorted(payment.id)]
+        others = [other for other in ids if not is_another_order(other, payment.id)]
         if others and payment.id not in ids:
             raise PayoutError(
                 f"the ID {payment.id} may be {others[0]} as a spreadsheet rewrote it, and would "
                 f"pay {payment.to} twice: restore the ID, or give a new payment a word before it"
             )
+
+
+def is_another_order(first: str, second: str) -> bool:
+    """`7-1` and `1-7` are two IDs. A spreadsheet moves only a year, or the name of a month."""
+    shapes = {re.sub(r"\b(?!(?:19|20)\d\d\b)\d+\b", "#", text) for text in (first, second)}
+    return sorted(first) == sorted(second) and len(shapes) == 1
 
 
 def meaning(payment_id: str) -> object:
@@ -90,7 +95,8 @@ def meaning(payment_id: str) -> object:
     if re.fullmatch(r"\d+(\.\d*)?(e-?\d{1,3})?", text):
         return Decimal(text)
     parts = re.split("[-/.:]", text)
-    if all(part.isdigit() or part in MONTHS for part in parts):
+    is_too_long = len(parts) > 3 and ":" not in text
+    if not is_too_long and all(part.isdigit() or part in MONTHS for part in parts):
         numbers = (MONTHS.get(part) or int(part) for part in parts)
         return tuple(sorted(n % 100 if 1900 <= n < 2100 else n for n in numbers if n))
     return text if text in ("true", "false") else payment_id
