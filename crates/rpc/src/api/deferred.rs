@@ -68,13 +68,6 @@ impl Api {
             }
             tokio::time::sleep(POLL).await;
         }
-        if let Some(sender) = subjects.account.filter(|it| shared.open.sender(*it).is_some()) {
-            let PendingAccount { account, deferred_from, .. } =
-                self.locator.pending_account(sender, end).await?;
-            if deferred_from.is_some() {
-                self.await_turn(sender, account.nonce - 1, end, deadline).await?;
-            }
-        }
         for address in subjects.account.into_iter().chain(subjects.code) {
             let sealed_nonce = || shared.view().tip().block.account(address).nonce;
             for tx in shared.open.code_changes.of(address, sealed_nonce) {
@@ -84,6 +77,15 @@ impl Api {
                         return Err(unrun(tx.sender, "waits for Harrowgate"));
                     }
                 }
+            }
+        }
+        // An account's own code can spend further nonces, by creating contracts.
+        let own = subjects.account.or(subjects.code);
+        if let Some(sender) = own.filter(|it| shared.open.sender(*it).is_some()) {
+            let PendingAccount { account, deferred_from, .. } =
+                self.locator.pending_account(sender, end).await?;
+            if deferred_from.is_some() && (subjects.account.is_some() || account.has_code()) {
+                self.await_turn(sender, account.nonce - 1, end, deadline).await?;
             }
         }
         Ok(())

@@ -25,15 +25,17 @@ use crate::{
 };
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A poll begins no further old block after this. viem gives up on a call after 10 s.
+const POLL_TIME: Duration = Duration::from_secs(2);
 
 pub fn register(methods: &mut Methods) {
     methods.add("eth_newFilter", new_log_filter);
     methods.add("eth_newBlockFilter", |api, _| async move {
-        api.install(Cursor::Blocks { next: api.shared.head_number() + 1 }).await
+        api.install(Source::Blocks, api.shared.head_number() + 1).await
     });
     methods.add("eth_newPendingTransactionFilter", |api, _| async move {
         api.filters.expire();
-        api.install(Cursor::Transactions(api.shared.watchers.watch(Interest::arrivals())?)).await
+        api.install(Source::Transactions(api.shared.watchers.watch(Interest::arrivals())?), 0).await
     });
     methods.add_unchecked("eth_uninstallFilter", |api, params| async move {
         api.filters.remove(&params)
@@ -45,9 +47,9 @@ pub fn register(methods: &mut Methods) {
         api.filters.remove(params).ok();
     });
     methods.add("eth_getFilterLogs", |api, params| async move {
-        let state = api.filters.get(&params)?;
-        api.work(move |shared: &Shared| match &state.lock().cursor {
-            Cursor::Logs { filter, .. } => logs::search_all(shared, filter),
+        let polled = api.filters.get(&params)?;
+        api.work(move |shared: &Shared| match &polled.state.lock().source {
+            Source::Logs(filter) => logs::search_all(shared, filter),
             _ => Err(Error::param("filterId", "it is not a log filter")),
         })
         .await
@@ -71,38 +73,47 @@ pub struct Filters {
 }
 
 struct Installed {
-    state: Arc<Mutex<State>>,
+    filter: Arc<Polled>,
     polled_at: Instant,
     _room: Permit,
 }
 
+struct Polled {
+    /// Only a worker locks this, since it may be held while the disk or the archive is read.
+    state: Mutex<State>,
+    /// Held for a whole poll. It has the first block that the client has not been given.
+    next: tokio::sync::Mutex<u64>,
+}
+
 struct State {
-    cursor: Cursor,
+    source: Source,
     /// Pending transactions are no history, so a filter of them ends with the process.
     saved: Option<Saved>,
 }
 
-enum Cursor {
-    Logs { filter: Box<Filter>, next: u64 },
-    Blocks { next: u64 },
+enum Source {
+    Logs(Box<Filter>),
+    Blocks,
     Transactions(Watch),
 }
 
 impl Api {
-    async fn install(&self, cursor: Cursor) -> Result<U128> {
+    async fn install(&self, source: Source, next: u64) -> Result<U128> {
         self.filters.expire();
-        let room = self.room_to_watch(cursor.terms())?;
+        let room = self.room_to_watch(source.terms())?;
         let (id, folder, shared) =
             (self.filters.new_id(), self.filters.folder.clone(), self.shared.clone());
-        let state = Arc::new(Mutex::new(State { cursor, saved: None }));
         // It is listed first, so that its file expires even if the client hangs up.
-        self.filters.insert(id, state.clone(), room);
+        let polled = self.filters.insert(id, State { source, saved: None }, next, room);
         let save = move || {
-            let State { cursor, saved } = &mut *state.lock();
-            let logs =
-                if let Cursor::Logs { filter, .. } = &*cursor { Some(&**filter) } else { None };
-            let created = cursor.mark(&shared).map(|mark| Saved::create(&folder, id, mark, logs));
-            *saved = created.transpose().map_err(cannot_save)?;
+            let State { source, saved } = &mut *polled.state.lock();
+            let logs = match source {
+                Source::Logs(filter) => Some(&**filter),
+                Source::Blocks => None,
+                Source::Transactions(_) => return Ok(None),
+            };
+            let mark = Mark { next, recovery: shared.data.recovery() };
+            *saved = Some(Saved::create(&folder, id, mark, logs).map_err(cannot_save)?);
             Ok(saved.as_ref().map(Saved::file))
         };
         if let Some(file) = self.shared.workers.run(save).await? {
@@ -115,14 +126,10 @@ impl Api {
     pub(super) fn load_filters(&self) {
         for (saved, logs) in Saved::load(&self.filters.folder) {
             let (id, Mark { next, recovery }) = (saved.id, saved.mark);
-            let cursor = match logs {
-                Some(filter) => Cursor::Logs { filter: filter.into(), next },
-                None => Cursor::Blocks { next },
-            };
-            match self.room_to_watch(cursor.terms()) {
+            let source = logs.map_or(Source::Blocks, |filter| Source::Logs(filter.into()));
+            match self.room_to_watch(source.terms()) {
                 Ok(room) if recovery == self.shared.data.recovery() => {
-                    let state = State { cursor, saved: Some(saved) };
-                    self.filters.insert(id, Arc::new(state.into()), room);
+                    self.filters.insert(id, State { source, saved: Some(saved) }, next, room);
                 }
                 _ => saved.delete(),
             }
@@ -158,8 +165,11 @@ impl Filters {
         }
     }
 
-    fn insert(&self, id: U128, state: Arc<Mutex<State>>, _room: Permit) {
-        self.installed.lock().insert(id, Installed { state, polled_at: Instant::now(), _room });
+    fn insert(&self, id: U128, state: State, next: u64, _room: Permit) -> Arc<Polled> {
+        let filter = Arc::new(Polled { state: state.into(), next: next.into() });
+        let installed = Installed { filter: filter.clone(), polled_at: Instant::now(), _room };
+        self.installed.lock().insert(id, installed);
+        filter
     }
 
     /// Looks at them all, so it does that only once in a while.
@@ -181,21 +191,21 @@ impl Filters {
         Ok(removed.map(|filter| discard(vec![filter])).is_some())
     }
 
-    fn get(&self, params: &Params) -> Result<Arc<Mutex<State>>> {
+    fn get(&self, params: &Params) -> Result<Arc<Polled>> {
         let id: U128 = Args::new(params).required("filterId")?;
         let mut filters = self.installed.lock();
-        let Some(filter) = filters.get_mut(&id) else {
+        let Some(installed) = filters.get_mut(&id) else {
             drop(filters);
             return Err(self.missing(id));
         };
-        filter.polled_at = Instant::now();
-        Ok(filter.state.clone())
+        installed.polled_at = Instant::now();
+        Ok(installed.filter.clone())
     }
 }
 
 /// Each keeps its room until its file is gone.
 fn discard(filters: Vec<Installed>) {
-    let delete = |filter: Installed| filter.state.lock().saved.take().map(Saved::delete);
+    let delete = |it: Installed| it.filter.state.lock().saved.take().map(Saved::delete);
     if !filters.is_empty() {
         tokio::task::spawn_blocking(move || filters.into_iter().for_each(|it| _ = delete(it)));
     }
@@ -208,24 +218,28 @@ fn cannot_save(error: std::io::Error) -> Error {
 async fn new_log_filter(api: Arc<Api>, params: Params) -> Result<U128> {
     let filter = logs::bounded(Args::new(&params).required("filter")?)?;
     let next = *logs::followed(&filter, api.shared.head_number())?.start();
-    api.install(Cursor::Logs { filter: Box::new(filter), next }).await
+    api.install(Source::Logs(Box::new(filter)), next).await
 }
 
+/// Stock clients give up on a slow call, and ask again unseen. So a poll is kept short, and the
+/// cursor moves only at its very end, which a poll whose client has hung up never reaches.
 async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
-    let state = api.filters.get(&params)?;
+    let filter = api.filters.get(&params)?;
+    let mut cursor = filter.next.lock().await;
     api.head_check.wait().await;
+    let (polled, from) = (filter.clone(), *cursor);
     let polling = api.shared.work(move |shared: &Shared| {
-        let State { cursor, saved } = &mut *state.lock();
-        let changes = cursor.advance(shared)?;
-        if let Some((file, mark)) = saved.as_mut().zip(cursor.mark(shared))
-            && let Err(error) = file.move_to(mark)
+        let State { source, saved } = &mut *polled.state.lock();
+        let (changes, next) = source.changes(shared, from)?;
+        if let Some(file) = saved
+            && let Err(error) = file.move_to(Mark { next, ..file.mark })
         {
             tracing::warn!(%error, "a filter will not outlast a restart");
             saved.take().into_iter().for_each(Saved::delete);
         }
-        Ok((changes, saved.is_some()))
+        Ok((changes, next, saved.is_some()))
     });
-    let (changes, is_saved) = polling.await?;
+    let (changes, next, is_saved) = polling.await?;
     // Blocks that gave nothing would give nothing again.
     if is_saved
         && changes.get() != "[]"
@@ -233,46 +247,40 @@ async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
     {
         tracing::warn!(%error, "a filter may repeat its changes after a power cut");
     }
+    *cursor = next;
     Ok(changes)
 }
 
-impl Cursor {
+impl Source {
     fn terms(&self) -> usize {
-        if let Self::Logs { filter, .. } = self { logs::terms(filter).sum() } else { 0 }
+        if let Self::Logs(filter) = self { logs::terms(filter).sum() } else { 0 }
     }
 
-    fn mark(&self, shared: &Shared) -> Option<Mark> {
-        let (Self::Logs { next, .. } | Self::Blocks { next }) = *self else { return None };
-        Some(Mark { next, recovery: shared.data.recovery() })
-    }
-
-    /// What is new since the last poll. Whatever does not fit one reply waits for the next.
-    fn advance(&mut self, shared: &Shared) -> Result<Json> {
+    /// What is new from block `next` on, and the first block left out. Whatever does not fit one
+    /// reply, or takes too long, waits for the next.
+    fn changes(&mut self, shared: &Shared, next: u64) -> Result<(Json, u64)> {
         let view = shared.view();
-        let head = view.head_number();
+        let (head, deadline) = (view.head_number(), Instant::now() + POLL_TIME);
+        // A client that keeps up always gets as far as the head.
+        let has_time_for =
+            |number| number == next || number >= view.oldest_number() || Instant::now() < deadline;
         match self {
-            Self::Logs { filter, next } => {
-                let to = *logs::followed(filter, head)?.end();
-                let (found, after) = logs::search(shared, &view, filter, *next..=to.min(head))?;
-                *next = after;
-                json(&found)
+            Self::Logs(filter) => {
+                let to = head.min(*logs::followed(filter, head)?.end());
+                let (found, after) = logs::search(shared, &view, filter, next..=to, has_time_for)?;
+                Ok((json(&found)?, after))
             }
-            Self::Blocks { next } => {
-                let numbers = (*next..=head).take(LOG_RANGE_BLOCKS as usize);
+            Self::Blocks => {
+                let numbers = (next..=head).take(LOG_RANGE_BLOCKS as usize);
+                let numbers = numbers.take_while(|number| has_time_for(*number));
                 let hash = |number| Ok(shared.finalized(&view, number)?.id().hash);
                 let hashes = numbers.map(hash).collect::<Result<Vec<_>>>()?;
-                *next += hashes.len() as u64;
-                json(&hashes)
+                Ok((json(&hashes)?, next + hashes.len() as u64))
             }
             Self::Transactions(watch) => {
                 let changes = watch.drain().ok_or(Error::NoFilter)?;
-                json(
-                    &changes
-                        .iter()
-                        .filter(|it| it.is_arrival())
-                        .map(|change| change.hash)
-                        .collect::<Vec<_>>(),
-                )
+                let arrivals = changes.iter().filter(|it| it.is_arrival());
+                Ok((json(&Vec::from_iter(arrivals.map(|change| change.hash)))?, next))
             }
         }
     }

@@ -58,7 +58,7 @@ pub fn search_all(shared: &Shared, filter: &Filter) -> Result<Vec<Json>> {
     let view = shared.view();
     let (from, to) = range(shared, &view, filter)?.into_inner();
     check_span(from, to)?;
-    match search(shared, &view, filter, from..=to)? {
+    match search(shared, &view, filter, from..=to, |_| true)? {
         (logs, next) if next > to => Ok(logs),
         (_, next) => Err(Error::Limit(format!(
             "a log search may return {LOG_RESULTS} logs or {} MiB, and read \
@@ -110,10 +110,11 @@ pub fn search(
     view: &View,
     filter: &Filter,
     range: RangeInclusive<u64>,
+    has_time_for: impl Fn(u64) -> bool,
 ) -> Result<(Vec<Json>, u64)> {
     let (mut logs, mut read_txs, first) = (Vec::new(), 0, *range.start());
     let (capacity, mut next) = (ReplyCapacity::new(ADVICE), first);
-    for number in range.take(LOG_RANGE_BLOCKS as usize) {
+    for number in range.take(LOG_RANGE_BLOCKS as usize).take_while(|number| has_time_for(*number)) {
         let block = shared.finalized(view, number)?;
         if filter.matches_bloom(block.header().logs_bloom) {
             read_txs += u64::from(block.summary.included);

@@ -144,3 +144,18 @@ async fn the_pending_state_counts_another_senders_deferred_payment_and_call() {
     );
     assert_eq!((balance, slot), (hex(5), json!(B256::with_last_byte(1))));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_pending_nonce_counts_what_a_delegated_wallets_deferred_call_creates() {
+    // Deploys code that creates an empty contract.
+    let factory = [0x64, 0x5f, 0x5f, 0x5f, 0xf0, 0, 0x5f, 0x52, 0x60, 5, 0x60, 27, 0xf3];
+    let (world, rpc) = World::start().await;
+    world.stores().append(bob().sign(unsigned(0, TxKind::Create, 0, factory.into())));
+    world.stores().append(delegation(bob(), 1, alice(), 0, bob().address.create(0)));
+    world.finalize(&rpc).await;
+    // The authorization has spent her nonce 0, and the call that came with it nonce 1.
+    rpc.send(&alice().heavy(2, 100_000, Then::Stop)).await;
+    rpc.send(&alice().sign(unsigned(3, alice().address.into(), 0, Vec::new()))).await;
+    let params = json!([alice().address, "pending"]);
+    assert_eq!(across_cut(&world, &rpc, "eth_getTransactionCount", params).await, hex(5));
+}

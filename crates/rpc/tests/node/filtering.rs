@@ -1,7 +1,10 @@
 //! Filters and subscriptions of logs miss nothing, from a past block or across a restart.
 
-use kestrel_faults::Injector;
+use std::time::Duration;
+
+use kestrel_faults::{Fault, Injector, Syncs};
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::world::{PAYEE, Rpc, World, alice, hex, until};
 
@@ -99,4 +102,25 @@ async fn only_a_filters_own_node_says_that_it_is_gone() {
     assert_eq!(blocks_of_logs(&own, &filter).await, [hex(1)]);
     own.call("eth_uninstallFilter", json!([filter])).await;
     assert_eq!(own.error("eth_getFilterChanges", json!([filter])).await["code"], -32000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_poll_that_its_client_gives_up_takes_no_changes() {
+    let (world, rpc) = World::start().await;
+    let filter = rpc.call("eth_newFilter", json!([{}])).await;
+    let (injector, record) = (Injector::default(), tempfile::tempdir().unwrap());
+    let folder = world.data_dir("rpc-1").join("history/filters");
+    let _machine = injector.catch_syncs(&folder, record.path()).unwrap();
+    // On a busy machine, a poll may end before the node sees its client go.
+    for number in 1..=10 {
+        commit_log(&world, number);
+        reach(&rpc, number).await;
+        let slow = injector.inject(Fault::SlowSync { delay_ms: 1_500, only: Syncs::default() });
+        let given_up = timeout(Duration::from_millis(500), changes(&rpc, &filter)).await.is_err();
+        drop(slow);
+        if blocks_of_logs(&rpc, &filter).await == [hex(number)] && given_up {
+            return;
+        }
+    }
+    panic!("each poll that was given up took its changes");
 }
