@@ -277,6 +277,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A power cut lost filters](filters-and-power-cuts.md)
 - [viem's watcher lost events behind a balancer](a-filter-behind-a-balancer.md)
 - [Three answers to wallets that cannot be mended](three-limits-of-a-wallets-answers.md)
+- [A poll that its client gave up skipped logs](a-poll-that-was-given-up.md)
+- [The pending nonce missed a delegated wallet's creation](a-delegated-wallets-deferred-creation.md)
+- [The payout program paid twice for a reordered date](payout-reordered-dates.md)
 
 ### Banks
 
@@ -306,6 +309,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [HTTP/2 refused headers that HTTP/1.1 took](http2-headers.md)
 - [A forwarded IPv6 address counted as its proxy](forwarded-address-in-brackets.md)
 - [A restart forgave senders their refusals](debts-forgotten-at-a-restart.md)
+- [An outage's backlog was taken for an overload](busy-after-a-long-outage.md)
+- [Silent connections could use up a node's descriptors](strangers-at-the-node-port.md)
 
 ### The operator's tools and the manual
 
@@ -325,3 +330,4 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [One frozen ledger replica cost the commands 30 s a call](commands-wait-for-frozen-replica.md)
 - [The documented systemd unit gave up, and could not read its keys](systemd-unit.md)
 - [The documents disagreed in twenty places](documents-that-disagreed.md)
+- [Three tests had been loosened with no second reader](second-reading-of-loosened-tests.md)
