@@ -36,7 +36,14 @@ interface Cluster {
   operatorToken: string;
   builderToken: string;
   banks: { name: string; token: string }[];
-  nodes: { name: string; role: string; pid: number; config: string }[];
+  nodes: {
+    name: string;
+    role: string;
+    pid: number;
+    config: string;
+    dataDir: string;
+    ops: string;
+  }[];
 }
 
 /** The key of a wallet that genesis gives coin and tokens. */
@@ -68,23 +75,30 @@ export async function post(url: string, message: unknown, bearer = "") {
   return (await fetch(url, { method: "POST", headers, body })).json();
 }
 
-export async function startDevnet(flags: Partial<typeof SMALL> = {}) {
+export async function startDevnet(flags: Partial<typeof SMALL> = {}, ...switches: string[]) {
   const binary = process.env.KESTREL ?? "kestrel";
   const dir = mkdtempSync(join(tmpdir(), "kestrel-"));
   const file = join(dir, "cluster.json");
   const options = Object.entries({ ...SMALL, ...flags, dir }).map(
     ([name, value]) => `--${name}=${value}`,
   );
-  // A supervised devnet ends when its input closes, so it cannot outlive this process.
-  const child = spawn(binary, ["devnet", "--supervised", ...options], {
-    stdio: ["pipe", "ignore", "inherit"],
-  });
-  const ended = once(child, "exit");
-  await eventually("cluster.json", () => child.exitCode !== null || existsSync(file));
-  const cluster: Cluster = JSON.parse(readFileSync(file, "utf8"));
+  const launch = async (...args: string[]) => {
+    // A supervised devnet ends when its input closes, so it cannot outlive this process.
+    const child = spawn(binary, ["devnet", "--supervised", ...args, ...switches], {
+      stdio: ["pipe", "ignore", "inherit"],
+    });
+    const ended = once(child, "exit");
+    await eventually("cluster.json", () => child.exitCode !== null || existsSync(file));
+    return async () => {
+      child.kill("SIGTERM");
+      await ended;
+    };
+  };
+  const read = (): Cluster => JSON.parse(readFileSync(file, "utf8"));
+  let stop = await launch(...options);
+  const cluster = read();
   after(async () => {
-    child.kill("SIGTERM");
-    await ended;
+    await stop();
     rmSync(dir, { recursive: true, maxRetries: 5 });
   });
 
@@ -109,7 +123,16 @@ export async function startDevnet(flags: Partial<typeof SMALL> = {}) {
     nodes.forEach((node) => process.kill(node.pid, "SIGSTOP"));
     return work().finally(() => nodes.forEach((node) => process.kill(node.pid, "SIGCONT")));
   };
+  /** Stops the devnet, does `work`, and starts it again on the same ports. */
+  const whileStopped = async (work: () => Promise<unknown>) => {
+    await stop();
+    await work();
+    rmSync(file);
+    stop = await launch(`--dir=${dir}`);
+    Object.assign(cluster, read());
+  };
   return {
+    dir,
     cluster,
     url,
     wsUrl: url.replace("http", "ws"),
@@ -118,5 +141,6 @@ export async function startDevnet(flags: Partial<typeof SMALL> = {}) {
     bank,
     allocate,
     whilePaused,
+    whileStopped,
   };
 }

@@ -1,45 +1,27 @@
 // The operator's page, in the order of one bad day. The tests share a devnet and a tab.
 
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
-import { chromium } from "playwright-core";
-import { type Hex, parseEther, toHex } from "viem";
-import { GATEWAY, connect, gatewayAbi, withdrawalId } from "../../examples/typescript/kestrel.ts";
-import { PATIENCE_MS, devKey, eventually, post, request, startDevnet } from "../devnet.ts";
+import { test } from "node:test";
+import { type Hex, concat, encodeFunctionData, parseAbi, parseEther, toHex } from "viem";
+import { GATEWAY, gatewayAbi, withdrawalId } from "../../examples/typescript/kestrel.ts";
+import { MISSING_ALLOCATION, PAYEE, initcode } from "../clients/fixtures.ts";
+import { eventually, post, request, startDevnet } from "../devnet.ts";
+import { newReference, openTab, walletAt } from "./tab.ts";
 
 const net = await startDevnet({ verifiers: "2", "block-time": "50ms", "proof-latency": "100ms" });
-const wallet = connect(net.url, devKey(0));
-const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
-after(() => browser.close());
-const page = await browser.newPage();
-page.setDefaultTimeout(PATIENCE_MS);
+const { wallet, withdraw, deploy } = walletAt(net.url);
+const { page, sees, search, textOf } = await openTab();
 const [errors, origins] = [[] as string[], new Set<string>()];
 page.on("pageerror", (error) => errors.push(error.message));
 page.on("console", (message) => message.type() === "error" && errors.push(message.text()));
 page.on("request", (request) => origins.add(new URL(request.url()).origin));
 await page.goto(net.url);
 
-const sees = (id: string, text: string | RegExp) =>
-  page.locator(`#${id}`).filter({ hasText: text }).waitFor();
 const signal = (role: string, name: NodeJS.Signals, most = Infinity) =>
   net.cluster.nodes
     .filter((node) => node.role === role)
     .slice(0, most)
     .forEach((node) => process.kill(node.pid, name));
-
-async function search(query: string) {
-  await page.getByRole("searchbox").fill(query);
-  await page.keyboard.press("Enter");
-}
-
-let references = 0;
-async function withdraw(allocation: Hex, recipient: string, number = ++references, gas = 200_000n) {
-  const reference = toHex(number, { size: 32 });
-  const args = [reference, allocation, recipient] as const;
-  const call = { address: GATEWAY, abi: gatewayAbi, functionName: "withdraw", args } as const;
-  const hash = await wallet.writeContract({ ...call, value: parseEther("1.5"), gas });
-  return { hash, id: withdrawalId(wallet.account.address, reference) };
-}
 
 test("an idle chain is running, with every node ready", async () => {
   await sees("verdict", /Running\s*Waiting for transactions/);
@@ -86,7 +68,7 @@ test("a refusal is counted and explained, and a sender's text stays text", async
 });
 
 test("an open search follows an ID through a refusal and a revert, until it settles", async () => {
-  const [allocation, number] = [await net.allocate("10"), ++references];
+  const [allocation, number] = [await net.allocate("10"), newReference()];
   const { id } = await withdraw(allocation, "bank-03", number);
   await search(id);
   await sees("story", /Withdrawal\s*refused.*wrong_recipient/);
@@ -94,6 +76,110 @@ test("an open search follows an ID through a refusal and a revert, until it sett
   await sees("story", /Withdrawal\s*reverted/);
   const { hash } = await withdraw(allocation, "bank-02", number);
   await sees("story", RegExp(`Withdrawal\\s*finalized.*${hash}`));
+});
+
+/** Its calldata is two calls of the gateway's `withdraw`, which it makes with 1 wei each. */
+const TWO_WITHDRAWALS = "0x365f5f375f5f60a45f60016174475af1505f5f60a460a460016174475af100";
+
+test("a good leg comes first in its story, and the one that failed is marked", async () => {
+  const [contract, live] = [await deploy(initcode(TWO_WITHDRAWALS)), await net.allocate("10")];
+  const references = [1, 2].map((number) => toHex(number, { size: 32 }));
+  const calls = [MISSING_ALLOCATION, live].map((allocation, index) => {
+    const args = [references[index], allocation, "bank-02"] as const;
+    return encodeFunctionData({ abi: gatewayAbi, functionName: "withdraw", args });
+  });
+  await wallet.sendTransaction({ to: contract, data: concat(calls), value: 2n, gas: 400_000n });
+  const [bad, good] = references.map((reference) => withdrawalId(contract, reference));
+  await search(good);
+  const order = `Another leg.*${good}.*${live}.*${bad}.*This leg failed\\s*allocation_missing`;
+  await sees("story", RegExp(`Withdrawal\\s*refused.*${order}`));
+  assert.doesNotMatch(await textOf("story"), RegExp(`allocation_missing.*${good}`));
+});
+
+/** Its calldata is a call of `claimFor`, and one of `withdraw`, which it makes with 1 wei. */
+const CLAIM_AND_WITHDRAW = "0x365f5f375f5f60645f5f6174475af1505f5f60a4606460016174475af100";
+const claimAbi = parseAbi(["function claimFor(bytes32 deposit, uint256 amount, address wallet)"]);
+
+async function sponsoredClaim() {
+  const { id } = await net.bank("bank-01", "deposit", "2", "--wallet", PAYEE);
+  const args = [id as Hex, parseEther("2"), PAYEE] as const;
+  return { id, data: encodeFunctionData({ abi: claimAbi, functionName: "claimFor", args }) };
+}
+
+test("a withdrawal that follows a claim has its own heading and amount", async () => {
+  const [to, claim] = [await deploy(initcode(CLAIM_AND_WITHDRAW)), await sponsoredClaim()];
+  const args = [toHex(1, { size: 32 }), await net.allocate("10"), "bank-02"] as const;
+  const withdrawal = encodeFunctionData({ abi: gatewayAbi, functionName: "withdraw", args });
+  const data = concat([claim.data, withdrawal]);
+  await wallet.sendTransaction({ to, data, value: 1n, gas: 400_000n });
+  const id = withdrawalId(to, args[0]);
+  await search(id);
+  await sees("story", RegExp(`^Withdrawal\\s*finalized.*${id}.*bank-02.*${claim.id}.*2 coins`));
+});
+
+test("a story says what was paid, and to whom", async () => {
+  const { id, data } = await sponsoredClaim();
+  await wallet.sendTransaction({ to: GATEWAY, data });
+  await search(id);
+  await sees("story", RegExp(`Deposit\\s*finalized.*Paid\\s*2 coins to ${PAYEE}`, "i"));
+
+  await search(await wallet.sendTransaction({ to: GATEWAY, value: parseEther("3"), gas: 90_000n }));
+  await sees("story", /Transaction\s*reverted.*Asked to send\s*3 coins/);
+
+  const [allocation, number] = [await net.allocate("10"), newReference()];
+  const { hash } = await withdraw(allocation, "bank-02", number);
+  await wallet.waitForTransactionReceipt({ hash });
+  await search((await withdraw(allocation, "bank-02", number)).hash);
+  await sees("story", RegExp(`reverted.*Another transaction has settled this ID: ${hash}`));
+});
+
+test("a queued transaction names the nonce that it waits for, and its time has a date and a zone", async () => {
+  const nonce = await wallet.getTransactionCount({ ...wallet.account, blockTag: "pending" });
+  await search(await wallet.sendTransaction({ to: PAYEE, nonce: nonce + 1, gas: 90_000n }));
+  await sees("story", `The sender's transaction with nonce ${nonce}.`);
+  await sees("story", /Accepted by the log\s*\d+ \w+ \d{4}\D+\d\d:\d\d:\d\d UTC/);
+  await wallet.sendTransaction({ to: PAYEE, nonce, gas: 90_000n });
+  await sees("story", /Transaction\s*finalized/);
+});
+
+test("an empty search, a long one and a shared link with a space each get their answer", async () => {
+  await search("");
+  await sees("story", "64 hex digits");
+  await search("x".repeat(5000));
+  await sees("story", /^x{80}…Close.*64 hex digits/);
+  await page.goto(`${net.url}/#${toHex(1, { size: 32 })}%20`);
+  await sees("story", "The log has no transaction");
+  await page.goto(`${net.url}/#100%`);
+  await sees("story", /^100%Close/);
+});
+
+test("a link keeps the keyboard's focus while its panel changes", async () => {
+  const focused = () => page.evaluate(() => document.activeElement?.textContent);
+  await page.getByRole("link", { name: "Latest allocation_missing" }).focus();
+  const { hash } = await withdraw(MISSING_ALLOCATION, "bank-02");
+  await page.locator(`#refusals a[href="#${hash}"]`).waitFor();
+  assert.equal(await focused(), "Latest");
+
+  await net.whilePaused("verifier", async () => {
+    await search(await wallet.sendTransaction({ to: PAYEE }));
+    await sees("story", /Transaction\s*proposed/);
+    await page.getByRole("link", { name: "Close" }).focus();
+  });
+  await sees("story", /Transaction\s*finalized/);
+  assert.equal(await focused(), "Close");
+});
+
+test("a hidden tab's title has no verdict", async () => {
+  // A headless browser never hides a tab by itself.
+  const hide = (value: boolean) =>
+    page.evaluate((value) => {
+      Object.defineProperty(document, "hidden", { value, configurable: true });
+      document.dispatchEvent(new Event("visibilitychange"));
+    }, value);
+  await hide(true);
+  assert.equal(await page.title(), "Kestrel");
+  await hide(false);
+  await eventually("the verdict", async () => (await page.title()) === "Running · Kestrel");
 });
 
 test("empty blocks do not push the others out of the timeline", async () => {
@@ -125,10 +211,8 @@ test("a withdrawal is still found once its block has left memory", async () => {
   const { address } = wallet.account;
   await eventually("its state go", async () => {
     await wallet.sendTransaction({ to: address });
-    return wallet.getBalance({ address, blockNumber: blockNumber + 1n }).then(
-      () => false,
-      ({ details }) => /state/.test(details),
-    );
+    const old = request("eth_getBalance", address, toHex(blockNumber + 1n));
+    return /state/.test((await post(net.url, old)).error?.message ?? "");
   });
   await search(id);
   await sees("story", RegExp(`finalized.*Time not kept.*${hash}`));
@@ -142,6 +226,10 @@ test("a dead node is named, and the chain runs on", async () => {
 
 test("it fits a phone, loads nothing from outside, and logs no error", async () => {
   await page.setViewportSize({ width: 390, height: 800 });
+  const fits = () =>
+    page.locator("#pipeline").evaluate((chart) => chart.scrollWidth === chart.clientWidth);
+  await eventually("the blocks and their counts without scrolling", fits);
+  await sees("pipeline", /Transactions.*Refused.*Final/);
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
   assert.deepEqual([...origins], [net.url]);
   assert.deepEqual(errors, []);

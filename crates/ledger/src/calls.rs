@@ -8,8 +8,8 @@ use kestrel_protocol::{
     holds::{ExtendHolds, Extended, MAX_EXTENSION, Object, ProvingLate},
     judge::GetSettledIds,
     ledger::{
-        CheckLegs, GetConfirmers, GetHead, GetReview, NoteLogRecovery, Reopen, ShowSignedHead,
-        Verdict,
+        CheckLegs, GetConfirmers, GetHead, GetReview, GetSettledAt, NoteLogRecovery, Reopen,
+        ShowSignedHead, Verdict,
     },
 };
 use kestrel_raft::{Error, ReadTables, Replica};
@@ -19,7 +19,7 @@ use crate::{
     reader::Reader,
     rules::{
         Command, GenesisConfig, Ledger, has_only_new_ids, is_within_bounds, read_context,
-        read_settled_ids,
+        read_settled_ids, read_settlement,
     },
 };
 
@@ -42,6 +42,15 @@ pub fn serve(
     });
     let this = server.clone();
     net.handle(move |_: Caller, _: ProvingLate| this.clone().submit(Command::ProvingLate));
+    let (this, history) = (server.clone(), reader.clone());
+    net.handle(move |_: Caller, GetSettledAt(id)| {
+        let (replica, reader) = (this.replica.clone(), history.clone());
+        async move {
+            replica.barrier().await?;
+            let found = blocking(move || reader.read_here(|it| read_settlement(id, it))).await;
+            Ok(found.map(|found| found.settled_at_ms))
+        }
+    });
     let (this, reader) = (server.clone(), reader.clone());
     net.handle(move |_: Caller, submission: Submission| {
         let (Server { replica, genesis_config }, reader) = (this.clone(), reader.clone());

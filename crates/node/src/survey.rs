@@ -16,6 +16,8 @@ use crate::{Alarm, Slowness, Status};
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// How many nodes are asked at once.
 pub const FAN_OUT: usize = 256;
+/// Ends what is [missing] when disks are why a group has no quorum.
+pub const RECOVERY_ADVICE: &str = "; see `kestrel replica recover`";
 
 #[derive(Serialize)]
 pub struct NodeReport {
@@ -237,7 +239,7 @@ fn missing_quorum(group: &str, replicas: &[&NodeReport]) -> Option<String> {
     } else {
         String::new()
     };
-    let remedy = if cause.is_empty() { "" } else { "; see `kestrel replica recover`" };
+    let remedy = if cause.is_empty() { "" } else { RECOVERY_ADVICE };
     // Newcomers are listed and have no vote. A leader is ready only while its entries commit.
     (ready <= minority && count(&NodeReport::leads) == 0).then(|| {
         format!("a quorum of {group} ({running} of {all} running, {ready} ready){cause}{remedy}")

@@ -17,6 +17,11 @@ use crate::{
 pub struct CheckLegs(pub Vec<crate::Leg>);
 call!(CheckLegs => Option<crate::Denial>, "/ledger/CheckLegs", &[Role::Rpc]);
 
+/// Harrowgate's time when the leg with this ID settled. `None` if the replica's disk has no record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSettledAt(pub alloy_primitives::B256);
+call!(GetSettledAt => Option<u64>, "/ledger/GetSettledAt", &[Role::Rpc]);
+
 call!(Submission => Verdict, "/ledger/Commit", &[Role::Builder]);
 
 /// Harrowgate's reply to a submission. It is advice only: a block is final when the head says so.

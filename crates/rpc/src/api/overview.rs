@@ -1,6 +1,6 @@
 //! `kestrel_getOverview`: what the operator's page shows besides the pipeline.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use kestrel_net::Net;
 use serde_json::json;
@@ -23,6 +23,7 @@ pub fn register(methods: &mut Methods, shared: &Arc<Shared>, net: &Net) {
                 "floorMs": shared.params.floor_ms(),
                 "timeline": timeline.lock().render(shared),
                 "health": health,
+                "isBehindPeers": shared.peers_head.load(Ordering::Relaxed) > shared.head_number(),
             }))
         };
         async move { api.work(read).await }

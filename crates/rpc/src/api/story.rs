@@ -6,12 +6,13 @@ use std::sync::Arc;
 use alloy_consensus::Transaction;
 use alloy_primitives::{Address, B256, Bytes, U64};
 use kestrel_history::Times;
-use kestrel_protocol::{Leg, LegKind, TxHash, result::Ending, tx::decode};
+use kestrel_protocol::{Leg, LegKind, TxHash, ledger::GetSettledAt, result::Ending, tx::decode};
 use serde_json::{Value, json};
 
 use super::{Api, Args, Json, Methods, Params, json};
 use crate::{
     error::{Error, Result},
+    limits::HEAD_CHECK_TIME,
     page::Timestamps,
     read::{
         legs::{LegId, has_leg, legs_of},
@@ -23,8 +24,8 @@ use crate::{
 };
 
 pub fn register(methods: &mut Methods) {
-    methods.add("kestrel_getStory", story);
-    methods.add("kestrel_getWithdrawalStatus", withdrawal_status);
+    methods.add_unchecked("kestrel_getStory", story);
+    methods.add_unchecked("kestrel_getWithdrawalStatus", withdrawal_status);
 }
 
 struct Story {
@@ -40,20 +41,37 @@ struct Story {
 }
 
 async fn story(api: Arc<Api>, params: Params) -> Result<Json> {
+    let is_current = api.head_check.before_read().await?;
     let id: B256 = Args::new(&params).required("id")?;
     let mut found = api.story_of_transaction(id).await;
     for kind in [LegKind::Withdrawal, LegKind::Deposit] {
         // A node that cannot rule out one reading of the ID may still find another.
         if !matches!(found, Ok(Some(_))) {
-            found =
-                api.story_of_leg((kind, id)).await.transpose().or(found.transpose()).transpose();
+            let of_leg = api.known_of_leg((kind, id), is_current).await;
+            found = of_leg.transpose().or(found.transpose()).transpose();
         }
     }
-    json(&found?.map(|story| story.render()))
+    let Some(mut story) = found? else { return json(&Value::Null) };
+    story.status = story.status.reported(is_current);
+    let mut reply = story.render();
+    // The story is told without these if they cannot be had.
+    if let Some(&Leg { kind, id, .. }) = story.legs.first() {
+        if story.has_settled() && is_current {
+            if let Ok(time_ms) = api.ledger.call(&GetSettledAt(id), HEAD_CHECK_TIME).await {
+                reply["settledAt"] = json!(time_ms);
+            }
+        } else if story.is_reverted() {
+            let settler = api.shared.work(move |shared: &Shared| shared.settler_of((kind, id)));
+            reply["settledBy"] = json!(settler.await.ok());
+        }
+    }
+    json(&reply)
 }
 
 async fn withdrawal_status(api: Arc<Api>, params: Params) -> Result<Option<Value>> {
-    let story = api.story_of_leg((LegKind::Withdrawal, Args::new(&params).required("id")?)).await?;
+    let is_current = api.head_check.before_read().await?;
+    let id = (LegKind::Withdrawal, Args::new(&params).required("id")?);
+    let story = api.known_of_leg(id, is_current).await?;
     Ok(story.map(|story| {
         let mut reply = json!(story.status.reply(None));
         reply["transactionHash"] = json!(story.hash);
@@ -68,6 +86,22 @@ impl Api {
     async fn story_of_transaction(&self, hash: TxHash) -> Result<Option<Story>> {
         let Some(status) = self.locator.status(hash).await? else { return Ok(None) };
         self.shared.work(move |shared: &Shared| Story::read(shared, hash, status)).await.map(Some)
+    }
+
+    /// Unless this node's head `is_current`, only a settlement is certain. A contract may have
+    /// asked for the ID again, and been paid, in a block that the node has not seen.
+    async fn known_of_leg(&self, id: LegId, is_current: bool) -> Result<Option<Story>> {
+        match self.story_of_leg(id).await? {
+            None if !is_current => Err(Error::Unavailable(
+                "cannot tell: this node cannot check Harrowgate's head; ask another".into(),
+            )),
+            Some(story)
+                if !is_current && story.status.stage().is_final() && !story.has_settled() =>
+            {
+                Ok(Some(Story { status: Status::Unknown, ..story }))
+            }
+            found => Ok(found),
+        }
     }
 
     async fn story_of_leg(&self, id: LegId) -> Result<Option<Story>> {
@@ -141,6 +175,10 @@ impl Story {
                 }
             }
         })
+    }
+
+    fn has_settled(&self) -> bool {
+        matches!(self.status, Status::Finalized(_)) && !self.is_reverted()
     }
 
     fn is_reverted(&self) -> bool {

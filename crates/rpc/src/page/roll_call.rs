@@ -21,8 +21,8 @@ pub struct RollCall {
     net: Net,
     http: reqwest::Client,
     latest: Mutex<Option<(Instant, Arc<Value>)>>,
-    /// Held during a round and the pause after it.
-    turn: Arc<tokio::sync::Mutex<()>>,
+    /// Counts the rounds, and is held during one and the pause after it.
+    turn: Arc<tokio::sync::Mutex<u64>>,
 }
 
 impl RollCall {
@@ -33,10 +33,11 @@ impl RollCall {
 
     /// The last round, without waiting for the next, which this starts if it is due.
     pub fn latest(self: &Arc<Self>) -> Option<Arc<Value>> {
-        if let Ok(turn) = self.turn.clone().try_lock_owned() {
+        if let Ok(mut turn) = self.turn.clone().try_lock_owned() {
             let this = self.clone();
+            *turn += 1;
             tokio::spawn(async move {
-                let round = Arc::new(this.round().await);
+                let round = Arc::new(this.round(*turn).await);
                 *this.latest.lock() = Some((Instant::now(), round));
                 let nodes = this.net.topology().nodes.len() as u32;
                 tokio::time::sleep(PAUSE + PAUSE_PER_NODE * nodes).await;
@@ -46,7 +47,7 @@ impl RollCall {
         self.latest.lock().clone().filter(|(at, _)| at.elapsed() < SHELF_LIFE).map(|(_, v)| v)
     }
 
-    async fn round(&self) -> Value {
+    async fn round(&self, number: u64) -> Value {
         let asks = stream::iter(self.net.topology().nodes.clone()).map(|node| async move {
             let status = survey::ask(&self.http, &node.name, &node.ops).await;
             NodeReport::new(&node.name, node.role, node.participant.as_deref(), status)
@@ -56,11 +57,19 @@ impl RollCall {
         // This goes out on the public port, so it has no addresses, process IDs or other details.
         let shown = |node: &NodeReport| {
             let NodeReport { name, role, state, slow, .. } = node;
-            json!({ "name": name, "role": role, "state": state, "leader": node.leads(), "slow": slow })
+            let alarm = node.alarm.as_ref().map(|alarm| &alarm.name);
+            json!({
+                "name": name, "role": role, "state": state, "leader": node.leads(), "slow": slow,
+                "alarm": alarm,
+            })
         };
+        // A restore passes through the same state, and a recovery then could lose data.
+        let missing = survey::missing(&nodes, &confirmers);
+        let missing = missing.iter().map(|it| it.trim_end_matches(survey::RECOVERY_ADVICE));
         json!({
             "nodes": nodes.iter().map(shown).collect::<Vec<_>>(),
-            "missing": survey::missing(&nodes, &confirmers),
+            "missing": missing.collect::<Vec<_>>(),
+            "round": number,
         })
     }
 }

@@ -102,12 +102,10 @@ impl HeadCheck {
         Self { shared, rounds, task }
     }
 
-    /// [Waits](Self::wait), and fails if this node's head is likely to be an old one.
-    pub async fn before_read(&self) -> Result<()> {
-        match self.wait().await || !self.shared.is_left_behind() {
-            true => Ok(()),
-            false => Err(left_behind()),
-        }
+    /// As [`Self::wait`], but fails if this node's head is likely to be an old one.
+    pub async fn before_read(&self) -> Result<bool> {
+        let is_current = self.wait().await;
+        (is_current || !self.shared.is_left_behind()).then_some(is_current).ok_or_else(left_behind)
     }
 
     /// Waits until this node has every block that any node had shown when this was called. If it

@@ -7,6 +7,8 @@ import { count, empty, seconds, svg } from "./dom.js";
 const ROW_PX = 21;
 const ROWS = 14;
 const LEAST_FINAL_ROWS = 3;
+/** A narrower chart has no room for its bars, and shows only the numbers. */
+const WIDE_PX = 760;
 const LATENCY_SPAN_MS = 300_000;
 
 /** @param {number} x @param {number} y @param {string} anchor @param {string} text */
@@ -38,7 +40,7 @@ export function pipelineChart({ timeline, floorMs }, available) {
     .slice(0, ROWS);
   if (rows.length === 0) return empty("No block yet.");
 
-  const width = Math.max(available, 760);
+  const [width, hasBars] = [available, available >= WIDE_PX];
   const [left, right, bottom] = [160, width - 250, (rows.length + 1) * ROW_PX];
   const oldest = Math.min(
     now - floorMs,
@@ -47,16 +49,16 @@ export function pipelineChart({ timeline, floorMs }, available) {
   const spanMs = Math.min(Math.ceil(((now - oldest) / floorMs) * 2) / 2, 8) * floorMs;
   /** @param {number} at */
   const x = (at) => right - Math.min(1, Math.max(0, (now - at) / spanMs)) * (right - left);
-  const columns = { transactions: width - 130, legs: width - 70, refusals: width };
+  const columns = { transactions: width - 110, legs: width - 60, refusals: width };
   const hidden = inFlight.length - open.length;
   return svg(
     "svg",
     { width, height: bottom + 22, role: "img", "aria-label": "Blocks from filling to final" },
-    label(0, 8, "start", hidden > 0 ? `${hidden} newer blocks are not shown` : "Block"),
+    label(0, 8, "start", hidden > 0 ? `${hidden} newer not shown` : "Block"),
     label(columns.transactions, 8, "end", "Transactions"),
     label(columns.legs, 8, "end", "Legs"),
     label(columns.refusals, 8, "end", "Refused"),
-    ...ticks(spanMs, width / 160).flatMap((ms) => [
+    ...(hasBars ? ticks(spanMs, width / 160) : []).flatMap((ms) => [
       svg("line", { x1: x(now - ms), x2: x(now - ms), y1: ROW_PX - 2, y2: bottom + 2 }),
       label(x(now - ms), bottom + 14, "middle", ago(ms)),
     ]),
@@ -69,7 +71,7 @@ export function pipelineChart({ timeline, floorMs }, available) {
         svg("title", {}, row.hash),
         label(0, y, "start", count(row.number), "strong"),
         label(72, y, "start", stage, `toned ${tone}`),
-        ...bar(row, now, x, y),
+        ...(hasBars ? bar(row, now, x, y) : []),
         label(columns.transactions, y, "end", count(row.transactions), "strong"),
         label(columns.legs, y, "end", count(row.legs)),
         label(columns.refusals, y, "end", count(row.refusals)),

@@ -21,13 +21,22 @@ export const svg = (tag, attributes = {}, ...children) =>
 /** @param {string} id */
 export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
-/** Leaves the element alone if nothing changed, so that focus and selection survive.
+/** Leaves the element alone if nothing changed, so that a selection survives. Otherwise the
+ * keyboard's focus moves to the new link of the same name.
  * @param {string} id @param {Child[]} children */
 export function show(id, ...children) {
   const element = byId(id);
   const next = fill(/** @type {Element} */ (element.cloneNode()), {}, children);
-  if (!next.isEqualNode(element)) element.replaceChildren(...next.childNodes);
+  if (next.isEqualNode(element)) return;
+  const focused = element.querySelector("a:focus");
+  element.replaceChildren(...next.childNodes);
+  if (!focused) return;
+  const links = [...element.querySelectorAll("a")];
+  links.find((link) => nameOf(link) === nameOf(focused))?.focus({ preventScroll: true });
 }
+
+/** @param {Element} link */
+const nameOf = (link) => link.getAttribute("aria-label") ?? link.textContent;
 
 /** @param {string} text */
 export const empty = (text) => html("p", { class: "empty" }, text);
@@ -39,7 +48,8 @@ export const count = (value) => Math.round(Number(value)).toLocaleString("en");
 export const seconds = (ms) => `${(ms / 1000).toFixed(1)} s`;
 
 /** @param {number} unixMs */
-export const clock = (unixMs) => new Date(unixMs).toLocaleTimeString("en-GB");
+export const clock = (unixMs) =>
+  new Date(unixMs).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
 
 /** @param {string} hash */
 export const short = (hash) => `${hash.slice(0, 8)}…${hash.slice(-4)}`;

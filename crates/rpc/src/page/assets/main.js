@@ -13,7 +13,13 @@ function announce(word, tone, cause) {
   byId("verdict").className = tone;
   show("verdict-word", word);
   show("verdict-cause", cause);
-  document.title = `${word} · Kestrel`;
+  entitle();
+}
+
+/** A hidden tab asks nothing, so its title has no verdict. */
+function entitle() {
+  const word = byId("verdict-word").textContent;
+  document.title = document.hidden ? "Kestrel" : `${word} · Kestrel`;
 }
 
 async function draw() {
@@ -49,8 +55,11 @@ async function poll() {
 const query = /** @type {HTMLInputElement} */ (byId("query"));
 
 function followAddress() {
-  query.value = location.hash.slice(1);
+  // Unlike decodeURIComponent, this takes a stray percent sign as it is.
+  const address = new URLSearchParams(`query=${location.hash.slice(1).replaceAll("&", "%26")}`);
+  query.value = address.get("query")?.trim() ?? "";
   void follow(query.value);
+  byId("story").hidden = query.value === "";
   scrollTo(0, 0);
 }
 
@@ -59,6 +68,7 @@ byId("search").addEventListener("submit", (event) => {
   history.pushState(null, "", `#${encodeURIComponent(query.value.trim())}`);
   void follow(query.value.trim());
 });
+document.addEventListener("visibilitychange", entitle);
 addEventListener("hashchange", followAddress);
 followAddress();
 void poll();

@@ -11,21 +11,30 @@
  *   now: number, inFlight: Row[], finalized: Row[], discarded: Row[],
  *   refusals: Record<string, { count: number, message: string, latest: string }>,
  * }} Timeline
- * @typedef {{ name: string, role: string, state: string, leader: boolean, slow: string | null }} NodeHealth
+ * @typedef {{
+ *   name: string, role: string, state: string, leader: boolean,
+ *   slow: string | null, alarm: string | null,
+ * }} NodeHealth
  * @typedef {{
  *   node: string, chainId: number, floorMs: number, timeline: Timeline,
- *   health: { nodes: NodeHealth[], missing: string[] } | null,
+ *   health: { nodes: NodeHealth[], missing: string[], round: number } | null,
+ *   isBehindPeers: boolean,
  * }} Overview
  * @typedef {{
  *   head: { number: string, hash: string }, openTransactions: string, blocksDiscarded: string,
  *   busy: boolean, stalled: boolean, waitingFor: string,
  * }} Pipeline
- * @typedef {{ kind: string, id: string, allocation: string, recipient: string, amount: string }} Leg
  * @typedef {{
- *   status: { hash: string, status: string, reason?: string, message?: string, nextNonce?: string },
+ *   kind: string, id: string, sender: string, allocation: string, recipient: string, amount: string,
+ * }} Leg
+ * @typedef {{
+ *   status: {
+ *     hash: string, status: string, reason?: string, message?: string, nextNonce?: string,
+ *     waitingFor?: string, leg?: { index: string },
+ *   },
  *   sender: string, nonce: string | null, to: string | null, value: string | null,
  *   acceptedAt: number | null, block: number | null, stamps: Stamps | null,
- *   reverted: boolean | null, legs: Leg[],
+ *   reverted: boolean | null, legs: Leg[], settledAt?: number | null, settledBy?: string | null,
  * }} Story
  * @typedef {{
  *   kestrel_getPipeline: Pipeline, kestrel_getOverview: Overview, kestrel_getStory: Story | null,
@@ -33,6 +42,9 @@
  */
 
 const PATIENCE_MS = 5000;
+
+/** Rises when a restore or a forced recovery may have undone what was final. */
+export let recovery = 0;
 
 /** @template {keyof Replies} M @param {M} method @param {unknown[]} params @returns {Promise<Replies[M]>} */
 export async function call(method, ...params) {
@@ -42,10 +54,16 @@ export async function call(method, ...params) {
     body: JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }),
     signal: AbortSignal.timeout(PATIENCE_MS),
   });
+  recovery = Math.max(recovery, Number(response.headers.get("kestrel-recovery")));
   const { result, error } = await response.json();
   if (error) throw new Error(error.message);
   return result;
 }
 
 /** @param {unknown} error */
-export const reasonOf = (error) => (error instanceof Error ? error.message : String(error));
+export function reasonOf(error) {
+  if (!(error instanceof Error)) return String(error);
+  return error.name === "TimeoutError"
+    ? `it gave no answer within ${PATIENCE_MS / 1000} s`
+    : error.message;
+}

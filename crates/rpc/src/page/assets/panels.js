@@ -26,10 +26,43 @@ const WINDOW_MS = 10_000;
 const NAMES_SHOWN = 8;
 const REWINDS_SHOWN = 6;
 
-/** The word, its colour and the cause. @param {Pipeline} pipeline @param {Overview} overview
- * @returns {[string, string, string]} */
-export function verdict(pipeline, { health }) {
-  const cause = `Waiting for ${health?.missing.join("; ") || CAUSES[pipeline.waitingFor]}`;
+/** The groups that a node can cease to hear, with their replicas' role and their name.
+ * @type {Record<string, [string, string] | undefined>} */
+const GROUPS = { harrowgate: ["ledger", "Harrowgate"], log: ["log", "the log"] };
+
+/** The first round of the roll call that began after this node had ceased to hear a group.
+ * @type {number | undefined} */
+let roundAfterSilence;
+
+/** @typedef {[word: string, tone: string, cause: string]} Verdict */
+
+/** @param {Pipeline} pipeline @param {Overview} overview @returns {Verdict} */
+export function verdict(pipeline, overview) {
+  const [word, tone, cause] = progress(pipeline, overview);
+  const alarmed = overview.health?.nodes.filter((node) => node.alarm) ?? [];
+  if (alarmed.length === 0) return [word, tone, cause];
+  const alarms = alarmed.slice(0, NAMES_SHOWN).map((node) => `${node.name} (${node.alarm})`);
+  return ["Alarm", "bad", `On ${alarms.join(", ")}: see \`kestrel status\`. ${word}. ${cause}`];
+}
+
+/** @param {Pipeline} pipeline @param {Overview} overview @returns {Verdict} */
+function progress(pipeline, { health, isBehindPeers }) {
+  let cause = `Waiting for ${health?.missing.join("; ") || CAUSES[pipeline.waitingFor]}`;
+  const unheard = GROUPS[pipeline.waitingFor];
+  if (unheard) {
+    const [role, name] = unheard;
+    // The next round may have begun already.
+    if (health) roundAfterSilence ??= health.round + 2;
+    const isFresh = health && health.round >= (roundAfterSilence ?? 0);
+    const hasLeader = health?.nodes.some((node) => node.role === role && node.leader);
+    const silence = `This node cannot hear ${name}`;
+    if (isBehindPeers || (hasLeader && isFresh))
+      return ["Cut off", "warn", `${silence}, which is running. Try another rpc node.`];
+    if (hasLeader || !health) return ["Checking", "warn", `${silence}, and is asking why.`];
+    if (role === "ledger") cause += ". The outcomes of open transactions are unknown.";
+  } else {
+    roundAfterSilence = undefined;
+  }
   if (pipeline.stalled || health?.missing.length) return ["Stalled", "bad", cause];
   return pipeline.busy
     ? ["Busy", "warn", `Turning sends away. ${cause}`]

@@ -1,0 +1,170 @@
+// What the page says while its node is cut off, paused or restored. The tests share a devnet.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdirSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { createConnection } from "node:net";
+import { dirname, join } from "node:path";
+import { text } from "node:stream/consumers";
+import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type Hex, encodeFunctionData, toHex } from "viem";
+import { GATEWAY, gatewayAbi, withdrawalId } from "../../examples/typescript/kestrel.ts";
+import { MISSING_ALLOCATION, forwarder, initcode } from "../clients/fixtures.ts";
+import { devKey, eventually, post, request, startDevnet } from "../devnet.ts";
+import { openTab, walletAt } from "./tab.ts";
+
+const flags = { ledgers: "3", "block-time": "100ms", "proof-latency": "100ms" };
+const net = await startDevnet(flags, "--faults");
+const otherUrl = net.cluster.rpc[1];
+const { wallet, withdraw, deploy } = walletAt(otherUrl);
+const { page, sees, search, textOf } = await openTab();
+await page.goto(net.url);
+
+const named = (prefix: string) => net.cluster.nodes.filter(({ name }) => name.startsWith(prefix));
+
+/** Does `work` while the page's node is cut off from the nodes whose names start with `prefixes`. */
+async function whileCut(prefixes: string[], work: () => Promise<void>) {
+  const folder = join(dirname(named("rpc-1")[0].config), "faults");
+  const apply = async () => assert.equal(await text(createConnection(`${folder}/socket`)), "ok\n");
+  const peers = prefixes.flatMap(named).map(({ name }) => name);
+  writeFileSync(`${folder}/cut.json`, JSON.stringify({ fault: "cut", peers }));
+  await apply();
+  await work().finally(() => {
+    rmSync(`${folder}/cut.json`);
+    return apply();
+  });
+  await sees("verdict", "Running");
+}
+
+/** Kills a node, does `change` to its data, and starts it again until the test ends. */
+async function restart(t: TestContext, name: string, change: (dataDir: string) => void) {
+  const [node] = named(name);
+  const isUp = async () => Boolean(await fetch(node.ops).catch(() => null));
+  if (await isUp()) process.kill(node.pid, "SIGKILL");
+  await eventually("its end", async () => !(await isUp()));
+  change(node.dataDir);
+  const args = ["node", "--config", node.config];
+  const child = spawn(process.env.KESTREL ?? "kestrel", args, { stdio: "ignore" });
+  const ended = once(child, "exit");
+  t.after(() => (child.kill("SIGKILL"), ended));
+}
+
+const statusAt = (url: string, id: Hex) => post(url, request("kestrel_getWithdrawalStatus", id));
+const until = (url: string, id: Hex, status: string) =>
+  eventually(status, async () => (await statusAt(url, id)).result?.status === status);
+const settlement = async (id: Hex) => {
+  const { ledger, operatorToken } = net.cluster;
+  return (await post(ledger[0], request("harrowgate_getWithdrawal", { id }), operatorToken)).result;
+};
+
+test("a node that is cut off calls no contract's withdrawal refused or absent", async () => {
+  const [to, live] = [await deploy(initcode(forwarder(GATEWAY))), await net.allocate("10")];
+  const pay = async (number: number, allocation: Hex, status: string) => {
+    const args = [toHex(number, { size: 32 }), allocation, "bank-02"] as const;
+    const data = encodeFunctionData({ abi: gatewayAbi, functionName: "withdraw", args });
+    await wallet.sendTransaction({ to, data, value: 1n, gas: 300_000n });
+    const id = withdrawalId(to, args[0]);
+    await until(otherUrl, id, status);
+    return id;
+  };
+  await until(net.url, await pay(1, MISSING_ALLOCATION, "refused"), "refused");
+  // With no builder or other rpc node in reach, it cannot know that it is behind.
+  await whileCut(["ledger", "builder", "rpc-2"], async () => {
+    for (const id of [await pay(1, live, "settled"), await pay(2, live, "settled")]) {
+      const { result, error } = await statusAt(net.url, id);
+      assert.ok(result?.status === "unknown" || error?.code === -32002, JSON.stringify(result));
+      await search(id);
+      await sees("story", RegExp(`Withdrawal\\s*unknown.*${id}|${id}.*This node cannot tell`));
+    }
+  });
+});
+
+for (const [prefix, group] of [
+  ["ledger", "Harrowgate"],
+  ["log", "the log"],
+]) {
+  test(`a node that alone cannot hear ${group} says that it is cut off`, () =>
+    whileCut([prefix], async () => {
+      const { id } = await withdraw(await net.allocate("10"), "bank-02");
+      await until(otherUrl, id, "settled");
+      await sees("verdict", RegExp(`Cut off\\s*This node cannot hear ${group}.*Try another`));
+      await search(id);
+      await sees("story", /This node cannot tell|Committed by Harrowgate\s*Unknown/);
+    }));
+}
+
+test("a node that was paused shows Harrowgate's time for a settlement", async () => {
+  const allocation = await net.allocate("10");
+  const id = await net.whilePaused("rpc-1", async () => {
+    const { id } = await withdraw(allocation, "bank-02");
+    await until(otherUrl, id, "settled");
+    await sleep(2000);
+    return id;
+  });
+  await search(id);
+  const time = new Date(Number((await settlement(id)).settledAt)).toISOString().slice(11, 19);
+  await sees("story", RegExp(`Committed by Harrowgate\\s*\\d[^·]*${time} UTC`));
+});
+
+test("while Harrowgate is away, nothing contradicts that outcomes are unknown", async () => {
+  const payer = walletAt(otherUrl, devKey(1)).wallet;
+  await net.whilePaused("verifier", async () => {
+    const reverted = await payer.sendTransaction({ to: GATEWAY, value: 1n, gas: 90_000n });
+    const dropped = (await withdraw(MISSING_ALLOCATION, "bank-02")).hash;
+    await search(dropped);
+    await sees("story", /Dropped from block/);
+    await net.whilePaused("ledger", async () => {
+      await sees("verdict", /Stalled.*outcomes of open transactions are unknown/);
+      for (const hash of [reverted, dropped]) {
+        await search(hash);
+        await sees("story", RegExp(`unknown.*${hash}`));
+        assert.doesNotMatch(await textOf("story"), /Proposed|Dropped|revert|Not yet/);
+      }
+    });
+  });
+  await sees("story", /Withdrawal\s*refused/);
+});
+
+test("with the log away, a search says in plain words that it has no answer", () =>
+  net.whilePaused("log", async () => {
+    await search(toHex(1, { size: 32 }));
+    await sees("story", "This node cannot tell");
+    assert.doesNotMatch(await textOf("story"), /signal/);
+  }));
+
+test("an open story is read again after a restore has undone it", async () => {
+  const [allocation, backup] = [await net.allocate("10"), join(net.dir, "backup")];
+  await net.kestrel("backup", backup);
+  const { id } = await withdraw(allocation, "bank-02");
+  await search(id);
+  await sees("story", /Withdrawal\s*finalized/);
+  await net.whileStopped(async () => {
+    for (const { dataDir } of net.cluster.nodes) renameSync(dataDir, `${dataDir}.old`);
+    for (const { config } of [...named("log-1"), ...named("ledger-1")])
+      await net.kestrel("restore", backup, "--config", config);
+  });
+  assert.equal(await settlement(id), null);
+  await sees("story", "The log has no transaction");
+});
+
+test("a ledger that starts on its data from before the restore shows its alarm", async (t) => {
+  await restart(t, "ledger-3", (dataDir) => {
+    rmSync(dataDir, { recursive: true });
+    renameSync(`${dataDir}.old`, dataDir);
+  });
+  await sees("verdict", /Alarm\s*On ledger-3 \(superseded\)/);
+});
+
+test("empty disks are named, with no advice that could lose data", async (t) => {
+  const empty = (dataDir: string) => {
+    rmSync(dataDir, { recursive: true });
+    mkdirSync(dataDir);
+  };
+  process.kill(named("ledger-1")[0].pid, "SIGKILL");
+  for (const name of ["ledger-2", "ledger-3"]) await restart(t, name, empty);
+  await restart(t, "ledger-1", () => {});
+  await sees("verdict", "have an empty or old disk");
+  assert.doesNotMatch(await textOf("verdict"), /recover/);
+});
