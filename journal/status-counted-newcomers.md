@@ -6,8 +6,7 @@
 
 **Cause.** It looked for a majority of the topology's replicas, and newcomers have no vote.
 
-**Fix.** A group with a ready leader has its quorum, since a leader is ready only while its entries commit.
+**Fix.** A group with a ready leader has its quorum, since a leader is ready only while its entries commit. That left the newcomers in the counts of a group that had really halted, where their empty disks
+could bring the advice to recover. So each replica's status now names the voters, and only those are counted. If no running replica knows any, the whole topology is.
 
-**Test.** `survey::tests::a_group_with_a_ready_leader_has_its_quorum_however_many_newcomers_wait`.
-
-**Left.** The counts in the message of a group that has really halted still include newcomers.
+**Tests.** `survey::tests::a_group_with_a_ready_leader_has_its_quorum_however_many_newcomers_wait` and `a_halted_group_is_counted_without_its_newcomers`.

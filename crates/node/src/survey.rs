@@ -189,7 +189,7 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
     let of = |role| nodes.iter().filter(move |node| node.role == role);
     let mut missing = Vec::new();
     for (role, group) in [(Role::Ledger, "Harrowgate"), (Role::Log, "the log")] {
-        let quorum = missing_quorum(group, &of(role).collect::<Vec<_>>());
+        let quorum = missing_quorum(group, &voters(of(role).collect()));
         missing.extend(quorum.map(|quorum| not_started(nodes, role, group).unwrap_or(quorum)));
     }
     if !missing.is_empty() {
@@ -222,6 +222,16 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
     missing
 }
 
+/// Leaves out the newcomers, which the topology lists and no running replica knows to have a vote.
+fn voters(mut replicas: Vec<&NodeReport>) -> Vec<&NodeReport> {
+    let lists = replicas.iter().filter_map(|node| node.details.get("voters")?.as_array());
+    let names = Vec::from_iter(lists.flatten());
+    if !names.is_empty() {
+        replicas.retain(|node| names.iter().any(|name| **name == node.name));
+    }
+    replicas
+}
+
 /// Says so if too few of a group's replicas are ready, with the cause if their disks are the cause.
 fn missing_quorum(group: &str, replicas: &[&NodeReport]) -> Option<String> {
     let count = |is: &dyn Fn(&NodeReport) -> bool| replicas.iter().filter(|node| is(node)).count();
@@ -240,7 +250,7 @@ fn missing_quorum(group: &str, replicas: &[&NodeReport]) -> Option<String> {
         String::new()
     };
     let remedy = if cause.is_empty() { "" } else { RECOVERY_ADVICE };
-    // Newcomers are listed and have no vote. A leader is ready only while its entries commit.
+    // A leader is ready only while its entries commit.
     (ready <= minority && count(&NodeReport::leads) == 0).then(|| {
         format!("a quorum of {group} ({running} of {all} running, {ready} ready){cause}{remedy}")
     })
@@ -263,6 +273,19 @@ mod tests {
             let reports = [0, 1, 2, 3].map(report);
             assert_eq!(missing_quorum("the log", &reports.each_ref()).is_none(), leads);
         }
+    }
+
+    #[test]
+    fn a_halted_group_is_counted_without_its_newcomers() {
+        let report = |(name, runs): (&str, bool)| {
+            let health = Health::new(name, Role::Log);
+            health.set("voters", (name == "a").then_some(["a", "b", "c"]));
+            health.set("lostData", name != "a");
+            NodeReport::new(name, Role::Log, None, runs.then(|| health.status()))
+        };
+        let nodes = [("a", true), ("b", false), ("c", false), ("d", true), ("e", true)].map(report);
+        let expected = "a quorum of the log (1 of 3 running, 0 ready)".to_owned();
+        assert!(missing(&nodes, &[]).contains(&expected), "{:?}", missing(&nodes, &[]));
     }
 
     #[test]

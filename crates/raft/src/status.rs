@@ -161,7 +161,7 @@ pub async fn run<M: Machine>(
 ) -> Result<(), Fatal> {
     let (all, mut roles) = (replica.0.raft.metrics(), replica.0.raft.server_metrics());
     let (mut applied, mut moved, mut slow) = (None, Instant::now(), Settled::default());
-    let mut in_touch_for = IN_TOUCH_FOR;
+    let (mut in_touch_for, mut members) = (IN_TOUCH_FOR, None);
     status.borrow().report(health);
     loop {
         let peers = replica.0.elections.compare();
@@ -174,6 +174,11 @@ pub async fn run<M: Machine>(
                 metrics::gauge!("kestrel_raft_applied_index")
                     .set(applied.map_or(0, |id| id.index) as f64);
                 metrics::gauge!("kestrel_raft_term").set(raft.current_term as f64);
+            }
+            if members.as_ref() != Some(&raft.membership_config) {
+                let members = members.insert(raft.membership_config.clone());
+                let voters = members.voter_ids().filter_map(|id| members.get_node(&id));
+                health.set("voters", Vec::from_iter(voters.map(|voter| &voter.name)));
             }
             let moving = moved.elapsed() < in_touch_for;
             let (own, has_time) = (replica.0.quorum.sender(), replica.0.applier.clock.is_set());
