@@ -12,5 +12,6 @@
 
 **Cost.** A bank's `null` waits for one read of the archive, and becomes `archive_unavailable` while that is away. The operator's does not.
 
-**Still open.** If one segment is damaged and the last is not, the two answers differ for IDs in that segment. A settled leg is public on Kestrel in any case.
-A drawer can also still learn an allocation's balance, and a freeze, from refusals. Whether a withdrawal settles depends on both and cannot be hidden from its sender, so only a fee for refusals could make the search costly. That would change a rule of the chain.
+**Still open.** If one segment is damaged and the last is not, the two answers differ for IDs in that segment. `known_issues::one_damaged_segment_shows_a_stranger_nothing` shows it, and is expected to fail.
+Only the lost row says whether the bank is a party, so `null` could be a wrong answer. Failing every bank's `null` once the damage is known would still tell whoever reads that row first, and would
+let one bad bit stop every bank's polling. A settled leg is public on Kestrel in any case. [What a drawer learns](a-drawer-learns-the-balance.md) is open too.

@@ -44,7 +44,7 @@ fn objects(folder: PathBuf) -> Vec<PathBuf> {
 }
 
 /// Whether every replica has deleted its segment files.
-fn has_dropped_all(group: &Group) -> bool {
+pub fn has_dropped_all(group: &Group) -> bool {
     let files = group.nodes.iter().flat_map(|node| objects(node.data_dir.clone()));
     !files.into_iter().any(|file| file.parent().unwrap().ends_with("segments"))
 }
@@ -123,7 +123,7 @@ async fn old_history_is_served_from_the_archive_or_not_at_all_and_live_state_nev
     assert_eq!(topped.await["amount"], "0x5e");
 }
 
-fn segments(archive: PathBuf) -> Vec<PathBuf> {
+pub fn segments(archive: PathBuf) -> Vec<PathBuf> {
     objects(archive).into_iter().filter(|path| path.parent().unwrap().ends_with("ledger")).collect()
 }
 

@@ -13,6 +13,7 @@ mod estimates;
 mod feeds;
 mod group;
 mod holds;
+mod known_issues;
 mod listing;
 mod migration;
 mod nodes;
