@@ -28,6 +28,12 @@ pub enum HistoryError {
 }
 
 impl HistoryError {
+    /// Whether this node has no good copy, so that waiting will not help.
+    pub fn is_damage(&self) -> bool {
+        use kestrel_archive::Error::{Damaged, Missing};
+        self.is_local() || matches!(self, Self::Archive(Damaged(_) | Missing(_)))
+    }
+
     /// Whether this node's own disk is at fault. Otherwise it only cannot tell for now.
     pub fn is_local(&self) -> bool {
         !matches!(self, Self::Missing(_) | Self::OutOfReach | Self::Archive(_) | Self::Closed)

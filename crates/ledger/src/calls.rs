@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
+use kestrel_archive::Error as ArchiveError;
 use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_protocol::{
     Denial, Submission,
     holds::{ExtendHolds, Extended, MAX_EXTENSION, Object, ProvingLate},
     judge::GetSettledIds,
     ledger::{
-        CheckLegs, GetConfirmers, GetHead, GetReview, GetSettledAt, NoteLogRecovery, Reopen,
-        ShowSignedHead, Verdict,
+        CheckArchived, CheckLegs, GetConfirmers, GetHead, GetReview, GetSettledAt, NoteLogRecovery,
+        Reopen, ShowSignedHead, Verdict,
     },
 };
 use kestrel_raft::{Error, ReadTables, Replica};
@@ -49,6 +50,19 @@ pub fn serve(
             replica.barrier().await?;
             let found = blocking(move || reader.read_here(|it| read_settlement(id, it))).await;
             Ok(found.map(|found| found.settled_at_ms))
+        }
+    });
+    let history = reader.clone();
+    net.handle(move |_: Caller, CheckArchived(first)| {
+        let reader = history.clone();
+        async move {
+            match reader.check_archived(first).await {
+                Ok(next) => Ok(Ok(next)),
+                Err(lost @ (ArchiveError::Damaged(_) | ArchiveError::Missing(_))) => {
+                    Ok(Err(lost.to_string()))
+                }
+                Err(away) => Err(CallError::Unavailable(away.to_string())),
+            }
         }
     });
     let (this, reader) = (server.clone(), reader.clone());
@@ -164,7 +178,7 @@ pub enum NoVerdict {
     #[error(transparent)]
     Group(#[from] Error),
     #[error(transparent)]
-    Archive(#[from] kestrel_archive::Error),
+    Archive(#[from] ArchiveError),
 }
 
 /// Examines a submission beside the machine, and replicates it only if it passes and is new.

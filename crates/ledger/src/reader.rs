@@ -78,9 +78,21 @@ impl Reader {
         self.read(None, move |tables| drop(tables.range(SEGMENTS, &end.to_be_bytes(), None))).await
     }
 
-    async fn row(&self, segment: Segment, position: Position) -> Result<(Position, Bytes), Error> {
+    /// Reads the whole segment that holds `position`, if it has been dropped, and returns its end.
+    pub async fn check_archived(&self, position: Position) -> Result<Option<Position>, Error> {
+        let replica = self.replica.clone();
+        let segment = blocking(move || holding(&replica.view(), position)).await;
+        let Some(segment) = segment.filter(|it| it.is_dropped) else { return Ok(None) };
+        segment.fetch(self.archive()?).await.map(|_| Some(segment.end))
+    }
+
+    fn archive(&self) -> Result<&Archive, Error> {
         let unset = || Error::Setup("this replica's config names no archive".into());
-        let (archive, cell) = (self.archive.as_ref().ok_or_else(unset)?, self.index_of(&segment));
+        self.archive.as_ref().ok_or_else(unset)
+    }
+
+    async fn row(&self, segment: Segment, position: Position) -> Result<(Position, Bytes), Error> {
+        let (archive, cell) = (self.archive()?, self.index_of(&segment));
         let index = cell.get_or_try_init(|| Index::fetch(archive, segment)).await?;
         // An index's hash does not cover where it says that its rows are.
         let forget = |_: &Error| drop(self.indexes.lock().shift_remove(&segment.first));

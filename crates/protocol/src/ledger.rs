@@ -22,6 +22,12 @@ call!(CheckLegs => Option<crate::Denial>, "/ledger/CheckLegs", &[Role::Rpc]);
 pub struct GetSettledAt(pub alloy_primitives::B256);
 call!(GetSettledAt => Option<u64>, "/ledger/GetSettledAt", &[Role::Rpc]);
 
+/// Reads the whole segment that starts here, if only the archive has it. The reply is where the
+/// next one starts, or how this one is damaged or lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckArchived(pub crate::Position);
+call!(CheckArchived => Result<Option<crate::Position>, String>, "/ledger/CheckArchived", &[Role::Operator]);
+
 call!(Submission => Verdict, "/ledger/Commit", &[Role::Builder]);
 
 /// Harrowgate's reply to a submission. It is advice only: a block is final when the head says so.

@@ -121,6 +121,7 @@ impl Error {
                 json!(hash)
             }
             Self::Busy(_) => json!({ "reason": "busy" }),
+            Self::History(error) if error.is_damage() => json!({ "reason": "damaged" }),
             Self::Call(CallError::Reverted(output)) => json!(output),
             Self::LegDenied(Denial { reason, .. }) | Self::Call(CallError::Refused(reason)) => {
                 self.as_revert(reason.code())

@@ -1,19 +1,33 @@
 //! Reads the records, as the operator.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicU32, Ordering},
+    time::Duration,
+};
 
+use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{B256, U64, U256};
 use anyhow::Context;
 use futures::{Stream, StreamExt, stream};
 use kestrel_net::Net;
-use kestrel_protocol::{Position, PublicKey, Role, Submission, log::GetLogEnd};
+use kestrel_protocol::{
+    Position, PublicKey, Role, Submission, ledger::CheckArchived, log::GetLogEnd,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use crate::client::{Client, ClientError};
 
 /// How long a store may take to give its next record.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
+/// For a replica to fetch a whole segment, of about 16 MiB.
+const SEGMENT_TIMEOUT: Duration = Duration::from_secs(300);
+/// How often in one audit an rpc node may say that it is busy, or cannot tell yet. A limit for each
+/// block would tie the audit to the pace of a node that is fetching its history.
+const RPC_RETRIES: u32 = 40;
+const RPC_RETRY_AFTER: Duration = Duration::from_millis(250);
 const UPDATES_PAGE: u64 = 10_000;
 /// These fit in a reply however long their texts are.
 const LEGS_PAGE: u64 = 8_192;
@@ -80,11 +94,19 @@ pub struct UpdatePage {
     base: U64,
 }
 
-/// The block that an rpc node calls final.
+/// A block that an rpc node calls final.
 #[derive(Deserialize)]
-pub struct ReportedHead {
+pub struct ReportedBlock {
     pub number: U64,
     pub hash: B256,
+}
+
+/// Why an rpc node gave no block.
+pub enum Unserved {
+    /// It has no good copy.
+    Damaged(String),
+    /// It is down, busy or still catching up.
+    ForNow(String),
 }
 
 #[derive(Clone)]
@@ -230,10 +252,44 @@ impl Records {
         self.ledger("harrowgate_getUpdates", params).await
     }
 
-    /// `None` if the node does not answer.
-    pub async fn reported_head(&self, url: &str) -> Option<ReportedHead> {
-        let (urls, params) = ([url.to_owned()], json!(["finalized", false]));
-        self.client.json_rpc.call(&urls, None, "eth_getBlockByNumber", params).await.ok()
+    pub async fn reported_head(&self, url: &str) -> Result<ReportedBlock, Unserved> {
+        self.reported_block(url, BlockNumberOrTag::Finalized, &AtomicU32::default()).await
+    }
+
+    /// The calls for one node's blocks share their count of `retries`.
+    pub async fn reported_block(
+        &self,
+        url: &str,
+        block: BlockNumberOrTag,
+        retries: &AtomicU32,
+    ) -> Result<ReportedBlock, Unserved> {
+        let may_retry = || retries.fetch_add(1, Ordering::Relaxed) < RPC_RETRIES;
+        loop {
+            let params = json!([block, false]);
+            match self.client.json_rpc.ask(url, "eth_getBlockByNumber", params).await {
+                Ok(Ok(block)) => return Ok(block),
+                Ok(Err(error)) if error.data["reason"] == "damaged" => {
+                    return Err(Unserved::Damaged(error.message));
+                }
+                Ok(Err(_)) if may_retry() => sleep(RPC_RETRY_AFTER).await,
+                Ok(Err(error)) => return Err(Unserved::ForNow(error.message)),
+                Err(_) => return Err(Unserved::ForNow("it did not answer".into())),
+            }
+        }
+    }
+
+    /// The first of Harrowgate's segments that only the archive should have, and does not have whole.
+    /// No check reads their other rows, which hold the results of commands.
+    pub async fn lost_segment(&self) -> anyhow::Result<Option<String>> {
+        let (ledger, mut next) = (self.net.group(Role::Ledger), Some(Position(0)));
+        while let Some(first) = next {
+            let checked = ledger.call(&CheckArchived(first), SEGMENT_TIMEOUT).await;
+            match checked.context("cannot read Harrowgate's archive")? {
+                Ok(end) => next = end,
+                Err(why) => return Ok(Some(format!("Harrowgate's history: {why}"))),
+            }
+        }
+        Ok(None)
     }
 
     pub async fn log_end(&self) -> anyhow::Result<Position> {

@@ -67,6 +67,8 @@ pub struct Report {
     findings: Vec<Finding>,
     /// What the records could not show.
     pub unchecked: Vec<String>,
+    /// The records that are damaged or lost.
+    pub unreadable: Vec<String>,
     /// False if a block could not be derived, which leaves the later ones unchecked.
     pub complete: bool,
 }
@@ -86,6 +88,10 @@ impl Report {
     pub fn is_clean(&self) -> bool {
         self.finding_count == 0
     }
+
+    fn has_read_everything(&self) -> bool {
+        self.unchecked.is_empty() && self.unreadable.is_empty()
+    }
 }
 
 impl fmt::Display for Report {
@@ -103,7 +109,9 @@ impl fmt::Display for Report {
         writeln!(f, "Transactions: {included} included, {refused} refused, {parked} parked")?;
         writeln!(f, "Legs: {legs}. Rows of banks' statements: {updates}\n")?;
         for (check, promise) in Check::PROMISES {
-            let verdict = match (self.broken.contains(&check), self.complete) {
+            let is_checked =
+                self.complete && (check != Check::Finality || self.has_read_everything());
+            let verdict = match (self.broken.contains(&check), is_checked) {
                 (true, _) => "BROKEN",
                 (false, true) => "kept",
                 (false, false) => "unknown",
@@ -115,7 +123,9 @@ impl fmt::Display for Report {
         }
         writeln!(f)?;
         self.unchecked.iter().try_for_each(|gap| writeln!(f, "Not checked: {gap}"))?;
+        self.unreadable.iter().try_for_each(|lost| writeln!(f, "Cannot read {lost}"))?;
         match self.finding_count {
+            0 if !self.unreadable.is_empty() => writeln!(f, "Some records are damaged or lost"),
             0 => writeln!(f, "No findings"),
             count => writeln!(f, "Findings: {count}"),
         }

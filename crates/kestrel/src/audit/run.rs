@@ -16,8 +16,9 @@ use kestrel_protocol::{BlockHash, Genesis, Position, Submission};
 
 use super::{
     blocks::{Blocks, Carried},
+    finality,
     point::{self, Point, Summary, shorten},
-    records::{Books, Records, ReportedHead, TIMEOUT},
+    records::{Books, Records, TIMEOUT},
     report::{Check, Counts, Report},
     statements::{Settlements, Statement},
 };
@@ -27,7 +28,7 @@ use crate::client::Client;
 const FETCH_AHEAD: usize = 8;
 
 /// Each block's hash and the coin in circulation after it, by number, from the audit's first.
-type Heights = BTreeMap<u64, (BlockHash, U256)>;
+pub type Heights = BTreeMap<u64, (BlockHash, U256)>;
 
 /// Where an audit leaves its point for the next.
 pub struct Resume {
@@ -70,7 +71,10 @@ pub async fn audit(
         return Ok(report);
     }
     for reported in cluster.rpc.iter().zip(reported) {
-        check_finality(reported, (&genesis, &heights), &records, &mut report).await?;
+        finality::check(reported, (&genesis, &heights), &records, &mut report).await?;
+    }
+    if report.resumed_at == 0 {
+        report.unreadable.extend(records.lost_segment().await?);
     }
     check_cash(&genesis, &books, &heights, &mut report);
     let statements = check_statements(statements, &blocks, &records, &mut report).await?;
@@ -87,7 +91,7 @@ pub async fn audit(
         Ok(())
     })?;
 
-    if report.is_clean() {
+    if report.is_clean() && report.unreadable.is_empty() {
         let ((carried, head), counts) = (blocks.finish(), report.counts);
         let summary = Summary { genesis: genesis.hash, numbers_base, counts, carried, statements };
         if let Err(error) = point::write(&resume.path, (&summary, &head), (earlier, &ids)) {
@@ -200,27 +204,6 @@ async fn derive(
         Ok(replayed) => Ok(replayed),
         Err(diverged) => Err(format!("does not derive: {}", diverged.cause)),
     })
-}
-
-async fn check_finality(
-    (url, reported): (&String, Option<ReportedHead>),
-    (genesis, heights): (&Genesis, &Heights),
-    records: &Records,
-    report: &mut Report,
-) -> anyhow::Result<()> {
-    let Some(ReportedHead { number, hash }) = reported else {
-        report.unchecked.push(format!("the head of {url}, which did not answer"));
-        return Ok(());
-    };
-    let committed = match number.to() {
-        0 => Some(genesis.hash),
-        earlier if earlier < report.resumed_at => records.hash(earlier).await?,
-        number => heights.get(&number).map(|(hash, _)| *hash),
-    };
-    if committed != Some(hash) {
-        report.find(Check::Finality, format!("{url} calls block {number} {hash} final"));
-    }
-    Ok(())
 }
 
 fn check_cash(genesis: &Genesis, books: &Books, heights: &Heights, report: &mut Report) {

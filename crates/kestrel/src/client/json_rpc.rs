@@ -51,6 +51,10 @@ fn even_if_null<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Box<RawVal
     Box::deserialize(input).map(Some)
 }
 
+fn request(method: &str, params: Value) -> Value {
+    json!({ "jsonrpc": "2.0", "id": ID, "method": method, "params": params })
+}
+
 /// A node's own answer. It fails on anything else, such as a proxy's error.
 async fn answer(reply: reqwest::Response) -> anyhow::Result<Result<Box<RawValue>, RpcError>> {
     let (status, url) = (reply.status(), reply.url().clone());
@@ -62,7 +66,7 @@ async fn answer(reply: reqwest::Response) -> anyhow::Result<Result<Box<RawValue>
             Ok(Ok(result))
         }
         Some(Response { id: Some(ID) | None, result: None, error: Some(error), .. }) => {
-            ensure!(!status.is_server_error() && !IN_DOUBT.contains(&error.code), error.message);
+            ensure!(!status.is_server_error(), error.message);
             Ok(Err(error))
         }
         _ => bail!("{url} gave HTTP {status}, with no JSON-RPC reply to this call"),
@@ -96,6 +100,19 @@ impl JsonRpc {
         Ok(Self { http, preferred: Arc::default() })
     }
 
+    /// Asks one endpoint once, with no token. Any error of the node's own is an answer.
+    pub async fn ask<T: DeserializeOwned>(
+        &self,
+        url: &str,
+        method: &str,
+        params: Value,
+    ) -> anyhow::Result<Result<T, RpcError>> {
+        Ok(match answer(self.http.post(url).json(&request(method, params)).send().await?).await? {
+            Ok(result) => Ok(serde_json::from_str(result.get())?),
+            Err(error) => Err(error),
+        })
+    }
+
     /// Tries each endpoint at most once, until one gives a definite answer.
     ///
     /// A call with a token is for Harrowgate. Its replicas all answer alike and apply a command
@@ -108,7 +125,7 @@ impl JsonRpc {
         method: &str,
         params: Value,
     ) -> Result<T, ClientError> {
-        let body = json!({ "jsonrpc": "2.0", "id": ID, "method": method, "params": params });
+        let body = request(method, params);
         let preferred = || self.preferred.lock().expect("nothing panics with the lock");
         let first = urls.iter().position(|url| *url == *preferred()).unwrap_or(0);
         let mut untried = (first..urls.len()).chain(0..first);
@@ -138,6 +155,9 @@ impl JsonRpc {
                     }
                     return serde_json::from_str(result.get())
                         .map_err(|cause| ClientError::Unexpected { method, cause });
+                }
+                Ok(Err(error)) if IN_DOUBT.contains(&error.code) => {
+                    (is_in_doubt, last) = (true, error.message);
                 }
                 Ok(Err(error))
                     if TURNED_AWAY.contains(&error.code)

@@ -9,6 +9,9 @@ use crate::{
 };
 use anstream::{eprint, eprintln, print, println};
 
+/// The exit code when the records could not be read.
+const UNREAD: u8 = 2;
+
 /// Replay the log against Harrowgate's commits, and check the promises
 ///
 /// It derives every committed block again, checks every signature, and reconciles the legs with
@@ -38,17 +41,13 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> ExitCode {
-    match is_clean(args) {
-        Ok(true) => ExitCode::SUCCESS,
-        Ok(false) => ExitCode::FAILURE,
-        Err(error) => {
-            eprintln!("error: the audit did not finish: {error:#}");
-            ExitCode::from(2)
-        }
-    }
+    exit_code(args).unwrap_or_else(|error| {
+        eprintln!("error: the audit did not finish: {error:#}");
+        ExitCode::from(UNREAD)
+    })
 }
 
-fn is_clean(args: Args) -> anyhow::Result<bool> {
+fn exit_code(args: Args) -> anyhow::Result<ExitCode> {
     let mut cluster = args.cluster.read()?;
     cluster.operator_token = args.credentials.token()?.unwrap_or(cluster.operator_token);
     cluster.authority = args.credentials.authorities(&cluster.authority)?;
@@ -61,7 +60,11 @@ fn is_clean(args: Args) -> anyhow::Result<bool> {
     } else {
         print!("{report}");
     }
-    Ok(report.is_clean())
+    Ok(match (report.is_clean(), report.unreadable.is_empty()) {
+        (false, _) => ExitCode::FAILURE,
+        (true, false) => ExitCode::from(UNREAD),
+        (true, true) => ExitCode::SUCCESS,
+    })
 }
 
 /// The next line of output overwrites it.

@@ -16,6 +16,7 @@ use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
+use serde_json::{Value, json};
 
 use crate::{
     harness::{Devnet, eventually, kestrel, pay},
@@ -78,10 +79,37 @@ pub async fn wipe(net: &mut Devnet, name: &str) {
     net.until_ready(name).await;
 }
 
+/// The ID of a command, whose result none of an audit's checks reads.
+const UNREAD: &str = "only a repeat reads this";
+
+async fn assert_audit_finds_a_damaged_result(net: &Devnet, archive: &Path) {
+    let segments = files_under(archive).into_iter();
+    let mut segments = segments.filter(|path| path.parent().unwrap().ends_with("ledger"));
+    let find = |path: PathBuf| {
+        let bytes = fs::read(&path).ok()?;
+        Some((bytes.windows(UNREAD.len()).position(|it| it == UNREAD.as_bytes())?, bytes, path))
+    };
+    let (place, whole, path) = segments.find_map(find).unwrap();
+    let mut damaged = whole.clone();
+    damaged[place] ^= 1;
+    // The leader mends the object for as long as the replicas have their own copies.
+    let audit = eventually("an audit fail", async || {
+        fs::write(&path, &damaged).unwrap();
+        Some(net.run(&["audit", "--from-genesis"]).await).filter(|ran| ran.code != Some(0))
+    });
+    let audit = audit.await;
+    assert_eq!(audit.code, Some(2), "{audit:#?}");
+    fs::write(path, whole).unwrap();
+}
+
 #[tokio::test]
 async fn history_outlasts_the_window_and_a_bad_archive_costs_only_disk() {
     let mut net = Devnet::start(&["--retain", "30s"]).await;
     let [archive, away] = [".kestrel/archive", "away"].map(|path| net.home().join(path));
+    let offer =
+        json!({ "commandId": UNREAD, "recipient": "bank-02", "amount": "0x1", "drawer": "any" });
+    let bank = &net.client.cluster.banks[0].token;
+    let _: Value = net.client.ledger(bank, "harrowgate_createAllocation", offer).await.unwrap();
     let load = Load::start(&net.client).await;
     load.verify(&net.client).await;
     // This one's checkpoint will be older than the window.
@@ -120,6 +148,8 @@ async fn history_outlasts_the_window_and_a_bad_archive_costs_only_disk() {
     };
     tokio::join!(net.run(&["audit", "--from-genesis"]), mend).0.succeeded();
     eventually("more to be dropped", async || (log_start(&net).await > start).then_some(())).await;
+
+    assert_audit_finds_a_damaged_result(&net, &archive).await;
 
     // A backup has the window, and the hashes of what is before it. The others copy that window.
     net.run(&["backup", "monday"]).await.succeeded();

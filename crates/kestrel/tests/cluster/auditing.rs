@@ -51,8 +51,8 @@ async fn liar(
         headers.remove("content-length");
         let reply = http.post(upstream).headers(headers).json(&request).send().await.unwrap();
         let mut reply: Value = reply.json().await.unwrap();
-        if request["method"] == method {
-            lie(&mut reply["result"]);
+        if let Some(result) = reply.get_mut("result").filter(|_| request["method"] == method) {
+            lie(result);
         }
         Json(reply)
     };
@@ -118,6 +118,11 @@ const LIES: &[(&str, &str, Lie)] = &[
     ("cash", "harrowgate_getBacking", |backing| backing["balance"] = json!("0x1")),
     ("cash", "harrowgate_listBanks", |listed| listed["banks"][0]["free"] = json!("0x1")),
     ("finality", "eth_getBlockByNumber", |block| block["hash"] = json!(B256::ZERO)),
+    ("finality", "eth_getBlockByNumber", |block| {
+        if block["number"] == "0x1" {
+            block["hash"] = json!(B256::ZERO);
+        }
+    }),
 ];
 
 #[tokio::test]

@@ -214,6 +214,18 @@ async fn each_hash_keeps_its_first_outcome_past_the_window_whatever_becomes_of_t
     flip_a_bit(&unread);
     until_status_says(&net, unread.file_name().unwrap().to_str().unwrap()).await;
     fs::write(unread, whole).unwrap();
+
+    // So does an audit, although the node's head is right.
+    let name = format!("/{:012}-", old.number());
+    let is_old = |path: &PathBuf| is_block(path) && path.to_string_lossy().contains(&name);
+    for path in files_under(&archive).into_iter().filter(is_old) {
+        fs::write(&path, Vec::from_iter(fs::read(&path).unwrap().iter().map(|it| it ^ 1))).unwrap();
+    }
+    restart(&mut net, "rpc-1").await;
+    let audit = net.run(&["audit"]).await;
+    let lost = format!("Cannot read blocks from {} at {}", old.number(), net.client.cluster.rpc[0]);
+    assert!(audit.code == Some(2) && audit.stdout.contains(&lost), "{audit:#?}");
+    assert!(!net.home().join(".kestrel/audit.point").exists());
 }
 
 #[tokio::test]
