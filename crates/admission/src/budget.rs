@@ -79,17 +79,18 @@ impl Budget {
     }
 
     /// Waits for the turn of the current caller. [`Shape::longest_wait`] starts again whenever
-    /// another call of its request gets a result, so that a batch does not starve itself.
+    /// another call of its request gets a turn or a result, so that a batch does not starve itself.
     pub async fn take(&self, units: usize) -> Result<Permit, Busy> {
         let (start, mut taking) = (Instant::now(), pin!(self.take_patiently(units)));
         let (longest_wait, mut since) = (self.0.lock().shape.longest_wait, start);
         loop {
             if let Ok(permit) = timeout_at(since + longest_wait, &mut taking).await {
+                turns::note_progress();
                 return Ok(permit);
             }
             let latest = start + MOVING_LINE_WAIT.saturating_sub(longest_wait);
             let succeeded_at = self.0.lock().succeeded_at.map(|at| at.min(latest));
-            match succeeded_at.max(turns::last_answer()) {
+            match succeeded_at.max(turns::last_progress()) {
                 Some(moved_at) if moved_at > since => since = moved_at,
                 _ => return Err(self.refuse()),
             }

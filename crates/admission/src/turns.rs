@@ -24,7 +24,7 @@ const SLICE: Duration = Duration::from_millis(2);
 tokio::task_local! {
     /// The running call's share in its request's turn, which ends when no call has one.
     static TURN: Cell<Option<Arc<Option<Permit>>>>;
-    static ANSWERED_AT: Cell<Option<Instant>>;
+    static PROGRESSED_AT: Cell<Option<Instant>>;
 }
 
 /// The running call no longer counts against its method's budget. It is for a call that is about
@@ -33,18 +33,18 @@ pub fn leave_turn() {
     let _ = TURN.try_with(Cell::take);
 }
 
-/// Runs a request's calls, within which [`note_answer`] and [`last_answer`] have a meaning.
+/// Runs a request's calls, within which [`note_progress`] and [`last_progress`] have a meaning.
 pub(crate) fn as_one_request<F: Future>(calls: F) -> impl Future<Output = F::Output> {
-    ANSWERED_AT.scope(Cell::new(None), calls)
+    PROGRESSED_AT.scope(Cell::new(None), calls)
 }
 
-pub(crate) fn note_answer() {
-    let _ = ANSWERED_AT.try_with(|at| at.set(Some(Instant::now())));
+pub(crate) fn note_progress() {
+    let _ = PROGRESSED_AT.try_with(|at| at.set(Some(Instant::now())));
 }
 
-/// When a call of the running request last got a result.
-pub(crate) fn last_answer() -> Option<Instant> {
-    ANSWERED_AT.try_with(Cell::get).ok().flatten()
+/// When a call of the running request last got a turn or a result.
+pub(crate) fn last_progress() -> Option<Instant> {
+    PROGRESSED_AT.try_with(Cell::get).ok().flatten()
 }
 
 /// Starts the jobs in order, and runs them together, so that writes can share a sync. They make

@@ -152,7 +152,7 @@ impl Running<'_> {
                 });
                 let answer = answer.await;
                 if answer.is_ok() {
-                    turns::note_answer();
+                    turns::note_progress();
                 }
                 self.made.lock().answers.push((index, answer));
             }

@@ -63,15 +63,28 @@ async fn a_batch_stops_making_replies_that_it_cannot_send() {
 
 #[tokio::test]
 async fn a_batch_that_waits_only_behind_itself_is_not_busy() {
+    assert_not_busy_if_each_call_takes(1).await;
+}
+
+/// Every call has its first turn before any has its second, so for long none gets a result.
+#[tokio::test]
+async fn a_batch_whose_calls_take_several_turns_is_not_busy() {
+    assert_not_busy_if_each_call_takes(2).await;
+}
+
+async fn assert_not_busy_if_each_call_takes(turns: usize) {
     let (threads, mut methods) = (Budget::new(ONE_AT_A_TIME), Methods::default());
-    let ended = Arc::new(AtomicUsize::new(0));
+    let [taken, ended] = [(); 2].map(|()| Arc::new(AtomicUsize::new(0)));
     methods.add("slow", move |_| {
-        let (threads, ended) = (threads.clone(), ended.clone());
+        let (threads, taken, ended) = (threads.clone(), taken.clone(), ended.clone());
         async move {
-            let turn = threads.take(1).await;
-            if turn.is_ok() {
+            let mut left = turns;
+            while left > 0
+                && let Ok(_turn) = threads.take(1).await
+            {
+                left -= 1;
                 // The clock is the test's own from the first call to the last.
-                if ended.load(SeqCst) == 0 {
+                if taken.fetch_add(1, SeqCst) == 0 {
                     tokio::time::pause();
                 }
                 tokio::time::sleep(ONE_AT_A_TIME.longest_wait / 4).await;
@@ -79,7 +92,7 @@ async fn a_batch_that_waits_only_behind_itself_is_not_busy() {
             if ended.fetch_add(1, SeqCst) + 1 == LIMITS.batch_calls {
                 tokio::time::resume();
             }
-            Ok(to_raw_value(&turn.is_ok()).unwrap())
+            Ok(to_raw_value(&(left == 0)).unwrap())
         }
     });
     let port = Port::serving(methods, json!({}), None).await;
