@@ -39,6 +39,9 @@ async fn tempt_a_deposed_leader(with_a_wiped_follower: bool, delay_ms: u64) -> b
     let Some(Seen { term, .. }) = group.client.look(leader).await else { return false };
     group.cut_off(leader);
     followers.iter().for_each(|member| group.heal(*member));
+    // The followers have learnt patience too, so their election can outlast a single attempt.
+    let write = async || group.client.try_put(followers[0], Duration::from_secs(10)).await.ok();
+    eventually("the followers to take a write", write).await;
     group.client.aim_at(followers[0]);
     group.client.put(10, 100).await;
     if with_a_wiped_follower {
