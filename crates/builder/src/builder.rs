@@ -172,8 +172,7 @@ impl Builder {
         self.turn.rank()
     }
 
-    /// How long to wait for a prover or a verifier. They answer from memory, so silence means that
-    /// they are gone.
+    /// How long to wait for a prover. It answers from memory, so silence means that it is gone.
     pub fn peer_limit_ms(&self) -> u64 {
         self.provers.distance.limit_ms()
     }

@@ -16,6 +16,9 @@ const GROUP_LIMIT: Duration = Duration::from_secs(3);
 /// The same for a write, which cannot be made smaller and may take Harrowgate several slow syncs. The
 /// group repeats it within this time, with a timeout that doubles up to half of it.
 const WRITE_LIMIT: Duration = Duration::from_secs(16);
+/// Every verifier is asked at once, so giving up on one gains nothing, and pings end a call to one that
+/// is dead or cut off. This only ends a call that a live verifier never answers.
+const CONFIRM_LIMIT: Duration = Duration::from_secs(16);
 
 pub async fn perform(net: &Net, request: Request, peer_limit: Duration) -> Reply {
     let unanswered = request.unanswered();
@@ -61,7 +64,7 @@ async fn call(net: &Net, request: Request, peer_limit: Duration) -> Result<Reply
             Reply::Confirmers { epoch, confirmers }
         }
         Request::Confirm { verifier, call } => {
-            let answer = net.peer(&verifier).call(&call, peer_limit).await?;
+            let answer = net.peer(&verifier).call(&call, CONFIRM_LIMIT).await?;
             Reply::Confirmed { verifier, block: call.block, answer: Some(answer) }
         }
         Request::Ping { builder } => {

@@ -43,6 +43,13 @@ async fn a_devnet_has_faults_only_while_it_is_started_with_the_flag() {
 }
 
 #[tokio::test]
+async fn blocks_commit_with_every_verifier_far_away_and_the_provers_near() {
+    let devnet = Devnet::start(&["--faults"]).await;
+    inject(&devnet, Role::Verifier, &Fault::SlowLink { delay_ms: 500, except: [].into() }).await;
+    pay(&devnet.client, DEV_KEYS[0], Address::repeat_byte(1)).await;
+}
+
+#[tokio::test]
 async fn a_deployment_ignores_a_folder_of_faults() {
     let hosts = Hosts::new().await;
     let cluster = hosts.init(&[("only", &format!("{REPLICAS}\n{WORKERS}"))]).await;

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 /// A round trip is the median of this many calls.
 const SAMPLES: usize = 9;
-/// A call to a prover or a verifier is given this many round trips, within these bounds.
+/// A call to a prover is given this many round trips, within these bounds.
 const ROUND_TRIPS_PER_LIMIT: u64 = 4;
 const LEAST_LIMIT_MS: u64 = 750;
 const LONGEST_LIMIT_MS: u64 = 3_000;
