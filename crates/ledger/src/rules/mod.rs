@@ -62,7 +62,7 @@ pub use genesis_config::{BankId, GenesisConfig, GenesisConfigError, Party, token
 pub use history::DATED_GRACE_MS;
 pub use ledger::{Account, Ledger};
 pub use migration::{Migration, OldRows};
-pub use restores::{NUMBERS_PER_GENERATION, Numbering, Undone};
+pub use restores::{LAST_GENERATION, NUMBERS_PER_GENERATION, Numbering, Undone};
 pub use screening::{Screened, has_only_new_ids};
 pub use settled::{Settlement, read_settlement};
 pub use sources::SourceFeed;

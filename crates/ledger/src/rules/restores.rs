@@ -15,6 +15,8 @@ use super::{About, Kind, Ledger, Party, read_proposal, sources::Changes};
 /// Generation `g` numbers a party's updates from `g` times this, plus one. It lasts 49 years at
 /// [`NUMBERS_PER_SECOND`], and the first nine generations fit a spreadsheet's 15 digits.
 pub const NUMBERS_PER_GENERATION: u64 = 100_000_000_000_000;
+/// Each generation has a range of the 64-bit numbers, and those run out just above this one.
+pub const LAST_GENERATION: u64 = 23_000;
 /// More updates of one party, and more allocations, than a chain keeps up for each second of its life.
 const NUMBERS_PER_SECOND: u64 = 64_000;
 /// Leaves a generation room for 200 jumps that the clock cannot be trusted for.
@@ -74,11 +76,16 @@ impl Numbering {
         let index = self.starts.iter().rposition(|(jump, _)| jump.base <= number).unwrap_or(0);
         let (jump, before) = self.starts[index];
         let place = before.saturating_add(number - jump.base);
+        let generation = self.base() / NUMBERS_PER_GENERATION;
+        // The operator has gone back from a restore to the data from before it.
+        if (generation + 1..=LAST_GENERATION).contains(&(number / NUMBERS_PER_GENERATION)) {
+            return Err(Undone { resume_after: 0, generation });
+        }
         match self.starts.get(index + 1) {
             Some(&(next, kept)) if place > kept => Err(Undone {
                 // A history that this one does not descend from may have left it at any point.
                 resume_after: if number > next.foreign_after { 0 } else { self.number(kept) },
-                generation: self.base() / NUMBERS_PER_GENERATION,
+                generation,
             }),
             _ => Ok(place),
         }
@@ -236,7 +243,7 @@ mod tests {
     #[test]
     fn a_number_that_was_undone_says_how_far_back_the_client_must_go() {
         let undone = [(6, 5), (900, 5), (901, 0), (STEP + 1, 0), (2 * STEP + 4, 2 * STEP + 3)];
-        for (number, resume_after) in undone {
+        for (number, resume_after) in undone.into_iter().chain([(4 * STEP + 1, 0)]) {
             assert_eq!(twice_restored().place(number), Err(Undone { resume_after, generation: 3 }));
         }
     }

@@ -1,5 +1,6 @@
 //! Whether the groups may be started, and from which replicas.
 
+use kestrel_ledger::rules::LAST_GENERATION;
 use kestrel_protocol::Role;
 use kestrel_raft::{BackupId, FolderState, Identity, admin::Bootstrap};
 
@@ -7,9 +8,6 @@ use super::Record;
 
 /// The ledger is started last, since nothing is final without it.
 const GROUPS: [Role; 2] = [Role::Log, Role::Ledger];
-
-/// Each generation has a range of the ledger's 64-bit numbers, and those run out just above this.
-const LAST_GENERATION: u64 = 23_000;
 
 pub struct Replica {
     pub name: String,
