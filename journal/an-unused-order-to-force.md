@@ -14,3 +14,7 @@ Lapsing at the others' first commit was rejected, since replicas that are starte
 **Tests.** `lapsing::an_order_to_force_a_recovery_lapses_once_the_group_has_gone_on_without_it`, and `lapse::tests`.
 
 **Cost.** A forced start waits up to 4 s for silent peers. It can still undo the others' first 5 s, or up to ten minutes if none of their processes that ran then answers.
+
+**Left.** That loss is still open, and `operations::a_write_between_an_order_to_force_and_the_forced_start_is_kept` is expected to fail. On a starved machine it also happened when all three were started together,
+and the others acknowledged a write in the second before the forced one reached them. They cannot know of an order on another host, and the forced one cannot ask replicas that are down.
+They could stop with an alarm if they hold entries dated after the order, but that would rest a recovery on two machines' clocks. The command now says to start the forced replica first.

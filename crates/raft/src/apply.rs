@@ -22,6 +22,7 @@ use crate::{
     Fatal, Machine,
     bootstrap::is_bootstrapping,
     clock::Clock,
+    evidence::Survivor,
     forced,
     quorum::QuorumTracker,
     store::{
@@ -72,14 +73,14 @@ impl<M: Machine> State<M> {
 struct Writer {
     started: Instant,
     interval: Duration,
-    applied: Option<LogId>,
+    at: Checkpoint,
     thread: Option<JoinHandle<()>>,
 }
 
 impl Writer {
-    fn new(applied: Option<LogId>, thread: Option<JoinHandle<()>>) -> Self {
+    fn new(at: Checkpoint, thread: Option<JoinHandle<()>>) -> Self {
         let interval = Duration::from_millis(rand::random_range(CHECKPOINT_INTERVAL_MS));
-        Self { started: Instant::now(), interval, applied, thread }
+        Self { started: Instant::now(), interval, at, thread }
     }
 
     fn finish(&mut self) {
@@ -114,7 +115,7 @@ impl<M: Machine> Applier<M> {
         }
         let state = State::load(&config, disk);
         let applied = watch::Sender::new(Applied::from(&state.at));
-        let writer = Mutex::new(Writer::new(state.at.applied, None));
+        let writer = Mutex::new(Writer::new(state.at.clone(), None));
         log.note_entries_after(state.at.applied);
         quorum.applied(&state.at, &[]);
         let clock = Clock::open(&folder.clock(), state.at.now_ms)?;
@@ -188,7 +189,10 @@ impl<M: Machine> Applier<M> {
         let writer = if is_full { Some(self.writer.lock()) } else { self.writer.try_lock() };
         let Some(mut writer) = writer else { return };
         // Until this is on disk, a restart would take the group for one still being bootstrapped.
-        if is_bootstrapping(writer.applied) {
+        // And a copy would not show that a disk from before a forced start has been replaced.
+        let has_new_disk =
+            |at: &Checkpoint| at.survivor.is_some() && at.incarnations != writer.at.incarnations;
+        if is_bootstrapping(writer.at.applied) || has_new_disk(&self.state.read().at) {
             self.checkpoint(&mut writer);
             return writer.finish();
         }
@@ -215,12 +219,12 @@ impl<M: Machine> Applier<M> {
             self.log.clone(),
         );
         drop(state);
-        let applied = at.applied;
+        let written = at.clone();
         let thread = std::thread::spawn(move || {
             disk.write(&layer, &at, Some(&log)).unwrap_or_else(|fatal| fatal.stop());
             log.vouch_for(Applied::from(&at).index);
         });
-        *writer = Writer::new(applied, Some(thread));
+        *writer = Writer::new(written, Some(thread));
     }
 
     /// Tells the machine that its tables go on in this forced `term`. The next checkpoint stores that.
@@ -232,6 +236,7 @@ impl<M: Machine> Applier<M> {
     /// Gives the present state another place in the log and other members, durably.
     pub fn jump(&self, to: LogId, membership: StoredMembership) {
         let mut state = self.state.write();
+        state.at.survivor = Some(Box::new(Survivor::of(&state.at, to)));
         (state.at.applied, state.at.membership) = (Some(to), membership);
         // The operator has chosen these tables, so no member's history is evidence against them.
         state.at.authors = Default::default();

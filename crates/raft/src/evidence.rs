@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Fatal, Machine,
-    quorum::QuorumTracker,
+    quorum::{QuorumTracker, incarnations::Incarnations},
     replica::Raft,
     store::disk::Checkpoint,
-    types::{LeaderId, LogId, Types},
+    types::{LeaderId, LogId, MemberId, Types},
 };
 
 const ALARM: &str = "history_lost";
@@ -39,6 +39,29 @@ impl Authors {
         let first = self.0.iter().rfind(|first| first.index <= index)?;
         Some(LogId::new(first.leader_id, index))
     }
+}
+
+/// The replica that the group was last forced to start anew from, as it was then.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survivor {
+    last: Option<LogId>,
+    jumped_to: LogId,
+    incarnations: Incarnations,
+}
+
+impl Survivor {
+    pub fn of(at: &Checkpoint, jumped_to: LogId) -> Self {
+        Self { last: at.applied, jumped_to, incarnations: at.incarnations.clone() }
+    }
+}
+
+/// Whether `member`'s disk, which ends at `last`, has entries that a forced recovery gave up, and
+/// was not there to be given up: another disk has since rejoined in its place.
+fn was_brought_back(member: MemberId, last: LogId, copy: &Checkpoint) -> bool {
+    copy.survivor.as_ref().is_some_and(|survivor| {
+        let has_more = survivor.last < Some(last) && last < survivor.jumped_to;
+        has_more && survivor.incarnations.get(&member) != copy.incarnations.get(&member)
+    })
 }
 
 /// Whether no log can hold both. Along one log, the ballots never fall.
@@ -104,6 +127,14 @@ impl<M: Machine> HistoryCheck<M> {
     /// It must be called before Raft is given the copy.
     pub fn copy(&self, copy: &Checkpoint) -> Result<(), CallError> {
         self.quorum.expect_copy(copy.applied);
+        let last = self.quorum.last_synced().max(self.quorum.last_applied());
+        if let Some(last) = last.filter(|last| was_brought_back(*self.raft.node_id(), *last, copy))
+        {
+            return Err(self.raise(format!(
+                "This disk has {}, which a forced recovery gave up while another disk took its place.",
+                describe(last)
+            )));
+        }
         self.check(|committed| in_copy(committed, copy))
     }
 
@@ -117,8 +148,12 @@ impl<M: Machine> HistoryCheck<M> {
             describe(ours),
             describe(theirs),
         );
+        Err(self.raise(detail))
+    }
+
+    fn raise(&self, detail: String) -> CallError {
         self.health.raise(Alarm::new(ALARM, &detail));
-        Err(CallError::Unavailable(detail))
+        CallError::Unavailable(detail)
     }
 }
 

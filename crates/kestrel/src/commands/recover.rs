@@ -163,8 +163,9 @@ pub async fn stopped_replica(config: &Config, force: bool) -> anyhow::Result<()>
             _ => admin::force_recovery::<Ledger>(data_dir),
         }?;
         println!(
-            "At its next start it bootstraps the {role} group anew. Start every {role} node in the \
-             topology; the others will drop their data and copy {name}'s."
+            "At its next start it bootstraps the {role} group anew. Start it first, and then every \
+             other {role} node in the topology; they will drop their data and copy {name}'s.\n\
+             The order lapses after ten minutes, or once the others have run for 5 s without {name}."
         );
     } else {
         println!(

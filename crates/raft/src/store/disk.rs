@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::{folder::Schema, log::Log, sweep::Sweep, view::Layer};
 use crate::{
     Fatal, decode, encode,
-    evidence::Authors,
+    evidence::{Authors, Survivor},
     quorum::incarnations::Incarnations,
     types::{LogId, StoredMembership},
 };
@@ -30,6 +30,7 @@ const CHECKPOINT: &str = "#checkpoint";
 /// The keys of further rows in that table.
 const AUTHORS: &str = "#authors";
 const INCARNATIONS: &str = "#incarnations";
+const SURVIVOR: &str = "#survivor";
 /// The newest rows of unordered tables, as `staged` lays them out.
 const PAGES: &str = "#pages";
 
@@ -39,11 +40,13 @@ pub struct Checkpoint {
     pub applied: Option<LogId>,
     pub now_ms: u64,
     pub membership: StoredMembership,
-    /// This and the next have rows of their own, which older tables and backups lack.
+    /// This and the rest have rows of their own, which older tables and backups lack.
     #[serde(skip)]
     pub authors: Authors,
     #[serde(skip)]
     pub incarnations: Incarnations,
+    #[serde(skip)]
+    pub survivor: Option<Box<Survivor>>,
 }
 
 /// A piece of a backup. Rows come in order, table by table.
@@ -184,8 +187,9 @@ impl Disk {
         let row = |key: &str| self.get(at, self.schema.own_place(), key.as_bytes());
         let authors = row(AUTHORS).map(|row| decode(&row)).unwrap_or_default();
         let incarnations = row(INCARNATIONS).map(|row| decode(&row)).unwrap_or_default();
+        let survivor = row(SURVIVOR).and_then(|row| decode(&row));
         let rest = row(CHECKPOINT).map(|row| decode(&row)).unwrap_or_default();
-        Checkpoint { authors, incarnations, ..rest }
+        Checkpoint { authors, incarnations, survivor, ..rest }
     }
 
     pub fn get(&self, at: &Snapshot, table: usize, key: &[u8]) -> Option<Slice> {
@@ -223,6 +227,7 @@ impl Disk {
         batch.insert(own, CHECKPOINT.into(), Slice::new(&encode(checkpoint)));
         batch.insert(own, AUTHORS.into(), Slice::new(&encode(&checkpoint.authors)));
         batch.insert(own, INCARNATIONS.into(), Slice::new(&encode(&checkpoint.incarnations)));
+        batch.insert(own, SURVIVOR.into(), Slice::new(&encode(&checkpoint.survivor)));
         batch.commit().map_err(|error| fatal(self.path(), error))?;
         for (table, full) in &layer.full {
             let filed = self.store.ingest(*table, full.read().sorted());
