@@ -6,12 +6,14 @@
 
 **Cause.** Reads waited for a check of Harrowgate's head, and sends never did. A node that had not even read the first copy took the bytes for new ones, since the log remembers a copy only for seconds.
 
-**Fix.** The two answers that call a transaction open, a resend's hash and `nonce_pending`, wait for the check of the head and are then judged again. Where a read would fail, the send is in doubt.
+**Fix.** The answers that call a transaction open, which are those to a resend and `nonce_pending`, wait for the check of the head and are then judged again. Where a read would fail, the send is in doubt.
 A node that is not ready, has not heard Harrowgate for 1 s, or has heard of a commit past what it has read, first reads the log to its end. After 200 ms it also asks up to three peers whether the bytes were finally refused. With neither, the send is in doubt.
 
 **Rejected.** Putting every send at such a node in doubt would break the promise that a node with a stuck disk still takes sends. Checking the head for every new send would put Harrowgate on the path of each payment.
 
-**Tests.** The three `cut_off` tests about sends in `crates/rpc/tests/node`, which all fail without the fix.
+**A wrong first try.** Only a resend that would get its hash was checked. The independent check then saw a node that had just caught up on the log say `already known`, "a moment ago", of bytes that were refused two minutes before.
+
+**Tests.** The `cut_off` tests about sends in `crates/rpc/tests/node`, and `past-the-window` in the independent check.
 
 **Cost.** A resend and a rival wait for one check of the head. While Harrowgate is away, each group of sends waits for the node to read the log to its end. Neither was timed.
 A node that is behind, cannot read the log and reaches no peer takes no sends. There is one new call between rpc nodes.

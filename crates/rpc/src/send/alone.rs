@@ -164,16 +164,13 @@ impl Admission {
         self.answer_resend(known, arrival).await
     }
 
-    /// Gives an open transaction its hash only once no block that this node lacks can have refused it.
+    /// Answers for an open transaction only once no block that this node lacks can have ended it.
     async fn answer_resend(&self, known: Known, arrival: Arrival) -> Result<TxHash> {
-        let hash = known.answer(arrival.at)?;
-        if known.is_finalized() {
-            return Ok(hash);
-        }
+        let Some(hash) = known.open_hash() else { return known.answer(arrival.at) };
         let in_doubt = |_| Error::InDoubt(hash);
         Box::pin(self.head_check.before_read()).await.map_err(in_doubt)?;
         if self.shared.head_number() == arrival.head_number {
-            return Ok(hash);
+            return known.answer(arrival.at);
         }
         let updated = self.shared.read(move |shared: &Shared| known.updated(shared)).await;
         updated.map_err(in_doubt)?.answer(arrival.at)

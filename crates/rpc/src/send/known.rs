@@ -53,8 +53,9 @@ impl Known {
         matches!(self.status, Status::Refused(..))
     }
 
-    pub fn is_finalized(&self) -> bool {
-        matches!(self.status, Status::Finalized(_))
+    /// Its hash, unless its status is final.
+    pub fn open_hash(&self) -> Option<TxHash> {
+        (!matches!(self.status, Status::Finalized(_) | Status::Refused(..))).then_some(self.hash)
     }
 
     /// The same copy, with the status that it has now.

@@ -161,3 +161,17 @@ async fn a_node_that_lacks_a_commit_takes_nothing_that_it_ended_for_open() {
     rpc.wait_for_status(&payment, "finalized").await;
     assert_eq!(rpc.resend(&rival).await.unwrap_err()["data"]["reason"], "nonce_too_low");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_catches_up_on_the_log_does_not_call_old_refused_bytes_a_repeat() {
+    let (world, rpc) = World::start().await;
+    let _peer = world.launch("rpc-2").await.ready().await;
+    world.stores().feed_is_frozen_for = Some(NodeTag::of("rpc-1"));
+    let refused = withdrawal(alice(), 0);
+    world.stores().deny(refused.hash, Reason::AllocationRevoked);
+    world.stores().append(refused.clone());
+    commit_unheard(&world);
+    until(async || !rpc.node.health.is_ready()).await;
+    world.stores().feed_is_frozen_for = None;
+    assert_in_doubt(&rpc, &refused).await;
+}
