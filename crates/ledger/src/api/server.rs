@@ -112,6 +112,8 @@ fn methods(api: &Arc<Api>) -> Methods {
                     api.change(method, credential, &params).await
                 },
             );
+            // Otherwise one long error that is withheld would end the batch's other writes as `busy`.
+            methods.if_withheld(method.into(), |_| ());
         }
     };
     methods.budget(Budget::new(WRITES));
@@ -130,6 +132,7 @@ fn methods(api: &Arc<Api>) -> Methods {
     register(&mut methods, api, COMMIT, true, |api, credential, params| async move {
         api.commit(credential, params).await
     });
+    methods.if_withheld(COMMIT, |_| ());
     let api = api.clone();
     methods.add_subscription(UPDATES, move |params| subscription::open(api.clone(), params));
     methods

@@ -101,3 +101,24 @@ async fn announce_body(address: &str, bytes: usize) -> String {
     stream.read_exact(&mut status).await.unwrap();
     String::from_utf8_lossy(&status).into_owned()
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_long_error_that_is_withheld_calls_no_other_write_of_its_batch_busy() {
+    const GOOD: usize = 20;
+    let replies_mib = std::num::NonZeroUsize::MIN;
+    let group =
+        Group::with(kestrel_admission::Settings { replies_mib, ..Default::default() }).await;
+    let create = |params| request("createAllocation", json!([group.command(params)]));
+    let mut bad = offer();
+    bad["𝔵".repeat(200)] = json!(1);
+    let batch = (0..1_000).map(|index| create(if index < GOOD { offer() } else { bad.clone() }));
+    let batch = Value::from_iter(batch).to_string();
+    // The good writes are still on their way when the errors pass the limit.
+    let _slow = group.slow_down_links();
+    let replies: Vec<Value> = group.post(Some("alder"), batch).await.json().await.unwrap();
+    let is_withheld = |reply: &Value| {
+        reply["error"]["message"].as_str().is_some_and(|it| it.contains("too many replies"))
+    };
+    assert!(replies[GOOD..].iter().any(is_withheld), "no error was withheld");
+    assert!(!replies[..GOOD].iter().any(is_withheld), "{:?}", &replies[..GOOD]);
+}
