@@ -11,3 +11,6 @@
 **Test.** `an_unsafe_deployment_is_refused_and_one_that_exists_stays_manageable` and `the_example_is_safe_and_survives_any_host`.
 
 **Cost.** The example needs an account before it runs. A deployment for a benchmark, or with its replicas at two sites, needs the flag.
+
+**Later.** A model that tested the fix from outside found that one host with no `address` and `listen = "0.0.0.0"` still got the development keys, since only addresses were looked at.
+A new chain is now refused if an rpc node listens beyond loopback, and an existing one gets a warning. The same test has this case.

@@ -11,6 +11,9 @@ use kestrel_protocol::Role;
 
 use super::{ChainSpec, Placement};
 
+const KNOWN_KEYS: &str = "[chain] funds development keys, which everybody knows, and hosts that \
+                          listen beyond loopback would let anybody spend their coin";
+
 /// Refuses the hazards that `nodes` would bring in, unless they are `allowed`, and returns the rest as
 /// warnings. `before` is empty for a new chain. A chain that has a hazard must stay manageable.
 pub fn check(
@@ -19,12 +22,16 @@ pub fn check(
     nodes: &[Placement],
     allowed: bool,
 ) -> anyhow::Result<Vec<String>> {
+    let is_open = nodes.iter().any(|node| node.role == Role::Rpc && !node.at.listen.is_loopback());
     let nodes: Vec<_> = nodes.iter().map(Placement::info).collect();
     let (mut refused, known) = (of_addresses(chain, &nodes)?, of_addresses(chain, before)?);
     let mut warnings: Vec<_> = refused.extract_if(.., |it| known.contains(it)).collect();
     // Neither can be mended in one step later: genesis is fixed, and replicas move one at a time.
     let is_local = nodes.iter().all(is_on_loopback);
     if before.is_empty() { &mut refused } else { &mut warnings }.extend(of_sites(&nodes));
+    if is_local && is_open && chain.funds_known_keys()? {
+        if before.is_empty() { &mut refused } else { &mut warnings }.push(KNOWN_KEYS.into());
+    }
     if !chain.funds_anybody() {
         if before.is_empty() && !is_local { &mut refused } else { &mut warnings }.push(
             "no account is funded, so nobody can ever pay for gas, not even to claim a deposit; a \
@@ -58,11 +65,7 @@ fn of_addresses(chain: &ChainSpec, nodes: &[NodeInfo]) -> anyhow::Result<Vec<Str
     };
     let mut found: Vec<_> = local.into_iter().map(unreachable).collect();
     if chain.funds_known_keys()? {
-        found.push(
-            "[chain] funds development keys, which everybody knows, and hosts beyond loopback \
-             would let anybody spend their coin"
-                .into(),
-        );
+        found.push(KNOWN_KEYS.into());
     }
     Ok(found)
 }

@@ -31,10 +31,12 @@ async fn init(home: &Path, description: &str, flags: &[&str]) -> Ran {
 #[tokio::test]
 async fn an_unsafe_deployment_is_refused_and_one_that_exists_stays_manageable() {
     let spread = hosts(&["a", "a", "b", "b", "c"]);
+    let listening = hosts(&["a"]).replace("address = '192.0.2.1'", "listen = '0.0.0.0'");
     for (description, why) in [
         (format!("chain.dev_accounts = true\n{spread}"), "everybody knows"),
         (format!("chain.dev_wallets = 1\n{spread}"), "everybody knows"),
         (format!("chain.accounts.{KNOWN} = '5'\n{spread}"), "everybody knows"),
+        (format!("chain.dev_accounts = true\n{listening}"), "everybody knows"),
         (spread.clone(), "no account is funded"),
         (FUNDED.replace("'5'", "'0'") + &spread, "no account is funded"),
         (FUNDED.to_owned() + &hosts(&["a", "a", "a", "b", "c"]), "3 of the 5 ledgers"),
