@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| At a node that was cut off, a contract's paid withdrawal read "refused", or as never asked for. `kestrel_getWithdrawalStatus` said the same. | The node answered from its last head. Errors at a node that knows itself to be behind had ended only some of this, since it may reach no other rpc node. | Without a check of the head, only a settlement is certain. The rest is `unknown`, or -32002. |
+| At a node that was cut off, a contract's paid withdrawal read "refused", or as never asked for. `kestrel_getWithdrawalStatus` said the same. | The node answered from its last head. Errors at a node that knows itself to be behind had ended only some of this, since it may reach no other rpc node. | Without a check of the head, only a settlement is certain. A refusal, a revert and `null` become -32002. Calling the first two `unknown` was tried first, but that named an attempt which had ended, and looked like an answer to a client that retries only errors. |
 | A good leg had another leg's reason, heading and amount. | The page dropped the failed leg's index. | The searched leg comes first, and the failed one is marked. |
 | A story stayed "finalized" after a restore. | The page stopped asking. | It asks again when `Kestrel-Recovery` rises. |
 | A paused node dated a commit 21 s late. | Its stamps are when it heard. | It asks Harrowgate when a leg settled, and marks its own times as its own. The feed has no time for a commit, so a block without legs has only those. |
@@ -18,4 +18,4 @@ The same tester found smaller faults, which are fixed too: empty and long search
 
 **Tests.** Each has one in Chromium, in `tests/page/faults.test.ts` or `tests/page/page.test.ts`.
 
-**Cost.** While Harrowgate is away for everybody, `kestrel_getWithdrawalStatus` gives `unknown` or -32002 for every ID that has not settled. A settled story costs Harrowgate one read. A window under 760 pixels shows the pipeline's numbers without its bars.
+**Cost.** While Harrowgate is away for everybody, `kestrel_getWithdrawalStatus` gives `unknown` for an open attempt, and -32002 for any other ID that has not settled. It does so too if the check of the head takes over 1 s. A settled story costs Harrowgate one read. A window under 760 pixels shows the pipeline's numbers without its bars.

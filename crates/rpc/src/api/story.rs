@@ -91,17 +91,13 @@ impl Api {
     /// Unless this node's head `is_current`, only a settlement is certain. A contract may have
     /// asked for the ID again, and been paid, in a block that the node has not seen.
     async fn known_of_leg(&self, id: LegId, is_current: bool) -> Result<Option<Story>> {
-        match self.story_of_leg(id).await? {
-            None if !is_current => Err(Error::Unavailable(
-                "cannot tell: this node cannot check Harrowgate's head; ask another".into(),
-            )),
-            Some(story)
-                if !is_current && story.status.stage().is_final() && !story.has_settled() =>
-            {
-                Ok(Some(Story { status: Status::Unknown, ..story }))
-            }
-            found => Ok(found),
+        let story = self.story_of_leg(id).await?;
+        let stands = |story: &Story| story.has_settled() || !story.status.stage().is_final();
+        if is_current || story.as_ref().is_some_and(stands) {
+            return Ok(story);
         }
+        let why = "cannot tell: this node cannot check Harrowgate's head; ask another";
+        Err(Error::Unavailable(why.into()))
     }
 
     async fn story_of_leg(&self, id: LegId) -> Result<Option<Story>> {
