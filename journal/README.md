@@ -206,6 +206,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A verifier went on signing with a key that a recovery had undone](undone-confirmer-key.md)
 - [A `reopen` that was held up skipped the next review](held-up-reopen.md)
 - [A dry run, or a start that failed, converted an earlier release's folder](a-dry-run-converted-the-folder.md)
+- [Disks that were brought back after a forced recovery overwrote themselves](brought-back-disks-were-overwritten.md)
+- [Undoing a restore told no client](undoing-a-restore-was-silent.md)
+- [After going back to 0.2.0, that release could not restore from the archive](going-back-broke-the-old-restore.md)
 
 ### Replicas, disks and clocks
 
@@ -234,6 +237,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A stale hold list was joined to a newer head](a-stale-hold-list-past-the-head.md)
 - [A new standby waited 20 s for a twin that got nowhere](new-standby-waited.md)
 - [A node that had to start over exited if its program had been installed again](starting-over-after-a-reinstall.md)
+- [A participant 400 ms away stopped the chain](a-far-participant-stopped-the-chain.md)
 
 ### The archive and history
 
@@ -293,6 +297,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [An edit completed after its `closesBy`](edit-past-its-deadline.md)
 - [A bank could tell that other banks' withdrawal exists](stranger-told-a-withdrawal-exists.md)
 - [The CSV statement turned two references into one](statement-merges-references.md)
+- [A drawer learns an allocation's balance from free refusals (open)](a-drawer-learns-the-balance.md)
+- [A long error could end a batch's other writes as `busy`](a-long-error-ended-other-writes.md)
+- [Two leads in the ledger's history that were no bugs](two-leads-in-the-ledgers-history.md)
 
 ### Admission and load
 
@@ -331,3 +338,6 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [The documented systemd unit gave up, and could not read its keys](systemd-unit.md)
 - [The documents disagreed in twenty places](documents-that-disagreed.md)
 - [Three tests had been loosened with no second reader](second-reading-of-loosened-tests.md)
+- [An audit passed although stored history was damaged](the-audit-passed-over-damage.md)
+- [The operator's page said false things](the-page-said-false-things.md)
+- [Nothing warned that a shared contract's customers can spend each other's cash](shared-contracts-had-no-warning.md)
