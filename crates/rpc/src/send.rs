@@ -13,7 +13,11 @@ mod lagging;
 mod pace;
 mod unfunded;
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    collections::HashSet,
+    sync::{Arc, atomic::Ordering},
+    time::Instant,
+};
 
 use alloy_primitives::Bytes;
 use futures::{FutureExt, StreamExt, future::join_all, stream};
@@ -42,6 +46,7 @@ const GROUP: usize = 64;
 /// Each group holds a unit of [`SENDS`] or more, so the queues of groups never fill.
 const QUEUED_GROUPS: usize = SENDS.capacity + SENDS.reserve.capacity;
 const CROWDED: &str = "too many sends are waiting at this node";
+const EARLY: &str = "the chain is overloaded, and this sender's earlier nonces must come first";
 
 pub struct Admission {
     shared: Arc<Shared>,
@@ -166,6 +171,17 @@ impl Admission {
         check::settle_doubts(&self.shared, &mut checks).await;
         let (mut appending, mut requests) =
             (Vec::with_capacity(raws.len()), Vec::with_capacity(raws.len()));
+        // Under overload, a missing nonce has mostly been turned away. What is taken behind it would
+        // only be refused, at the cost of the room that payments need.
+        let was_overloaded = self.shared.was_overloaded.load(Ordering::Relaxed);
+        let mut in_order = HashSet::new();
+        let mut is_early = |checked: &Checked| {
+            let (sender, nonce) = (checked.record.sender, checked.record.nonce);
+            let follows = in_order.contains(&(sender, nonce.wrapping_sub(1)));
+            let is_early = !follows && checked.leaves_a_gap(&self.shared);
+            in_order.extend((!is_early).then_some((sender, nonce)));
+            is_early
+        };
         for ((place, check), may_be_refused) in reached.iter_mut().zip(checks).zip(may_hide_refusal)
         {
             match check {
@@ -174,6 +190,11 @@ impl Admission {
                     Verdict::Known(known) => *place = Reached::Known(known.clone()),
                     Verdict::Clear | Verdict::Doubtful if may_be_refused => {
                         *place = Reached::Answer(Err(Error::InDoubt(checked.hash())).into());
+                    }
+                    Verdict::Clear | Verdict::Doubtful | Verdict::Suspect
+                        if was_overloaded && is_early(&checked) =>
+                    {
+                        *place = Reached::Shed(checked.into(), EARLY);
                     }
                     Verdict::Clear | Verdict::Doubtful
                         if let Ok(let_in) = checked.let_in(&self.shared, false) =>

@@ -57,6 +57,8 @@ pub struct Shared {
     pub is_disk_stuck: AtomicBool,
     /// Whether this node is strained, and knows of no other that keeps up.
     pub is_overload_shared: AtomicBool,
+    /// Whether that is so now, or was lately.
+    pub was_overloaded: AtomicBool,
     /// While this node does not hear Harrowgate, the highest head of those that do. Otherwise 0.
     pub peers_head: AtomicU64,
 }
@@ -91,6 +93,7 @@ impl Shared {
             readiness: OnceLock::new(),
             is_disk_stuck: false.into(),
             is_overload_shared: false.into(),
+            was_overloaded: false.into(),
             peers_head: 0.into(),
             backoff: Backoff::new(Instant::now()),
             params,

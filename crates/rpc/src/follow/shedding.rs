@@ -25,6 +25,9 @@ use crate::{follow::driver::TICK, shared::Shared};
 const PEERS_ASKED: usize = 3;
 /// It covers a link of a second each way.
 const ANSWER_LIMIT: Duration = Duration::from_millis(2_500);
+/// An overload comes in waves. It is remembered for this many times as long as it lasted, up to a limit.
+const REMEMBERED_TIMES: u32 = 4;
+const LONGEST_MEMORY: Duration = Duration::from_secs(30);
 
 /// Asks whether a node follows both groups, and finds no overload.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,8 +41,15 @@ pub async fn watch(shared: &Arc<Shared>, net: &Net, health: &Health) -> ! {
         let follows = health.is_ready() && own.harrowgate_reachable();
         ready(Ok(follows && !own.is_strained(Instant::now())))
     });
+    let (mut memory, mut looked_at) = (Duration::ZERO, Instant::now());
     loop {
         let is_shared = shared.is_strained(Instant::now()) && !some_peer_keeps_up(net).await;
+        let passed = std::mem::replace(&mut looked_at, Instant::now()).elapsed();
+        memory = match is_shared {
+            true => (memory + passed * REMEMBERED_TIMES).min(LONGEST_MEMORY),
+            false => memory.saturating_sub(passed),
+        };
+        shared.was_overloaded.store(!memory.is_zero(), Ordering::Relaxed);
         shared.is_overload_shared.store(is_shared, Ordering::Relaxed);
         tokio::time::sleep(TICK).await;
     }

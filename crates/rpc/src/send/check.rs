@@ -80,6 +80,15 @@ impl Checked {
         floor.map_or(Ok(()), |floor| Err(Error::under(floor)))
     }
 
+    /// Whether its sender has too few open transactions to fill every earlier nonce.
+    pub fn leaves_a_gap(&self, shared: &Shared) -> bool {
+        let Tx { sender, nonce, .. } = self.record;
+        // An entry is closed only after the head has passed it, so the head is read second.
+        let open = || shared.open.sender(sender).map_or(0, |it| u64::from(it.open));
+        nonce > self.sealed_nonce
+            && nonce > open() + shared.view().head().block.account(sender).nonce
+    }
+
     /// Whether it needs coin, and its sender has had none as far as this node has executed.
     pub fn has_no_coin(&self, PendingAccount { account, .. }: &PendingAccount) -> bool {
         self.max_cost > account.balance && account.balance.is_zero() && self.sealed_nonce == 0

@@ -1,10 +1,32 @@
-//! Known issues of sends under overload. Each test states the promise, and is expected to fail.
+//! Sends under overload. A test that is expected to fail states a promise, and shows a known issue.
 
 use futures::future::join_all;
 use kestrel_chain::{Tx, testing};
 use serde_json::json;
 
 use crate::world::{PAYEE, World, alice, bob, hex, withdrawal};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_an_overload_a_send_behind_a_missing_nonce_is_turned_away_and_one_in_order_is_not() {
+    let (world, rpc) = World::start().await;
+    let end = world.stores().end();
+    world.stores().feed_stops_at = Some(end);
+    let first = alice().pay(0, PAYEE, 1);
+    world.stores().append(first.clone());
+    // This tells it where the log ends.
+    rpc.error("kestrel_getTransactionStatus", json!([first.hash])).await;
+    rpc.wait_for("kestrel_getPipeline", json!([]), |pipeline| pipeline["busy"] == true).await;
+    tokio::time::sleep(std::time::Duration::from_secs(8)).await;
+    world.stores().feed_stops_at = None;
+    rpc.wait_for("kestrel_getPipeline", json!([]), |pipeline| pipeline["busy"] == false).await;
+
+    let early = alice().pay(2, PAYEE, 1);
+    assert_eq!(rpc.resend(&early).await.unwrap_err()["data"]["reason"], "busy");
+    assert!(!world.stores().has(early.hash));
+    let second = alice().pay(1, PAYEE, 1);
+    rpc.send(&second).await;
+    assert_eq!(rpc.resend(&early).await, Ok(json!(early.hash)));
+}
 
 /// An overload leaves every rpc node behind a log that is itself well.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
