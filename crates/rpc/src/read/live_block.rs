@@ -19,6 +19,11 @@ const TX_BYTES: usize = 768;
 const LOG_BYTES: usize = 128;
 /// A block keeps the nodes of the state trie that it replaced, and gas bounds how many those are.
 const GAS_PER_STATE_BYTE: u64 = 64;
+/// Each block has its own copy of the queue's indexes.
+const QUEUED_BYTES: usize = 512;
+/// It shares the maps of tombstones with its parent, except for the nodes that an outcome replaced.
+const TOMBSTONE_BYTES: usize = 320;
+const TOMBSTONE_CHANGE_BYTES: usize = 4 << 10;
 
 pub struct LiveBlock {
     pub block: Arc<Block>,
@@ -165,7 +170,11 @@ impl LiveBlock {
         let txs = self.txs().map(|tx| TX_BYTES + tx.raw.len());
         let logs = self.block.receipts.iter().flat_map(|receipt| receipt.logs.iter());
         let logs = logs.map(|log| LOG_BYTES + size_of_val(log.topics()) + log.data.data.len());
-        txs.chain(logs).sum::<usize>() + (self.block.header.gas_used / GAS_PER_STATE_BYTE) as usize
+        let state = (self.block.header.gas_used / GAS_PER_STATE_BYTE) as usize;
+        let queue = self.block.queued().count() * QUEUED_BYTES;
+        let tombstones = (self.block.refusals.len() * TOMBSTONE_CHANGE_BYTES)
+            .min(self.block.tombstone_count() * TOMBSTONE_BYTES);
+        txs.chain(logs).sum::<usize>() + state + queue + tombstones
     }
 
     fn payout(&self) -> Option<Payout> {
@@ -192,5 +201,27 @@ pub fn ending_of(refusal: &Refusal) -> Ending {
     match refusal.denied.as_deref() {
         Some(denied) => Ending::Denied(refusal.grounds(), denied.clone()),
         None => Ending::Refused(refusal.grounds()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::Address;
+    use kestrel_chain::testing::{self, Log, Wallet};
+
+    use super::*;
+
+    #[test]
+    fn an_empty_block_counts_its_copy_of_the_queue() {
+        const QUEUED: usize = 100;
+        let (wallet, mut log) = (Wallet::new(0), Log::default());
+        let (_, genesis) = testing::genesis(testing::params(), &[wallet.address]);
+        (1..=QUEUED as u64).for_each(|nonce| _ = log.append(wallet.pay(nonce, Address::ZERO, 1)));
+        let block = testing::child_with(genesis, &log.steps);
+        assert_eq!((block.txs.len(), block.queued().count()), (0, QUEUED));
+
+        let live = LiveBlock::new(Arc::new(block), BlockStage::Proved, Times::default());
+        let least = QUEUED * size_of::<(Address, kestrel_protocol::TxHash)>();
+        assert!(live.memory_bytes() >= least, "the queue is not counted");
     }
 }
