@@ -1,0 +1,24 @@
+# Memory at a steady load
+
+**This is open.** An rpc node's memory was not shown to level off.
+
+**Found by** long runs of the load generator.
+
+**How it showed.** One run of a release build played 1,500 transactions and 3,000 edits a second for 27 minutes, with 20,000 wallets, blocks of 1 s and `--retain 30s`. The archive was away from minute 14 to minute 24.
+It had four cores, and two overloaded clusters took turns to share them, which stalled it at times. It was stopped at its memory limit before the ledgers were reconciled. The figures are anonymous memory, in MiB.
+
+| Minute | 5 | 9 | 14 | 19 | 24 | 27 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Largest ledger replica | 793 | 1,016 | 1,145 | 1,498 | 1,278 | 1,440 |
+| Largest log replica | 224 | 284 | 322 | 396 | 354 | 398 |
+| Builder | 196 | 247 | 255 | 518 | 354 | 361 |
+| Verifier | 89 | 104 | 96 | 208 | 112 | 112 |
+| rpc | 638 | 825 | 883 | 1,300 | 1,356 | 1,514 |
+
+**Causes.** No heap was profiled, so these come from the code and from when the figures moved.
+
+- Nodes keep freed memory for ten minutes. The builder and the log fell back at minutes 10 and 20. The verifier, which keeps it for 4 s, stayed flat apart from one stall.
+- Each table's write buffer keeps every version of a row until it has 24 to 40 MiB, and a replica's cache takes 256 MiB. `memory_stays_flat_while_the_rows_do` in `crates/disk` shows the first, and is expected to fail.
+- The rpc node's growth is unexplained. The run came before [its blocks' queues and tombstones were counted](overload-on-four-cores.md).
+
+The ledger's leader did not run away while the archive was gone. This load is far below the one at which it once did.
