@@ -6,6 +6,7 @@
 mod alone;
 mod append;
 pub mod backoff;
+mod call_size;
 mod check;
 mod checker;
 mod known;

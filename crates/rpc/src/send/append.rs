@@ -20,7 +20,7 @@ use kestrel_protocol::{
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::{QUEUED_GROUPS, backoff::LetIn, in_groups};
+use super::{QUEUED_GROUPS, backoff::LetIn, call_size::CallSize, in_groups};
 use crate::{
     limits::{CATCH_UP_TIME, REPEAT_TIME, SEND_TIME},
     shared::Shared,
@@ -30,8 +30,6 @@ use crate::{
 const SHAPE: Shape = Shape { queue: QUEUED_GROUPS, batch: 1_024, slots: 4 };
 /// Enough for sends to keep leaving while every reply is lost, until the oldest give up.
 const EXTRA_SLOTS: usize = 128;
-/// The most transaction bytes in one call, well under the log's limit for one entry.
-const CALL_BYTES: usize = 4 << 20;
 /// Clocks drift apart, so an older reading of the log's is not used.
 const READING_LASTS: Duration = Duration::from_secs(60);
 
@@ -72,13 +70,15 @@ pub struct Appender {
     next_id: AtomicU32,
     /// What the log's clock said, and when this node heard it.
     reading: Mutex<Option<(u64, Instant)>>,
+    call_size: Mutex<CallSize>,
 }
 
 impl Appender {
     /// Takes groups of requests, and answers each request.
     pub fn spawn(shared: Arc<Shared>, log: Group) -> Batcher<Vec<Request>, Vec<Answer>> {
         let (next_id, reading) = (rand::random::<u32>().into(), Mutex::default());
-        let appender = Arc::new(Self { shared, log, next_id, reading });
+        let appender =
+            Arc::new(Self { shared, log, next_id, reading, call_size: Mutex::default() });
         Batcher::spawn_overtaking(SHAPE, EXTRA_SLOTS, move |groups| {
             let (appender, (requests, regroup)) = (appender.clone(), in_groups(groups));
             async move { regroup(appender.append_all(requests).await) }
@@ -90,20 +90,20 @@ impl Appender {
         let mut requests = requests.into_iter().peekable();
         while let Some(first) = requests.next() {
             let mut call = Vec::with_capacity(PackedTxs::MAX_COUNT.min(requests.len() + 1));
-            let mut bytes = first.tx.raw.len();
+            let (mut bytes, most_bytes) = (first.tx.raw.len(), self.call_size.lock().bytes());
             call.push(first);
             while call.len() < PackedTxs::MAX_COUNT
-                && let Some(next) = requests.next_if(|next| bytes + next.tx.raw.len() <= CALL_BYTES)
+                && let Some(next) = requests.next_if(|next| bytes + next.tx.raw.len() <= most_bytes)
             {
                 bytes += next.tx.raw.len();
                 call.push(next);
             }
-            answers.extend(self.append(call).await);
+            answers.extend(self.append(call, bytes).await);
         }
         answers
     }
 
-    async fn append(&self, requests: Vec<Request>) -> Vec<Answer> {
+    async fn append(&self, requests: Vec<Request>, bytes: usize) -> Vec<Answer> {
         let (count, started, progress) = (requests.len(), Instant::now(), &self.shared.progress);
         let (txs, arrivals, mut let_in): (Vec<_>, Vec<_>, Vec<_>) =
             requests.into_iter().map(|it| (it.tx, it.arrived_at, it.let_in)).collect();
@@ -112,6 +112,10 @@ impl Appender {
         let answer = self.call(PackedTxs::pack(&txs), by - earliest + LOOK_BACK, by).await;
         let now = Instant::now();
         metrics::histogram!("kestrel_rpc_append_seconds").record(now - started);
+        match answer {
+            Ok(_) => self.call_size.lock().answered(bytes, now - started),
+            Err(_) => self.call_size.lock().unanswered(bytes),
+        }
         match answer.inspect_err(|error| tracing::warn!(count, %error, "sends are in doubt")) {
             Ok(Reply { answer: Appended::At(first, repeats), now_ms, .. }) => {
                 let end = Position(first.0 + count as u64);

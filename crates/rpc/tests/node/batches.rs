@@ -1,7 +1,7 @@
 //! Batches of only sends, or only status queries, take a shorter path and must answer the same.
 
 use alloy_primitives::B256;
-use kestrel_chain::testing::{BALANCE, Wallet};
+use kestrel_chain::testing::{self, BALANCE, Wallet};
 use kestrel_protocol::log::SignedTx;
 use serde_json::{Value, json};
 
@@ -96,4 +96,24 @@ async fn a_long_batch_of_statuses_agrees_with_single_queries_and_needs_the_log_f
     let replies = rpc.post(batch).await;
     assert_eq!(replies[0]["result"]["status"], "finalized");
     assert_eq!(replies[199]["error"]["code"], -32002);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_that_is_too_large_for_the_link_to_the_log_gets_through_when_it_is_resent() {
+    let (world, rpc) = World::start().await;
+    world.stores().carries_only_single_appends = true;
+    let txs = [alice(), bob()].map(|wallet| {
+        let mut tx = testing::unsigned(0, PAYEE.into(), 1, vec![0; 100_000]);
+        tx.gas_limit = 2_000_000;
+        wallet.sign(tx)
+    });
+    let sends = txs.iter().enumerate().map(|(id, tx)| request(id, SEND, json!([tx.raw])));
+    let batch = json!(Vec::from_iter(sends)).to_string();
+    let first = rpc.post(batch.clone()).await;
+    assert_eq!([0, 1].map(|id| first[id]["error"]["code"].as_i64()), [Some(-32010); 2]);
+    until(async || {
+        rpc.post(batch.clone()).await;
+        txs.iter().all(|tx| world.stores().has(tx.hash))
+    })
+    .await;
 }

@@ -56,6 +56,8 @@ pub struct Stores {
     /// The log does not say where it ends, though its feed goes on.
     pub holds_log_end: bool,
     pub backlog_is_full: bool,
+    /// An append of several transactions never arrives, as if the link were too narrow for it.
+    pub carries_only_single_appends: bool,
     /// Appends take effect, but their replies are lost.
     pub loses_replies: bool,
     /// The same, for the next append only.
@@ -122,6 +124,7 @@ impl Stores {
             was_read_from_start: false,
             holds_log_end: false,
             backlog_is_full: false,
+            carries_only_single_appends: false,
             loses_replies: false,
             loses_one_reply: false,
             delayed: None,
@@ -360,6 +363,9 @@ fn feed<T>(
 pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
     answer(net, stores, |stores, call: (_, AppendBy)| {
         unless(stores.log_is_down)?;
+        if stores.carries_only_single_appends && call.1.append.txs.fingerprints().count() > 1 {
+            return Err(CallError::InDoubt("still on its way".into()));
+        }
         if let Some(delayed) = &mut stores.delayed {
             delayed.push(call);
             return Err(CallError::InDoubt("delayed".into()));
