@@ -15,8 +15,12 @@ use openraft::{
     storage::{EntryResponder, RaftStateMachine},
     type_config::alias::{SnapshotMetaOf, SnapshotOf},
 };
-use parking_lot::{Mutex, RwLock};
-use tokio::{sync::watch, task::spawn_blocking};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use tokio::{
+    runtime::{Handle, RuntimeFlavor},
+    sync::watch,
+    task::{block_in_place, spawn_blocking},
+};
 
 use crate::{
     Fatal, Machine,
@@ -38,6 +42,8 @@ use crate::{
 const CHECKPOINT_INTERVAL_MS: Range<u64> = 200..300;
 /// With this much unwritten, applying waits for the disk.
 const MAX_OPEN_BYTES: usize = 128 << 20;
+/// A reader that has waited this long for an entry to be applied hands its other tasks over.
+const LONG_WAIT: Duration = Duration::from_millis(50);
 
 /// How far this replica has applied.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -126,11 +132,22 @@ impl<M: Machine> Applier<M> {
         self.log.clone()
     }
 
-    pub fn disk(&self) -> Arc<Disk> {
-        self.state.read().tables.disk().clone()
+    /// The state between two entries. Applying one can wait for the disk, and a worker that waited
+    /// with it could leave its runtime's sockets and timers unwatched.
+    pub fn read(&self) -> RwLockReadGuard<'_, State<M>> {
+        self.state.try_read_for(LONG_WAIT).unwrap_or_else(|| {
+            match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
+                Ok(RuntimeFlavor::MultiThread) => block_in_place(|| self.state.read()),
+                _ => self.state.read(),
+            }
+        })
     }
 
-    /// The last checkpoint that the disk has synced.
+    pub fn disk(&self) -> Arc<Disk> {
+        self.read().tables.disk().clone()
+    }
+
+    /// The last checkpoint that the disk has synced. It waits for a flush that is ending.
     pub fn durable(&self) -> Checkpoint {
         let disk = self.disk();
         disk.checkpoint(&disk.snapshot())
@@ -287,6 +304,13 @@ pub fn snapshot(at: Checkpoint, tables: Arrived) -> SnapshotOf<Types, Arrived> {
 /// The applier as openraft sees it.
 pub struct StateMachine<M: Machine>(pub Arc<Applier<M>>);
 
+impl<M: Machine> StateMachine<M> {
+    async fn durable(&self) -> io::Result<Checkpoint> {
+        let applier = self.0.clone();
+        Ok(spawn_blocking(move || applier.durable()).await?)
+    }
+}
+
 impl<M: Machine> RaftStateMachine<Types> for StateMachine<M> {
     type SnapshotData = Arrived;
     type SnapshotBuilder = Self;
@@ -331,7 +355,7 @@ impl<M: Machine> RaftStateMachine<Types> for StateMachine<M> {
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Arrived>>> {
-        let at = self.0.durable();
+        let at = self.durable().await?;
         Ok(at.applied.is_some().then(|| snapshot(at, None)))
     }
 }
@@ -341,6 +365,6 @@ impl<M: Machine> RaftSnapshotBuilder<Types> for StateMachine<M> {
 
     /// Every checkpoint is a snapshot already.
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Arrived>> {
-        Ok(snapshot(self.0.durable(), None))
+        Ok(snapshot(self.durable().await?, None))
     }
 }

@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use kestrel_net::blocking;
 use parking_lot::Mutex;
 
 use crate::{Fatal, Machine, Replica, store::log::Log};
@@ -16,8 +17,8 @@ const MAX_KEPT_BYTES: u64 = 1 << 30;
 const MAX_KEPT_ENTRIES: u64 = 1 << 20;
 /// The bound while a follower copies the tables. It needs every entry since the copy began.
 const MAX_KEPT_FOR_COPY_BYTES: u64 = 16 << 30;
-/// Time for a follower to load a copy and ask for the entries after it.
-const AFTER_COPY: Duration = Duration::from_secs(30);
+/// How long one request to keep the log is heeded. It spans the pause between two attempts.
+pub const AFTER_COPY: Duration = Duration::from_secs(30);
 
 /// When a member last said that its copy is moving. Every replica heeds it, since any may lead when
 /// the copy ends. A copy that is only ordered holds nothing back: its member may be away for good.
@@ -44,9 +45,11 @@ pub async fn run<M: Machine>(
 ) -> Result<(), Fatal> {
     loop {
         tokio::time::sleep(INTERVAL).await;
+        // A flush locks its table for several syncs.
+        let applier = replica.0.applier.clone();
+        let tables_bytes = blocking(move || applier.disk().size_bytes()).await;
         let (span, bytes) = (log.span(), log.size_bytes());
         let entries = span.end - span.start;
-        let tables_bytes = replica.0.applier.disk().size_bytes();
         metrics::gauge!("kestrel_raft_log_bytes").set(bytes as f64);
         metrics::gauge!("kestrel_raft_tables_bytes").set(tables_bytes as f64);
         if catch_ups.any() && bytes < MAX_KEPT_FOR_COPY_BYTES {

@@ -6,6 +6,7 @@
 //! | The member picks a source, if it can a follower whose files it partly has. | `source` |
 //! | The source writes its last checkpoint out as files, and keeps them. | `pins` |
 //! | The member fetches those that it lacks, and opens them as its tables. | `fetch` |
+//! | Every member keeps its log from the pin until this one has caught up. | `compact` |
 //!
 //! Any member will do as a source, because tables hold only what was committed. Files gather in a
 //! folder that outlives the order, the source and the process, so a second attempt is a short one.
@@ -17,10 +18,13 @@ mod source;
 use std::{sync::Arc, time::Duration};
 
 use kestrel_node::Node;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::timeout};
 
-use crate::{Machine, Replica, Status, compact::CatchUps};
-use fetch::Fetcher;
+use crate::{
+    Machine, Replica, Status,
+    compact::{AFTER_COPY, CatchUps},
+};
+use fetch::{Fetcher, KeptLogs};
 use pins::Pins;
 
 /// Between a file's thread and its connection. On a busy machine each hand-over waits for a core.
@@ -49,6 +53,17 @@ impl Copies {
             if status.borrow().in_touch {
                 self.fetcher.forget().await;
             }
+        }
+    }
+}
+
+/// The entries since a long copy take long to apply. A replica that applies none gives them up.
+pub async fn hold_until_caught_up<M: Machine>(replica: Replica<M>, _logs: KeptLogs) {
+    let (mut applied, status) = (replica.applied(), replica.status());
+    drop(replica);
+    while let Ok(Ok(())) = timeout(AFTER_COPY, applied.changed()).await {
+        if status.borrow().in_touch {
+            break;
         }
     }
 }

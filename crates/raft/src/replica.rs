@@ -1,9 +1,13 @@
 //! The handle through which a role uses its group.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
-use tokio::{sync::watch, task::spawn_blocking, time::timeout};
+use kestrel_net::blocking;
+use tokio::{sync::watch, time::timeout};
 
 use crate::{
     Applied, Error, Fatal, Identity, Machine, ReadTables, Status, View,
@@ -24,6 +28,7 @@ use crate::{
 
 /// How long a checkpoint is waited for before one is forced, which holds up applying.
 const NEXT_CHECKPOINT: Duration = Duration::from_millis(700);
+const CHECKPOINT_POLL: Duration = Duration::from_millis(10);
 
 pub type Raft<M> = openraft::Raft<Types, StateMachine<M>>;
 
@@ -93,13 +98,19 @@ impl<M: Machine> Replica<M> {
     pub(crate) async fn disk_with(&self, index: u64) -> Result<Arc<Disk>, Error> {
         self.until(|applied| applied.index >= index).await?;
         let applier = self.0.applier.clone();
-        let is_durable = |_| Applied::from(&applier.durable()).index >= index;
-        // Checkpoints follow entries, and the group may be committing none until this is done.
-        if timeout(NEXT_CHECKPOINT, self.until(is_durable)).await != Ok(Ok(())) {
-            let synced = spawn_blocking(move || applier.checkpoint_now()).await;
-            synced.expect("a checkpoint stops the process or succeeds");
-        }
-        Ok(self.0.applier.disk())
+        let wait = move || {
+            let started = Instant::now();
+            while Applied::from(&applier.durable()).index < index {
+                // Checkpoints follow entries, and the group may be committing none until this is done.
+                if started.elapsed() >= NEXT_CHECKPOINT {
+                    applier.checkpoint_now();
+                    break;
+                }
+                std::thread::sleep(CHECKPOINT_POLL);
+            }
+            applier.disk()
+        };
+        Ok(blocking(wait).await)
     }
 
     async fn until(&self, reached: impl Fn(Applied) -> bool) -> Result<(), Error> {
@@ -118,13 +129,13 @@ impl<M: Machine> Replica<M> {
     /// Reads the machine and its tables between two entries. Applying waits for `reader`, so keep
     /// it short and use [`Replica::view`] for history.
     pub fn read<T>(&self, reader: impl FnOnce(&M, &dyn ReadTables) -> T) -> T {
-        let state = self.0.applier.state.read();
+        let state = self.0.applier.read();
         reader(&state.machine, &state.tables)
     }
 
     /// The tables as of now, for reads that take long. Applying does not wait for it.
     pub fn view(&self) -> View {
-        self.0.applier.state.read().tables.view().clone()
+        self.0.applier.read().tables.view().clone()
     }
 
     /// The time that this replica would stamp on a command now, in Unix milliseconds.

@@ -19,6 +19,7 @@ use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout_at},
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{PIECES_AHEAD, source::Sources};
 use crate::{
@@ -51,6 +52,17 @@ struct Limits {
     silence: Duration,
 }
 
+/// Until it is dropped, every member keeps the entries that follow the copy.
+pub type KeptLogs = AbortOnDropHandle<()>;
+
+/// What one attempt leaves to the next.
+#[derive(Default)]
+struct Attempts {
+    sources: Sources,
+    /// It takes hundreds of syncs to make.
+    blank: Option<BlankDisk>,
+}
+
 pub struct Fetcher {
     net: Net,
     role: Role,
@@ -60,7 +72,7 @@ pub struct Fetcher {
     /// Orders come on the group's thread, where a copy has no place.
     runtime: Handle,
     /// Held for the whole of an attempt.
-    sources: Arc<tokio::sync::Mutex<Sources>>,
+    attempts: Arc<tokio::sync::Mutex<Attempts>>,
     last_piece: Mutex<Option<Instant>>,
 }
 
@@ -73,17 +85,17 @@ impl Fetcher {
             pool: Pool(applier.folder.incoming()),
             own_tables: Box::new(move || applier.disk()),
             runtime: Handle::current(),
-            sources: Arc::default(),
+            attempts: Arc::default(),
             last_piece: Mutex::default(),
         }
     }
 
     /// Makes one attempt at tables that have applied entry `at_least`. It goes on if the caller
     /// gives up, as a deposed leader does, and the next attempt then has little left to fetch.
-    pub async fn fetch(self: &Arc<Self>, at_least: u64) -> Result<Disk, CallError> {
-        let (this, mut sources) = (self.clone(), self.sources.clone().lock_owned().await);
+    pub async fn fetch(self: &Arc<Self>, at_least: u64) -> Result<(Disk, KeptLogs), CallError> {
+        let (this, mut attempts) = (self.clone(), self.attempts.clone().lock_owned().await);
         let attempt = async move {
-            let copied = this.attempt(&mut sources, at_least).await;
+            let copied = this.attempt(&mut attempts, at_least).await;
             if let Err(error) = &copied {
                 tracing::warn!(%error, "the copy of the tables has to wait");
                 sleep(RETRY_AFTER).await;
@@ -95,15 +107,21 @@ impl Fetcher {
 
     async fn attempt(
         self: &Arc<Self>,
-        sources: &mut Sources,
+        Attempts { sources, blank }: &mut Attempts,
         at_least: u64,
-    ) -> Result<Disk, CallError> {
+    ) -> Result<(Disk, KeptLogs), CallError> {
+        // This comes before the pin, so that the copy does not age meanwhile.
+        if blank.is_none() {
+            let create =
+                |this: &Self| BlankDisk::create(this.folder.new_tables(), this.folder.schema);
+            *blank = Some(self.on_disk(create).await?);
+        }
         let source = match sources.current() {
             Some(source) => source,
             None => self.choose(sources, at_least).await?,
         };
         let limits = Limits { pin: sources.stretch(PIN_LIMIT), silence: sources.stretch(SILENCE) };
-        self.copy(&self.net.peer(&source), at_least, limits).await.map_err(|error| {
+        self.copy(&self.net.peer(&source), blank, at_least, limits).await.map_err(|error| {
             if error.may_have_applied() {
                 sources.timed_out();
             }
@@ -114,9 +132,13 @@ impl Fetcher {
 
     /// Deletes what earlier attempts have left, unless one is under way.
     pub async fn forget(self: &Arc<Self>) {
-        if let Ok(mut sources) = self.sources.try_lock() {
-            *sources = Sources::default();
-            self.on_disk(|this| this.pool.clear()).await.ok();
+        if let Ok(mut attempts) = self.attempts.try_lock() {
+            let left = std::mem::take(&mut *attempts);
+            let clear = |this: &Self| {
+                drop(left);
+                this.pool.clear()
+            };
+            self.on_disk(clear).await.ok();
         }
     }
 
@@ -191,14 +213,19 @@ impl Fetcher {
     async fn copy(
         self: &Arc<Self>,
         source: &Peer,
+        blank: &mut Option<BlankDisk>,
         at_least: u64,
         limits: Limits,
-    ) -> Result<Disk, CallError> {
+    ) -> Result<(Disk, KeptLogs), CallError> {
         let started = Instant::now();
-        let blank =
-            self.on_disk(|this| BlankDisk::create(this.folder.new_tables(), this.folder.schema));
-        let (blank, gathered) = tokio::join!(blank, self.gather(source, at_least, limits));
-        let (blank, (listing, fetched_bytes)) = (blank?, gathered?);
+        // A source that declines may be short of room, so only one that is slow has logs kept early.
+        let early = self.keep_logs(PIN_LIMIT);
+        let pin = PinFiles { formats: self.folder.schema.formats(), at_least };
+        let listing = source.for_bulk().call(&pin, limits.pin).await?;
+        drop(early);
+        let kept_logs = self.keep_logs(Duration::ZERO);
+        let (listing, fetched_bytes) = self.gather(source, listing, limits).await?;
+        let blank = blank.take().expect("the attempt has made one");
         let bytes: u64 = listing.files().map(|file| file.bytes).sum();
         let disk = self.on_disk(move |this| {
             blank.fill(&listing, &this.pool).inspect_err(|_| drop(this.pool.clear()))
@@ -206,18 +233,16 @@ impl Fetcher {
         let disk = disk.await?;
         let (source, took) = (source.name(), started.elapsed());
         tracing::info!(source, bytes, fetched_bytes, ?took, "copied the tables");
-        Ok(disk)
+        Ok((disk, kept_logs))
     }
 
     /// Gets all of a checkpoint's files into the pool. Returns also how many bytes that took.
     async fn gather(
         self: &Arc<Self>,
         source: &Peer,
-        at_least: u64,
+        listing: Listing,
         limits: Limits,
     ) -> Result<(Listing, u64), CallError> {
-        let pin = PinFiles { formats: self.folder.schema.formats(), at_least };
-        let listing = source.for_bulk().call(&pin, limits.pin).await?;
         let prepare =
             move |this: &Self| Ok((this.pool.prepare(&listing, &this.own_files())?, listing));
         let (mut missing, listing) = self.on_disk(prepare).await?;
@@ -228,12 +253,8 @@ impl Fetcher {
         let missing = Arc::new(Mutex::new(missing));
         let stream =
             |_| tokio::spawn(self.clone().drain(source.for_bulk(), missing.clone(), limits));
-        tokio::select! {
-            streams = join_all((0..STREAMS).map(stream)) => {
-                streams.into_iter().try_for_each(|stream| stream.map_err(stopped)?)?;
-            }
-            never = self.keep_logs() => never,
-        }
+        let streams = join_all((0..STREAMS).map(stream)).await;
+        streams.into_iter().try_for_each(|stream| stream.map_err(stopped)?)?;
         Ok((listing, bytes))
     }
 
@@ -275,14 +296,16 @@ impl Fetcher {
         received.and(written)
     }
 
-    /// Has every member keep the entries that follow the copy.
-    async fn keep_logs(&self) -> ! {
+    fn keep_logs(&self, after: Duration) -> KeptLogs {
         let members = self.others();
-        loop {
-            for member in members.clone() {
-                tokio::spawn(async move { member.call(&KeepLog, KEEP_LOG_INTERVAL).await });
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            sleep(after).await;
+            loop {
+                for member in members.clone() {
+                    tokio::spawn(async move { member.call(&KeepLog, CALL_LIMIT).await });
+                }
+                sleep(KEEP_LOG_INTERVAL).await;
             }
-            sleep(KEEP_LOG_INTERVAL).await;
-        }
+        }))
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt};
-use kestrel_net::{CallError, Caller, Net};
+use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_node::Node;
 use kestrel_protocol::{Call, Role};
 use openraft::raft::VoteResponse;
@@ -20,7 +20,7 @@ use crate::{
     admin::{ListMembers, backup, halt, members},
     apply,
     clock::ReadClock,
-    copy::{Copies, pins},
+    copy::{Copies, hold_until_caught_up, pins},
     elect, encode,
     evidence::HistoryCheck,
     identity::Gate,
@@ -207,15 +207,17 @@ impl<M: Machine> Server<M> {
     }
 
     async fn install(&self, order: OrderCopy) -> Result<Vote, CallError> {
-        let disk = self.copies.fetcher.fetch(order.at_least).await?;
-        let at = disk.checkpoint(&disk.snapshot());
+        let (disk, kept_logs) = self.copies.fetcher.fetch(order.at_least).await?;
+        let (at, disk) = blocking(move || (disk.checkpoint(&disk.snapshot()), disk)).await;
         self.history.copy(&at)?;
         if at.applied.is_some_and(|last| last.leader_id > order.vote.leader_id) {
             return Err(stopped("the copy is from after the caller's time as leader"));
         }
         let snapshot = apply::snapshot(at, Some(disk));
         let installed = self.replica.0.raft.install_full_snapshot(order.vote, snapshot).await;
-        Ok(installed.map_err(stopped)?.vote)
+        let vote = installed.map_err(stopped)?.vote;
+        tokio::spawn(hold_until_caught_up(self.replica.clone(), kept_logs));
+        Ok(vote)
     }
 
     fn check_formats(&self, caller: &Caller, formats: (u32, u32)) -> Result<(), CallError> {

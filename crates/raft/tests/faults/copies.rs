@@ -1,6 +1,8 @@
 //! Copies of the tables, and whatever can interrupt one.
 
-use kestrel_faults::Fault;
+use std::time::Duration;
+
+use kestrel_faults::{Fault, Syncs};
 
 use crate::{
     disks::{change_file, files_named, outrun_every_log},
@@ -79,9 +81,14 @@ async fn a_source_with_a_flipped_bit_stops_and_the_copy_comes_from_another() {
         let middle = bytes.len() / 2;
         bytes[middle] ^= 4;
     });
+    // So the damaged file has yet to arrive, and no other member is chosen, whoever leads.
+    group.wipe(emptied);
+    let others = group.running().into_iter().filter(|member| *member != damaged);
+    let bars = Vec::from_iter(others.map(|member| group.bar_from_serving(member)));
     group.heal(emptied);
     group.start(emptied);
     assert!(group.stopped(damaged).await.contains("does not match its checksum"));
+    bars.into_iter().for_each(|lift| lift());
     group.verify().await;
     assert_ne!(source(&group, emptied, FINISHED), damaged);
 }
@@ -142,5 +149,55 @@ async fn a_member_copies_from_sources_with_slow_disks() {
     };
     eventually("the copy", copied).await;
     group.running().into_iter().filter(|it| *it != emptied).for_each(|it| group.heal(it));
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn a_source_that_waits_for_its_disk_still_notices_a_cut() {
+    let (mut group, emptied) = with_an_emptied_follower().await;
+    let sources = group.running();
+    // A table is locked while `vN`, the list of its files, is synced.
+    for &member in &sources {
+        group.inject(member, Fault::StuckSync { only: Syncs::of("keyspaces/1/v") });
+    }
+    group.start(emptied);
+    let timed_out = async || {
+        let output = group.output(emptied);
+        let waits = output.lines().filter(|line| line.contains("has to wait"));
+        let mut errors = waits.filter(|line| line.contains("outcome unknown"));
+        errors.find_map(|line| line.split_once(": log-")?.1[..1].parse::<usize>().ok())
+    };
+    let stuck = eventually("a source to be too slow", timed_out).await;
+    let others = sources.iter().copied().filter(|member| *member != stuck);
+    others.clone().for_each(|member| group.signal(member, "STOP"));
+    let noticed = async || group.client.look(stuck).await.filter(|seen| !seen.in_touch);
+    eventually("it to notice that it is alone", noticed).await;
+    others.for_each(|member| group.signal(member, "CONT"));
+    sources.into_iter().for_each(|member| group.heal(member));
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn logs_are_kept_for_as_long_as_a_slow_disk_takes_to_open_its_copy() {
+    let mut group = Group::of(3).await;
+    outrun_every_log(&group).await;
+    let emptied = group.roles().await.1[0];
+    group.kill(emptied);
+    group.wipe(emptied);
+    let sources = group.running();
+    group.inject(emptied, Fault::StuckSync { only: Syncs::of(".partial") });
+    group.start(emptied);
+    eventually("a copy", async || group.output(emptied).contains(STARTED).then_some(())).await;
+    group.inject(emptied, Fault::StuckSync { only: Syncs::of("/tables-") });
+    // This is longer than the members heed one request to keep their logs.
+    let stuck = tokio::time::sleep(Duration::from_secs(35));
+    tokio::join!(stuck, group.client.put(300, 40_000));
+    assert!(!group.output(emptied).contains(FINISHED));
+    let log_bytes = async |member| group.counter(member, "kestrel_raft_log_bytes").await;
+    for &member in &sources {
+        let is_kept = async || (log_bytes(member).await >= 300 * 40_000).then_some(());
+        eventually("a log with all that followed the copy", is_kept).await;
+    }
+    group.heal(emptied);
     group.verify().await;
 }

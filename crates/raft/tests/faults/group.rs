@@ -28,6 +28,7 @@ use kestrel_raft::{
     BackupId, Identity,
     admin::{self, Bootstrap},
 };
+use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -196,6 +197,18 @@ impl Group {
     pub fn signal(&self, member: usize, signal: &str) {
         let kill = format!("kill -s {signal} {}", self.processes[&member].id());
         assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+    }
+
+    /// Leaves a member too few file descriptors to serve a copy, until the result is called.
+    pub fn bar_from_serving(&self, member: usize) -> impl FnOnce() + use<> {
+        let id = self.processes[&member].id();
+        let set_limit = move |soft: u64| {
+            let options = [format!("--pid={id}"), format!("--nofile={soft}:")];
+            assert!(Command::new("prlimit").args(options).status().unwrap().success());
+        };
+        let is_free = |number: &u64| !Path::new(&format!("/proc/{id}/fd/{number}")).is_symlink();
+        set_limit((0..).filter(is_free).nth(20).unwrap());
+        move || set_limit(getrlimit(Resource::RLIMIT_NOFILE).unwrap().0)
     }
 
     fn control(&self, member: usize) -> Control {
