@@ -8,7 +8,10 @@ use kestrel_net::{CallError, Caller, Encoded, Net};
 use kestrel_node::Node;
 use kestrel_protocol::{
     Position,
-    log::{CheckLog, FollowLog, FollowSignedLog, GetLogEnd, GetLogStart, LogChecked},
+    log::{
+        CheckLog, FollowLog, FollowSignedLog, GetLogEnd, GetLogReach, GetLogStart, LogChecked,
+        LogReach,
+    },
 };
 use kestrel_raft::Replica;
 use kestrel_retention::{Retention, open_archive};
@@ -83,8 +86,17 @@ fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>, reader: &Arc
             Ok(log.read(|log, _| log.segments.unwrap_or_default().progress.kept_from))
         }
     });
+    let (log, records) = (replica.clone(), reader.clone());
+    net.handle(move |_, GetLogReach| reach(log.clone(), records.clone()));
     let (log, reader) = (replica.clone(), reader.clone());
     net.handle(move |_, CheckLog { before }| check(log.clone(), reader.clone(), before));
+}
+
+async fn reach(log: Replica<Log>, reader: Arc<Reader>) -> Result<LogReach, CallError> {
+    log.barrier().await?;
+    let last = reader.record_before(log.read(|log, _| log.end())).await?;
+    let last_ms = last.map_or(0, |record| record.timestamp_ms);
+    Ok(LogReach { last_ms, generation: log.identity().generation, forced_s: log.forced_s() })
 }
 
 async fn check(

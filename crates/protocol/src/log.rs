@@ -210,6 +210,20 @@ pub struct LogChecked {
     pub record: Option<B256>,
 }
 
+/// Asks how far the log has got, so that a restore can tell if the archive lacks its newest records.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLogReach;
+call!(GetLogReach => LogReach, "/log/GetReach", &[Role::Ledger]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogReach {
+    /// The time of its last record.
+    pub last_ms: u64,
+    pub generation: u64,
+    /// As in [`LogChecked`].
+    pub forced_s: u64,
+}
+
 /// Streams the log from a position, or from the start of the stored batch that holds it. Served by
 /// any replica in touch with its leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]

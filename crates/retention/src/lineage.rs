@@ -16,6 +16,11 @@ impl Lineage {
     pub fn of<M: Machine>(replica: &Replica<M>) -> Self {
         Self { identity: replica.identity(), forced_s: replica.forced_s() }
     }
+
+    /// It is higher than that of the lineage which this one goes on from.
+    pub fn rank(&self) -> (u64, u64) {
+        (self.identity.generation, self.forced_s)
+    }
 }
 
 /// As it stands in the names of objects.

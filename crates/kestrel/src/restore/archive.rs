@@ -8,9 +8,9 @@ use std::{cmp::Reverse, fmt::Write};
 use alloy_primitives::{B128, keccak256};
 use anyhow::{Context, bail, ensure};
 use kestrel_archive::{Archive, Error, Location};
-use kestrel_ledger::backup::{Histories, History, Source};
+use kestrel_ledger::backup::{Histories, History, Source, Summary};
 use kestrel_log::Log;
-use kestrel_protocol::{Genesis, Proposal, Role};
+use kestrel_protocol::{Genesis, Proposal, Role, log::LogReach};
 use kestrel_raft::{BackupId, Identity, admin::Place, encode};
 use kestrel_retention::{Archived, Life, Lineage, RESTORE_LOSS, Survey, Witness, group_archive};
 
@@ -71,23 +71,26 @@ impl Archives {
             );
         };
         let others = histories.all.iter().map(|other| other.life).filter(|other| *other != life);
-        // The operator accepts what a restore undid by reopening it. Until then it may be a mistake.
-        if let (None, Some(from_ms)) = (chosen, ledger.summary.unreviewed_from_ms) {
-            let generation = |of: &Life| of.lineage.identity.generation;
-            let before = others.clone().filter(|other| generation(other) < generation(&life));
-            if before.map(|other| other.last_ms).max() > Some(from_ms + 2 * LOSS_MS) {
-                let why = format!(
-                    "{} went back to {}, and was never reopened",
-                    life.lineage,
-                    date(from_ms)
-                );
-                bail!(undecided(&histories, &why));
-            }
+        if chosen.is_none()
+            && let Some(why) =
+                self.unreviewed_loss(genesis, &histories, life.lineage, &ledger.summary).await?
+        {
+            bail!(undecided(&histories, &format!("{why}, and was never reopened")));
         }
         let later = others.filter(|other| other.last_ms > life.first_ms);
         notes.extend(later.map(|other| format!("the history {} is left out", describe(other))));
 
-        let mut losses = Vec::from_iter(log_loss(&logs, &log, newest.lineage.identity));
+        let reach = histories.get(life.lineage).and_then(|history| history.log_reach);
+        let is_reached =
+            |it: &Lineage| reach.is_some_and(|to| it.rank() == (to.generation, to.forced_s));
+        let mut passed_over = logs.histories.iter().filter_map(|it| it.lineage).filter(is_reached);
+        let passed_over = passed_over.find(|it| log.lineage.is_some_and(|own| own != *it));
+        notes.extend(passed_over.map(|it| {
+            format!("the log {it} is left out, with the transactions that only it accepted")
+        }));
+        let reach = reach.filter(|_| passed_over.is_none());
+        let mut losses =
+            Vec::from_iter(log_loss(&logs, &log, newest.lineage.identity, reach.zip(Some(life))));
         let heard = heard_of(&logs, &log, life.lineage);
         let own = heard.iter().filter(|it| it.lineage == life.lineage).map(|it| it.last_ms);
         let last_ms = own.fold(life.last_ms, u64::max);
@@ -119,6 +122,52 @@ impl Archives {
         let of = Identity { generation, ..life.lineage.identity };
         let id = BackupId { id: B128::from_slice(&digest[..B128::len_bytes()]), of };
         Ok(Plan { id, ledger, stop, log, losses, notes })
+    }
+
+    /// The operator accepts what restores and recoveries undid by reopening the ledger. Until then
+    /// each may be a mistake, so this follows them back to the last history that was open.
+    async fn unreviewed_loss(
+        &self,
+        genesis: &Genesis,
+        histories: &Histories,
+        mut lineage: Lineage,
+        summary: &Summary,
+    ) -> anyhow::Result<Option<String>> {
+        let mut jumps = summary.unreviewed.map_or(Vec::new(), |_| summary.jumps.clone());
+        let mut earlier = Vec::from_iter(&histories.all);
+        earlier.sort_by_key(|it| Reverse(it.life.lineage.rank()));
+        while let Some(jump) = jumps.pop() {
+            earlier.retain(|it| it.life.lineage.rank() < lineage.rank());
+            let Some(last_ms) = earlier.iter().map(|it| it.life.last_ms).max() else { break };
+            match jump.from_ms {
+                None => return Ok(Some(format!("{lineage} went on from old disks"))),
+                Some(from_ms) if last_ms > from_ms + 2 * LOSS_MS => {
+                    return Ok(Some(format!("{lineage} went back to {}", date(from_ms))));
+                }
+                Some(_) if jumps.is_empty() => break,
+                Some(_) => {}
+            }
+            // If the history that it went on from cannot be read, nothing shows that it was open.
+            for history in &earlier {
+                if let Some(parent) = self.summary(genesis, history).await?
+                    && parent.jumps.iter().map(|it| it.base).eq(jumps.iter().map(|it| it.base))
+                {
+                    lineage = history.life.lineage;
+                    jumps = parent.unreviewed.map_or(Vec::new(), |_| parent.jumps);
+                    break;
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    async fn summary(&self, genesis: &Genesis, of: &History) -> anyhow::Result<Option<Summary>> {
+        for snapshot in &of.snapshots {
+            if let Ok(source) = Source::read(&self.ledger, genesis, snapshot).await? {
+                return Ok(Some(source.summary));
+            }
+        }
+        Ok(None)
     }
 
     /// The latest state of `history` whose blocks one of the logs has the records of.
@@ -242,16 +291,30 @@ fn heard_of(logs: &Survey, log: &Archived, lineage: Lineage) -> Vec<Life> {
     heard
 }
 
-fn log_loss(logs: &Survey, log: &Archived, identity: Identity) -> Option<String> {
+/// `heard` is how far a ledger heard the log get, and that ledger's life.
+fn log_loss(
+    logs: &Survey,
+    log: &Archived,
+    identity: Identity,
+    heard: Option<(LogReach, Life)>,
+) -> Option<String> {
+    let reached_ms = last_record_ms(log);
     let stranded = logs.stranded.iter().filter(|(lineage, _)| lineage.identity == identity);
-    let (reached_ms, last_ms) = (last_record_ms(log), stranded.map(|(_, ms)| *ms).max()?);
-    (last_ms > reached_ms + LOSS_MS).then(|| {
+    let stranded = stranded.map(|(_, last_ms)| (reached_ms, *last_ms));
+    let heard = heard.map(|(reach, life)| {
+        // Between two generations no log ran.
+        let is_next = log.lineage.is_some_and(|it| it.identity.generation < reach.generation);
+        (if is_next { reached_ms.max(life.first_ms) } else { reached_ms }, reach.last_ms)
+    });
+    let lost = stranded.chain(heard).map(|(from_ms, to_ms)| (to_ms.saturating_sub(from_ms), to_ms));
+    let (lost_ms, last_ms) = lost.max()?;
+    (lost_ms > LOSS_MS).then(|| {
         format!(
             "the log can be restored as of {}, but it ran until {}: an object is missing or \
              damaged, and {} s of accepted transactions would be lost",
             date(reached_ms),
             date(last_ms),
-            (last_ms - reached_ms) / 1000
+            lost_ms / 1000
         )
     })
 }

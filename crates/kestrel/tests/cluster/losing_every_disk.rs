@@ -178,3 +178,26 @@ async fn a_ledger_is_restored_no_further_than_the_archived_log_reaches_and_only_
     }
     restore(&net, "ledger-1").await.failed_naming(&["no usable snapshot"]);
 }
+
+#[tokio::test]
+async fn the_loss_of_the_logs_newest_pieces_is_reported_though_no_block_needs_them() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    net.kill("builder-1").await;
+    until_archived(&net).await;
+    let pieces = objects(&net, "/log/tail/");
+    tokio::time::sleep(RESTORE_LOSS).await;
+    until_archived(&net).await;
+    // A log that was merely down at the end has lost nothing.
+    net.kill("log-1").await;
+    tokio::time::sleep(RESTORE_LOSS).await;
+    destroy(&mut net).await;
+
+    let later = objects(&net, "/log/tail/").into_iter().filter(|piece| !pieces.contains(piece));
+    let later = Vec::from_iter(later.map(|piece| (fs::read(&piece).unwrap(), piece)));
+    later.iter().for_each(|(_, piece)| fs::remove_file(piece).unwrap());
+    for name in ["log-1", "ledger-1"] {
+        restore(&net, name).await.failed_naming(&["accepted transactions", "--accept-loss"]);
+    }
+    later.iter().for_each(|(bytes, piece)| fs::write(piece, bytes).unwrap());
+    restore(&net, "log-1").await.succeeded();
+}

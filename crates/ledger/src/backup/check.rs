@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use super::{
     Histories,
     entries::{Piece, reach},
+    lineage_of,
 };
 use crate::rules::Ledger;
 
@@ -46,7 +47,7 @@ impl Checker {
         let mut histories = Histories::read(archive).await?;
         // Only a lineage that still runs may say that it has outlived another.
         replica.barrier().await?;
-        if Lineage::of(replica) != own {
+        if lineage_of(replica) != own {
             return Ok(None);
         }
         let moving = histories.note_seen(archive, own).await?;

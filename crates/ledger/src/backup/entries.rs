@@ -1,10 +1,12 @@
 //! Pieces of the Raft log, named `entries/LINEAGE/FOLDER/AFTER-LAST-DIGEST` by the indexes that they
-//! span and by their bytes. Release 0.2.0 left out the digest.
+//! span and by their bytes. Release 0.2.0 left out the digest. Once the leader has heard how far the
+//! log has got, the name goes on with that: `-GENERATION-RECOVERY-TIME`.
 //!
 //! Two leaders' pieces may overlap, and then agree, since all their entries were committed.
 
 use futures::{Stream, StreamExt, stream};
 use kestrel_archive::{Archive, Error};
+use kestrel_protocol::log::LogReach;
 use kestrel_raft::admin::Entries;
 use kestrel_retention::Lineage;
 
@@ -24,15 +26,30 @@ pub(super) struct Piece {
 }
 
 impl Piece {
-    pub async fn store(archive: &Archive, of: Lineage, entries: Entries) -> Result<Self, Error> {
+    pub async fn store(
+        archive: &Archive,
+        of: Lineage,
+        entries: Entries,
+        log: Option<LogReach>,
+    ) -> Result<Self, Error> {
         let (after, last) = entries.span();
         let object = kestrel_net::blocking(move || seal(&entries)).await;
         let (folder, digest) =
             (last / ENTRIES_PER_FOLDER, alloy_primitives::hex::encode(&object[..16]));
-        let name = format!("{FOLDER}/{of}/{folder:014}/{after:020}-{last:020}-{digest}");
+        let log = log.map(|it| format!("-{}-{}-{}", it.generation, it.forced_s, it.last_ms));
+        let log = log.unwrap_or_default();
+        let name = format!("{FOLDER}/{of}/{folder:014}/{after:020}-{last:020}-{digest}{log}");
         let bytes = object.len() as u64;
         archive.store(&name, object).await?;
         Ok(Self { name, after, last, bytes })
+    }
+
+    /// How far the log had got when it was stored.
+    pub fn log_reach(&self) -> Option<LogReach> {
+        let mut numbers =
+            self.name.rsplit('/').next()?.split('-').skip(3).map(|it| it.parse().ok());
+        let (generation, forced_s) = (numbers.next()??, numbers.next()??);
+        Some(LogReach { generation, forced_s, last_ms: numbers.next()?? })
     }
 
     /// `None` if it is missing or damaged. An archive that is only away is an error.

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_archive::{Archive, Error};
+use kestrel_protocol::log::LogReach;
 use kestrel_retention::{Life, Lineage, PIECE_INTERVAL, RESTORE_LOSS};
 
 use super::{
@@ -23,6 +24,8 @@ pub struct History {
     pub life: Life,
     /// The newest first.
     pub snapshots: Vec<Snapshot>,
+    /// The furthest that its leaders heard the log get.
+    pub log_reach: Option<LogReach>,
     last_index: u64,
 }
 
@@ -54,7 +57,8 @@ impl History {
         let indexes = snapshots.iter().map(|it| it.label.index);
         let last_index = indexes.chain(pieces.iter().map(|piece| piece.last)).max();
         let life = Life { lineage: of, first_ms, last_ms };
-        Ok(last_index.map(|last_index| Self { life, snapshots, last_index }))
+        let log_reach = pieces.iter().filter_map(Piece::log_reach).max();
+        Ok(last_index.map(|last_index| Self { life, snapshots, log_reach, last_index }))
     }
 }
 
@@ -123,7 +127,7 @@ impl Histories {
     fn replaces(&self, new: &History, old: &History) -> bool {
         let seen = |by: &History, of: &History| self.seen.get(&(by.life.lineage, of.life.lineage));
         let outlived = |by, of: &History| seen(by, of) >= Some(&of.last_index);
-        let rank = |it: &History| (it.life.lineage.identity.generation, it.life.lineage.forced_s);
+        let rank = |it: &History| it.life.lineage.rank();
         if seen(old, new).is_some() {
             let is_settled = new.life.last_ms > old.life.last_ms + SETTLED_AFTER_MS;
             return outlived(new, old)
@@ -149,7 +153,7 @@ mod tests {
             let identity = Identity { id: Default::default(), generation };
             let (first_ms, last_ms) = (first_s * 1000, last_s * 1000);
             let life = Life { lineage: Lineage { identity, forced_s }, first_ms, last_ms };
-            History { life, snapshots: Vec::new(), last_index: last_s }
+            History { life, snapshots: Vec::new(), log_reach: None, last_index: last_s }
         };
         let all = Vec::from_iter(all.iter().map(history));
         let name = |index: usize| all[index].life.lineage;

@@ -7,9 +7,11 @@
 //! | `histories` | which lineage a restore takes |
 //! | `upload` | the leader stores snapshots and entries |
 //! | `check` | the leader checks that a restore would work |
+//! | `commits` | which blocks the entries commit |
 //! | `restore` | a snapshot and the entries after it become a replica's folder |
 
 mod check;
+mod commits;
 mod entries;
 mod histories;
 mod restore;
@@ -17,13 +19,22 @@ mod snapshots;
 mod upload;
 
 pub use histories::{Histories, History};
-use kestrel_raft::{Bytes, encode};
-pub use restore::{LAST_BLOCKS, Picker, Source, Summary};
+use kestrel_raft::{Bytes, Replica, encode};
+use kestrel_retention::Lineage;
+pub use restore::{Jump, LAST_BLOCKS, Picker, Source, Summary};
 use serde::{Serialize, de::DeserializeOwned};
 pub use snapshots::Snapshot;
 pub(crate) use upload::keep_current;
 
+use crate::rules::Ledger;
+
 const FORMAT: u32 = 1;
+
+/// A ledger that finds it has lost entries begins another lineage too, though nobody forced it.
+fn lineage_of(replica: &Replica<Ledger>) -> Lineage {
+    let (of_group, own) = (Lineage::of(replica), replica.read(|ledger, _| ledger.recovery()));
+    Lineage { forced_s: of_group.forced_s.max(own.forced_s), ..of_group }
+}
 
 /// No group is left to vouch for these objects, so each has its own hash in front.
 fn seal(value: &impl Serialize) -> Bytes {

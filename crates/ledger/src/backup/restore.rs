@@ -6,7 +6,7 @@ use anyhow::ensure;
 use futures::TryStreamExt;
 use kestrel_archive::Archive;
 use kestrel_net::blocking;
-use kestrel_protocol::{Genesis, Position, Proposal, Role};
+use kestrel_protocol::{Genesis, Position, Proposal, Role, ledger::Recovery};
 use kestrel_raft::{
     Bytes, Machine, MemoryTables, Table, Tables,
     admin::{Contents, Origin, Place, Replay},
@@ -14,7 +14,11 @@ use kestrel_raft::{
 use kestrel_retention::{Segment, sealed};
 use parking_lot::Mutex;
 
-use super::{entries::Piece, snapshots::Snapshot};
+use super::{
+    commits::{Commits, Link},
+    entries::Piece,
+    snapshots::Snapshot,
+};
 use crate::rules::{Command, Entry, GenesisConfig, Ledger, ROOT, read_proposal};
 
 /// How many of a copy's last blocks are kept, to compare with a log.
@@ -41,21 +45,45 @@ impl Picker {
 pub struct Summary {
     /// Its last blocks, the oldest first.
     pub blocks: Vec<Proposal>,
-    /// The time of the state that a restore went on from, unless the operator has reopened it since.
-    pub unreviewed_from_ms: Option<u64>,
+    /// The restores and recoveries that it has been through, the oldest first.
+    pub jumps: Vec<Jump>,
+    /// The last of them, unless the operator has reopened the ledger since.
+    pub unreviewed: Option<Recovery>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Jump {
+    /// The number that it jumped to, which tells it from every other.
+    pub base: u64,
+    /// The time of the state that it went on from. That is unknown if the ledger had run on old disks.
+    pub from_ms: Option<u64>,
 }
 
 impl Summary {
     pub fn of(contents: &Contents, picker: Picker, genesis: &Genesis) -> anyhow::Result<Self> {
-        let (ledger, mut last) =
-            (Ledger::load(&config(genesis)?, &contents.tables), MemoryTables::default());
+        Ok(Self::of_ledger(
+            &Ledger::load(&config(genesis)?, &contents.tables),
+            contents.place,
+            picker,
+        ))
+    }
+
+    fn of_ledger(ledger: &Ledger, at: Place, picker: Picker) -> Self {
+        let mut last = MemoryTables::default();
         picker.0.lock().drain(..).for_each(|(key, row)| last.put(Ledger::PROPOSALS, &key, row));
         let head = ledger.record().number;
         let numbers = head.saturating_sub(LAST_BLOCKS as u64)..=head;
-        Ok(Self {
-            blocks: numbers.filter_map(|number| read_proposal(number, &last)).collect(),
-            unreviewed_from_ms: ledger.unreviewed_from_ms(),
-        })
+        let blocks = numbers.filter_map(|number| read_proposal(number, &last)).collect();
+        let jumps = ledger.jumps().map(|(base, from_ms)| Jump { base, from_ms: Some(from_ms) });
+        let (mut jumps, recovery) = (Vec::from_iter(jumps), ledger.recovery());
+        if let Some(unforced) = jumps.last_mut().filter(|_| recovery.forced_s > at.forced_s()) {
+            unforced.from_ms = None;
+        }
+        Self { blocks, jumps, unreviewed: ledger.is_closed().then_some(recovery) }
+    }
+
+    fn reopen(&mut self, is_reviewed: impl FnOnce(Recovery) -> bool) {
+        self.unreviewed.take_if(|recovery| is_reviewed(*recovery));
     }
 }
 
@@ -85,7 +113,9 @@ impl Source {
             Ok(contents) => contents,
             Err(damage) => return Ok(Err(damage)),
         };
-        let (mut summary, mut at) = (Summary::of(&contents, picker, genesis)?, contents.place);
+        let (ledger, mut at) = (Ledger::load(&config(genesis)?, &contents.tables), contents.place);
+        let (mut summary, mut commits) =
+            (Summary::of_ledger(&ledger, at, picker), Commits::after(&ledger));
         let (mut stops, mut pieces, mut unread) = (Vec::new(), Vec::new(), Vec::new());
         let listed = Piece::after(archive, snapshot.label.lineage, at.index()).await?;
         let mut fetched = Piece::fetch_each(archive, listed);
@@ -97,18 +127,28 @@ impl Source {
             let before = at;
             for (place, commands) in entries.after(before) {
                 for command in commands {
-                    let entry: Entry = postcard::from_bytes(command)?;
-                    if matches!(entry, Entry::V2(Command::Reopen { .. } | Command::ReopenAfter(_)))
-                    {
-                        summary.unreviewed_from_ms = None;
-                    } else if let Some(block) = entry.into_commit() {
-                        summary.blocks.push(block);
-                        stops.push(at);
+                    match postcard::from_bytes(command)? {
+                        Entry::V2(Command::Reopen { generation }) => {
+                            summary.reopen(|it| it.generation == generation)
+                        }
+                        Entry::V2(Command::ReopenAfter(reviewed)) => {
+                            summary.reopen(|it| it == reviewed)
+                        }
+                        Entry::V2(Command::NoteLogRecovery(log)) => commits.note_log_recovery(log),
+                        entry => {
+                            if let Some(block) = entry.into_commit() {
+                                commits.ask(Link::of(&block), (block, at));
+                            }
+                        }
                     }
                 }
                 at = place;
             }
             pieces.extend((at != before).then_some(piece));
+        }
+        for (block, before) in commits.finish() {
+            summary.blocks.push(block);
+            stops.push(before);
         }
         stops.push(at);
         let damaged =

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::mpsc, task::spawn_blocking};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
-use super::{seal, unseal};
+use super::{lineage_of, seal, unseal};
 use crate::rules::Ledger;
 
 const FOLDER: &str = "snapshots";
@@ -79,8 +79,12 @@ impl Snapshot {
         // This comes first, so the tables know those segments to be archived too.
         let archived_end =
             replica.read(|ledger, _| ledger.retention().unwrap_or_default().archived_end);
+        let lineage = lineage_of(&replica);
+        replica.barrier().await?;
         let export = replica.export().await?;
-        let lineage = Lineage { identity: replica.identity(), forced_s: export.forced_s };
+        if lineage_of(&replica) != lineage {
+            return Err(kestrel_raft::Error::Recovering.into());
+        }
         let label = Label { lineage, index: export.index, now_ms: export.now_ms };
         let (sender, mut parts) = mpsc::channel(1);
         spawn_blocking(move || {

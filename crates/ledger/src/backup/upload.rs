@@ -6,6 +6,10 @@ use std::time::Duration;
 
 use kestrel_archive::Archive;
 use kestrel_node::Node;
+use kestrel_protocol::{
+    Role,
+    log::{GetLogReach, LogReach},
+};
 use kestrel_raft::{Replica, admin::Origin};
 use kestrel_retention::{Lineage, PIECE_INTERVAL, Watch};
 use parking_lot::Mutex;
@@ -15,11 +19,13 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{
     check::{Checker, Finding},
     entries::{Piece, reach},
+    lineage_of,
     snapshots::Snapshot,
 };
-use crate::rules::Ledger;
+use crate::rules::{Command, Ledger};
 
 const LEADER_POLL: Duration = Duration::from_millis(100);
+const CALL_LIMIT: Duration = Duration::from_secs(10);
 /// The pause after a check is this many times as long as it took, within these bounds.
 const CHECK_PAUSE_FACTOR: u32 = 4;
 const LONGEST_CHECK_PAUSE: Duration = Duration::from_secs(60);
@@ -34,12 +40,13 @@ const LEAST_PIECE_BYTES: u64 = 64 << 10;
 pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive: Archive) -> ! {
     let (origin, watch) =
         (Origin { role: node.role, genesis: node.genesis.hash }, Watch::default());
-    let backing_up =
-        BackingUp { archive, replica: replica.clone(), origin, watch, shared: Mutex::default() };
+    let (replica, shared, log_reach) = (replica.clone(), Mutex::default(), Mutex::default());
+    let backing_up = BackingUp { archive, replica, origin, watch, shared, log_reach };
     tokio::select! {
         never = backing_up.upload() => never,
         never = backing_up.check() => never,
-        never = backing_up.watch.report(node, replica) => never,
+        never = backing_up.witness_log(node) => never,
+        never = backing_up.watch.report(node, &backing_up.replica) => never,
     }
 }
 
@@ -49,6 +56,7 @@ struct BackingUp {
     origin: Origin,
     watch: Watch,
     shared: Mutex<Shared>,
+    log_reach: Mutex<Option<LogReach>>,
 }
 
 /// What passes between the uploads and the checks.
@@ -78,32 +86,37 @@ impl Stored {
         Self { lineage, last, snapshot_bytes: None, entry_bytes: 0, snapshotting: None }
     }
 
+    /// `None` if the archive has entries of `lineage` that the group has lost, as a majority on old
+    /// disks has. It would give their indexes to others.
     async fn find(
         archive: &Archive,
         replica: &Replica<Ledger>,
         lineage: Lineage,
-    ) -> anyhow::Result<Self> {
+    ) -> anyhow::Result<Option<Self>> {
         let newest =
             Snapshot::list(archive).await?.into_iter().find(|it| it.label.lineage == lineage);
         let applied = || replica.applied().borrow().index;
         let Some(Snapshot { bytes, label, .. }) = newest else {
-            return Ok(Self::uncovered(lineage, applied()));
+            return Ok(Some(Self::uncovered(lineage, applied())));
         };
         let pieces = Piece::after(archive, lineage, label.index).await?;
+        // The group has now applied all that it had committed when those were listed.
+        replica.barrier().await?;
+        if pieces.iter().map(|piece| piece.last).fold(label.index, u64::max) > applied() {
+            return Ok(None);
+        }
         let pieces = Vec::from_iter(reach(label.index, &pieces));
         let last = pieces.last().map_or(label.index, |piece| piece.last);
-        // A majority on old disks has other entries at the same indexes.
-        replica.barrier().await?;
-        let mut is_own = last <= applied();
-        if let Some(piece) = pieces.last().filter(|_| is_own) {
-            let both = piece.fetch_whole(archive).await?.zip(replica.entries_after(last, 0).await);
-            is_own = both.is_some_and(|(stored, own)| own.follow(&stored));
-        }
-        if !is_own {
-            return Ok(Self::uncovered(lineage, applied()));
+        if let Some(piece) = pieces.last() {
+            match piece.fetch_whole(archive).await?.zip(replica.entries_after(last - 1, 0).await) {
+                Some((stored, own)) if own.contradict(&stored) => return Ok(None),
+                Some(_) => {}
+                None => return Ok(Some(Self::uncovered(lineage, applied()))),
+            }
         }
         let entry_bytes = pieces.iter().map(|piece| piece.bytes.max(LEAST_PIECE_BYTES)).sum();
-        Ok(Self { snapshot_bytes: Some(bytes), entry_bytes, ..Self::uncovered(lineage, last) })
+        let uncovered = Self::uncovered(lineage, last);
+        Ok(Some(Self { snapshot_bytes: Some(bytes), entry_bytes, ..uncovered }))
     }
 
     fn needs_snapshot(&self) -> bool {
@@ -136,6 +149,19 @@ impl BackingUp {
         }
     }
 
+    /// Notes how far the log has got, so that a restore can tell if its newest pieces are missing.
+    async fn witness_log(&self, node: &Node) -> ! {
+        let log = node.net.group(Role::Log);
+        loop {
+            if self.is_leading()
+                && let Ok(reach) = log.call(&GetLogReach, CALL_LIMIT).await
+            {
+                *self.log_reach.lock() = Some(reach);
+            }
+            sleep(PIECE_INTERVAL).await;
+        }
+    }
+
     async fn check(&self) -> ! {
         let (mut checker, mut is_broken) = (Checker::default(), false);
         loop {
@@ -144,7 +170,7 @@ impl BackingUp {
                 sleep(LEADER_POLL).await;
                 continue;
             }
-            let (began, own) = (Instant::now(), Lineage::of(&self.replica));
+            let (began, own) = (Instant::now(), lineage_of(&self.replica));
             let restorable = self.shared.lock().restorable.filter(|(of, _)| *of == own);
             let (of, last) = ((&self.archive, &self.replica, self.origin), restorable.unzip().1);
             match checker.check(of, own, last).await {
@@ -166,19 +192,30 @@ impl BackingUp {
 
     async fn round(&self, stored: &mut Option<Stored>) -> anyhow::Result<()> {
         let Self { archive, replica, origin, shared, .. } = self;
-        let lineage = Lineage::of(replica);
-        let stored = match stored.take().filter(|it| it.lineage == lineage) {
-            Some(known) => stored.insert(known),
-            None => stored.insert(Stored::find(archive, replica, lineage).await?),
+        let lineage = lineage_of(replica);
+        let found = match stored.take().filter(|it| it.lineage == lineage) {
+            Some(known) => Some(known),
+            None => Stored::find(archive, replica, lineage).await?,
         };
+        let (applied, recovery) =
+            (replica.applied().borrow().index, replica.read(|it, _| it.recovery()));
+        // What was found, and those entries, are of two lineages if another has begun meanwhile.
+        if lineage_of(replica) != lineage {
+            return Ok(());
+        }
+        let Some(found) = found else {
+            tracing::error!("the archive has entries that the ledger has lost; closing for review");
+            return Ok(replica.propose(Command::HeadLost(recovery).into()).await.map(drop)?);
+        };
+        let stored = stored.insert(found);
         if std::mem::take(&mut shared.lock().is_broken) {
             stored.snapshot_bytes = None;
         }
-        let applied = replica.applied().borrow().index;
         while stored.last < applied {
             match replica.entries_after(stored.last, PIECE_BYTES).await {
                 Some(entries) => {
-                    let piece = Piece::store(archive, lineage, entries).await?;
+                    let log = *self.log_reach.lock();
+                    let piece = Piece::store(archive, lineage, entries, log).await?;
                     (stored.last, stored.entry_bytes) =
                         (piece.last, stored.entry_bytes + piece.bytes.max(LEAST_PIECE_BYTES));
                 }

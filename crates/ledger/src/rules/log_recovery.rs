@@ -16,6 +16,11 @@ impl Ledger {
         self.v3.as_ref().map_or(Some(0), |v3| v3.log_forced_s)
     }
 
+    /// No block that ends before this can commit any more.
+    pub fn earliest_end_ms(&self) -> u64 {
+        self.v3.as_ref().map_or(0, |v3| v3.earliest_end_ms)
+    }
+
     pub(super) fn note_log_recovery(&mut self, log: Option<LogRecovery>, tables: &mut dyn Tables) {
         let forced_s = log.map(|log| log.forced_s);
         if std::mem::replace(&mut self.begin_version_3().log_forced_s, forced_s) != forced_s {

@@ -105,11 +105,13 @@ impl Ledger {
         self.v2.restores.is_closed
     }
 
-    /// The time of the state that it last went on from, until the operator has reviewed that.
-    pub fn unreviewed_from_ms(&self) -> Option<u64> {
-        let (jump, _) = self.v2.restores.kept.last().filter(|_| self.is_closed())?;
-        let age_s = jump.foreign_after % NUMBERS_PER_GENERATION / NUMBERS_PER_SECOND;
-        Some(self.genesis_config.params.created_ms + age_s * 1000)
+    /// For each restore and recovery, the oldest first: the number that it jumped to, and the time
+    /// of the state that it went on from.
+    pub fn jumps(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.v2.restores.kept.iter().map(|(jump, _)| {
+            let age_s = jump.foreign_after % NUMBERS_PER_GENERATION / NUMBERS_PER_SECOND;
+            (jump.base, self.genesis_config.params.created_ms + age_s * 1000)
+        })
     }
 
     /// For a restore from the archive, whose snapshots leave out the segments that it has anyway.

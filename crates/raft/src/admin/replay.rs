@@ -53,9 +53,12 @@ impl Entries {
         clocks().min().zip(clocks().max())
     }
 
-    /// Whether these go on from the last of `earlier`, in the same history.
-    pub fn follow(&self, earlier: &Self) -> bool {
-        self.before == earlier.entries.last().map_or(earlier.before, |(id, ..)| *id)
+    /// Whether the two have different entries at one index. Two histories may share its term.
+    pub fn contradict(&self, other: &Self) -> bool {
+        let (own, others) = (self.entries.iter(), other.entries.iter());
+        let own = own.skip_while(|(id, ..)| id.index <= other.before.index);
+        let others = others.skip_while(|(id, ..)| id.index <= self.before.index);
+        own.zip(others).any(|(own, other)| own != other)
     }
 
     /// Each entry after `place`, with its commands. There are none unless they pass through it.
@@ -79,6 +82,11 @@ pub struct Place {
 impl Place {
     pub fn index(&self) -> u64 {
         self.entry.map_or(0, |id| id.index)
+    }
+
+    /// As [`Replica::forced_s`], at this entry.
+    pub fn forced_s(&self) -> u64 {
+        self.entry.map_or(0, |id| forced::unix_s(id.leader_id.term))
     }
 }
 
@@ -123,16 +131,13 @@ impl<M: Machine> Replica<M> {
         let at = disk.snapshot();
         let Checkpoint { applied, now_ms, .. } = disk.checkpoint(&at);
         let applied = applied.ok_or(Error::Recovering)?;
-        let forced_s = forced::unix_s(applied.leader_id.term);
-        Ok(Export { index: applied.index, forced_s, now_ms, disk, at })
+        Ok(Export { index: applied.index, now_ms, disk, at })
     }
 }
 
 /// The tables after one entry. Holding it keeps old rows on disk.
 pub struct Export {
     pub index: u64,
-    /// As [`Replica::forced_s`], at that entry.
-    pub forced_s: u64,
     pub now_ms: u64,
     disk: Arc<Disk>,
     at: Snapshot,

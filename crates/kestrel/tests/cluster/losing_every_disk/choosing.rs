@@ -1,9 +1,10 @@
 //! The archive holds several histories, and a restore takes the chain's or none.
 
-use std::{fs, process::Command, time::Duration};
+use std::{collections::HashSet, fs, path::PathBuf, process::Command, time::Duration};
 
 use alloy_primitives::Address;
 use kestrel::wallet::DEV_KEYS;
+use kestrel_node::cluster::ClusterNode;
 use kestrel_protocol::{
     Role,
     log::{ControlRecord, Publish},
@@ -73,7 +74,7 @@ async fn a_log_that_was_forced_is_not_paired_with_blocks_of_the_records_that_it_
     let log = net.node("log-1").clone();
     let old = log.data_dir.with_extension("old");
     net.kill("log-1").await;
-    assert!(Command::new("cp").arg("-R").args([&log.data_dir, &old]).status().unwrap().success());
+    keep_disk(&log);
     net.restart("log-1");
     let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
     until_archived(&net).await;
@@ -133,10 +134,85 @@ async fn a_backup_that_was_restored_by_mistake_does_not_hide_what_it_undid() {
     eventually("a snapshot", async || objects(&net, "/ledger/snapshots/1-").pop()).await;
     destroy(&mut net).await;
 
-    let refused = restore(&net, "ledger-1").await;
-    let listed = refused.stderr.lines().find(|line| line.contains("(generation 0")).unwrap();
-    let name = listed.split_whitespace().next().unwrap().to_owned();
-    refused.failed_naming(&["never reopened", "--history"]);
-    bring_back(&mut net, &["--history", &name]).await;
+    let first = refused_for_want_of_review(&net).await;
+    bring_back(&mut net, &["--history", &first]).await;
     assert!(is_final(&net, paid).await);
+}
+
+/// Returns the name of the chain's first history, which the refusal must offer.
+async fn refused_for_want_of_review(net: &Devnet) -> String {
+    let refused = restore(net, "ledger-1").await;
+    let listed = refused.stderr.lines().find(|line| line.contains("-0 (generation 0"));
+    let name = listed.and_then(|line| line.split_whitespace().next()).map(str::to_owned);
+    refused.failed_naming(&["never reopened", "--history"]);
+    name.unwrap()
+}
+
+fn keep_disk(node: &ClusterNode) {
+    let paths = [&node.data_dir, &node.data_dir.with_extension("old")];
+    assert!(Command::new("cp").arg("-R").args(paths).status().unwrap().success());
+}
+
+async fn until_histories_have_snapshots(net: &Devnet, count: usize) {
+    let history = |path: &PathBuf| Some(path.file_name()?.to_str()?.split_once('_')?.0.to_owned());
+    let has_them = async || {
+        let found = HashSet::<_>::from_iter(objects(net, "/snapshots/").iter().flat_map(history));
+        (found.len() >= count).then_some(())
+    };
+    eventually("a snapshot of each history", has_them).await;
+}
+
+#[tokio::test]
+async fn forced_recoveries_that_were_never_reopened_do_not_hide_what_the_first_undid() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    let ledger = net.node("ledger-1").clone();
+    net.kill("ledger-1").await;
+    keep_disk(&ledger);
+    net.restart("ledger-1");
+    tokio::time::sleep(2 * RESTORE_LOSS).await;
+    let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    until_archived(&net).await;
+    net.kill("ledger-1").await;
+    fs::remove_dir_all(&ledger.data_dir).unwrap();
+    fs::rename(ledger.data_dir.with_extension("old"), &ledger.data_dir).unwrap();
+    // The second recovery loses nothing.
+    for count in [2, 3] {
+        let config = ledger.config.to_str().unwrap();
+        net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+        net.restart("ledger-1");
+        until_histories_have_snapshots(&net, count).await;
+        net.kill("ledger-1").await;
+    }
+    destroy(&mut net).await;
+
+    let first = refused_for_want_of_review(&net).await;
+    bring_back(&mut net, &["--history", &first]).await;
+    assert!(is_final(&net, paid).await);
+}
+
+#[tokio::test]
+async fn a_ledger_that_comes_back_on_old_disks_does_not_write_over_the_history_that_it_lost() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    until_histories_have_snapshots(&net, 1).await;
+    net.stop().await;
+    net.client.cluster.nodes.iter().for_each(keep_disk);
+    net.resume(&[]).await;
+    let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    until_archived(&net).await;
+    net.stop().await;
+    // Every machine has rebooted and no follower remembers more, so only the archive can tell.
+    move_disks(&net, "old", "");
+    for name in ["log-1", "ledger-1"] {
+        kestrel_raft::admin::erase_mark(&net.node(name).data_dir).unwrap();
+    }
+    net.resume(&[]).await;
+    until_histories_have_snapshots(&net, 2).await;
+    assert_eq!(net.run(&["status"]).await.code, Some(1));
+    destroy(&mut net).await;
+
+    let first = refused_for_want_of_review(&net).await;
+    // The log may have heard from the old disks under that name, however much later they started.
+    bring_back(&mut net, &["--history", &first, "--accept-loss"]).await;
+    assert!(is_final(&net, paid).await);
+    net.run(&["audit", "--from-genesis"]).await.succeeded();
 }

@@ -1,6 +1,9 @@
 //! While the chain runs, its leaders mend what the archive loses, and `status` fails until they have.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use alloy_primitives::Address;
 use kestrel::wallet::DEV_KEYS;
@@ -18,6 +21,12 @@ async fn until_status(net: &Devnet, code: i32, words: &str) {
         (ran.code == Some(code) && ran.stdout.contains(words)).then_some(())
     })
     .await;
+}
+
+/// The first position of the segment that this file of a replica's folder holds, if it holds one.
+fn segment_number(file: &Path) -> Option<u64> {
+    let name = file.file_name().filter(|_| file.parent().unwrap().ends_with("segments"))?;
+    name.to_str()?.parse().ok()
 }
 
 #[tokio::test]
@@ -47,10 +56,7 @@ async fn a_segment_that_only_the_archive_has_fails_status_and_a_restore_while_it
     let both = async || first(&net, "log").zip(first(&net, "ledger"));
     let (log, ledger) = eventually("a segment of each group", both).await;
     // The ledger drops its first segment after its only snapshot, so the entries do so again.
-    let is_first = |file: &PathBuf| {
-        let number = file.file_name().and_then(|name| name.to_str()?.parse::<u64>().ok());
-        file.parent().unwrap().ends_with("segments") && number == Some(0)
-    };
+    let is_first = |file: &PathBuf| segment_number(file) == Some(0);
     let is_dropped =
         async || (!files_under(&net.node("ledger-1").data_dir).iter().any(is_first)).then_some(());
     eventually("the first segment go", is_dropped).await;
@@ -89,4 +95,26 @@ async fn status_fails_while_the_archive_is_away_or_a_leader_has_none() {
     eventually("the chain move", async || (net.status().await["stalled"] == false).then_some(()))
         .await;
     assert_eq!(net.status().await["unrestorable"], true);
+}
+
+#[tokio::test]
+async fn status_fails_until_the_last_of_several_missing_segments_is_mended() {
+    let mut net = start_small(&["--logs", "1", "--retain", "30s"]).await;
+    let three = async || Some(objects(&net, "/log/0")).filter(|found| found.len() >= 3);
+    let mut segments = eventually("three segments", three).await;
+    // With this window no segment is dropped, and so none is mended for that reason.
+    net.stop().await;
+    net.resume(&["--retain", "1d"]).await;
+    until_status(&net, 0, "").await;
+    let kept = files_under(&net.node("log-1").data_dir);
+    segments.retain(|segment| {
+        let first = segment.file_name().unwrap().to_str().unwrap().split('-').next().unwrap();
+        kept.iter().any(|file| segment_number(file) == first.parse().ok())
+    });
+    segments.iter().for_each(|segment| fs::remove_file(segment).unwrap());
+
+    let has_begun = async || segments.iter().any(|segment| segment.exists()).then_some(());
+    eventually("a mended segment", has_begun).await;
+    until_status(&net, 0, "").await;
+    assert!(segments.iter().all(|segment| segment.exists()), "status passed too soon");
 }

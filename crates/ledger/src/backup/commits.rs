@@ -1,0 +1,105 @@
+//! Which blocks some entries commit, as far as that shows without applying them.
+//!
+//! An entry only asks to commit a block, and the ledger may have changed since a replica admitted it.
+//! Such a block may be over records that the log has lost, so a restore must not look for those.
+//! A block that is in doubt counts as committed.
+
+use alloy_primitives::B256;
+use kestrel_protocol::{Proposal, ledger::LogRecovery};
+
+use crate::rules::Ledger;
+
+#[derive(Clone, Copy)]
+pub(super) struct Link {
+    number: u64,
+    hash: B256,
+    parent: B256,
+    end_ms: u64,
+}
+
+impl Link {
+    pub fn of(Proposal { header, manifest }: &Proposal) -> Self {
+        let end_ms = manifest.v2().map_or(u64::MAX, |manifest| manifest.end_ms);
+        Self { number: header.number, hash: header.hash(), parent: header.parent_hash, end_ms }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Commits<T> {
+    /// The last block that is known to have committed.
+    head: u64,
+    committed: Vec<T>,
+    /// Its children, one of which may have.
+    children: Vec<(B256, T)>,
+    log_forced_s: Option<u64>,
+    earliest_end_ms: u64,
+}
+
+impl<T> Commits<T> {
+    pub fn after(ledger: &Ledger) -> Self {
+        Self {
+            head: ledger.record().number,
+            committed: Vec::new(),
+            children: Vec::new(),
+            log_forced_s: ledger.log_forced_s(),
+            earliest_end_ms: ledger.earliest_end_ms(),
+        }
+    }
+
+    /// The ledger abandons every block from before a recovery of the log.
+    pub fn note_log_recovery(&mut self, log: Option<LogRecovery>) {
+        let before = std::mem::replace(&mut self.log_forced_s, log.map(|log| log.forced_s));
+        if let Some(log) = log.filter(|_| before != self.log_forced_s) {
+            self.earliest_end_ms = self.earliest_end_ms.max(log.now_ms + 1);
+        }
+    }
+
+    pub fn ask(&mut self, block: Link, value: T) {
+        // Only a child of the head is ever admitted.
+        if block.number > self.head + 1 {
+            let parent = self.children.drain(..).find(|(hash, _)| *hash == block.parent);
+            self.committed.extend(parent.map(|(_, value)| value));
+            self.head = block.number - 1;
+        }
+        let is_new = self.children.iter().all(|(hash, _)| *hash != block.hash);
+        if is_new && block.number > self.head && block.end_ms >= self.earliest_end_ms {
+            self.children.push((block.hash, value));
+        }
+    }
+
+    /// The value of the first entry that asked for each block, in order.
+    pub fn finish(self) -> impl Iterator<Item = T> {
+        self.committed.into_iter().chain(self.children.into_iter().map(|(_, value)| value))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A block's name is ten times its number and more, and is its end too.
+    fn ask(commits: &mut Commits<u8>, blocks: &[(u8, u8)]) {
+        for &(name, parent) in blocks {
+            let (hash, parent) = (B256::repeat_byte(name), B256::repeat_byte(parent));
+            commits
+                .ask(Link { number: (name / 10).into(), hash, parent, end_ms: name.into() }, name);
+        }
+    }
+
+    #[test]
+    fn a_repeat_and_a_block_that_another_overtook_are_not_counted() {
+        let mut commits = Commits::default();
+        ask(&mut commits, &[(10, 0), (10, 0), (20, 10), (21, 10), (30, 21), (22, 10), (31, 21)]);
+        assert_eq!(Vec::from_iter(commits.finish()), [10, 21, 30, 31]);
+    }
+
+    #[test]
+    fn a_block_from_before_a_recovery_of_the_log_is_not_counted_after_it() {
+        let mut commits = Commits { log_forced_s: Some(0), ..Commits::default() };
+        commits.note_log_recovery(Some(LogRecovery { forced_s: 0, now_ms: 15 }));
+        ask(&mut commits, &[(10, 0)]);
+        commits.note_log_recovery(Some(LogRecovery { forced_s: 1, now_ms: 25 }));
+        ask(&mut commits, &[(20, 10), (26, 10)]);
+        assert_eq!(Vec::from_iter(commits.finish()), [10, 26]);
+    }
+}
