@@ -11,3 +11,4 @@
 **Test.** `the_pending_nonce_counts_what_a_delegated_wallets_deferred_call_creates`.
 
 **Cost.** Such a wallet's next send waits for a cut. Plain wallets never wait. A transaction that waits for the hold list is still counted as one nonce, since failing there would stop these wallets from sending while Harrowgate is away.
+`the_pending_nonce_counts_a_delegated_wallets_creation_behind_an_unjudged_leg` shows that, and is expected to fail.

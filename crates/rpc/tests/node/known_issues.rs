@@ -14,7 +14,7 @@ use crate::{
     cut_off::{PAST_REPEATS, commit_unheard, refuse_unread},
     deferring::delegation,
     restarting::some_history,
-    world::{PAYEE, World, alice, bob, hex},
+    world::{PAYEE, World, alice, bob, hex, withdrawal},
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -119,4 +119,21 @@ async fn a_node_that_has_only_just_lost_harrowgate_gives_no_hash_for_finally_ref
         commit_unheard(&world);
         assert!(rpc.try_send(&refused).await.is_err(), "finally refused bytes got a hash");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the pending nonce missed a creation")]
+async fn the_pending_nonce_counts_a_delegated_wallets_creation_behind_an_unjudged_leg() {
+    // Deploys code that creates an empty contract.
+    let factory = hex!("645f5f5ff0005f526005601bf3");
+    let (world, rpc) = World::start().await;
+    world.stores().append(bob().sign(unsigned(0, TxKind::Create, 0, factory.into())));
+    world.stores().append(delegation(bob(), 1, alice(), 0, bob().address.create(0)));
+    world.finalize(&rpc).await;
+    // The authorization has spent her nonce 0, and the call that came with it nonce 1.
+    world.stores().pause_builder();
+    rpc.send(&withdrawal(bob(), 2)).await;
+    rpc.send(&alice().sign(unsigned(2, alice().address.into(), 0, Vec::new()))).await;
+    let nonce = rpc.try_call("eth_getTransactionCount", json!([alice().address, "pending"])).await;
+    assert!(nonce != Ok(hex(3)), "the pending nonce missed a creation");
 }
