@@ -367,6 +367,17 @@ mod tests {
         assert!(watch(owner(67, 0)).is_some(), "66 addresses took every subscription to a hash");
     }
 
+    /// A known issue: each of a sender's watchers costs work for every transaction that it sends.
+    #[test]
+    #[should_panic(expected = "a crowd took every subscription to a sender")]
+    fn a_wallet_can_watch_its_address_whoever_else_does() {
+        let watchers = Arc::new(Watchers::default());
+        let watch = |owner| watchers.watch_for(owner, interest(&[], &[1], Stage::Accepted)).ok();
+        let owners = (1..=66).flat_map(|client| (0..4).map(move |it| owner(client, it)));
+        let _kept = Vec::from_iter(owners.flat_map(|it| std::iter::from_fn(move || watch(it))));
+        assert!(watch(owner(67, 0)).is_some(), "a crowd took every subscription to a sender");
+    }
+
     #[test]
     fn the_changes_that_wait_for_filtered_subscribers_are_bounded_together() {
         let watchers = Arc::new(Watchers::default());
