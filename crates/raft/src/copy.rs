@@ -6,7 +6,7 @@
 //! | The member picks a source, if it can a follower whose files it partly has. | `source` |
 //! | The source writes its last checkpoint out as files, and keeps them. | `pins` |
 //! | The member fetches those that it lacks, and opens them as its tables. | `fetch` |
-//! | Every member keeps its log from the pin until this one has caught up. | `compact` |
+//! | Every member keeps its log from the order until this one has caught up. | `compact` |
 //!
 //! Any member will do as a source, because tables hold only what was committed. Files gather in a
 //! folder that outlives the order, the source and the process, so a second attempt is a short one.

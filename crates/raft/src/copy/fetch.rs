@@ -110,8 +110,9 @@ impl Fetcher {
         Attempts { sources, blank }: &mut Attempts,
         at_least: u64,
     ) -> Result<(Disk, KeptLogs), CallError> {
-        // This comes before the pin, so that the copy does not age meanwhile.
         if blank.is_none() {
+            // The leader goes on from the entry in its order, however much newer the copy is.
+            let _kept_logs = self.keep_logs(Duration::ZERO);
             let create =
                 |this: &Self| BlankDisk::create(this.folder.new_tables(), this.folder.schema);
             *blank = Some(self.on_disk(create).await?);

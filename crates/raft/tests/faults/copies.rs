@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_faults::{Fault, Syncs};
 
 use crate::{
-    disks::{change_file, files_named, outrun_every_log},
+    disks::{change_file, files_named, outrun_every_log, outrun_the_log},
     group::{Group, eventually},
     member::arrived,
 };
@@ -184,20 +184,43 @@ async fn logs_are_kept_for_as_long_as_a_slow_disk_takes_to_open_its_copy() {
     let emptied = group.roles().await.1[0];
     group.kill(emptied);
     group.wipe(emptied);
-    let sources = group.running();
     group.inject(emptied, Fault::StuckSync { only: Syncs::of(".partial") });
     group.start(emptied);
     eventually("a copy", async || group.output(emptied).contains(STARTED).then_some(())).await;
     group.inject(emptied, Fault::StuckSync { only: Syncs::of("/tables-") });
     // This is longer than the members heed one request to keep their logs.
-    let stuck = tokio::time::sleep(Duration::from_secs(35));
-    tokio::join!(stuck, group.client.put(300, 40_000));
-    assert!(!group.output(emptied).contains(FINISHED));
-    let log_bytes = async |member| group.counter(member, "kestrel_raft_log_bytes").await;
-    for &member in &sources {
-        let is_kept = async || (log_bytes(member).await >= 300 * 40_000).then_some(());
-        eventually("a log with all that followed the copy", is_kept).await;
+    check_that_logs_are_kept(&group, emptied, Duration::from_secs(35)).await;
+}
+
+#[tokio::test]
+async fn logs_are_kept_while_a_slow_disk_makes_the_tables_for_its_copy() {
+    let group = Group::of(3).await;
+    let (leader, followers) = group.roles().await;
+    let late = followers[0];
+    group.cut_off(late);
+    outrun_the_log(&group, leader).await;
+    // It replaces the cut.
+    group.inject(late, Fault::StuckSync { only: Syncs::of("/tables-") });
+    let has_begun = async || {
+        let names = group.data(late).join("raft").read_dir().unwrap().flatten();
+        names.filter(|it| it.file_name().to_string_lossy().starts_with("tables-")).nth(1)
+    };
+    eventually("new tables", has_begun).await;
+    check_that_logs_are_kept(&group, late, Duration::from_secs(8)).await;
+}
+
+/// Writes far more than a log usually keeps, while `member` waits for its disk.
+async fn check_that_logs_are_kept(group: &Group, member: usize, wait: Duration) {
+    tokio::join!(tokio::time::sleep(wait), group.client.put(300, 40_000));
+    assert!(!group.output(member).contains(FINISHED));
+    for other in group.running().into_iter().filter(|other| *other != member) {
+        // The first request to keep it may have come late. No log that is compacted grows so at this pace.
+        let is_kept = async || {
+            group.client.put(1, 40_000).await;
+            (group.counter(other, "kestrel_raft_log_bytes").await >= 300 * 40_000).then_some(())
+        };
+        eventually("a log that is kept", is_kept).await;
     }
-    group.heal(emptied);
+    group.heal(member);
     group.verify().await;
 }
