@@ -209,6 +209,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Disks that were brought back after a forced recovery overwrote themselves](brought-back-disks-were-overwritten.md)
 - [Undoing a restore told no client](undoing-a-restore-was-silent.md)
 - [After going back to 0.2.0, that release could not restore from the archive](going-back-broke-the-old-restore.md)
+- [A forced recovery that nobody had reviewed hid the blocks that the archive had](an-unreviewed-recovery-hid-the-archive.md)
+- [A restore lost a minute of accepted transactions, and said nothing](nothing-witnessed-the-log.md)
+- [A restore's plan took rejected commits for blocks](a-rejected-commit-counted-as-a-block.md)
 
 ### Replicas, disks and clocks
 
@@ -238,6 +241,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A new standby waited 20 s for a twin that got nowhere](new-standby-waited.md)
 - [A node that had to start over exited if its program had been installed again](starting-over-after-a-reinstall.md)
 - [A participant 400 ms away stopped the chain](a-far-participant-stopped-the-chain.md)
+- [A large batch of sends was in doubt for ever behind a narrow link](a-large-batch-was-in-doubt-for-ever.md)
+- [A replica with a slow disk copied the tables for ever](a-slow-replica-copied-for-ever.md)
+- [A source whose syncs took a second never served a copy](a-slow-source-never-served-a-copy.md)
 
 ### The archive and history
 
@@ -250,6 +256,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [The history's scrub forgot damage, and stopped at an unreadable object](what-the-scrub-forgot.md)
 - [Bursts of reads of old history failed](bursts-of-old-reads.md)
 - [A missing object could look like an outage of the bucket](forbidden-or-missing.md)
+- [`status` passed while missing segments waited to be mended](missing-segments-were-mended-in-silence.md)
 
 ### Rules of the chain
 
@@ -318,6 +325,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A restart forgave senders their refusals](debts-forgotten-at-a-restart.md)
 - [An outage's backlog was taken for an overload](busy-after-a-long-outage.md)
 - [Silent connections could use up a node's descriptors](strangers-at-the-node-port.md)
+- [An overload on four cores collapses the chain](overload-on-four-cores.md)
+- [Memory at a steady load](memory-at-a-steady-load.md)
 
 ### The operator's tools and the manual
 
