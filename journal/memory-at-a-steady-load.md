@@ -22,3 +22,16 @@ It had four cores, and two overloaded clusters took turns to share them, which s
 - The rpc node's growth is unexplained. The run came before [its blocks' queues and tombstones were counted](overload-on-four-cores.md).
 
 The ledger's leader did not run away while the archive was gone. This load is far below the one at which it once did.
+
+**A second run,** with that count in place, had its four cores almost to itself. It was the same load for 25 minutes, with the archive away from minute 10 to minute 20. It passed, at 0.38 s over the floor.
+
+| Minute | 5 | 10 | 15 | 20 | 25 |
+| --- | --- | --- | --- | --- | --- |
+| Ledger's leader | 741 | 682 | 1,020 | 1,243 | 1,261 |
+| Largest other ledger replica | 476 | 519 | 665 | 660 | 862 |
+| Largest log replica | 228 | 264 | 329 | 312 | 381 |
+| Builder | 124 | 120 | 166 | 153 | 185 |
+| Verifier | 72 | 82 | 75 | 69 | 79 |
+| rpc | 552 | 602 | 683 | 701 | 744 |
+
+The rpc node took half as much, so much of the first run's growth may have come from its stalls. But only the verifier was flat. The ledger's leader grew by 56 MiB a minute while the archive was away, and stopped when it returned.
