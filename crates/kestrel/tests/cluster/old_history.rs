@@ -91,9 +91,11 @@ impl Old {
         let ids = self.txs().map(|tx| gateway::withdrawal_id(7447, tx.sender, B256::ZERO));
         for id in ids {
             // A node cannot tell that an ID is unpaid while it cannot check Harrowgate's head.
-            let status =
-                async || ask(net, node, "kestrel_getWithdrawalStatus", json!([id])).await.ok();
-            answers.push(eventually("a withdrawal's status", status).await);
+            let status = async || {
+                let answer = ask(net, node, "kestrel_getWithdrawalStatus", json!([id])).await;
+                (!format!("{answer:?}").contains("cannot check Harrowgate")).then_some(answer)
+            };
+            answers.push(eventually("a withdrawal's status", status).await?);
         }
         let block = ask(net, node, "eth_getBlockByNumber", json!([self.block, true])).await?;
         for (method, params) in [

@@ -136,7 +136,7 @@ async fn members_that_were_further_on_take_the_survivors_history(stop: fn(&mut G
     admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
     *group.client.acknowledged.lock() = kept;
     (0..3).for_each(|member| group.start(member));
-    // The next test shows what becomes of a write that the others take before that.
+    // A write that the others take before that is a known issue, with its own test below.
     eventually("the survivor to serve", async || group.client.try_read(0).await.ok()).await;
     group.client.put(10, 100).await;
     group.verify().await;

@@ -116,6 +116,8 @@ async fn a_node_that_has_not_read_finally_refused_bytes_gives_them_no_hash() {
             until(async || !rpc.node.health.is_ready()).await;
         } else {
             commit_unheard(&world);
+            let is_unheard = |it: &serde_json::Value| it["harrowgateReachable"] == false;
+            rpc.wait_for("kestrel_getPipeline", json!([]), is_unheard).await;
         }
         tokio::time::sleep(PAST_REPEATS).await;
         assert_in_doubt(&rpc, &refused).await;
