@@ -6,10 +6,11 @@
 
 **Cause.** The first poll took 13 s. viem gave up after 10 s and asked again by itself. The first poll ran on, and moved the cursor for a client that had gone.
 
-**Fix.** A poll begins no further old block after 2 s. Its worker only reads, and the cursor moves at the very end of the call, which is dropped if its client hangs up. Polls of one filter take turns.
+**Fix.** A poll begins no further old block after 2 s. The cursor in memory moves at the very end of the call, which is dropped if its client hangs up. Polls of one filter take turns.
 
 **A wrong first try.** The 2 s at first counted the wait for a worker, and applied to recent blocks too. A busy node then gave a client that had kept up an empty poll short of the head, which an existing test caught.
 
 **Test.** `a_poll_that_its_client_gives_up_takes_no_changes`.
 
 **Cost.** Old history takes more polls. A reply that is lost on its way still loses its changes, as the manual says.
+A second reader noted that the saved mark moves before the cursor does. If the client gives up just then, and the node restarts before the next poll, those changes are lost too. That was not reproduced.
