@@ -48,6 +48,8 @@ async def forge_on_early_ledgers(stage: Stage, first: int, number: int) -> None:
     for node in ledgers:
         node.restore("early")
         node.cut_power()
+    # The archive's later entries would tell them too, and they would drop their holds.
+    (stage.devnet.folder / "archive").rename(stage.devnet.folder / "archive-of-the-run")
     await start(ledgers)
 
     async def expect(wanted: str | None, method: str, params: Json) -> None:
