@@ -17,3 +17,5 @@ archive which it lacks stores nothing under the old name, and closes for review 
 **Tests.** `forced_recoveries_that_were_never_reopened_do_not_hide_what_the_first_undid` and `a_ledger_that_comes_back_on_old_disks_does_not_write_over_the_history_that_it_lost`, in `losing_every_disk::choosing`.
 
 **Cost.** Planning the restore of a closed ledger that has jumped twice or more reads earlier histories' snapshots too. A ledger on old disks now closes even if it lost no block.
+
+**What it broke.** The independent check winds the ledgers back on purpose, so that it can submit forgeries of a known block. They now saw their later entries in the archive and dropped their holds, so the check failed. It now hides the archive for that step, and expects the same answers.
