@@ -20,3 +20,6 @@ The operator can then force a recovery from that disk. The first attempt failed 
 **Test.** `operations::disks_that_turn_up_after_a_forced_recovery_keep_what_it_gave_up`.
 
 **Cost.** One small row in the tables, which older tables lack. A group that was ever restored or forced waits for one checkpoint whenever a replica rejoins after a reboot. A replica that stayed down throughout, and was never started on another disk, still counts as a survivor and drops its data, as `--force` says.
+
+**Still open.** A model that tried to break this fix found that it fails after two forced recoveries: the second replaces the only record of a survivor, and disks from before the first are overwritten again. Three of three withdrawals were lost, in both runs.
+The record should be kept for each recovery. Also, a group that is forced from one returned disk stays down until the other returned folders are moved aside, since their alarms stay. There is no test of either yet.
