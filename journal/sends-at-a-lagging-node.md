@@ -18,5 +18,13 @@ A node that is not ready, has not heard Harrowgate for 1 s, or has heard of a co
 **Cost.** A resend and a rival wait for one check of the head. While Harrowgate is away, each group of sends waits for the node to read the log to its end. Neither was timed.
 A node that is behind, cannot read the log and reaches no peer takes no sends. There is one new call between rpc nodes.
 
-**What is left.** A node whose feed of the log has stalled can still give the hash until it hears of the refusing commit, or for the first second after it loses Harrowgate. The bytes never run, and their status says `refused`.
-Closing that gap would make every new send wait for Harrowgate or for the feed. `a_node_that_has_only_just_lost_harrowgate_gives_no_hash_for_finally_refused_bytes` is expected to fail.
+**What that left.** A node whose feed of the log had stalled could still give the hash until it heard of the refusing commit, or for the first second after it lost Harrowgate.
+This entry first said that closing the gap would make every new send wait for Harrowgate or for the feed. That was wrong.
+
+**The second fix.** An earlier copy lies either in what the node has read, or in what the log searches for repeats, or between the two. The reply to an append now says where the log's search began.
+Only if the node had not read that far does the send wait for a check of the head, like a resend. If that check fails, the node reads the log to its end, or else the send is in doubt. A node that keeps up within a second never waits.
+The test is `a_node_that_has_only_just_lost_harrowgate_gives_no_hash_for_finally_refused_bytes`, which failed before.
+
+A first design compared timestamps, and widened the log's search back to the last record that the node had read. It needed a third path for chains whose blocks are further apart than the log's memory, and positions need none.
+
+**Its cost.** The reply to an append has one more field. A node that is over a second behind the log waits for one check of the head with each group of sends. That was not timed.

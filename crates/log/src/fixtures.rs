@@ -4,7 +4,7 @@ use alloy_primitives::{Address, B512, keccak256};
 use kestrel_protocol::{
     BlockHash, NodeTag, Params, Position, Role, SecretKey,
     batch::PackedTxs,
-    log::{Append, AppendBy, Appended, ControlRecord, Entry, Record, SignedTx},
+    log::{Append, AppendBy, Appended, ControlRecord, Entry, Record, Repeats, SignedTx},
 };
 use kestrel_raft::{Machine, MemoryTables, Table, Tables, decode, encode};
 
@@ -24,6 +24,10 @@ pub fn tx(id: u64, bytes: usize) -> SignedTx {
     blake3::Hasher::new().update(key.as_slice()).finalize_xof().fill(&mut raw);
     let (hash, sender) = (keccak256(&raw), Address::from_raw_public_key(key.as_slice()));
     SignedTx { hash, sender, key, raw: raw.into(), origin: NodeTag::of(RPC) }
+}
+
+pub fn no_repeats_from(searched_from: Position) -> Repeats {
+    Repeats { searched_from, found: Vec::new() }
 }
 
 pub fn order() -> ControlRecord {

@@ -11,7 +11,7 @@ use alloy_primitives::map::HashMap;
 use kestrel_protocol::{
     NodeTag, Position,
     batch::{Fingerprint, PackedTxs},
-    log::{REMEMBERED_MS, Repeat},
+    log::{REMEMBERED_MS, Repeat, Repeats},
 };
 
 const SPAN_MS: u64 = 1_000;
@@ -57,7 +57,7 @@ impl Recent {
 
     /// Remembers an append, and names its repeats. It looks back to `since_ms` at least. What an
     /// earlier attempt of the same call appended is no repeat.
-    pub fn add(&mut self, taken: Taken, txs: &PackedTxs, since_ms: u64) -> Vec<Repeat> {
+    pub fn add(&mut self, taken: Taken, txs: &PackedTxs, since_ms: u64) -> Repeats {
         let mut current =
             self.spans.pop_back_if(|span| span.number() == taken.timestamp_ms / SPAN_MS);
         let mut current = current.take().unwrap_or_else(|| {
@@ -82,6 +82,6 @@ impl Recent {
             }
         }
         self.spans.push_back(current);
-        repeats
+        Repeats { searched_from: self.spans[from].appends[0].first, found: repeats }
     }
 }

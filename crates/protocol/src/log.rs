@@ -152,6 +152,14 @@ pub struct Repeat {
     pub first_ms: u64,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Repeats {
+    /// The log did not look for copies before this.
+    pub searched_from: Position,
+    /// In order.
+    pub found: Vec<Repeat>,
+}
+
 /// Appends, unless the log's clock has passed `by_ms`. So once its sender has given up, a copy that
 /// is still on its way can no longer land. Served by the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -172,8 +180,8 @@ pub struct AppendReply {
 /// What became of an [`Append`], which is taken whole or not at all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Appended {
-    /// The position of its first transaction, and its repeats in order.
-    At(Position, Vec<Repeat>),
+    /// The position of its first transaction, and its repeats.
+    At(Position, Repeats),
     /// The backlog is at its limit.
     Busy,
 }

@@ -47,7 +47,6 @@ const GROUP: usize = 64;
 /// Each group holds a unit of [`SENDS`] or more, so the queues of groups never fill.
 const QUEUED_GROUPS: usize = SENDS.capacity + SENDS.reserve.capacity;
 const CROWDED: &str = "too many sends are waiting at this node";
-const EARLY: &str = "the chain is overloaded, and this sender's earlier nonces must come first";
 
 pub struct Admission {
     shared: Arc<Shared>,
@@ -71,6 +70,8 @@ enum Reached {
     Closed(&'static str),
     /// It was closed, and its sender is known by now.
     Shed(Box<Checked>, &'static str),
+    /// It came during an overload, behind a nonce that this node has not read.
+    Early(Box<Checked>),
     Suspect(Box<Checked>),
     Log(TxHash, Answer),
 }
@@ -167,7 +168,10 @@ impl Admission {
         now: Instant,
     ) -> Vec<Reached> {
         let mut reached: Vec<_> = raws.iter().map(|_| Reached::Closed(CROWDED)).collect();
-        let may_hide_refusal = self.may_hide_refusal(raws).await;
+        let (may_hide_refusal, unread_from) = match self.shared.may_lack_outcomes() {
+            true => (self.may_hide_refusal(raws).await, None),
+            false => (vec![false; raws.len()], Some(self.shared.progress.read())),
+        };
         let Ok(mut checks) = self.checker.check(raws, turn).await else { return reached };
         check::settle_doubts(&self.shared, &mut checks).await;
         let (mut appending, mut requests) =
@@ -195,14 +199,14 @@ impl Admission {
                     Verdict::Clear | Verdict::Doubtful | Verdict::Suspect
                         if was_overloaded && is_early(&checked) =>
                     {
-                        *place = Reached::Shed(checked.into(), EARLY);
+                        *place = Reached::Early(checked.into());
                     }
                     Verdict::Clear | Verdict::Doubtful
                         if let Ok(let_in) = checked.let_in(&self.shared, false) =>
                     {
                         appending.push((place, checked.hash()));
                         let tx = checked.into_signed();
-                        requests.push(append::Request { tx, arrived_at: now, let_in });
+                        requests.push(append::Request { tx, arrived_at: now, let_in, unread_from });
                     }
                     _ => *place = Reached::Suspect(checked.into()),
                 },

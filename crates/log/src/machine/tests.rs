@@ -7,13 +7,13 @@ use kestrel_protocol::{
     log::{
         AppendBy,
         Appended::{At, Busy},
-        ControlRecord, MAX_FORGED, REMEMBERED_MS, Repeat, SignedTx,
+        ControlRecord, MAX_FORGED, REMEMBERED_MS, Repeat, Repeats, SignedTx,
     },
 };
 use proptest::prelude::*;
 
 use super::*;
-use crate::fixtures::{InMemory, RPC, order, params, tx};
+use crate::fixtures::{InMemory, RPC, no_repeats_from, order, params, tx};
 
 #[test]
 fn every_copy_is_taken_and_names_the_node_that_really_appended_it() {
@@ -21,7 +21,10 @@ fn every_copy_is_taken_and_names_the_node_that_really_appended_it() {
     let disguised = SignedTx { origin: NodeTag::of("another node"), ..tx(1, 9) };
     assert_eq!(
         log.append(10, vec![tx(1, 9), disguised], 0),
-        At(Position(0), vec![Repeat { index: 1, first_ms: 10 }])
+        At(
+            Position(0),
+            Repeats { searched_from: Position(0), found: vec![Repeat { index: 1, first_ms: 10 }] }
+        )
     );
     assert_eq!(log.log.end(), Position(2));
     assert!(log.records(0).iter().all(|record| record.entry == Entry::Transaction(tx(1, 9))));
@@ -46,7 +49,7 @@ fn an_append_learns_its_repeats_from_any_node_and_through_a_restart() {
             let append = Append { txs, settled: Position(0), id, since_ms };
             let command = Command::append(node, AppendBy { append, by_ms: now_ms }).unwrap();
             let Some(At(_, repeats)) = log.apply(now_ms, command) else { panic!("it has room") };
-            Vec::from_iter(repeats.iter().map(|repeat| (repeat.index, repeat.first_ms)))
+            Vec::from_iter(repeats.found.iter().map(|repeat| (repeat.index, repeat.first_ms)))
         };
         assert_eq!(repeats(1_900, ("rpc-1", 7), &[1, 2, 1], 900), [(2, 1_900)]);
         assert_eq!(repeats(1_950, ("rpc-1", 8), &[3, 2], 950), [(1, 1_900)]);
@@ -78,7 +81,7 @@ fn a_malformed_append_takes_its_positions_and_leaves_its_neighbours_whole() {
     let malformed = PackedTxs { count: 3, raw_bytes: 300, bytes: vec![0xff; 200].into() };
     log.append(1, vec![tx(1, 9)], 0);
     log.apply(1, append_by(1, malformed).unwrap());
-    assert_eq!(log.append(1, vec![tx(2, 9)], 0), At(Position(4), vec![]));
+    assert_eq!(log.append(1, vec![tx(2, 9)], 0), At(Position(4), no_repeats_from(Position(0))));
     let (hash, sender, key, raw) = Default::default();
     let void = SignedTx { hash, sender, key, raw, origin: NodeTag::of(RPC) };
     let expected = [tx(1, 9), void.clone(), void.clone(), void, tx(2, 9)].map(Entry::Transaction);
@@ -100,7 +103,7 @@ fn an_idle_log_cuts_at_every_grid_point() {
 fn a_due_cut_comes_before_the_entry_that_brought_the_time() {
     let mut log = InMemory::before_the_first_cut(params());
     log.append(1_999, vec![tx(1, 9)], 0);
-    assert_eq!(log.append(2_000, vec![tx(2, 9)], 0), At(Position(2), vec![]));
+    assert_eq!(log.append(2_000, vec![tx(2, 9)], 0), At(Position(2), no_repeats_from(Position(2))));
     assert_eq!(log.records(1)[0], Record { timestamp_ms: 2_000, entry: Entry::Cut });
 }
 
@@ -121,7 +124,10 @@ fn a_backlog_of_control_records_is_followed_by_a_cut_and_ends_when_the_head_pass
     assert_eq!((log.append(2, vec![tx(1, 9)], 0), log.log.end()), (Busy, Position(50)));
     log.apply(log.log.next_cut_ms(), Command::TICK);
     assert_eq!(log.records(50)[0].entry, Entry::Cut);
-    assert_eq!(log.append(2_001, vec![tx(1, 9)], 50), At(Position(51), vec![]));
+    assert_eq!(
+        log.append(2_001, vec![tx(1, 9)], 50),
+        At(Position(51), no_repeats_from(Position(51)))
+    );
 }
 
 #[test]

@@ -9,7 +9,7 @@ use kestrel_raft::{Machine, ReadTables, decode};
 use super::*;
 use crate::{
     Command, Log, Request,
-    fixtures::{InMemory, params, tx},
+    fixtures::{InMemory, no_repeats_from, params, tx},
 };
 
 /// Each table's keys and values.
@@ -61,7 +61,7 @@ fn the_first_new_command_retires_the_index_and_keeps_every_old_record() {
     let (repeat, last_ms) = (tx(1, 9), old.last().unwrap().timestamp_ms);
     log.tables.put(HASHES, &repeat.hash[..KEY_BYTES], encode(&0));
 
-    assert_eq!(log.append(last_ms, vec![repeat], end.0), Appended::At(end, vec![]));
+    assert_eq!(log.append(last_ms, vec![repeat], end.0), Appended::At(end, no_repeats_from(end)));
     log.restart();
     assert_eq!(log.log.retired(), [HASHES]);
     log.apply(last_ms + 2_000, Command::TICK);

@@ -28,6 +28,7 @@ use crate::{
     shared::Shared,
 };
 
+const EARLY: &str = "the chain is overloaded, and this sender's earlier nonces must come first";
 const LOG_IS_FULL: &str = "the log's backlog is at its limit";
 
 /// When a send came, and this node's head before it was checked.
@@ -83,7 +84,7 @@ impl Admission {
         reached: Reached,
         permit: Option<Arc<Permit>>,
         arrival: Arrival,
-        has_read: impl Future<Output = bool>,
+        has_read: impl Future<Output = bool> + Clone,
     ) -> Result<TxHash> {
         let hash = keccak256(raw);
         let (checked, why) = match reached {
@@ -92,13 +93,19 @@ impl Admission {
             Reached::Log(_, appended) => return self.answer(hash, appended, arrival).await,
             Reached::Closed(_) => return Err(Error::InDoubt(hash)),
             Reached::Shed(checked, why) => (checked, why),
-            Reached::Suspect(checked) => {
+            // The missing nonce may have been accepted a moment ago.
+            Reached::Early(checked)
+                if !has_read.clone().await || checked.leaves_a_gap(&self.shared) =>
+            {
+                (checked, EARLY)
+            }
+            Reached::Early(checked) | Reached::Suspect(checked) => {
                 let let_in = match Box::pin(self.check_afresh(&checked)).await? {
                     Continue(counted) => counted,
                     Break(known) => return self.answer_resend(known, arrival).await,
                 };
                 let (tx, arrived_at) = (Checked::clone(&checked).into_signed(), arrival.at);
-                let request = append::Request { tx, arrived_at, let_in };
+                let request = append::Request { tx, arrived_at, let_in, unread_from: None };
                 let appended = self.appends.submit_holding(vec![request], permit).await;
                 match appended.map(|mut it| it.remove(0)) {
                     Ok(Answer::Busy) => (checked, LOG_IS_FULL),
@@ -168,8 +175,10 @@ impl Admission {
     async fn answer_resend(&self, known: Known, arrival: Arrival) -> Result<TxHash> {
         let Some(hash) = known.open_hash() else { return known.answer(arrival.at) };
         let in_doubt = |_| Error::InDoubt(hash);
-        Box::pin(self.head_check.before_read()).await.map_err(in_doubt)?;
-        if self.shared.head_number() == arrival.head_number {
+        let is_current = Box::pin(self.head_check.before_read()).await.map_err(in_doubt)?;
+        if !is_current && !known.is_read {
+            Box::pin(self.locator.read_log()).await.map_err(in_doubt)?;
+        } else if self.shared.head_number() == arrival.head_number {
             return known.answer(arrival.at);
         }
         let updated = self.shared.read(move |shared: &Shared| known.updated(shared)).await;
@@ -179,7 +188,10 @@ impl Admission {
     async fn answer(&self, hash: TxHash, appended: Answer, arrival: Arrival) -> Result<TxHash> {
         match appended {
             Answer::Accepted => Ok(hash),
-            Answer::Repeat(first) => self.answer_resend(Known::in_log(hash, first), arrival).await,
+            Answer::Repeat(first) => {
+                self.answer_resend(Known::in_log(hash, Some(first)), arrival).await
+            }
+            Answer::Unsearched => self.answer_resend(Known::in_log(hash, None), arrival).await,
             // It may be a resend, which only `turn_away` can rule out.
             Answer::Busy => Err(Error::InDoubt(hash)),
             Answer::InDoubt(until) => {

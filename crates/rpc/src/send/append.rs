@@ -43,6 +43,8 @@ pub struct Request {
     pub tx: SignedTx,
     pub arrived_at: Instant,
     pub let_in: LetIn,
+    /// Its check could not see copies from here on. `None` if it took in the whole log.
+    pub unread_from: Option<Position>,
 }
 
 #[derive(Clone, Copy)]
@@ -50,6 +52,8 @@ pub enum Answer {
     Accepted,
     /// Accepted, but by this moment the log already had a copy from another send.
     Repeat(Instant),
+    /// Accepted, but an earlier copy may lie where neither this node nor the log has looked.
+    Unsearched,
     /// The log's backlog is at its limit, and it has taken no copy from this request.
     Busy,
     /// The log may have the transaction, or may take it until this moment. That holds even if no
@@ -105,8 +109,10 @@ impl Appender {
 
     async fn append(&self, requests: Vec<Request>, bytes: usize) -> Vec<Answer> {
         let (count, started, progress) = (requests.len(), Instant::now(), &self.shared.progress);
-        let (txs, arrivals, mut let_in): (Vec<_>, Vec<_>, Vec<_>) =
-            requests.into_iter().map(|it| (it.tx, it.arrived_at, it.let_in)).collect();
+        let (txs, arrivals, mut let_in, unread): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) = requests
+            .into_iter()
+            .map(|it| (it.tx, it.arrived_at, it.let_in, it.unread_from))
+            .collect();
         let earliest = arrivals.iter().copied().min().unwrap_or(started);
         let by = arrivals.iter().copied().max().unwrap_or(started) + SEND_TIME;
         let answer = self.call(PackedTxs::pack(&txs), by - earliest + LOOK_BACK, by).await;
@@ -122,13 +128,17 @@ impl Appender {
                 progress.heard_log(end, now);
                 let_in.retain(LetIn::is_counted);
                 self.keep_until_read(let_in, end);
-                let unless_late = |arrived_at: &Instant| match now - *arrived_at < TOO_LATE_TO_TELL
-                {
-                    true => Answer::Accepted,
-                    false => Answer::InDoubt(now),
+                let answer = |(arrived_at, unread_from): (Instant, Option<Position>)| {
+                    if now - arrived_at >= TOO_LATE_TO_TELL {
+                        Answer::InDoubt(now)
+                    } else if unread_from.is_some_and(|from| from < repeats.searched_from) {
+                        Answer::Unsearched
+                    } else {
+                        Answer::Accepted
+                    }
                 };
-                let mut answers = Vec::from_iter(arrivals.iter().map(unless_late));
-                for repeat in repeats {
+                let mut answers = Vec::from_iter(arrivals.into_iter().zip(unread).map(answer));
+                for repeat in repeats.found {
                     let age = Duration::from_millis(now_ms.saturating_sub(repeat.first_ms));
                     answers[usize::from(repeat.index)] =
                         Answer::Repeat(now.checked_sub(age).unwrap_or(now));

@@ -19,6 +19,8 @@ pub struct Known {
     status: Status,
     /// A moment by which the log had it, if that may be recent.
     accepted_by: Option<Instant>,
+    /// Whether this node has read the copy, so that its status is more than a guess.
+    pub is_read: bool,
 }
 
 impl Known {
@@ -41,12 +43,13 @@ impl Known {
             hash: tx.hash,
             status: shared.status_of(&first, head_number)?,
             accepted_by,
+            is_read: true,
         }))
     }
 
-    /// A copy that the log had by this moment, and that this node may not have read.
-    pub fn in_log(hash: TxHash, accepted_by: Instant) -> Self {
-        Self { hash, status: Status::Accepted, accepted_by: Some(accepted_by) }
+    /// A copy that the log has, and that this node may not have read.
+    pub fn in_log(hash: TxHash, accepted_by: Option<Instant>) -> Self {
+        Self { hash, status: Status::Accepted, accepted_by, is_read: false }
     }
 
     pub fn is_refused(&self) -> bool {
@@ -67,7 +70,7 @@ impl Known {
 
     /// A resend gets the hash, unless its sender is likely to take that for more than it means.
     pub fn answer(self, sent_at: Instant) -> Result<TxHash> {
-        let Self { hash, status, accepted_by } = self;
+        let Self { hash, status, accepted_by, .. } = self;
         match status {
             Status::Refused(_, cause) => Err(Error::AlreadyRefused(cause)),
             Status::Refusing(cause) => Err(Error::AlreadyRefusing { hash, cause }),

@@ -54,9 +54,6 @@ impl Admission {
     /// Says of each send whether a check from now on could miss its final refusal.
     pub(super) async fn may_hide_refusal(&self, raws: &[Bytes]) -> Vec<bool> {
         let all = |answer| vec![answer; raws.len()];
-        if !self.shared.may_lack_outcomes() {
-            return all(false);
-        }
         let reading = async { self.locator.read_log().await.map(|_| all(false)).map_err(drop) };
         let asking = async {
             tokio::time::sleep(ASK_AFTER).await;

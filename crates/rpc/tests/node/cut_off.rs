@@ -21,7 +21,7 @@ pub fn commit_unheard(world: &World) {
 }
 
 /// A withdrawal that another node accepts after the log's feed has stopped, and that is denied.
-pub fn refuse_unread(world: &World) -> SignedTx {
+fn refuse_unread(world: &World) -> SignedTx {
     let (refused, mut stores) = (withdrawal(alice(), 0), world.stores());
     stores.feed_stops_at = Some(stores.end());
     stores.deny(refused.hash, Reason::AllocationRevoked);
@@ -125,6 +125,18 @@ async fn a_node_that_has_not_read_finally_refused_bytes_gives_them_no_hash() {
         world.stores().ledger_is_down_for = None;
         rpc.wait_for_status(&refused, "refused").await;
         assert_eq!(rpc.resend(&refused).await.unwrap_err()["data"]["reason"], "refused");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_has_only_just_lost_harrowgate_gives_no_hash_for_finally_refused_bytes() {
+    // A busy machine may send only when the node has noticed, which shows nothing.
+    for _ in 0..3 {
+        let (world, rpc) = World::start().await;
+        let refused = refuse_unread(&world);
+        tokio::time::sleep(PAST_REPEATS).await;
+        commit_unheard(&world);
+        assert!(rpc.try_send(&refused).await.is_err(), "finally refused bytes got a hash");
     }
 }
 

@@ -11,7 +11,7 @@ use kestrel_rpc::{FetchBlock, Page};
 use serde_json::{Value, json};
 
 use crate::{
-    cut_off::{PAST_REPEATS, commit_unheard, refuse_unread},
+    cut_off::{PAST_REPEATS, commit_unheard},
     deferring::delegation,
     restarting::some_history,
     world::{PAYEE, World, alice, bob, hex, withdrawal},
@@ -106,19 +106,6 @@ async fn a_copy_that_was_in_doubt_cannot_land_late_even_if_the_logs_clock_is_slo
     world.stores().backlog_is_full = false;
     copies.into_iter().for_each(|copy| _ = world.stores().take(copy));
     assert!(!world.stores().has(payment.hash), "a payment that was turned away reached the log");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "finally refused bytes got a hash")]
-async fn a_node_that_has_only_just_lost_harrowgate_gives_no_hash_for_finally_refused_bytes() {
-    // A busy machine may send too late, when the node has noticed.
-    for _ in 0..20 {
-        let (world, rpc) = World::start().await;
-        let refused = refuse_unread(&world);
-        tokio::time::sleep(PAST_REPEATS).await;
-        commit_unheard(&world);
-        assert!(rpc.try_send(&refused).await.is_err(), "finally refused bytes got a hash");
-    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -24,8 +24,15 @@ async fn after_an_overload_a_send_behind_a_missing_nonce_is_turned_away_and_one_
     assert_eq!(rpc.resend(&early).await.unwrap_err()["data"]["reason"], "busy");
     assert!(!world.stores().has(early.hash));
     let second = alice().pay(1, PAYEE, 1);
+    // The node has yet to read the nonce that it has just accepted when the next one comes.
+    let end = world.stores().end();
+    world.stores().feed_stops_at = Some(end);
     rpc.send(&second).await;
-    assert_eq!(rpc.resend(&early).await, Ok(json!(early.hash)));
+    let resuming = async {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        world.stores().feed_stops_at = None;
+    };
+    assert_eq!(tokio::join!(rpc.resend(&early), resuming).0, Ok(json!(early.hash)));
 }
 
 /// An overload leaves every rpc node behind a log that is itself well.

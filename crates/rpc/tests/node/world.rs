@@ -191,10 +191,15 @@ impl Rpc {
         assert_eq!(self.try_send(tx).await, Ok(json!(tx.hash)));
     }
 
-    /// Sends known bytes again until they no longer count as a repeat, as the manual says to.
+    /// The first answer that is neither a doubt nor a repeat, for which the manual says to resend.
     pub async fn resend(&self, tx: &SignedTx) -> Result<Value, Value> {
-        until(async || !self.try_send(tx).await.is_err_and(|error| error["code"] == -32010)).await;
-        self.try_send(tx).await
+        let answer = std::cell::RefCell::new(Ok(Value::Null));
+        until(async || {
+            _ = answer.replace(self.try_send(tx).await);
+            !answer.borrow().as_ref().is_err_and(|error| error["code"] == -32010)
+        })
+        .await;
+        answer.into_inner()
     }
 
     pub async fn status(&self, tx: &SignedTx) -> Value {
