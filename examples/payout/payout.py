@@ -10,10 +10,11 @@ from pathlib import Path
 
 from eth_account import Account
 from eth_account.signers.local import LocalAccount
-from files import check_respelt_ids, read_payments
+from files import read_payments
 from node import NoAnswer, Node
 from payment import PayoutError, base_units, require
 from reconcile import reconcile
+from respelling import check_respelt_ids
 from store import Store, Wallet
 from worker import Worker
 

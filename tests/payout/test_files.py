@@ -7,8 +7,9 @@ from pathlib import Path
 from typing import Any
 
 from example import Example
-from files import check_respelt_ids, read_payments
+from files import read_payments
 from payment import Payment, PayoutError
+from respelling import check_respelt_ids
 from store import Store
 
 TO = "0x" + "a1" * 20
@@ -58,6 +59,20 @@ class Files(unittest.TestCase):
             ("1-2", "2027-01-02"),
             ("12345678901234567", "12345678901234500"),
             ("true", "TRUE"),
+            ("true", "WAHR"),
+            ("January-15", "15-Jan"),
+            ("SEPT2", "2-Sep"),
+            ("1-10", "01.Okt"),
+            ("3-1", "3.tammikuuta"),
+            ("1-2", "2-Xyz"),
+            ("mai-2027", "mai-27"),
+            ("2027-01-07", "46394"),
+            ("27/01/07", "01/07/27"),
+            ("2027-01-07T10:00", "1/7/2027"),
+            ("1:75", "2:15"),
+            ("1:30PM", "13:30"),
+            ("0.1234567891234", "0.123456789"),
+            ("12345678901234567", "12345678901234600"),
         ]:
             with self.assertRaisesRegex(PayoutError, f"may be {first} as a spreadsheet"):
                 check_respelt_ids([replace(ONE, id=second)], [replace(ONE, id=first)])
@@ -68,6 +83,15 @@ class Files(unittest.TestCase):
             ("2027-01-07", "2027-07-01"),
             ("2027-01-07-10", "2027-01-10-7"),
             ("a-01", "a-1"),
+            ("7.1", "7.2"),
+            ("1999", "20000"),
+            ("2027-1899", "2027-1900"),
+            ("07.01.2027", "07.02.2027"),
+            ("market-9", "market-10"),
+            ("salary-1", "bonus-1"),
+            ("123", "run7-1"),
+            ("123", "id_123"),
+            ("Jan-15", "id_Jan-15"),
             ("2026-01-07", "2027-01-07"),
             ("12345678901234567", "12345678901234568"),
         ]:

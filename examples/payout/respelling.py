@@ -1,0 +1,80 @@
+"""Keeps an ID that a spreadsheet has rewritten, as `00123` to `123`, from paying a second time.
+
+What a spreadsheet makes of a number, a date or a time depends on its language and its settings, so
+this does not work that out. Any two such IDs of one payee may be the same, unless they are written
+in one form and their numbers differ.
+"""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterable
+from decimal import Decimal
+
+from payment import Payment, PayoutError
+
+# How the names of months start in 40 locales of the Unicode CLDR that use the Latin script.
+MONTHS = """
+    abe abr abu ago agu aib api apr ara aug avg avq avr aws aww aza bal bea bir chw cze dec
+    dei dek des det dez dhj dic dis dub ean ebr eka eki elo ene eyl fea feb fev fra geg gen
+    giu gor gru gus haz hei hel huh hul hun hyd ian ion ira iul iun iyl iyn iyu jaa jan jou
+    jui jul jun juu kas kes kol kor kov kwi lap led lie lip lis lok lug lul lut maa mac mag
+    mai maj mar maw may med meh mei mej mrt nis nob noi nol nov noy oca oct ogo okt ots ott
+    out peb pri pro qer rha rug ruj sam sau sen sep set shk sht sie sij spa srp stu sty svi
+    syy sze tac tam tem tet tou tra urr urt uzt vas vee vel wrz xan xul yan
+"""
+YEAR = r"(?<!\d)(?:19|20)\d\d(?!\d)"
+
+
+def check_respelt_ids(read: Iterable[Payment], known: Iterable[Payment]) -> None:
+    known_ids = set()
+    forms_by_payee: dict[str, dict[str, dict[object, str]]] = defaultdict(dict)
+    for payment in known:
+        known_ids.add(payment.id)
+        if may_be_read_as_value(payment.id):
+            form, numbers = parse(payment.id)
+            forms_by_payee[payment.to.lower()].setdefault(form, {})[numbers] = payment.id
+    for payment in read:
+        if payment.id in known_ids or not may_be_written_value(payment.id):
+            continue
+        own_form, numbers = parse(payment.id)
+        for form, ids in forms_by_payee[payment.to.lower()].items():
+            if other := ids.get(numbers) if form == own_form else next(iter(ids.values())):
+                raise PayoutError(
+                    f"the ID {payment.id} may be {other} as a spreadsheet rewrote it, and would "
+                    f"pay {payment.to} twice: restore the ID, or put id_ before a new payment's"
+                )
+
+
+def words(payment_id: str) -> list[str]:
+    """Apart from the letters that follow a digit in an exponent, a time or an ordinal."""
+    text = re.sub(r"(?<=\d)([etz]|[ap]m?|st|[nr]d|th)(?![a-z])", "", payment_id.lower())
+    return re.findall("[a-z]+", text)
+
+
+def may_be_read_as_value(payment_id: str) -> bool:
+    if not re.search(r"\d", payment_id):
+        return payment_id.lower() in ("true", "false")
+    found = words(payment_id)
+    is_date = len(found) == 1 and found[0][:3] in MONTHS.split()
+    return "_" not in payment_id and (is_date or not found)
+
+
+def may_be_written_value(payment_id: str) -> bool:
+    """Here any one word that stands apart may be a month, and any in capitals a truth value."""
+    pattern = r"[A-Z]+|(?=.*\d)([\d./:-]*[./-])?[A-Za-z]+([./-][\d./:-]*)?"
+    return may_be_read_as_value(payment_id) or bool(re.fullmatch(pattern, payment_id))
+
+
+def parse(payment_id: str) -> tuple[str, object]:
+    """An ID's form, and whatever of its numbers a spreadsheet that kept the form would keep."""
+    if re.fullmatch(r"\d+(\.\d*)?", payment_id):
+        # It rounds a whole number to 15 digits, and may show no more than 9 of a fraction.
+        digits = len(payment_id.replace(".", "").strip("0"))
+        is_rounded = digits > (9 if "." in payment_id else 15)
+        return "long number" if is_rounded else "number", Decimal(payment_id)
+    form = re.sub(r"\d+", "#", re.sub(YEAR, "Y", payment_id, count=1))
+    numbers = [int(part) for part in re.findall(r"\d+", payment_id)]
+    if re.search(r":|\d[eE]", payment_id):
+        return form, None  # `1:75` is `2:15`, and `10E2` is `1E3`.
+    # Any of three short parts may be the year, and move.
+    return form, tuple(sorted(numbers) if len(numbers) == 3 and "Y" not in form else numbers)
