@@ -15,5 +15,5 @@
 **Cost.** Old history takes more polls. A reply that is lost on its way still loses its changes, as the manual says.
 A second reader noted that the saved mark moves before the cursor does. If the client gives up just then, and the node restarts before the next poll, those changes are lost too. That was not reproduced.
 
-**Still open.** A model that tried to break this fix then showed it on real processes: with syncs of 2 s, a filter gave 0 of 3 logs, in both runs. It also found a regression from saving filters at all. A node that restarts on an old disk trusts
-the saved cursor, and gave 6 logs for 3 withdrawals, where release 0.2.0 says `filter not found`. That failed its check of a recorded load under random faults. There is no test of either yet.
+**It was not enough.** A model that tried to break this fix then showed it on real processes: with syncs of 2 s, a filter gave 0 of 3 logs, in both runs. It also found a regression from saving filters at all. A node that restarts on an old disk trusts
+the saved cursor, and gave 6 logs for 3 withdrawals, where release 0.2.0 says `filter not found`. That failed its check of a recorded load under random faults. [Another design](filters-on-old-disks.md) ended both.

@@ -11,3 +11,5 @@
 **Test.** `a_power_cut_neither_loses_a_filter_nor_repeats_its_changes`.
 
 **Cost.** Those calls wait for the disk, for at most 3 s. After that an install fails, and a poll answers all the same, since its cursor has moved.
+
+**Undone.** A disk that outlasts a power cut cannot be told from an old one, so saved filters repeated logs. [They now end with the boot](filters-on-old-disks.md).

@@ -29,6 +29,7 @@ mod feed;
 pub mod files;
 mod group;
 pub mod listen;
+pub mod memory;
 mod net;
 mod peer;
 mod progress;

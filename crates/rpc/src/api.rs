@@ -77,7 +77,7 @@ impl Api {
             admission: Admission::spawn(shared.clone(), locator.clone(), head_check.clone(), net),
             head_check,
             ledger: net.group(Role::Ledger),
-            filters: Filters::new(node.data_dir.join("history/filters"), net.clone()),
+            filters: Filters::new(node),
             subscriptions: jsonrpc::subscription_budget(settings),
             head_block: HeadMemo::default(),
             head_outcomes: HeadMemo::default(),

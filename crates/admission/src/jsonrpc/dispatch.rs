@@ -1,6 +1,7 @@
 //! From the bytes of a request to the bytes of its reply.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeMap, VecDeque},
     future::poll_fn,
     pin::pin,
@@ -23,6 +24,16 @@ use crate::{Caller, Permit, turns};
 
 /// A reply this small is never withheld, so a write always gets its own answer.
 const SMALL_REPLY_BYTES: usize = 1_024;
+
+tokio::task_local! {
+    static WHEN_ANSWERED: RefCell<Vec<Box<dyn FnOnce() + Send>>>;
+}
+
+/// Has `effect` run once every call of the present request has its answer. If the client hangs up
+/// before that, it is dropped.
+pub fn when_answered(effect: impl FnOnce() + Send + 'static) {
+    WHEN_ANSWERED.with(|effects| effects.borrow_mut().push(Box::new(effect)));
+}
 
 pub struct Reply {
     /// `None` if the request held only notifications.
@@ -72,9 +83,12 @@ impl Server {
             return Reply { text: None, subscriptions: Vec::new() };
         }
         let running = Running { server: self, socket, is_batch, made: Mutex::default() };
-        let answers = match refusal {
-            Some(refusal) => vec![Err(refusal); calls.len()],
-            None => running.run(&calls).await,
+        let (answers, effects) = match refusal {
+            Some(refusal) => (vec![Err(refusal); calls.len()], Vec::new()),
+            None => {
+                let run = async { (running.run(&calls).await, WHEN_ANSWERED.with(RefCell::take)) };
+                WHEN_ANSWERED.scope(RefCell::default(), run).await
+            }
         };
         let losable = self.service.losable;
         if calls.iter().any(|call| call.method.as_deref() == Some(losable))
@@ -82,7 +96,9 @@ impl Server {
         {
             std::future::pending().await
         }
-        self.reply(write_all(&calls, answers, is_batch), running.made.into_inner())
+        let reply = self.reply(write_all(&calls, answers, is_batch), running.made.into_inner());
+        effects.into_iter().for_each(|effect| effect());
+        reply
     }
 
     fn reply(&self, text: Vec<u8>, mut made: Made) -> Reply {

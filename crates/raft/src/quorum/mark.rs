@@ -6,20 +6,18 @@
 //! `incarnations`.
 
 use std::{
-    fs::{self, DirBuilder, DirEntry, File},
+    fs::{self, DirEntry, File},
     io::{self, ErrorKind, Read},
-    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
 use alloy_primitives::{B256, keccak256};
-use nix::unistd::geteuid;
+use kestrel_net::memory;
 use serde::{Deserialize, Serialize};
 
 use crate::{Fatal, clock::uptime_ms, encode, rejoin::BootId, types::Position};
 
-const MEMORY: &str = "/dev/shm";
-/// It is part of the folder's name, so no release reads or deletes the marks of another format.
 const FORMAT: u32 = 1;
 /// More than the longest record.
 const FILE_BYTES: u64 = 256;
@@ -44,7 +42,7 @@ pub struct MarkFile {
 }
 
 fn folder() -> PathBuf {
-    Path::new(MEMORY).join(format!("kestrel-{}-marks-{FORMAT}", geteuid()))
+    memory::folder("marks", FORMAT)
 }
 
 fn file_name(data_dir: &Path) -> io::Result<String> {
@@ -104,10 +102,7 @@ impl MarkFile {
         boot: &str,
         uptime_ms: u64,
     ) -> io::Result<(Self, Option<Mark>)> {
-        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        if fs::symlink_metadata(folder)?.uid() != geteuid().as_raw() {
-            return Err(io::Error::other(format!("{} is another user's", folder.display())));
-        }
+        memory::make(folder)?;
         sweep(folder, uptime_ms)?;
         let path = folder.join(file_name(data_dir)?);
         let mut file =

@@ -3,19 +3,19 @@
 mod saved;
 
 use std::{
-    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use alloy_primitives::{U128, keccak256, map::HashMap};
 use alloy_rpc_types_eth::Filter;
-use kestrel_admission::Permit;
+use kestrel_admission::{Permit, jsonrpc::when_answered};
 use kestrel_net::Net;
+use kestrel_node::Node;
 use kestrel_protocol::Role;
 use parking_lot::Mutex;
 
-use self::saved::{Mark, Saved, Syncer};
+use self::saved::{Cursor, Folder, Saved};
 use super::{Api, Args, Json, Methods, Params, json, logs};
 use crate::{
     error::{Error, Result},
@@ -31,11 +31,12 @@ const POLL_TIME: Duration = Duration::from_secs(2);
 pub fn register(methods: &mut Methods) {
     methods.add("eth_newFilter", new_log_filter);
     methods.add("eth_newBlockFilter", |api, _| async move {
-        api.install(Source::Blocks, api.shared.head_number() + 1).await
+        api.install(Source::Blocks, api.shared.head_number() + 1)
     });
     methods.add("eth_newPendingTransactionFilter", |api, _| async move {
         api.filters.expire();
-        api.install(Source::Transactions(api.shared.watchers.watch(Interest::arrivals())?), 0).await
+        let watch = api.shared.watchers.watch(Interest::arrivals())?;
+        api.install(Source::Transactions(watch.into()), 0)
     });
     methods.add_unchecked("eth_uninstallFilter", |api, params| async move {
         api.filters.remove(&params)
@@ -48,7 +49,7 @@ pub fn register(methods: &mut Methods) {
     });
     methods.add("eth_getFilterLogs", |api, params| async move {
         let polled = api.filters.get(&params)?;
-        api.work(move |shared: &Shared| match &polled.state.lock().source {
+        api.work(move |shared: &Shared| match &polled.source {
             Source::Logs(filter) => logs::search_all(shared, filter),
             _ => Err(Error::param("filterId", "it is not a log filter")),
         })
@@ -66,8 +67,8 @@ fn id_prefix(node: &str) -> U128 {
 
 pub struct Filters {
     net: Net,
-    folder: PathBuf,
-    syncer: Syncer,
+    /// `None` on a system that has no place for one.
+    folder: Option<Folder>,
     installed: Mutex<HashMap<U128, Installed>>,
     expired_at: Mutex<Option<Instant>>,
 }
@@ -79,71 +80,60 @@ struct Installed {
 }
 
 struct Polled {
-    /// Only a worker locks this, since it may be held while the disk or the archive is read.
-    state: Mutex<State>,
-    /// Held for a whole poll. It has the first block that the client has not been given.
-    next: tokio::sync::Mutex<u64>,
-}
-
-struct State {
     source: Source,
-    /// Pending transactions are no history, so a filter of them ends with the process.
-    saved: Option<Saved>,
+    cursor: Mutex<Cursor>,
+    /// A poll has this until its request is answered or given up.
+    turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 enum Source {
     Logs(Box<Filter>),
     Blocks,
-    Transactions(Watch),
+    Transactions(Mutex<Watch>),
 }
 
 impl Api {
-    async fn install(&self, source: Source, next: u64) -> Result<U128> {
+    fn install(&self, source: Source, next: u64) -> Result<U128> {
         self.filters.expire();
-        let room = self.room_to_watch(source.terms())?;
-        let (id, folder, shared) =
-            (self.filters.new_id(), self.filters.folder.clone(), self.shared.clone());
-        // It is listed first, so that its file expires even if the client hangs up.
-        let polled = self.filters.insert(id, State { source, saved: None }, next, room);
-        let save = move || {
-            let State { source, saved } = &mut *polled.state.lock();
-            let logs = match source {
-                Source::Logs(filter) => Some(&**filter),
-                Source::Blocks => None,
-                Source::Transactions(_) => return Ok(None),
-            };
-            let mark = Mark { next, recovery: shared.data.recovery() };
-            *saved = Some(Saved::create(&folder, id, mark, logs).map_err(cannot_save)?);
-            Ok(saved.as_ref().map(Saved::file))
+        let (room, id) = (self.room_to_watch(source.terms())?, self.filters.new_id());
+        let save = |logs| {
+            let saved =
+                self.filters.folder.as_ref()?.save(id, self.shared.data.recovery(), logs, next);
+            saved.inspect_err(|error| tracing::debug!(%error, "cannot save a filter")).ok()
         };
-        if let Some(file) = self.shared.workers.run(save).await? {
-            self.filters.syncer.sync(Some(file)).await.map_err(cannot_save)?;
-        }
+        let cursor = match &source {
+            Source::Logs(filter) => save(Some(filter)),
+            Source::Blocks => save(None),
+            // Pending transactions are no history, so a filter of them ends with the process.
+            Source::Transactions(_) => None,
+        };
+        self.filters.insert(id, source, cursor.unwrap_or(Cursor::unsaved(next)), room);
         Ok(id)
     }
 
     /// Installs the filters that an earlier run saved, as far as they fit one client's share.
     pub(super) fn load_filters(&self) {
-        for (saved, logs) in Saved::load(&self.filters.folder) {
-            let (id, Mark { next, recovery }) = (saved.id, saved.mark);
+        for Saved { id, recovery, logs, mut cursor } in
+            self.filters.folder.iter().flat_map(Folder::load)
+        {
             let source = logs.map_or(Source::Blocks, |filter| Source::Logs(filter.into()));
             match self.room_to_watch(source.terms()) {
                 Ok(room) if recovery == self.shared.data.recovery() => {
-                    self.filters.insert(id, State { source, saved: Some(saved) }, next, room);
+                    self.filters.insert(id, source, cursor, room);
                 }
-                _ => saved.delete(),
+                _ => cursor.delete_file(),
             }
         }
     }
 }
 
 impl Filters {
-    /// They are saved in `folder`, which must go with the history whose blocks they count.
-    pub fn new(folder: PathBuf, net: Net) -> Self {
+    pub fn new(node: &Node) -> Self {
+        let folder = Folder::open(node)
+            .inspect_err(|error| tracing::warn!(%error, "no filter will outlast a restart"));
         Self {
-            net,
-            syncer: Syncer::spawn(folder.clone()),
-            folder,
+            net: node.net.clone(),
+            folder: folder.ok(),
             installed: Mutex::default(),
             expired_at: Mutex::default(),
         }
@@ -165,11 +155,9 @@ impl Filters {
         }
     }
 
-    fn insert(&self, id: U128, state: State, next: u64, _room: Permit) -> Arc<Polled> {
-        let filter = Arc::new(Polled { state: state.into(), next: next.into() });
-        let installed = Installed { filter: filter.clone(), polled_at: Instant::now(), _room };
-        self.installed.lock().insert(id, installed);
-        filter
+    fn insert(&self, id: U128, source: Source, cursor: Cursor, _room: Permit) {
+        let filter = Arc::new(Polled { source, cursor: cursor.into(), turn: Arc::default() });
+        self.installed.lock().insert(id, Installed { filter, polled_at: Instant::now(), _room });
     }
 
     /// Looks at them all, so it does that only once in a while.
@@ -180,7 +168,10 @@ impl Filters {
             *expired_at = Some(now);
             let mut installed = self.installed.lock();
             let idle = installed.extract_if(|_, it| now - it.polled_at >= FILTER_IDLE_TIME);
-            discard(idle.map(|(_, filter)| filter).collect());
+            let idle = Vec::from_iter(idle.map(|(_, filter)| filter));
+            if !idle.is_empty() {
+                tokio::task::spawn_blocking(|| idle.into_iter().for_each(Installed::discard));
+            }
         }
     }
 
@@ -188,7 +179,7 @@ impl Filters {
     fn remove(&self, params: &Params) -> Result<bool> {
         let id: U128 = Args::new(params).required("filterId")?;
         let removed = self.installed.lock().remove(&id);
-        Ok(removed.map(|filter| discard(vec![filter])).is_some())
+        Ok(removed.map(Installed::discard).is_some())
     }
 
     fn get(&self, params: &Params) -> Result<Arc<Polled>> {
@@ -203,51 +194,32 @@ impl Filters {
     }
 }
 
-/// Each keeps its room until its file is gone.
-fn discard(filters: Vec<Installed>) {
-    let delete = |it: Installed| it.filter.state.lock().saved.take().map(Saved::delete);
-    if !filters.is_empty() {
-        tokio::task::spawn_blocking(move || filters.into_iter().for_each(|it| _ = delete(it)));
+impl Installed {
+    fn discard(self) {
+        self.filter.cursor.lock().delete_file();
     }
-}
-
-fn cannot_save(error: std::io::Error) -> Error {
-    Error::Unavailable(format!("this node cannot save the filter: {error}"))
 }
 
 async fn new_log_filter(api: Arc<Api>, params: Params) -> Result<U128> {
     let filter = logs::bounded(Args::new(&params).required("filter")?)?;
     let next = *logs::followed(&filter, api.shared.head_number())?.start();
-    api.install(Source::Logs(Box::new(filter)), next).await
+    api.install(Source::Logs(Box::new(filter)), next)
 }
 
-/// Stock clients give up on a slow call, and ask again unseen. So a poll is kept short, and the
-/// cursor moves only at its very end, which a poll whose client has hung up never reaches.
+/// Stock clients give up on a slow request, and ask again unseen. So a poll is kept short, and the
+/// cursor moves only as the reply leaves, with nothing left to wait for.
 async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
     let filter = api.filters.get(&params)?;
-    let mut cursor = filter.next.lock().await;
+    // The other poll has the changes. It may be of this batch, so this one cannot wait for it.
+    let Ok(turn) = filter.turn.clone().try_lock_owned() else { return json(&[(); 0]) };
     api.head_check.wait().await;
-    let (polled, from) = (filter.clone(), *cursor);
-    let polling = api.shared.work(move |shared: &Shared| {
-        let State { source, saved } = &mut *polled.state.lock();
-        let (changes, next) = source.changes(shared, from)?;
-        if let Some(file) = saved
-            && let Err(error) = file.move_to(Mark { next, ..file.mark })
-        {
-            tracing::warn!(%error, "a filter will not outlast a restart");
-            saved.take().into_iter().for_each(Saved::delete);
-        }
-        Ok((changes, next, saved.is_some()))
+    let (polled, from) = (filter.clone(), filter.cursor.lock().next());
+    let (changes, next) =
+        api.shared.work(move |shared: &Shared| polled.source.changes(shared, from)).await?;
+    when_answered(move || {
+        filter.cursor.lock().move_to(next);
+        drop(turn);
     });
-    let (changes, next, is_saved) = polling.await?;
-    // Blocks that gave nothing would give nothing again.
-    if is_saved
-        && changes.get() != "[]"
-        && let Err(error) = api.filters.syncer.sync(None).await
-    {
-        tracing::warn!(%error, "a filter may repeat its changes after a power cut");
-    }
-    *cursor = next;
     Ok(changes)
 }
 
@@ -258,7 +230,7 @@ impl Source {
 
     /// What is new from block `next` on, and the first block left out. Whatever does not fit one
     /// reply, or takes too long, waits for the next.
-    fn changes(&mut self, shared: &Shared, next: u64) -> Result<(Json, u64)> {
+    fn changes(&self, shared: &Shared, next: u64) -> Result<(Json, u64)> {
         let view = shared.view();
         let (head, deadline) = (view.head_number(), Instant::now() + POLL_TIME);
         // A client that keeps up always gets as far as the head.
@@ -278,7 +250,7 @@ impl Source {
                 Ok((json(&hashes)?, next + hashes.len() as u64))
             }
             Self::Transactions(watch) => {
-                let changes = watch.drain().ok_or(Error::NoFilter)?;
+                let changes = watch.lock().drain().ok_or(Error::NoFilter)?;
                 let arrivals = changes.iter().filter(|it| it.is_arrival());
                 Ok((json(&Vec::from_iter(arrivals.map(|change| change.hash)))?, next))
             }

@@ -1,12 +1,12 @@
 //! Filters and subscriptions of logs miss nothing, from a past block or across a restart.
 
-use std::time::Duration;
+use std::{fs, process::Command, time::Duration};
 
-use kestrel_faults::{Fault, Injector, Syncs};
+use alloy_primitives::B256;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use crate::world::{PAYEE, Rpc, World, alice, hex, until};
+use crate::world::{PAYEE, Rpc, World, alice, hex, request};
 
 /// Commits a block with one log. Alice's nonce is one less than its number.
 fn commit_log(world: &World, number: u64) {
@@ -59,8 +59,6 @@ async fn filters_go_on_after_a_restart_unless_they_were_uninstalled() {
     commit_log(&world, 1);
     reach(&rpc, 1).await;
     assert_eq!(blocks_of_logs(&rpc, &logs).await, [hex(1)]);
-    let folder = world.data_dir("rpc-1").join("history/filters");
-    until(async || !folder.read_dir().is_ok_and(|files| files.count() > 3)).await;
     rpc.stop().await;
 
     commit_log(&world, 2);
@@ -72,23 +70,35 @@ async fn filters_go_on_after_a_restart_unless_they_were_uninstalled() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_power_cut_neither_loses_a_filter_nor_repeats_its_changes() {
+async fn a_filter_repeats_nothing_on_an_old_disk_and_ends_with_a_reboot() {
     let (world, rpc) = World::start().await;
-    let (injector, record) = (Injector::default(), tempfile::tempdir().unwrap());
-    let history = world.data_dir("rpc-1").join("history");
-    let machine = injector.catch_syncs(&history, record.path()).unwrap();
-    let filter = rpc.call("eth_newFilter", json!([{}])).await;
-    commit_log(&world, 1);
-    reach(&rpc, 1).await;
-    assert_eq!(blocks_of_logs(&rpc, &filter).await, [hex(1)]);
-    rpc.wait_until_none_is_open().await;
+    let filters = [
+        rpc.call("eth_newFilter", json!([{}])).await,
+        rpc.call("eth_newFilter", json!([{}])).await,
+    ];
     rpc.stop().await;
-    machine.cut_power().unwrap();
-    drop(machine);
+    let (disk, old) = (world.data_dir("rpc-1"), world.data_dir("old"));
+    assert!(Command::new("cp").arg("-a").args([&disk, &old]).status().unwrap().success());
+    commit_log(&world, 1);
+    let rpc = world.launch("rpc-1").await.ready().await;
+    for filter in &filters {
+        assert_eq!(blocks_of_logs(&rpc, filter).await, [hex(1)]);
+    }
+    rpc.stop().await;
+    fs::rename(&disk, world.data_dir("lost")).unwrap();
+    fs::rename(&old, &disk).unwrap();
+    // The second one loses what a reboot would take.
+    let [kept, rebooted] = filters;
+    let folders = kestrel_net::memory::folder("filters", 1).read_dir().unwrap().flatten();
+    let mut files = folders.flat_map(|it| it.path().read_dir()).flatten().flatten();
+    let file =
+        files.find(|it| it.file_name().to_string_lossy().contains(rebooted.as_str().unwrap()));
+    file.into_iter().for_each(|it| fs::remove_file(it.path()).unwrap());
 
     commit_log(&world, 2);
     let rpc = world.launch("rpc-1").await.ready().await;
-    assert_eq!(blocks_of_logs(&rpc, &filter).await, [hex(2)]);
+    assert_eq!(blocks_of_logs(&rpc, &kept).await, [hex(2)]);
+    assert_eq!(rpc.error("eth_getFilterChanges", json!([rebooted])).await["code"], -32000);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -106,21 +116,41 @@ async fn only_a_filters_own_node_says_that_it_is_gone() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_poll_that_its_client_gives_up_takes_no_changes() {
-    let (world, rpc) = World::start().await;
+    let (world, mut rpc) = World::start().await;
     let filter = rpc.call("eth_newFilter", json!([{}])).await;
-    let (injector, record) = (Injector::default(), tempfile::tempdir().unwrap());
-    let folder = world.data_dir("rpc-1").join("history/filters");
-    let _machine = injector.catch_syncs(&folder, record.path()).unwrap();
-    // On a busy machine, a poll may end before the node sees its client go.
-    for number in 1..=10 {
-        commit_log(&world, number);
-        reach(&rpc, number).await;
-        let slow = injector.inject(Fault::SlowSync { delay_ms: 1_500, only: Syncs::default() });
-        let given_up = timeout(Duration::from_millis(500), changes(&rpc, &filter)).await.is_err();
-        drop(slow);
-        if blocks_of_logs(&rpc, &filter).await == [hex(number)] && given_up {
-            return;
+    let poll = request(0, "eth_getFilterChanges", json!([filter]));
+    // While the log does not say where it ends, the second call holds up the reply for 3 s.
+    let batch = json!([poll, request(1, "eth_getTransactionByHash", json!([B256::ZERO]))]);
+    let mut numbers = 1..=10;
+    for restarts in [false, true] {
+        // On a busy machine, a request may end before the node sees its client go.
+        loop {
+            let number = numbers.next().expect("each poll that was given up took its changes");
+            commit_log(&world, number);
+            reach(&rpc, number).await;
+            world.stores().holds_log_end = true;
+            let reply = timeout(Duration::from_millis(500), rpc.post(batch.to_string())).await;
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            world.stores().holds_log_end = false;
+            if restarts {
+                rpc.stop().await;
+                rpc = world.launch("rpc-1").await.ready().await;
+            }
+            if blocks_of_logs(&rpc, &filter).await.contains(&hex(number)) && reply.is_err() {
+                break;
+            }
         }
     }
-    panic!("each poll that was given up took its changes");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_polls_of_a_filter_in_one_batch_give_its_changes_once() {
+    let (world, rpc) = World::start().await;
+    let filter = rpc.call("eth_newFilter", json!([{}])).await;
+    commit_log(&world, 1);
+    reach(&rpc, 1).await;
+    let polls = [0, 1].map(|id| request(id, "eth_getFilterChanges", json!([filter])));
+    let replies = rpc.post(json!(polls).to_string()).await;
+    assert_eq!([0, 1].map(|id| replies[id]["result"].as_array().unwrap().len()), [1, 0]);
+    assert_eq!(changes(&rpc, &filter).await.len(), 0);
 }
