@@ -12,14 +12,16 @@ back, as that alarm's remedy says. Within a second both had replaced their table
 | Every replica that has more than the survivor raises the alarm | It breaks the documented procedure, in which the operator has just given up the other survivors' data. |
 | Only one that starts after the group is serving again | Replicas that are started together race. |
 | Keep the replaced tables aside | They are of no use without their Raft log, and nothing bounds the disk that they take. |
-| **Only one whose place another disk has taken since** | Chosen. A replica that rejoins on an empty disk already gets a new incarnation. |
+| Only one whose place another disk has taken since | The first fix. A replica that rejoins on an empty disk already gets a new incarnation. |
 
-**Fix.** A forced start records the survivor's last entry and the incarnations that it knew. A replica that is offered a copy raises `history_lost` and keeps its data, if it has a later entry from before the recovery and the copy names a newer incarnation of it.
-The operator can then force a recovery from that disk. The first attempt failed its test, because a copy is of the last checkpoint, which was from before the new disks had rejoined. So a new incarnation is now checkpointed at once.
+**The first fix** recorded the survivor's last entry and the incarnations that it knew. A model that tried to break it found that it failed after two forced recoveries: the second replaced the only record of a
+survivor, and three of three withdrawals were lost, in both runs. A list of such records would have mended that case. But the rule still let a disk be overwritten unless something spoke against it, and a forced start still
+erased the authors, which are the only evidence of what an earlier `replica recover --cluster` gave up.
 
-**Test.** `operations::disks_that_turn_up_after_a_forced_recovery_keep_what_it_gave_up`.
+**Fix.** The rule is now the other way round. A forced start [asks every member for its last write](an-unused-order-to-force.md), and only a disk with exactly that write is given up. Any other is checked like every copy:
+against the authors, which a forced start keeps, and against the gaps that forced starts have jumped over. Beyond 16 gaps the oldest are joined, which errs towards keeping a disk.
 
-**Cost.** One small row in the tables, which older tables lack. A group that was ever restored or forced waits for one checkpoint whenever a replica rejoins after a reboot. A replica that stayed down throughout, and was never started on another disk, still counts as a survivor and drops its data, as `--force` says.
+**Tests.** `operations::disks_that_turn_up_after_a_forced_recovery_keep_what_it_gave_up`, `disks_that_turn_up_after_two_forced_recoveries_keep_what_the_first_gave_up`, and
+`evidence::tests::no_number_of_recoveries_hides_what_the_first_left_out`.
 
-**Still open.** A model that tried to break this fix found that it fails after two forced recoveries: the second replaces the only record of a survivor, and disks from before the first are overwritten again. Three of three withdrawals were lost, in both runs.
-The record should be kept for each recovery. Also, a group that is forced from one returned disk stays down until the other returned folders are moved aside, since their alarms stay. There is no test of either yet.
+**Cost.** Two small rows in the tables, which older tables lack. A group that is forced from one returned disk waits until the other returned folders are moved aside, since their alarms stay. The manual now says so.

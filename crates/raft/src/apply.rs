@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::{
-    EntryPayload, RaftSnapshotBuilder, Snapshot, SnapshotMeta,
+    EntryPayload, RaftLogReader, RaftSnapshotBuilder, Snapshot, SnapshotMeta,
     storage::{EntryResponder, RaftStateMachine},
     type_config::alias::{SnapshotMetaOf, SnapshotOf},
 };
@@ -26,7 +26,7 @@ use crate::{
     Fatal, Machine,
     bootstrap::is_bootstrapping,
     clock::Clock,
-    evidence::Survivor,
+    evidence::Write,
     forced,
     quorum::QuorumTracker,
     store::{
@@ -35,7 +35,7 @@ use crate::{
         log::Log,
         view::{InEntry, LiveTables},
     },
-    types::{Entry, LogId, Replies, StoredMembership, Types, command_bytes},
+    types::{Entry, LogId, MemberId, Replies, StoredMembership, Types, command_bytes},
 };
 
 /// Drawn for each checkpoint, so that replicas do not all sync theirs at once.
@@ -153,6 +153,18 @@ impl<M: Machine> Applier<M> {
         disk.checkpoint(&disk.snapshot())
     }
 
+    /// The last entry with commands that this replica holds, whether or not it is committed.
+    pub async fn last_write(&self) -> io::Result<Option<Write>> {
+        let (mut log, applied) = (self.log(), self.applied.borrow().index);
+        for index in log.span().rev().take_while(|index| *index > applied) {
+            let entries = log.try_get_log_entries(index..=index).await?;
+            if let Some(write) = entries.first().and_then(Write::of) {
+                return Ok(Some(write));
+            }
+        }
+        Ok(self.read().at.last_write)
+    }
+
     pub fn apply(&self, entry: Entry) -> Replies {
         let commands: Vec<(M::Command, _)> = match &entry.payload {
             EntryPayload::Normal(batch) => {
@@ -169,6 +181,7 @@ impl<M: Machine> Applier<M> {
             machine.go_on_by_force(None, forced::unix_s(entry.log_id.leader_id.term), tables);
         }
         at.authors.applied(entry.log_id);
+        at.last_write = Write::of(&entry).or(at.last_write);
         let mut boot_ids = Vec::new();
         match entry.payload {
             EntryPayload::Blank => {}
@@ -206,10 +219,7 @@ impl<M: Machine> Applier<M> {
         let writer = if is_full { Some(self.writer.lock()) } else { self.writer.try_lock() };
         let Some(mut writer) = writer else { return };
         // Until this is on disk, a restart would take the group for one still being bootstrapped.
-        // And a copy would not show that a disk from before a forced start has been replaced.
-        let has_new_disk =
-            |at: &Checkpoint| at.survivor.is_some() && at.incarnations != writer.at.incarnations;
-        if is_bootstrapping(writer.at.applied) || has_new_disk(&self.state.read().at) {
+        if is_bootstrapping(writer.at.applied) {
             self.checkpoint(&mut writer);
             return writer.finish();
         }
@@ -251,12 +261,17 @@ impl<M: Machine> Applier<M> {
     }
 
     /// Gives the present state another place in the log and other members, durably.
-    pub fn jump(&self, to: LogId, membership: StoredMembership) {
+    pub fn jump(
+        &self,
+        to: LogId,
+        membership: StoredMembership,
+        given_up: Vec<(MemberId, Option<LogId>)>,
+    ) {
         let mut state = self.state.write();
-        state.at.survivor = Some(Box::new(Survivor::of(&state.at, to)));
-        (state.at.applied, state.at.membership) = (Some(to), membership);
-        // The operator has chosen these tables, so no member's history is evidence against them.
-        state.at.authors = Default::default();
+        let from = state.at.applied.replace(to);
+        state.at.membership = membership;
+        state.at.recoveries.add(from, to, given_up);
+        state.at.authors.applied(to);
         let applied = Applied::from(&state.at);
         self.quorum.applied(&state.at, &[]);
         drop(state);

@@ -9,6 +9,7 @@ use crate::{
     Fatal, Machine,
     apply::Applier,
     forced,
+    order::GivenUp,
     store::log::Log,
     types::{
         Entry, LeaderId, LogId, Member, MemberId, Membership, StoredMembership, Vote, member_id,
@@ -69,6 +70,7 @@ pub async fn by_force<M: Machine>(
     node: &Node,
     mut log: Log,
     applier: &Applier<M>,
+    given_up: GivenUp,
 ) -> Result<(), Fatal> {
     let (from, end) = (applier.durable().applied.map_or(0, |id| id.index + 1), log.span().end);
     for start in (from..end).step_by(REPLAY_ENTRIES as usize) {
@@ -81,15 +83,15 @@ pub async fn by_force<M: Machine>(
     let vote = log.read_vote().await.map_err(Fatal::raft)?.map(|vote| vote.leader_id);
     let known = vote.max(applier.durable().applied.map(|id| id.leader_id));
     let unix_s = forced::last_recovery(&node.data_dir)?.unwrap_or(now.as_secs());
-    let term = forced::term(unix_s, known.map_or(0, |leader| leader.term));
-    let index = (now.as_micros() as u64).max(end).max(from);
+    let term = forced::term(unix_s, known.map_or(0, |leader| leader.term).max(given_up.term));
+    let index = (now.as_micros() as u64).max(end).max(from).max(given_up.index + 1);
 
     let (node_id, members) = first_members(node)?;
     let log_id = LogId::new(LeaderId { term, node_id }, index);
     log.save_vote(&Vote::new(term, node_id)).await.map_err(Fatal::raft)?;
     applier.go_on_by_force(node.data.generation(), term);
-    applier.jump(log_id, StoredMembership::new(Some(log_id), members));
-    applier.folder.set_forced(false, None)?;
+    applier.jump(log_id, StoredMembership::new(Some(log_id), members), given_up.writes);
+    applier.folder.set_order(None)?;
     tracing::warn!(term, index, "bootstrapped the group anew from this replica's data");
     Ok(())
 }

@@ -24,7 +24,7 @@ use tokio::{
 };
 
 use crate::{Fatal, Machine, Replica};
-use rule::{GroupClock, Reading};
+use rule::{GroupClock, Reading, SLEW_DIVISOR};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(500);
 /// While the clock is not set, the replica serves nobody.
@@ -136,6 +136,18 @@ impl Clock {
 
     pub fn is_set(&self) -> bool {
         self.state.lock().offset_ms().is_some()
+    }
+
+    /// The least time that can have passed since the group's time was `then_ms`.
+    pub fn least_age_ms(&self, then_ms: u64) -> u64 {
+        let by_wall_ms = unix_ms().saturating_sub(then_ms);
+        match self.is_set().then(|| self.now_ms().saturating_sub(then_ms)) {
+            // The group's time runs fast only to catch up with the wall clocks.
+            Some(age_ms) if by_wall_ms.abs_diff(age_ms) <= SAVED_ERROR_MS => age_ms.min(by_wall_ms),
+            Some(age_ms) => age_ms - age_ms / SLEW_DIVISOR,
+            // Most likely the machine has rebooted since.
+            None => by_wall_ms.min(uptime_ms()),
+        }
     }
 
     /// Notes the time of an applied entry.

@@ -7,20 +7,22 @@ use std::{cmp::Ordering, collections::VecDeque};
 
 use kestrel_net::CallError;
 use kestrel_node::{Alarm, Health};
-use openraft::raft::AppendEntriesRequest;
+use openraft::{EntryPayload, raft::AppendEntriesRequest};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Fatal, Machine,
-    quorum::{QuorumTracker, incarnations::Incarnations},
+    quorum::QuorumTracker,
     replica::Raft,
     store::disk::Checkpoint,
-    types::{LeaderId, LogId, MemberId, Types},
+    types::{Entry, LeaderId, LogId, MemberId, Types},
 };
 
 const ALARM: &str = "history_lost";
 /// A replica that has missed more changes of leader than this takes a copy unchecked.
 const MAX_AUTHORS: usize = 128;
+/// Beyond this, the oldest gaps are joined, which can only keep more disks from being overwritten.
+const MAX_GAPS: usize = 16;
 
 /// The first applied entry of each recent leader. It travels with the tables, so it tells who wrote
 /// an entry that the Raft log has dropped.
@@ -41,27 +43,54 @@ impl Authors {
     }
 }
 
-/// The replica that the group was last forced to start anew from, as it was then.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Survivor {
-    last: Option<LogId>,
-    jumped_to: LogId,
-    incarnations: Incarnations,
+/// An entry with commands, and the group's time at it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    pub entry: LogId,
+    pub clock_ms: u64,
 }
 
-impl Survivor {
-    pub fn of(at: &Checkpoint, jumped_to: LogId) -> Self {
-        Self { last: at.applied, jumped_to, incarnations: at.incarnations.clone() }
+impl Write {
+    pub fn of(entry: &Entry) -> Option<Self> {
+        let EntryPayload::Normal(batch) = &entry.payload else { return None };
+        let write = Self { entry: entry.log_id, clock_ms: batch.clock_ms };
+        (!batch.commands.is_empty()).then_some(write)
     }
 }
 
-/// Whether `member`'s disk, which ends at `last`, has entries that a forced recovery gave up, and
-/// was not there to be given up: another disk has since rejoined in its place.
-fn was_brought_back(member: MemberId, last: LogId, copy: &Checkpoint) -> bool {
-    copy.survivor.as_ref().is_some_and(|survivor| {
-        let has_more = survivor.last < Some(last) && last < survivor.jumped_to;
-        has_more && survivor.incarnations.get(&member) != copy.incarnations.get(&member)
-    })
+/// The forced starts in a history.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recoveries {
+    /// Each survivor's last entry, and the one that it jumped to.
+    gaps: Vec<(Option<LogId>, LogId)>,
+    /// The last write of each other member, as it told the latest survivor.
+    given_up: Vec<(MemberId, Option<LogId>)>,
+}
+
+impl Recoveries {
+    pub fn add(
+        &mut self,
+        from: Option<LogId>,
+        to: LogId,
+        given_up: Vec<(MemberId, Option<LogId>)>,
+    ) {
+        self.gaps.push((from, to));
+        if self.gaps.len() > MAX_GAPS {
+            self.gaps[0].1 = self.gaps.remove(1).1;
+        }
+        self.given_up = given_up;
+    }
+
+    /// Whether `member`'s disk, which ends at `last`, is one that the operator has given up.
+    fn gave_up(&self, member: MemberId, write: Option<LogId>, last: Option<LogId>) -> bool {
+        self.gaps.last().is_some_and(|(_, to)| last < Some(*to))
+            && self.given_up.contains(&(member, write))
+    }
+
+    /// Whether the history jumps over this entry.
+    fn skip(&self, entry: LogId) -> bool {
+        self.gaps.iter().any(|(from, to)| *from < Some(entry) && entry < *to)
+    }
 }
 
 /// Whether no log can hold both. Along one log, the ballots never fall.
@@ -125,14 +154,20 @@ impl<M: Machine> HistoryCheck<M> {
     }
 
     /// It must be called before Raft is given the copy.
-    pub fn copy(&self, copy: &Checkpoint) -> Result<(), CallError> {
+    pub fn copy(&self, copy: &Checkpoint, write: Option<Write>) -> Result<(), CallError> {
         self.quorum.expect_copy(copy.applied);
-        let last = self.quorum.last_synced().max(self.quorum.last_applied());
-        if let Some(last) = last.filter(|last| was_brought_back(*self.raft.node_id(), *last, copy))
-        {
+        let applied = self.quorum.last_applied();
+        let last = self.quorum.last_synced().max(applied);
+        let write = write.map(|write| write.entry);
+        if copy.recoveries.gave_up(*self.raft.node_id(), write, last) {
+            return Ok(());
+        }
+        let mut held = [write, applied, last].into_iter().flatten();
+        if let Some(lost) = held.find(|entry| copy.recoveries.skip(*entry)) {
             return Err(self.raise(format!(
-                "This disk has {}, which a forced recovery gave up while another disk took its place.",
-                describe(last)
+                "This disk has {}, which a forced recovery left out. Either another disk took its \
+                 place then, or it was written since.",
+                describe(lost)
             )));
         }
         self.check(|committed| in_copy(committed, copy))
@@ -159,10 +194,8 @@ impl<M: Machine> HistoryCheck<M> {
 
 #[cfg(test)]
 mod tests {
-    use openraft::EntryPayload;
-
     use super::*;
-    use crate::types::{Entry, Vote};
+    use crate::types::Vote;
 
     fn id(term: u64, index: u64) -> LogId {
         LogId::new(LeaderId { term, node_id: 1 }, index)
@@ -189,6 +222,20 @@ mod tests {
         }
         assert_eq!(shown(3, id(3, 10), id(1, 1)), None);
         assert_eq!(shown(3, id(3, 10), id(3, 9)), Some(id(3, 9)));
+    }
+
+    #[test]
+    fn no_number_of_recoveries_hides_what_the_first_left_out() {
+        let mut all = Recoveries::default();
+        for term in 1..100 {
+            all.add(Some(id(term, 5)), id(term + 1, 0), vec![(7, Some(id(term, 6)))]);
+            assert!((1..=term).all(|term| all.skip(id(term, 6))));
+            assert!(!all.skip(id(1, 5)) && !all.skip(id(term, 5)) && all.gaps.len() <= MAX_GAPS);
+            let gave_up = |member, write| all.gave_up(member, Some(write), Some(write));
+            assert!(gave_up(7, id(term, 6)));
+            assert!(!gave_up(8, id(term, 6)) && !gave_up(7, id(term, 7)));
+            assert!(!gave_up(7, id(term - 1, 6)));
+        }
     }
 
     #[test]

@@ -18,6 +18,7 @@ use crate::{
     Error, Machine, Status,
     apply::Applier,
     decode,
+    elect::Elections,
     queue::{Done, Priority, Queue},
     quorum::QuorumTracker,
     replica::Raft,
@@ -46,18 +47,18 @@ impl<M: Machine> Proposer<M> {
         raft: Raft<M>,
         applier: Arc<Applier<M>>,
         quorum: QuorumTracker,
+        elections: Elections,
         net: Net,
         status: watch::Receiver<Status>,
     ) -> Self {
         let leading = status.clone();
         let to_raft = Queue::start(ENTRY_SPACING, move |commands, priority| {
+            let is_held = elections.holder().is_some();
             let (clock_ms, (rejoining, incarnations)) =
                 (applier.clock.now_ms(), quorum.take_rejoining());
-            replicate(
-                raft.clone(),
-                Batch { clock_ms, priority, rejoining, commands, incarnations },
-                leading.clone(),
-            )
+            let batch = Batch { clock_ms, priority, rejoining, commands, incarnations };
+            let written = replicate(raft.clone(), batch, leading.clone());
+            async move { if is_held { Err(Error::NoQuorum) } else { written.await } }
         });
         let leader = status.clone();
         let to_leader = Queue::start(FORWARD_SPACING, move |commands, priority| {

@@ -16,7 +16,8 @@ use crate::{
     descriptors,
     elect::{self, Elections, standing::has_a_later_leader},
     evidence::{self, HistoryCheck},
-    identity, lapse, lineage,
+    identity, lineage,
+    order::{self, GivenUp, Holds, Order},
     propose::Proposer,
     quorum::{
         QuorumTracker,
@@ -77,22 +78,37 @@ impl<M: Machine> Replica<M> {
         node.health.alarm().map_or(Ok(()), |alarm| Err(Fatal::Alarm(alarm)))?;
         let folder = Folder::of::<M>(&node.data_dir);
         let identity = identity::establish(node, &folder).await?;
-        // It is asked first, so that the time which large tables take to open counts for nothing.
-        let order_stands = lapse::review(node, &folder).await?;
         let id = member_id(&node.name);
+        let (elections, order) = (Elections::new(id), folder.order()?);
+        // The holds come first, since replicas that are started together may soon take writes.
+        let mut holds = match order {
+            Some(Order::Given(moment)) => Holds::start(node, moment),
+            _ => None,
+        };
+        let opened = order::serve(node, identity, elections.clone(), holds.as_ref());
         let quorum = QuorumTracker::new(id, BootId(rand::random()));
         let (log, applier) = open(node, identity, folder, config, quorum.clone()).await?;
-        // An order that stands becomes final, since a forced start must not stop half way.
-        order_stands.map_or(Ok(()), |stands| applier.folder.set_forced(stands, None))?;
+        opened.get_or_init(|| applier.clone());
+        if let Some(Order::Given(_)) = order {
+            let given_up = tokio::select! {
+                given_up = async { holds.as_ref()?.given_up(node).await } => given_up,
+                never = node.turn_clients_away() => never,
+            };
+            holds.take_if(|_| given_up.is_none());
+            applier.folder.set_order(given_up.map(Order::Begun))?;
+        }
         if applier.folder.is_forced()? {
-            bootstrap::by_force(node, log.clone(), &applier).await?;
+            let given_up = match applier.folder.order()? {
+                Some(Order::Begun(given_up)) => given_up,
+                _ => GivenUp::default(),
+            };
+            bootstrap::by_force(node, log.clone(), &applier, given_up).await?;
         } else if applier.folder.is_first_member()? {
             bootstrap::from_nothing(node, &log).await?;
             applier.folder.set_state(FolderState::Member(identity), node.genesis.hash)?;
         }
         consult_mark(node, identity, log.clone(), &applier, &quorum).await?;
 
-        let elections = Elections::new(id);
         let (net, carriers) = (node.net.clone(), Carriers::new(node.net.clone()));
         let network = Network {
             net,
@@ -120,7 +136,14 @@ impl<M: Machine> Replica<M> {
             let reads = Reads::start(history.clone(), net.clone(), status.clone());
             (
                 reads,
-                Proposer::start(raft.clone(), applier.clone(), quorum.clone(), net, status.clone()),
+                Proposer::start(
+                    raft.clone(),
+                    applier.clone(),
+                    quorum.clone(),
+                    elections.clone(),
+                    net,
+                    status.clone(),
+                ),
             )
         };
         let replica = Self(Arc::new(Parts {
@@ -162,7 +185,7 @@ impl<M: Machine> Replica<M> {
                 ended = AbortOnDropHandle::new(clocks) => ended.map_err(Fatal::raft),
                 never = this.0.applier.clock.keep_saved() => never,
                 never = members::finish_changes(&this) => never,
-                never = lapse::serve(&this, &net) => never,
+                never = release_once_led(holds, this.status()) => never,
                 never = lineage::run(&this, &net, role, &health) => never,
                 never = scrub::run(&this) => never,
                 never = descriptors::keep_reserve() => never,
@@ -216,6 +239,13 @@ async fn consult_mark<M: Machine>(
         log.save_vote(&Vote { leader_id, committed: false }).await.map_err(Fatal::raft)?;
     }
     Ok(())
+}
+
+/// Once the forced history has a leader, the history that it replaces can commit nothing more.
+async fn release_once_led(holds: Option<Holds>, mut status: watch::Receiver<Status>) -> ! {
+    status.wait_for(|status| status.leader.is_some()).await.ok();
+    drop(holds);
+    std::future::pending().await
 }
 
 async fn refresh_mark(quorum: &QuorumTracker) -> ! {

@@ -2,13 +2,14 @@
 
 use std::{fmt, path::Path};
 
-use kestrel_net::{SetupError, unix_ms};
+use kestrel_net::SetupError;
 use kestrel_node::{Alarm, data_dir};
 use serde::{Deserialize, Serialize};
 
 use super::AdminError;
 use crate::{
     Fatal, Machine,
+    order::{Moment, Order},
     quorum::QuorumTracker,
     rejoin::BootId,
     store::{disk::fatal, folder::Folder, log::Log},
@@ -58,11 +59,14 @@ pub fn holding<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError> {
 /// Makes the stopped replica in `data_dir` bootstrap its group anew if it starts soon. Whatever
 /// only other replicas held is lost for good, even if it was acknowledged. It lifts any alarm.
 pub fn force_recovery<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError> {
+    // A write that is made while this runs must count as later than the order.
+    let now = Moment::now();
     let holding = holding::<M>(data_dir)?;
     let folder = Folder::of::<M>(data_dir);
-    // A restored backup has no other way to start, so its order never lapses.
-    let is_final = folder.is_forced()? && folder.ordered_ms()?.is_none();
-    folder.set_forced(true, (!is_final).then(unix_ms))?;
+    // A restored backup has no other way to start, and a forced start that has begun must end.
+    if !folder.is_forced()? || matches!(folder.order()?, Some(Order::Given(_))) {
+        folder.set_order(Some(Order::Given(now)))?;
+    }
     Alarm::clear(data_dir).map_err(|error| Fatal::io(data_dir, &error))?;
     Ok(holding)
 }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::{folder::Schema, log::Log, sweep::Sweep, view::Layer};
 use crate::{
     Fatal, decode, encode,
-    evidence::{Authors, Survivor},
+    evidence::{Authors, Recoveries, Write},
     quorum::incarnations::Incarnations,
     types::{LogId, StoredMembership},
 };
@@ -30,7 +30,8 @@ const CHECKPOINT: &str = "#checkpoint";
 /// The keys of further rows in that table.
 const AUTHORS: &str = "#authors";
 const INCARNATIONS: &str = "#incarnations";
-const SURVIVOR: &str = "#survivor";
+const RECOVERIES: &str = "#recoveries";
+const LAST_WRITE: &str = "#last-write";
 /// The newest rows of unordered tables, as `staged` lays them out.
 const PAGES: &str = "#pages";
 
@@ -46,7 +47,9 @@ pub struct Checkpoint {
     #[serde(skip)]
     pub incarnations: Incarnations,
     #[serde(skip)]
-    pub survivor: Option<Box<Survivor>>,
+    pub recoveries: Box<Recoveries>,
+    #[serde(skip)]
+    pub last_write: Option<Write>,
 }
 
 /// A piece of a backup. Rows come in order, table by table.
@@ -187,9 +190,11 @@ impl Disk {
         let row = |key: &str| self.get(at, self.schema.own_place(), key.as_bytes());
         let authors = row(AUTHORS).map(|row| decode(&row)).unwrap_or_default();
         let incarnations = row(INCARNATIONS).map(|row| decode(&row)).unwrap_or_default();
-        let survivor = row(SURVIVOR).and_then(|row| decode(&row));
-        let rest = row(CHECKPOINT).map(|row| decode(&row)).unwrap_or_default();
-        Checkpoint { authors, incarnations, survivor, ..rest }
+        let recoveries = row(RECOVERIES).map(|row| decode(&row)).unwrap_or_default();
+        let rest: Checkpoint = row(CHECKPOINT).map(|row| decode(&row)).unwrap_or_default();
+        let at_latest = rest.applied.map(|entry| Write { entry, clock_ms: rest.now_ms });
+        let last_write = row(LAST_WRITE).map_or(at_latest, |row| decode(&row));
+        Checkpoint { authors, incarnations, recoveries, last_write, ..rest }
     }
 
     pub fn get(&self, at: &Snapshot, table: usize, key: &[u8]) -> Option<Slice> {
@@ -227,7 +232,8 @@ impl Disk {
         batch.insert(own, CHECKPOINT.into(), Slice::new(&encode(checkpoint)));
         batch.insert(own, AUTHORS.into(), Slice::new(&encode(&checkpoint.authors)));
         batch.insert(own, INCARNATIONS.into(), Slice::new(&encode(&checkpoint.incarnations)));
-        batch.insert(own, SURVIVOR.into(), Slice::new(&encode(&checkpoint.survivor)));
+        batch.insert(own, RECOVERIES.into(), Slice::new(&encode(&checkpoint.recoveries)));
+        batch.insert(own, LAST_WRITE.into(), Slice::new(&encode(&checkpoint.last_write)));
         batch.commit().map_err(|error| fatal(self.path(), error))?;
         for (table, full) in &layer.full {
             let filed = self.store.ingest(*table, full.read().sorted());

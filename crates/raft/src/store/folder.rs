@@ -22,7 +22,7 @@ use kestrel_protocol::BlockHash;
 use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
-use crate::{BackupId, Fatal, FolderState, Identity, Machine, Table};
+use crate::{BackupId, Fatal, FolderState, Identity, Machine, Table, order::Order};
 
 /// The version of the layout, the Raft entries and the checkpoint record.
 pub const FORMAT: u32 = 3;
@@ -99,9 +99,9 @@ struct FolderHeader {
     tables: String,
     /// An operator has told this replica to bootstrap its group anew.
     forced: bool,
-    /// The Unix time of that order, while it may yet lapse.
+    /// Absent for a restored backup, which has no other way to start and gives up nobody's data.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    ordered_ms: Option<u64>,
+    order: Option<Order>,
     /// Absent before [`FIRST_FORMAT_WITH_IDENTITY`].
     state: Option<FolderState>,
     /// The chain that the tables are of. Absent until the folder has an identity or a backup.
@@ -201,7 +201,7 @@ impl Folder {
             table_format: self.schema.format,
             tables: name_of(disk),
             forced: matches!(state, FolderState::Restored(_)),
-            ordered_ms: None,
+            order: None,
             state: Some(state),
             genesis,
             is_checked: true,
@@ -282,13 +282,13 @@ impl Folder {
         Ok(self.read_header()?.is_some_and(|header| header.forced))
     }
 
-    pub fn ordered_ms(&self) -> Result<Option<u64>, Fatal> {
-        Ok(self.read_header()?.and_then(|header| header.ordered_ms))
+    pub fn order(&self) -> Result<Option<Order>, Fatal> {
+        Ok(self.read_header()?.and_then(|header| header.order))
     }
 
-    /// An order with a time may lapse: see `lapse`.
-    pub fn set_forced(&self, forced: bool, ordered_ms: Option<u64>) -> Result<(), Fatal> {
-        self.edit_header(|header| (header.forced, header.ordered_ms) = (forced, ordered_ms))
+    /// With none, the next start is an ordinary one.
+    pub fn set_order(&self, order: Option<Order>) -> Result<(), Fatal> {
+        self.edit_header(|header| (header.forced, header.order) = (order.is_some(), order))
     }
 
     fn edit_header(&self, edit: impl FnOnce(&mut FolderHeader)) -> Result<(), Fatal> {

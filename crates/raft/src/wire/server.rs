@@ -209,7 +209,7 @@ impl<M: Machine> Server<M> {
     async fn install(&self, order: OrderCopy) -> Result<Vote, CallError> {
         let (disk, kept_logs) = self.copies.fetcher.fetch(order.at_least).await?;
         let (at, disk) = blocking(move || (disk.checkpoint(&disk.snapshot()), disk)).await;
-        self.history.copy(&at)?;
+        self.history.copy(&at, self.replica.0.applier.last_write().await.map_err(stopped)?)?;
         if at.applied.is_some_and(|last| last.leader_id > order.vote.leader_id) {
             return Err(stopped("the copy is from after the caller's time as leader"));
         }

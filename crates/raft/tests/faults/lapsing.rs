@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use kestrel_raft::admin;
 
-use crate::{group::Group, member::Numbering};
+use crate::{
+    group::{Group, eventually},
+    member::Numbering,
+};
 
 #[tokio::test]
 async fn an_order_to_force_a_recovery_lapses_once_the_group_has_gone_on_without_it() {
@@ -21,4 +24,32 @@ async fn an_order_to_force_a_recovery_lapses_once_the_group_has_gone_on_without_
     group.start(0);
     group.verify().await;
     assert!(group.output(0).contains("has lapsed"));
+}
+
+#[tokio::test]
+async fn a_write_between_an_order_to_force_and_the_forced_start_is_kept() {
+    let mut group = Group::of(3).await;
+    group.client.put(1, 100).await;
+    group.verify().await;
+    group.kill(0);
+    admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
+    group.client.put(1, 100).await;
+    (1..3).for_each(|member| group.kill(member));
+    (0..3).for_each(|member| group.start(member));
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn a_forced_replica_waits_for_the_one_that_has_a_later_write() {
+    let mut group = Group::of(3).await;
+    group.kill(0);
+    admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
+    group.client.put(1, 100).await;
+    (1..3).for_each(|member| group.kill(member));
+    group.wipe(1);
+    (0..2).for_each(|member| group.start(member));
+    let waits = async || group.output(0).contains("waiting for log-2 to run").then_some(());
+    eventually("the forced replica to wait", waits).await;
+    group.start(2);
+    group.verify().await;
 }

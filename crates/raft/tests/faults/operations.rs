@@ -136,8 +136,6 @@ async fn members_that_were_further_on_take_the_survivors_history(stop: fn(&mut G
     admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
     *group.client.acknowledged.lock() = kept;
     (0..3).for_each(|member| group.start(member));
-    // A write that the others take before that is a known issue, with its own test below.
-    eventually("the survivor to serve", async || group.client.try_read(0).await.ok()).await;
     group.client.put(10, 100).await;
     group.verify().await;
     assert_eq!(group.client.try_read(2).await.unwrap().len(), 60);
@@ -145,6 +143,15 @@ async fn members_that_were_further_on_take_the_survivors_history(stop: fn(&mut G
 
 #[tokio::test]
 async fn disks_that_turn_up_after_a_forced_recovery_keep_what_it_gave_up() {
+    disks_turn_up_after(1).await;
+}
+
+#[tokio::test]
+async fn disks_that_turn_up_after_two_forced_recoveries_keep_what_the_first_gave_up() {
+    disks_turn_up_after(2).await;
+}
+
+async fn disks_turn_up_after(recoveries: usize) {
     let mut group = Group::of(3).await;
     group.client.put(5, 100).await;
     group.verify().await;
@@ -158,12 +165,14 @@ async fn disks_that_turn_up_after_a_forced_recovery_keep_what_it_gave_up() {
         group.cut_power(member);
         std::fs::rename(group.data(member), lost(&group, member)).unwrap();
     }
-    admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
-    (0..3).for_each(|member| group.start(member));
-    group.verify().await;
-    // Once this is applied, so are the entries on which the others rejoined.
-    group.client.put(1, 100).await;
-    group.verify().await;
+    for _ in 0..recoveries {
+        group.running().into_iter().for_each(|member| group.kill(member));
+        admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
+        (0..3).for_each(|member| group.start(member));
+        group.verify().await;
+        group.client.put(1, 100).await;
+        group.verify().await;
+    }
 
     for member in 1..3 {
         group.cut_power(member);
@@ -179,21 +188,6 @@ async fn disks_that_turn_up_after_a_forced_recovery_keep_what_it_gave_up() {
     admin::force_recovery::<Numbering>(&group.data(1)).unwrap();
     group.wipe(2);
     *group.client.acknowledged.lock() = all;
-    (0..3).for_each(|member| group.start(member));
-    group.verify().await;
-}
-
-/// A known issue: the others know nothing of the order, and are a majority.
-#[tokio::test]
-#[should_panic(expected = "lost place")]
-async fn a_write_between_an_order_to_force_and_the_forced_start_is_kept() {
-    let mut group = Group::of(3).await;
-    group.client.put(1, 100).await;
-    group.verify().await;
-    group.kill(0);
-    admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
-    group.client.put(1, 100).await;
-    (1..3).for_each(|member| group.kill(member));
     (0..3).for_each(|member| group.start(member));
     group.verify().await;
 }

@@ -1,0 +1,269 @@
+//! Carries out an operator's order to force a recovery, or lets it lapse.
+//!
+//! The operator gave up what the other replicas held when the order was given, and nothing since.
+//! So before a forced start changes anything, it puts every other listed replica on hold, and asks it
+//! for its last write. If one is younger than the order, the order lapses. Otherwise the tables
+//! record those writes as given up, and `evidence` lets no other disk with more be overwritten.
+//!
+//! Only ages are compared, each measured on its own machine, so the clocks need not agree.
+
+use std::{
+    collections::BTreeMap,
+    future::ready,
+    sync::{Arc, OnceLock, Weak},
+    time::Duration,
+};
+
+use itertools::Itertools;
+use kestrel_net::{CallError, Peer, unix_ms};
+use kestrel_node::Node;
+use kestrel_protocol::{Role, call};
+use openraft::RaftLogReader;
+use serde::{Deserialize, Serialize};
+use tokio::{sync::watch, time::sleep};
+
+use crate::{
+    Identity, Machine,
+    apply::Applier,
+    clock::uptime_ms,
+    elect::Elections,
+    identity::Gate,
+    types::{LogId, MemberId, member_id},
+    wire::{client::CALL_LIMIT, server::stopped},
+};
+
+/// Replicas that have left the topology are not asked, so this bounds what they can have done.
+const LIFETIME_MS: u64 = 10 * 60_000;
+const ASK_INTERVAL: Duration = Duration::from_millis(50);
+/// A wait that is shorter than this is not logged.
+const REPORT_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Order {
+    /// It was given at this time, and may yet lapse.
+    Given(Moment),
+    /// A forced start has begun, and must not stop half way.
+    Begun(GivenUp),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Moment {
+    unix_ms: u64,
+    uptime_ms: u64,
+}
+
+impl Moment {
+    pub fn now() -> Self {
+        Self { unix_ms: unix_ms(), uptime_ms: uptime_ms() }
+    }
+
+    /// The wall clock may have leapt, and the machine may have rebooted, so the greater age counts.
+    fn age_ms(self, now: Self) -> u64 {
+        let by_uptime = now.uptime_ms.checked_sub(self.uptime_ms).unwrap_or(now.uptime_ms);
+        by_uptime.max(now.unix_ms.abs_diff(self.unix_ms))
+    }
+}
+
+/// What the other replicas held.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GivenUp {
+    /// The last entry with commands on each one's disk.
+    pub writes: Vec<(MemberId, Option<LogId>)>,
+    /// The highest term and index among them.
+    pub term: u64,
+    pub index: u64,
+}
+
+/// Has a replica take no write, and follow no leader but the caller, for some seconds.
+#[derive(Clone, Serialize, Deserialize)]
+struct Hold;
+call!(Hold => Held, "/raft/Hold", &[Role::Log, Role::Ledger]);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Release;
+call!(Release => (), "/raft/Release", &[Role::Log, Role::Ledger]);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Held {
+    write: Option<LogId>,
+    /// The least time that can have passed since that write.
+    age_ms: u64,
+    term: u64,
+    index: u64,
+}
+
+/// Answers a replica that is being forced. The hold takes effect even while the tables are being
+/// opened, and the answer comes once the result has been given them.
+pub fn serve<M: Machine>(
+    node: &Node,
+    identity: Identity,
+    elections: Elections,
+    own: Option<&Holds>,
+) -> Arc<OnceLock<Arc<Applier<M>>>> {
+    let (opened, gate, role) = (Arc::new(OnceLock::new()), Gate::new(node, identity), node.role);
+    let (applier, held) = (opened.clone(), elections.clone());
+    let own = own.map_or_else(Weak::new, |own| Arc::downgrade(&own.0));
+    node.net.handle(move |caller, Hold| {
+        let is_of_group = caller.role == role && gate.admit(&caller).is_ok();
+        // Two replicas with orders must not hold each other.
+        if is_of_group && own.strong_count() == 0 {
+            held.hold_for(member_id(&caller.name));
+        }
+        let applier = applier.get().cloned();
+        // A replica of another history takes no copy, so it has nothing to give up.
+        async move { if is_of_group { report(applier).await } else { Ok(Held::default()) } }
+    });
+    node.net.handle(move |caller, Release| {
+        elections.end_hold_for(member_id(&caller.name));
+        ready(Ok(()))
+    });
+    opened
+}
+
+async fn report<M: Machine>(applier: Option<Arc<Applier<M>>>) -> Result<Held, CallError> {
+    let applier = applier.ok_or_else(|| stopped("the tables are not open yet"))?;
+    let write = applier.last_write().await.map_err(stopped)?;
+    let (mut log, applied) = (applier.log(), applier.applied.borrow().index);
+    let vote = log.read_vote().await.map_err(stopped)?;
+    Ok(Held {
+        write: write.map(|write| write.entry),
+        age_ms: write.map_or(u64::MAX, |write| applier.clock.least_age_ms(write.clock_ms)),
+        term: vote.map_or(0, |vote| vote.leader_id.term),
+        index: log.span().end.max(applied),
+    })
+}
+
+/// What is known of one other replica.
+#[derive(Clone, Copy, Debug)]
+enum Finding {
+    Unknown,
+    /// Its last write is older than the order, but an append may still have been on its way.
+    Older(Held),
+    /// It has said the same twice.
+    Settled(Held),
+    Younger,
+}
+
+impl Finding {
+    /// Takes an answer that was made while the order's age was between these two.
+    fn after(self, held: Held, [asked_ms, heard_ms]: [u64; 2]) -> Self {
+        match self {
+            Self::Younger => self,
+            Self::Older(was) | Self::Settled(was) if was.write == held.write => Self::Settled(held),
+            _ if held.write.is_none() || held.age_ms > heard_ms => Self::Older(held),
+            _ if held.age_ms < asked_ms => Self::Younger,
+            _ => Self::Unknown,
+        }
+    }
+}
+
+/// Keeps the other replicas on hold until it is dropped.
+pub struct Holds(Arc<watch::Receiver<BTreeMap<String, Finding>>>);
+
+impl Holds {
+    /// `None` if the order is too old.
+    pub fn start(node: &Node, given: Moment) -> Option<Self> {
+        let (age_ms, since_ms) = (given.age_ms(Moment::now()), uptime_ms());
+        if age_ms > LIFETIME_MS {
+            return lapse("it is over ten minutes old");
+        }
+        let (findings, seen) = watch::channel(BTreeMap::new());
+        let topology = node.net.topology();
+        for peer in topology.of_role(node.role).filter(|peer| peer.name != node.name) {
+            findings.send_modify(|all| _ = all.insert(peer.name.clone(), Finding::Unknown));
+            let age_ms = move || age_ms + uptime_ms() - since_ms;
+            tokio::spawn(hold(node.net.peer(&peer.name), age_ms, findings.clone()));
+        }
+        Some(Self(seen.into()))
+    }
+
+    /// Waits for every other replica's answer. `None` if the order has lapsed.
+    pub async fn given_up(&self, node: &Node) -> Option<GivenUp> {
+        let (started, mut reported) = (tokio::time::Instant::now(), String::new());
+        let given_up = loop {
+            let (mut given_up, mut awaited) = (GivenUp::default(), Vec::new());
+            let findings = self.0.borrow().clone();
+            for (name, finding) in &findings {
+                match finding {
+                    Finding::Settled(held) => {
+                        given_up.writes.push((member_id(name), held.write));
+                        given_up.term = given_up.term.max(held.term);
+                        given_up.index = given_up.index.max(held.index);
+                    }
+                    _ => awaited.push(name),
+                }
+            }
+            if let Some((name, _)) = findings.iter().find(|it| matches!(it.1, Finding::Younger)) {
+                break lapse(&format!("{name} has a write that may be later than the order"));
+            } else if awaited.is_empty() {
+                break Some(given_up);
+            }
+            let awaited = format!("{} to run, for a forced recovery", awaited.iter().join(", "));
+            if started.elapsed() > REPORT_AFTER && awaited != reported {
+                tracing::warn!("waiting for {awaited}");
+                node.health.set("waitingFor", &awaited);
+                reported = awaited;
+            }
+            sleep(ASK_INTERVAL / 5).await;
+        };
+        node.health.set("waitingFor", ());
+        given_up
+    }
+}
+
+async fn hold(
+    peer: Peer,
+    age_ms: impl Fn() -> u64,
+    findings: watch::Sender<BTreeMap<String, Finding>>,
+) {
+    while !findings.is_closed() {
+        let asked_ms = age_ms();
+        if let Ok(held) = peer.call(&Hold, CALL_LIMIT).await {
+            let between = [asked_ms, age_ms()];
+            findings.send_modify(|all| {
+                all.entry(peer.name().to_owned()).and_modify(|it| *it = it.after(held, between));
+            });
+        }
+        sleep(ASK_INTERVAL).await;
+    }
+    // If this is lost, the hold runs out.
+    peer.call(&Release, CALL_LIMIT).await.ok();
+}
+
+fn lapse<T>(reason: &str) -> Option<T> {
+    tracing::warn!(
+        "the order to force a recovery from this replica has lapsed, because {reason}; it starts \
+         as an ordinary member. To force one, stop every replica of the group and give the order again"
+    );
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::LeaderId;
+
+    #[test]
+    fn neither_a_leap_nor_a_reboot_makes_an_order_seem_younger() {
+        let at = |unix_ms, uptime_ms| Moment { unix_ms, uptime_ms };
+        let given = at(50_000, 9_000);
+        let later = [at(53_000, 12_000), at(50_000, 12_000), at(53_000, 1_000), at(50_000, 3_000)];
+        assert_eq!(later.map(|now| given.age_ms(now)), [3_000; 4]);
+    }
+
+    #[test]
+    fn a_write_is_given_up_only_if_it_is_older_than_the_order_and_stays_the_last() {
+        let held = |index, age_ms| {
+            let write = Some(LogId::new(LeaderId { term: 1, node_id: 1 }, index));
+            Held { write, age_ms, ..Held::default() }
+        };
+        let after = |answers: &[Held]| {
+            answers.iter().fold(Finding::Unknown, |was, held| was.after(*held, [500, 600]))
+        };
+        assert!(matches!(after(&[held(1, 601), held(1, 601)]), Finding::Settled(_)));
+        assert!(matches!(after(&[held(1, 601), held(2, 601)]), Finding::Older(_)));
+        assert!(matches!(after(&[held(1, 550), held(1, 550)]), Finding::Unknown));
+        assert!(matches!(after(&[held(1, 601), held(2, 499), held(1, 601)]), Finding::Younger));
+    }
+}
