@@ -17,6 +17,9 @@ use crate::Permit;
 const LIMIT_EXCEEDED: i32 = -32005;
 /// Shorter than any call.
 const SHORTEST_ITEM_BYTES: usize = 16;
+/// A longer string may hold only printable ASCII. A parser's error quotes a string
+/// whole, and takes up to seven bytes for each of any other kind.
+const TEXT_BYTES: usize = 64 << 10;
 /// The bytes of a reply beside its ID and its result.
 pub const ENVELOPE_BYTES: usize = r#"{"jsonrpc":"2.0","id":,"result":},"#.len();
 
@@ -58,6 +61,12 @@ fn even_if_null<'a, D: Deserializer<'a>>(value: D) -> Result<Option<&'a RawValue
 impl<'a> Request<'a> {
     pub fn parse(body: &'a [u8], most_calls: usize) -> Result<Self, ErrorObjectOwned> {
         let text = str::from_utf8(body).or(Err(ErrorCode::ParseError))?;
+        if body.len() > TEXT_BYTES && has_long_text(body) {
+            let kib = TEXT_BYTES >> 10;
+            return Err(over_limit(format!(
+                "a string of over {kib} KiB may hold only printable ASCII"
+            )));
+        }
         if !text.trim_start().starts_with('[') {
             let item = serde_json::from_str(text).or(Err(ErrorCode::ParseError))?;
             return Ok(Self { is_batch: false, calls: Vec::from_iter(Call::parse(item)) });
@@ -100,6 +109,20 @@ impl<'a> Call<'a> {
     pub fn params(&self) -> Params<'a> {
         Params::new(self.params.map(RawValue::get))
     }
+}
+
+fn has_long_text(json: &[u8]) -> bool {
+    let (mut bytes, mut opened_at, mut is_printable) = (json.iter().enumerate(), None, true);
+    while let Some((at, byte)) = bytes.next() {
+        match (byte, opened_at) {
+            (b'\\', _) => is_printable &= matches!(bytes.next(), Some((_, b'"' | b'\\' | b'/'))),
+            (b'"', None) => (opened_at, is_printable) = (Some(at + 1), true),
+            (b'"', Some(start)) if at - start > TEXT_BYTES && !is_printable => return true,
+            (b'"', Some(_)) => opened_at = None,
+            _ => is_printable &= *byte <= b'~',
+        }
+    }
+    false
 }
 
 fn is_id(id: &&RawValue) -> bool {

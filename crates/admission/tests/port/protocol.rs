@@ -124,3 +124,20 @@ async fn http2_takes_as_many_bytes_of_headers_as_http1() {
     let reply = port.http2().await.send_request(request.body(Default::default()).unwrap()).await;
     assert_eq!(reply.unwrap().status(), 200);
 }
+
+/// A parser's error would quote such a string whole, at up to seven bytes for each.
+#[tokio::test]
+async fn a_long_string_of_anything_but_printable_ascii_is_refused_unparsed() {
+    let port = Port::start(json!({}), None).await;
+    let long = |unit: &str| unit.repeat(70_000);
+    for text in [long("\u{7f}"), long("\u{301}"), long("\u{8}"), long("a") + "\"\n"] {
+        let in_params = call(1, "text", json!([text]));
+        for body in [json!([text]), json!({ "jsonrpc": text }), in_params] {
+            let error = &port.post("", body).await.reply().await["error"];
+            assert!(error["message"].as_str().unwrap().contains("printable ASCII"), "{error}");
+        }
+    }
+    let short_and_plain = json!([2, long("0a \"\\"), vec!["\"\u{7f}"; 30_000]]);
+    let reply = port.post("", call(1, "nothing", short_and_plain)).await.reply().await;
+    assert_eq!(reply["error"]["code"], -32601);
+}

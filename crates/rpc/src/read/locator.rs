@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Instant};
 
 use alloy_primitives::Address;
 use futures::future::join_all;
+use kestrel_admission::Budget;
 use kestrel_chain::StateView;
 use kestrel_net::{
     Group,
@@ -14,7 +15,7 @@ use kestrel_protocol::{Position, TxHash, log::GetLogEnd};
 
 use crate::{
     error::{Error, Result},
-    limits::{CATCH_UP_TIME, LOOKUP_TIME, MISSING_NONCE_TIME, QUEUED_LOOKUPS},
+    limits::{CALLS, CATCH_UP_TIME, LOOKUP_TIME, MISSING_NONCE_TIME, QUEUED_LOOKUPS},
     read::{first::First, lookup::FoundTx, open::OpenTx, pending::PendingAccount, reach::Read},
     shared::Shared,
     status::Status,
@@ -26,6 +27,14 @@ const LOG_ENDS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: QUEUED_LOOKUPS, sl
 const PENDING_READS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 256, slots: 1 };
 /// One look at the queue answers all who waited for it.
 const DEFERRALS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: QUEUED_LOOKUPS, slots: 1 };
+
+/// The lookups with which subscriptions begin. With all of [`CALLS`] they fit in the queues.
+const FIRST_STATUSES: kestrel_admission::Shape = kestrel_admission::Shape {
+    name: "first_statuses",
+    capacity: 8_192,
+    client_share: 4_096,
+    ..CALLS
+};
 
 /// The hashes of a batch that one worker looks for in the history.
 const SEARCHED_TOGETHER: usize = 64;
@@ -42,6 +51,7 @@ pub struct Locator {
     pending_reads: Batcher<(Address, Position), Option<PendingAccount>>,
     /// For each end, whether a transaction before it is deferred.
     deferrals: Batcher<Position, Option<bool>>,
+    first_statuses: Budget,
 }
 
 impl Locator {
@@ -56,7 +66,13 @@ impl Locator {
             Batcher::spawn(PENDING_READS, move |reads| read_all(node.clone(), reads));
         let node = shared.clone();
         let deferrals = Batcher::spawn(DEFERRALS, move |ends| find_deferred(node.clone(), ends));
-        Self { shared, log_ends, pending_reads, deferrals }
+        Self {
+            shared,
+            log_ends,
+            pending_reads,
+            deferrals,
+            first_statuses: Budget::new(FIRST_STATUSES),
+        }
     }
 
     /// Everything that any node has accepted so far lies before this.
@@ -164,6 +180,12 @@ impl Locator {
             rest.into_iter().map(|(found, hash)| async move { *found = self.status(*hash).await });
         join_all(alone.collect::<Vec<_>>()).await;
         statuses
+    }
+
+    /// [`Self::statuses`] for a subscription, which has no call's turn and so waits for one.
+    pub async fn first_statuses(&self, hashes: &[TxHash]) -> Vec<Result<Option<Status>>> {
+        let _turn = self.first_statuses.take_patiently(hashes.len()).await;
+        self.statuses(hashes).await
     }
 
     /// Answers the queries about transactions that have ended or were never accepted, as far as this

@@ -1,6 +1,6 @@
 //! Pushed statuses keep their order, and outlast Harrowgate's silence.
 
-use kestrel_protocol::Reason;
+use kestrel_protocol::{Reason, TxHash};
 use serde_json::json;
 
 use crate::{
@@ -51,4 +51,21 @@ async fn harrowgates_silence_loses_no_arrival_and_no_reason_for_waiting() {
     );
     world.stores().ledger_is_down = false;
     assert_eq!(expect(&mut pushes, &early, "accepted").await["waitingFor"], "nonce");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_first_lookups_of_many_subscriptions_leave_room_for_other_queries() {
+    let (world, rpc) = World::start().await;
+    let hashes =
+        Vec::from_iter((0..1_024u64).map(|it| TxHash::left_padding_from(&it.to_be_bytes())));
+    let filter = json!(["transactionStatus", { "hashes": hashes }]);
+    // So all the lookups that have begun wait together.
+    world.stores().holds_log_end = true;
+    let subscribing = (0..100).map(|_| rpc.subscribe("kestrel", filter.clone()));
+    let _subscriptions = futures::future::join_all(subscribing).await;
+    let other = json!([alice().pay(0, PAYEE, 1).hash]);
+    let error = rpc.error("kestrel_getTransactionStatus", other.clone()).await;
+    assert_eq!(error["code"], -32002, "{error}");
+    world.stores().holds_log_end = false;
+    rpc.wait_for("kestrel_getTransactionStatus", other, |status| status.is_null()).await;
 }

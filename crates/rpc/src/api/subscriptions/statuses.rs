@@ -3,7 +3,6 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use alloy_primitives::{Address, map::B256Map};
-use futures::{StreamExt, stream};
 use kestrel_protocol::TxHash;
 use serde::Deserialize;
 use strum::VariantArray;
@@ -69,13 +68,11 @@ pub async fn push(api: &Api, mut watch: Watch, sink: &Sink) -> Result<()> {
     let listed = hashes.iter().map(|hash| (*hash, Listed::default())).collect();
     let mut subscriber = Subscriber { api, sink, stages, listed, doubted: VecDeque::new() };
 
-    let lookups =
-        stream::iter(hashes).map(|hash| async move { (hash, api.locator.status(hash).await) });
-    let mut current = lookups.buffered(LOOKUPS).ready_chunks(LOOKUPS);
-    while let Some(found) = current.next().await {
+    for hashes in hashes.chunks(LOOKUPS) {
+        let found = api.locator.first_statuses(hashes).await;
         // A queued change may be older than what was found. The changes then tell it all, in order.
         subscriber.forward(&watch.drain().ok_or_else(too_slow)?).await?;
-        for (hash, status) in found {
+        for (&hash, status) in hashes.iter().zip(found) {
             let has_changed = subscriber.listed[&hash].has_changed;
             if let Some(status) = status?.filter(|it| it.stage().is_final() || !has_changed) {
                 subscriber.tell(hash, status).await?;
