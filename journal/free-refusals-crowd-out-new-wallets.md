@@ -1,21 +1,33 @@
-# Wallets that pay nothing can time out heavy calls, and give new wallets a price floor
+# Wallets that pay nothing timed out heavy calls, and gave new wallets a price floor
 
-**Found by** the model that wrote [the income for heavy work](an-income-for-heavy-work.md), which took both for limits. A review of the promises counted them as bugs. **Both are still open.**
+**Found by** the model that wrote [the income for heavy work](an-income-for-heavy-work.md), which took both for limits. A review of the promises counted them as bugs.
 
-**How it shows.** Twenty wallets send the heaviest transactions, which are refused and so cost nothing. Another wallet's heavy call then gets `deferred_too_long`. And while a flood keeps over 262,144 tombstones,
-a new wallet with more than eight refused transactions gets a price floor, and must sign again at one wei more. Neither loses money or gives a false answer.
+**How it showed.** Twenty wallets kept sending the heaviest transactions, which were refused and so cost nothing. Every other wallet's heavy call then got `deferred_too_long`, however short, for as long as they went on.
+And five wallets could leave over 262,144 tombstones. Those never expire, so from then on any new wallet with over eight refused transactions got a price floor.
 
-**Cause.** A refusal is free, and so is an address. Whatever is shared by sender can be taken by making more senders.
+**Cause.** Both rules forgot who had used the resource. A refused sender went to the back of the one line and had a whole turn again, and the sender that lost a tombstone was whichever came last.
 
-These options were argued, and none was built.
+## The fix, in protocol version 3
 
-| Option | Why it fails |
-| --- | --- |
-| Senders with a tombstone go to a second line | A flood's first wave has no tombstones, and twenty such transactions already take 80 s of the free income. One transfer clears the mark. An honest wallet that was refused once would wait behind the flood. |
-| The lowest gas limit goes first | A flood of many short calls then starves every longer one. |
-| A sender's first deferred transaction never times out | The wait is then 4 s for each flooding wallet, with no bound, in place of a refusal after 30 s. |
-| Fold the tombstones of whoever has most | That puts the floor on an honest bank's payroll. |
-| Keep more tombstones | It only moves the bug, and they are in every follower's memory. |
-| Charge for a refusal | It would end both. But a refused transaction is promised to pay nothing and leave no trace, and a block that charged for one would not be valid Ethereum. |
+[Four lines](../docs/chain.md#turns) replace the one. A sender's line follows the work that it has had since it last paid, and a first try is short while many wait.
+A wallet that pays nothing so gets under a second of work ahead of others, once, and a short call passes long ones that have not been found out yet. The first three lines share the budget,
+because with strict priority one wallet's stream of short paying calls would starve every long one.
 
-**Tests.** `known_issues::wallets_that_pay_nothing_cannot_make_a_heavy_call_time_out` and `a_flood_of_refusals_gives_no_other_wallet_a_price_floor` are expected to fail.
+When the room for tombstones is full, [the sender that takes most of it](../docs/chain.md#one-outcome-for-each-hash) loses one, as in the queue. The bound on memory is the same.
+We had feared that this would put the floor on a bank's payroll. It does not, since what a sender has earned by paying takes no shared room.
+
+**Tests.** `unpaid::wallets_that_pay_nothing_cannot_make_a_heavy_call_time_out` and `a_flood_of_refusals_gives_no_other_wallet_a_price_floor` were expected to fail, and pass unchanged.
+The other tests in that file have 200 wallets, the heaviest calls, a flood that pays, a flood that comes second, and checkpoints.
+
+**Cost.** While over three senders wait, a call of over 40 ms wastes 44 ms in two tries. A sender whose refused calls took 400 ms in all waits behind everybody until it pays for a transaction.
+A wallet with no history and more tombstones than any flooder can now get a floor from a flood that comes after its refusals. The weights were not measured again.
+
+## What no rule can end
+
+A refusal is free, an address is free, and both time and memory are bounded. Each of these has a test in `known_issues` that is expected to fail.
+
+- **The first wave.** Take twenty-one new wallets whose calls do the same half second of work, and differ only in whether the last instruction makes a bad leg. The free income runs about eight of them in 30 s.
+  No rule can tell them apart without running them, so whichever it leaves out may be the honest one. Only a wait with no bound, or a fee for a refusal, would end that.
+  The wallets can come again after paying for one transaction each. Remembering them for longer gains nothing, since the same fee moves their coins to new addresses.
+- **The largest of a crowd.** Refused bytes must never run, and telling each from a new transaction takes memory for each. If enough wallets that look alike fill any fixed room, one of them must lose a tombstone that it would have kept alone.
+  A cap that depends on the sender alone would end that in name, by giving every new wallet's first payroll a floor even when there is no flood.

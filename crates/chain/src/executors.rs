@@ -84,8 +84,8 @@ impl Executor for AnyExecutor {
         on_either!(self, executor => executor.execute(tx, limit))
     }
 
-    fn execute_long(&mut self, tx: &Tx) -> Option<Result<Executed, NotExecuted>> {
-        on_either!(self, executor => executor.execute_long(tx))
+    fn execute_long(&mut self, tx: &Tx, limit: Work) -> Option<Result<Executed, NotExecuted>> {
+        on_either!(self, executor => executor.execute_long(tx, limit))
     }
 
     fn commit(&mut self) {

@@ -37,12 +37,17 @@ pub(crate) struct Aside(Arc<(Mutex<Option<Outcome>>, Condvar)>);
 
 impl Aside {
     /// `tx` is valid, and `sender` can pay for it in `state`.
-    pub fn start(state: impl StateView + Send + 'static, sender: Address, tx: TxEnvelope) -> Self {
+    pub fn start(
+        state: impl StateView + Send + 'static,
+        sender: Address,
+        tx: TxEnvelope,
+        limit: Work,
+    ) -> Self {
         let aside = Self(Arc::default());
         let wanted = Arc::downgrade(&aside.0);
         THREAD.spawn(move || {
             let Some(shared) = wanted.upgrade() else { return };
-            let outcome = run(&state, sender, &tx);
+            let outcome = run(&state, sender, &tx, limit);
             *shared.0.lock() = Some(outcome);
             shared.1.notify_one();
         });
@@ -58,9 +63,9 @@ impl Aside {
     }
 }
 
-fn run(state: &dyn StateView, sender: Address, tx: &TxEnvelope) -> Outcome {
+fn run(state: &dyn StateView, sender: Address, tx: &TxEnvelope, limit: Work) -> Outcome {
     let mut evm = evm::new(ViewDb(state));
     evm::enter(&mut evm, state.env());
     evm.ctx.tx = evm::tx_env(sender, tx);
-    Ok((meter::run(&mut evm, Work::MAX, Tip::PaidByEvm)?, evm.finalize()))
+    Ok((meter::run(&mut evm, limit, Tip::PaidByEvm)?, evm.finalize()))
 }

@@ -147,15 +147,15 @@ impl Executor for Fast {
         Ok(executed)
     }
 
-    fn execute_long(&mut self, tx: &Tx) -> Option<Result<Executed, NotExecuted>> {
+    fn execute_long(&mut self, tx: &Tx, limit: Work) -> Option<Result<Executed, NotExecuted>> {
         let Some(aside) = &self.aside else {
-            let result = self.execute(tx, LONG);
-            if !matches!(result, Err(NotExecuted::OverLimit)) {
+            let result = self.execute(tx, limit.min(LONG));
+            if limit <= LONG || !matches!(result, Err(NotExecuted::OverLimit)) {
                 return Some(result);
             }
             let envelope = tx.validated(&self.env).expect("it began to run");
             let state = self.snapshot().in_block(self.env.clone());
-            self.aside = Some(Aside::start(state, tx.sender, envelope));
+            self.aside = Some(Aside::start(state, tx.sender, envelope, limit));
             return None;
         };
         let (outcome, overlay) = (aside.wait()?, &mut self.writes.overlay);

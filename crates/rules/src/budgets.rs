@@ -76,7 +76,7 @@ pub(crate) struct Budgets {
     overdraft: Work,
     /// All the heavy work that the chain has done.
     pub spent: Work,
-    /// Whether the first deferred sender has been served since it came to the front.
+    /// Whether the first sender of the first line has been served since it came to the front.
     pub is_turn_begun: bool,
 }
 
@@ -119,7 +119,7 @@ impl Budgets {
         }
     }
 
-    /// The most work that the next transaction may do. A deferred one always runs to its end.
+    /// The most work that the next transaction may do. No budget stops a deferred one.
     pub fn limit(&self, params: &Params, funding: Funding) -> Work {
         match funding {
             Funding::Deferred => Work::MAX,

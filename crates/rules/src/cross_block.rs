@@ -3,15 +3,15 @@
 
 mod changes;
 mod queue;
+mod refusing;
 mod tombstones;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use alloy_consensus::Transaction;
 use alloy_primitives::{Address, B256, Keccak256, keccak256, map::AddressMap};
-use kestrel_protocol::{Params, Position, TxHash};
+use kestrel_protocol::{Position, TxHash};
 use serde::{Deserialize, Serialize};
 
 use crate::budgets::Budgets;
@@ -21,8 +21,9 @@ use crate::{BlockEnv, Tx};
 pub use changes::TombstoneChanges;
 use queue::Queue;
 pub use tombstones::PriceFloor;
-use tombstones::{Tombstone, Tombstones};
-use turns::Turns;
+use tombstones::{Standing, Tombstone, Tombstones};
+pub(crate) use turns::line_for;
+use turns::{Served, Turns};
 
 /// The most senders with a [`SenderLimit`]. Past it, the oldest is forgotten.
 const MAX_SENDER_LIMITS: usize = 65_536;
@@ -41,6 +42,8 @@ pub(crate) enum Edit {
     PriceFloor(Address, Option<PriceFloor>),
     Turn(Address, Option<u64>),
     Budgets(Budgets),
+    Standing(Address, Standing),
+    Served(Served),
 }
 
 /// It is serialized as the edits that build it.
@@ -134,46 +137,10 @@ impl CrossBlockState {
             }
             Edit::Turn(sender, ticket) => Edit::Turn(sender, self.turns.set(sender, ticket)),
             Edit::Budgets(new) => Edit::Budgets(std::mem::replace(&mut self.budgets, new)),
-        }
-    }
-
-    /// Makes sure that no copy of the refused `tx` runs while its nonce is unspent, and adds the
-    /// edits that take this back to `undo`.
-    ///
-    /// Bytes that are not signed for this chain never run under any parameters. They get nothing,
-    /// or a stranger could raise a sender's floor with its transactions from other chains.
-    pub(crate) fn add_tombstone(
-        &mut self,
-        params: &Params,
-        tx: &Tx,
-        next_nonce: u64,
-        undo: &mut Vec<Edit>,
-    ) {
-        let (sender, nonce, hash) = (tx.sender, tx.nonce, tx.hash);
-        let envelope = tx.envelope().filter(|tx| tx.chain_id() == Some(params.chain_id));
-        let Some(envelope) = envelope.filter(|_| !self.tombstones.has(sender, nonce, hash)) else {
-            return;
-        };
-        let price = envelope.priority_fee_or_price();
-        undo.push(self.apply(Edit::AddTombstone(Tombstone { sender, nonce, hash, price })));
-        let cap = self.tombstones.cap(params.limits.sender_open, next_nonce);
-        // One goes for the one that came, so a cap that has fallen causes no burst of work.
-        if let Some(cheapest) = self.tombstones.first_excess(sender, cap) {
-            let PriceFloor { nonce, price } = self.price_floor(sender).unwrap_or_default();
-            let floor =
-                PriceFloor { nonce: nonce.max(cheapest.nonce), price: price.max(cheapest.price) };
-            undo.push(self.apply(Edit::RemoveTombstone(cheapest)));
-            undo.push(self.apply(Edit::PriceFloor(sender, Some(floor))));
-        }
-    }
-
-    /// Drops what guarded `sender`'s nonces below `next_nonce`, which now guard themselves.
-    pub(crate) fn drop_spent(&mut self, sender: Address, next_nonce: u64, undo: &mut Vec<Edit>) {
-        while let Some(spent) = self.tombstones.first_spent(sender, next_nonce) {
-            undo.push(self.apply(Edit::RemoveTombstone(spent)));
-        }
-        if self.price_floor(sender).is_some_and(|floor| floor.nonce < next_nonce) {
-            undo.push(self.apply(Edit::PriceFloor(sender, None)));
+            Edit::Standing(sender, new) => {
+                Edit::Standing(sender, self.tombstones.set_standing(sender, new))
+            }
+            Edit::Served(new) => Edit::Served(std::mem::replace(&mut self.turns.served, new)),
         }
     }
 
@@ -230,6 +197,10 @@ impl CrossBlockState {
             let rest = (self.tombstones.digest(), &self.blocked, deferral, &env.params);
             hasher.update(postcard::to_stdvec(&rest).expect("all of it can be encoded"));
         }
+        // Only version 3 counts this.
+        if self.turns.served != Served::default() {
+            hasher.update(self.turns.served.map(u64::to_be_bytes).as_flattened());
+        }
         hasher.finalize()
     }
 }
@@ -246,13 +217,14 @@ impl From<CrossBlockState> for Edits {
         let limits = state.sender_limits_by_age.iter();
         let limits = limits.map(|(_, at)| Edit::SenderLimit(*at, Some(sender_limits[at])));
         let blocked = blocked.iter().map(|(&sender, &nonce)| Edit::Blocked(sender, Some(nonce)));
-        let floors = tombstones.floors().into_iter();
-        let floors = floors.map(|(sender, floor)| Edit::PriceFloor(sender, Some(floor)));
+        let floors = tombstones.sender_edits(&Tombstones::default());
         let tombstones = tombstones.iter().map(Edit::AddTombstone);
         let turns = state.turns.by_ticket.iter().map(|(&ticket, &at)| Edit::Turn(at, Some(ticket)));
         let budgets = (state.budgets != Budgets::default()).then_some(Edit::Budgets(state.budgets));
+        let served =
+            (state.turns.served != Served::default()).then_some(Edit::Served(state.turns.served));
         let edits = queued.chain(limits).chain(blocked).chain(floors).chain(tombstones);
-        Self(edits.chain(turns).chain(budgets).collect())
+        Self(edits.chain(turns).chain(budgets).chain(served).collect())
     }
 }
 
@@ -275,7 +247,9 @@ impl TryFrom<Edits> for CrossBlockState {
                 Edit::SenderLimit(..)
                 | Edit::Blocked(..)
                 | Edit::PriceFloor(..)
-                | Edit::Budgets(_) => true,
+                | Edit::Budgets(_)
+                | Edit::Standing(..)
+                | Edit::Served(_) => true,
             };
             is_sound.then(|| state.apply(edit)).ok_or("the cross-block state is damaged")?;
         }

@@ -26,10 +26,10 @@ pub trait Executor {
     /// If its work is over `limit`, an executor may either give up or finish it.
     fn execute(&mut self, tx: &Tx, limit: Work) -> Result<Executed, NotExecuted>;
 
-    /// [`Executor::execute`] with no limit, for a caller that has other things to do. `None` while
+    /// [`Executor::execute`] for a caller that has other things to do. `None` while
     /// the transaction is still running. The caller then asks again, unless it rolls back first.
-    fn execute_long(&mut self, tx: &Tx) -> Option<Result<Executed, NotExecuted>> {
-        Some(self.execute(tx, Work::MAX))
+    fn execute_long(&mut self, tx: &Tx, limit: Work) -> Option<Result<Executed, NotExecuted>> {
+        Some(self.execute(tx, limit))
     }
 
     /// Makes the writes of the transaction that was executed last, with no other write since.

@@ -42,7 +42,7 @@ impl CrossBlockState {
     pub fn carry_over_refusal(&mut self, last: &dyn StateView, tx: &Tx) {
         let next_nonce = last.account(tx.sender).nonce;
         if tx.nonce >= next_nonce && !self.is_queued(tx.position) {
-            self.add_tombstone(&last.env().params, tx, next_nonce, &mut Vec::new());
+            self.add_tombstone(last.env(), tx, |it| last.account(it).nonce, &mut Vec::new());
         }
     }
 }

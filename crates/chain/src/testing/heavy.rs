@@ -36,6 +36,14 @@ impl Wallet {
         )
     }
 
+    /// Gives `gas` to a check of a KZG proof that fails at once. That counts as the work of a check
+    /// that used it all, and takes no time.
+    pub fn charged_for(&self, nonce: u64, gas: u64, then: Then) -> SignedTx {
+        // staticcall(gas, 10, 0, 0, 0, 0)
+        let work = [&hex!("5f5f5f5f600a 67")[..], &gas.to_be_bytes(), &hex!("fa50")];
+        self.after(nonce, work.concat(), gas, then)
+    }
+
     fn after(&self, nonce: u64, mut code: Vec<u8>, work_gas: u64, then: Then) -> SignedTx {
         let (value, gas): (Amount, u64) = match then {
             Then::Stop => (0, 0),

@@ -18,6 +18,7 @@ mod speculating;
 mod time;
 mod tombstones;
 mod traffic;
+mod unpaid;
 mod upgrading;
 mod validating;
 mod vectors;

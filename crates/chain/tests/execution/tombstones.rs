@@ -91,9 +91,9 @@ fn a_transaction_for_another_chain_leaves_nothing_against_its_sender() {
 }
 
 #[test]
-fn once_tombstones_are_crowded_a_wallet_keeps_only_a_few_more_than_it_has_earned() {
+fn once_tombstones_are_crowded_in_version_2_a_wallet_keeps_only_a_few_more_than_it_has_earned() {
     let wallets = Vec::from_iter((0..40).map(Wallet::new));
-    let mut chain = Harness::among(wallets.clone(), |params| params.limits.sender_open = 100);
+    let mut chain = Harness::under(2, wallets.clone(), |params| params.limits.sender_open = 100);
     let (bank, flooders) = (wallets[0], &wallets[1..]);
     (0..10).for_each(|nonce| drop(chain.send(priced(bank, nonce, 1, 0))));
     let refuse_a_hundred = |chain: &mut Harness, wallet, nonce| {

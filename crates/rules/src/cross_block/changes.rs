@@ -1,8 +1,6 @@
 //! The difference between two sets of tombstones. They never expire, so a checkpoint that listed
 //! them all would cost more with every refusal in the chain's history.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
 use super::{CrossBlockState, Edit};
@@ -11,17 +9,13 @@ use super::{CrossBlockState, Edit};
 pub struct TombstoneChanges(Vec<Edit>);
 
 impl CrossBlockState {
-    /// Removes the tombstones and price floors, and returns how they differ from `base`'s.
+    /// Removes the tombstones, price floors and standings, and returns how they differ from `base`'s.
     pub fn take_tombstones(&mut self, base: &Self) -> TombstoneChanges {
         let (old, new) = (&base.tombstones, std::mem::take(&mut self.tombstones));
         let (removed, added) = new.diff(old);
-        let mut gone = BTreeMap::from_iter(old.floors());
-        let mut floors = new.floors();
-        floors.retain(|(sender, floor)| gone.remove(sender) != Some(*floor));
         let edits = (removed.into_iter().map(Edit::RemoveTombstone))
             .chain(added.into_iter().map(Edit::AddTombstone))
-            .chain(gone.into_keys().map(|sender| Edit::PriceFloor(sender, None)))
-            .chain(floors.into_iter().map(|(sender, floor)| Edit::PriceFloor(sender, Some(floor))));
+            .chain(new.sender_edits(old));
         TombstoneChanges(edits.collect())
     }
 
@@ -33,7 +27,7 @@ impl CrossBlockState {
             let fits = match &edit {
                 Edit::AddTombstone(new) => !self.is_tombstoned(new.sender, new.nonce, new.hash),
                 Edit::RemoveTombstone(old) => self.tombstones.has_exactly(old),
-                other => matches!(other, Edit::PriceFloor(..)),
+                other => matches!(other, Edit::PriceFloor(..) | Edit::Standing(..)),
             };
             fits.then(|| self.apply(edit)).is_some()
         })

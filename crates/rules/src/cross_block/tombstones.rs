@@ -4,6 +4,7 @@
 //! have paid by another transaction. So there can be many, and nothing here costs more for that
 //! than a logarithm: copies share their maps, and the digest is kept up to date with each edit.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, map::FbBuildHasher};
@@ -11,7 +12,10 @@ use imbl::{GenericHashMap, OrdMap, OrdSet, ordmap::DiffItem, shared_ptr::Default
 use kestrel_protocol::TxHash;
 use serde::{Deserialize, Serialize};
 
-/// While there are more tombstones than this many senders may have open, a sender must earn its own.
+use super::Edit;
+use crate::meter::Work;
+
+/// All senders together may keep as many tombstones, beyond their own few, as this many may have open.
 const CROWDED_SENDERS: usize = 4;
 /// What a sender may then keep for nothing, and for each transaction that it has paid for.
 const FREE: u64 = 8;
@@ -41,21 +45,46 @@ impl PriceFloor {
     }
 }
 
+/// What version 3 knows of a sender whose refusals have cost something. Most have the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    /// The deferred work that it has had since its nonce last rose.
+    pub unpaid: Work,
+    /// Its nonce, when it last had more tombstones than the one before allowed.
+    pub nonce: u64,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Sender {
     count: u32,
     floor: Option<PriceFloor>,
+    standing: Standing,
+}
+
+/// The tombstones that a sender with this nonce keeps, whatever others do.
+fn own_few(next_nonce: u64) -> u64 {
+    EARNED.saturating_mul(next_nonce).saturating_add(FREE)
+}
+
+impl Sender {
+    /// How many of its tombstones take room that all senders share.
+    fn shared(&self) -> usize {
+        u64::from(self.count).saturating_sub(own_few(self.standing.nonce)) as usize
+    }
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Tombstones {
     by_nonce: OrdMap<(Address, u64, TxHash), u128>,
     by_price: OrdSet<(Address, u128, u64, TxHash)>,
-    /// Only those that have a tombstone or a floor.
+    /// Only those that have a tombstone, a floor or a standing.
     senders: GenericHashMap<Address, Sender, FbBuildHasher<20>, DefaultSharedPtr>,
     /// How many of `senders` fall in each cell, or nothing before the first. Every transaction asks
     /// about its sender, and this spares nearly all of them the map. A full cell stays full.
     cells: Arc<Vec<u8>>,
+    /// The senders that take shared room, by how much, and its total.
+    by_shared: OrdSet<(usize, Address)>,
+    shared: usize,
     sum: LatticeHash,
 }
 
@@ -95,11 +124,29 @@ impl Tombstones {
         old
     }
 
+    /// Returns the standing that it replaces.
+    pub fn set_standing(&mut self, sender: Address, new: Standing) -> Standing {
+        let old = self.standing(sender);
+        self.edit_sender(sender, |sender| sender.standing = new);
+        if old != Standing::default() {
+            self.sum.fold(&("standing", sender, old), u16::wrapping_sub);
+        }
+        if new != Standing::default() {
+            self.sum.fold(&("standing", sender, new), u16::wrapping_add);
+        }
+        old
+    }
+
     fn edit_sender(&mut self, address: Address, edit: impl FnOnce(&mut Sender)) {
         let sender = self.senders.entry(address).or_default();
-        let was_listed = *sender != Sender::default();
+        let (was_listed, was_shared) = (*sender != Sender::default(), sender.shared());
         edit(sender);
-        let is_listed = *sender != Sender::default();
+        let (is_listed, shared) = (*sender != Sender::default(), sender.shared());
+        if shared != was_shared {
+            self.shared = self.shared + shared - was_shared;
+            self.by_shared.remove(&(was_shared, address));
+            self.by_shared.extend((shared > 0).then_some((shared, address)));
+        }
         if !is_listed {
             self.senders.remove(&address);
         }
@@ -148,26 +195,42 @@ impl Tombstones {
         self.senders.get(&sender)?.floor
     }
 
+    pub fn standing(&self, sender: Address) -> Standing {
+        self.senders.get(&sender).map(|it| it.standing).unwrap_or_default()
+    }
+
+    pub fn count(&self, sender: Address) -> u32 {
+        self.senders.get(&sender).map_or(0, |it| it.count)
+    }
+
+    pub fn takes_shared_room(&self, sender: Address) -> bool {
+        self.senders.get(&sender).is_some_and(|it| it.shared() > 0)
+    }
+
+    /// The sender that takes most of the shared room, if that is overfull.
+    pub fn greediest(&self, sender_open: u32) -> Option<Address> {
+        let is_overfull = self.shared > CROWDED_SENDERS * sender_open as usize;
+        self.by_shared.get_max().filter(|_| is_overfull).map(|(_, sender)| *sender)
+    }
+
     /// The one of `sender`'s with the lowest nonce, if that is below `next_nonce`.
     pub fn first_spent(&self, sender: Address, next_nonce: u64) -> Option<Tombstone> {
         let (&(found, nonce, hash), &price) = self.by_nonce.get_next(&(sender, 0, B256::ZERO))?;
         (found == sender && nonce < next_nonce).then_some(Tombstone { sender, nonce, hash, price })
     }
 
-    /// The most that a sender with this nonce may keep. It may have `sender_open` transactions
-    /// open, so unless tombstones are crowded, one refusal of them all makes no floor.
-    pub fn cap(&self, sender_open: u32, next_nonce: u64) -> u32 {
+    /// The most that a sender with this nonce may keep before version 3.
+    pub fn cap_in_v2(&self, sender_open: u32, next_nonce: u64) -> u32 {
         if self.len() <= CROWDED_SENDERS * sender_open as usize {
             return sender_open;
         }
-        EARNED.saturating_mul(next_nonce).saturating_add(FREE).min(sender_open.into()) as u32
+        own_few(next_nonce).min(sender_open.into()) as u32
     }
 
-    /// The one of `sender`'s with the lowest price, if it has more than `cap`.
-    pub fn first_excess(&self, sender: Address, cap: u32) -> Option<Tombstone> {
-        self.senders.get(&sender).filter(|sender| sender.count > cap)?;
-        let &(_, price, nonce, hash) = self.by_price.get_next(&(sender, 0, 0, B256::ZERO))?;
-        Some(Tombstone { sender, nonce, hash, price })
+    /// The one of `sender`'s with the lowest price.
+    pub fn cheapest(&self, sender: Address) -> Option<Tombstone> {
+        let &(found, price, nonce, hash) = self.by_price.get_next(&(sender, 0, 0, B256::ZERO))?;
+        (found == sender).then_some(Tombstone { sender, nonce, hash, price })
     }
 
     pub fn len(&self) -> usize {
@@ -179,12 +242,20 @@ impl Tombstones {
         all.map(|(&(sender, nonce, hash), &price)| Tombstone { sender, nonce, hash, price })
     }
 
-    /// In order of address.
-    pub fn floors(&self) -> Vec<(Address, PriceFloor)> {
-        let floors = self.senders.iter().filter_map(|(at, sender)| Some((*at, sender.floor?)));
-        let mut floors = Vec::from_iter(floors);
-        floors.sort_unstable_by_key(|(sender, _)| *sender);
-        floors
+    /// The edits that turn the floors and standings of `base` into these, in order of address.
+    pub fn sender_edits(&self, base: &Self) -> Vec<Edit> {
+        let is_marked = |(_, it): &(&Address, &Sender)| {
+            it.floor.is_some() || it.standing != Standing::default()
+        };
+        let marked = self.senders.iter().chain(&base.senders).filter(is_marked);
+        let edits = BTreeSet::from_iter(marked.map(|(at, _)| *at)).into_iter().flat_map(|at| {
+            let (floor, standing) = (self.floor(at), self.standing(at));
+            [
+                (floor != base.floor(at)).then_some(Edit::PriceFloor(at, floor)),
+                (standing != base.standing(at)).then_some(Edit::Standing(at, standing)),
+            ]
+        });
+        edits.flatten().collect()
     }
 
     pub fn digest(&self) -> B256 {

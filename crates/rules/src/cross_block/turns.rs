@@ -1,15 +1,38 @@
 //! The senders that have deferred transactions, in the order in which they are served.
+//!
+//! From version 3 on a sender stands in one of four lines, by the work that it has had since it last
+//! paid for a transaction. So work that nobody pays for soon stands in the way only of its own kind.
 
 use std::collections::BTreeMap;
 
 use alloy_primitives::Address;
 use alloy_primitives::map::AddressMap;
 
-/// Each sender has a ticket, and the lowest is served first. The transactions are in the queue.
+use crate::meter::Work;
+
+/// The unpaid work from which a sender stands in each line after the first.
+const UNPAID: [Work; LAST] = [4_000_000, 40_000_000, 400_000_000];
+/// This line is served only while the others are empty.
+const LAST: usize = 3;
+/// While no more senders than this wait, each transaction runs to its end at the first try.
+const FEW: usize = 3;
+/// A ticket is its line, and then this many bits for its place there.
+const PLACE_BITS: u32 = 56;
+
+/// How much more work each line but the last has had than the one that was served last had then.
+pub(crate) type Served = [Work; LAST];
+
+/// The line for a sender that has had this much work and not paid for it.
+pub(crate) fn line_for(unpaid: Work) -> usize {
+    UNPAID.partition_point(|least| *least <= unpaid)
+}
+
+/// Each sender has a ticket, and the lowest of a line is served first. The transactions are in the queue.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Turns {
     pub by_ticket: BTreeMap<u64, Address>,
     tickets: AddressMap<u64>,
+    pub served: Served,
 }
 
 impl Turns {
@@ -30,12 +53,42 @@ impl Turns {
         self.tickets.contains_key(&sender)
     }
 
-    pub fn first(&self) -> Option<Address> {
-        self.by_ticket.values().next().copied()
+    pub fn line(&self, sender: Address) -> Option<usize> {
+        self.tickets.get(&sender).map(|ticket| (ticket >> PLACE_BITS) as usize)
     }
 
-    /// A ticket behind all the others.
-    pub fn next_ticket(&self) -> u64 {
-        self.by_ticket.keys().next_back().map_or(0, |last| last + 1)
+    fn in_line(&self, line: usize) -> impl DoubleEndedIterator<Item = (&u64, &Address)> {
+        let line = line as u64;
+        self.by_ticket.range(line << PLACE_BITS..(line + 1) << PLACE_BITS)
+    }
+
+    pub fn first(&self, line: usize) -> Option<Address> {
+        self.in_line(line).next().map(|(_, sender)| *sender)
+    }
+
+    /// Whose turn it is. The lines before the last share the work equally.
+    pub fn next(&self) -> Option<Address> {
+        let firsts = (0..LAST).filter_map(|line| Some((self.served[line], self.first(line)?)));
+        firsts.min_by_key(|(served, _)| *served).map(|(_, sender)| sender).or(self.first(LAST))
+    }
+
+    /// What `served` becomes when `line` has had `work`. An empty line saves up no claim.
+    pub fn after_serving(&self, line: usize, work: Work) -> Served {
+        let Some(least) = self.served.get(line) else { return self.served };
+        let mut served = self.served.map(|it| it.saturating_sub(*least));
+        served[line] = work;
+        served
+    }
+
+    /// The most work that `sender`'s next try may do. One that needs more moves on to the next line,
+    /// so that a short call never waits for long ones to run.
+    pub fn limit(&self, sender: Address) -> Work {
+        let line = self.line(sender).filter(|line| line + 1 < LAST && self.tickets.len() > FEW);
+        line.map_or(Work::MAX, |line| UNPAID[line])
+    }
+
+    /// A ticket behind all the others of a line.
+    pub fn next_ticket(&self, line: usize) -> u64 {
+        self.in_line(line).next_back().map_or((line as u64) << PLACE_BITS, |(last, _)| last + 1)
     }
 }

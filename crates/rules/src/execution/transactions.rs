@@ -91,9 +91,9 @@ impl<E: Executor> Execution<E> {
             });
         }
         // Its bytes do not count against the limit, since deferring it would only read them twice.
-        let limit = self.limit(funding);
+        let limit = self.limit(tx.sender, funding);
         let result = if funding == Funding::Deferred && self.pause_at < Work::MAX {
-            self.executor.execute_long(tx).ok_or(Stop::Running)?
+            self.executor.execute_long(tx, limit).ok_or(Stop::Running)?
         } else {
             self.executor.execute(tx, limit)
         };
@@ -118,9 +118,12 @@ impl<E: Executor> Execution<E> {
         }
     }
 
-    fn limit(&self, funding: Funding) -> Work {
-        let Self { env, progress, .. } = self;
-        if env.is_v1() { Work::MAX } else { progress.budgets.limit(&env.params, funding) }
+    fn limit(&self, sender: Address, funding: Funding) -> Work {
+        match funding {
+            _ if self.env.is_v1() => Work::MAX,
+            Funding::Deferred if self.env.is_v3() => self.cross_block.turns.limit(sender),
+            _ => self.progress.budgets.limit(&self.env.params, funding),
+        }
     }
 
     /// The verdict on a valid transaction that cannot run now.
@@ -218,7 +221,8 @@ impl<E: Executor> Execution<E> {
     /// the queued transactions that it has reached.
     fn after_nonce_rose(&mut self, sender: Address, old_nonce: u64) {
         if self.cross_block.tombstones.has_any(sender) {
-            self.cross_block.drop_spent(sender, self.nonce(sender), &mut self.cross_block_undo);
+            let next_nonce = self.nonce(sender);
+            self.cross_block.drop_spent(&self.env, sender, next_nonce, &mut self.cross_block_undo);
         }
         self.release(sender, old_nonce);
     }
@@ -246,8 +250,8 @@ impl<E: Executor> Execution<E> {
         let next_nonce = self.record_refusal(tx, reason);
         if tx.nonce >= next_nonce && !self.env.is_v1() {
             self.progress.work += weights::TOMBSTONE;
-            let (params, undo) = (&self.env.params, &mut self.cross_block_undo);
-            self.cross_block.add_tombstone(params, tx, next_nonce, undo);
+            let nonce_of = |sender| self.executor.account(sender).nonce;
+            self.cross_block.add_tombstone(&self.env, tx, nonce_of, &mut self.cross_block_undo);
         }
     }
 

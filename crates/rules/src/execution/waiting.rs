@@ -10,8 +10,8 @@ use kestrel_protocol::{Position, Reason};
 
 use super::{Answers, Execution, Stop};
 use crate::budgets::{Funding, longest_wait_ms};
-use crate::cross_block::Edit;
-use crate::meter::weights;
+use crate::cross_block::{Edit, line_for};
+use crate::meter::{Work, weights};
 use crate::{Executor, Step, Tx};
 
 impl<E: Executor> Execution<E> {
@@ -24,13 +24,33 @@ impl<E: Executor> Execution<E> {
             }
             self.pause_if_due()?;
             let verdict = self.judge(&tx, funding, answers)?;
-            self.progress.budgets.is_turn_begun |= funding == Funding::Deferred;
+            let line =
+                self.cross_block.turns.line(tx.sender).filter(|_| funding == Funding::Deferred);
+            self.progress.budgets.is_turn_begun |= line == Some(0);
+            let before = self.progress.work;
             self.dequeue(tx.position);
             self.carry_out(&tx, funding, verdict);
+            if let Some(line) = line.filter(|_| self.env.is_v3()) {
+                self.note_served(&tx, line, self.progress.work - before);
+            }
         }
         // What is deferred from here on waits for the next cut.
         self.progress.budgets.deferred = 0;
         Ok(())
+    }
+
+    /// Counts the `work` that the deferred `tx` has just had against its line, and against its sender
+    /// unless it paid. Only in the first line does a sender keep its turn.
+    fn note_served(&mut self, tx: &Tx, line: usize, work: Work) {
+        self.edit(Edit::Served(self.cross_block.turns.after_serving(line, work)));
+        if self.nonce(tx.sender) == tx.nonce {
+            self.cross_block.add_unpaid(tx.sender, work, &mut self.cross_block_undo);
+        }
+        let keeps_turn = line == 0 && line_for(self.cross_block.unpaid(tx.sender)) == 0;
+        if !keeps_turn && self.cross_block.turns.has(tx.sender) {
+            self.progress.budgets.is_turn_begun &= line > 0;
+            self.send_to_back(tx.sender);
+        }
     }
 
     fn next_waiting(&self) -> Option<(Arc<Tx>, Funding)> {
@@ -39,7 +59,7 @@ impl<E: Executor> Execution<E> {
             let funding = budgets.funding_after_waiting(&self.env.params, tx.timestamp_ms);
             return Some((tx.clone(), funding));
         }
-        let sender = (budgets.deferred > 0).then(|| self.cross_block.turns.first())??;
+        let sender = (budgets.deferred > 0).then(|| self.cross_block.turns.next())??;
         Some((self.queued_at_next_nonce(sender)?.clone(), Funding::Deferred))
     }
 
@@ -62,7 +82,7 @@ impl<E: Executor> Execution<E> {
             self.progress.budgets.refill_at_cut();
             // The sender that the last budget ended on goes to the back.
             if std::mem::take(&mut self.progress.budgets.is_turn_begun) {
-                self.cross_block.turns.first().into_iter().for_each(|it| self.send_to_back(it));
+                self.cross_block.turns.first(0).into_iter().for_each(|it| self.send_to_back(it));
             }
         }
     }
@@ -117,13 +137,14 @@ impl<E: Executor> Execution<E> {
     }
 
     fn send_to_back(&mut self, sender: Address) {
-        self.edit(Edit::Turn(sender, Some(self.cross_block.turns.next_ticket())));
+        let line = line_for(self.cross_block.unpaid(sender));
+        self.edit(Edit::Turn(sender, Some(self.cross_block.turns.next_ticket(line))));
     }
 
     pub(super) fn end_turn_if_done(&mut self, sender: Address) {
         let turns = &self.cross_block.turns;
         if turns.has(sender) && self.queued_at_next_nonce(sender).is_none() {
-            self.progress.budgets.is_turn_begun &= turns.first() != Some(sender);
+            self.progress.budgets.is_turn_begun &= turns.first(0) != Some(sender);
             self.edit(Edit::Turn(sender, None));
         }
     }

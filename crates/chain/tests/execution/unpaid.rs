@@ -1,0 +1,176 @@
+//! What wallets that pay nothing can do to others: to their heavy calls, and to their tombstones.
+
+use kestrel_chain::testing::{BALANCE, Then, Wallet};
+use kestrel_chain::{Block, Stop, meter::LARGE};
+use kestrel_protocol::{Reason, TxHash};
+
+use crate::harness::*;
+
+#[test]
+fn wallets_that_pay_nothing_cannot_make_a_heavy_call_time_out() {
+    let wallets = Vec::from_iter((0..21).map(Wallet::new));
+    // A tenth of the usual times, and of the heaviest transaction.
+    let mut chain = Harness::among(wallets.clone(), |params| {
+        (params.block_interval_ms, params.carry_ms) = (200, 3_000);
+    });
+    let mut rounds = 1_630_000;
+    let mut flood = |chain: &mut Harness| {
+        rounds += 1;
+        for flooder in &wallets[1..] {
+            chain.send(flooder.heavy(0, rounds, Then::Withdraw(REVOKED)));
+        }
+        refused(&chain.block())
+    };
+    flood(&mut chain);
+    let honest = chain.send(wallets[0].heavy(0, 100_000, Then::Stop));
+    let refusals = Vec::from_iter((0..20).flat_map(|_| flood(&mut chain)));
+    let is_starved = refusals.contains(&(honest.hash, Reason::DeferredTooLong));
+    assert!(!is_starved, "wallets that paid nothing starved a heavy call");
+}
+
+#[test]
+fn a_flood_of_refusals_gives_no_other_wallet_a_price_floor() {
+    let wallets = Vec::from_iter((0..6).map(Wallet::new));
+    let mut chain = Harness::among(wallets.clone(), |params| params.limits.sender_open = 100);
+    let refuse = |chain: &mut Harness, wallet: Wallet, count| {
+        (0..count).for_each(|more| drop(chain.send(wallet.pay(0, wallet.address, BALANCE + more))));
+    };
+    wallets[1..].iter().for_each(|flooder| refuse(&mut chain, *flooder, 100));
+    refuse(&mut chain, wallets[0], 10);
+    let floor = chain.block().price_floor(wallets[0].address);
+    assert!(floor.is_none(), "others' refusals gave a new wallet a price floor");
+}
+
+/// Wallet 0 is honest. Each of the others always has a call waiting that will be refused.
+pub struct Flood {
+    pub chain: Harness,
+    sent: u64,
+}
+
+/// A precompile that fails is charged for all its gas, so this much is heavy without being slow.
+pub const HEAVIEST: u64 = 16_000_000;
+
+impl Flood {
+    pub fn new(version: u32, flooders: u64) -> Self {
+        let wallets = Vec::from_iter((0..=flooders).map(Wallet::new));
+        Self { chain: Harness::under(version, wallets, |_| {}), sent: 0 }
+    }
+
+    pub fn send(&mut self) {
+        for flooder in self.chain.wallets.clone().into_iter().skip(1) {
+            if self.chain.head.queued().all(|tx| tx.sender != flooder.address) {
+                self.sent += 1;
+                self.chain.send(flooder.charged_for(
+                    0,
+                    HEAVIEST + self.sent,
+                    Then::Withdraw(REVOKED),
+                ));
+            }
+        }
+    }
+
+    /// How many blocks pass until the honest wallet's call with this much gas runs, if it does.
+    pub fn wait_for(&mut self, nonce: u64, gas: u64) -> Option<usize> {
+        let call = self.chain.send(self.chain.wallets[0].charged_for(nonce, gas, Then::Stop));
+        (1..20).find(|_| {
+            self.send();
+            included(&self.chain.block()).contains(&call.hash)
+        })
+    }
+}
+
+#[test]
+fn a_shorter_call_gets_past_the_first_wave_of_a_flood() {
+    for (flooders, gas) in [(200, HEAVIEST / 200), (20, HEAVIEST / 20)] {
+        let waits = [2, 3].map(|version| {
+            let mut flood = Flood::new(version, flooders);
+            flood.send();
+            flood.wait_for(0, gas)
+        });
+        assert!(matches!(waits, [None, Some(_)]), "{flooders} wallets: {waits:?}");
+    }
+}
+
+#[test]
+fn once_a_flood_has_been_refused_even_the_heaviest_calls_go_before_it() {
+    let mut flood = Flood::new(3, 20);
+    for _ in 0..80 {
+        flood.send();
+        flood.chain.block();
+    }
+    for nonce in 0..5 {
+        let blocks = flood.wait_for(nonce, HEAVIEST);
+        assert!(blocks.is_some_and(|it| it <= 6), "{blocks:?}");
+    }
+}
+
+#[test]
+fn short_calls_that_fill_every_cut_do_not_starve_a_long_one() {
+    let mut flood = Flood::new(3, 4);
+    let chain = &mut flood.chain;
+    let long = chain.send(chain.wallets[0].charged_for(0, HEAVIEST, Then::Stop));
+    for (wallet, nonce) in
+        chain.wallets.clone()[1..].iter().flat_map(|it| (0..500).map(move |nonce| (it, nonce)))
+    {
+        chain.send(wallet.charged_for(nonce, HEAVIEST / 200, Then::Stop));
+    }
+    assert!((0..8).any(|_| included(&chain.block()).contains(&long.hash)));
+    assert!(chain.head.queued().count() > 1_000);
+}
+
+#[test]
+fn tries_give_the_same_blocks_aside_after_a_rewind_and_from_a_checkpoint() {
+    let wallets = Vec::from_iter((0..8).map(Wallet::new));
+    let mut chain = Harness::among(wallets.clone(), |params| params.block_interval_ms = 400);
+    let mut open = Vec::<TxHash>::new();
+    for (index, wallet) in wallets.iter().enumerate() {
+        let then = if index < 4 { Then::Withdraw(REVOKED) } else { Then::Stop };
+        let gas = HEAVIEST / [1, 5, 20, 200][index % 4];
+        open.extend([0, 1].map(|nonce| chain.send(wallet.charged_for(nonce, gas, then)).hash));
+    }
+    for _ in 0..75 {
+        chain.cut();
+        let expected = chain.build().seal();
+        let stored = postcard::to_stdvec(&chain.head.checkpoint()).unwrap();
+        let (read, state) = (postcard::from_bytes(&stored).unwrap(), chain.head.state.clone());
+        chain.head = Block::from_checkpoint(&chain.params, read, state).unwrap().into();
+        let mut pending = chain.build();
+        pending.rewind_to_entry(0);
+        loop {
+            let steps = Vec::from_iter(chain.log.from(pending.end()));
+            let mut answers = |_, question: &_| Some(chain.answer(question));
+            if pending.run_for(LARGE, &steps, steps.len(), &mut answers) == Stop::Ended {
+                break;
+            }
+        }
+        assert_same(&pending.seal(), &expected);
+        let block = chain.commit(expected);
+        assert!(block.refusals.iter().all(|it| it.reason != Reason::DeferredTooLong));
+        open.retain(|hash| !included(&block).contains(hash));
+    }
+    assert_eq!((open.len(), chain.head.queued().count()), (8, 0));
+}
+
+/// Has `count` of a wallet's transactions at `nonce` refused.
+fn refuse(chain: &mut Harness, wallet: Wallet, nonce: u64, count: u128) {
+    (0..count).for_each(|more| drop(chain.send(wallet.pay(nonce, wallet.address, BALANCE + more))));
+}
+
+#[test]
+fn a_flood_pushes_out_its_own_tombstones_whether_it_comes_before_or_after() {
+    for turn in [0, 5, 10] {
+        let mut wallets = Vec::from_iter((0..12).map(Wallet::new));
+        let mut chain = Harness::among(wallets.clone(), |params| params.limits.sender_open = 100);
+        let (bank, new) = (wallets.remove(0), wallets[turn]);
+        (0..12).for_each(|nonce| drop(chain.send(bank.pay(nonce, bank.address, 0))));
+        refuse(&mut chain, bank, 12, 100);
+        wallets.iter().for_each(|it| {
+            refuse(&mut chain, *it, 0, if it.address == new.address { 40 } else { 100 })
+        });
+        let block = chain.block();
+        assert_eq!([bank, new].map(|it| block.price_floor(it.address)), [None, None]);
+        assert_eq!(block.tombstone_count(), 4 * 100 + 11 * 8 + 100);
+        let is_guarded = |tx| block.is_tombstoned(tx) || block.price_floor(tx.sender).is_some();
+        assert!(block.refusals.iter().all(|it| is_guarded(&it.tx)));
+    }
+}
