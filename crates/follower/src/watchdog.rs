@@ -276,6 +276,7 @@ impl Witness {
                 if !self.is_clear(read.check_head(&head)) {
                     return;
                 }
+                self.node.net.note_end(Role::Ledger, head.number + 1);
                 let mut read = self.read.lock();
                 read.committed_end = read.committed_end.max(head.end);
                 found.send_modify(|targets| _ = targets.ledger.get_or_insert(head));
@@ -302,6 +303,7 @@ impl Witness {
                 {
                     return;
                 }
+                self.node.net.note_end(Role::Log, log.end.0);
                 found.send_modify(|targets| _ = targets.log.get_or_insert(log.end));
                 if !read.seams.is_empty() {
                     self.read.lock().seams.pop_front();

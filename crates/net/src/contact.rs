@@ -19,6 +19,8 @@ pub(crate) struct Contact {
     ledger_silent_since: Option<Instant>,
     /// The hold list's epoch and length.
     list: (u64, u64),
+    /// How far the log and the ledger have said that their feeds reach.
+    ends: [u64; 2],
 }
 
 struct LogSilence {
@@ -52,6 +54,10 @@ impl Contact {
         self.list = self.list.max((epoch, len));
     }
 
+    pub fn end(&mut self, group: Role) -> &mut u64 {
+        &mut self.ends[usize::from(group != Role::Log)]
+    }
+
     fn is_cut_off(&self) -> bool {
         let is_long = |since: Instant| since.elapsed() >= SILENCE;
         self.log.as_ref().is_some_and(|log| {
@@ -61,6 +67,12 @@ impl Contact {
 }
 
 impl Net {
+    /// The group itself has said that its feed reaches this [`Followed::cursor`](crate::Followed).
+    /// A relay that does not deliver that much is left.
+    pub fn note_end(&self, group: Role, end: u64) {
+        *self.link.contact.lock().end(group) = end;
+    }
+
     /// Whether this follower hears from neither group, or does not hear a log that others read. The
     /// outage of one group is no reason to prefer another follower.
     pub fn is_cut_off(&self) -> bool {

@@ -5,6 +5,7 @@
 
 mod followed;
 mod lag;
+mod overdue;
 mod patience;
 mod search;
 
@@ -22,6 +23,7 @@ pub use self::followed::{BadBatch, Followed, LedgerKey, VerifiedBatch, VerifiedU
 use self::{
     followed::Timed,
     lag::Lag,
+    overdue::Overdue,
     patience::Patience,
     search::{Reply, Search, Source, Stream},
 };
@@ -55,7 +57,8 @@ impl<C: Followed> Feed<C> {
         let is_verifier =
             net.topology().node(net.name()).is_some_and(|me| me.role == Role::Verifier);
         let (patience, lag, avoided) = (Patience::new(is_verifier), Lag::default(), Vec::new());
-        let reader = Reader { net, request, key, sender, patience, lag, avoided };
+        let reader =
+            Reader { net, request, key, sender, patience, lag, overdue: Overdue::new(), avoided };
         Self {
             batches,
             has_resumed: false,
@@ -97,6 +100,7 @@ struct Reader<C: Followed> {
     sender: mpsc::Sender<(C::Batch, bool)>,
     patience: Patience,
     lag: Lag,
+    overdue: Overdue,
     /// The sources that come last, each until when. The latest to give trouble is the very last.
     avoided: Vec<(String, Instant)>,
 }
@@ -225,7 +229,7 @@ impl<C: Followed> Reader<C> {
             self.pass_on(batch, false).await;
 
             self.lag.note(waited, time_ms, self.patience.lag(source.is_relay));
-            if self.lag.is_too_long() {
+            if self.lag.is_too_long() || (source.is_relay && self.is_overdue(waited)) {
                 return Left::Lagging;
             }
             self.patience.note(waited.max(self.lag.now() / 2));
@@ -238,6 +242,11 @@ impl<C: Followed> Reader<C> {
                 reviews.spawn(first_serving(self.net.clone(), better, self.request.clone()));
             }
         }
+    }
+
+    fn is_overdue(&mut self, waited: Duration) -> bool {
+        let known_end = *self.net.link.contact.lock().end(C::SOURCE);
+        self.overdue.note(waited, self.request.cursor(), known_end)
     }
 
     /// The sources to move to if they serve. `None` if this one is not listed at all.

@@ -22,6 +22,11 @@ pub trait Followed: Call {
     /// The form in which a relay is asked for it.
     type Relayed: Call + From<Self>;
 
+    /// The next record or block that the follower needs.
+    fn cursor(&self) -> u64 {
+        0
+    }
+
     /// Checks a replica's reply and moves the request past it. An error changes nothing.
     fn accept(
         &mut self,
@@ -30,7 +35,7 @@ pub trait Followed: Call {
         key: &Self::Key,
     ) -> Checked<Timed<Self::Batch>>;
 
-    /// The same for a relay's reply, whose time is when its source signed it.
+    /// The same for a relay's reply, whose time is when its source signed it, or [`STANDSTILL`].
     fn accept_relayed(
         &mut self,
         _reply: <Self::Relayed as Call>::Reply,
@@ -45,6 +50,10 @@ type Checked<T> = Result<T, BadBatch>;
 
 /// A batch, and how far its group's time had got with it, if it tells.
 pub type Timed<T> = (T, Option<u64>);
+
+/// The time of a batch that repeats something. A replica signs any old range on request,
+/// so only a batch that starts where the follower is shows that the feed has moved.
+const STANDSTILL: u64 = 0;
 
 /// Why a follower leaves a source that is answering.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -79,6 +88,10 @@ impl Followed for FollowLog {
     type Batch = LogBatch;
     type Relayed = FollowSignedLog;
 
+    fn cursor(&self) -> u64 {
+        self.from.0
+    }
+
     fn accept(&mut self, mut batch: LogBatch, net: &Net, (): &()) -> Checked<Timed<LogBatch>> {
         check_generation(net, batch.generation)?;
         let known = self.from.0.checked_sub(batch.first.0);
@@ -102,8 +115,10 @@ impl Followed for FollowLog {
         if net.topology().node(&name).is_none_or(|node| node.role != Role::Log) {
             return Err(BadBatch::UnlistedSigner(name));
         }
-        let batch = postcard::from_bytes(&signed.encoded).map_err(|_| BadBatch::Unsigned)?;
-        Ok((self.accept(batch, net, &())?.0, Some(signed.sent_ms)))
+        let batch: LogBatch =
+            postcard::from_bytes(&signed.encoded).map_err(|_| BadBatch::Unsigned)?;
+        let time_ms = if batch.first < self.from { STANDSTILL } else { signed.sent_ms };
+        Ok((self.accept(batch, net, &())?.0, Some(time_ms)))
     }
 }
 
@@ -169,6 +184,10 @@ impl Followed for FollowLedger {
     type Batch = VerifiedUpdate;
     type Relayed = Self;
 
+    fn cursor(&self) -> u64 {
+        self.commit
+    }
+
     fn accept(
         &mut self,
         signed: SignedUpdate,
@@ -177,13 +196,16 @@ impl Followed for FollowLedger {
     ) -> Checked<Timed<Self::Batch>> {
         let mut update = signed.open(key.chain_id, &key.key).ok_or(BadBatch::Unsigned)?;
         check_generation(net, update.heartbeat.generation)?;
-        let needed = self.commit;
+        let (needed, holds) = (self.commit, &update.holds);
+        let repeats = update.commits.first().is_some_and(|it| it.header.number < needed)
+            || (!holds.entries.is_empty()
+                && (holds.epoch, holds.after.len) < (self.holds_epoch, self.holds_len));
         if !self.advance(&update) {
             return Err(BadBatch::OutOfOrder);
         }
         update.commits.retain(|commit| commit.header.number >= needed);
         net.link.contact.lock().saw_hold_list(self.holds_epoch, self.holds_len);
-        let time_ms = Some(update.heartbeat.time_ms);
+        let time_ms = Some(if repeats { STANDSTILL } else { update.heartbeat.time_ms });
         Ok((VerifiedUpdate { update, signed }, time_ms))
     }
 

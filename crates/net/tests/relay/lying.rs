@@ -5,7 +5,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use alloy_primitives::B256;
@@ -22,6 +22,14 @@ use crate::cluster::{Cluster, Reached, cuts, eventually, sign, update};
 
 const LIAR: &str = "rpc-0";
 
+async fn open_follower(cluster: &Cluster) -> Node {
+    let participant = Participant { name: "participant-01".into(), key: B256::ZERO.into() };
+    let secrets = Secrets { participant: Some(participant), ..Secrets::default() };
+    let follower = cluster.nodes.open(&cluster.verifiers[0], secrets, None).await;
+    follower.net.follow_only(0);
+    follower
+}
+
 /// Has the liar answer `C` with `lie` over and over, and returns a follower that has got past it.
 async fn follower_after<C: Call>(
     cluster: &Cluster,
@@ -37,10 +45,7 @@ async fn follower_after<C: Call>(
             Ok(lie(&request))
         })))
     });
-    let participant = Participant { name: "participant-01".into(), key: B256::ZERO.into() };
-    let secrets = Secrets { participant: Some(participant), ..Secrets::default() };
-    let follower = cluster.nodes.open(&cluster.verifiers[0], secrets, None).await;
-    follower.net.follow_only(0);
+    let follower = open_follower(cluster).await;
     let reached = Reached::follow(&follower.net, &cluster.genesis);
     eventually("the liar is asked", || was_asked.load(SeqCst)).await;
     Reached::all_move_on(&[reached], "the follower reads the true feeds").await;
@@ -116,6 +121,50 @@ async fn a_relay_that_repeats_an_old_heartbeat_is_left() {
     let log = cluster.log.net.clone();
     let lie = move |&FollowSignedLog { from }: &_| sign(&log, &cuts(from, from));
     assert!(follower_after(&cluster, lie).await.net.accused().is_empty());
+}
+
+/// A replica signs any range on request, and puts the present time to it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_has_old_data_signed_again_and_again_is_left() {
+    let cluster = Cluster::start().await;
+    let (log, began) = (cluster.log.net.clone(), Instant::now());
+    let now_ms = move || 1 + began.elapsed().as_millis() as u64;
+    let lie = move |_: &FollowSignedLog| {
+        let batch = LogBatch { end: Position(now_ms() + 5), ..cuts(Position(0), Position(5)) };
+        sign(&log, &batch)
+    };
+    follower_after(&cluster, lie).await;
+
+    let cluster = Cluster::start().await;
+    let (chain_id, key) = (cluster.genesis.params.chain_id, empty_genesis().1.ledger_key.unwrap());
+    let lie = move |_: &FollowLedger| {
+        let mut old = update(&FollowLedger { commit: 1, holds_epoch: 0, holds_len: 0 }, 90);
+        old.heartbeat.time_ms = now_ms();
+        SignedUpdate::sign(chain_id, &old, &key)
+    };
+    follower_after(&cluster, lie).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_keeps_its_follower_as_far_behind_as_it_began_is_left() {
+    const FAR_AHEAD: Position = Position(1 << 40);
+    let cluster = Cluster::start().await;
+    let (log, open_streams) = (cluster.log.net.clone(), Arc::new(()));
+    let token = Arc::downgrade(&open_streams);
+    // It never falls further behind, so only the log's true end shows that it is.
+    cluster.open(LIAR).await.net.handle_stream(move |_, FollowSignedLog { mut from }| {
+        let (log, token) = (log.clone(), token.upgrade());
+        let pauses = stream::repeat(Duration::from_millis(20)).then(tokio::time::sleep);
+        std::future::ready(Ok(pauses.map(move |()| {
+            let (_token, end) = (&token, Position(from.0 + 1_000));
+            Ok(sign(&log, &cuts(std::mem::replace(&mut from, end), end)))
+        })))
+    });
+    let follower = open_follower(&cluster).await;
+    let _reached = Reached::follow(&follower.net, &cluster.genesis);
+    eventually("the liar is read", || Arc::strong_count(&open_streams) > 1).await;
+    follower.net.note_end(Role::Log, FAR_AHEAD.0);
+    eventually("the liar is left", || Arc::strong_count(&open_streams) == 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
