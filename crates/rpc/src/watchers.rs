@@ -134,6 +134,8 @@ pub struct Watchers(RwLock<Index>);
 struct Index {
     by_hash: HashMap<TxHash, Vec<Arc<Watcher>>>,
     by_sender: HashMap<Address, Vec<Arc<Watcher>>>,
+    /// Those past the limit of `by_sender`. Each lists nothing else, so they share their changes.
+    by_sole_sender: HashMap<Address, Vec<Arc<Watcher>>>,
     unfiltered: Vec<Arc<Watcher>>,
     terms: usize,
     backlogs: Arc<AtomicUsize>,
@@ -157,7 +159,8 @@ impl Watchers {
         // A hash changes only a few times, so what its watchers cost is bounded by their terms. No
         // crowd, then, keeps a client from its first subscription to one.
         let by_hash = by_hash.filter(|list| list.iter().any(|it| it.owner.0 == owner.0));
-        if by_hash.chain(by_sender).any(|list| is_full(list, owner)) {
+        let is_crowded = by_hash.chain(by_sender).any(|list| is_full(list, owner));
+        if is_crowded && !index.is_first_to_sole_sender(owner.0, interest) {
             return Err(Error::Busy("one of these hashes or senders has too many subscribers"));
         }
         if interest.terms() == 0 {
@@ -168,7 +171,8 @@ impl Watchers {
         }
         index.terms += interest.terms();
         link(&mut index.by_hash, &interest.hashes, &watcher);
-        link(&mut index.by_sender, &interest.senders, &watcher);
+        let by_sender = if is_crowded { &mut index.by_sole_sender } else { &mut index.by_sender };
+        link(by_sender, &interest.senders, &watcher);
         drop(index);
         Ok(Watch { watchers: self.clone(), watcher, changes })
     }
@@ -179,7 +183,7 @@ impl Watchers {
         let has_listener = |list: &Vec<Arc<Watcher>>| list.iter().any(|it| it.wants(stage));
         let is_listed = |tx: &T| {
             let Tx { hash, sender, .. } = tx.as_ref();
-            [index.by_hash.get(hash), index.by_sender.get(sender)]
+            [index.by_hash.get(hash), index.by_sender.get(sender), index.by_sole_sender.get(sender)]
                 .into_iter()
                 .flatten()
                 .any(has_listener)
@@ -208,13 +212,24 @@ impl Watchers {
 }
 
 impl Index {
+    /// Whether `interest` lists just one sender, which `client` does not watch yet.
+    fn is_first_to_sole_sender(&self, client: Client, interest: &Interest) -> bool {
+        let ([], [sender]) = (&interest.hashes[..], &interest.senders[..]) else { return false };
+        let lists = [self.by_sender.get(sender), self.by_sole_sender.get(sender)];
+        lists.into_iter().flatten().flatten().all(|it| it.owner.0 != client)
+    }
+
     /// Gives each filtered watcher its share of `changes`.
     fn route(&self, stage: Stage, changes: impl Iterator<Item = Change>) {
         if self.terms == 0 {
             return;
         }
         let mut shares: HashMap<*const Watcher, (&Watcher, Vec<Change>)> = HashMap::default();
+        let mut of_senders: HashMap<Address, Vec<Change>> = HashMap::default();
         for change in changes {
+            if self.by_sole_sender.contains_key(&change.sender) {
+                of_senders.entry(change.sender).or_default().push(change);
+            }
             let lists = [self.by_hash.get(&change.hash), self.by_sender.get(&change.sender)];
             for watcher in lists.into_iter().flatten().flatten().filter(|w| w.wants(stage)) {
                 let (_, share) =
@@ -226,6 +241,10 @@ impl Index {
             }
         }
         shares.into_values().for_each(|(watcher, share)| watcher.offer(share.into()));
+        for (sender, share) in of_senders {
+            let (share, watchers) = (Arc::<[Change]>::from(share), &self.by_sole_sender[&sender]);
+            watchers.iter().filter(|it| it.wants(stage)).for_each(|it| it.offer(share.clone()));
+        }
     }
 }
 
@@ -297,6 +316,7 @@ impl Drop for Watch {
         index.unfiltered.retain(|other| !Arc::ptr_eq(other, watcher));
         unlink(&mut index.by_hash, &watcher.interest.hashes, watcher);
         unlink(&mut index.by_sender, &watcher.interest.senders, watcher);
+        unlink(&mut index.by_sole_sender, &watcher.interest.senders, watcher);
     }
 }
 
@@ -367,15 +387,24 @@ mod tests {
         assert!(watch(owner(67, 0)).is_some(), "66 addresses took every subscription to a hash");
     }
 
-    /// A known issue: each of a sender's watchers costs work for every transaction that it sends.
     #[test]
-    #[should_panic(expected = "a crowd took every subscription to a sender")]
     fn a_wallet_can_watch_its_address_whoever_else_does() {
         let watchers = Arc::new(Watchers::default());
         let watch = |owner| watchers.watch_for(owner, interest(&[], &[1], Stage::Accepted)).ok();
         let owners = (1..=66).flat_map(|client| (0..4).map(move |it| owner(client, it)));
-        let _kept = Vec::from_iter(owners.flat_map(|it| std::iter::from_fn(move || watch(it))));
-        assert!(watch(owner(67, 0)).is_some(), "a crowd took every subscription to a sender");
+        let kept = Vec::from_iter(owners.flat_map(|it| std::iter::from_fn(move || watch(it))));
+        let mut wallet = watch(owner(67, 0)).expect("a crowd took every subscription to a sender");
+        assert!(watch(owner(67, 1)).is_none());
+        let mut other = watch(owner(68, 0)).unwrap();
+
+        drop(kept);
+        let changes = [accepted(1, 1), accepted(2, 2), accepted(3, 1)];
+        watchers.publish(Stage::Accepted, changes.into_iter());
+        let shares = [&mut wallet, &mut other].map(|it| it.changes.try_recv().unwrap());
+        assert_eq!(*shares[0], [changes[0], changes[2]]);
+        assert!(Arc::ptr_eq(&shares[0], &shares[1]), "each watcher costs a copy");
+        drop((wallet, other));
+        assert!(watchers.0.read().by_sole_sender.is_empty());
     }
 
     #[test]
