@@ -10,5 +10,9 @@
 
 **Test.** `the_pending_nonce_counts_what_a_delegated_wallets_deferred_call_creates`.
 
-**Cost.** Such a wallet's next send waits for a cut. Plain wallets never wait. A transaction that waits for the hold list is still counted as one nonce, since failing there would stop these wallets from sending while Harrowgate is away.
-`the_pending_nonce_counts_a_delegated_wallets_creation_behind_an_unjudged_leg` shows that, and is expected to fail.
+**Cost.** Such a wallet's next send waits for a cut. Plain wallets never wait.
+
+**Behind the hold list.** A transaction that waited for Harrowgate was still counted as one nonce, and nothing can run it until then. The read now fails with -32002 if the account has such a transaction, and its code has an instruction that
+can create a contract as the account. Failing for any code would have stopped every EIP-7702 wallet from sending twice while Harrowgate is away. As it is, only those with such code must count their own nonces then.
+Somebody else's call can spend their nonce too, but could as well come just after the read, so that only marks the reply stale.
+The tests are `the_pending_nonce_counts_a_delegated_wallets_creation_behind_an_unjudged_leg` and `a_delegated_wallet_whose_code_creates_nothing_can_send_behind_an_unjudged_leg`.

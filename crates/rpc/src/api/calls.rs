@@ -24,8 +24,10 @@ pub fn register(methods: &mut Methods) {
 }
 
 async fn call(api: Arc<Api>, params: Params) -> Result<Json> {
-    let (request, id) = parse(&api, &params, BlockId::latest())?;
-    let called = api.read_state(id, Subjects::call(&request), move |_, state| {
+    let Parsed { request, id, has_nonce } = parse(&api, &params, BlockId::latest())?;
+    // Hardhat Ignition tries each transaction so before it sends it.
+    let subjects = if has_nonce { Subjects::estimate(&request) } else { Subjects::call(&request) };
+    let called = api.read_state(id, subjects, move |_, state| {
         let called = kestrel_chain::call(&state.env().params, state, &request)?;
         Ok((json(&called.output)?, called.legs))
     });
@@ -34,7 +36,7 @@ async fn call(api: Arc<Api>, params: Params) -> Result<Json> {
 }
 
 async fn estimate_gas(api: Arc<Api>, params: Params) -> Result<U64> {
-    let (request, id) = parse(&api, &params, BlockId::pending())?;
+    let Parsed { request, id, .. } = parse(&api, &params, BlockId::pending())?;
     let (from, tip) = (request.from, request.tip);
     let sender = async { if id.is_pending() { api.check_sender(from, tip).await } else { Ok(()) } };
     let estimate = api.read_state(id, Subjects::estimate(&request), move |_, state| {
@@ -46,7 +48,7 @@ async fn estimate_gas(api: Arc<Api>, params: Params) -> Result<U64> {
 }
 
 async fn access_list(api: Arc<Api>, params: Params) -> Result<Json> {
-    let (request, id) = parse(&api, &params, BlockId::pending())?;
+    let Parsed { request, id, .. } = parse(&api, &params, BlockId::pending())?;
     let accessed = api.read_state(id, Subjects::estimate(&request), move |_, state| {
         Ok(kestrel_chain::access_list(&state.env().params, state, &request)?)
     });
@@ -87,7 +89,13 @@ impl Api {
     }
 }
 
-fn parse(api: &Api, params: &Params, default: BlockId) -> Result<(CallRequest, BlockId)> {
+struct Parsed {
+    request: CallRequest,
+    id: BlockId,
+    has_nonce: bool,
+}
+
+fn parse(api: &Api, params: &Params, default: BlockId) -> Result<Parsed> {
     let mut args = Args::new(params);
     let request = allowing_unsigned_authorizations(args.required("transaction")?)?;
     // web3.py estimates at `latest` unasked, which lacks all that is not final. A transaction that is
@@ -108,6 +116,7 @@ fn parse(api: &Api, params: &Params, default: BlockId) -> Result<(CallRequest, B
     }
     let minimum = api.shared.view().tip().block.params.min_gas_price;
     let (max_fee, tip) = prices(&request, minimum.into());
+    let has_nonce = request.nonce.is_some();
     let data =
         request.input.try_into_unique_input().map_err(|error| Error::param("input", error))?;
     let request = CallRequest {
@@ -121,7 +130,7 @@ fn parse(api: &Api, params: &Params, default: BlockId) -> Result<(CallRequest, B
         access_list: request.access_list.unwrap_or_default(),
         authorizations: request.authorization_list.unwrap_or_default(),
     };
-    Ok((request, id))
+    Ok(Parsed { request, id, has_nonce })
 }
 
 /// The fee cap and the tip. Given one, the other is the least that the chain would take with it.

@@ -1,9 +1,9 @@
 //! Makes a `pending` read wait for the deferred transactions that it depends on.
 //!
 //! The pending block lacks a deferred transaction until a cut lets it run. Only running one shows
-//! what it touches, so a read of the state waits for them all. A nonce or an estimate is for a
-//! transaction that overtakes other senders' deferred ones, and one heavy sender must not hold those
-//! up. So an estimate waits only for its sender's, and both for any that gives their accounts code.
+//! what it touches, so a read of the state waits for them all. A nonce, an estimate or a call that
+//! names a nonce is for a transaction that overtakes other senders' deferred ones, and one heavy sender
+//! must not hold those up. So they wait only for their sender's, and any that gives their accounts code.
 
 use std::{
     fmt::Display,
@@ -112,7 +112,7 @@ impl Api {
     }
 }
 
-fn unrun(sender: impl Display, why: &str) -> Error {
+pub fn unrun(sender: impl Display, why: &str) -> Error {
     Error::Unavailable(format!(
         "cannot tell: the answer depends on an accepted transaction of {sender} that {why}; ask \
          again later"

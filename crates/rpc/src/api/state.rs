@@ -8,11 +8,15 @@ use alloy_rpc_types_eth::{EIP1186AccountProofResponse, EIP1186StorageProof};
 use alloy_serde::storage::JsonStorageKey;
 use kestrel_chain::{Block, StateView};
 
-use super::{Api, Args, Json, Methods, Params, deferred::Subjects, json};
+use super::{
+    Api, Args, Json, Methods, Params,
+    deferred::{Subjects, unrun},
+    json,
+};
 use crate::{
     error::{Error, Result},
     limits::PROOF_SLOTS,
-    read::{head_check::mark_stale, pending::PendingAccount},
+    read::{code_changes::may_create, head_check::mark_stale, pending::PendingAccount},
     shared::Shared,
 };
 
@@ -102,8 +106,22 @@ async fn balance(api: Arc<Api>, params: Params) -> Result<U256> {
     Ok(account.balance)
 }
 
+/// Each transaction that waits for the hold list counts as one nonce, but code that runs as the
+/// account spends another for each contract that it creates.
 async fn nonce(api: Arc<Api>, params: Params) -> Result<U64> {
-    Ok(U64::from(api.account(&params, Subjects::nonce).await?.account.nonce))
+    let PendingAccount { account, is_partial, has_unjudged, .. } =
+        api.account(&params, Subjects::nonce).await?;
+    if is_partial && account.has_code() {
+        let address = Args::new(&params).required("address")?;
+        if may_create(&*api.shared.view().tip().block, address, account.code_hash) {
+            if has_unjudged {
+                return Err(unrun(address, "waits for Harrowgate"));
+            }
+            // Others can run its code at any moment, so no nonce is ever safe from them.
+            mark_stale();
+        }
+    }
+    Ok(U64::from(account.nonce))
 }
 
 async fn code(api: Arc<Api>, params: Params) -> Result<Json> {

@@ -6,9 +6,10 @@
 use std::sync::Arc;
 
 use alloy_consensus::{Transaction, TxEnvelope};
-use alloy_primitives::{Address, map::DefaultHashBuilder};
+use alloy_eips::eip7702::constants::EIP7702_DELEGATION_DESIGNATOR;
+use alloy_primitives::{Address, B256, map::DefaultHashBuilder};
 use dashmap::DashMap;
-use kestrel_chain::Tx;
+use kestrel_chain::{StateView, Tx};
 
 /// The authorizations of one transaction whose signers a read may recover.
 const RECOVERED: usize = 8;
@@ -59,4 +60,22 @@ impl CodeChanges {
             .flatten()
             .collect()
     }
+}
+
+/// Whether running the account's code can raise its nonce. It may if `state` lacks that code.
+pub fn may_create(state: &impl StateView, account: Address, code_hash: B256) -> bool {
+    const PUSH0: u8 = 0x5f;
+    const PUSH32: u8 = 0x7f;
+    /// CREATE and CREATE2, and CALLCODE and DELEGATECALL, which run other code as the account.
+    const CREATING: [u8; 4] = [0xf0, 0xf5, 0xf2, 0xf4];
+    let own = state.code(account);
+    let code = match own.strip_prefix(&EIP7702_DELEGATION_DESIGNATOR).map(Address::try_from) {
+        Some(Ok(delegate)) => state.code(delegate),
+        _ => own,
+    };
+    let mut at = 0;
+    while let Some(&opcode) = code.get(at).filter(|it| !CREATING.contains(it)) {
+        at += 1 + usize::from(if (PUSH0..=PUSH32).contains(&opcode) { opcode - PUSH0 } else { 0 });
+    }
+    at < code.len() || code.is_empty() || state.account(account).code_hash != code_hash
 }

@@ -60,6 +60,8 @@ pub struct PendingAccount {
     pub account: AccountView,
     /// Whether any accepted transaction waits so, in which case the balance may yet change.
     pub is_partial: bool,
+    /// Whether one of those is its own, and is counted in the nonce.
+    pub has_unjudged: bool,
     /// The nonce from which its transactions are deferred.
     pub deferred_from: Option<u64>,
     pub price_floor: Option<PriceFloor>,
@@ -272,14 +274,22 @@ fn read_accounts(chain: &Chain, addresses: &[Address], reach: Reach) -> Vec<Pend
     let account = |address: &Address| {
         let mut account = pending.account(*address);
         let deferred_from = pending.is_deferred(*address).then_some(account.nonce);
+        let mut has_unjudged = false;
         // Queued and deferred transactions count too, once those before them fill the gap.
         loop {
             account.nonce = pending.first_gap(*address, account.nonce);
             let is_unjudged = nonces.get(address).is_some_and(|it| it.contains(&account.nonce));
             if !is_unjudged {
                 let price_floor = pending.price_floor(*address);
-                return PendingAccount { account, is_partial, deferred_from, price_floor };
+                return PendingAccount {
+                    account,
+                    is_partial,
+                    has_unjudged,
+                    deferred_from,
+                    price_floor,
+                };
             }
+            has_unjudged = true;
             account.nonce += 1;
         }
     };

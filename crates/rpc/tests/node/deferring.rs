@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use alloy_consensus::TxEip7702;
 use alloy_eips::eip7702::Authorization;
-use alloy_primitives::{Address, B256, TxKind, U256};
+use alloy_primitives::{Address, B256, TxKind, U256, hex};
 use kestrel_chain::testing::{BALANCE, Then, Wallet, unsigned};
 use kestrel_protocol::log::SignedTx;
 use serde_json::{Value, json};
@@ -158,4 +158,48 @@ async fn the_pending_nonce_counts_what_a_delegated_wallets_deferred_call_creates
     rpc.send(&alice().sign(unsigned(3, alice().address.into(), 0, Vec::new()))).await;
     let params = json!([alice().address, "pending"]);
     assert_eq!(across_cut(&world, &rpc, "eth_getTransactionCount", params).await, hex(5));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_pending_nonce_counts_a_delegated_wallets_creation_behind_an_unjudged_leg() {
+    // Deploys code that creates an empty contract.
+    let factory = hex!("645f5f5ff0005f526005601bf3");
+    let (world, rpc) = World::start().await;
+    world.stores().append(bob().sign(unsigned(0, TxKind::Create, 0, factory.into())));
+    world.stores().append(delegation(bob(), 1, alice(), 0, bob().address.create(0)));
+    world.finalize(&rpc).await;
+    // The authorization has spent her nonce 0, and the call that came with it nonce 1.
+    world.stores().pause_builder();
+    rpc.send(&withdrawal(bob(), 2)).await;
+    rpc.send(&alice().sign(unsigned(2, alice().address.into(), 0, Vec::new()))).await;
+    let params = json!([alice().address, "pending"]);
+    let nonce = rpc.try_call("eth_getTransactionCount", params.clone()).await;
+    assert!(nonce != Ok(hex(3)), "the pending nonce missed a creation");
+    world.stores().resume_builder();
+    rpc.wait_for("eth_getTransactionCount", params, |nonce| *nonce == hex(4)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_delegated_wallet_whose_code_creates_nothing_can_send_behind_an_unjudged_leg() {
+    // Deploys code that only pushes the number of CREATE.
+    let harmless = hex!("6160f05f526002601ef3");
+    let (world, rpc) = World::start().await;
+    world.stores().append(bob().sign(unsigned(0, TxKind::Create, 0, harmless.into())));
+    world.stores().append(delegation(bob(), 1, alice(), 0, bob().address.create(0)));
+    world.finalize(&rpc).await;
+    world.stores().pause_builder();
+    rpc.send(&withdrawal(bob(), 2)).await;
+    rpc.send(&alice().sign(unsigned(1, alice().address.into(), 0, Vec::new()))).await;
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(2));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_call_that_tries_a_transaction_waits_only_for_its_own_senders_deferred_ones() {
+    let (_world, rpc) = with_alice_deferred().await;
+    let call = |from: Wallet, nonce| {
+        let tx = json!({ "from": from.address, "to": PAYEE, "nonce": hex(nonce) });
+        rpc.try_call("eth_call", json!([tx, "pending"]))
+    };
+    assert_eq!(call(bob(), 0).await, Ok(json!("0x")));
+    assert_eq!(call(alice(), 1).await.unwrap_err()["code"], -32002);
 }
