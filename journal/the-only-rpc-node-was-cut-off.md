@@ -14,5 +14,12 @@ A node that is two or more blocks behind what it has been told stays unready unt
 
 **Cost.** When every rpc node has lost Harrowgate and the chain goes on, none answers reads.
 
-**What is left.** A node that reaches the log, but no ledger, builder or other rpc node, sees exactly what it would see in an outage, during which it must go on answering. It marks its replies stale.
-`a_node_that_reaches_only_the_log_gives_no_old_nonce` is expected to fail.
+**The node that reached only the log.** Such a node saw what it would see in an outage, and went on giving old nonces with a stale mark. The log's leader already reads Harrowgate's head four times a second, so it now answers the same question.
+Each role is asked in rounds of its own, since a round used to wait 2.5 s for nodes that were out of reach. The test is `a_node_that_reaches_only_the_log_gives_no_old_nonce`, and the independent check makes that cut on real processes.
+A node that lacks just the last block before an outage now fails reads for 3 s of it.
+
+**Rejected.** Failing reads whenever no builder answers would stop stock clients from sending when Harrowgate and the builders are down together.
+So a node still takes its loss for an outage if everybody whom it reaches has lost Harrowgate too.
+
+**A check that could flake.** `a_cut_off_node_gives_no_old_answer` allowed 5 s of wall time, which a stalled machine can use up. It now counts only time in which the rpc nodes and the log answered, in steps of at most 0.25 s.
+On a machine that keeps up, that is the same 5 s.

@@ -4,13 +4,12 @@ use std::{sync::Arc, task::Wake};
 
 use kestrel_chain::{Block, Chain, Decoded, Mode};
 use kestrel_net::Feed;
-use kestrel_node::Node;
+use kestrel_node::{Node, heard::Heard};
 use kestrel_protocol::Position;
 use kestrel_protocol::ledger::{FollowLedger, LedgerUpdate};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::decode::{decode_log, longest_gather};
-use super::heard::Heard;
 use super::provisional::{Fate, Guard};
 use super::replay::upgrade;
 use super::signed_head::Keeper;
@@ -90,7 +89,8 @@ impl Inputs {
         from.commit -= u64::from(guard.is_some());
         let (feed, (judged, fate)) = (net.ledger_feed(from, params), watch::channel(fate));
         let checks = (witness.clone(), watchdog.log_gate(), Keeper::spawn(node));
-        tokio::spawn(pass_on_updates(feed, checks, guard, judged, Heard::serve(node), updates));
+        let heard = Heard::serve(&node.net, node.data.generation());
+        tokio::spawn(pass_on_updates(feed, checks, guard, judged, heard, updates));
 
         let ((to_upgrade, last), (done, upgraded)) = (oneshot::channel(), mpsc::channel(1));
         let node = node.clone();

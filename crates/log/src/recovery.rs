@@ -1,8 +1,10 @@
-//! Telling Harrowgate which history the log has, so that no block commits over lost records.
+//! Telling Harrowgate which history the log has, so that no block commits over lost records. The
+//! leader also passes on the head that it reads, to rpc nodes that reach nobody else.
 
 use std::time::Duration;
 
 use kestrel_net::{CallError, Net};
+use kestrel_node::heard::Heard;
 use kestrel_protocol::{
     Role,
     ledger::{GetHead, LogRecovery, NoteLogRecovery},
@@ -18,20 +20,23 @@ const PERIOD: Duration = Duration::from_millis(250);
 const CALL_LIMIT: Duration = Duration::from_secs(2);
 
 pub(crate) async fn keep_reporting(net: &Net, replica: &Replica<Log>) {
-    let mut status = replica.status();
+    let (mut status, heard) = (replica.status(), Heard::serve(net, replica.identity().generation));
     while status.wait_for(|status| status.leading).await.is_ok() {
-        if let Err(error) = report(net, replica).await {
+        if let Err(error) = report(net, replica, &heard).await {
             tracing::debug!(%error, "cannot compare the log's history with Harrowgate's");
         }
         sleep(PERIOD).await;
     }
 }
 
-async fn report(net: &Net, replica: &Replica<Log>) -> Result<(), CallError> {
+async fn report(net: &Net, replica: &Replica<Log>, heard: &Heard) -> Result<(), CallError> {
     let ledger = net.group(Role::Ledger);
     let head = ledger.call(&GetHead, CALL_LIMIT).await?;
-    let is_news = || head.log_forced_s != Some(replica.forced_s());
-    if head.generation != replica.identity().generation || !is_news() {
+    if head.generation != replica.identity().generation {
+        return Ok(());
+    }
+    heard.note(head.number);
+    if head.log_forced_s == Some(replica.forced_s()) {
         return Ok(());
     }
     // A leader that has been deposed, or has yet to apply its own recovery, must not speak for the log.

@@ -33,6 +33,7 @@ pub mod config;
 pub mod data_dir;
 pub mod excess;
 mod health;
+pub mod heard;
 mod node;
 mod ops;
 pub mod parent_pipe;

@@ -10,9 +10,8 @@ use std::{
 
 use kestrel_admission::Budget;
 use kestrel_chain::{Block, Tx};
-use kestrel_follower::HEARING_LASTS;
 use kestrel_history::{History, HistoryError, Times};
-use kestrel_node::data_dir::DataIdentity;
+use kestrel_node::{data_dir::DataIdentity, heard::HEARING_LASTS};
 use kestrel_protocol::Params;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};

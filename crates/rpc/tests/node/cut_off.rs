@@ -101,7 +101,7 @@ async fn the_only_node_learns_from_a_builder_that_it_alone_has_lost_harrowgate()
     for _ in 0..2 {
         let nonce = rpc.error("eth_getTransactionCount", json!([alice().address, "latest"])).await;
         assert_eq!(nonce["code"], -32002);
-        tokio::time::sleep(kestrel_follower::HEARING_LASTS * 3 / 2).await;
+        tokio::time::sleep(kestrel_node::heard::HEARING_LASTS * 3 / 2).await;
     }
 }
 
@@ -188,4 +188,21 @@ async fn a_node_that_catches_up_on_the_log_does_not_call_old_refused_bytes_a_rep
     until(async || !rpc.node.health.is_ready()).await;
     world.stores().feed_is_frozen_for = None;
     assert_in_doubt(&rpc, &refused).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_reaches_only_the_log_gives_no_old_nonce() {
+    let (world, rpc) = World::start().await;
+    world.stores().log_tells_head = true;
+    rpc.send(&alice().pay(0, PAYEE, 1)).await;
+    commit_unheard(&world);
+    rpc.wait_for("kestrel_getPipeline", json!([]), |it| it["harrowgateReachable"] == false).await;
+    until(async || !rpc.node.health.is_ready()).await;
+    let params = json!([alice().address, "latest"]);
+    let nonce = rpc.try_call("eth_getTransactionCount", params.clone()).await;
+    assert!(nonce != Ok(hex(0)), "a stock client got an old nonce");
+
+    // It lacks only the last block before an outage, so it answers again for the rest of that.
+    world.stores().ledger_is_down = true;
+    rpc.wait_for("eth_getTransactionCount", params, |_| true).await;
 }

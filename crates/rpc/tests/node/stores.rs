@@ -11,11 +11,12 @@ use futures::{Stream, stream};
 use kestrel_chain::{Block, Chain, Decoded, Mode, Predictor, next_cut_ms, testing};
 use kestrel_log::{Recent, Taken};
 use kestrel_net::{CallError, Caller, Net};
+use kestrel_node::heard::GetHeardHead;
 use kestrel_protocol::{
     Answer, Denial, HoldPoint, NodeTag, Params, Position, Proof, Proposal, Question, Reason,
     TxHash,
     batch::PackedTxs,
-    holds::{HoldEntry, HoldUpdate},
+    holds::{Amendment, HoldEntry, HoldUpdate},
     ledger::{CheckLegs, FollowLedger, GetHead, Heartbeat, LedgerUpdate, SignedUpdate},
     log::{
         AppendBy, AppendReply, Appended, CheckLog, ControlRecord, Entry, FollowLog, GetLogEnd,
@@ -68,6 +69,8 @@ pub struct Stores {
     pub ledger_is_down: bool,
     /// This node alone cannot reach Harrowgate.
     pub ledger_is_down_for: Option<NodeTag>,
+    /// The log tells rpc nodes of the head, while Harrowgate is up.
+    pub log_tells_head: bool,
     /// How far a read of the head is past the feed.
     pub unfed_commits: u64,
     /// A read of the head names another block than the feed does.
@@ -84,14 +87,16 @@ struct Judge {
     params: Arc<Params>,
     denials: HashMap<TxHash, Denial>,
     is_paused: bool,
+    amendment: Option<Amendment>,
 }
 
 impl Predictor for Judge {
     fn predict(&mut self, _: u64, question: &Question) -> Option<Answer> {
         (!self.is_paused).then(|| match question {
-            Question::Open { timestamp_ms, .. } => {
-                Answer::End { end_ms: next_cut_ms(&self.params, *timestamp_ms), amendment: None }
-            }
+            Question::Open { timestamp_ms, .. } => Answer::End {
+                end_ms: next_cut_ms(&self.params, *timestamp_ms),
+                amendment: self.amendment.take(),
+            },
             Question::Legs { legs, .. } => {
                 self.denials.get(&legs.tx).copied().map_or(Answer::Held, Answer::Denied)
             }
@@ -110,7 +115,7 @@ impl Stores {
             now_ms: testing::CREATED_MS,
             commits: Vec::new(),
             builder: Chain::new(genesis),
-            judge: Judge { params, denials: HashMap::new(), is_paused: false },
+            judge: Judge { params, denials: HashMap::new(), is_paused: false, amendment: None },
             epoch: 0,
             holds: Vec::new(),
             started: Instant::now(),
@@ -131,6 +136,7 @@ impl Stores {
             log_is_down: false,
             ledger_is_down: false,
             ledger_is_down_for: None,
+            log_tells_head: false,
             unfed_commits: 0,
             disowns_head: false,
             forced_s: 0,
@@ -242,6 +248,12 @@ impl Stores {
         self.epoch += 1;
         self.builder.on_holds(self.hold_update());
         self.settle();
+    }
+
+    /// The next block to open leaves version 2, in which the chain starts.
+    pub fn upgrade(&mut self) {
+        let params = self.judge.params.clone();
+        self.judge.amendment = Some(Amendment { version: kestrel_protocol::VERSION, params });
     }
 
     /// Nothing is added to the hold list until the builder is resumed.
@@ -373,6 +385,10 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
         let answers = stores.take(call);
         let is_lost = std::mem::take(&mut stores.loses_one_reply) || stores.loses_replies;
         if is_lost { Err(CallError::InDoubt("lost".into())) } else { Ok(answers) }
+    });
+    answer(net, stores, |stores, _: (_, GetHeardHead)| {
+        let is_heard = stores.log_tells_head && !stores.ledger_is_down;
+        Ok(if is_heard { stores.commits.len() as u64 } else { 0 })
     });
     answer(net, stores, |stores, (_, GetLogStart)| {
         stores.log_start.1 += 1;

@@ -11,6 +11,8 @@ from blackbox.recorder import Json
 
 # A second of silence, the time that peers have to answer, and some to spare.
 NOTICE_S = 5
+# A busy machine may not run the nodes for a while. No more than this counts between their answers.
+LONGEST_STEP_S = 0.25
 
 
 def first_block_owed(record: Record, push: Json) -> float:
@@ -70,9 +72,23 @@ def a_cut_off_node_gives_no_old_answer(record: Record) -> Findings:
     claimed = HighWater((call["t"], number) for call, number, _ in finality_claims(record))
     cuts = list(zip(*map(record.notes, ("one rpc node cut off", "that cut mended")), strict=True))
 
+    steps = [note["t"] for note in record.notes("every node answered")]
+
     def floor(call: Json) -> int:
-        is_cut_off = any(c["url"] == call["url"] and c["t"] < call["t0"] < m["t"] for c, m in cuts)
-        return claimed.before(call["t0"] - NOTICE_S) if is_cut_off else -1
+        for cut, mended in cuts:
+            if cut["url"] == call["url"] and cut["t"] < call["t0"] < mended["t"]:
+                times = [
+                    call["t0"],
+                    *(t for t in steps[::-1] if cut["t"] < t < call["t0"]),
+                    cut["t"],
+                ]
+                left_s: float = NOTICE_S
+                for later, earlier in pairwise(times):
+                    left_s -= min(later - earlier, LONGEST_STEP_S)
+                    if left_s <= 0:
+                        return claimed.before(earlier)
+                return claimed.before(cut["t"] - left_s)
+        return -1
 
     yield from reads_behind(record, floor)
 

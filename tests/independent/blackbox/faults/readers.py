@@ -3,20 +3,33 @@
 import asyncio
 import signal
 
+from blackbox.checks.readers import LONGEST_STEP_S, NOTICE_S
 from blackbox.faults.devnet import Node
 from blackbox.faults.stage import Stage, kill, start
 from blackbox.load.books import reach
+from blackbox.recorder import now
 
 # Long enough for the node to notice, and then to be asked.
-CUT_S = 8
+CUT_S = NOTICE_S + 3
+
+
+async def let_run(stage: Stage, seconds: float) -> None:
+    """Waits until the rpc nodes and the log have had that much time in which they answered."""
+    nodes = stage.devnet.of_role("rpc") + stage.devnet.of_role("log")
+    while seconds > 0:
+        began = now()
+        await asyncio.gather(asyncio.sleep(0.1), *(node.status() for node in nodes))
+        stage.note("every node answered")
+        seconds -= min(now() - began, LONGEST_STEP_S)
 
 
 async def cut_from_each_group(stage: Stage, node: Node) -> None:
-    url = node.entry["url"]
-    for role in ("ledger", "log"):
-        await node.cut_from(stage.devnet.of_role(role))
+    url, of_role = node.entry["url"], stage.devnet.of_role
+    all_but_log = [n for n in stage.devnet.nodes if n is not node and n not in of_role("log")]
+    for peers in (of_role("ledger"), of_role("log"), all_but_log):
+        await node.cut_from(peers)
         stage.recorder.write("note", what="one rpc node cut off", url=url)
-        await asyncio.sleep(CUT_S)
+        await let_run(stage, CUT_S)
         stage.recorder.write("note", what="that cut mended", url=url)
         await node.set_fault(None)
         await reach(stage.session.world, url, await stage.head())
