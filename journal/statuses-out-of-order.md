@@ -15,6 +15,6 @@ Each change names its occasion.
 
 **Tests.** `pushing`, and `of_a_refused_and_a_reverted_attempt_in_one_block_the_later_one_is_named`, in `crates/rpc/tests/node`.
 
-**What is left.** Stored outcomes have no position in the log. If two senders' attempts at one ID end in one block, one refused and one reverted, the refused one is named. Either way nothing was paid.
-Blocks in memory know the positions, but an answer from them would change once the block is read from disk, and a node that fetched the block could not check a position against its header.
-A fix therefore needs the manifest to commit to the order, which is a new rule of the chain. `of_two_senders_attempts_at_a_withdrawal_in_one_block_the_later_one_is_named` is expected to fail.
+**Two senders.** If two senders' attempts at one ID ended in one block, one refused and one reverted, the refused one was still named, since nothing stored or committed gave their order. From version 3 on, each refusal records how many
+transactions its block had included by then, and the manifest's root covers that, so a node that fetches the block can check it. It costs up to four bytes a refusal. Earlier blocks keep the old answer.
+The tests are `of_two_senders_attempts_at_a_withdrawal_in_one_block_the_later_one_is_named` and `a_refusals_place_is_checked_from_version_3_on`.

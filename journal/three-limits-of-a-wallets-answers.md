@@ -29,4 +29,8 @@ The test is `a_copy_that_was_in_doubt_cannot_land_late_even_if_the_logs_clock_is
 A hash names no sender or block, and a header commits only to its own block's outcomes. So nothing short of every block shows that a hash was never accepted. A peer's word or its catalog could leave a payment out, and a false `null` makes a wallet pay again.
 The node answers -32002 meanwhile, which is true, and an operator who trusts another node can [copy its catalog](../docs/history.md#whom-a-node-trusts). A proof of absence would need every block to commit to an index of all hashes, which is a new rule of the chain.
 
+No fix is possible while no other party can cause a false `null`. Take two chains that differ in one old block, where one refused the hash and the other refused different bytes of the same sender and nonce, which a later transaction then spent.
+Their states are equal, and they differ only in hashes that the node cannot open without that block. A peer can give the same index for both, and the right answers differ. The hash does not say which block to fetch, so this holds for each block that is unchecked.
+A new rule would not help either: to commit to an index of the blocks before it, every builder and verifier would have to read them all, and keep an entry for each transaction for good.
+
 The test is `a_new_node_says_that_a_hash_is_unknown_before_it_has_checked_every_block`.

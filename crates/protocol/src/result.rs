@@ -59,13 +59,15 @@ pub enum Ending {
     Refused(Grounds),
     /// Refused because Harrowgate denied a leg. Version 1 recorded these as [`Ending::Refused`].
     Denied(Grounds, DeniedLegs),
+    /// Either of those from version 3 on, after this many of the block's included transactions.
+    RefusedAfter(Grounds, Option<DeniedLegs>, u32),
 }
 
 impl Ending {
     pub fn executed(&self) -> Option<&Executed> {
         match self {
             Self::Included(executed) => Some(executed),
-            Self::Refused(_) | Self::Denied(..) => None,
+            Self::Refused(_) | Self::Denied(..) | Self::RefusedAfter(..) => None,
         }
     }
 
@@ -74,6 +76,15 @@ impl Ending {
             Self::Included(_) => None,
             Self::Refused(grounds) => Some((*grounds, None)),
             Self::Denied(grounds, denied) => Some((*grounds, Some(denied))),
+            Self::RefusedAfter(grounds, denied, _) => Some((*grounds, denied.as_ref())),
+        }
+    }
+
+    /// Where a refusal lies among its block's included transactions, if the block says.
+    pub fn included_before(&self) -> Option<u32> {
+        match self {
+            Self::RefusedAfter(.., included) => Some(*included),
+            _ => None,
         }
     }
 }
@@ -106,14 +117,18 @@ pub struct DeniedLegs {
     pub caller: Address,
 }
 
-/// The manifest's root over a block's refusals, each with its transaction's hash and sender.
+/// The manifest's root over a block's refusals, each with its transaction's hash and sender, and
+/// from version 3 on with [its place](Ending::included_before).
 pub fn refusals_root<'a>(
-    refusals: impl IntoIterator<Item = (TxHash, Address, Grounds, Option<&'a DeniedLegs>)>,
+    refusals: impl IntoIterator<
+        Item = ((TxHash, Address, Grounds, Option<&'a DeniedLegs>), Option<u32>),
+    >,
 ) -> B256 {
     let mut hasher = Keccak256::new();
     hasher.update("kestrel/refusals/2");
-    for refusal in refusals {
+    for (refusal, included_before) in refusals {
         hasher.update(postcard::to_stdvec(&refusal).expect("a refusal can be encoded"));
+        included_before.into_iter().for_each(|count| hasher.update(count.to_be_bytes()));
     }
     hasher.finalize()
 }

@@ -40,6 +40,8 @@ pub struct Refusal {
     pub position: Position,
     /// The legs that Harrowgate denied. Version 1 did not say which.
     pub denied: Option<Arc<DeniedLegs>>,
+    /// How many transactions its block had included by then, from version 3 on.
+    pub included_before: Option<u32>,
 }
 
 impl Refusal {
@@ -50,8 +52,9 @@ impl Refusal {
 
 /// The manifest's root over a block's refusals.
 pub fn refusals_root(refusals: &[Refusal]) -> B256 {
-    let leaves =
-        refusals.iter().map(|it| (it.tx.hash, it.tx.sender, it.grounds(), it.denied.as_deref()));
+    let leaves = refusals.iter().map(|it| {
+        ((it.tx.hash, it.tx.sender, it.grounds(), it.denied.as_deref()), it.included_before)
+    });
     result::refusals_root(leaves)
 }
 

@@ -55,7 +55,9 @@ pub fn verify(result: &BlockResult, committed: &Proposal) -> Result<Summary, For
 
     let refusals = outcomes[included.len()..].iter().map(|outcome| {
         let (grounds, denied) = outcome.ending.refusal()?;
-        Some((outcome.hash, outcome.sender, grounds, denied))
+        let place = outcome.ending.included_before();
+        (place.is_some() == (committed.manifest.version() >= 3)).then_some(())?;
+        Some(((outcome.hash, outcome.sender, grounds, denied), place))
     });
     let root = refusals.collect::<Option<Vec<_>>>().map(refusals_root).ok_or(Forgery::Refusals)?;
     check(committed.manifest.v2().is_some_and(|it| it.refusals == root), Forgery::Refusals)?;

@@ -31,9 +31,9 @@ pub fn legs_of(chain_id: u64, outcome: &Outcome) -> Vec<Leg> {
 }
 
 fn legs(chain_id: u64, sender: Address, raw: &[u8], ending: Option<&Ending>) -> Vec<Leg> {
-    match ending {
-        Some(Ending::Included(ran)) if ran.success => legs_from_logs(&ran.logs),
-        Some(Ending::Denied(_, denied)) => denied.legs.clone(),
+    match (ending, ending.and_then(Ending::refusal)) {
+        (Some(Ending::Included(ran)), _) if ran.success => legs_from_logs(&ran.logs),
+        (_, Some((_, Some(denied)))) => denied.legs.clone(),
         _ => Vec::from_iter(asked_directly(chain_id, sender, raw)),
     }
 }
@@ -108,21 +108,25 @@ impl Shared {
         let key = Key::asked(id.0, id.1);
         let asks = |outcome: &Outcome| self.has_leg_as(id, outcome, false);
         let last = self.find_outcome(key, 0, |place, outcome| {
-            let grounds = outcome.ending.refusal().map(|(grounds, _)| grounds);
+            let Outcome { hash, sender, ending, .. } = outcome;
+            let refusal = ending.refusal().map(|(grounds, _)| (grounds, ending.included_before()));
             match asks(outcome) {
-                true => Match::Yes((place.number, outcome.hash, outcome.sender, grounds)),
+                true => Match::Yes((place.number, *hash, *sender, refusal)),
                 false => Match::No,
             }
         })?;
-        let Some((number, hash, sender, Some(refused))) = last else {
+        let Some((number, hash, sender, Some((refused, included_before)))) = last else {
             return Ok(last.map(|(_, hash, ..)| hash));
         };
-        // A block lists its refusals last, and keeps no order between them and what it includes. But
-        // one of the sender's that ran at a nonce which the refusal left free came after it.
+        // A block lists its refusals last. Before version 3 it kept no order between them and what it
+        // includes, but one of the sender's that ran at a nonce which the refusal left free came after it.
         let reverted = self.find_outcome(key, number, |place, outcome| {
-            let is_later = outcome.sender == sender
-                && outcome.ending.executed().is_some()
-                && decode(&outcome.raw).is_ok_and(|tx| tx.nonce() >= refused.next_nonce);
+            let took_free_nonce = || {
+                outcome.sender == sender
+                    && decode(&outcome.raw).is_ok_and(|tx| tx.nonce() >= refused.next_nonce)
+            };
+            let is_later = outcome.ending.executed().is_some()
+                && included_before.map_or_else(took_free_nonce, |count| place.index >= count);
             match place.number == number {
                 true if is_later && asks(outcome) => Match::Yes(Some(outcome.hash)),
                 true => Match::No,

@@ -198,9 +198,10 @@ impl LiveBlock {
 }
 
 pub fn ending_of(refusal: &Refusal) -> Ending {
-    match refusal.denied.as_deref() {
-        Some(denied) => Ending::Denied(refusal.grounds(), denied.clone()),
-        None => Ending::Refused(refusal.grounds()),
+    match (refusal.denied.as_deref().cloned(), refusal.included_before) {
+        (denied, Some(included)) => Ending::RefusedAfter(refusal.grounds(), denied, included),
+        (Some(denied), None) => Ending::Denied(refusal.grounds(), denied),
+        (None, None) => Ending::Refused(refusal.grounds()),
     }
 }
 

@@ -2,31 +2,15 @@
 
 use std::future::pending;
 
-use alloy_consensus::Transaction;
-use alloy_primitives::{B256, TxKind, hex};
-use kestrel_chain::testing::unsigned;
 use kestrel_net::{CallError, Caller};
-use kestrel_protocol::{Reason, gateway, tx::decode};
 use kestrel_rpc::{FetchBlock, Page};
 use serde_json::{Value, json};
 
 use crate::{
-    cut_off::{PAST_REPEATS, commit_unheard},
-    deferring::delegation,
+    cut_off::PAST_REPEATS,
     restarting::some_history,
-    world::{PAYEE, World, alice, bob, hex, withdrawal},
+    world::{PAYEE, World, alice, bob},
 };
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a stock client got an old nonce")]
-async fn a_node_that_reaches_only_the_log_gives_no_old_nonce() {
-    let (world, rpc) = World::start().await;
-    rpc.send(&alice().pay(0, PAYEE, 1)).await;
-    commit_unheard(&world);
-    rpc.wait_for("kestrel_getPipeline", json!([]), |it| it["harrowgateReachable"] == false).await;
-    let nonce = rpc.try_call("eth_getTransactionCount", json!([alice().address, "latest"])).await;
-    assert!(nonce != Ok(hex(0)), "a stock client got an old nonce");
-}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "two payments succeeded, and one was made")]
@@ -61,36 +45,6 @@ async fn a_new_node_says_that_a_hash_is_unknown_before_it_has_checked_every_bloc
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the earlier attempt was named")]
-async fn of_two_senders_attempts_at_a_withdrawal_in_one_block_the_later_one_is_named() {
-    let (world, rpc) = World::start().await;
-    let attempt = |amount| alice().withdraw(1, B256::ZERO, B256::repeat_byte(9), "bank-02", amount);
-    let call = decode(&attempt(5).raw).unwrap();
-    // Alice's account passes any call on to the gateway, so Bob can relay her withdrawal.
-    let gateway = call.to().unwrap();
-    let forwarder =
-        [&hex!("60218060095f395ff3365f5f375f5f365f3473")[..], &gateway[..], &hex!("5af100")];
-    world.stores().append(bob().sign(unsigned(0, TxKind::Create, 0, forwarder.concat())));
-    world.stores().append(delegation(bob(), 1, alice(), 0, bob().address.create(0)));
-    world.finalize(&rpc).await;
-
-    let mut relayed = unsigned(2, alice().address.into(), 0, call.input().to_vec());
-    relayed.value = call.value();
-    // The gateway reverts a withdrawal of nothing.
-    let (refused, reverted) = (bob().sign(relayed), attempt(0));
-    world.stores().deny(refused.hash, Reason::AllocationMissing);
-    world.stores().append(refused.clone());
-    world.stores().append(reverted.clone());
-    world.finalize(&rpc).await;
-    rpc.wait_until_none_is_open().await;
-    assert_eq!(rpc.status(&reverted).await["status"], "finalized");
-    let id = gateway::withdrawal_id(7447, alice().address, B256::ZERO);
-    let named = &rpc.call("kestrel_getWithdrawalStatus", json!([id])).await["transactionHash"];
-    assert!(*named != json!(refused.hash), "the earlier attempt was named");
-    assert_eq!(*named, json!(reverted.hash));
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "a payment that was turned away reached the log")]
 async fn a_copy_that_was_in_doubt_cannot_land_late_even_if_the_logs_clock_is_slow() {
     let (world, rpc) = World::start().await;
@@ -106,21 +60,4 @@ async fn a_copy_that_was_in_doubt_cannot_land_late_even_if_the_logs_clock_is_slo
     world.stores().backlog_is_full = false;
     copies.into_iter().for_each(|copy| _ = world.stores().take(copy));
     assert!(!world.stores().has(payment.hash), "a payment that was turned away reached the log");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the pending nonce missed a creation")]
-async fn the_pending_nonce_counts_a_delegated_wallets_creation_behind_an_unjudged_leg() {
-    // Deploys code that creates an empty contract.
-    let factory = hex!("645f5f5ff0005f526005601bf3");
-    let (world, rpc) = World::start().await;
-    world.stores().append(bob().sign(unsigned(0, TxKind::Create, 0, factory.into())));
-    world.stores().append(delegation(bob(), 1, alice(), 0, bob().address.create(0)));
-    world.finalize(&rpc).await;
-    // The authorization has spent her nonce 0, and the call that came with it nonce 1.
-    world.stores().pause_builder();
-    rpc.send(&withdrawal(bob(), 2)).await;
-    rpc.send(&alice().sign(unsigned(2, alice().address.into(), 0, Vec::new()))).await;
-    let nonce = rpc.try_call("eth_getTransactionCount", json!([alice().address, "pending"])).await;
-    assert!(nonce != Ok(hex(3)), "the pending nonce missed a creation");
 }

@@ -1,15 +1,20 @@
 //! What became of a withdrawal, by its ID, and which leg a refusal names.
 
+use alloy_consensus::Transaction;
 use alloy_primitives::{Address, B256, TxKind, hex};
-use kestrel_chain::testing;
+use kestrel_chain::testing::{self, unsigned};
 use kestrel_protocol::{
     Denial, Reason, gateway,
     log::SignedTx,
     payout::{self, RefFrom},
+    tx::decode,
 };
 use serde_json::{Value, json};
 
-use crate::world::{Rpc, World, alice, bob, withdrawal};
+use crate::{
+    deferring::delegation,
+    world::{Rpc, World, alice, bob, withdrawal},
+};
 
 const ALLOCATION: B256 = B256::repeat_byte(9);
 
@@ -160,5 +165,49 @@ async fn of_a_refused_and_a_reverted_attempt_in_one_block_the_later_one_is_named
             (&reply["transactionHash"], &reply["status"]),
             (&json!(tx.hash), &json!(status))
         );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn of_two_senders_attempts_at_a_withdrawal_in_one_block_the_later_one_is_named() {
+    let (world, rpc) = World::start().await;
+    world.stores().upgrade();
+    let attempt = |nonce, reference, amount| {
+        alice().withdraw(nonce, B256::with_last_byte(reference), ALLOCATION, "bank-02", amount)
+    };
+    let call = |reference| decode(&attempt(0, reference, 5).raw).unwrap();
+    // Alice's account passes any call on to the gateway, so Bob can relay her withdrawal.
+    let gateway = call(0).to().unwrap();
+    let forwarder =
+        [&hex!("60218060095f395ff3365f5f375f5f365f3473")[..], &gateway[..], &hex!("5af100")];
+    world.stores().append(bob().sign(unsigned(0, TxKind::Create, 0, forwarder.concat())));
+    world.stores().append(delegation(bob(), 1, alice(), 0, bob().address.create(0)));
+    world.finalize(&rpc).await;
+
+    let refused = [1, 2].map(|reference| {
+        let mut relayed = unsigned(2, alice().address.into(), 0, call(reference).input().to_vec());
+        relayed.value = call(reference).value();
+        bob().sign(relayed)
+    });
+    // The gateway reverts a withdrawal of nothing.
+    let reverted = [attempt(1, 1, 0), attempt(2, 2, 0)];
+    refused.iter().for_each(|tx| world.stores().deny(tx.hash, Reason::AllocationMissing));
+    for tx in [&refused[0], &reverted[0], &reverted[1], &refused[1]] {
+        world.stores().append(tx.clone());
+    }
+    world.finalize(&rpc).await;
+    rpc.wait_until_none_is_open().await;
+    assert_eq!(rpc.status(&reverted[0]).await["status"], "finalized");
+    // A node that fetches the block says the same.
+    let peer = world.launch("rpc-2").await.ready().await;
+    world.lose_history(rpc).await;
+    world.stores().hides_start = true;
+    for rpc in [&peer, &world.launch("rpc-1").await.ready().await] {
+        for (reference, later) in [(1, &reverted[0]), (2, &refused[1])] {
+            let id = json!([id(alice().address, reference)]);
+            rpc.wait_for("kestrel_getWithdrawalStatus", id.clone(), |_| true).await;
+            let named = &rpc.call("kestrel_getWithdrawalStatus", id).await["transactionHash"];
+            assert_eq!(*named, json!(later.hash), "the earlier attempt was named");
+        }
     }
 }

@@ -261,7 +261,10 @@ impl<E: Executor> Execution<E> {
         self.progress.bytes += tx.raw.len() as u64;
         let (next_nonce, position, denied) =
             (self.nonce(tx.sender), self.end(), self.just_denied());
-        self.body.refusals.push(Refusal { tx: tx.clone(), reason, next_nonce, position, denied });
+        let (tx, included_before) =
+            (tx.clone(), self.env.is_v3().then(|| self.body.txs.len() as u32));
+        let refusal = Refusal { tx, reason, next_nonce, position, denied, included_before };
+        self.body.refusals.push(refusal);
         next_nonce
     }
 

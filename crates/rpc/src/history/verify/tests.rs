@@ -17,8 +17,13 @@ use crate::read::live_block::{BlockStage, LiveBlock};
 
 /// A block that includes a token transfer and a payment, and refuses a leg and a spent nonce.
 fn block() -> (Arc<LiveBlock>, BlockResult) {
+    block_of_version(2)
+}
+
+fn block_of_version(version: u32) -> (Arc<LiveBlock>, BlockResult) {
     let (alice, bob) = (Wallet::new(0), Wallet::new(1));
-    let (_, genesis) = testing::genesis(testing::params(), &[alice.address, bob.address]);
+    let wallets = [alice.address, bob.address];
+    let (_, genesis) = testing::genesis_of_version(version, testing::params(), &wallets);
     let mut log = Log::default();
     log.append(alice.pay_token(0, bob.address, 1));
     log.append(alice.pay(1, bob.address, 1));
@@ -95,6 +100,20 @@ fn a_change_to_any_field_is_caught() {
         let mut forged = result.clone();
         change(&mut forged);
         assert_eq!(verify(&forged, &live.block.proposal()), Err(forgery), "change {index}");
+    }
+}
+
+#[test]
+fn a_refusals_place_is_checked_from_version_3_on() {
+    for (version, true_place) in [(2, None), (3, Some(2))] {
+        let (live, mut result) = block_of_version(version);
+        assert_eq!(result.outcomes[3].ending.included_before(), true_place);
+        let (grounds, _) = result.outcomes[3].ending.refusal().unwrap();
+        for place in [None, Some(1), Some(2)] {
+            result.outcomes[3].ending = place
+                .map_or(Ending::Refused(grounds), |it| Ending::RefusedAfter(grounds, None, it));
+            assert_eq!(verify(&result, &live.block.proposal()).is_ok(), place == true_place);
+        }
     }
 }
 
