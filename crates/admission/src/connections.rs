@@ -43,7 +43,14 @@ struct State {
     active_at: Instant,
     written_bytes: usize,
     progressed_at: Instant,
+    /// Batches whose calls are running, and the bytes of their answers so far.
+    batches: usize,
+    unfinished_bytes: usize,
+    finished_at: Instant,
 }
+
+/// A batch whose calls are running. Its client cannot read those answers yet.
+pub(crate) struct Unfinished(Arc<Connection>, usize);
 
 /// Keeps its connection from counting as idle.
 pub(crate) struct Working(Arc<Connection>);
@@ -66,6 +73,9 @@ impl Connection {
             active_at: now,
             written_bytes: 0,
             progressed_at: now,
+            batches: 0,
+            unfinished_bytes: 0,
+            finished_at: now,
         };
         Self {
             id: NEXT_ID.fetch_add(1, Relaxed),
@@ -99,6 +109,21 @@ impl Connection {
         Working(self.clone())
     }
 
+    pub fn begin_batch(self: &Arc<Self>) -> Unfinished {
+        self.state.lock().batches += 1;
+        Unfinished(self.clone(), 0)
+    }
+
+    pub fn is_making_a_batch(&self) -> bool {
+        self.state.lock().batches > 0
+    }
+
+    /// Since when it has left unread what it has held since then. `None` if nothing is ready to read.
+    pub fn unread_since(&self, held_bytes: usize, since: Instant) -> Option<Instant> {
+        let State { unfinished_bytes, finished_at, progressed_at, .. } = *self.state.lock();
+        (held_bytes > unfinished_bytes).then(|| since.max(finished_at).max(progressed_at))
+    }
+
     pub fn wrote(&self, bytes: usize) {
         let mut state = self.state.lock();
         state.written_bytes += bytes;
@@ -126,6 +151,24 @@ impl Connection {
 
     fn weight(&self) -> usize {
         if self.is_http2.load(Relaxed) { HTTP2_WEIGHT } else { 1 }
+    }
+}
+
+impl Unfinished {
+    pub fn add(&mut self, bytes: usize) {
+        self.1 += bytes;
+        self.0.state.lock().unfinished_bytes += bytes;
+    }
+}
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.batches -= 1;
+        state.unfinished_bytes -= self.1;
+        if self.1 > 0 {
+            state.finished_at = Instant::now();
+        }
     }
 }
 

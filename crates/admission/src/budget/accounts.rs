@@ -242,11 +242,16 @@ impl Accounts {
         let heaviest = || self.clients.values().max_by_key(|client| client.usage.held);
         let client = (over_share == 0).then(heaviest).flatten().unwrap_or(own);
         let is_unfair = client.usage.held > 2 * (own.usage.held + units);
+        let is_batch = caller.connection.is_making_a_batch();
         let mut hoarders: Vec<_> = (client.connections.values())
             .filter(|it| it.usage.held > self.shape.reserve.per_connection)
             .filter_map(|it| {
                 let connection = it.connection.upgrade()?;
-                let stalled = now - connection.progressed_at().max(it.holding_since);
+                let past_reserve = it.usage.held - self.shape.reserve.per_connection;
+                let unread_since = connection.unread_since(past_reserve, it.holding_since);
+                let stalled = unread_since.map_or(Duration::ZERO, |since| now - since.min(now));
+                // Batches that took one another's room as they grew would never end.
+                let is_unfair = is_unfair && (unread_since.is_some() || !is_batch);
                 let is_leaving = connection.closing.is_cancelled();
                 (is_leaving || is_unfair || stalled >= STALLED).then_some((
                     (is_leaving, stalled),

@@ -20,7 +20,7 @@ use super::{
     socket::{Accepted, Socket},
     wire::{self, Call, ENVELOPE_BYTES, Request},
 };
-use crate::{Caller, Permit, turns};
+use crate::{Caller, Permit, connections::Unfinished, turns};
 
 /// A reply this small is never withheld, so a write always gets its own answer.
 const SMALL_REPLY_BYTES: usize = 1_024;
@@ -63,6 +63,7 @@ struct Made {
     permits: Vec<Permit>,
     /// The bytes of the large replies, which the permits cover.
     counted_bytes: usize,
+    batch: Option<Unfinished>,
     subscriptions: Vec<Accepted>,
 }
 
@@ -82,7 +83,9 @@ impl Server {
         if calls.is_empty() {
             return Reply { text: None, subscriptions: Vec::new() };
         }
-        let running = Running { server: self, socket, is_batch, made: Mutex::default() };
+        let batch = is_batch.then(|| Caller::current().connection.begin_batch());
+        let made = Mutex::new(Made { batch, ..Made::default() });
+        let running = Running { server: self, socket, is_batch, made };
         let (answers, effects) = match refusal {
             Some(refusal) => (vec![Err(refusal); calls.len()], Vec::new()),
             None => {
@@ -228,6 +231,7 @@ impl Running<'_> {
             if let Ok(permit) = self.server.replies.take_from_hoarders(bytes, false) {
                 made.permits.push(permit);
                 made.counted_bytes += bytes;
+                made.batch.iter_mut().for_each(|batch| batch.add(bytes));
                 return answer;
             }
             wire::over_limit("too many replies are waiting to be read; ask again shortly")

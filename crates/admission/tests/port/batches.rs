@@ -10,7 +10,7 @@ use std::{
 
 use kestrel_admission::{Budget, Reserve, Shape, jsonrpc::Methods};
 use serde_json::{Value, json, value::to_raw_value};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use crate::{LIMITS, Port, call, text};
 
@@ -131,4 +131,27 @@ async fn a_call_that_leaves_its_turn_to_wait_keeps_no_other_out() {
     let _waiting = port.post("", batch("resend")).await;
     waits.recv().await;
     assert_eq!(port.post("", call(1, "write", json!([]))).await.reply().await["result"], "x");
+}
+
+#[tokio::test]
+async fn a_batch_that_is_slow_to_make_is_not_taken_for_an_unread_reply() {
+    let (gate, (started, mut has_started)) =
+        (Arc::new(Semaphore::new(0)), mpsc::unbounded_channel());
+    let (mut methods, opened) = (crate::methods(), gate.clone());
+    methods.add("slow", move |_| {
+        let (gate, _) = (opened.clone(), started.send(()));
+        async move { Ok(gate.acquire().await.map(|_| text(0)).unwrap()) }
+    });
+    let port = Port::serving(methods, json!({ "replies_mib": 32 }), None).await;
+    let large = call(0, "text", json!([10 << 20]));
+    let mut older = port.post("", json!([large, call(1, "slow", json!([]))])).await;
+    has_started.recv().await;
+    tokio::time::sleep(Duration::from_millis(1_200)).await;
+
+    for newer in [json!([large]), large] {
+        let reply = port.post("", newer).await.reply().await;
+        assert!(reply.get(0).unwrap_or(&reply)["error"]["code"] == -32005, "both found room");
+    }
+    gate.add_permits(1);
+    assert_eq!(results(&older.reply().await).len(), 2);
 }
