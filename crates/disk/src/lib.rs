@@ -17,6 +17,7 @@
 //! one, or leave one ahead of the rest. The marks in `batch_marks` show both.
 
 mod batch_marks;
+mod buffers;
 mod error;
 mod file_snapshot;
 mod files;
@@ -250,6 +251,7 @@ impl Batch<'_> {
         let _paused = batch_marks.commit(self.writes, tables, &self.is_touched)?;
         let mut latest = latest.write();
         *latest = Snapshot { rows: db.snapshot(), readers: latest.readers.after_dropping(dropped) };
-        Ok(())
+        drop(latest);
+        self.store.keyspaces().try_for_each(buffers::flush_if_outgrown)
     }
 }

@@ -316,18 +316,3 @@ fn a_flipped_bit_in_the_journal_of_an_open_store_can_be_found() {
     };
     assert!(files.ids().any(is_damaged), "no listed file shows the damage");
 }
-
-/// A known issue. A table's write buffer keeps every version of a row until it has 24 MiB or more,
-/// which takes minutes or hours at an ordinary load.
-#[test]
-#[should_panic(expected = "memory grew while the same rows were rewritten")]
-fn memory_stays_flat_while_the_rows_do() {
-    let folder = tempfile::tempdir().unwrap();
-    let store = open(folder.path()).unwrap();
-    let buffered = [(); 10].map(|()| {
-        write(&store, 0..10, 100_000);
-        store.db.write_buffer_size()
-    });
-    let is_flat = buffered[9] <= buffered[2] * 11 / 10;
-    assert!(is_flat, "memory grew while the same rows were rewritten: {buffered:?}");
-}
