@@ -12,6 +12,15 @@
 
 **Cost.** A bank's `null` waits for one read of the archive, and becomes `archive_unavailable` while that is away. The operator's does not.
 
-**Still open.** If one segment is damaged and the last is not, the two answers differ for IDs in that segment. `known_issues::one_damaged_segment_shows_a_stranger_nothing` shows it, and is expected to fail.
-Only the lost row says whether the bank is a party, so `null` could be a wrong answer. Failing every bank's `null` once the damage is known would still tell whoever reads that row first, and would
-let one bad bit stop every bank's polling. A settled leg is public on Kestrel in any case. [What a drawer learns](a-drawer-learns-the-balance.md) is open too.
+## One damaged segment
+
+**How it showed.** If one segment was damaged and the last was not, the two answers still differed for IDs in that segment.
+
+**Fix.** Under version 3 the index has each settled leg's two banks after its row, so a stranger's read never touches that row. Failing every bank's `null` once the damage is known would still have told whoever
+read the row first, and would have let one bad bit stop every bank's polling.
+
+**Test.** `archiving::one_damaged_segment_shows_a_stranger_nothing`.
+
+**Cost.** Three to five bytes for each settled leg, for good.
+
+**What is left.** The index does not have the banks of legs that settled under earlier releases, so the difference remains for those. A settled leg is public on Kestrel in any case.

@@ -114,8 +114,9 @@ impl Ledger {
             (Piece { block_number, settled_at_ms, legs }, piece_key(block_number, unfiled.pieces));
         let row =
             self.history.put(Key(Subject::Legs, &key), &encode(&piece), self.root.now_ms, tables);
-        for Held { leg, .. } in &piece.legs {
-            self.history.index(Key(Subject::Settlement, leg.id.as_slice()), row, tables);
+        for Held { leg, owner, payee, .. } in &piece.legs {
+            let parties = self.v3.is_some().then_some((*owner, *payee));
+            self.history.index(Key(Subject::Settlement, leg.id.as_slice()), row, parties, tables);
         }
         unfiled.pieces += 1;
     }

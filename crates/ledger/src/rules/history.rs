@@ -11,6 +11,7 @@ use kestrel_retention::{Progress, Segment, Step, holding};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    BankId, Payee,
     command_id::issued_ms,
     migration::Migration,
     screening::RecentIds,
@@ -60,6 +61,9 @@ impl Subject {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Key<'a>(pub Subject, pub &'a [u8]);
 
+/// The owner and the payee of a leg's source. From version 3 on they follow its row in the index.
+pub(super) type Parties = (BankId, Payee);
+
 /// A key of the index. The store keeps one of this size without an allocation.
 struct IndexKey {
     table: Table,
@@ -104,6 +108,13 @@ impl Key<'_> {
     fn row(self, tables: &dyn ReadTables) -> Option<Position> {
         let key = self.in_index();
         tables.get(key.table, key.bytes()).map(|row| Position(decode(&row)))
+    }
+
+    /// Whose the record is, if the index says so.
+    pub fn parties(self, tables: &dyn ReadTables) -> Option<Parties> {
+        let key = self.in_index();
+        let entry = tables.get(key.table, key.bytes())?;
+        postcard::from_bytes::<(u64, Parties)>(&entry).ok().map(|(_, parties)| parties)
     }
 
     pub fn in_old_table(self, tables: &dyn ReadTables) -> Option<Bytes> {
@@ -211,17 +222,26 @@ impl History {
             self.row.extend_from_slice(part);
         }
         let row = self.end();
-        self.index(key, row, tables);
+        self.index(key, row, None, tables);
         if self.row.len() >= ROW_BYTES {
             self.end_row(now_ms, tables);
         }
         row
     }
 
-    pub fn index(&mut self, key: Key, row: Position, tables: &mut dyn Tables) {
-        let key = key.in_index();
-        let mut value = [0; 10];
-        let value = postcard::to_slice(&row.0, &mut value).expect("a number fits in ten bytes");
+    pub fn index(
+        &mut self,
+        key: Key,
+        row: Position,
+        parties: Option<Parties>,
+        tables: &mut dyn Tables,
+    ) {
+        let (key, mut value) = (key.in_index(), [0; 20]);
+        let value = match parties {
+            Some(parties) => postcard::to_slice(&(row.0, parties), &mut value),
+            None => postcard::to_slice(&row.0, &mut value),
+        };
+        let value = value.expect("a number and two banks fit in 20 bytes");
         tables.put(key.table, key.bytes(), Bytes::copy_from_slice(value));
         if key.table != NUMBERED {
             self.recent.insert(key.bytes.into(), row);

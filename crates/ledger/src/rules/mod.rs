@@ -64,7 +64,7 @@ pub use ledger::{Account, Ledger};
 pub use migration::{Migration, OldRows};
 pub use restores::{LAST_GENERATION, NUMBERS_PER_GENERATION, Numbering, Undone};
 pub use screening::{Screened, has_only_new_ids};
-pub use settled::{Settlement, read_settlement};
+pub use settled::{Settlement, read_parties, read_settlement};
 pub use sources::SourceFeed;
 pub use tables::ROOT;
 pub use updates::{About, Kind, Recent, SettledLeg, Update};

@@ -57,6 +57,11 @@ pub fn read_settlement(id: B256, tables: &dyn ReadTables) -> Option<Settlement> 
     in_segments.or_else(|| key.in_old_table(tables).map(|row| Settlement::from_row(&row)))
 }
 
+/// The owner and the payee of that settlement, without its row, if it settled under version 3.
+pub fn read_parties(id: B256, tables: &dyn ReadTables) -> Option<(BankId, Payee)> {
+    Key(Subject::Settlement, id.as_slice()).parties(tables)
+}
+
 impl Ledger {
     /// For a leg of version 1.
     pub(super) fn record_settlement(

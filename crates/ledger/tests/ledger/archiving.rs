@@ -44,7 +44,7 @@ fn objects(folder: PathBuf) -> Vec<PathBuf> {
 }
 
 /// Whether every replica has deleted its segment files.
-pub fn has_dropped_all(group: &Group) -> bool {
+fn has_dropped_all(group: &Group) -> bool {
     let files = group.nodes.iter().flat_map(|node| objects(node.data_dir.clone()));
     !files.into_iter().any(|file| file.parent().unwrap().ends_with("segments"))
 }
@@ -123,7 +123,41 @@ async fn old_history_is_served_from_the_archive_or_not_at_all_and_live_state_nev
     assert_eq!(topped.await["amount"], "0x5e");
 }
 
-pub fn segments(archive: PathBuf) -> Vec<PathBuf> {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_damaged_segment_shows_a_stranger_nothing() {
+    let home = tempfile::tempdir().unwrap();
+    let retain = Retention(Duration::from_secs(1));
+    let settings = Settings { url: Location::Folder(home.path().into()), retain };
+    let group = Group::configured(|node| node.archive = Some(settings.clone())).await;
+    let settled = leg(1, group.live().await, 7);
+    let submission = group.list(std::slice::from_ref(&settled)).await.first_block();
+    let ledger = group.builder().group(Role::Ledger);
+    assert_eq!(ledger.call(&submission, TIMEOUT).await, Ok(Verdict::Committed));
+    let ask = async |bank, id| group.send(Some(bank), "getWithdrawal", json!([{ "id": id }])).await;
+    assert!(ask("birch", settled.id).await.unwrap().is_object());
+
+    let has_leg =
+        |path: &PathBuf| fs::read(path).is_ok_and(|it| it.windows(32).any(|it| it == settled.id));
+    let of_leg = || Vec::from_iter(segments(home.path().into()).into_iter().filter(has_leg));
+    until(|| !of_leg().is_empty() && has_dropped_all(&group)).await;
+    let damaged = of_leg();
+    group.write("alder", "createAllocation", offer()).await;
+    // Both answers need the damaged segment until that write's own has been dropped.
+    let shown = async {
+        let mut nulls = 0;
+        while nulls < 3 * group.nodes.len() {
+            damaged.iter().for_each(|path| fs::write(path, "damaged").unwrap());
+            let (old, absent) = (ask("cedar", settled.id).await, ask("cedar", B256::ZERO).await);
+            assert!(old.is_ok() || absent.is_err(), "a stranger can tell the withdrawal from none");
+            nulls += usize::from([old, absent] == [Ok(Value::Null), Ok(Value::Null)]);
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(TIMEOUT, shown).await.unwrap();
+    assert_unavailable(&group, &("birch", "getWithdrawal", json!({ "id": settled.id }))).await;
+}
+
+fn segments(archive: PathBuf) -> Vec<PathBuf> {
     objects(archive).into_iter().filter(|path| path.parent().unwrap().ends_with("ledger")).collect()
 }
 
