@@ -14,9 +14,9 @@ use super::{
 /// Blocks that one rpc node is asked for at once. They share its check of Harrowgate's head.
 const FETCH_AHEAD: usize = 16;
 
-/// Checks the node's head, and each block that this audit has replayed up to there.
+/// Checks the node's head, and each block from after `checked` up to there. `checked` rises with them.
 pub async fn check(
-    (url, head): (&String, Result<ReportedBlock, Unserved>),
+    (url, head, checked): (&str, Result<ReportedBlock, Unserved>, &mut u64),
     (genesis, heights): (&Genesis, &Heights),
     records: &Records,
     report: &mut Report,
@@ -28,24 +28,29 @@ pub async fn check(
             return Ok(());
         }
     };
-    let committed = match head.to() {
-        0 => Some(genesis.hash),
-        earlier if earlier < report.resumed_at => records.hash(earlier).await?,
-        number => heights.get(&number).map(|(hash, _)| *hash),
+    let resumed_at = report.resumed_at;
+    let committed = async |number| match number {
+        0 => Ok(Some(genesis.hash)),
+        earlier if earlier < resumed_at => records.hash(earlier).await,
+        number => Ok(heights.get(&number).map(|(hash, _)| *hash)),
     };
-    if committed != Some(hash) {
+    if committed(head.to()).await? != Some(hash) {
         report.find(Check::Finality, format!("{url} calls block {head} {hash} final"));
         return Ok(());
     }
     let retries = AtomicU32::default();
-    let replayed = heights.range(..=head.to::<u64>()).skip(1);
-    let asks = replayed.map(async |(number, (committed, _))| {
-        (number, committed, records.reported_block(url, (*number).into(), &retries).await)
+    let asks = (*checked + 1..=head.to()).map(async |number| {
+        (
+            number,
+            committed(number).await,
+            records.reported_block(url, number.into(), &retries).await,
+        )
     });
     let mut served = pin!(stream::iter(asks).buffered(FETCH_AHEAD));
     while let Some((number, committed, served)) = served.next().await {
+        let committed = committed?;
         match served {
-            Ok(ReportedBlock { hash, .. }) if hash == *committed => {}
+            Ok(ReportedBlock { hash, .. }) if Some(hash) == committed => *checked = number,
             Ok(ReportedBlock { hash, .. }) => {
                 report.find(Check::Finality, format!("{url} calls block {number} {hash} final"));
             }

@@ -40,6 +40,10 @@ pub struct Summary {
     pub carried: Carried,
     /// Each as far as it had come before the first leg of a later block.
     pub statements: BTreeMap<String, Statement>,
+    /// For each rpc node that fell short of the point, the last block that it was checked for. This is
+    /// stored after the rest, and release 0.2.0 left it out.
+    #[serde(skip)]
+    pub served: BTreeMap<String, u64>,
 }
 
 /// The file that an audit goes on from. It stays open, since another audit may replace it meanwhile.
@@ -59,7 +63,11 @@ impl<'a> Front<'a> {
         let mut front = Self { file, hasher: Keccak256::new(), ids_left: 0 };
         ensure!(front.take(MAGIC.len() as u64)? == MAGIC, "it is not a point of this release");
         let length = u64::from_be_bytes(front.take(8)?[..].try_into()?);
-        let summary: Summary = postcard::from_bytes(&front.take(length)?)?;
+        let bytes = front.take(length)?;
+        let (mut summary, rest) = postcard::take_from_bytes::<Summary>(&bytes)?;
+        if !rest.is_empty() {
+            summary.served = postcard::from_bytes(rest)?;
+        }
         front.ids_left = summary.counts.legs;
         Ok((front, summary))
     }
@@ -129,7 +137,8 @@ pub fn write(
 ) -> anyhow::Result<()> {
     let path = std::path::absolute(path)?;
     let mut out = BufWriter::new(NamedTempFile::new_in(path.parent().unwrap_or(&path))?);
-    let (summary, mut hasher) = (postcard::to_stdvec(summary)?, Keccak256::new());
+    let summary = postcard::to_stdvec(&(summary, &summary.served))?;
+    let mut hasher = Keccak256::new();
     let mut put = |bytes: &[u8]| {
         hasher.update(bytes);
         out.write_all(bytes)

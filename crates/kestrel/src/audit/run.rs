@@ -50,7 +50,7 @@ pub async fn audit(
     let (saved, earlier) = saved.unzip();
     let saved = still_standing(saved, numbers_base, &records, &mut report).await?;
     let earlier = earlier.as_ref().filter(|_| saved.is_some());
-    let (Summary { counts, carried, statements, .. }, first) = match saved {
+    let (Summary { counts, carried, statements, mut served, .. }, first) = match saved {
         Some(saved) => saved,
         None => at_genesis(&genesis, cluster.genesis.parent().unwrap_or(Path::new("")))?,
     };
@@ -70,9 +70,12 @@ pub async fn audit(
         report.unchecked.push(format!("blocks after {}, and the statements", report.blocks));
         return Ok(report);
     }
-    for reported in cluster.rpc.iter().zip(reported) {
-        finality::check(reported, (&genesis, &heights), &records, &mut report).await?;
+    for (url, reported) in cluster.rpc.iter().zip(reported) {
+        let checked = served.entry(url.clone()).or_insert(report.resumed_at);
+        let node = (url.as_str(), reported, checked);
+        finality::check(node, (&genesis, &heights), &records, &mut report).await?;
     }
+    served.retain(|_, checked| *checked < head);
     if report.resumed_at == 0 {
         report.unreadable.extend(records.lost_segment().await?);
     }
@@ -93,7 +96,8 @@ pub async fn audit(
 
     if report.is_clean() && report.unreadable.is_empty() {
         let ((carried, head), counts) = (blocks.finish(), report.counts);
-        let summary = Summary { genesis: genesis.hash, numbers_base, counts, carried, statements };
+        let summary =
+            Summary { genesis: genesis.hash, numbers_base, counts, carried, statements, served };
         if let Err(error) = point::write(&resume.path, (&summary, &head), (earlier, &ids)) {
             let path = resume.path.display();
             anstream::eprintln!(
@@ -112,6 +116,7 @@ fn at_genesis(genesis: &Genesis, folder: &Path) -> anyhow::Result<Point> {
         counts: Counts::default(),
         carried: Carried::at_genesis(genesis),
         statements: genesis.banks.iter().map(opening).collect(),
+        served: BTreeMap::new(),
     };
     Ok((summary, Arc::new(load_genesis(genesis, folder)?)))
 }

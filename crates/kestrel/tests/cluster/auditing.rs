@@ -1,5 +1,10 @@
 //! An audit passes on a true history, and names the promise that a falsified record breaks.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
 use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::SolCall;
 use axum::{Json, Router, routing::post};
@@ -9,6 +14,7 @@ use kestrel_protocol::gateway;
 use serde_json::{Value, json};
 
 use crate::{
+    following::ONE_OF_EACH,
     harness::{Devnet, coins, outcome, pay},
     upgrading::start_on_fixture,
 };
@@ -158,6 +164,30 @@ async fn an_audit_passes_and_catches_each_falsified_record() {
     }
     let unread = net.run(&["audit", "--token-file", "token"]).await;
     assert_eq!(unread.code, Some(2), "no records is not a finding");
+}
+
+#[tokio::test]
+async fn the_next_audit_checks_the_blocks_that_an_rpc_node_did_not_serve() {
+    let net = Devnet::start(ONE_OF_EACH).await;
+    pay(&net.client, DEV_KEYS[0], Address::repeat_byte(9)).await;
+    let (mut cluster, is_away) = ((*net.client.cluster).clone(), Arc::new(AtomicBool::new(true)));
+    let away = is_away.clone();
+    let lie = move |block: &mut Value| match away.load(Relaxed) {
+        true => *block = Value::Null,
+        false if block["number"] == "0x1" => block["hash"] = json!(B256::ZERO),
+        false => {}
+    };
+    cluster.rpc = vec![liar(cluster.rpc[0].clone(), "eth_getBlockByNumber", lie).await];
+    std::fs::write(net.home().join("lying.json"), json!(cluster).to_string()).unwrap();
+    let audit = async || net.run(&["audit", "--cluster", "lying.json"]).await;
+    for _ in 0..2 {
+        assert!(audit().await.succeeded().contains("Not checked"));
+        pay(&net.client, DEV_KEYS[0], Address::repeat_byte(9)).await;
+    }
+    is_away.store(false, Relaxed);
+    let ran = audit().await;
+    assert!(ran.stdout.contains("where the last audit ended"), "{ran:#?}");
+    assert!(ran.code == Some(1) && ran.stdout.contains("calls block 1 "), "{ran:#?}");
 }
 
 /// Release 0.1.0 restores its backup with no mark, so going back is like unpacking its folders again.
