@@ -18,7 +18,8 @@ const ID: u64 = 1;
 /// `unavailable` and an internal error. Neither tells whether the call took effect.
 const IN_DOUBT: [i64; 2] = [-32010, -32603];
 /// `busy` and `unauthenticated`. They speak of one attempt, and say nothing of another.
-const TURNED_AWAY: [i64; 2] = [-32005, -32001];
+const TURNED_AWAY: [i64; 2] = [-32005, UNAUTHENTICATED];
+const UNAUTHENTICATED: i64 = -32001;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -26,6 +27,9 @@ pub enum ClientError {
     Refused(RpcError),
     #[error("no endpoint answered {method}; the last said: {last}")]
     Unreachable { method: String, last: String },
+    /// One endpoint turned the call away, but another may have applied it.
+    #[error("one endpoint did not answer {method}, and another said: {}", .refusal.message)]
+    InDoubt { method: String, refusal: RpcError },
     #[error("the reply to {method} is not what this release expects: {cause}")]
     Unexpected { method: String, cause: serde_json::Error },
 }
@@ -125,6 +129,7 @@ impl JsonRpc {
         method: &str,
         params: Value,
     ) -> Result<T, ClientError> {
+        let is_read = token.is_some() && params[0].get("commandId").is_none();
         let body = request(method, params);
         let preferred = || self.preferred.lock().expect("nothing panics with the lock");
         let first = urls.iter().position(|url| *url == *preferred()).unwrap_or(0);
@@ -159,11 +164,14 @@ impl JsonRpc {
                 Ok(Err(error)) if IN_DOUBT.contains(&error.code) => {
                     (is_in_doubt, last) = (true, error.message);
                 }
+                // Every replica knows the same tokens, and a read leaves nothing to be in doubt.
+                Ok(Err(error)) if is_read && error.code == UNAUTHENTICATED => {
+                    return Err(ClientError::Refused(error));
+                }
                 Ok(Err(error))
                     if TURNED_AWAY.contains(&error.code)
                         && (is_in_doubt || !attempts.is_empty()) =>
                 {
-                    last.clone_from(&error.message);
                     turned_away = Some(error);
                 }
                 Ok(Err(error)) => return Err(ClientError::Refused(error)),
@@ -175,7 +183,8 @@ impl JsonRpc {
         }
         Err(match turned_away {
             Some(error) if !is_in_doubt => ClientError::Refused(error),
-            _ => ClientError::Unreachable { method, last },
+            Some(refusal) => ClientError::InDoubt { method, refusal },
+            None => ClientError::Unreachable { method, last },
         })
     }
 }
@@ -244,6 +253,20 @@ mod tests {
             assert_eq!(call(&rpc, &urls).await.unwrap(), "prompt");
         }
         assert!(calls.load(Ordering::Relaxed) < 5);
+    }
+
+    #[tokio::test]
+    async fn a_replica_that_does_not_answer_hides_no_refusal_of_the_token() {
+        let (silent, _) = endpoint(CALL_TIMEOUT * 2, 200, result("late")).await;
+        let (cut_off, _) = endpoint(Duration::ZERO, 200, error(-32010)).await;
+        let (healthy, _) = endpoint(Duration::ZERO, 200, error(UNAUTHENTICATED)).await;
+        let rpc = JsonRpc::new(None).unwrap();
+        let read = call(&rpc, &[silent, healthy.clone()]).await;
+        assert!(matches!(read, Err(ClientError::Refused(_))), "{read:?}");
+        // The first attempt may have applied while the token was still good.
+        let (urls, params) = ([cut_off, healthy], json!([{ "commandId": "once" }]));
+        let write = rpc.call::<Value>(&urls, Some("token"), "method", params).await;
+        assert!(matches!(write, Err(ClientError::InDoubt { .. })), "{write:?}");
     }
 
     #[tokio::test]

@@ -126,7 +126,7 @@ fn is_passing(error: &ClientError) -> bool {
         ClientError::Refused(error) => {
             matches!(error.data["reason"].as_str(), Some("busy" | "closed_for_review"))
         }
-        other => matches!(other, ClientError::Unreachable { .. }),
+        other => matches!(other, ClientError::Unreachable { .. } | ClientError::InDoubt { .. }),
     }
 }
 
