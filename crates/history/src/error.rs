@@ -1,3 +1,9 @@
+use nix::errno::Errno;
+
+/// What the kernel says when it is short of something.
+const PASSING: [Errno; 6] =
+    [Errno::EMFILE, Errno::ENFILE, Errno::ENOMEM, Errno::ENOBUFS, Errno::EAGAIN, Errno::EINTR];
+
 pub(crate) type Result<T, E = HistoryError> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
@@ -31,11 +37,33 @@ impl HistoryError {
     /// Whether this node has no good copy, so that waiting will not help.
     pub fn is_damage(&self) -> bool {
         use kestrel_archive::Error::{Damaged, Missing};
-        self.is_local() || matches!(self, Self::Archive(Damaged(_) | Missing(_)))
+        (self.is_local() && !self.is_passing())
+            || matches!(self, Self::Archive(Damaged(_) | Missing(_)))
+    }
+
+    /// Whether the process lacked something, such as file handles, so that it says nothing of the bytes.
+    pub(crate) fn is_passing(&self) -> bool {
+        let (Self::Io(error) | Self::Tables(kestrel_disk::Error::Io(error))) = self else {
+            return false;
+        };
+        let errno = error.raw_os_error().map(Errno::from_raw);
+        errno.is_some_and(|errno| PASSING.contains(&errno))
     }
 
     /// Whether this node's own disk is at fault. Otherwise it only cannot tell for now.
     pub fn is_local(&self) -> bool {
         !matches!(self, Self::Missing(_) | Self::OutOfReach | Self::Archive(_) | Self::Closed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lack_of_file_handles_or_memory_is_no_damage() {
+        let is_damage = |errno: Errno| HistoryError::Io(errno.into()).is_damage();
+        let all = [Errno::EMFILE, Errno::ENOMEM, Errno::ENFILE, Errno::EIO];
+        assert_eq!(all.map(is_damage), [false, false, false, true]);
     }
 }

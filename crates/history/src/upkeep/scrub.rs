@@ -119,6 +119,7 @@ impl Scrub {
             Err(error @ (HistoryError::Archive(Error::Unavailable(_)) | HistoryError::Closed)) => {
                 return Err(error);
             }
+            Err(error) if error.is_passing() => return Err(error),
             checked => checked,
         };
         let damaged = &mut self.kept.damaged;
@@ -166,7 +167,8 @@ impl History {
     /// A good copy on this disk is enough, since the archive's is read before it is dropped.
     fn check_object(&self, object: &Object, whole: Page) -> Result<()> {
         let Err(error) = read_local(object, &[whole]) else { return Ok(()) };
-        let Some(remote) = &self.storage.remote else { return Err(error) };
+        let remote = self.storage.remote.as_ref().filter(|_| !error.is_passing());
+        let Some(remote) = remote else { return Err(error) };
         Reach::Archive.wait(remote.check(&object.name, whole))?;
         if object.path.exists() {
             tracing::warn!(%error, "the archive's copy will serve instead");
