@@ -15,4 +15,18 @@ The next generation is above every one in the archive.
 
 **Tests.** Those of `backup::histories` in `kestrel-ledger`, `a_restore_that_was_given_up_does_not_take_the_chains_place` and `a_second_loss_before_the_new_generations_first_snapshot_is_restored_too`.
 
-**Cost.** The ledger's leader lists the archive's histories as often as every 2 s. A drill that is begun and reopened after the chain has died is still taken for the chain's restore.
+**Cost.** The ledger's leader lists the archive's histories as often as every 2 s.
+
+## A drill that began after the chain had died
+
+**Found by** the model that wrote the fix above, as its limit.
+
+**Cause.** Such a drill outlives the chain, and reopening it counted as accepting what it had undone. No note can tell it from a real restore, since both run the same commands.
+
+**Fix.** The plan no longer tries to tell. The last generation takes an earlier one's place by itself only if it began with all that a restore of the earlier one would bring back, as one from the archive does. Otherwise the commands need `--history`.
+
+**What was considered.** Trusting a generation once it has run for a day would only move the bug to a drill that is left running. Comparing times alone, with the 20 s that an unreviewed recovery is allowed, misses a backup that is a few seconds old.
+
+**Test.** `a_drill_that_begins_after_the_chain_has_stopped_does_not_take_its_place`. It now expects the refusal, and then the payment.
+
+**Cost.** After a real restore of a backup, the next restore from the archive needs `--history` too, and `status` does not warn of that. A plan may read an earlier generation's snapshot and entries as well. A forced recovery that was reopened is still trusted.

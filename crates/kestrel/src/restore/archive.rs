@@ -8,7 +8,10 @@ use std::{cmp::Reverse, fmt::Write};
 use alloy_primitives::{B128, keccak256};
 use anyhow::{Context, bail, ensure};
 use kestrel_archive::{Archive, Error, Location};
-use kestrel_ledger::backup::{Histories, History, Source, Summary};
+use kestrel_ledger::{
+    backup::{Histories, History, Source, Summary},
+    rules::NUMBERS_PER_GENERATION,
+};
 use kestrel_log::Log;
 use kestrel_protocol::{Genesis, Proposal, Role, log::LogReach};
 use kestrel_raft::{BackupId, Identity, admin::Place, encode};
@@ -17,6 +20,8 @@ use kestrel_retention::{Archived, Life, Lineage, RESTORE_LOSS, Survey, Witness, 
 use super::{date, pairing::LastBlocks};
 
 const LOSS_MS: u64 = RESTORE_LOSS.as_millis() as u64;
+/// A ledger's own time can be this far behind that of its last entry.
+const TICK_MS: u64 = 100;
 
 /// One chain's part of an archive.
 pub struct Archives {
@@ -77,20 +82,20 @@ impl Archives {
         {
             bail!(undecided(&histories, &format!("{why}, and was never reopened")));
         }
+        if chosen.is_none()
+            && let Some(why) = self.undone(genesis, (&histories, &logs), life, &ledger).await?
+        {
+            bail!(undecided(&histories, &format!("{why}, so it may be a drill")));
+        }
         let later = others.filter(|other| other.last_ms > life.first_ms);
         notes.extend(later.map(|other| format!("the history {} is left out", describe(other))));
 
         let reach = histories.get(life.lineage).and_then(|history| history.log_reach);
-        let is_reached =
-            |it: &Lineage| reach.is_some_and(|to| it.rank() == (to.generation, to.forced_s));
-        let mut passed_over = logs.histories.iter().filter_map(|it| it.lineage).filter(is_reached);
-        let passed_over = passed_over.find(|it| log.lineage.is_some_and(|own| own != *it));
-        notes.extend(passed_over.map(|it| {
-            format!("the log {it} is left out, with the transactions that only it accepted")
-        }));
-        let reach = reach.filter(|_| passed_over.is_none());
+        let identity = newest.lineage.identity;
+        let passed_over = passed_over(&logs, &log, identity);
+        let reach = reach.filter(|_| passed_over.is_none()).zip(Some(life));
         let mut losses =
-            Vec::from_iter(log_loss(&logs, &log, newest.lineage.identity, reach.zip(Some(life))));
+            Vec::from_iter(passed_over.into_iter().chain(log_loss(&logs, &log, identity, reach)));
         let heard = heard_of(&logs, &log, life.lineage);
         let own = heard.iter().filter(|it| it.lineage == life.lineage).map(|it| it.last_ms);
         let last_ms = own.fold(life.last_ms, u64::max);
@@ -156,6 +161,36 @@ impl Archives {
                     jumps = parent.unreviewed.map_or(Vec::new(), |_| parent.jumps);
                     break;
                 }
+            }
+        }
+        Ok(None)
+    }
+
+    /// A drill runs the same commands as a real restore, reopening included. So `life` takes the place
+    /// of earlier generations by itself only if it began with all that their restore would bring back.
+    async fn undone(
+        &self,
+        genesis: &Genesis,
+        (histories, logs): (&Histories, &Survey),
+        life: Life,
+        Source { summary, .. }: &Source,
+    ) -> anyhow::Result<Option<String>> {
+        let generation = life.lineage.identity.generation;
+        let restore =
+            summary.jumps.iter().find(|it| it.base == generation * NUMBERS_PER_GENERATION);
+        // A jump's time has been rounded up, by as much as two seconds.
+        let from_ms = restore.and_then(|it| it.from_ms).unwrap_or(life.first_ms);
+        for earlier in &histories.all {
+            let Life { lineage, last_ms, .. } = earlier.life;
+            if lineage.identity.generation >= generation || last_ms <= from_ms + TICK_MS {
+                continue;
+            }
+            let pair =
+                self.pair(genesis, earlier, (logs, lineage.identity), &mut Vec::new()).await?;
+            let reached_ms = pair.map_or(last_ms.saturating_sub(LOSS_MS), |it| it.stop.now_ms);
+            if reached_ms > from_ms + TICK_MS {
+                let (own, from) = (life.lineage, date(from_ms));
+                return Ok(Some(format!("{own} went back to {from}, and {lineage} has more")));
             }
         }
         Ok(None)
@@ -289,6 +324,22 @@ fn heard_of(logs: &Survey, log: &Archived, lineage: Lineage) -> Vec<Life> {
         heard.push(Life { lineage, first_ms: 0, last_ms: last_record_ms(log) });
     }
     heard
+}
+
+/// The log of `identity` that went on after `log`, if the ledger's blocks have ruled it out.
+fn passed_over(logs: &Survey, log: &Archived, identity: Identity) -> Option<String> {
+    let later = |other: &Archived| {
+        let lineage = other.lineage.filter(|it| it.identity == identity)?;
+        let is_forced = log.lineage.is_some_and(|own| own.rank() < lineage.rank());
+        let is_later = is_forced || last_record_ms(other) > last_record_ms(log);
+        (is_later && other.digest() != log.digest()).then(|| (last_record_ms(other), lineage))
+    };
+    let (last_ms, lineage) = logs.histories.iter().filter_map(later).max()?;
+    Some(format!(
+        "the log {lineage} ran until {}, but lacks records of final blocks, so it would be left \
+         out with the transactions that only it accepted",
+        date(last_ms)
+    ))
 }
 
 /// `heard` is how far a ledger heard the log get, and that ledger's life.

@@ -2,27 +2,9 @@
 
 use std::{fs, process::Command};
 
-use alloy_primitives::Address;
-use kestrel::wallet::DEV_KEYS;
 use kestrel_raft::admin::{last_recovery, number_recovery};
 
-use super::{bring_back, choosing::start_a_drill, destroy, is_final, start_small, until_archived};
-use crate::harness::pay;
-
-#[tokio::test]
-#[should_panic(expected = "the drill was restored")]
-async fn a_drill_that_begins_after_the_chain_has_stopped_does_not_take_its_place() {
-    let mut net = start_small(&["--logs", "1"]).await;
-    net.run(&["backup", "monday"]).await.succeeded();
-    let paid = pay(&net.client, DEV_KEYS[0], Address::repeat_byte(1)).await;
-    until_archived(&net).await;
-    start_a_drill(&mut net).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
-    until_archived(&net).await;
-    destroy(&mut net).await;
-    bring_back(&mut net, &[]).await;
-    assert!(is_final(&net, paid).await, "the drill was restored");
-}
+use super::start_small;
 
 #[tokio::test]
 #[should_panic(expected = "the recovery's number fell")]
