@@ -45,6 +45,7 @@ use crate::{patience::Patience, s3::unmasked};
 /// For one call, its wait for a turn included. It grows while calls need longer.
 const TIMEOUT: Duration = Duration::from_secs(60);
 const CALLS_AT_ONCE: usize = 8;
+const PROBE: &str = "probe/byte";
 
 static APART: LazyLock<Runtime> = LazyLock::new(|| {
     let mut runtime = Builder::new_multi_thread();
@@ -65,6 +66,14 @@ pub enum Error {
     /// What was being stored stopped short, through no fault of the archive.
     #[error("{0}")]
     Source(String),
+}
+
+/// What a listing says of an object. Any write changes it, but decay does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stamp {
+    /// By the archive's own clock.
+    pub written_us: i64,
+    pub bytes: u64,
 }
 
 #[derive(Clone)]
@@ -130,6 +139,12 @@ impl Archive {
         self.fetch(name, bytes.len() as u64, move |found| (found == bytes).then_some(())).await
     }
 
+    /// Stores one byte. After a failure this comes first, so that a retry prepares no megabytes for an
+    /// archive that is still away or full.
+    pub async fn probe(&self) -> Result<(), Error> {
+        self.store(PROBE, Bytes::from_static(b"\n")).await
+    }
+
     /// Reads an object of this size, and returns what `check` makes of it. `check` may block.
     pub async fn fetch<T: Send + 'static>(
         &self,
@@ -176,14 +191,23 @@ impl Archive {
 
     /// What lies directly in `folder`, in order of name: each object with its size, and each folder.
     pub async fn list(&self, folder: &str) -> Result<Vec<(String, Option<u64>)>, Error> {
+        let all = self.list_stamped(folder).await?.into_iter();
+        Ok(all.map(|(name, stamp)| (name, stamp.map(|it| it.bytes))).collect())
+    }
+
+    /// As [`Archive::list`], with when each object was last written too.
+    pub async fn list_stamped(&self, folder: &str) -> Result<Vec<(String, Option<Stamp>)>, Error> {
         let list = |store: Arc<dyn ObjectStore>, path| async move {
             store.list_with_delimiter(Some(&path)).await
         };
         let found = self.call(folder, list).await?;
-        let objects = found.objects.into_iter().map(|object| (object.location, Some(object.size)));
+        let objects = found.objects.into_iter().map(|object| {
+            let written_us = object.last_modified.timestamp_micros();
+            (object.location, Some(Stamp { written_us, bytes: object.size }))
+        });
         let all = objects.chain(found.common_prefixes.into_iter().map(|path| (path, None)));
         let mut all: Vec<_> =
-            all.filter_map(|(path, size)| Some((path.filename()?.to_owned(), size))).collect();
+            all.filter_map(|(path, stamp)| Some((path.filename()?.to_owned(), stamp))).collect();
         all.sort();
         Ok(all)
     }

@@ -3,17 +3,17 @@
 //! Data folders can all be old or empty at once, and any clock can be wrong. So the operator's commands
 //! also go by the archive, which the replicas read for them, and by the deployment's `recovery.json`.
 
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use anstream::eprintln;
 use futures::future::join_all;
 use kestrel_archive::{Error, Settings};
-use kestrel_ledger::backup::Histories;
+use kestrel_ledger::backup::{Histories, History};
 use kestrel_net::{CallError, Net, blocking, unix_ms};
 use kestrel_node::Node;
 use kestrel_protocol::{BlockHash, Role, call};
 use kestrel_raft::admin::{last_recovery, number_recovery};
-use kestrel_retention::{group_archive, lineages};
+use kestrel_retention::{Lineage, group_archive, last_stored, lineages};
 use serde::{Deserialize, Serialize};
 
 const ARCHIVE_LIMIT: Duration = Duration::from_secs(10);
@@ -27,12 +27,23 @@ pub struct Archived {
     recovery_s: u64,
 }
 
+/// A committed Raft entry that the archive has, and about when it was stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reach {
+    pub index: u64,
+    pub time_ms: u64,
+}
+
+/// How far each group's last history of each generation got.
+type Reaches = BTreeMap<(Role, u64), Reach>;
+
 /// What one replica knows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Known {
     clock_s: u64,
     /// `None` if it has no archive, or that has nothing of this chain.
     archived: Result<Option<Archived>, String>,
+    reaches: Reaches,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -61,15 +72,19 @@ pub fn serve(node: &Node) {
 
 impl Known {
     async fn read(archive: Option<&Settings>, genesis: BlockHash) -> Self {
-        let archived = tokio::time::timeout(ARCHIVE_LIMIT, read_archive(archive, genesis)).await;
+        let mut reaches = Reaches::new();
+        let archived = read_archive(archive, genesis, &mut reaches);
+        let archived = tokio::time::timeout(ARCHIVE_LIMIT, archived).await;
         let archived = archived.unwrap_or(Err(Error::Unavailable("it does not answer".into())));
-        Self { clock_s: unix_ms() / 1000, archived: archived.map_err(|error| error.to_string()) }
+        let archived = archived.map_err(|error| error.to_string());
+        Self { clock_s: unix_ms() / 1000, archived, reaches }
     }
 }
 
 async fn read_archive(
     archive: Option<&Settings>,
     genesis: BlockHash,
+    reaches: &mut Reaches,
 ) -> Result<Option<Archived>, Error> {
     let Some(Settings { url, .. }) = archive else { return Ok(None) };
     let [log, ledger] = [Role::Log, Role::Ledger].map(|role| group_archive(url, genesis, role));
@@ -78,7 +93,18 @@ async fn read_archive(
     if of_log.is_empty() && of_ledger.is_empty() {
         return Ok(None);
     }
-    let (logs, ledgers) = tokio::try_join!(lineages(&log), Histories::read(&ledger))?;
+    let (mut logs, mut ledgers) = tokio::try_join!(lineages(&log), Histories::read(&ledger))?;
+    logs.sort_by_key(Lineage::rank);
+    for (generation, lineage) in BTreeMap::from_iter(logs.iter().map(|it| (it.rank().0, *it))) {
+        if let Some((index, time_ms)) = last_stored(&log, lineage).await? {
+            reaches.insert((Role::Log, generation), Reach { index, time_ms });
+        }
+    }
+    ledgers.all.sort_by_key(|it| it.life.lineage.rank());
+    for History { life, last_index, .. } in &ledgers.all {
+        let reach = Reach { index: *last_index, time_ms: life.last_ms };
+        reaches.insert((Role::Ledger, life.lineage.identity.generation), reach);
+    }
     let lives = ledgers.all.iter().map(|it| (it.life.lineage, it.life.last_ms - it.life.first_ms));
     let all = lives.chain(logs.into_iter().map(|lineage| (lineage, 0)));
     Ok(Some(all.fold(Archived::default(), |most, (lineage, life_ms)| Archived {
@@ -108,6 +134,10 @@ impl Past {
             generation: one.generation.max(other.generation),
             recovery_s: one.recovery_s.max(other.recovery_s),
         })
+    }
+
+    pub fn reach(&self, role: Role, generation: u64) -> Option<Reach> {
+        self.0.iter().filter_map(|known| known.reaches.get(&(role, generation)).copied()).max()
     }
 
     /// Why a replica could not read its archive, unless another has found the chain there.

@@ -33,17 +33,23 @@ pub(crate) async fn migrate(replica: &Replica<Log>) {
 
 /// While this replica leads, keeps the archive within seconds of the log's end.
 pub(crate) async fn archive_tail(node: Node, replica: &Replica<Log>, archive: Archive) {
-    let (mut tail, watch) = (Tail::new(archive), Watch::default());
+    let (mut tail, watch) = (Tail::new(archive.clone()), Watch::default());
     let witness = Mutex::new(Witness::NotHeard);
     let store = async {
+        let mut is_retry = false;
         loop {
             sleep(PIECE_INTERVAL).await;
             let (began, is_leading) = (Instant::now(), replica.status().borrow().leading);
+            let applied = replica.applied().borrow().index;
             let Some(Segments { progress, .. }) = state(replica).await.filter(|_| is_leading)
             else {
                 continue;
             };
-            let of = (Lineage::of(replica), *witness.lock());
+            if is_retry && let Err(error) = archive.probe().await {
+                watch.upload_problem(Some(error.to_string()));
+                continue;
+            }
+            let of = (Lineage::of(replica), *witness.lock(), applied);
             let mut stored = tail.store(of, progress, replica.view()).await;
             if let Ok(is_current) = stored {
                 // With sealed segments on their way, the archive is as old as their first record.
@@ -54,6 +60,7 @@ pub(crate) async fn archive_tail(node: Node, replica: &Replica<Log>, archive: Ar
                 watch.current_at(began.checked_sub(Duration::from_millis(age_ms)).unwrap_or(began));
                 stored = tail.check().await.map(|()| is_current);
             }
+            is_retry = stored.is_err();
             watch.upload_problem(stored.err().map(|error| error.to_string()));
         }
     };

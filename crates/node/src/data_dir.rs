@@ -138,6 +138,11 @@ pub fn lock(path: &Path) -> Result<File, SetupError> {
     Ok(lock)
 }
 
+/// The generation that a data folder's identity file gives, or 0 if it has none.
+pub fn generation(path: &Path) -> Result<u64, SetupError> {
+    Ok(read(&path.join(FILE))?.map_or(0, |stored| stored.generation))
+}
+
 /// [`claim`] for a start that may yet fail: it neither writes nor converts the identity file.
 pub(crate) fn open(
     path: &Path,

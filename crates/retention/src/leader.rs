@@ -87,7 +87,7 @@ impl<O: Owner> Retention<O> {
             sleep(ROUND).await;
             let is_leading = self.replica.status().borrow().leading;
             let round = match self.progress().await.filter(|_| is_leading) {
-                Some(progress) => self.round(progress).await,
+                Some(progress) => self.round(progress, last_problem.is_some()).await,
                 None => Ok(()),
             };
             // A lost election is no fault of the archive's.
@@ -120,6 +120,7 @@ impl<O: Owner> Retention<O> {
     async fn round(
         &self,
         Progress { open, archived_end, kept_from, .. }: Progress,
+        is_retry: bool,
     ) -> anyhow::Result<()> {
         let age = |time_ms| Duration::from_millis(self.replica.now_ms().saturating_sub(time_ms));
         let waiting = self.sealed(archived_end, SEGMENTS_PER_ROUND).await;
@@ -127,6 +128,9 @@ impl<O: Owner> Retention<O> {
             open.bytes > 0 && age(open.first_ms) >= LONGEST_OPEN.min(self.window / OPEN_SHARE);
         if is_old {
             self.propose(Step::Seal(open.first)).await?;
+        }
+        if is_retry {
+            self.archive.probe().await?;
         }
         self.for_each(waiting, async |segment| self.upload(segment).await, Step::Archived).await?;
 

@@ -18,6 +18,7 @@ mod leader;
 mod lineage;
 mod scrub;
 mod segments;
+mod suspects;
 mod tail;
 mod watch;
 
@@ -26,5 +27,5 @@ pub use index::Index;
 pub use leader::{Owner, Retention, group_archive, open_archive};
 pub use lineage::{Life, Lineage};
 pub use segments::{Progress, SEGMENT_LIST, SEGMENTS, Segment, Step, holding, sealed};
-pub use tail::{Tail, Witness, lineages};
+pub use tail::{Tail, Witness, last_stored, lineages};
 pub use watch::{PIECE_INTERVAL, RESTORE_LOSS, Watch};

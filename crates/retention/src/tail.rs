@@ -1,8 +1,9 @@
 //! The open segment in the archive, so that a history can be rebuilt from there alone.
 //!
 //! The leader stores what the segment has gained as a *piece*, named
-//! `tail/LINEAGE/FIRST_POSITION-HASH_BEFORE/END-TIME-DIGEST`. The digest is of its bytes, so no
-//! upload replaces one piece with another, however late it is and whoever sends it.
+//! `tail/LINEAGE/FIRST_POSITION-HASH_BEFORE/END-TIME-DIGEST-INDEX`. The digest is of its bytes, so no
+//! upload replaces one piece with another, however late it is and whoever sends it. The index is of a
+//! Raft entry that the group had committed by then.
 
 use std::collections::VecDeque;
 
@@ -70,17 +71,26 @@ impl Piece {
         }
     }
 
-    fn name(&self, object: &[u8]) -> String {
+    fn name(&self, object: &[u8], index: u64) -> String {
         let Segment { first, hash_before, end, last_ms, .. } = self.open;
         let folder = segment_folder(self.lineage, (first, hash_before));
         let digest = blake3::Hash::from_slice(&object[..32]).expect("it starts with its hash");
-        format!("{folder}/{:020}-{last_ms}-{:.32}", end.0, digest.to_hex())
+        format!("{folder}/{:020}-{last_ms}-{:.32}-{index}", end.0, digest.to_hex())
     }
 }
 
 /// Every lineage that has stored a piece, but for those of release 0.2.0.
 pub async fn lineages(archive: &Archive) -> Result<Vec<Lineage>, Error> {
     Ok(archive.list(FOLDER).await?.iter().filter_map(|(name, _)| name.parse().ok()).collect())
+}
+
+/// The Raft index and the time in the name of a lineage's last piece.
+pub async fn last_stored(archive: &Archive, of: Lineage) -> Result<Option<(u64, u64)>, Error> {
+    let folder = format!("{FOLDER}/{of}");
+    let Some((segment, _)) = archive.list(&folder).await?.pop() else { return Ok(None) };
+    let named = |name: &str| Some((name.split('-').nth(3)?.parse().ok()?, named_time_ms(name)?));
+    let pieces = archive.list(&format!("{folder}/{segment}")).await?;
+    Ok(pieces.iter().filter_map(|(name, _)| named(name)).max())
 }
 
 pub(crate) fn segment_folder(lineage: Lineage, (first, before): (Position, Hash)) -> String {
@@ -116,7 +126,7 @@ impl Tail {
     /// Returns false if the newest rows have to wait for a sealed segment to be archived.
     pub async fn store(
         &mut self,
-        (lineage, witness): (Lineage, Witness),
+        (lineage, witness, index): (Lineage, Witness, u64),
         progress: Progress,
         tables: impl ReadTables + Send + 'static,
     ) -> Result<bool, Error> {
@@ -125,7 +135,7 @@ impl Tail {
             let (open, file) = next_rows(stored, progress, &tables)?;
             let piece = Piece { format: FORMAT, lineage, open, file, witness };
             let object = piece.object();
-            Some((open, piece.name(&object), object))
+            Some((open, piece.name(&object, index), object))
         });
         if let Some((open, name, object)) = next.await {
             let size = object.len() as u64;

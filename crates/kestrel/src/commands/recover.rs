@@ -11,7 +11,11 @@ use kestrel_node::{Status, cluster::Cluster, config::Config};
 use kestrel_protocol::{Role, ledger::NoteLogRecovery};
 use kestrel_raft::admin::{self, GroupSurvey, Holding, Inspection};
 
-use crate::{client::Client, past::Past};
+use crate::{
+    client::Client,
+    past::{Past, Reach},
+    restore::date,
+};
 
 /// How long the command watches a group that it has told to go on.
 const RESUME_LIMIT: Duration = Duration::from_secs(120);
@@ -39,6 +43,12 @@ pub async fn running_replicas(cluster: Cluster, force: bool) -> anyhow::Result<(
         println!("\nThe {role} group has halted.");
         print_replicas(group, &statuses);
         println!("{}", risk(group).join("\n"));
+        if let Some((name, Some(last))) = group.newest().map(|(name, best)| (name, best.last())) {
+            let own = statuses.iter().find(|status| status.name == name);
+            let generation = own.and_then(|status| status.details.get("generation")?.as_u64());
+            let past = Past::ask(&net, [name].into_iter()).await.context("run this again")?;
+            print_archive(&past, (*role, generation.unwrap_or(0)), last);
+        }
         if *role == Role::Ledger {
             println!("{REVIEW}");
         }
@@ -146,6 +156,21 @@ fn risk(group: &GroupSurvey) -> Vec<String> {
     lines
 }
 
+/// Says so if the archive has committed entries that the survivor, which ends at `last`, lacks.
+fn print_archive(past: &Past, (role, generation): (Role, u64), last: Holding) {
+    if let Some(why) = past.unread() {
+        println!("The archive may reach further, but cannot be read: {why}");
+    } else if let Some(Reach { index, time_ms }) = past.reach(role, generation)
+        && index > last.index
+    {
+        println!(
+            "The archive reaches further, to entry {index} at {}, so EXPECT TO LOSE DATA that \
+             `kestrel restore --from-archive` would bring back.",
+            date(time_ms)
+        );
+    }
+}
+
 /// Shows how far one stopped replica got, and with `force` makes it its group's only source.
 pub async fn stopped_replica(config: &Config, force: bool) -> anyhow::Result<()> {
     let Config { name, role, data_dir, .. } = config;
@@ -155,9 +180,11 @@ pub async fn stopped_replica(config: &Config, force: bool) -> anyhow::Result<()>
         _ => bail!("{name} is a {role} node; only the log and the ledger have replicas"),
     }?;
     println!("{name} got to {holding}.");
+    let genesis = kestrel_net::files::read_genesis(&config.genesis)?.hash;
+    let past = Past::read(config.archive.as_ref(), genesis).await;
+    print_archive(&past, (*role, kestrel_node::data_dir::generation(data_dir)?), holding);
     if force {
-        let genesis = kestrel_net::files::read_genesis(&config.genesis)?.hash;
-        Past::read(config.archive.as_ref(), genesis).await.next_recovery(data_dir)?;
+        past.next_recovery(data_dir)?;
         match role {
             Role::Log => admin::force_recovery::<Log>(data_dir),
             _ => admin::force_recovery::<Ledger>(data_dir),

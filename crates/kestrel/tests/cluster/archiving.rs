@@ -190,7 +190,7 @@ async fn a_flipped_bit_in_a_segment_that_nobody_reads_stops_its_replica_which_is
     let mut net = Devnet::start(&["--retain", "30s"]).await;
     let load = Load::start(&net.client).await;
     // With no archive to take it, the segment stays.
-    fs::remove_dir_all(net.home().join(".kestrel/archive")).unwrap();
+    fs::rename(net.home().join(".kestrel/archive"), net.home().join("away")).unwrap();
     let sealed = async || segments(&net, "log-2").into_iter().rev().nth(1);
     let (_, sealed) = eventually("a sealed segment", sealed).await;
     net.kill("log-2").await;

@@ -26,7 +26,8 @@ pub struct History {
     pub snapshots: Vec<Snapshot>,
     /// The furthest that its leaders heard the log get.
     pub log_reach: Option<LogReach>,
-    last_index: u64,
+    /// Its last Raft entry in the archive.
+    pub last_index: u64,
 }
 
 #[derive(Debug, Default)]

@@ -131,14 +131,15 @@ impl BackingUp {
     }
 
     async fn upload(&self) -> ! {
-        let mut stored = None;
+        let (mut stored, mut is_retry) = (None, false);
         loop {
             if !self.is_leading() {
                 (stored, *self.shared.lock()) = Default::default();
                 sleep(LEADER_POLL).await;
                 continue;
             }
-            let (began, round) = (Instant::now(), self.round(&mut stored).await);
+            let (began, round) = (Instant::now(), self.round(&mut stored, is_retry).await);
+            is_retry = round.is_err();
             let covered = stored.as_ref().filter(|it| it.snapshot_bytes.is_some());
             self.shared.lock().restorable = covered.map(|it| (it.lineage, it.last));
             if round.is_ok() && covered.is_some() {
@@ -190,7 +191,7 @@ impl BackingUp {
         }
     }
 
-    async fn round(&self, stored: &mut Option<Stored>) -> anyhow::Result<()> {
+    async fn round(&self, stored: &mut Option<Stored>, is_retry: bool) -> anyhow::Result<()> {
         let Self { archive, replica, origin, shared, .. } = self;
         let lineage = lineage_of(replica);
         let found = match stored.take().filter(|it| it.lineage == lineage) {
@@ -210,6 +211,9 @@ impl BackingUp {
         let stored = stored.insert(found);
         if std::mem::take(&mut shared.lock().is_broken) {
             stored.snapshot_bytes = None;
+        }
+        if is_retry {
+            archive.probe().await?;
         }
         while stored.last < applied {
             match replica.entries_after(stored.last, PIECE_BYTES).await {

@@ -32,7 +32,7 @@ impl History {
     async fn add(&mut self, byte: u8, tail: &mut Tail) {
         let end = Position(self.progress.open.end.0 + 1);
         self.progress.open.add(end, vec![byte; 50].into(), end.0, &mut self.tables);
-        let of = (self.lineage, Witness::NotHeard);
+        let of = (self.lineage, Witness::NotHeard, end.0);
         tail.store(of, self.progress, self.tables.clone()).await.unwrap();
     }
 

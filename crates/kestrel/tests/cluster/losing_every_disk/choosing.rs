@@ -16,6 +16,7 @@ use super::{bring_back, destroy, is_final, objects, restore, start_small, until_
 use crate::harness::{Devnet, eventually, pay};
 
 const PAYEE: Address = Address::repeat_byte(1);
+const REACHES_FURTHER: &str = "The archive reaches further";
 
 /// Moves every data folder of a stopped devnet from one extension to another.
 pub fn move_disks(net: &Devnet, from: &str, to: &str) {
@@ -69,6 +70,22 @@ async fn a_restore_that_was_given_up_does_not_take_the_chains_place() {
 }
 
 #[tokio::test]
+async fn a_drill_that_begins_after_the_chain_has_stopped_does_not_take_its_place() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    until_archived(&net).await;
+    start_a_drill(&mut net).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+    until_archived(&net).await;
+    destroy(&mut net).await;
+
+    let first = refused_for_want_of_a_choice(&net, "may be a drill").await;
+    bring_back(&mut net, &["--history", &first]).await;
+    assert!(is_final(&net, paid).await, "the drill was restored");
+}
+
+#[tokio::test]
 async fn a_log_that_was_forced_is_not_paired_with_blocks_of_the_records_that_it_lost() {
     let mut net = start_small(&["--logs", "1"]).await;
     let log = net.node("log-1").clone();
@@ -82,6 +99,8 @@ async fn a_log_that_was_forced_is_not_paired_with_blocks_of_the_records_that_it_
     fs::remove_dir_all(&log.data_dir).unwrap();
     fs::rename(old, &log.data_dir).unwrap();
     let config = log.config.to_str().unwrap();
+    let warned = net.run(&["replica", "recover", "--config", config]).await.succeeded();
+    assert!(warned.contains(REACHES_FURTHER), "{warned}");
     net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
     net.restart("log-1");
     net.until_ready("log-1").await;
@@ -97,7 +116,10 @@ async fn a_log_that_was_forced_is_not_paired_with_blocks_of_the_records_that_it_
     until_archived(&net).await;
 
     destroy(&mut net).await;
-    bring_back(&mut net, &[]).await;
+    for name in ["log-1", "ledger-1"] {
+        restore(&net, name).await.failed_naming(&["only it accepted", "--accept-loss"]);
+    }
+    bring_back(&mut net, &["--accept-loss"]).await;
     assert!(is_final(&net, paid).await);
     net.run(&["audit", "--from-genesis"]).await.succeeded();
 }
@@ -134,17 +156,17 @@ async fn a_backup_that_was_restored_by_mistake_does_not_hide_what_it_undid() {
     eventually("a snapshot", async || objects(&net, "/ledger/snapshots/1-").pop()).await;
     destroy(&mut net).await;
 
-    let first = refused_for_want_of_review(&net).await;
+    let first = refused_for_want_of_a_choice(&net, "never reopened").await;
     bring_back(&mut net, &["--history", &first]).await;
     assert!(is_final(&net, paid).await);
 }
 
 /// Returns the name of the chain's first history, which the refusal must offer.
-async fn refused_for_want_of_review(net: &Devnet) -> String {
+async fn refused_for_want_of_a_choice(net: &Devnet, why: &str) -> String {
     let refused = restore(net, "ledger-1").await;
     let listed = refused.stderr.lines().find(|line| line.contains("-0 (generation 0"));
     let name = listed.and_then(|line| line.split_whitespace().next()).map(str::to_owned);
-    refused.failed_naming(&["never reopened", "--history"]);
+    refused.failed_naming(&[why, "--history"]);
     name.unwrap()
 }
 
@@ -185,9 +207,38 @@ async fn forced_recoveries_that_were_never_reopened_do_not_hide_what_the_first_u
     }
     destroy(&mut net).await;
 
-    let first = refused_for_want_of_review(&net).await;
+    let first = refused_for_want_of_a_choice(&net, "never reopened").await;
     bring_back(&mut net, &["--history", &first]).await;
     assert!(is_final(&net, paid).await);
+}
+
+#[tokio::test]
+async fn a_recovery_says_so_if_the_archive_reaches_further_than_the_survivor() {
+    let mut net = start_small(&[]).await;
+    let survivors = ["ledger-1", "log-1"].map(|name| net.node(name).clone());
+    let recover = ["replica", "recover", "--config", survivors[0].config.to_str().unwrap()];
+    until_archived(&net).await;
+    for node in &survivors {
+        net.kill(&node.name).await;
+        keep_disk(node);
+    }
+    assert!(!net.run(&recover).await.succeeded().contains(REACHES_FURTHER));
+    survivors.iter().for_each(|node| net.restart(&node.name));
+    until_archived(&net).await;
+    for name in ["ledger-1", "log-1", "log-2", "log-3"] {
+        net.kill(name).await;
+        fs::remove_dir_all(&net.node(name).data_dir).unwrap();
+    }
+    for ClusterNode { data_dir, .. } in &survivors {
+        fs::rename(data_dir.with_extension("old"), data_dir).unwrap();
+    }
+    assert!(net.run(&recover).await.succeeded().contains(REACHES_FURTHER));
+
+    ["log-1", "log-2"].into_iter().for_each(|name| net.restart(name));
+    let is_warned = async || {
+        net.run(&["replica", "recover"]).await.stdout.contains(REACHES_FURTHER).then_some(())
+    };
+    eventually("the same of a replica that runs", is_warned).await;
 }
 
 #[tokio::test]
@@ -210,7 +261,7 @@ async fn a_ledger_that_comes_back_on_old_disks_does_not_write_over_the_history_t
     assert_eq!(net.run(&["status"]).await.code, Some(1));
     destroy(&mut net).await;
 
-    let first = refused_for_want_of_review(&net).await;
+    let first = refused_for_want_of_a_choice(&net, "never reopened").await;
     // The log may have heard from the old disks under that name, however much later they started.
     bring_back(&mut net, &["--history", &first, "--accept-loss"]).await;
     assert!(is_final(&net, paid).await);

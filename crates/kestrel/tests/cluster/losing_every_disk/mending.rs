@@ -49,17 +49,41 @@ async fn lost_pieces_and_a_damaged_snapshot_are_replaced() {
     assert!(is_final(&net, paid).await);
 }
 
-#[tokio::test]
-async fn a_segment_that_only_the_archive_has_fails_status_and_a_restore_while_it_is_damaged() {
-    let mut net = start_small(&["--logs", "1", "--retain", "30s"]).await;
-    let first = |net: &Devnet, role| objects(net, &format!("/{role}/{:020}-", 0)).pop();
-    let both = async || first(&net, "log").zip(first(&net, "ledger"));
-    let (log, ledger) = eventually("a segment of each group", both).await;
-    // The ledger drops its first segment after its only snapshot, so the entries do so again.
+/// Returns the log's first segment, and the ledger's once only the archive has that.
+async fn first_segments(net: &Devnet) -> (PathBuf, PathBuf) {
+    let first = |role| objects(net, &format!("/{role}/{:020}-", 0)).pop();
+    let both = eventually("a segment of each group", async || first("log").zip(first("ledger")));
+    let both = both.await;
     let is_first = |file: &PathBuf| segment_number(file) == Some(0);
     let is_dropped =
         async || (!files_under(&net.node("ledger-1").data_dir).iter().any(is_first)).then_some(());
     eventually("the first segment go", is_dropped).await;
+    both
+}
+
+#[tokio::test]
+async fn a_segment_that_is_written_over_fails_status_long_before_the_scrub_comes_round() {
+    let mut net = start_small(&["--logs", "1", "--retain", "30s"]).await;
+    let (_, segment) = first_segments(&net).await;
+    // With this window the scrub reads these few segments once a minute.
+    net.stop().await;
+    net.resume(&["--retain", "1d"]).await;
+    until_archived(&net).await;
+    until_status(&net, 0, "").await;
+
+    // A piece is stored every 2 s, so their count is a clock that slows down with the machine.
+    let pieces = || objects(&net, "/ledger/entries/").len();
+    let before = pieces();
+    flip_a_bit(&segment);
+    until_status(&net, 1, "lost 1 of the ledger's segments").await;
+    assert!(pieces() < before + 18, "status passed until the scrub came round");
+}
+
+#[tokio::test]
+async fn a_segment_that_only_the_archive_has_fails_status_and_a_restore_while_it_is_damaged() {
+    let mut net = start_small(&["--logs", "1", "--retain", "30s"]).await;
+    // The ledger drops its first segment after its only snapshot, so the entries do so again.
+    let (log, ledger) = first_segments(&net).await;
     until_archived(&net).await;
     destroy(&mut net).await;
     for (name, segment) in [("log-1", &log), ("ledger-1", &ledger)] {
