@@ -1,6 +1,8 @@
 //! The files that hold a store's rows. None changes once it is written, except that a segment or a
 //! linked file may grow past the length by which it is named here.
 
+mod journals;
+
 use std::any::Any;
 use std::collections::HashMap;
 use std::fs::File;

@@ -5,6 +5,7 @@
 //! happened, since the process may have died before it saw the error. So each file that is still
 //! appended to is written afresh. Any other file is used only after its own sync has succeeded.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
@@ -17,7 +18,7 @@ const KEPT_ZEROS: u64 = 8;
 /// The least that a disk writes or loses.
 pub const SECTOR_BYTES: usize = 512;
 /// The last bytes of each batch in a journal.
-const BATCH_END: &[u8] = b"FJL\x03";
+pub(crate) const BATCH_END: &[u8] = b"FJL\x03";
 
 /// Replaces a file of appended records with a synced copy of what can be read of it now.
 ///
@@ -69,10 +70,14 @@ pub(crate) fn prepare(store: &Path) -> Result<(), Error> {
     Ok(prepared?)
 }
 
-fn newest_journal(store: &Path) -> io::Result<Option<PathBuf>> {
+/// By number.
+pub(crate) fn journals(store: &Path) -> io::Result<BTreeMap<u64, PathBuf>> {
     let number = |path: &PathBuf| path.file_name()?.to_str()?.strip_suffix(".jnl")?.parse().ok();
-    let journals = entries(store)?.into_iter().filter_map(|path| Some((number(&path)?, path)));
-    Ok(journals.max().map(|(_, path): (u64, _)| path))
+    Ok(entries(store)?.into_iter().filter_map(|path| Some((number(&path)?, path))).collect())
+}
+
+fn newest_journal(store: &Path) -> io::Result<Option<PathBuf>> {
+    Ok(journals(store)?.into_values().next_back())
 }
 
 /// Cuts off the end of the newest journal's last batch if a sector of it is blank, and says so.

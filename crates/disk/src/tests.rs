@@ -300,19 +300,3 @@ fn the_loss_of_a_table_that_was_only_ever_ingested_is_noticed() {
     fs::remove_file(table.join("current")).unwrap();
     assert!(matches!(open(folder.path()), Err(Error::Damaged(_))));
 }
-
-/// A known issue: the scrub reads these files, and the journal is read only at a start.
-#[test]
-#[should_panic(expected = "no listed file shows the damage")]
-fn a_flipped_bit_in_the_journal_of_an_open_store_can_be_found() {
-    let folder = tempfile::tempdir().unwrap();
-    let store = open(folder.path()).unwrap();
-    write(&store, 0..5, 1_000);
-    flip_a_bit(&folder.path().join("0.jnl"), |_| 500);
-    let files = store.files().unwrap();
-    let is_damaged = |id| {
-        let mut file = files.read(id).unwrap().unwrap();
-        std::iter::from_fn(|| file.next_piece().transpose()).any(|piece| piece.is_err())
-    };
-    assert!(files.ids().any(is_damaged), "no listed file shows the damage");
-}

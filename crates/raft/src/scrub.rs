@@ -1,5 +1,5 @@
-//! Reads the files of the tables and the Raft log against their checksums, so that damage is found
-//! while other members still have good copies, and not when the rows are needed.
+//! Reads the tables' files and journals and the Raft log against their checksums, so that damage is
+//! found while other members still have good copies, and not when the rows are needed.
 
 use std::{
     fmt::Display,
@@ -31,6 +31,8 @@ pub async fn run<M: Machine>(replica: &Replica<M>) -> ! {
         match some_files(replica.0.applier.disk(), &mut last).await {
             Ok(()) if last.is_some() => {}
             Ok(()) => {
+                let disk = replica.0.applier.disk();
+                blocking(move || disk.check_journals()).await.unwrap_or_else(pass_over);
                 check_log(replica.0.applier.log()).await;
                 metrics::counter!("kestrel_raft_scrubs_total").increment(1);
                 sleep(BETWEEN_PASSES).await;

@@ -159,6 +159,10 @@ impl Disk {
         self.or_decline(self.store.files())
     }
 
+    pub fn check_journals(&self) -> Result<(), CallError> {
+        self.or_decline(self.store.check_journals(self.path()))
+    }
+
     /// The last checkpoint, as files.
     pub fn file_snapshot(&self) -> Result<FileSnapshot, CallError> {
         self.or_decline(self.store.file_snapshot())
