@@ -32,6 +32,31 @@ That still took a leap of any size if all of a group's machines rebooted inside 
 Fifteen minutes covers a power cut and a reboot, and a leap of that size is slewed away in 25 hours. After a longer outage of every machine somebody is at work anyway. If
 they do nothing, the cost is time, and never an expiry.
 
+## Why one leap cannot be refused
+
+Take two runs that are the same until the power fails everywhere, at true time T.
+
+- In A the power is out for 11 minutes, and every clock is right.
+- In B it is out for one minute, and every wall clock comes back 10 minutes ahead.
+
+A replica's inputs are its disk, its uptime, its wall clock and its peers' messages. The disks are equal, since they were last written at T. At each uptime u, the wall clocks read T + 11 minutes + u in both runs. Nothing else has
+lasted, since every machine has rebooted. So give the messages equal delays and the replicas equal random draws, and by induction on the events each replica sends the same messages and takes the same steps in both runs, for as long as
+the clocks stay as they are. A rule therefore serves a time t at uptime u in A exactly if it does in B, where the true times are 10 minutes apart. It is wrong by at least 5 minutes in one of them, or it serves in neither.
+
+That leaves three rules, and mixtures of them:
+
+| Rule | In A | In B |
+| --- | --- | --- |
+| Believe the clocks | Right | Allocations expire 10 minutes early |
+| Believe the disks | Legs draw on allocations that expired up to 10 minutes ago | Nearly right |
+| Wait for an operator | No power cut ends without a person, which breaks the promise that the group resumes | Right |
+
+The limit of 15 minutes chooses between the first and the last. Only an input from outside those machines ends the tie, and a synchronised clock is that input. So this is an assumption of the design, and the manual states it as one.
+`a_leap_does_not_move_the_time_even_if_every_machine_has_rebooted` is run B, and stays expected to fail.
+
+The stop for an upgrade from 0.2.0 was such a case without need, since the machines have not rebooted. That release's `clock` file has no checksum, so it is not believed outright. It now limits the step, as the other group's time does:
+a flipped bit in it can at worst leave the time behind by the length of the stop. The test is `a_leap_during_the_upgrade_from_an_unchecked_file_does_not_move_the_time`.
+
 ## Followers
 
 Taking the greater of a follower's own time and each entry's would undo every backward slew at the next election, and a replica that had been away would bring its old

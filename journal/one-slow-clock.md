@@ -13,4 +13,10 @@ bounds a step by the latest that its quickest answer can mean.
 
 **Tests.** `clock::tests::one_wrong_clock_does_not_set_the_time_while_the_group_waits_for_late_machines` and `a_slow_answer_does_not_leave_the_time_behind`.
 
-**Cost.** A replica whose clock is slightly fast can start ahead, by no more than its error or the round trip. One whose clock is far out and whose first answer is slow still lags by that round trip.
+**With a wrong wall clock too,** the first answer still set the time, up to its whole round trip behind. Taking the middle or the end of the span only trades that for early expiries. So such a replica now stays unset, and serves
+nobody, until an answer takes under 50 ms. After 5 s it takes the quickest that it has had, whose error is the link's own delay and cannot be measured from one end.
+
+`a_slow_answer_does_not_leave_a_replica_with_a_wrong_wall_clock_behind` used to require a nearly right time from the one slow answer. That was wrong: had the answer been made at the end of its round trip, the same rule would be ahead by as much.
+It now puts the answer at the start, the middle and the end, and requires no time from it, and the right time from the next.
+
+**Cost.** A replica whose clock is slightly out can start out by as much, up to the round trip. One whose clock is far out, at a distant site, starts 5 s later after a reboot.

@@ -97,6 +97,12 @@ impl Saved {
         let Self { version, boot, offset_ms } = checked::decode(file).ok()?.value;
         (version == FORMAT && boot == boot_id()).then_some(offset_ms)
     }
+
+    /// The same for the file of release 0.2.0, which has no checksum.
+    fn decode_format_1(file: &[u8]) -> Option<i64> {
+        let offset_ms = str::from_utf8(file).ok()?.strip_prefix(&format!("1 {} ", boot_id()))?;
+        offset_ms.trim().parse().ok()
+    }
 }
 
 pub struct Clock {
@@ -115,6 +121,11 @@ impl Clock {
                 (&file).read_to_end(&mut saved).ok().and_then(|_| Saved::decode(&saved));
             let mut state = GroupClock::new(offset_ms, uptime_ms());
             state.observe(tables_ms);
+            // A flipped bit in that cannot move the time ahead, since the wall clocks bound it too.
+            let is_plausible = |it: &i64| uptime_ms().saturating_add_signed(*it) >= tables_ms;
+            if let Some(offset_ms) = Saved::decode_format_1(&saved).filter(is_plausible) {
+                state.limit_step(offset_ms);
+            }
             if file.metadata()?.len() == 0 {
                 // An operator has put these tables here, by a restore or an upgrade, or has deleted
                 // the file. No power cut may look like that.

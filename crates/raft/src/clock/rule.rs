@@ -28,6 +28,8 @@ const AGREEMENT_MS: i64 = 2_000;
 const LEAP_MS: u64 = 250;
 /// A wall clock is known exactly enough if it was read to within this.
 const EXACT_MS: u64 = 25;
+/// An answer gives the group's time by itself if its round trip is this short.
+const QUICK_MS: u64 = 2 * EXACT_MS;
 /// A member that has not answered for this long does not count, and starts afresh.
 const SILENCE_MS: u64 = 5_000;
 
@@ -50,8 +52,17 @@ struct Wall {
     heard_ms: u64,
 }
 
+/// The quickest answer so far from a member that has the group's time.
+#[derive(Clone, Copy)]
+struct Answer {
+    /// The least and the most that the offset can be.
+    span_ms: [i64; 2],
+    first_heard_ms: u64,
+}
+
 pub struct GroupClock {
     offset_ms: Option<i64>,
+    answer: Option<Answer>,
     /// The time of the latest entry that is known to be committed.
     floor_ms: u64,
     walls: BTreeMap<String, Wall>,
@@ -69,6 +80,7 @@ impl GroupClock {
         let (floor_ms, walls, witness_ms, is_confirmed, rejoined_ms) = Default::default();
         Self {
             offset_ms,
+            answer: None,
             floor_ms,
             walls,
             adjusted_ms: uptime_ms,
@@ -90,13 +102,20 @@ impl GroupClock {
 
     /// Takes a reading that a replica of the other group made after this uptime.
     pub fn hear_witness(&mut self, reading: Reading, asked_ms: u64) {
-        let offset_ms = reading.is_set.then(|| reading.group_ms as i64 - asked_ms as i64);
-        self.witness_ms = self.witness_ms.into_iter().chain(offset_ms).min();
+        if reading.is_set {
+            self.limit_step(reading.group_ms as i64 - asked_ms as i64);
+        }
+    }
+
+    /// Notes that the offset is no more than this, whatever the wall clocks show.
+    pub fn limit_step(&mut self, offset_ms: i64) {
+        self.witness_ms = Some(offset_ms.min(self.witness_ms.unwrap_or(i64::MAX)));
     }
 
     /// The step that the wall clocks ask for, while only an operator can let it be taken.
     pub fn unconfirmed_step_ms(&self, voters: usize, uptime_ms: u64) -> Option<u64> {
         self.offset_ms.or_else(|| self.first_offset(voters, uptime_ms)).is_none().then_some(())?;
+        self.answer.is_none().then_some(())?;
         self.step_ms(self.wall_offset(voters, uptime_ms)?, uptime_ms)
     }
 
@@ -136,7 +155,14 @@ impl GroupClock {
         let [least, most] = [heard_ms, asked_ms].map(|at| reading.group_ms as i64 - at as i64);
         match self.offset_ms {
             _ if !reading.is_set => self.observe(reading.group_ms),
-            None => self.offset_ms = Some(self.exactly([least, most]).unwrap_or(least)),
+            None => {
+                let span_ms = [least, most];
+                let best = self.answer.get_or_insert(Answer { span_ms, first_heard_ms: heard_ms });
+                if most - least < best.span_ms[1] - best.span_ms[0] {
+                    best.span_ms = span_ms;
+                }
+                self.offset_ms = self.answered_offset(heard_ms);
+            }
             // So whoever leads next goes on from the leader's time, however long it has been away.
             Some(own) if reading.leads => self.offset_ms = Some(own.clamp(least, most)),
             Some(_) => {}
@@ -163,7 +189,19 @@ impl GroupClock {
         self.offset_ms = Some(offset_ms + gap_ms.clamp(-(allowed_ms as i64), allowed_ms as i64));
     }
 
+    /// Nothing says where in its round trip a slow answer was made, unless a wall clock agrees with
+    /// it. So a quicker one is waited for, until the link has shown that it gives none.
+    fn answered_offset(&self, uptime_ms: u64) -> Option<i64> {
+        let Answer { span_ms: [least, most], first_heard_ms } = self.answer?;
+        let is_best =
+            most.abs_diff(least) <= QUICK_MS || first_heard_ms + STEADY_TO_SET_MS <= uptime_ms;
+        self.exactly([least, most]).or(is_best.then_some(least))
+    }
+
     fn first_offset(&self, voters: usize, uptime_ms: u64) -> Option<i64> {
+        if self.answer.is_some() {
+            return self.answered_offset(uptime_ms);
+        }
         let offset_ms = self.wall_offset(voters, uptime_ms)?;
         match self.witness_ms {
             _ if self.is_confirmed || self.floor_ms == 0 => Some(offset_ms),

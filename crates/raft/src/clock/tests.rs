@@ -346,18 +346,49 @@ async fn no_flipped_bit_in_the_file_gives_another_time() {
     }
 }
 
-/// A known issue: nothing then says where in its round trip the answer was made.
 #[test]
-#[should_panic(expected = "lags by the round trip")]
 fn a_slow_answer_does_not_leave_a_replica_with_a_wrong_wall_clock_behind() {
-    let slow = Reading { wall_ms: START_MS, group_ms: START_MS, is_set: true, leads: false };
+    let names = ["own".to_owned(), "slow".to_owned(), "silent".to_owned()];
+    // The true time is `START_MS` at uptime 0. An answer may be made anywhere in its round trip.
+    let hear = |clock: &mut GroupClock, made_ms: u64, between: [u64; 2]| {
+        let (group_ms, now_ms) = (START_MS + made_ms, between[1]);
+        let wall_ms = START_MS + now_ms - HOUR_MS as u64;
+        clock.hear("own", clock.reading(wall_ms, false, now_ms), [now_ms; 2]);
+        let answer = Reading { wall_ms: group_ms, group_ms, is_set: true, leads: false };
+        clock.hear("slow", answer, between);
+        clock.adjust(&names, now_ms);
+        clock.offset_ms().map(|offset_ms| offset_ms - START_MS as i64)
+    };
+    for made_ms in [0, 500, 1_000] {
+        let mut clock = GroupClock::new(None, 0);
+        assert_eq!(hear(&mut clock, made_ms, [0, 1_000]), None, "it must serve nobody yet");
+        assert_eq!(hear(&mut clock, 1_020, [1_010, 1_030]), Some(0));
+    }
+    // Where no answer is quick, the quickest counts.
     let mut clock = GroupClock::new(None, 0);
-    clock.hear("own", clock.reading(START_MS - HOUR_MS as u64, false, 1_000), [1_000; 2]);
-    clock.hear("slow", slow, [0, 1_000]);
-    assert!(clock.now_ms(1_000) > START_MS + 750, "lags by the round trip");
+    assert_eq!(hear(&mut clock, 0, [0, 1_000]), None);
+    assert_eq!(hear(&mut clock, 2_100, [2_000, 2_200]), None);
+    assert_eq!(hear(&mut clock, 5_000, [5_000, 1_000 + STEADY_TO_SET_MS]), Some(-100));
 }
 
-/// A known issue: nothing on those machines can tell such a leap from an outage.
+#[test]
+fn a_leap_during_the_upgrade_from_an_unchecked_file_does_not_move_the_time() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, now_ms) = (folder.path().join("clock"), super::uptime_ms());
+    let offset_ms = (START_MS - now_ms) as i64;
+    std::fs::write(&path, format!("1 {} {offset_ms}   \n", kestrel_net::boot_id())).unwrap();
+    let mut clock = super::Clock::open(&path, START_MS - 60_000).unwrap().state.into_inner();
+    for passed_ms in (0..=STEADY_TO_SET_MS).step_by(STEP_MS as usize) {
+        let at_ms = now_ms + 1_000_000 + passed_ms;
+        let wall_ms = at_ms.saturating_add_signed(offset_ms) + 600_000;
+        clock.hear("own", clock.reading(wall_ms, false, at_ms), [at_ms; 2]);
+        clock.adjust(&["own".to_owned()], at_ms);
+    }
+    assert_eq!(clock.offset_ms(), Some(offset_ms));
+}
+
+/// No rule passes both this and `after_every_machine_has_rebooted_the_time_steps_to_what_a_majority_shows`:
+/// see `journal/group-clock.md`.
 #[test]
 #[should_panic(expected = "the group's time took the leap")]
 fn a_leap_does_not_move_the_time_even_if_every_machine_has_rebooted() {
