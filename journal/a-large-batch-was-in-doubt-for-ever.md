@@ -12,3 +12,5 @@ Starting small was rejected, because it would put batches in doubt on long links
 **Test.** `a_batch_that_is_too_large_for_the_link_to_the_log_gets_through_when_it_is_resent`, in `crates/rpc`.
 
 **Cost.** The first such batch is still in doubt, and can still cause an election. After an outage of the log under heavy load, calls take five round trips to regain their size.
+
+**Left.** `slowness::a_large_command_over_equally_narrow_links_does_not_depose_the_leader`, in `crates/raft`, shows the election, and is expected to fail.

@@ -103,3 +103,20 @@ async fn members_that_are_all_300_ms_apart_elect_a_leader_and_commit() {
     group.client.put(20, 100).await;
     group.verify().await;
 }
+
+/// A known issue: the leader's probes wait behind the command, so its rivals' idle links seem quicker.
+#[tokio::test]
+#[should_panic(expected = "the large command deposed the leader")]
+async fn a_large_command_over_equally_narrow_links_does_not_depose_the_leader() {
+    let group = Group::of(3).await;
+    let cap = Fault::CappedLink { kbit_s: 4_000.try_into().unwrap() };
+    (0..3).for_each(|member| group.inject(member, cap.clone()));
+    let leader = group.leader().await;
+    let term = async || group.client.look(leader).await.map(|seen| seen.term);
+    let before = eventually("the leader to answer", term).await;
+    let rises = async || term().await.filter(|term| *term > before);
+    tokio::select! {
+        () = group.client.put(1, 4 << 20) => {}
+        _ = eventually("another term", rises) => panic!("the large command deposed the leader"),
+    }
+}
