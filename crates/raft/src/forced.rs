@@ -8,6 +8,7 @@ use std::{fs, io::ErrorKind, path::Path};
 use kestrel_net::{
     checked,
     files::{self, Access},
+    unix_ms,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,8 @@ const FILE: &str = "recovery.json";
 
 /// A forced term is the Unix time in seconds times this, and leaps at least this far.
 const LEAP: u64 = 1 << 20;
+/// A history uses up the seconds for which it runs, and nobody knows how long a missed one ran.
+const MISSED_LIFE_S: u64 = 24 * 3600;
 
 #[derive(Serialize, Deserialize)]
 struct Numbered {
@@ -31,17 +34,32 @@ pub fn term(unix_s: u64, known: u64) -> u64 {
 
 /// Records a recovery's number in `folder`. In a data folder, it is that of the next forced start.
 pub fn number_recovery(folder: &Path, unix_s: u64) -> Result<(), Fatal> {
-    let (path, text) = (folder.join(FILE), checked::encode(&Numbered { unix_s }));
-    files::replace(&path, text.as_bytes(), Access::Everyone).map_err(|it| Fatal::io(&path, &it))
+    write_number(&folder.join(FILE), unix_s)
 }
 
 /// The number that was last recorded in `folder`.
 pub fn last_recovery(folder: &Path) -> Result<Option<u64>, Fatal> {
-    let path = folder.join(FILE);
-    match fs::read(&path).map(|file| checked::decode::<Numbered>(&file)) {
-        Ok(read) => Ok(Some(read.map_err(|error| Fatal::damaged(&path, error))?.value.unix_s)),
+    read_number(&folder.join(FILE))
+}
+
+/// Makes the number in `folder` later than `used_s`, which is that of a recovery that it missed.
+pub fn outnumber(folder: &Path, used_s: u64) -> Result<(), Fatal> {
+    match last_recovery(folder)?.unwrap_or(unix_ms() / 1000) > used_s {
+        true => Ok(()),
+        false => number_recovery(folder, used_s + MISSED_LIFE_S),
+    }
+}
+
+pub fn write_number(path: &Path, unix_s: u64) -> Result<(), Fatal> {
+    let text = checked::encode(&Numbered { unix_s });
+    files::replace(path, text.as_bytes(), Access::Everyone).map_err(|it| Fatal::io(path, &it))
+}
+
+pub fn read_number(path: &Path) -> Result<Option<u64>, Fatal> {
+    match fs::read(path).map(|file| checked::decode::<Numbered>(&file)) {
+        Ok(read) => Ok(Some(read.map_err(|error| Fatal::damaged(path, error))?.value.unix_s)),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(Fatal::io(&path, &error)),
+        Err(error) => Err(Fatal::io(path, &error)),
     }
 }
 

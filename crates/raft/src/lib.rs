@@ -59,6 +59,7 @@ mod store;
 mod tables;
 mod types;
 mod wire;
+mod witness;
 
 pub use apply::Applied;
 pub use bytes::Bytes;

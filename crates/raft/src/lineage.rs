@@ -14,7 +14,7 @@ use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 use tokio::time::{MissedTickBehavior, interval};
 
-use crate::{Identity, Machine, Replica, forced, types::LogId};
+use crate::{Identity, Machine, Replica, forced, types::LogId, witness::Witness};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(500);
 const ASK_LIMIT: Duration = Duration::from_secs(4);
@@ -30,6 +30,8 @@ struct Lineage {
     /// Its last applied entry, told only to a replica of its group that its topology does not list.
     /// One that is listed is refilled after a forced recovery.
     went_on_to: Option<LogId>,
+    /// See [`Replica::forced_s`].
+    forced_s: u64,
 }
 
 impl Lineage {
@@ -46,15 +48,23 @@ impl Lineage {
 }
 
 /// Answers the replicas of both groups, and asks them for ever.
-pub async fn run<M: Machine>(replica: &Replica<M>, net: &Net, role: Role, health: &Health) -> ! {
+pub async fn run<M: Machine>(
+    replica: &Replica<M>,
+    net: &Net,
+    role: Role,
+    health: &Health,
+    witness: Witness,
+) -> ! {
     let (identity, quorum, topology) =
         (replica.identity(), replica.0.quorum.clone(), net.watch_topology());
     net.handle(move |caller, AskLineage| {
         let is_given_up = caller.role == role && topology.borrow().node(&caller.name).is_none();
-        ready(Ok(Lineage { identity, went_on_to: quorum.last_applied().filter(|_| is_given_up) }))
+        let last = quorum.last_applied();
+        let forced_s = last.map_or(0, |last| forced::unix_s(last.leader_id.term));
+        ready(Ok(Lineage { identity, went_on_to: last.filter(|_| is_given_up), forced_s }))
     });
-    let ask = async |name: String| {
-        let Ok(theirs) = net.peer(&name).call(&AskLineage, ASK_LIMIT).await else { return };
+    let ask = async |name: String, of: Role| {
+        let theirs = net.peer(&name).call(&AskLineage, ASK_LIMIT).await.ok()?;
         let raft = &replica.0.raft;
         let members = raft.server_metrics().borrow_watched().membership_config.clone();
         let is_voter = members.voter_ids().any(|id| id == *raft.node_id());
@@ -67,18 +77,25 @@ pub async fn run<M: Machine>(replica: &Replica<M>, net: &Net, role: Role, health
             );
             health.raise(Alarm::new("superseded", detail));
         }
+        Some(theirs.forced_s)
+            .filter(|it| *it > 0 && of != role && theirs.identity.id == identity.id)
     };
     let (mut rounds, mut asking) = (interval(ASK_INTERVAL), FuturesUnordered::new());
     rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
-            Some(()) = asking.next() => continue,
+            Some(forced_s) = asking.next() => {
+                if let Some(forced_s) = forced_s {
+                    witness.note(forced_s).await;
+                }
+                continue;
+            }
             _ = rounds.tick() => {}
         }
         let topology = net.topology();
         let replicas = topology.of_role(Role::Log).chain(topology.of_role(Role::Ledger));
         let others = replicas.filter(|node| node.name != net.name());
-        asking.extend(others.map(|node| ask(node.name.clone())));
+        asking.extend(others.map(|node| ask(node.name.clone(), node.role)));
     }
 }
 
@@ -91,8 +108,9 @@ mod tests {
     fn only_a_later_generation_of_the_same_chain_or_a_forced_term_supersedes() {
         let own = Identity { generation: 1, ..Identity::random() };
         let entry = |term| Some(LogId::new(LeaderId { term, node_id: 1 }, 9));
-        let verdict =
-            |identity, went_on_to| Lineage { identity, went_on_to }.supersedes(own, entry(3));
+        let verdict = |identity, went_on_to| {
+            Lineage { identity, went_on_to, forced_s: 0 }.supersedes(own, entry(3))
+        };
         assert_eq!(verdict(Identity { generation: 2, ..own }, None), Some("a restore"));
         assert_eq!(verdict(own, entry(1 << 50)), Some("a forced recovery"));
         assert_eq!(verdict(own, entry(900)), None);

@@ -16,7 +16,7 @@ use crate::{
     descriptors,
     elect::{self, Elections, standing::has_a_later_leader},
     evidence::{self, HistoryCheck},
-    identity, lineage,
+    forced, identity, lineage,
     order::{self, GivenUp, Holds, Order},
     propose::Proposer,
     quorum::{
@@ -31,6 +31,7 @@ use crate::{
     store::{folder::Folder, log::Log},
     types::{Position, Vote, member_id},
     wire::{client::Network, parcels::Carriers, server},
+    witness::{self, Witness},
 };
 
 /// The least of the Raft log that is kept, however small the tables.
@@ -77,6 +78,7 @@ impl<M: Machine> Replica<M> {
     ) -> Result<Self, Fatal> {
         node.health.alarm().map_or(Ok(()), |alarm| Err(Fatal::Alarm(alarm)))?;
         let folder = Folder::of::<M>(&node.data_dir);
+        let witness = Witness::serve(node);
         let identity = identity::establish(node, &folder).await?;
         let id = member_id(&node.name);
         let (elections, order) = (Elections::new(id), folder.order()?);
@@ -91,7 +93,7 @@ impl<M: Machine> Replica<M> {
         opened.get_or_init(|| applier.clone());
         if let Some(Order::Given(_)) = order {
             let given_up = tokio::select! {
-                given_up = async { holds.as_ref()?.given_up(node).await } => given_up,
+                given_up = review(node, holds.as_ref()) => given_up?,
                 never = node.turn_clients_away() => never,
             };
             holds.take_if(|_| given_up.is_none());
@@ -186,7 +188,7 @@ impl<M: Machine> Replica<M> {
                 never = this.0.applier.clock.keep_saved() => never,
                 never = members::finish_changes(&this) => never,
                 never = release_once_led(holds, this.status()) => never,
-                never = lineage::run(&this, &net, role, &health) => never,
+                never = lineage::run(&this, &net, role, &health, witness) => never,
                 never = scrub::run(&this) => never,
                 never = descriptors::keep_reserve() => never,
                 never = copies.tidy(&set_status) => never,
@@ -239,6 +241,15 @@ async fn consult_mark<M: Machine>(
         log.save_vote(&Vote { leader_id, committed: false }).await.map_err(Fatal::raft)?;
     }
     Ok(())
+}
+
+/// What the order gives up, unless it has lapsed. The recovery's number is then beyond any in sight.
+async fn review(node: &Node, holds: Option<&Holds>) -> Result<Option<GivenUp>, Fatal> {
+    let Some(holds) = holds else { return Ok(None) };
+    let Some(given_up) = holds.given_up(node).await else { return Ok(None) };
+    let used_s = witness::ask(node).await.max(forced::unix_s(given_up.term));
+    forced::outnumber(&node.data_dir, used_s)?;
+    Ok(Some(given_up))
 }
 
 /// Once the forced history has a leader, the history that it replaces can commit nothing more.

@@ -2,7 +2,6 @@
 
 mod choosing;
 mod drawing;
-mod known_issues;
 mod mending;
 mod numbering;
 

@@ -1,9 +1,10 @@
 //! No genesis and no recovery's number is used twice, whatever an old file or a wrong clock says.
 
-use std::fs;
+use std::{fs, process::Command};
 
 use alloy_primitives::U64;
-use kestrel_raft::admin::number_recovery;
+use kestrel_node::config::Config;
+use kestrel_raft::admin::{last_recovery, number_recovery};
 use serde_json::json;
 
 use super::{bring_back, destroy, objects, start_small, until_archived};
@@ -61,4 +62,40 @@ async fn a_recovery_whose_clock_was_ahead_does_not_outnumber_the_next() {
     }
     net.resume(&[]).await;
     until_recovery_is_above(&net, restored).await;
+}
+
+#[tokio::test]
+async fn with_no_archive_a_survivor_that_missed_a_recovery_still_outnumbers_it() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    let (ledger, ahead_s) = (net.node("ledger-1").clone(), kestrel_net::unix_ms() / 1000 + 86_400);
+    let old = ledger.data_dir.with_extension("old");
+    let force = ["replica", "recover", "--config", ledger.config.to_str().unwrap(), "--force"];
+    net.kill("ledger-1").await;
+    assert!(
+        Command::new("cp").arg("-R").args([&ledger.data_dir, &old]).status().unwrap().success()
+    );
+    net.run(&force).await.succeeded();
+    // This is what the command writes on a machine whose clock is a day ahead.
+    number_recovery(&ledger.data_dir, ahead_s).unwrap();
+    net.restart("ledger-1");
+    let seen = until_recovery_is_above(&net, ahead_s - 1).await;
+    let heard = net.node("log-1").data_dir.join("other-recovery.json");
+    eventually("the log to hear of it", async || heard.exists().then_some(())).await;
+
+    net.stop().await;
+    fs::remove_dir_all(net.home().join(".kestrel/archive")).unwrap();
+    fs::remove_dir_all(&ledger.data_dir).unwrap();
+    fs::rename(old, &ledger.data_dir).unwrap();
+    for node in net.client.cluster.nodes.iter().filter(|node| node.role.uses_archive()) {
+        let config = Config { archive: None, ..Config::read(&node.config).unwrap() };
+        fs::write(&node.config, toml::to_string(&config).unwrap()).unwrap();
+    }
+    net.run(&force).await.succeeded();
+    net.restart("ledger-1");
+    let log = ledger.log_file();
+    let waits = async || fs::read_to_string(&log).unwrap().find("waiting for most log replicas");
+    eventually("the survivor to wait for the log", waits).await;
+    net.restart("log-1");
+    net.until_ready("ledger-1").await;
+    assert!(last_recovery(&ledger.data_dir).unwrap() > Some(seen), "the recovery's number fell");
 }
