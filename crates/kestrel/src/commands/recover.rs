@@ -191,8 +191,10 @@ pub async fn stopped_replica(config: &Config, force: bool) -> anyhow::Result<()>
         }?;
         println!(
             "At its next start it bootstraps the {role} group anew. Start it first, and then every \
-             other {role} node in the topology; they will drop their data and copy {name}'s.\n\
-             The order lapses after ten minutes, or once the others have run for 5 s without {name}."
+             other {role} node in the topology. It waits for all of them, and they will drop their \
+             data and copy {name}'s. Move aside the data folder of any that has an alarm.\n\
+             The order lapses if {name} does not start within ten minutes, or if the others take a \
+             write before that."
         );
     } else {
         println!(
