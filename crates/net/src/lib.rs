@@ -22,6 +22,7 @@ mod blocking;
 pub mod checked;
 mod clock;
 mod codec;
+mod connect;
 mod contact;
 mod error;
 mod fanout;

@@ -38,6 +38,7 @@ use tonic::{Status, body::Body, client::Grpc, metadata::MetadataValue};
 use crate::{
     CallError, MAX_MESSAGE_BYTES,
     codec::{self, Postcard},
+    connect::{DIAL_TIMEOUT, Unfinished},
     listen::HANDSHAKE_TIMEOUT,
     net::{Link, Tasks},
     progress::{PingTimer, Progress, Wait},
@@ -60,7 +61,6 @@ pub(crate) const LAST_RESORT: &str = "kestrel-last-resort";
 
 /// After a failed dial, calls fail at once for this long.
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
-const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A silent connection with calls open is replaced, not left to TCP's ever longer retransmissions.
 const PING_AFTER: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
@@ -154,6 +154,7 @@ pub struct Peer {
     is_last_resort: bool,
     stripe: Option<String>,
     reach: Arc<Mutex<Reach>>,
+    unfinished: Arc<Unfinished<std::net::TcpStream>>,
     /// The leader that its last reply named.
     leader: Arc<Mutex<Option<HeaderValue>>>,
 }
@@ -169,6 +170,7 @@ impl Peer {
             is_bulk: false,
             is_last_resort: false,
             reach: Arc::default(),
+            unfinished: Arc::default(),
             stripe: None,
             leader: Arc::default(),
         }
@@ -378,7 +380,13 @@ impl Peer {
             Some(Err((failed_at, _))) => failed_at.elapsed() >= REDIAL_AFTER,
         });
         let start = || {
-            let dial = dial(self.link.clone(), self.name.clone(), is_bulk, self.reach.clone());
+            let dial = dial(
+                self.link.clone(),
+                self.name.clone(),
+                is_bulk,
+                self.reach.clone(),
+                self.unfinished.clone(),
+            );
             // It carries on when its callers give up, so short calls still get a connection.
             let dial = self.runtime(is_bulk).spawn(dial).map(|ended| ended?);
             let dial = dial.map(|result| result.map_err(|e| (Instant::now(), e.to_string())));
@@ -395,6 +403,7 @@ async fn dial(
     name: Arc<str>,
     is_bulk: bool,
     reach: Arc<Mutex<Reach>>,
+    unfinished: Arc<Unfinished<std::net::TcpStream>>,
 ) -> Result<SendRequest<Body>, Box<dyn Error + Send + Sync>> {
     if link.closed.is_cancelled() {
         return Err("this node has stopped".into());
@@ -404,7 +413,9 @@ async fn dial(
     if let Some(injector) = injector {
         timeout(DIAL_TIMEOUT, injector.until_reachable(&remote)).await?;
     }
-    let stream = timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await??;
+    // An earlier dial may have run on another runtime, which must not keep the socket.
+    let attempt = async { TcpStream::connect(address).await?.into_std() };
+    let stream = TcpStream::from_std(unfinished.or(attempt).await?)?;
     stream.set_nodelay(true)?;
     let server_name = ServerName::try_from(name.to_string())?;
     let handshake = match is_bulk {
