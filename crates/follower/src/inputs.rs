@@ -89,7 +89,7 @@ impl Inputs {
         from.commit -= u64::from(guard.is_some());
         let (feed, (judged, fate)) = (net.ledger_feed(from, params), watch::channel(fate));
         let checks = (witness.clone(), watchdog.log_gate(), Keeper::spawn(node));
-        let heard = Heard::serve(&node.net, node.data.generation());
+        let heard = Heard::serve(&node.net);
         tokio::spawn(pass_on_updates(feed, checks, guard, judged, heard, updates));
 
         let ((to_upgrade, last), (done, upgraded)) = (oneshot::channel(), mpsc::channel(1));
@@ -181,7 +181,7 @@ async fn pass_on_updates(
         }
         keeper.offer(&verified);
         let update = verified.update;
-        heard.note(update.heartbeat.number);
+        heard.note(update.heartbeat);
         let judged = guard.as_mut().map(|guard| guard.judge(&update));
         if let Some(settled) = judged.filter(|judged| *judged != Fate::InFlight) {
             guard = None;

@@ -20,7 +20,7 @@ const PERIOD: Duration = Duration::from_millis(250);
 const CALL_LIMIT: Duration = Duration::from_secs(2);
 
 pub(crate) async fn keep_reporting(net: &Net, replica: &Replica<Log>) {
-    let (mut status, heard) = (replica.status(), Heard::serve(net, replica.identity().generation));
+    let (mut status, heard) = (replica.status(), Heard::serve(net));
     while status.wait_for(|status| status.leading).await.is_ok() {
         if let Err(error) = report(net, replica, &heard).await {
             tracing::debug!(%error, "cannot compare the log's history with Harrowgate's");
@@ -32,11 +32,9 @@ pub(crate) async fn keep_reporting(net: &Net, replica: &Replica<Log>) {
 async fn report(net: &Net, replica: &Replica<Log>, heard: &Heard) -> Result<(), CallError> {
     let ledger = net.group(Role::Ledger);
     let head = ledger.call(&GetHead, CALL_LIMIT).await?;
-    if head.generation != replica.identity().generation {
-        return Ok(());
-    }
-    heard.note(head.number);
-    if head.log_forced_s == Some(replica.forced_s()) {
+    heard.note(head);
+    let is_news = || head.log_forced_s != Some(replica.forced_s());
+    if head.generation != replica.identity().generation || !is_news() {
         return Ok(());
     }
     // A leader that has been deposed, or has yet to apply its own recovery, must not speak for the log.

@@ -7,36 +7,45 @@ use std::{
 };
 
 use kestrel_net::Net;
-use kestrel_protocol::{Role, call};
+use kestrel_protocol::{
+    Role, call,
+    ledger::{Heartbeat, Recovery},
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 /// How long a node counts as hearing Harrowgate, whose heartbeats come far more often.
 pub const HEARING_LASTS: Duration = Duration::from_secs(1);
 
-/// Asks for the number of Harrowgate's head. It is 0 unless the node hears it in this generation.
+/// The answer to a node that has missed a restore or a forced recovery. It is past any head, since
+/// the true one may be lower than the blocks that were undone.
+pub const RECOVERED: u64 = u64::MAX;
+
+/// Asks for the number of Harrowgate's head, in the history that the caller last heard of. It is 0 if
+/// the node does not hear that history, or [`RECOVERED`] if it hears a later one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetHeardHead {
-    pub generation: u64,
-}
+pub struct GetHeardHead(pub Recovery);
 call!(GetHeardHead => u64, "/node/GetHeardHead", &[Role::Rpc]);
 
-/// The head of the last heartbeat, and when that came.
+/// The last heartbeat, and when that came.
 #[derive(Clone, Default)]
-pub struct Heard(Arc<Mutex<Option<(u64, Instant)>>>);
+pub struct Heard(Arc<Mutex<Option<(Heartbeat, Instant)>>>);
 
 impl Heard {
-    pub fn serve(net: &Net, own_generation: u64) -> Self {
+    pub fn serve(net: &Net) -> Self {
         let heard = Self::default();
         let last = heard.0.clone();
-        net.handle(move |_, GetHeardHead { generation }| {
-            let recent = last.lock().filter(|(_, at)| at.elapsed() < HEARING_LASTS);
-            ready(Ok(recent.filter(|_| generation == own_generation).map_or(0, |(head, _)| head)))
+        net.handle(move |_, GetHeardHead(known)| {
+            ready(Ok(match last.lock().filter(|(_, at)| at.elapsed() < HEARING_LASTS) {
+                Some((head, _)) if head.recovery() == known => head.number,
+                Some((head, _)) if head.forced_s > known.forced_s => RECOVERED,
+                _ => 0,
+            }))
         });
         heard
     }
 
-    pub fn note(&self, head: u64) {
+    pub fn note(&self, head: Heartbeat) {
         *self.0.lock() = Some((head, Instant::now()));
     }
 }

@@ -1,8 +1,8 @@
 //! Whether Harrowgate is away, or only out of this node's reach.
 //!
 //! Every interval has a block, so a builder, the log's leader or another rpc node that still hears it
-//! soon knows of a higher head. One that lies can only make a node which has lost Harrowgate say that
-//! it cannot tell.
+//! soon knows of a higher head, or of a recovery. One that lies can only make a node which has lost
+//! Harrowgate say that it cannot tell.
 
 use std::{
     sync::atomic::Ordering,
@@ -31,8 +31,8 @@ pub async fn watch(shared: &Shared, net: &Net) -> ! {
     let keep_asking = |role| async move {
         loop {
             if !shared.hears_harrowgate() {
-                let mut heads =
-                    ask_peers(net, role, GetHeardHead { generation: shared.generation });
+                let known = shared.progress.heartbeat().recovery();
+                let mut heads = ask_peers(net, role, GetHeardHead(known));
                 while let Some(head) = heads.next().await {
                     if head > 0 && !shared.hears_harrowgate() {
                         shared.peers_head.fetch_max(head, Ordering::Relaxed);

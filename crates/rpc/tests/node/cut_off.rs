@@ -206,3 +206,23 @@ async fn a_node_that_reaches_only_the_log_gives_no_old_nonce() {
     world.stores().ledger_is_down = true;
     rpc.wait_for("eth_getTransactionCount", params, |_| true).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_has_missed_a_forced_recovery_calls_nothing_final() {
+    let (world, rpc) = World::start().await;
+    let payment = alice().pay(0, PAYEE, 1);
+    rpc.send(&payment).await;
+    world.finalize(&rpc).await;
+    let _peer = world.launch("rpc-2").await.ready().await;
+    world.stores().ledger_is_down_for = Some(NodeTag::of("rpc-1"));
+    // No head is higher than this node's, and for all that it knows its block is undone.
+    world.stores().forced_s = 1;
+    until(async || !rpc.node.health.is_ready()).await;
+    let receipt = json!([payment.hash]);
+    assert_eq!(rpc.error("eth_getTransactionReceipt", receipt.clone()).await["code"], -32002);
+    assert_eq!(rpc.call("eth_syncing", json!([])).await["highestBlock"], hex(1));
+
+    world.stores().ledger_is_down_for = None;
+    rpc.wait_for("eth_getTransactionReceipt", receipt, |it| it["status"] == "0x1").await;
+    until(async || rpc.node.health.is_ready()).await;
+}
