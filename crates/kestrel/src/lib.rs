@@ -17,6 +17,7 @@
 // The standard macros panic on a closed pipe.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+mod address;
 mod allocator;
 mod audit;
 pub mod cli;

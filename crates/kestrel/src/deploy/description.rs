@@ -7,7 +7,6 @@ use std::{
     path::Path,
 };
 
-use alloy_primitives::Address;
 use anyhow::{Context, ensure};
 use kestrel_archive::Location;
 use kestrel_net::{NodeInfo, Topology, files};
@@ -236,16 +235,10 @@ impl Description {
     }
 }
 
-/// An address in mixed case carries a checksum. Coin that genesis gives to a mistyped one is lost.
 fn check_checksums(description: &toml::Table) -> anyhow::Result<()> {
     let accounts = description.get("chain").and_then(|chain| chain.get("accounts")?.as_table());
     for text in accounts.into_iter().flat_map(toml::Table::keys) {
-        let digits = &text[text.len() - 2 * Address::len_bytes()..];
-        let is_one_case = digits == digits.to_lowercase() || digits == digits.to_uppercase();
-        ensure!(
-            is_one_case || Address::parse_checksummed(format!("0x{digits}"), None).is_ok(),
-            "[chain.accounts]: {text} has a wrong checksum, so it is probably mistyped"
-        );
+        crate::address::parse(text).context("[chain.accounts]")?;
     }
     Ok(())
 }

@@ -12,6 +12,7 @@ use super::{
     session::{Options, Session},
     updates,
 };
+use crate::address;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const PAGE: usize = 1_000;
@@ -79,7 +80,7 @@ enum Command {
         #[arg(long, value_name = "BANK")]
         to: String,
         /// The one Kestrel address that may draw on it, or `any`
-        #[arg(long, value_name = "ADDRESS")]
+        #[arg(long, value_name = "ADDRESS", value_parser = drawer)]
         drawer: String,
         /// A time from now, such as 90m, or in UTC, such as 2030-01-31T17:00:00Z [default: never]
         #[arg(long, value_name = "WHEN", value_parser = expiry)]
@@ -118,7 +119,7 @@ enum Command {
     /// Set cash aside for a wallet to claim on Kestrel
     Deposit {
         amount: Coins,
-        #[arg(long, value_name = "ADDRESS")]
+        #[arg(long, value_name = "ADDRESS", value_parser = address::parse)]
         wallet: Address,
     },
     /// Show one deposit
@@ -266,4 +267,32 @@ async fn list(session: &Session, mut filter: Value, limit: usize) -> anyhow::Res
         eprintln!("stopped at {limit}; raise --limit to see any more");
     }
     Ok(())
+}
+
+fn drawer(text: &str) -> anyhow::Result<String> {
+    if text != "any" {
+        address::parse(text)?;
+    }
+    Ok(text.to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use crate::cli::Cli;
+
+    #[test]
+    fn an_address_with_a_wrong_checksum_is_refused() {
+        let right = "0x70997970C51812dc3A010C7d01b50e0d17dc79C8";
+        for command in ["deposit 1 --wallet", "allocate 1 --to bank-02 --drawer"] {
+            let error = |address: &str| {
+                let line = format!("kestrel bank --as bank-01 {command} {address}");
+                Cli::try_parse_from(line.split(' ')).err().map(|error| error.to_string())
+            };
+            assert_eq!([error(right), error(&right.to_lowercase())], [None, None]);
+            let mistyped = error(&right.replace("518", "581")).unwrap_or_default();
+            assert!(mistyped.contains("wrong checksum"), "{command} took a mistyped address");
+        }
+    }
 }
