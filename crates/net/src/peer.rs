@@ -51,7 +51,7 @@ pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
 /// A transfer is seen to move a frame at a time.
 pub(crate) const FRAME_BYTES: u32 = 64 << 10;
-/// A request or a streamed reply counts as large from this size.
+/// A request counts as large from this size.
 const LARGE_BYTES: usize = 128 << 10;
 /// Names HTTP/2 in the handshake of a connection that must stay off a group's thread.
 pub(crate) const BULK: &[u8] = b"kestrel-bulk";
@@ -106,12 +106,11 @@ impl Drop for Abandonment {
     }
 }
 
-/// A streamed reply. A source that has sent much may have much more on its way.
+/// A streamed reply. Until it has ended, a whole window may be on its way, however little has come.
 struct Download<T> {
     replies: Replies<T>,
     abandonment: Abandonment,
     progress: Progress,
-    has_ended: bool,
 }
 
 impl<T> Download<T> {
@@ -121,15 +120,8 @@ impl<T> Download<T> {
             Some(limit) => self.progress.unless_silent(limit, self.replies.next()).await,
             None => Some(self.replies.next().await),
         };
-        self.abandonment.is_clogged = item.is_none();
-        self.has_ended = matches!(item, Some(None | Some(Err(_))));
+        self.abandonment.is_clogged = !matches!(item, Some(None | Some(Err(_))));
         item
-    }
-}
-
-impl<T> Drop for Download<T> {
-    fn drop(&mut self) {
-        self.abandonment.is_clogged |= !self.has_ended && self.progress.bytes() >= LARGE_BYTES;
     }
 }
 
@@ -138,8 +130,10 @@ impl<T> Drop for Download<T> {
 enum Kind {
     Small,
     Large,
-    /// Its replies, or further requests, keep coming.
-    Streaming,
+    /// Its replies keep coming.
+    Download,
+    /// So do further requests.
+    Duplex,
 }
 
 /// One node, by name. Clones share the connection.
@@ -265,7 +259,7 @@ impl Peer {
         let encode = |_: &mut (), request| std::future::ready(codec::encode(&request).ok());
         let (requests, mut wait) =
             (requests.scan((), encode).boxed(), Wait::new(limit, &Progress::default()));
-        Ok(self.exchange::<C>(requests, Kind::Streaming, &mut wait).await?.0)
+        Ok(self.exchange::<C>(requests, Kind::Duplex, &mut wait).await?.0)
     }
 
     pub(crate) async fn call_encoded<C: Call>(
@@ -291,9 +285,9 @@ impl Peer {
         item_limit: Option<Duration>,
     ) -> Result<Replies<C::Reply>, CallError> {
         let (replies, abandonment) =
-            self.exchange::<C>(stream::iter([request]).boxed(), Kind::Streaming, &mut wait).await?;
+            self.exchange::<C>(stream::iter([request]).boxed(), Kind::Download, &mut wait).await?;
         let progress = wait.progress;
-        let download = Download { replies, abandonment, progress, has_ended: false };
+        let download = Download { replies, abandonment, progress };
         let state = (download, self.clone());
         let replies = stream::try_unfold(state, move |(mut download, peer)| async move {
             let item = download.next(item_limit).await.ok_or_else(|| peer.silent())?;
@@ -321,7 +315,8 @@ impl Peer {
             // These connections do not outlast a failure, so every attempt would spend its time here.
             wait.until += started.elapsed();
         }
-        let mut abandonment = Abandonment { slot: slot.clone(), dial, is_clogged: is_large };
+        let is_clogged = is_large || kind == Kind::Download;
+        let mut abandonment = Abandonment { slot: slot.clone(), dial, is_clogged };
         let progress = &wait.progress;
         let transport = tower::service_fn(|mut request: http::Request<Body>| {
             versions::state_ours(request.headers_mut());
@@ -349,6 +344,8 @@ impl Peer {
             abandonment.is_clogged = kind != Kind::Small;
             return Err(self.silent());
         };
+        // A stream that was refused has nothing on its way.
+        abandonment.is_clogged &= is_large || response.is_ok();
         Ok((response?.into_inner().map(|reply| Ok(reply?)).boxed(), abandonment))
     }
 

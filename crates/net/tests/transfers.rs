@@ -9,7 +9,7 @@ use std::{
 };
 
 use alloy_primitives::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use kestrel_faults::{Fault, Injected, Injector};
 use kestrel_net::{CallError, Caller, HEARTBEAT_INTERVAL};
 use kestrel_node::{
@@ -147,6 +147,24 @@ async fn a_feed_gets_a_batch_that_all_sources_at_once_could_not_bring_in_time() 
     let _cap = rig.cap();
     let mut feed = rig.caller.0.net.feed(FollowLog { from: Position(0) });
     assert_eq!(timeout(LONG, feed.next()).await.unwrap().records.len(), RECORDS);
+}
+
+#[tokio::test]
+async fn a_stream_that_is_left_at_once_does_not_keep_a_narrow_link_full() {
+    let rig = Rig::start().await;
+    rig.logs[0].0.net.handle_stream(|_, FollowLog { from }| async move {
+        let records = vec![record(from.0 as usize)];
+        Ok(stream::repeat(Ok(LogBatch { first: from, records, end: from, generation: 0 })))
+    });
+    // One window takes minutes at this rate.
+    let _cap = rig.caller.1.inject(Fault::CappedLink { kbit_s: 400.try_into().unwrap() });
+    let peer = rig.caller.0.net.peer("log-0");
+    let left = peer.stream(&FollowLog { from: Position(SECOND as u64) }, LONG).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    drop(left);
+    let next =
+        async { peer.stream(&FollowLog { from: Position(1) }, LONG).await?.try_next().await };
+    assert!(matches!(timeout(LONG, next).await, Ok(Ok(Some(_)))), "it waited behind the old one");
 }
 
 #[tokio::test]
