@@ -95,8 +95,21 @@ impl Link {
             }
         };
         let write = async {
-            while let Some((due, piece, _share)) = pieces.recv().await {
+            let mut next = pieces.recv().await;
+            while let Some((due, mut piece, share)) = next.take() {
                 pause_until(due).await;
+                // As in TCP, small writes that have had to wait travel together. If each took a
+                // turn, a full link would carry only a few messages a second of a quiet connection.
+                let mut shares = vec![share];
+                while let Ok((due, more, share)) = pieces.try_recv() {
+                    let fits = !more.is_empty() && piece.len() + more.len() <= PIECE_BYTES;
+                    if !fits || due > Instant::now() {
+                        next = Some((due, more, share));
+                        break;
+                    }
+                    piece.extend(more);
+                    shares.push(share);
+                }
                 if let Some(passed) = self.injector.pass_caps(direction, piece.len()) {
                     pause_until(passed).await;
                 }
@@ -106,6 +119,10 @@ impl Link {
                 }
                 to.write_all(&piece).await?;
                 to.flush().await?;
+                drop(shares);
+                if next.is_none() {
+                    next = pieces.recv().await;
+                }
             }
             Ok(())
         };
@@ -163,6 +180,23 @@ mod tests {
         assert!((200..=400).contains(&both.0.max(both.1)), "{both:?}");
         drop(capped);
         assert_eq!(round_trips_ms(&mut first, 100).await, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_writes_get_their_share_of_a_capped_link_that_another_connection_fills() {
+        let injector = Injector::default();
+        let [mut bulk, mut small] = [(); 2].map(|()| echo(&injector, Remote::Client));
+        let _capped = injector.inject(Fault::CappedLink { kbit_s: 8_000.try_into().unwrap() });
+        tokio::spawn(async move { bulk.write_all(&vec![0; WINDOW_BYTES]).await });
+        for number in 0..100 {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+            small.write_u8(number).await.unwrap();
+        }
+        // A turn of the other connection takes 66 ms.
+        timeout(Duration::from_millis(500), small.read_exact(&mut [0; 100]))
+            .await
+            .unwrap()
+            .unwrap();
     }
 
     #[tokio::test(start_paused = true)]
