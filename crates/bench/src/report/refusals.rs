@@ -12,6 +12,8 @@ use crate::{
 
 /// How far Harrowgate's clock may run ahead of the generator's.
 const CLOCK_SKEW: Duration = Duration::from_secs(1);
+/// How long a chain with the default parameters keeps an early nonce queued.
+const QUEUED_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::VariantArray)]
 #[serde(rename_all = "camelCase")]
@@ -46,6 +48,8 @@ struct Evidence<'a> {
     harm: HashMap<AllocationId, Vec<(EditKind, Time, Time)>>,
     /// In nonce order.
     gaps: HashMap<WalletId, Vec<Gap>>,
+    /// The nonces that were slow to be accepted, each with a time by which it had been.
+    slow: HashMap<WalletId, Vec<(u64, Time)>>,
 }
 
 pub fn classify(history: &History, fates: &[Fate], completions: &[Option<Time>]) -> Vec<Refusal> {
@@ -56,7 +60,8 @@ pub fn classify(history: &History, fates: &[Fate], completions: &[Option<Time>])
             harm.entry(edit.allocation).or_default().push(entry);
         }
     }
-    let evidence = Evidence { history, harm, gaps: gaps(history, fates) };
+    let evidence =
+        Evidence { history, harm, gaps: gaps(history, fates), slow: slow(history, fates) };
     let refusal = |((id, tx), fate): ((TxId, &Tx), &Fate)| {
         let (class, reason, at) = match *fate {
             _ if history.burst_of(tx).is_some() => return None,
@@ -119,11 +124,28 @@ fn gaps(history: &History, fates: &[Fate]) -> HashMap<WalletId, Vec<Gap>> {
     gaps
 }
 
+fn slow(history: &History, fates: &[Fate]) -> HashMap<WalletId, Vec<(u64, Time)>> {
+    let mut slow = HashMap::<_, Vec<_>>::new();
+    for (tx, fate) in history.txs.iter().zip(fates) {
+        if let Fate::Finalized { block, .. } = *fate {
+            let seen = history.blocks[block as usize].seen;
+            let accepted_by = tx.accepted_at().map_or(seen, |at| at.min(seen));
+            // A shuffled batch can send a later nonce first.
+            if tx.in_doubt && accepted_by + SHUFFLE_SPREAD + CLOCK_SKEW >= tx.scheduled + QUEUED_FOR
+            {
+                slow.entry(tx.sender).or_default().push((tx.nonce, accepted_by));
+            }
+        }
+    }
+    slow
+}
+
 impl Evidence<'_> {
     fn class(&self, tx: &Tx, reason: Reason, at: Time) -> Class {
         let (class, explained) = match (reason, tx.payment) {
-            (Reason::EarlierTransactionRefused | Reason::NonceGap, _) => {
-                (Class::Behind, self.was_behind_a_gap(tx))
+            (Reason::EarlierTransactionRefused, _) => (Class::Behind, self.was_behind_a_gap(tx)),
+            (Reason::NonceGap, _) => {
+                (Class::Behind, self.was_behind_a_gap(tx) || self.was_behind_a_doubt(tx))
             }
             (Reason::PriceFloor, _) => (Class::Behind, self.may_have_a_floor(tx)),
             (Reason::NonceUsed, _) => (Class::Behind, self.shares_nonce(tx)),
@@ -145,6 +167,13 @@ impl Evidence<'_> {
         let gaps = self.gaps_of(tx);
         let lower = &gaps[..gaps.partition_point(|gap| gap.nonce < tx.nonce)];
         lower.last().is_some_and(|gap| gap.all_filled >= tx.sent.unwrap_or(tx.scheduled))
+    }
+
+    /// Whether a lower nonce was still in doubt when this one's time in the queue can have run out.
+    fn was_behind_a_doubt(&self, tx: &Tx) -> bool {
+        let expired = tx.sent.unwrap_or(tx.scheduled) + QUEUED_FOR;
+        let mut slow = self.slow.get(&tx.sender).into_iter().flatten();
+        slow.any(|&(nonce, accepted_by)| nonce < tx.nonce && accepted_by + CLOCK_SKEW >= expired)
     }
 
     /// A wallet signs a nonce twice only after a refusal.
@@ -200,7 +229,8 @@ fn reason_for(why: BadLeg) -> Reason {
 mod tests {
     use super::*;
     use crate::{
-        check::tests::{BAD_LEG, BEHIND, BUSY, SECOND_LEG, at, honest},
+        check::tests::{BAD_LEG, BEHIND, BUSY, SECOND_LEG, TOKEN, at, honest},
+        history::Answer,
         report::edits::completions,
     };
 
@@ -235,6 +265,19 @@ mod tests {
             h.edits[2].scheduled = at(3000);
         };
         assert_eq!(class_of(SECOND_LEG, revoked_later), Class::Unexplained);
+    }
+
+    #[test]
+    fn a_nonce_gap_is_explained_by_a_lower_nonce_that_stayed_in_doubt_for_the_queues_time() {
+        let in_doubt_until = |ms| {
+            class_of(SECOND_LEG, |h| {
+                refuse_second_leg(h, Reason::NonceGap);
+                h.blocks.iter_mut().for_each(|block| block.seen = at(60_000));
+                let lower = &mut h.txs[TOKEN as usize];
+                (lower.in_doubt, lower.answer) = (true, Some((at(ms), Answer::Accepted)));
+            })
+        };
+        assert_eq!([20_000, 40_000].map(in_doubt_until), [Class::Unexplained, Class::Behind]);
     }
 
     #[test]
