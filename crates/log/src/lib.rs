@@ -15,7 +15,8 @@
 //!
 //! [`Log`] is the deterministic state machine, and a [`Command`] is what it applies. It adds each
 //! batch of `history` to its `segments` and to the `tail`. `feed` serves followers from the tail, or
-//! from the `reader` of the disk and the archive. `recent` names an append's repeats.
+//! from the `reader` of the disk and the archive. `recent` names an append's repeats, and
+//! `search` looks through what an rpc node has yet to read.
 //! `retention` says which segments may be dropped. [`run`]
 //! puts it all on Raft and on the network. `v1` applies what the last release left unapplied.
 //!
@@ -36,6 +37,7 @@ mod reader;
 mod recent;
 mod recovery;
 mod retention;
+mod search;
 mod segments;
 mod tail;
 mod v1;

@@ -10,7 +10,7 @@ use kestrel_protocol::{
     Position,
     log::{
         CheckLog, FollowLog, FollowSignedLog, GetLogEnd, GetLogReach, GetLogStart, LogChecked,
-        LogReach,
+        LogReach, SearchLog,
     },
 };
 use kestrel_raft::Replica;
@@ -22,6 +22,7 @@ use crate::{
     feed::Feed,
     reader::{Reader, ViewTables},
     retention::{LogOwner, archive_tail, migrate},
+    search::search,
     tail::Tail,
     writes,
 };
@@ -72,6 +73,14 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
 
 fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>, reader: &Arc<Reader>) {
     writes::serve(net, replica);
+    let held = (replica.clone(), tail.clone(), reader.clone());
+    net.handle(move |_, call: SearchLog| {
+        let (log, tail, reader) = held.clone();
+        async move {
+            log.barrier().await?;
+            search(&tail, &reader, call).await
+        }
+    });
     let (log, tail) = (replica.clone(), tail.clone());
     net.handle(move |_, GetLogEnd| {
         let (log, tail) = (log.clone(), tail.clone());

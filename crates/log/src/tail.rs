@@ -74,15 +74,17 @@ impl Tail {
 
     /// The next message for a follower at `from`, unless that record is not in memory.
     pub fn frame(&self, from: Position, generation: u64) -> Option<Frame> {
+        let (batches, end) = self.batches(from)?;
+        Some(Frame::join(from, &batches, end, generation))
+    }
+
+    /// That message's batches, and where the log ends.
+    pub fn batches(&self, from: Position) -> Option<(Vec<StoredBatch>, Position)> {
         let recent = self.recent.read();
         let start = recent.batches.partition_point(|(batch, _)| batch.end <= from);
         recent.batches.get(start).filter(|(batch, _)| batch.first <= from)?;
-        let (batches, end) = (
-            history::one_frame(recent.batches.range(start..).map(|(batch, _)| batch.clone())),
-            recent.end,
-        );
-        drop(recent);
-        Some(Frame::join(from, &batches, end, generation))
+        let batches = recent.batches.range(start..).map(|(batch, _)| batch.clone());
+        Some((history::one_frame(batches), recent.end))
     }
 }
 

@@ -13,7 +13,7 @@ use kestrel_node::{
 use kestrel_protocol::{
     NodeTag, Position, Role,
     batch::PackedTxs,
-    log::{Append, AppendBy, Appended, Entry, FollowLog, GetLogEnd, SignedTx},
+    log::{Append, AppendBy, Appended, Entry, FollowLog, GetLogEnd, SearchLog, SignedTx},
 };
 use kestrel_raft::{
     BackupId, Identity,
@@ -95,6 +95,13 @@ async fn use_through_a_failover(cluster: &TestCluster, replicas: &mut Vec<(Node,
     replicas.remove(leader).1.shutdown_background();
     answers.push(log.call(&append(&[3, 1]), LIMIT).await.unwrap().answer.unwrap());
     let end = log.call(&GetLogEnd, LIMIT).await.unwrap().0 as usize;
+    let Appended::At(later, _) = answers[1] else { panic!("the backlog is short") };
+    for (from, ids) in [(Position(0), &[2, 3][..]), (later, &[3]), (Position(end as u64), &[])] {
+        let of = |ids| Vec::from_iter(append(ids).append.txs.fingerprints());
+        let mut found = log.call(&SearchLog { from, wanted: of(&[2, 3, 4]) }, LIMIT).await.unwrap();
+        found.sort();
+        assert_eq!(found, of(ids), "from {from}");
+    }
 
     // Nothing more is appended, so only the new leader's ticks can bring these cuts.
     let mut entries = Vec::new();

@@ -3,6 +3,7 @@
 use alloy_primitives::{Address, B256, B512, Bytes, keccak256};
 use serde::{Deserialize, Serialize, Serializer};
 
+use crate::batch::Fingerprint;
 use crate::{
     BlockHash, NodeTag, Proof, Role,
     batch::{EncodedLogBatch, PackedTxs},
@@ -195,6 +196,14 @@ call!(Publish => (), "/log/Publish", &[Role::Prover, Role::Verifier]);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetLogEnd;
 call!(GetLogEnd => Position, "/log/GetEnd", Role::FOLLOWERS);
+
+/// Asks which of these transactions the log may have from a position on, as linearizably.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SearchLog {
+    pub from: Position,
+    pub wanted: Vec<Fingerprint>,
+}
+call!(SearchLog => Vec<Fingerprint>, "/log/Search", &[Role::Rpc]);
 
 /// Asks where the replicas' own disks start. Earlier records come from the archive.
 #[derive(Clone, Debug, Serialize, Deserialize)]
