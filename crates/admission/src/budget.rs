@@ -97,15 +97,13 @@ impl Budget {
         }
     }
 
-    /// Waits until [`Shape::longest_wait`] after `start`, and no longer.
-    pub async fn take_since(
+    /// Waits until that moment, whatever [`Shape::longest_wait`] says.
+    pub async fn take_until(
         &self,
         units: usize,
-        start: std::time::Instant,
+        until: std::time::Instant,
     ) -> Result<Permit, Busy> {
-        let Shape { longest_wait, .. } = self.0.lock().shape;
-        let taken = timeout_at((start + longest_wait).into(), self.take_patiently(units)).await;
-        taken.map_err(|_| self.refuse())
+        timeout_at(until.into(), self.take_patiently(units)).await.map_err(|_| self.refuse())
     }
 
     /// Waits for as long as it takes. The caller bounds how many do.

@@ -28,6 +28,9 @@ pub struct Settings {
     pub replies_mib: NonZeroUsize,
     /// The terms of subscriptions and filters.
     pub subscriptions_mib: NonZeroUsize,
+    /// An rpc node's open transactions. Without it, they may take a share of the node's memory.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub backlog_mib: Option<NonZeroUsize>,
     /// Harrowgate's open allocations and deposits. A bank may take as much as it leaves free.
     pub live_state_mib: NonZeroUsize,
 }
@@ -46,6 +49,7 @@ impl Default for Settings {
             requests_mib: size(128),
             replies_mib: size(512),
             subscriptions_mib: size(512),
+            backlog_mib: None,
             live_state_mib: size(768),
         }
     }
@@ -54,6 +58,10 @@ impl Default for Settings {
 impl Settings {
     pub fn is_default(&self) -> bool {
         *self == Self::default()
+    }
+
+    pub fn backlog_bytes(&self) -> Option<u64> {
+        self.backlog_mib.map(|count| mebibytes(count) as u64)
     }
 
     pub fn live_state_bytes(&self) -> usize {

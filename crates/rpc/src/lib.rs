@@ -26,6 +26,7 @@
 //! Harrowgate reported after it started, so `finalized` never goes back.
 
 mod api;
+mod backlog;
 mod error;
 mod follow;
 mod health;

@@ -24,6 +24,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     api,
+    backlog::Backlog,
     follow::{
         arrivals::Arrivals,
         doubts,
@@ -58,7 +59,8 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
     committed::check(&node, &history).await?;
     let (chain, (pending, questions)) = (Chain::new(head.clone()), pending::pair());
     let (doubted, doubts) = tokio::sync::mpsc::channel(doubts::QUEUED_DOUBTS);
-    let shared = Arc::new(Shared::new(params, node.data.clone(), head, history, pending, doubted)?);
+    let (data, backlog) = (node.data.clone(), Backlog::new(&node.limits));
+    let shared = Arc::new(Shared::new(params, data, head, history, pending, doubted, backlog)?);
     let debts = node.data_dir.join("history/debts");
     let debts = SavedDebts::load(debts, node.data.recovery(), &shared.backoff);
     backfill::serve(&node.net, shared.clone());

@@ -9,10 +9,12 @@ pub mod backoff;
 mod call_size;
 mod check;
 mod checker;
+mod crowded;
 mod known;
 mod lagging;
 mod pace;
 mod unfunded;
+mod unread;
 
 use std::{
     collections::HashSet,
@@ -31,19 +33,24 @@ use self::{
     append::{Answer, Appender},
     check::{Checked, Verdict},
     checker::Checker,
+    crowded::Crowded,
     known::Known,
     pace::Pace,
     unfunded::Unfunded,
+    unread::Unread,
 };
 use crate::{
     error::{Error, Result},
-    limits::{SEND_UNIT_BYTES, SENDS},
+    limits::{CHECK_QUEUE_TIME, CROWDED_QUEUE_TIME, SEND_UNIT_BYTES, SENDS},
     read::{head_check::HeadCheck, locator::Locator},
     shared::Shared,
 };
 
 /// The most sends in a group.
 const GROUP: usize = 64;
+/// A group that finds no room takes those behind it along, up to this many sends. A request is
+/// answered only whole, so if its groups took turns with other requests', all would be answered late.
+const CLOSED_GROUP: usize = 16 * GROUP;
 /// Each group holds a unit of [`SENDS`] or more, so the queues of groups never fill.
 const QUEUED_GROUPS: usize = SENDS.capacity + SENDS.reserve.capacity;
 const CROWDED: &str = "too many sends are waiting at this node";
@@ -54,8 +61,10 @@ pub struct Admission {
     head_check: Arc<HeadCheck>,
     net: Net,
     sends: Budget,
+    crowded: Crowded,
     pace: Pace,
     unfunded: Unfunded,
+    unread: Unread,
     checker: Arc<Checker>,
     appends: Batcher<Vec<append::Request>, Vec<Answer>>,
 }
@@ -87,8 +96,10 @@ impl Admission {
         lagging::serve(net, shared.clone(), Arc::downgrade(&checker));
         Self {
             sends: Budget::new(SENDS),
+            crowded: Crowded::default(),
             pace: Pace::new(),
             unfunded: Unfunded::new(Instant::now()),
+            unread: Unread::spawn(shared.clone(), net.group(Role::Log)),
             checker,
             appends: Appender::spawn(shared.clone(), net.group(Role::Log)),
             net: net.clone(),
@@ -100,9 +111,14 @@ impl Admission {
 
     /// Gives one answer for each transaction, in order.
     pub async fn send_all(&self, raws: Vec<Bytes>) -> Vec<Result<TxHash>> {
-        let now = Instant::now();
+        let (now, shed_draw) = (Instant::now(), rand::random());
         // The groups ask for their turns one at a time, which keeps them in order.
-        let in_turn = stream::iter(raws.chunks(GROUP)).then(|raws| self.wait_for_room(raws, now));
+        let in_turn = stream::unfold(&raws[..], |rest| async move {
+            let first = rest.chunks(GROUP).next()?;
+            let permits = self.wait_for_room(first, now, shed_draw).await;
+            let count = if permits.is_ok() { first.len() } else { rest.len().min(CLOSED_GROUP) };
+            Some(((&rest[..count], permits), &rest[count..]))
+        });
         let groups = in_turn.map(|(raws, permits)| self.send_group(raws, permits, now));
         let mut answers = Vec::with_capacity(raws.len());
         let mut groups = groups.buffered(QUEUED_GROUPS).boxed();
@@ -115,14 +131,13 @@ impl Admission {
     }
 
     /// Waits until there is room for these sends and for their checks, or says why there is none.
-    async fn wait_for_room<'a>(&self, raws: &'a [Bytes], since: Instant) -> (&'a [Bytes], Permits) {
-        let permits = async {
-            self.shared.overload(Instant::now(), rand::random()).map_or(Ok(()), Err)?;
-            let units = units_of(raws);
-            let sending = self.sends.take_since(units, since).await.or(Err(CROWDED))?;
-            Ok((sending, self.checker.wait_for_turn(units, since).await.or(Err(CROWDED))?))
-        };
-        (raws, permits.await)
+    async fn wait_for_room(&self, raws: &[Bytes], since: Instant, shed_draw: f64) -> Permits {
+        self.shared.overload(Instant::now(), shed_draw).map_or(Ok(()), Err)?;
+        let wait =
+            if self.crowded.has_caller(since) { CROWDED_QUEUE_TIME } else { CHECK_QUEUE_TIME };
+        let (units, until) = (units_of(raws), since + wait);
+        let sending = self.sends.take_until(units, until).await.or(Err(CROWDED))?;
+        Ok((sending, self.checker.wait_for_turn(units, until).await.or(Err(CROWDED))?))
     }
 
     async fn send_group(
@@ -178,7 +193,8 @@ impl Admission {
             (Vec::with_capacity(raws.len()), Vec::with_capacity(raws.len()));
         // Under overload, a missing nonce has mostly been turned away. What is taken behind it would
         // only be refused, at the cost of the room that payments need.
-        let was_overloaded = self.shared.was_overloaded.load(Ordering::Relaxed);
+        let was_overloaded =
+            self.shared.was_overloaded.load(Ordering::Relaxed) || self.crowded.has_caller(now);
         let mut in_order = HashSet::new();
         let mut is_early = |checked: &Checked| {
             let (sender, nonce) = (checked.record.sender, checked.record.nonce);

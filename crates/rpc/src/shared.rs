@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
 use crate::{
+    backlog::Backlog,
     follow::progress::Progress,
     health::PipelineHealth,
     history::writer,
@@ -41,6 +42,7 @@ pub struct Shared {
     pub data: DataIdentity,
     pub views: watch::Sender<Arc<View>>,
     pub open: OpenTxs,
+    backlog: Backlog,
     /// The records that only the archive can tell from copies.
     pub doubts: mpsc::Sender<Arc<Tx>>,
     pub backoff: Backoff,
@@ -71,6 +73,7 @@ impl Shared {
         history: Arc<History>,
         pending: Pending,
         doubts: mpsc::Sender<Arc<Tx>>,
+        backlog: Backlog,
     ) -> Result<Self, HistoryError> {
         let live = LiveBlock::new(head.clone(), BlockStage::Proved, Times::default());
         if head.header.number == 0 {
@@ -97,6 +100,7 @@ impl Shared {
             backoff: Backoff::new(Instant::now()),
             params,
             open,
+            backlog,
             doubts,
             history,
             pending,
@@ -129,6 +133,9 @@ impl Shared {
 
     /// Why admission should answer `busy` to a send with this much `shed_draw`, if it should.
     pub fn overload(&self, now: Instant, shed_draw: f64) -> Option<&'static str> {
+        if self.backlog.is_full(&self.open) {
+            return Some("this node holds as many open transactions as fit in its memory");
+        }
         let is_shared = self.is_overload_shared.load(Ordering::Relaxed);
         is_shared.then(|| self.strain(now, shed_draw))?
     }

@@ -30,7 +30,7 @@ pub trait Read<T>: Fn(&Shared) -> Result<T> + Send + Sync + 'static {}
 
 impl<T, F: Fn(&Shared) -> Result<T> + Send + Sync + 'static> Read<T> for F {}
 
-fn is_out_of_reach<T>(result: &Result<T>) -> bool {
+pub fn is_out_of_reach<T>(result: &Result<T>) -> bool {
     matches!(result, Err(Error::History(HistoryError::OutOfReach)))
 }
 

@@ -24,6 +24,7 @@ use super::{
 };
 use crate::{
     error::{Error, Result},
+    limits::{CROWDED_SHEDDING_TIME, SEND_TIME},
     read::open::weight,
     shared::Shared,
 };
@@ -58,16 +59,24 @@ impl Admission {
         if raws.is_empty() {
             return;
         }
-        let (has_read, head_number) = (has_read.await, self.shared.head_number());
-        let checks = self.checker.identify(raws, arrived_at).await;
-        let mut checks = checks.unwrap_or_default().into_iter();
-        // A commit may have closed a copy after the check had looked at the state.
-        let is_sure = has_read && self.shared.head_number() == head_number;
+        let has_read = has_read.await;
+        // A long line would answer every request late, when its wallet has already sent it again.
+        let until = match self.crowded.has_caller(arrived_at) {
+            true => Instant::now() + CROWDED_SHEDDING_TIME,
+            false => arrived_at + SEND_TIME,
+        };
+        let checks = self.checker.identify(raws, until).await.unwrap_or_default();
+        let is_good = |it: &Checked| matches!(it.verdict, Verdict::Clear | Verdict::Doubtful);
+        let mut answered = checks.iter().zip(&places);
+        if answered.any(|(check, (_, why))| *why == CROWDED && check.as_ref().is_ok_and(is_good)) {
+            self.crowded.note(Instant::now());
+        }
+        let mut checks = checks.into_iter();
         for (place, why) in places {
             *place = match checks.next() {
                 Some(Ok(checked)) => match &checked.verdict {
                     Verdict::Known(known) => Reached::Known(known.clone()),
-                    Verdict::Clear | Verdict::Doubtful | Verdict::Suspect if is_sure => {
+                    Verdict::Clear | Verdict::Doubtful | Verdict::Suspect if has_read => {
                         Reached::Answer(Err(Error::Busy(why)).into())
                     }
                     _ => Reached::Shed(checked.into(), why),
@@ -122,12 +131,12 @@ impl Admission {
         let in_doubt = |_| Error::InDoubt(checked.hash());
         // A node that cannot read the log still knows the outcomes in its history.
         if checked.verdict == Verdict::Old
-            && let Some(known) = checked.known(&self.shared).await?
+            && let Some(known) = self.checker.known(checked).await?
         {
             return Ok(Break(known));
         }
         let end = self.locator.read_log().await.map_err(in_doubt)?;
-        if let Some(known) = checked.known(&self.shared).await? {
+        if let Some(known) = self.checker.known(checked).await? {
             return Ok(Break(known));
         }
         let judge = async || {
@@ -151,7 +160,7 @@ impl Admission {
             Err(rejection) => rejection,
         };
         // A copy may have come in by another rpc node meanwhile, and be what took the nonce.
-        checked.known(&self.shared).await?.map(Break).ok_or(rejection)
+        self.checker.known(checked).await?.map(Break).ok_or(rejection)
     }
 
     /// Says `busy`, once it is sure that the log does not have the transaction.
@@ -162,12 +171,12 @@ impl Admission {
         why: &'static str,
         has_read: impl Future<Output = bool>,
     ) -> Result<TxHash> {
-        if let Some(known) = checked.known(&self.shared).await? {
+        if let Some(known) = self.checker.known(checked).await? {
             return self.answer_resend(known, arrival).await;
-        } else if !has_read.await {
+        } else if !has_read.await && !self.unread.lacks(checked.clone().into_signed()).await {
             return Err(Error::InDoubt(checked.hash()));
         }
-        let known = checked.known(&self.shared).await?.ok_or(Error::Busy(why))?;
+        let known = self.checker.known(checked).await?.ok_or(Error::Busy(why))?;
         self.answer_resend(known, arrival).await
     }
 

@@ -1,13 +1,14 @@
 //! The checks at admission: the signature and the other stateless rules, whether the transaction is
 //! known, and then nonce, funds and quota.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use alloy_primitives::{B512, Bytes, U256};
 use kestrel_chain::{AccountView, Admitted, Block, StateView, Tx, ValidationError, admit_all};
 use kestrel_protocol::{NodeTag, Position, TxHash, log::SignedTx};
 
 use super::{
+    GROUP,
     backoff::{Applicant, LetIn},
     known::Known,
 };
@@ -117,14 +118,6 @@ impl Checked {
         })
     }
 
-    /// What this node knows of an earlier copy. If a block that it cannot read may have ended one,
-    /// the send is in doubt.
-    pub async fn known(&self, shared: &Arc<Shared>) -> Result<Option<Known>> {
-        let record = self.record.clone();
-        let known = shared.read(move |shared: &Shared| Known::find(shared, &record)).await;
-        known.map_err(|_| Error::InDoubt(self.record.hash))
-    }
-
     /// The verdict from this node's memory, so that no send waits for another's look at the history.
     fn judge(&self, shared: &Shared, tip: &Block, account: AccountView) -> Verdict {
         let may_be_known = shared.open.read(self.record.hash, |_| ()).is_some()
@@ -193,24 +186,35 @@ fn taken_nonce(nonce: u64, finalized: u64, pending: u64) -> (&'static str, Strin
     (NONCE_PENDING, message)
 }
 
+/// Each verdict covers all that this node had read of the log when this was called.
 pub fn check_all(shared: &Shared, raws: Vec<Bytes>) -> Vec<Check> {
-    let tip = shared.view().tip().block.clone();
-    let admitted = admit_all(&tip.params, raws);
-    let mut accounts =
-        accounts_in(&tip, admitted.iter().flatten().map(|it| it.tx.sender)).into_iter();
-    let judge = |admitted: Result<Admitted, ValidationError>| {
+    let params = shared.view().tip().block.params.clone();
+    let unjudged = |admitted: Result<Admitted, ValidationError>| {
         let Admitted { tx, nonce, gas_limit, max_cost } = admitted.map_err(|error| {
             Error::Rejected { reason: error.code(), message: error.to_string() }
         })?;
         let SignedTx { hash, sender, key, raw, .. } = tx;
         let record = Tx { hash, sender, nonce, position: Position(0), timestamp_ms: 0, raw };
-        let account = accounts.next().expect("each admitted transaction has an account");
-        let (sealed_nonce, verdict) = (account.nonce, Verdict::Clear);
-        let mut checked = Checked { record, key, max_cost, gas_limit, sealed_nonce, verdict };
-        checked.verdict = checked.judge(shared, &tip, account);
-        Ok(checked)
+        Ok(Checked { record, key, max_cost, gas_limit, sealed_nonce: 0, verdict: Verdict::Old })
     };
-    admitted.into_iter().map(judge).collect()
+    let mut checks = Vec::from_iter(admit_all(&params, raws).into_iter().map(unjudged));
+    for some in checks.chunks_mut(GROUP) {
+        // A commit may close a copy between the look at the state and the one at the open entries.
+        while judge_all(shared, some) != shared.head_number() {}
+    }
+    checks
+}
+
+/// Returns the head's number from before it looked.
+fn judge_all(shared: &Shared, checks: &mut [Check]) -> u64 {
+    let view = shared.view();
+    let tip = &view.tip().block;
+    let accounts = accounts_in(tip, checks.iter().flatten().map(|it| it.record.sender));
+    for (checked, account) in checks.iter_mut().flatten().zip(accounts) {
+        checked.sealed_nonce = account.nonce;
+        checked.verdict = checked.judge(shared, tip, account);
+    }
+    view.head_number()
 }
 
 /// Judges against the pending block whatever the tip did not clear. If the driver is busy, the

@@ -13,21 +13,34 @@ use std::{
 
 use alloy_primitives::Bytes;
 use kestrel_admission::{Budget, Busy, Permit, Reserve};
+use kestrel_chain::Tx;
+use kestrel_history::Reach;
 use kestrel_net::batcher::{Batcher, Full, Shape};
 
 use super::{
     GROUP, QUEUED_GROUPS,
-    check::{Check, check_all},
-    in_groups, units_of,
+    check::{Check, Checked, check_all},
+    in_groups,
+    known::Known,
+    units_of,
 };
 use crate::{
+    error::{Error, Result},
     limits::{SEND_TIME, SENDS},
+    read::reach::{self, is_out_of_reach},
     shared::Shared,
     workers::quarter_of_cores,
 };
 
 /// The most groups that one thread checks at once.
 const BATCH: usize = 8;
+/// The same for sends that are being turned away. Work is handed on by the threads that serve
+/// requests, which an overload keeps waiting. With less at hand those
+/// waits, and not the checks, would limit how many sends can be told `busy`.
+const SHEDDING_BATCH: usize = 64;
+/// Looks at the history for sends whose nonce is spent. One worker's turn for each would cost more
+/// than the looks, and keep whole batches waiting. Those that do not fit here do take such turns.
+const SEARCHES: Shape = Shape { queue: 1_024, batch: 1_024, slots: 1 };
 /// This many sends, with no more bytes than this together, take about as long as one.
 const FEW_SENDS: usize = 8;
 const FEW_BYTES: usize = 4_096;
@@ -38,6 +51,7 @@ pub struct Checker {
     groups_in_check: AtomicUsize,
     /// Fewer threads, for sends that will not be taken.
     identifying: Threads,
+    searches: Batcher<Tx, Result<Option<Known>>>,
 }
 
 struct Threads {
@@ -51,23 +65,47 @@ struct InCheck<'a>(&'a AtomicUsize);
 impl Checker {
     pub fn spawn(shared: Arc<Shared>) -> Self {
         let count = quarter_of_cores();
+        let threads = |slots, batch| Shape { queue: QUEUED_GROUPS, batch, slots };
+        let (checks, shedding) = (threads(2 * count, BATCH), threads(count, SHEDDING_BATCH));
+        let node = shared.clone();
+        let search = move |txs: Vec<Tx>| {
+            reach::with(Reach::Disk, || txs.iter().map(|tx| Known::find(&node, tx)).collect())
+        };
         Self {
-            checking: Threads::spawn(shared.clone(), "checks", 2 * count, SENDS.longest_wait),
-            identifying: Threads::spawn(shared.clone(), "shedding", count, SEND_TIME),
+            searches: Batcher::spawn_blocking(SEARCHES, search),
+            checking: Threads::spawn(&shared, "checks", checks, SENDS.longest_wait),
+            identifying: Threads::spawn(&shared, "shedding", shedding, SEND_TIME),
             groups_in_check: 0.into(),
             shared,
         }
     }
 
     /// Checks sends that had no turn, only to learn whether the log has them.
-    /// `None` if there is no turn for that either.
-    pub async fn identify(&self, raws: Vec<Bytes>, since: Instant) -> Option<Vec<Check>> {
-        let turn = self.identifying.turns.take_since(units_of(&raws), since).await.ok()?;
+    /// `None` if there is no turn for that either by `until`.
+    pub async fn identify(&self, raws: Vec<Bytes>, until: Instant) -> Option<Vec<Check>> {
+        let turn = self.identifying.turns.take_until(units_of(&raws), until).await.ok()?;
         self.identifying.groups.submit_holding(raws, turn).await.ok()
     }
 
-    pub async fn wait_for_turn(&self, units: usize, since: Instant) -> Result<Permit, Busy> {
-        self.checking.turns.take_since(units, since).await
+    pub async fn wait_for_turn(&self, units: usize, until: Instant) -> Result<Permit, Busy> {
+        self.checking.turns.take_until(units, until).await
+    }
+
+    /// What this node knows of an earlier copy. If a block that it cannot read may have ended one,
+    /// the send is in doubt.
+    pub async fn known(&self, checked: &Checked) -> Result<Option<Known>> {
+        let mut known = Known::find(&self.shared, &checked.record);
+        if is_out_of_reach(&known) {
+            known = Box::pin(self.search(checked.record.clone())).await;
+        }
+        known.map_err(|_| Error::InDoubt(checked.hash()))
+    }
+
+    async fn search(&self, tx: Tx) -> Result<Option<Known>> {
+        match self.searches.submit(tx.clone()).await {
+            Ok(known) if !is_out_of_reach(&known) => known,
+            _ => self.shared.work(move |shared: &Shared| Known::find(shared, &tx)).await,
+        }
     }
 
     pub async fn check(&self, raws: &[Bytes], turn: Permit) -> Result<Vec<Check>, Full> {
@@ -82,8 +120,8 @@ impl Checker {
 }
 
 impl Threads {
-    fn spawn(shared: Arc<Shared>, name: &'static str, count: usize, wait: Duration) -> Self {
-        let at_once = count * BATCH * GROUP;
+    fn spawn(shared: &Arc<Shared>, name: &'static str, shape: Shape, wait: Duration) -> Self {
+        let (shared, at_once) = (shared.clone(), shape.slots * shape.batch * GROUP);
         let turns = Budget::new(kestrel_admission::Shape {
             name,
             capacity: at_once,
@@ -91,7 +129,6 @@ impl Threads {
             reserve: Reserve { capacity: at_once, ..SENDS.reserve },
             longest_wait: wait,
         });
-        let shape = Shape { queue: QUEUED_GROUPS, batch: BATCH, slots: count };
         let groups = Batcher::spawn_blocking(shape, move |groups| {
             let (raws, regroup) = in_groups(groups);
             regroup(check_all(&shared, raws))

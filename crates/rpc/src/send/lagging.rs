@@ -21,7 +21,7 @@ use super::{
     check::{Check, Verdict},
     checker::Checker,
 };
-use crate::{follow::shedding::ask_peers, shared::Shared};
+use crate::{follow::shedding::ask_peers, limits::SEND_TIME, shared::Shared};
 
 /// A node that only misses Harrowgate reads the log within this, and troubles no peer.
 const ASK_AFTER: Duration = Duration::from_millis(200);
@@ -37,7 +37,7 @@ pub fn serve(net: &Net, shared: Arc<Shared>, checker: Weak<Checker>) {
         let checker = checker.filter(|_| !shared.may_lack_outcomes());
         async move {
             let Some(checker) = checker else { return Ok(None) };
-            let checks = checker.identify(raws, Instant::now()).await;
+            let checks = checker.identify(raws, Instant::now() + SEND_TIME).await;
             Ok(checks.map(|checks| checks.iter().map(may_be_refused).collect()))
         }
     });

@@ -1,10 +1,13 @@
-//! Sends under overload. A test that is expected to fail states a promise, and shows a known issue.
+//! Sends under overload.
+
+use std::time::Duration;
 
 use futures::future::join_all;
 use kestrel_chain::{Tx, testing};
-use serde_json::json;
+use serde_json::{Value, json};
+use tokio::time::timeout;
 
-use crate::world::{PAYEE, World, alice, bob, hex, withdrawal};
+use crate::world::{PAYEE, World, alice, bob, hex, request, until, withdrawal};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn after_an_overload_a_send_behind_a_missing_nonce_is_turned_away_and_one_in_order_is_not() {
@@ -16,7 +19,7 @@ async fn after_an_overload_a_send_behind_a_missing_nonce_is_turned_away_and_one_
     // This tells it where the log ends.
     rpc.error("kestrel_getTransactionStatus", json!([first.hash])).await;
     rpc.wait_for("kestrel_getPipeline", json!([]), |pipeline| pipeline["busy"] == true).await;
-    tokio::time::sleep(std::time::Duration::from_secs(8)).await;
+    tokio::time::sleep(Duration::from_secs(8)).await;
     world.stores().feed_stops_at = None;
     rpc.wait_for("kestrel_getPipeline", json!([]), |pipeline| pipeline["busy"] == false).await;
 
@@ -29,53 +32,90 @@ async fn after_an_overload_a_send_behind_a_missing_nonce_is_turned_away_and_one_
     world.stores().feed_stops_at = Some(end);
     rpc.send(&second).await;
     let resuming = async {
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
         world.stores().feed_stops_at = None;
     };
     assert_eq!(tokio::join!(rpc.resend(&early), resuming).0, Ok(json!(early.hash)));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_whose_sends_find_no_room_is_not_taken_behind_a_missing_nonce() {
+    let (world, rpc) = World::start().await;
+    // The log answers nothing, so each send keeps its room.
+    world.stores().delayed = Some(Vec::new());
+    let send = json!([alice().pay(0, PAYEE, 1).raw]);
+    let batch = (0..10_000).map(|id| request(id, "eth_sendRawTransaction", send.clone()));
+    let batch = Value::from_iter(batch).to_string();
+    let flood = async {
+        loop {
+            join_all([(); 4].map(|()| rpc.post(batch.clone()))).await;
+        }
+    };
+    let early = bob().pay(5, PAYEE, 1);
+    let is_told = async || {
+        let answer = timeout(Duration::from_secs(2), rpc.try_send(&early)).await;
+        matches!(answer, Ok(Err(error)) if error.to_string().contains("earlier nonces"))
+    };
+    tokio::select! {
+        never = flood => never,
+        () = until(is_told) => {}
+    }
+}
+
 /// An overload leaves every rpc node behind a log that is itself well.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "no rpc node answered for a send in doubt")]
 async fn some_node_settles_a_send_in_doubt_under_overload() {
     let (world, first) = World::start().await;
     let nodes = [first, world.launch("rpc-2").await.ready().await];
     let end = world.stores().end();
     world.stores().feed_stops_at = Some(end);
-    world.stores().append(bob().pay(0, PAYEE, 1));
-    world.stores().backlog_is_full = true;
-    let payment = alice().pay(0, PAYEE, 1);
+    let (payment, unread) = (alice().pay(0, PAYEE, 1), bob().pay(0, PAYEE, 1));
+    world.stores().append(unread.clone());
+    world.stores().delayed = Some(Vec::new());
     assert_eq!(nodes[0].try_send(&payment).await.unwrap_err()["code"], -32010);
 
-    let answers = join_all(nodes.iter().map(async |rpc| {
-        let status = rpc.try_call("kestrel_getTransactionStatus", json!([payment.hash]));
-        let (resent, status) = tokio::join!(rpc.try_send(&payment), status);
-        status.is_ok() || !resent.is_err_and(|error| error["code"] == -32010)
-    }));
-    assert!(answers.await.contains(&true), "no rpc node answered for a send in doubt");
+    world.stores().delayed = None;
+    world.stores().backlog_is_full = true;
+    join_all(nodes.iter().map(async |rpc| {
+        let (lacking, taken) = tokio::join!(rpc.resend(&payment), rpc.try_send(&unread));
+        assert_eq!(lacking.unwrap_err()["data"]["reason"], "busy");
+        assert_eq!(taken.unwrap_err()["code"], -32010, "the log has what was turned away");
+    }))
+    .await;
 }
 
-/// It fills a little of the backlog, and scales what the node then holds up to the log's limit.
+/// It gives a node a small part of the default, and scales what that takes up to the whole.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the backlog that the log admits does not fit in an rpc node")]
 async fn a_full_backlog_fits_in_the_memory_that_the_manual_gives_an_rpc_node() {
     const NODE_BYTES: u64 = 2 << 30;
-    const SENT: u64 = 500;
-    let (world, rpc) = World::start().await;
+    const DEFAULT_MIB: u64 = (NODE_BYTES >> 20) / 3;
+    let world = World::new(testing::params()).await;
+    let mut node = world.open("rpc-1").await;
+    node.limits.backlog_mib = Some(1.try_into().unwrap());
+    let rpc = world.run(node).ready().await;
     world.stores().pause_builder();
     world.stores().append(withdrawal(bob(), 0));
-    let payments = Vec::from_iter((0..SENT).map(|nonce| alice().pay(nonce, PAYEE, 1)));
-    payments.iter().for_each(|payment| _ = world.stores().append(payment.clone()));
-    let pipeline = json!([]);
-    rpc.wait_for("kestrel_getPipeline", pipeline, |it| it["openTransactions"] == hex(SENT + 1))
+    let payment = |nonce| alice().pay(nonce, PAYEE, 1);
+    let fitting = NODE_BYTES / DEFAULT_MIB / (payment(0).raw.len() + size_of::<Tx>()) as u64;
+    let mut taken = 0;
+    let refusal = loop {
+        assert!(taken < fitting, "the backlog that is admitted does not fit in an rpc node");
+        if let Err(refusal) = rpc.resend(&payment(taken)).await {
+            break refusal;
+        }
+        (1..100).for_each(|later| _ = world.stores().append(payment(taken + later)));
+        taken += 100;
+        rpc.wait_for("kestrel_getPipeline", json!([]), |it| {
+            it["openTransactions"] == hex(taken + 1)
+        })
         .await;
+    };
+    assert_eq!(refusal["data"]["reason"], "busy");
+    assert!(taken > 0 && !world.stores().has(payment(taken).hash));
+    assert_eq!(rpc.resend(&payment(0)).await, Ok(json!(payment(0).hash)));
 
-    let (limits, raw_bytes) = (testing::params().limits, payments[0].raw.len() as u64);
-    let admitted = limits.backlog_records.min(limits.backlog_bytes / raw_bytes);
-    let least_bytes = admitted * (raw_bytes + size_of::<Tx>() as u64);
-    assert!(
-        least_bytes <= NODE_BYTES,
-        "the backlog that the log admits does not fit in an rpc node: {least_bytes} bytes"
-    );
+    world.stores().resume_builder();
+    world.finalize(&rpc).await;
+    rpc.wait_until_none_is_open().await;
+    rpc.send(&payment(taken)).await;
 }

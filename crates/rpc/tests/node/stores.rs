@@ -20,7 +20,7 @@ use kestrel_protocol::{
     ledger::{CheckLegs, FollowLedger, GetHead, Heartbeat, LedgerUpdate, SignedUpdate},
     log::{
         AppendBy, AppendReply, Appended, CheckLog, ControlRecord, Entry, FollowLog, GetLogEnd,
-        GetLogStart, LogBatch, LogChecked, Record, SignedTx,
+        GetLogStart, LogBatch, LogChecked, Record, SearchLog, SignedTx,
     },
 };
 use parking_lot::Mutex;
@@ -396,6 +396,16 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
     });
     answer(net, stores, |stores, (_, GetLogEnd)| {
         unless(stores.log_is_down || stores.holds_log_end).map(|()| stores.end())
+    });
+    answer(net, stores, |stores, (_, SearchLog { from, mut wanted })| {
+        unless(stores.log_is_down || stores.holds_log_end)?;
+        let unread = stores.records[from.0 as usize..].iter().filter_map(|it| match &it.entry {
+            Entry::Transaction(tx) => Some(tx.clone()),
+            _ => None,
+        });
+        let unread = PackedTxs::pack(&Vec::from_iter(unread));
+        wanted.retain(|wanted| unread.fingerprints().any(|it| it == *wanted));
+        Ok(wanted)
     });
     answer(net, stores, |stores, (_, CheckLog { before })| {
         unless(stores.log_is_down)?;
