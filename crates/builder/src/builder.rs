@@ -14,8 +14,8 @@ mod turn;
 
 use kestrel_chain::{Chain, Decoded, Diverged, Event};
 use kestrel_protocol::judge::SourceBatch;
-use kestrel_protocol::proving::Cancel;
-use kestrel_protocol::{BlockHash, Position, Question};
+use kestrel_protocol::proving::{Cancel, Prove};
+use kestrel_protocol::{BlockHash, Position, Proof, Question};
 
 pub use book::Fingerprints;
 pub use io::{Peers, Place, Reply, Request, Settings, WaitingFor};
@@ -126,13 +126,15 @@ impl Builder {
             Reply::Extended(answer) => self.holds.on_reply(now_ms, &mut self.chain, answer),
             Reply::SettledIds(answer) => self.book.on_settled(now_ms, answer),
             Reply::Proving { prover, block, answer } => {
-                if let Some(proof) = self.provers.on_answer(now_ms, &prover, block, answer) {
-                    let is_good = self.chain.prove(block, proof);
-                    if !is_good && self.chain.uncommitted_block(block).is_some() {
-                        self.provers.distrust(now_ms, &prover);
-                        // Otherwise it would give the same bad proof each time that it is asked.
-                        self.requests.push(Request::Cancel { prover, call: Cancel { block } });
-                    }
+                let proofs = self.provers.on_answer(now_ms, &prover, block, answer);
+                let is_bad = |(block, proof): &(BlockHash, Proof)| {
+                    !self.chain.prove(*block, *proof)
+                        && self.chain.uncommitted_block(*block).is_some()
+                };
+                if proofs.into_iter().flatten().filter(is_bad).count() > 0 {
+                    self.provers.distrust(now_ms, &prover);
+                    // Otherwise it would give the same bad proof each time that it is asked.
+                    self.requests.push(Request::Cancel { prover, call: Cancel { block } });
                 }
             }
             Reply::Pinged { builder, is_answered } => {
@@ -239,9 +241,8 @@ impl Builder {
         let opens_block =
             predicts && self.chain.pending().entries().is_empty() && !self.waits_for_log(now_ms);
         self.provers.date_jobs(now_ms, self.chain.log_time_ms());
-        let ends = opens_block
-            .then(|| Ends::new(now_ms, &self.chain, &self.provers, &self.lost_ends))
-            .flatten();
+        let ends =
+            opens_block.then(|| Ends::new(&self.chain, &self.provers, &self.lost_ends)).flatten();
         let is_copy_stale = self.holds.awaits_fresher_copy(now_ms, self.book.version());
         let judges_legs = predicts && self.book.can_judge() && !is_copy_stale;
         let amendment = predictor::due_amendment(&self.chain);
@@ -255,8 +256,8 @@ impl Builder {
 
     fn observe(&mut self, now_ms: u64, event: &Event) {
         match event {
-            Event::Ordered { block, prover, timestamp_ms } => {
-                self.provers.on_order(now_ms, prover, *block, *timestamp_ms);
+            Event::Ordered { block, job, prover, timestamp_ms } => {
+                self.provers.on_order(now_ms, prover, *job, *block, *timestamp_ms);
                 self.report_late_proof(*block, *timestamp_ms);
             }
             Event::Proposed(block) => self.provers.want(block.hash(), &block.params),
@@ -294,36 +295,35 @@ impl Builder {
         self.provers.probe(now_ms, &self.chain, &mut self.requests);
     }
 
-    /// Finds a prover for each block that has none, oldest first, and watches those at work.
+    /// Finds a prover for the blocks that have none, oldest first, and watches those at work.
     fn order_proofs(&mut self, now_ms: u64) {
         let copies = if self.has_backlog() { 1 } else { self.settings.provers_per_block };
-        for sealed in self.chain.branch().iter().filter(|sealed| sealed.proof.is_none()) {
-            let header = &sealed.block.header;
-            if self.provers.is_proving(header.hash()) {
-                self.provers.watch(now_ms, header, self.turn.is_lead(), &mut self.requests);
-                if self.provers.is_in_doubt(now_ms, header.hash())
-                    && self.turn.is_due(Task::Prove(header.hash()))
-                {
-                    self.provers.add_one(now_ms, header, &mut self.requests);
+        self.provers.watch(now_ms, &self.chain, self.turn.is_lead(), &mut self.requests);
+        for blocks in self.provers.wanted_jobs(now_ms, self.chain.branch()) {
+            if self.turn.is_due(Task::Prove(blocks[0].hash())) && self.provers.has_free(now_ms) {
+                let mut earlier = Vec::from_iter(blocks.iter().map(|it| it.block.header.clone()));
+                let call = Prove { header: earlier.pop().expect("a job has a block"), earlier };
+                let is_new = !self.provers.is_proving(call.header.hash());
+                self.provers.add_one(now_ms, &call, &mut self.requests);
+                if is_new && call.header.hash() == self.chain.tip().hash() {
+                    self.provers.order(now_ms, &call, copies, &mut self.requests);
                 }
-            } else if self.turn.is_due(Task::Prove(header.hash())) {
-                let copies = if header.hash() == self.chain.tip().hash() { copies } else { 1 };
-                self.provers.order(now_ms, header, copies, &mut self.requests);
             }
         }
     }
 
-    /// Gives a spare prover to a block that is short of one: the newest, which has most to lose.
+    /// Gives a spare prover to a job that is short of one: the newest, which has most to lose.
     fn order_late_copies(&mut self, now_ms: u64) {
         let (copies, branch) = (self.settings.provers_per_block, self.chain.branch());
         let has_spare = self.provers.can_spare_one(now_ms)
             && !self.has_backlog()
             && branch.iter().all(|sealed| self.provers.has_started(sealed));
         let is_short = |hash| has_spare && self.provers.lacks_a_copy(now_ms, hash, copies);
-        let newest =
-            branch.iter().rfind(|sealed| sealed.proof.is_none() && is_short(sealed.hash()));
-        if let Some(sealed) = newest.filter(|sealed| self.turn.is_due(Task::Copy(sealed.hash()))) {
-            self.provers.order(now_ms, &sealed.block.header, copies, &mut self.requests);
+        let short =
+            branch.iter().filter(|sealed| sealed.proof.is_none() && is_short(sealed.hash()));
+        let newest = short.rev().find_map(|it| self.provers.running_job(&self.chain, it.hash()));
+        if let Some(call) = newest.filter(|call| self.turn.is_due(Task::Copy(call.header.hash()))) {
+            self.provers.order(now_ms, &call, copies, &mut self.requests);
         }
     }
 

@@ -1,18 +1,20 @@
-//! A prover: one block at a time, through a [`ProofSystem`].
+//! A prover: one job at a time, through a [`ProofSystem`].
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kestrel_protocol::proving::Proving;
+use kestrel_protocol::log::ControlRecord;
+use kestrel_protocol::proving::{Proofs, Prove, Proving};
 use kestrel_protocol::{BlockHash, BlockHeader, Params, Proof, SecretKey};
 
-/// How many finished proofs a prover keeps for builders that ask late.
+/// How many finished jobs a prover keeps for builders that ask late.
 const MAX_DONE: usize = 64;
 
-/// What makes a proof. A real zkVM would read the block's range from the log and prove `derive`.
+/// What makes proofs. A real zkVM would read the blocks' range from the log and prove `derive` for
+/// each in turn. A job has at most one block's limit of gas, however many blocks share it.
 pub trait ProofSystem: Send + Sync + 'static {
     /// Dropping the future cancels the work.
-    fn prove(&self, header: &BlockHeader) -> impl Future<Output = Proof> + Send;
+    fn prove(&self, job: &Prove) -> impl Future<Output = Proofs> + Send;
 }
 
 /// The stand-in: it waits, then signs. It proves nothing about execution; verifiers do that.
@@ -27,7 +29,7 @@ impl StandIn {
         Self { chain_id: params.chain_id, latency_ms: params.proof_ms, key }
     }
 
-    /// It depends on the block alone, so racing provers wins nothing.
+    /// It depends on the job's last block alone, so racing provers wins nothing.
     pub fn latency_ms(&self, block: BlockHash) -> u64 {
         let (least, most) = self.latency_ms;
         let draw = u64::from_be_bytes(*block.last_chunk().expect("a hash has 32 bytes"));
@@ -40,9 +42,9 @@ impl StandIn {
 }
 
 impl ProofSystem for StandIn {
-    async fn prove(&self, header: &BlockHeader) -> Proof {
-        tokio::time::sleep(Duration::from_millis(self.latency_ms(header.hash()))).await;
-        self.sign(header)
+    async fn prove(&self, job: &Prove) -> Proofs {
+        tokio::time::sleep(Duration::from_millis(self.latency_ms(job.header.hash()))).await;
+        job.headers().map(|header| (header.hash(), self.sign(header))).collect()
     }
 }
 
@@ -50,14 +52,14 @@ impl ProofSystem for StandIn {
 #[derive(Default)]
 pub struct Prover {
     job: Option<BlockHash>,
-    done: VecDeque<(BlockHash, Proof)>,
+    done: VecDeque<(BlockHash, Proofs)>,
 }
 
 impl Prover {
     /// Answers an order, and says whether the caller must now start the work.
     pub fn order(&mut self, block: BlockHash) -> (Proving, bool) {
-        if let Some((_, proof)) = self.done.iter().find(|(hash, _)| *hash == block) {
-            return (Proving::Done(*proof), false);
+        if let Some((_, proofs)) = self.done.iter().find(|(hash, _)| *hash == block) {
+            return (Proving::Done(proofs.clone()), false);
         }
         let is_new = self.job.is_none();
         let job = *self.job.get_or_insert(block);
@@ -70,10 +72,21 @@ impl Prover {
         self.job.take_if(|job| *job == block).is_some()
     }
 
-    pub fn finish(&mut self, block: BlockHash, proof: Proof) {
+    /// What the prover called `name` publishes when it starts a job.
+    pub fn announcement(name: &str, call: &Prove) -> Vec<ControlRecord> {
+        let job = call.header.hash();
+        let earlier = call.earlier.iter().map(BlockHeader::hash);
+        let earlier =
+            earlier.map(|block| ControlRecord::OrderWith { block, job, prover: name.into() });
+        earlier.chain([ControlRecord::Order { block: job, prover: name.into() }]).collect()
+    }
+
+    /// Returns what to publish.
+    pub fn finish(&mut self, block: BlockHash, proofs: Proofs) -> Vec<ControlRecord> {
         self.cancel(block);
         self.done.truncate(MAX_DONE - 1);
-        self.done.push_front((block, proof));
+        self.done.push_front((block, proofs.clone()));
+        proofs.into_iter().map(|(block, proof)| ControlRecord::Proof { block, proof }).collect()
     }
 
     pub fn job(&self) -> Option<BlockHash> {

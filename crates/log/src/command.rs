@@ -68,13 +68,21 @@ impl Command {
 
 fn check(caller: &str, role: Role, record: &ControlRecord) -> Result<(), CallError> {
     match (role, record) {
-        (Role::Prover, ControlRecord::Order { prover, .. }) if prover != caller => {
+        (
+            Role::Prover,
+            ControlRecord::Order { prover, .. } | ControlRecord::OrderWith { prover, .. },
+        ) if prover != caller => {
             Err(CallError::Denied(format!("{caller} may not publish another prover's order")))
         }
         (Role::Verifier, ControlRecord::Forged(positions)) if positions.len() > MAX_FORGED => {
             Err(CallError::Invalid(format!("a record names more than {MAX_FORGED} positions")))
         }
-        (Role::Prover, ControlRecord::Order { .. } | ControlRecord::Proof { .. })
+        (
+            Role::Prover,
+            ControlRecord::Order { .. }
+            | ControlRecord::OrderWith { .. }
+            | ControlRecord::Proof { .. },
+        )
         | (Role::Verifier, ControlRecord::Forged(_)) => Ok(()),
         _ => Err(CallError::Denied(format!("the role {role} may not publish such a record"))),
     }

@@ -65,6 +65,12 @@ pub enum ControlRecord {
     Forged(Vec<Position>),
     /// Stands for any control record of protocol version 1.
     Retired,
+    /// `prover` has started on `block` too, in the job that the later block `job` names.
+    OrderWith {
+        block: BlockHash,
+        job: BlockHash,
+        prover: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]

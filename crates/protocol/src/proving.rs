@@ -4,21 +4,34 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BlockHash, BlockHeader, Confirmation, Proof, Role, call};
 
-/// Orders a block's proof, or asks how it is going. A prover works on one block at a time, and
-/// publishes the proof to the log itself, so a proof outlives the builder that ordered it.
+/// Orders a block's proof, or asks how it is going. A prover has one job at a time, and publishes
+/// its proofs to the log itself, so they outlive the builder that ordered them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Prove {
+    /// The block that names the job.
     pub header: BlockHeader,
+    /// The blocks before it that the same job proves, oldest first. They waited for a prover.
+    pub earlier: Vec<BlockHeader>,
 }
 call!(Prove => Proving, "/prover/Prove", &[Role::Builder]);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+impl Prove {
+    /// Oldest first.
+    pub fn headers(&self) -> impl Iterator<Item = &BlockHeader> {
+        self.earlier.iter().chain([&self.header])
+    }
+}
+
+/// What a job gives: a proof for each of its blocks.
+pub type Proofs = Vec<(BlockHash, Proof)>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Proving {
     /// Working on this block.
     Started,
     /// Working on another.
     Busy,
-    Done(Proof),
+    Done(Proofs),
 }
 
 /// Makes a prover stop working on this block, and forget any proof of it.

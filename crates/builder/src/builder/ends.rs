@@ -5,14 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_chain::{Block, Chain, next_cut_ms};
+use kestrel_chain::{Block, Chain, MAX_DEPTH, next_cut_ms};
 use kestrel_protocol::Position;
 use kestrel_protocol::holds::latest_end_ms;
 
 use super::provers::Provers;
 
-/// A prover that is expected this share of an interval after a cut still counts for that cut.
-const LATENESS_PER_INTERVAL: u64 = 8;
+/// The most blocks that wait for a prover. As many can then be in flight with one.
+const MOST_WAITING: usize = MAX_DEPTH / 2;
 
 /// The ends of the lost blocks past the head, by where each started. Harrowgate gives the rebuilt
 /// blocks the same, so naming others would cost a round trip for each.
@@ -22,7 +22,7 @@ pub type LostEnds = BTreeMap<Position, u64>;
 #[derive(Clone, Copy, Debug)]
 pub struct Ends {
     interval_ms: u64,
-    /// The log's last cut, or the later one at which a prover should be free.
+    /// The log's last cut. A later one than the next would give the block a time that has not come.
     wanted_ms: u64,
     lost_ms: Option<u64>,
     /// The last cut that Harrowgate allows.
@@ -33,23 +33,19 @@ pub struct Ends {
 
 impl Ends {
     /// `None` while no block should be opened.
-    pub fn new(now_ms: u64, chain: &Chain, provers: &Provers, lost: &LostEnds) -> Option<Self> {
+    pub fn new(chain: &Chain, provers: &Provers, lost: &LostEnds) -> Option<Self> {
         let (params, parent, log_ms) =
             (chain.pending().params(), chain.pending().start(), chain.log_time_ms());
-        let (interval_ms, farthest_ms) = (params.block_interval_ms, log_ms + params.floor_ms());
-        // Each block takes a second of its own, so full ones could outrun the clock for ever.
-        if interval_ms >= 1000 && (parent.timestamp + 1) * 1000 > farthest_ms {
+        let interval_ms = params.block_interval_ms;
+        // Each block takes a second of its own, so full ones would outrun the clock.
+        let is_too_soon = interval_ms >= 1000 && parent.timestamp * 1000 > log_ms;
+        if is_too_soon || are_provers_swamped(chain, provers) {
             return None;
         }
-        let wait_ms = wait_for_prover_ms(now_ms, chain, provers)?;
-        let wanted_ms = match wait_ms.saturating_sub(interval_ms / LATENESS_PER_INTERVAL) {
-            0 => log_ms,
-            wait_ms => (log_ms + wait_ms).next_multiple_of(interval_ms).min(farthest_ms),
-        };
         let last_cut = |time_ms| time_ms - time_ms % interval_ms;
         Some(Self {
             interval_ms,
-            wanted_ms: last_cut(wanted_ms),
+            wanted_ms: last_cut(log_ms),
             lost_ms: lost.get(&parent.position).copied(),
             latest_ms: last_cut(latest_end_ms(params, chain.ledger().time_ms)),
             parent_end_ms: parent.end_ms,
@@ -85,10 +81,12 @@ pub fn is_past_ledger_clock(chain: &Chain, first_ms: u64) -> bool {
     next_cut_ms(chain.params(), first_ms) > latest_end_ms(chain.params(), chain.ledger().time_ms)
 }
 
-/// How long until a prover should be free for the pending block, after the sealed blocks that have
-/// none. `None` if more of those wait than there are provers, since a further one would only queue.
-fn wait_for_prover_ms(now_ms: u64, chain: &Chain, provers: &Provers) -> Option<u64> {
-    let queued = chain.branch().iter().filter(|sealed| !provers.has_started(sealed)).count();
-    let queued = queued + usize::from(chain.is_sealing());
-    (queued <= provers.count()).then(|| provers.next_free_in_ms(now_ms, queued))?
+/// Whether so much waits for a prover that a further block would only lengthen the queue.
+fn are_provers_swamped(chain: &Chain, provers: &Provers) -> bool {
+    let waiting = chain.branch().iter().filter(|sealed| provers.is_waiting(sealed));
+    let gas = Vec::from_iter(waiting.map(|sealed| sealed.block.header.gas_used));
+    let blocks = gas.len() + usize::from(chain.is_sealing());
+    let room = chain.params().limits.block_gas.saturating_mul(provers.count() as u64);
+    let fits_one_round = blocks < MOST_WAITING && gas.iter().sum::<u64>() < room;
+    blocks > provers.count() && !fits_one_round
 }

@@ -2,18 +2,18 @@
 //!
 //! Provers announce their work in the log, so every builder has the same table and picks the same
 //! provers for a block. A builder talks only to the provers of blocks in flight, and to
-//! those that have stopped answering it.
+//! those that have stopped answering it. Blocks that have waited for a prover share one job, which
+//! the last of them names.
 
 mod distance;
 mod slot;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use kestrel_chain::{Chain, UncommittedBlock};
-use kestrel_protocol::proving::{Cancel, Proving};
-use kestrel_protocol::{BlockHash, BlockHeader, Params, Proof};
+use kestrel_protocol::proving::{Cancel, Proofs, Prove, Proving};
+use kestrel_protocol::{BlockHash, Params};
 
 use super::{Place, Request};
 use distance::Distance;
@@ -74,11 +74,38 @@ impl Provers {
     fn jobs_on(&self, block: BlockHash) -> impl Iterator<Item = Job> {
         self.slots
             .values()
-            .filter_map(move |slot| slot.presumed_job().filter(|job| job.block == block))
+            .filter_map(move |slot| slot.presumed_job().filter(|job| slot.proves(job, block)))
     }
 
-    /// Whether each of a block's provers has yet to acknowledge its order, or is taking too long.
-    pub fn is_in_doubt(&self, now_ms: u64, block: BlockHash) -> bool {
+    pub fn has_free(&self, now_ms: u64) -> bool {
+        self.slots.values().any(|slot| slot.is_free(now_ms))
+    }
+
+    /// The blocks that need a prover, or one more. Neighbours share a job, up to one block's limit of
+    /// gas. So a shortage of provers makes jobs longer, and no block has to be.
+    pub fn wanted_jobs<'a>(
+        &self,
+        now_ms: u64,
+        branch: &'a [UncommittedBlock],
+    ) -> Vec<&'a [UncommittedBlock]> {
+        let is_served =
+            |it: &UncommittedBlock| it.proof.is_some() || !self.is_in_doubt(now_ms, it.hash());
+        let mut jobs = Vec::new();
+        for mut rest in branch.split(is_served) {
+            while let [first, later @ ..] = rest {
+                let mut gas = first.block.header.gas_used;
+                let fits = |next: &&UncommittedBlock| {
+                    gas += next.block.header.gas_used;
+                    gas <= self.params.limits.block_gas
+                };
+                jobs.extend(rest.split_off(..=later.iter().take_while(fits).count()));
+            }
+        }
+        jobs
+    }
+
+    /// Whether each of a block's provers, if it has any, has yet to acknowledge its order or is taking too long.
+    fn is_in_doubt(&self, now_ms: u64, block: BlockHash) -> bool {
         let jobs = || self.jobs_on(block);
         let is_doubtful = |job: Job| match job.progress {
             Progress::Ordered => {
@@ -93,27 +120,19 @@ impl Provers {
 
     /// Whether a block is proved, or being proved by a prover that answers.
     pub fn has_started(&self, uncommitted: &UncommittedBlock) -> bool {
-        let is_on_it = |slot: &Slot| slot.job_on(uncommitted.hash()).is_some();
+        let is_on_it = |slot: &Slot| slot.is_on(uncommitted.hash());
         uncommitted.proof.is_some() || self.slots.values().any(is_on_it)
     }
 
-    /// How long until a prover should be free, once `queued` blocks have each had one. `None` if
-    /// there are no provers.
-    pub fn next_free_in_ms(&self, now_ms: u64, queued: usize) -> Option<u64> {
-        let (shortest_ms, longest_ms) = self.params.proof_ms;
-        // Any length that is still possible is as likely as another.
-        let left_ms = |spent_ms: u64| {
-            (spent_ms.max(shortest_ms).midpoint(longest_ms)).saturating_sub(spent_ms)
-        };
-        let free_in_ms = |slot: &Slot| {
-            let busy_ms = slot.last_job().map_or(0, |job| left_ms(now_ms - job.started_ms));
-            Reverse(busy_ms.max(slot.away_for_ms(now_ms)))
-        };
-        let mut free_in_ms: BinaryHeap<_> = self.slots.values().map(free_in_ms).collect();
-        for _ in 0..queued {
-            free_in_ms.peek_mut()?.0 += left_ms(0);
-        }
-        free_in_ms.peek().map(|first| first.0)
+    /// Whether a block has no proof, and no prover has acknowledged an order for it.
+    pub fn is_waiting(&self, uncommitted: &UncommittedBlock) -> bool {
+        let mut jobs = self.jobs_on(uncommitted.hash());
+        uncommitted.proof.is_none() && jobs.all(|job| job.progress == Progress::Ordered)
+    }
+
+    /// The order that repeats a running job which `block` names, if there is one.
+    pub fn running_job(&self, chain: &Chain, block: BlockHash) -> Option<Prove> {
+        self.slots.values().find_map(|slot| slot.job_on(block).and_then(|_| order_of(slot, chain)))
     }
 
     /// Whether more provers are at work for other builders, and silent to this one, than answer it.
@@ -143,29 +162,24 @@ impl Provers {
             && jobs().all(|job| now_ms + NEARLY_DONE_MS < job.started_ms + self.params.proof_ms.1)
     }
 
-    /// Brings a block up to `copies` provers, as far apart as can be. A copy beyond the first is
+    /// Brings a job up to `copies` provers, as far apart as can be. A copy beyond the first is
     /// ordered only while every later block would still find a prover free.
-    pub fn order(
-        &mut self,
-        now_ms: u64,
-        header: &BlockHeader,
-        copies: usize,
-        out: &mut Vec<Request>,
-    ) {
-        for copy in self.jobs_on(header.hash()).count()..copies {
+    pub fn order(&mut self, now_ms: u64, call: &Prove, copies: usize, out: &mut Vec<Request>) {
+        for copy in self.jobs_on(call.header.hash()).count()..copies {
             if copy == 0 || self.can_spare_one(now_ms) {
-                self.add_one(now_ms, header, out);
+                self.add_one(now_ms, call, out);
             }
         }
     }
 
-    /// Orders one more proof of a block, if any prover is free.
-    pub fn add_one(&mut self, now_ms: u64, header: &BlockHeader, out: &mut Vec<Request>) {
-        let working = self.slots.values().filter(|slot| slot.job_on(header.hash()).is_some());
+    /// Gives a job to one more prover, if any is free.
+    pub fn add_one(&mut self, now_ms: u64, call: &Prove, out: &mut Vec<Request>) {
+        let block = call.header.hash();
+        let working = self.slots.values().filter(|slot| slot.is_on(block));
         let places: Vec<_> = working.map(|slot| slot.place.clone()).collect();
-        if let Some(name) = self.pick(now_ms, header.hash(), &places) {
+        if let Some(name) = self.pick(now_ms, block, &places) {
             let slot = self.slots.get_mut(&name).expect("it was just picked");
-            out.push(slot.ask(&name, now_ms, header));
+            out.push(slot.ask(&name, now_ms, call.clone()));
         }
     }
 
@@ -183,19 +197,16 @@ impl Provers {
         best.map(|(_, (name, _))| name.clone())
     }
 
-    /// Asks a block's provers how it is going. Asking also restarts a job that a prover has lost.
-    pub fn watch(
-        &mut self,
-        now_ms: u64,
-        header: &BlockHeader,
-        is_lead: bool,
-        out: &mut Vec<Request>,
-    ) {
+    /// Asks the provers of blocks in flight how it is going. Asking also restarts a job that a prover has lost.
+    pub fn watch(&mut self, now_ms: u64, chain: &Chain, is_lead: bool, out: &mut Vec<Request>) {
         let period_ms = if is_lead { WATCH_MS } else { STANDBY_WATCH_MS };
         for (name, slot) in &mut self.slots {
-            let Some(job) = slot.job_on(header.hash()) else { continue };
-            if slot.asked_ms.is_none() && now_ms >= job.heard_ms + period_ms {
-                out.push(slot.ask(name, now_ms, header));
+            let is_due = slot.job.is_some_and(|job| now_ms >= job.heard_ms + period_ms);
+            if slot.asked_ms.is_none()
+                && is_due
+                && let Some(call) = order_of(slot, chain)
+            {
+                out.push(slot.ask(name, now_ms, call));
             }
         }
     }
@@ -234,10 +245,18 @@ impl Provers {
         }
     }
 
-    /// The log says, at `logged_ms` on its clock, that the prover started.
-    pub fn on_order(&mut self, now_ms: u64, prover: &str, block: BlockHash, logged_ms: u64) {
+    /// The log says, at `logged_ms` on its clock, that the prover started on `block` in `job`.
+    pub fn on_order(
+        &mut self,
+        now_ms: u64,
+        prover: &str,
+        job: BlockHash,
+        block: BlockHash,
+        logged_ms: u64,
+    ) {
         if let Some(slot) = self.slots.get_mut(prover) {
-            slot.acknowledge(now_ms, block).logged_ms = Some(logged_ms);
+            slot.acknowledge(now_ms, job).logged_ms = Some(logged_ms);
+            slot.add_to_job(job, block);
             slot.last_order_ms = now_ms;
         }
     }
@@ -250,19 +269,23 @@ impl Provers {
         }
     }
 
-    /// Returns the proof, if the answer has one.
+    /// Returns the proofs, if the answer has them.
     pub fn on_answer(
         &mut self,
         now_ms: u64,
         prover: &str,
         block: BlockHash,
         answer: Option<Proving>,
-    ) -> Option<Proof> {
+    ) -> Option<Proofs> {
         let longest_ms = self.params.proof_ms.1;
-        self.replied(now_ms, prover, answer.is_some())?
-            .on_answer(now_ms, block, answer, longest_ms);
+        self.replied(now_ms, prover, answer.is_some())?.on_answer(
+            now_ms,
+            block,
+            answer.as_ref(),
+            longest_ms,
+        );
         match answer? {
-            Proving::Done(proof) => Some(proof),
+            Proving::Done(proofs) => Some(proofs),
             Proving::Started | Proving::Busy => None,
         }
     }
@@ -307,22 +330,35 @@ impl Provers {
     }
 }
 
+/// The order for a prover's job, unless its last block is not in flight here or has its proof.
+fn order_of(slot: &Slot, chain: &Chain) -> Option<Prove> {
+    let unproved = chain.branch().iter().filter(|sealed| sealed.proof.is_none());
+    let own = unproved.filter(|sealed| slot.is_on(sealed.hash()));
+    let mut earlier = Vec::from_iter(own.map(|sealed| sealed.block.header.clone()));
+    let header = earlier.pop().filter(|last| slot.job_on(last.hash()).is_some())?;
+    Some(Prove { header, earlier })
+}
+
 #[cfg(test)]
 mod tests {
     use alloy_consensus::Header;
 
     use super::*;
 
+    fn job(number: u64) -> Prove {
+        Prove { header: Header { number, ..Header::default() }.into(), earlier: Vec::new() }
+    }
+
     #[test]
     fn a_block_is_in_doubt_while_no_prover_has_acknowledged_it_but_gets_few_orders() {
         let mut provers = Provers::new(kestrel_chain::testing::params().into());
         provers.set_provers(&(0..9).map(|i| (format!("prover-{i}"), Place::default())).collect());
-        let (header, mut orders) = (BlockHeader::from(Header::default()), vec![]);
-        provers.order(0, &header, 1, &mut orders);
+        let (header, mut orders) = (job(0).header, vec![]);
+        provers.order(0, &job(0), 1, &mut orders);
         let mut hedged_ms = vec![];
         for now_ms in 0..700 {
             if provers.is_in_doubt(now_ms, header.hash()) {
-                provers.add_one(now_ms, &header, &mut orders);
+                provers.add_one(now_ms, &job(0), &mut orders);
                 hedged_ms.push(now_ms);
             }
         }
@@ -338,12 +374,11 @@ mod tests {
         for is_alone in [false, true] {
             let mut provers = Provers::new(kestrel_chain::testing::params().into());
             provers.set_provers(&["a", "b"].map(|name| (name.into(), Place::default())).into());
-            let headers =
-                [1, 2].map(|number| BlockHeader::from(Header { number, ..Header::default() }));
+            let headers = [1, 2].map(|number| job(number).header);
             for ((prover, header), asked_ms) in ["a", "b"].into_iter().zip(&headers).zip([300, 400])
             {
-                provers.on_order(0, prover, header.hash(), 0);
-                provers.watch(asked_ms, header, true, &mut vec![]);
+                provers.on_order(0, prover, header.hash(), header.hash(), 0);
+                provers.slots.get_mut(prover).unwrap().ask(prover, asked_ms, job(header.number));
             }
             if is_alone {
                 provers.on_answer(401, "b", headers[1].hash(), Some(Proving::Started));
@@ -363,7 +398,7 @@ mod tests {
             let (mut provers, mut orders) =
                 (Provers::new(kestrel_chain::testing::params().into()), vec![]);
             provers.set_provers(&places);
-            provers.order(0, &Header { number, ..Header::default() }.into(), 2, &mut orders);
+            provers.order(0, &job(number), 2, &mut orders);
             let working = provers.slots.values().filter(|slot| slot.job.is_some());
             let sites: Vec<_> = working.map(|slot| slot.place.site.as_str()).collect();
             assert_eq!(sites, ["site-0", "site-1"]);

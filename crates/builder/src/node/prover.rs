@@ -37,11 +37,11 @@ pub async fn run_prover(node: Node) -> anyhow::Result<()> {
     });
 
     let shop = workshop.clone();
-    node.net.handle(move |_, Prove { header }| {
+    node.net.handle(move |_, call: Prove| {
         let (prover, task) = &mut *shop.state.lock();
-        let (answer, is_new) = prover.order(header.hash());
+        let (answer, is_new) = prover.order(call.header.hash());
         if is_new {
-            *task = Some(tokio::spawn(shop.clone().work(header)).abort_handle());
+            *task = Some(tokio::spawn(shop.clone().work(call)).abort_handle());
         }
         std::future::ready(Ok(answer))
     });
@@ -62,16 +62,16 @@ pub async fn run_prover(node: Node) -> anyhow::Result<()> {
 }
 
 impl<P: ProofSystem> Workshop<P> {
-    async fn work(self: Arc<Self>, header: BlockHeader) {
-        let block = header.hash();
+    async fn work(self: Arc<Self>, job: Prove) {
+        let (number, block, blocks) = (job.header.number, job.header.hash(), job.headers().count());
         metrics::counter!("kestrel_proofs_started_total").increment(1);
-        tracing::info!(number = header.number, %block, "proof started");
-        self.publish(ControlRecord::Order { block, prover: self.net.name().to_owned() });
-        self.report(Some(&header));
-        let proof = self.system.prove(&header).await;
+        tracing::info!(number, %block, blocks, "proof started");
+        self.publish(Prover::announcement(self.net.name(), &job));
+        self.report(job.headers().next());
+        let proofs = self.system.prove(&job).await;
         self.report(None);
-        self.state.lock().0.finish(block, proof);
-        self.publish(ControlRecord::Proof { block, proof });
+        let records = self.state.lock().0.finish(block, proofs);
+        self.publish(records);
         metrics::counter!("kestrel_proofs_finished_total").increment(1);
     }
 
@@ -80,10 +80,10 @@ impl<P: ProofSystem> Workshop<P> {
         self.health.set("oldestOpenMs", job.map(|header| header.timestamp * 1000));
     }
 
-    fn publish(&self, control: ControlRecord) {
+    fn publish(&self, records: Vec<ControlRecord>) {
         let log = self.net.group(Role::Log);
         tokio::spawn(async move {
-            if let Err(error) = log.call(&Publish(vec![control]), PUBLISH_LIMIT).await {
+            if let Err(error) = log.call(&Publish(records), PUBLISH_LIMIT).await {
                 tracing::warn!(%error, "cannot publish to the log");
             }
         });

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use kestrel_builder::{Builder, Prover};
 use kestrel_chain::{Block, Chain, Decoded, Mode};
 use kestrel_ledger::rules::SourceFeed;
+use kestrel_protocol::Position;
 use kestrel_protocol::judge::FollowSources;
 use kestrel_protocol::ledger::{FollowLedger, LedgerUpdate};
 use kestrel_protocol::log::LogBatch;
-use kestrel_protocol::{BlockHeader, Position};
+use kestrel_protocol::proving::Prove;
 use kestrel_verifier::{Reporter, Verifier};
 
 pub enum Process {
@@ -16,8 +17,8 @@ pub enum Process {
     Verifier(Box<Chain>, Box<Verifier>, Reporter),
     /// Follows the chain as an rpc node does.
     Observer(Box<Chain>),
-    /// With the block that it works on, and when that is done.
-    Prover(Prover, Option<(BlockHeader, u64)>),
+    /// With the job that it works on, and when that is done.
+    Prover(Prover, Option<(Prove, u64)>),
 }
 
 /// A builder's stream of sources. It delivers in order, until it breaks.

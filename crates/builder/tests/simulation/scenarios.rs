@@ -137,7 +137,7 @@ fn copies_never_take_a_prover_that_a_later_block_needs() {
 }
 
 #[test]
-fn with_too_few_provers_blocks_grow_and_the_queue_does_not() {
+fn with_too_few_provers_jobs_grow_and_the_queue_does_not() {
     let promises = finish(running(1)).promises;
     assert_eq!(promises.count(Proofs), promises.count(Blocks));
     assert!(promises.observer.longest_wait_ms <= FLOOR_MS + PROOF_MS + SLACK_MS);

@@ -28,9 +28,10 @@ impl Chain {
 
     pub(super) fn take_control(&mut self, position: Position, control: ControlRecord) {
         match control {
-            ControlRecord::Order { block, prover } => {
+            ControlRecord::Order { block: block @ job, prover }
+            | ControlRecord::OrderWith { block, job, prover } => {
                 let timestamp_ms = self.steps_from(position).next().map_or(0, Step::timestamp_ms);
-                self.events.push(Event::Ordered { block, prover, timestamp_ms });
+                self.events.push(Event::Ordered { block, job, prover, timestamp_ms });
             }
             ControlRecord::Proof { block, proof } => {
                 if !self.prove(block, proof) {

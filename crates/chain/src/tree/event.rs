@@ -20,7 +20,8 @@ pub enum Event {
     /// The tip was lost. A rebuild may seal the same block again.
     Superseded(Arc<Block>),
     /// A prover started on a block, which this node may not have sealed yet, at this log time.
-    Ordered { block: BlockHash, prover: String, timestamp_ms: u64 },
+    /// `job` is the last of the blocks that it proves together.
+    Ordered { block: BlockHash, job: BlockHash, prover: String, timestamp_ms: u64 },
     /// An uncommitted block has a good proof.
     Proved(BlockHash),
     /// Harrowgate committed the head's child; `Proposed` came before.

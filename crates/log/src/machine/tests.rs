@@ -175,6 +175,10 @@ fn each_role_publishes_only_its_own_kinds_of_record() {
     assert_eq!(may("prover-2", Role::Prover), [false, true, false, false]);
     assert_eq!(may("verifier-1", Role::Verifier), [false, false, true, false]);
     assert_eq!(may("prover-1", Role::Builder), [false; 4]);
+    let (block, job, prover) = (BlockHash::ZERO, BlockHash::ZERO, "prover-1".into());
+    let with = vec![ControlRecord::OrderWith { block, job, prover }];
+    assert!(Command::publish("prover-1", Role::Prover, with.clone()).is_ok());
+    assert!(Command::publish("prover-2", Role::Prover, with).is_err());
     let too_long = Command::publish("verifier-1", Role::Verifier, vec![forged(MAX_FORGED + 1)]);
     assert!(matches!(too_long, Err(CallError::Invalid(_))));
 }

@@ -1,5 +1,6 @@
 //! What a builder knows of one prover.
 
+use kestrel_chain::MAX_DEPTH;
 use kestrel_protocol::proving::{Prove, Proving};
 use kestrel_protocol::{BlockHash, BlockHeader};
 
@@ -27,6 +28,8 @@ const RETURN_REST_MS: u64 = 1_000;
 pub struct Slot {
     pub place: Place,
     pub job: Option<Job>,
+    /// The last job that it was known to have, and the earlier blocks that this proves too.
+    batch: (BlockHash, Vec<BlockHash>),
     /// When the call that awaits its answer was made. There is one at a time.
     pub asked_ms: Option<u64>,
     /// Whether its last call timed out along with all the others.
@@ -41,6 +44,7 @@ pub struct Slot {
 
 #[derive(Clone, Copy)]
 pub struct Job {
+    /// The last of its blocks.
     pub block: BlockHash,
     pub started_ms: u64,
     pub heard_ms: u64,
@@ -71,6 +75,25 @@ impl Slot {
         self.job.filter(|job| job.block == block)
     }
 
+    /// Whether `job`, which is or was this prover's, proves `block`.
+    pub fn proves(&self, job: &Job, block: BlockHash) -> bool {
+        job.block == block || (self.batch.0 == job.block && self.batch.1.contains(&block))
+    }
+
+    pub fn is_on(&self, block: BlockHash) -> bool {
+        self.job.is_some_and(|job| self.proves(&job, block))
+    }
+
+    /// Notes that the job which `job` names proves `block` too.
+    pub fn add_to_job(&mut self, job: BlockHash, block: BlockHash) {
+        if self.batch.0 != job {
+            self.batch = (job, Vec::new());
+        }
+        if block != job && !self.batch.1.contains(&block) && self.batch.1.len() < MAX_DEPTH {
+            self.batch.1.push(block);
+        }
+    }
+
     pub fn is_free(&self, now_ms: u64) -> bool {
         let silent_until_ms = self.silence.as_ref().map_or(0, |s| s.failed_ms + SILENT_REST_MS);
         self.job.is_none()
@@ -92,15 +115,8 @@ impl Slot {
         self.silence.is_some()
     }
 
-    /// How long it should be out of use. A silence is expected to last as long again, so a short
-    /// one counts for little, and a prover that is long dead for nothing.
-    pub fn away_for_ms(&self, now_ms: u64) -> u64 {
-        let silent_ms = self.silence.as_ref().map_or(0, |silence| now_ms - silence.since_ms);
-        silent_ms.max(self.rests_until_ms.saturating_sub(now_ms))
-    }
-
     /// Its job, which a silent prover may still be working on.
-    pub fn last_job(&self) -> Option<Job> {
+    fn last_job(&self) -> Option<Job> {
         self.job.or(self.silence.as_ref().and_then(|silence| silence.job))
     }
 
@@ -130,21 +146,23 @@ impl Slot {
         job
     }
 
-    pub fn ask(&mut self, name: &str, now_ms: u64, header: &BlockHeader) -> Request {
-        self.record_job(now_ms, header.hash());
+    pub fn ask(&mut self, name: &str, now_ms: u64, call: Prove) -> Request {
+        let job = call.header.hash();
+        self.record_job(now_ms, job);
+        self.batch = (job, call.earlier.iter().map(BlockHeader::hash).collect());
         self.asked_ms = Some(now_ms);
-        Request::Prove { prover: name.to_owned(), call: Prove { header: header.clone() } }
+        Request::Prove { prover: name.to_owned(), call }
     }
 
     pub fn on_answer(
         &mut self,
         now_ms: u64,
         block: BlockHash,
-        answer: Option<Proving>,
+        answer: Option<&Proving>,
         longest_ms: u64,
     ) {
         let asked_ms = self.asked_ms.take().unwrap_or(now_ms);
-        let ended = self.job.take_if(|job| job.block == block && answer != Some(Proving::Started));
+        let ended = self.job.take_if(|job| job.block == block && answer != Some(&Proving::Started));
         self.silence = answer.is_none().then_some(Silence {
             since_ms: self.silence.as_ref().map_or(now_ms, |silence| silence.since_ms),
             failed_ms: now_ms,

@@ -1,8 +1,9 @@
 //! Where blocks end, and what time they show.
 
-use kestrel_chain::Block;
+use kestrel_chain::{Block, MAX_DEPTH};
 
 use super::*;
+use crate::nodes::Node;
 
 fn end_ms(block: &Block) -> u64 {
     block.manifest.v2().unwrap().end_ms
@@ -29,22 +30,24 @@ fn an_idle_chain_has_a_block_for_every_interval() {
 }
 
 #[test]
-fn short_provers_get_each_block_when_they_are_free() {
+fn short_provers_take_all_the_blocks_that_wait_as_soon_as_they_are_free() {
     for provers in [1, 2, 3] {
         let mut world = idle(provers);
-        let mut queued_ms = 0;
+        let mut wasted_ms = 0;
         for _ in 0..60_000 / TICK_MS {
             world.run_with_load(TICK_MS);
-            assert!(queued(&world) <= 1);
-            queued_ms += queued(&world) as u64 * TICK_MS;
+            assert!(queued(&world) as u64 <= FLOOR_MS / 1_000 && lead_ms(&world) == 0);
+            let is_idle = |node: &Node| matches!(node.process, Some(Process::Prover(_, None)));
+            wasted_ms += u64::from(queued(&world) > 0 && world.nodes.iter().any(is_idle)) * TICK_MS;
         }
-        assert!(queued_ms < 6_000, "blocks waited {queued_ms} ms for {provers} provers");
-        assert!(world.promises.count(Blocks) >= 8 * provers);
+        assert!(wasted_ms < 6_000, "blocks waited {wasted_ms} ms beside one of {provers} provers");
+        assert!(world.promises.count(Blocks) >= 45 && world.promises.count(LongBlocks) == 0);
+        assert_eq!(world.promises.count(Proofs), world.promises.count(Blocks));
     }
 }
 
 #[test]
-fn while_provers_are_paused_blocks_grow_and_no_more_wait_than_they_can_take_at_once() {
+fn while_provers_are_paused_only_so_many_blocks_wait_and_none_is_dated_ahead() {
     let mut world = running(8);
     let until_ms = world.now_ms + 120_000;
     (0..8).for_each(|n| world.node(&format!("prover-{n}")).until.paused_ms = until_ms);
@@ -52,11 +55,42 @@ fn while_provers_are_paused_blocks_grow_and_no_more_wait_than_they_can_take_at_o
     world.run_idle(20_000);
     let bad_leg = Wallet::new(0).claim(world.clients.next_nonce(0), B256::repeat_byte(7), 1);
     world.post(0, bad_leg.clone());
-    world.run_idle(100_000);
-    assert!(world.promises.truth().branch().len() <= 6 + 8 + 1);
+    while world.now_ms < until_ms {
+        world.run_idle(100);
+        assert!(world.promises.truth().branch().len() <= MAX_DEPTH / 2 && lead_ms(&world) == 0);
+    }
     world.run_idle(3 * FLOOR_MS + 2_000);
     assert_eq!(outcome(&world, &bad_leg), Err(Reason::DepositMissing));
+    assert!(world.promises.truth().branch().len() <= 8, "the chain has not caught up");
     world.drain();
+}
+
+#[test]
+fn blocks_share_a_job_only_up_to_one_blocks_gas() {
+    let mut world = World::new(1, Shape { has_small_blocks: true, ..shape(1, 1) });
+    let payer = Wallet::new(0);
+    (0..300).for_each(|nonce| world.post(100 * nonce, payer.pay(nonce, payer.address, 0)));
+    let mut most_blocks = 0;
+    for _ in 0..60_000 / TICK_MS {
+        world.run_idle(TICK_MS);
+        if let Some(Process::Prover(_, Some((job, _)))) = &world.node("prover-0").process {
+            assert!(job.headers().map(|header| header.gas_used).sum::<u64>() <= 800_000);
+            most_blocks = most_blocks.max(job.headers().count());
+        }
+    }
+    assert!(most_blocks > 2);
+    world.drain();
+}
+
+#[test]
+fn a_lead_that_restarts_knows_every_block_of_its_provers_jobs() {
+    let mut world = with_builders(1, 3);
+    for _ in 0..5 {
+        world.run_with_load(7_300);
+        world.node("builder-0").process = None;
+    }
+    let promises = finish(world).promises;
+    assert_eq!(promises.count(Proofs), promises.count(Blocks));
 }
 
 #[test]
@@ -99,7 +133,7 @@ fn full_blocks_take_the_timestamp_only_so_far_ahead_and_it_comes_back() {
         farthest_ms = farthest_ms.max(lead_ms(&world));
     }
     assert!(world.promises.count(FullBlocks) > 20 && world.promises.open() == 0);
-    assert!((1..=FLOOR_MS).contains(&farthest_ms), "{farthest_ms}");
+    assert!((1..=1_000).contains(&farthest_ms), "{farthest_ms}");
     assert_eq!(lead_ms(&world), 0);
     world.promises.observer.longest_wait_ms = 0;
     (600..604)
@@ -144,9 +178,7 @@ fn a_log_whose_clock_is_far_ahead_delays_blocks_and_the_builder_says_so() {
     finish(world);
 }
 
-/// This bug is still open.
 #[test]
-#[should_panic(expected = "a transaction saw a time that had not come")]
 fn with_provers_short_no_transaction_sees_a_time_far_past_its_acceptance() {
     let world = finish(running(1));
     for block in &world.promises.committed {

@@ -6,9 +6,10 @@ use super::*;
 
 /// The names of the provers that are working on a block.
 fn provers_of(world: &World, block: BlockHash) -> Vec<String> {
-    let working = world.nodes.iter().filter(
-        |node| matches!(&node.process, Some(Process::Prover(p, _)) if p.job() == Some(block)),
-    );
+    let working = world.nodes.iter().filter(|node| match &node.process {
+        Some(Process::Prover(_, Some((job, _)))) => job.headers().any(|it| it.hash() == block),
+        _ => false,
+    });
     working.map(|node| node.name.clone()).collect()
 }
 

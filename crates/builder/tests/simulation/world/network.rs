@@ -1,7 +1,7 @@
 //! The messages between nodes, and what each does when it arrives.
 
 use alloy_primitives::keccak256;
-use kestrel_builder::{Reply, Request};
+use kestrel_builder::{Prover, Reply, Request};
 use kestrel_ledger::rules::read_settled_ids;
 use kestrel_log::Command;
 use kestrel_protocol::Role;
@@ -253,10 +253,10 @@ impl World {
                 let Process::Prover(machine, job) = self.reach(&prover)? else { return None };
                 let (answer, is_new) = machine.order(block);
                 if is_new {
-                    *job = Some((call.header, done_ms));
-                    self.promises.on_proof_started(block);
+                    *job = Some((call.clone(), done_ms));
+                    call.headers().for_each(|it| self.promises.on_proof_started(it.hash()));
                     let from = self.nodes.iter().position(|node| node.name == prover)?;
-                    let records = vec![ControlRecord::Order { block, prover: prover.clone() }];
+                    let records = Prover::announcement(&prover, &call);
                     self.send(Message::Publish { from, role: Role::Prover, records });
                 }
                 Reply::Proving { prover, block, answer: Some(answer) }

@@ -5,7 +5,6 @@ use std::collections::HashSet;
 use kestrel_builder::{Builder, Peers, Prover, Settings};
 use kestrel_chain::{Chain, Event};
 use kestrel_protocol::ledger::FollowLedger;
-use kestrel_protocol::log::ControlRecord;
 use kestrel_protocol::{Proof, Role};
 use kestrel_verifier::{Report, Reporter, Verifier};
 use rand::Rng;
@@ -85,16 +84,13 @@ impl World {
                 self.clients.hear(&events);
             }
             Some(Process::Prover(prover, job)) => {
-                if let Some((header, _)) = job.take_if(|(_, done_ms)| *done_ms <= now_ms) {
-                    let (block, is_garbage) = (header.hash(), now_ms < node.until.garbage_ms);
-                    let proof = if is_garbage {
-                        Proof(Default::default())
-                    } else {
-                        self.stand_in.sign(&header)
-                    };
-                    prover.finish(block, proof);
-                    messages
-                        .push(publish(Role::Prover, vec![ControlRecord::Proof { block, proof }]));
+                if let Some((call, _)) = job.take_if(|(_, done_ms)| *done_ms <= now_ms) {
+                    let garbage =
+                        (now_ms < node.until.garbage_ms).then(|| Proof(Default::default()));
+                    let prove = |header| garbage.unwrap_or_else(|| self.stand_in.sign(header));
+                    let proofs =
+                        call.headers().map(|header| (header.hash(), prove(header))).collect();
+                    messages.push(publish(Role::Prover, prover.finish(call.header.hash(), proofs)));
                 }
             }
             None => {}
