@@ -261,13 +261,13 @@ impl Builder {
                 self.report_late_proof(*block, *timestamp_ms);
             }
             Event::Proposed(block) => self.provers.want(block.hash(), &block.params),
-            Event::Proved(block) => self.provers.finish(*block),
+            Event::Proved(block) => self.provers.finish(now_ms, *block),
             Event::Superseded(block) => {
-                self.provers.abandon(block.hash());
+                self.provers.abandon(now_ms, block.hash());
                 self.lost_ends.insert(block.start, ends::end_ms(block));
             }
             Event::Finalized(block) => {
-                self.provers.finish(block.hash());
+                self.provers.finish(now_ms, block.hash());
                 self.book.on_finalized(block);
                 self.lost_ends = self.lost_ends.split_off(&block.end());
             }

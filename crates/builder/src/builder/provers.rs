@@ -32,6 +32,9 @@ const UNACKNOWLEDGED_MS: u64 = 150;
 const MOST_UNACKNOWLEDGED: usize = 3;
 /// How many blocks that need no proof are remembered, against orders that are announced late.
 const MAX_CLOSED: usize = 512;
+/// A job that starts over this long after its block was closed is not a late order. Another builder
+/// wants it, and this one may be the one that is behind, so it is left to run.
+const LATE_ORDER_MS: u64 = 2_000;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Closed {
@@ -42,7 +45,8 @@ enum Closed {
 pub struct Provers {
     slots: BTreeMap<String, Slot>,
     params: Arc<Params>,
-    closed: VecDeque<(BlockHash, Closed)>,
+    /// Each with the time at which it was closed.
+    closed: VecDeque<(BlockHash, Closed, u64)>,
     pub distance: Distance,
 }
 
@@ -220,7 +224,10 @@ impl Provers {
     ) {
         for (name, slot) in &mut self.slots {
             let Some(job @ Job { block, .. }) = slot.job else { continue };
-            let Some((_, why)) = self.closed.iter().find(|(hash, _)| *hash == block) else {
+            let closed = self.closed.iter().find(|(hash, ..)| *hash == block);
+            let Some((_, why, _)) =
+                closed.filter(|(.., at_ms)| job.started_ms <= at_ms + LATE_ORDER_MS)
+            else {
                 continue;
             };
             // A copy that started late is still at work when the block is proved.
@@ -310,23 +317,23 @@ impl Provers {
     }
 
     /// The block needs no more proving.
-    pub fn finish(&mut self, block: BlockHash) {
-        self.close(block, Closed::Proved);
+    pub fn finish(&mut self, now_ms: u64, block: BlockHash) {
+        self.close(now_ms, block, Closed::Proved);
     }
 
-    pub fn abandon(&mut self, block: BlockHash) {
-        self.close(block, Closed::Abandoned);
+    pub fn abandon(&mut self, now_ms: u64, block: BlockHash) {
+        self.close(now_ms, block, Closed::Abandoned);
     }
 
     /// The block was sealed, perhaps again, under these rules.
     pub fn want(&mut self, block: BlockHash, params: &Arc<Params>) {
-        self.closed.retain(|(hash, _)| *hash != block);
+        self.closed.retain(|(hash, ..)| *hash != block);
         self.params = params.clone();
     }
 
-    fn close(&mut self, block: BlockHash, why: Closed) {
+    fn close(&mut self, now_ms: u64, block: BlockHash, why: Closed) {
         self.closed.truncate(MAX_CLOSED - 1);
-        self.closed.push_front((block, why));
+        self.closed.push_front((block, why, now_ms));
     }
 }
 

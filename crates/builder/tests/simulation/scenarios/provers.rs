@@ -135,3 +135,27 @@ fn a_block_that_every_prover_once_spoiled_is_proved_when_they_are_mended() {
     world.heal();
     world.drain();
 }
+
+#[test]
+fn a_standby_that_hears_of_a_lapse_but_not_of_the_rebuilt_blocks_lets_them_be_proved() {
+    let mut world = with_builders(2, 14);
+    let id = lasting_allocation(&mut world, 100);
+    // The blocks before this leg are built again with the same hashes.
+    world.post(3_000, Wallet::new(0).withdraw(0, B256::ZERO, id, BANKS[0], 1));
+    world.run_idle(4_000);
+    let verifiers = ["verifier-birch-1", "verifier-birch-2"];
+    verifiers.iter().for_each(|name| kill(&mut world, name));
+    edit(&mut world, id, Edit::Revoke);
+    let epoch = |world: &mut World| world.node("builder-1").chain().unwrap().holds().0;
+    let before = epoch(&mut world);
+    while epoch(&mut world) == before {
+        world.run_idle(TICK_MS);
+    }
+    world.node("builder-1").until.no_ledger_ms = u64::MAX;
+    let stuck_at = world.promises.count(Blocks);
+    // They forget the proofs that they have made.
+    names(0..14).for_each(|name| world.node(&name).process = None);
+    verifiers.iter().for_each(|name| restart(&mut world, name));
+    world.run_idle(3 * FLOOR_MS);
+    assert!(world.promises.count(Blocks) > stuck_at + 25, "{:?}", world.promises.counts());
+}

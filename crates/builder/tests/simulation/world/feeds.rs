@@ -15,6 +15,7 @@ impl World {
         let node = &self.nodes[to];
         let Some(chain) = node.chain().filter(|_| node.is_reachable(self.now_ms)) else { return };
         let (life, from, cursor) = (node.life, chain.log_end(), node.ledger_cursor);
+        let hears_ledger = self.now_ms >= node.until.no_ledger_ms;
         if self.weather.log_is_up(self.now_ms) && from < self.log.machine.end() {
             self.send(Message::Log { to, life, batch: self.log.read(from) });
         }
@@ -22,7 +23,7 @@ impl World {
         let is_due = cursor.commit <= self.ledger.machine.record().number
             || (cursor.holds_epoch, cursor.holds_len) != (epoch, tip.len)
             || self.now_ms.is_multiple_of(HEARTBEAT_MS);
-        if self.weather.ledger_is_up(self.now_ms) && is_due {
+        if self.weather.ledger_is_up(self.now_ms) && is_due && hears_ledger {
             let mut update = self.ledger.machine.ledger_update(&cursor, &self.ledger.tables);
             if self.weather.strikes(self.now_ms, &mut self.rng) {
                 // As when there is more than one update may carry.

@@ -206,7 +206,8 @@ impl World {
     fn serve(&mut self, from: usize, request: Request) -> Option<Reply> {
         let now_ms = self.now_ms;
         self.trace.update(format!("{now_ms} {:?}", request.unanswered()));
-        let ledger_is_up = self.weather.ledger_is_up(now_ms).then_some(());
+        let reaches_ledger = now_ms >= self.nodes[from].until.no_ledger_ms;
+        let ledger_is_up = (self.weather.ledger_is_up(now_ms) && reaches_ledger).then_some(());
         Some(match request {
             Request::Extend(call) => {
                 ledger_is_up?;
