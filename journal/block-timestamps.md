@@ -16,7 +16,7 @@ A transaction executes as it arrives, so the timestamp must be known before the 
 
 The second has the best numbers, but a proof and a commit are each of one block, and that would change both. The third fits the hold list, which has to name each end anyway.
 Its cost is that time can run ahead when provers are short. A deadline then fails early, which its sender can repair, where a stale time let an expired permission through.
-A time lock can also open that much early.
+A time lock can also open that much early. Release 0.3.0 [took the second rule after all](time-ahead-when-provers-are-short.md).
 
 ## Details
 
