@@ -2,7 +2,7 @@
 
 **Found by** a model that read an rpc node's errors.
 
-**How it showed.** A node that could open no more files answered a read of a good block with the reason `damaged`, on which an audit exits with 2.
+**How it showed.** A node with no archive that could open no more files answered a read of a good block with the reason `damaged`, on which an audit exits with 2.
 
 **Cause.** Every I/O error counted as damage. The scrub did the same, and could report a good object as lost, or remove its copy from the disk.
 

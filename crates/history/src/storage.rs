@@ -162,9 +162,11 @@ impl Storage {
     ) -> Result<Vec<Bytes>> {
         reach.needs(Reach::Disk)?;
         match (read_local(&object, &pages), &self.remote) {
-            (Err(_), Some(remote)) => {
+            (Err(local), Some(remote)) => {
                 reach.needs(Reach::Archive)?;
-                remote.read(object.name, span(&pages), move |bytes| split(bytes, &pages)).await
+                let read = remote.read(object.name, span(&pages), move |it| split(it, &pages));
+                // The archive may not have it yet, and this disk's copy may be good.
+                read.await.map_err(|error| if local.is_passing() { local } else { error })
             }
             (read, _) => read,
         }
