@@ -23,4 +23,4 @@ read the row first, and would have let one bad bit stop every bank's polling.
 
 **Cost.** Three to five bytes for each settled leg, for good.
 
-**What is left.** The index does not have the banks of legs that settled under earlier releases, so the difference remains for those. A settled leg is public on Kestrel in any case.
+**What is left.** The index does not have the banks of legs that settled under earlier releases, so the difference remains for those. `one_damaged_segment_of_release_0_2_shows_a_stranger_nothing` shows it, and is expected to fail. Filling them in would take a pass over the whole archive, and a new replicated command. A settled leg is public on Kestrel in any case.

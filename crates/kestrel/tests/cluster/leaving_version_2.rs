@@ -2,18 +2,20 @@
 //! folders, its backup or its archive. Its committed blocks hold each case whose rule has changed
 //! since, and must still derive.
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{Address, B256, TxKind, hex};
+use alloy_primitives::{Address, B256, TxKind, b256, hex};
 use kestrel_chain::testing::{Then, Wallet, unsigned};
 use kestrel_protocol::log::SignedTx;
+use serde_json::{Value, json};
 
 use crate::{
+    archiving::files_under,
     auditing::chain_with_history,
     following::ONE_OF_EACH,
     forging::append,
-    harness::{Devnet, outcome},
+    harness::{Devnet, eventually, outcome},
     leaving_version_1::{Outcome, assert_goes_on, write_in_flight},
     upgrading::{restore_everything, start_on_fixture, unpack},
 };
@@ -44,6 +46,31 @@ async fn the_archive_of_release_0_2_brings_its_chain_back() {
     net.resume(&[]).await;
     net.run(&["operator", "reopen"]).await.succeeded();
     assert_goes_on(&net).await;
+}
+
+/// A known issue. Only its segment says whose a withdrawal of that release is.
+#[tokio::test]
+#[should_panic(expected = "a stranger can tell the withdrawal from none")]
+async fn one_damaged_segment_of_release_0_2_shows_a_stranger_nothing() {
+    let net = start_on_fixture(FIXTURE).await;
+    let settled = b256!("0x5217c8e66a9d4d57e30a426cfe2594cf3887871c14a58fc3b498bfbb0631cdcb");
+    let has_leg = |path: &PathBuf| {
+        path.parent().unwrap().ends_with("ledger")
+            && fs::read(path).is_ok_and(|it| it.windows(32).any(|it| it == settled))
+    };
+    let damaged =
+        Vec::from_iter(files_under(&net.home().join(ARCHIVE)).into_iter().filter(has_leg));
+    let call = async |bank: usize, id| {
+        let token = &net.client.cluster.banks[bank].token;
+        net.client.ledger::<Value>(token, "harrowgate_getWithdrawal", json!({ "id": id })).await
+    };
+    // The leader mends the segment until it has been dropped, and `null` needs the last dropped one.
+    let only_that_is_lost = async || {
+        damaged.iter().for_each(|path| fs::write(path, "damaged").unwrap());
+        (call(0, settled).await.is_err() && call(2, B256::ZERO).await.is_ok()).then_some(())
+    };
+    eventually("one lost segment", only_that_is_lost).await;
+    assert!(call(2, settled).await.is_ok(), "a stranger can tell the withdrawal from none");
 }
 
 /// Appends `txs` at once. The one at `index` must be refused with `reason`.
