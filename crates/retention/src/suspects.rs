@@ -10,7 +10,7 @@ use kestrel_protocol::Position;
 
 use crate::Segment;
 
-/// The most that one listing has read. The rest wait for the next.
+/// Of those that were only written again, as in a copy of the archive, one listing has this many read.
 const MOST_SUSPECTS: usize = 16;
 
 /// Each segment's stamp when there was last no reason to doubt it, or `None` while there is one.
@@ -44,11 +44,11 @@ impl Stamps {
         let (mut suspects, last_written) = (Vec::new(), marked.len() + MOST_SUSPECTS);
         for (place, (segment, stamp, _)) in found.into_iter().enumerate() {
             let is_plain = place >= last_written && stamp.bytes == segment.object_bytes();
-            if *self.0.entry(segment.first).or_insert(is_plain.then_some(stamp)) != Some(stamp) {
-                suspects.push((segment, stamp));
+            match *self.0.entry(segment.first).or_insert(is_plain.then_some(stamp)) {
+                Some(known) if known == stamp || suspects.len() >= MOST_SUSPECTS => {}
+                _ => suspects.push((segment, stamp)),
             }
         }
-        suspects.truncate(MOST_SUSPECTS);
         (missing, suspects)
     }
 
@@ -74,8 +74,8 @@ mod tests {
         };
         listed[8].1 = Some(Stamp { written_us: 8, bytes: 1 });
         listed[9].1 = Some(Stamp { written_us: 9_000, bytes: 0 });
-        assert_eq!(read(&listed)[..3], [7, 9, 4_999]);
-        assert_eq!(read(&listed), [4_985, 8]);
+        let newest = (4_985..5_000).rev();
+        assert_eq!(read(&listed), Vec::from_iter([7, 9].into_iter().chain(newest).chain([8])));
         assert_eq!(read(&listed), [0; 0]);
 
         listed[10].1 = Some(Stamp { written_us: 0, bytes: 0 });
@@ -83,5 +83,7 @@ mod tests {
         assert_eq!(read(&listed), [10]);
         listed[11].1 = gone;
         assert_eq!(read(&listed), [11]);
+        listed[..20].iter_mut().for_each(|it| it.1 = Some(Stamp { written_us: -1, bytes: 0 }));
+        assert_eq!([(); 3].map(|()| read(&listed).len()), [16, 4, 0]);
     }
 }
