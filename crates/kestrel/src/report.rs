@@ -175,6 +175,8 @@ impl fmt::Display for Report {
         if let Some(generation @ 1..) = self.generation {
             writeln!(f, "Generation {generation}: the chain has been restored from a backup")?;
         }
+        let mut notes = self.nodes.iter().filter_map(|it| it.details.get("archiveNote")?.as_str());
+        notes.try_for_each(|note| writeln!(f, "{note}"))?;
         if let (Some(head), Some(open)) = (&self.head, self.open_transactions) {
             writeln!(f, "Head {} {}", head.number, head.hash)?;
             writeln!(f, "Blocks in flight: {}. Open transactions: {open}", self.blocks.len())?;

@@ -25,11 +25,12 @@ struct Found {
     current_at: Instant,
     upload: Option<String>,
     check: Option<String>,
+    note: Option<String>,
 }
 
 impl Default for Found {
     fn default() -> Self {
-        Self { current_at: Instant::now(), upload: None, check: None }
+        Self { current_at: Instant::now(), upload: None, check: None, note: None }
     }
 }
 
@@ -44,6 +45,11 @@ impl Watch {
 
     pub fn check_problem(&self, problem: Option<String>) {
         self.0.send_modify(|found| found.check = problem);
+    }
+
+    /// Something to know before a restore, which is no fault.
+    pub fn note(&self, note: Option<String>) {
+        self.0.send_modify(|found| found.note = note);
     }
 
     /// It is apart from the work, so that an upload which hangs is reported as one that fails is.
@@ -63,6 +69,7 @@ impl Watch {
                 .map(|why| format!("the {} cannot be restored from the archive: {why}", node.role));
             failing.set(u8::from(problem.is_some()));
             node.health.set("archiveTailProblem", problem);
+            node.health.set("archiveNote", found.note);
         }
     }
 }

@@ -5,7 +5,7 @@ use std::{collections::HashSet, time::Duration};
 use futures::future::try_join_all;
 use kestrel_archive::Archive;
 use kestrel_raft::{Replica, admin::Origin};
-use kestrel_retention::Lineage;
+use kestrel_retention::{Lineage, RESTORE_LOSS};
 use tokio::time::Instant;
 
 use super::{
@@ -13,7 +13,7 @@ use super::{
     entries::{Piece, reach},
     lineage_of,
 };
-use crate::rules::Ledger;
+use crate::rules::{Ledger, NUMBERS_PER_GENERATION};
 
 const PIECES_PER_CHECK: usize = 8;
 const BYTES_PER_CHECK: u64 = 4 << 20;
@@ -34,6 +34,8 @@ pub(super) struct Checker {
     /// The last piece that was read.
     piece: String,
     damaged: HashSet<String>,
+    /// Whether an earlier generation got further than this one went on from, as after a backup's restore.
+    pub has_gone_back: bool,
 }
 
 impl Checker {
@@ -51,6 +53,12 @@ impl Checker {
             return Ok(None);
         }
         let moving = histories.note_seen(archive, own).await?;
+        let (generation, base) = (own.rank().0, own.rank().0 * NUMBERS_PER_GENERATION);
+        let restore = replica.read(|ledger, _| ledger.jumps().find(|(to, _)| *to == base));
+        let earlier = histories.all.iter().filter(|it| it.life.lineage.rank().0 < generation);
+        let last_ms = earlier.map(|it| it.life.last_ms).max().unwrap_or(0);
+        self.has_gone_back =
+            restore.is_some_and(|(_, from_ms)| last_ms > from_ms + RESTORE_LOSS.as_millis() as u64);
         let Some(stored) = stored else { return Ok(None) };
         if let Some(why) = self.find_break((archive, origin), &histories, own, stored).await? {
             return Ok(Some(Finding::Broken(why)));

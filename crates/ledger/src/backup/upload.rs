@@ -186,6 +186,11 @@ impl BackingUp {
                 Ok(None) if is_broken && last.is_none() => {}
                 checked => self.watch.check_problem(problem(checked)),
             }
+            self.watch.note(checker.has_gone_back.then(|| {
+                format!(
+                    "The archive has more of an earlier generation, so restore with --history {own}"
+                )
+            }));
             let pause = began.elapsed() * CHECK_PAUSE_FACTOR;
             sleep(pause.clamp(PIECE_INTERVAL, LONGEST_CHECK_PAUSE)).await;
         }

@@ -154,6 +154,8 @@ async fn a_backup_that_was_restored_by_mistake_does_not_hide_what_it_undid() {
     until_archived(&net).await;
     start_a_drill(&mut net).await;
     eventually("a snapshot", async || objects(&net, "/ledger/snapshots/1-").pop()).await;
+    let is_told = async || net.run(&["status"]).await.stdout.contains("restore with --history 1-");
+    eventually("a note in the status", async || is_told().await.then_some(())).await;
     destroy(&mut net).await;
 
     let first = refused_for_want_of_a_choice(&net, "never reopened").await;
