@@ -136,10 +136,11 @@ impl Budget {
     /// is none even so, only what `is_due` regardless is taken, and that within an overdraft.
     pub(crate) fn take_from_hoarders(&self, units: usize, is_due: bool) -> Result<Permit, Busy> {
         let (caller, mut accounts) = (Caller::current(), self.0.lock());
-        if let Some(is_reserved) = accounts.try_take(&caller, units) {
+        let capacity = accounts.capacity_for(&caller, units);
+        if let Some(is_reserved) = accounts.try_take_within(capacity, &caller, units) {
             return Ok(self.permit(caller, units, is_reserved));
         }
-        if !accounts.close_hoarders(&caller, units) && !is_due {
+        if !accounts.close_hoarders(capacity, &caller, units) && !is_due {
             drop(accounts);
             return Err(self.refuse());
         }

@@ -22,6 +22,10 @@ pub const STALE_LINE: Duration = Duration::from_millis(250);
 pub const STALLED: Duration = Duration::from_secs(1);
 /// Replies that cannot be withheld may pass a limit by this fraction of it.
 const OVERDRAFT_SHARE: usize = 4;
+/// A batch is large once its client holds this fraction of its share of the replies.
+const LARGE_BATCH_SHARE: usize = 16;
+/// Large batches leave this fraction of the replies to others.
+const HEADROOM_SHARE: usize = 4;
 const SWEEP_FLOOR: usize = 1_024;
 
 /// The power of two of a connection's load when it joined, and then the order of arrival.
@@ -126,7 +130,16 @@ impl Accounts {
 
     /// Takes `units` if that passes nobody. Returns whether they are from the reserve.
     pub fn try_take(&mut self, caller: &Caller, units: usize) -> Option<bool> {
-        let (Shape { capacity, client_share, reserve, .. }, now) = (self.shape, Instant::now());
+        self.try_take_within(self.shape.capacity, caller, units)
+    }
+
+    pub fn try_take_within(
+        &mut self,
+        capacity: usize,
+        caller: &Caller,
+        units: usize,
+    ) -> Option<bool> {
+        let (Shape { client_share, reserve, .. }, now) = (self.shape, Instant::now());
         let (held, reserved, is_awaited) = (self.held, self.reserved, self.next(now).is_some());
         let client = self.open(caller);
         let has_room = !is_awaited
@@ -233,16 +246,27 @@ impl Accounts {
         !self.with_waiters.is_empty() && held.saturating_mul(self.holders) >= self.held
     }
 
+    /// How much of the replies everybody may hold, if this caller is to get `units` more.
+    pub fn capacity_for(&self, caller: &Caller, units: usize) -> usize {
+        let Shape { capacity, client_share, .. } = self.shape;
+        let held = self.clients.get(&caller.client).map_or(0, |client| client.usage.held);
+        let is_large = held + units > client_share / LARGE_BATCH_SHARE;
+        match is_large && caller.connection.is_making_a_batch() {
+            true => capacity - capacity / HEADROOM_SHARE,
+            false => capacity,
+        }
+    }
+
     /// Closes connections of the caller's client if that is over its share, and otherwise of the
     /// client that holds most. Returns whether `units` will fit once they are gone.
-    pub fn close_hoarders(&self, caller: &Caller, units: usize) -> bool {
+    pub fn close_hoarders(&self, capacity: usize, caller: &Caller, units: usize) -> bool {
         let (own, now) = (&self.clients[&caller.client], Instant::now());
         let over_share = (own.usage.held + units).saturating_sub(self.shape.client_share);
-        let mut lacking = over_share.max((self.held + units).saturating_sub(self.shape.capacity));
+        let mut lacking = over_share.max((self.held + units).saturating_sub(capacity));
         let heaviest = || self.clients.values().max_by_key(|client| client.usage.held);
         let client = (over_share == 0).then(heaviest).flatten().unwrap_or(own);
         let is_unfair = client.usage.held > 2 * (own.usage.held + units);
-        let is_batch = caller.connection.is_making_a_batch();
+        let is_large_batch = capacity < self.shape.capacity;
         let mut hoarders: Vec<_> = (client.connections.values())
             .filter(|it| it.usage.held > self.shape.reserve.per_connection)
             .filter_map(|it| {
@@ -251,7 +275,7 @@ impl Accounts {
                 let unread_since = connection.unread_since(past_reserve, it.holding_since);
                 let stalled = unread_since.map_or(Duration::ZERO, |since| now - since.min(now));
                 // Batches that took one another's room as they grew would never end.
-                let is_unfair = is_unfair && (unread_since.is_some() || !is_batch);
+                let is_unfair = is_unfair && (unread_since.is_some() || !is_large_batch);
                 let is_leaving = connection.closing.is_cancelled();
                 (is_leaving || is_unfair || stalled >= STALLED).then_some((
                     (is_leaving, stalled),

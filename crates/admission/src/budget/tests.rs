@@ -131,6 +131,33 @@ async fn room_for_a_reply_is_taken_only_from_a_connection_that_has_stopped_readi
 }
 
 #[tokio::test(start_paused = true)]
+async fn large_unfinished_batches_leave_room_for_a_small_one_or_give_way_to_it() {
+    let budget = Budget::new(Shape { capacity: 1_600, client_share: 800, ..SHAPE });
+    // A batch of this client, with as many answers of that size as find room.
+    let batch = async |client, answers, bytes| {
+        let caller = caller(client);
+        let mut unfinished = caller.connection.begin_batch();
+        let take = || {
+            let permit = budget.take_from_hoarders(bytes, false).ok()?;
+            unfinished.add(bytes);
+            Some(permit)
+        };
+        let permits: Vec<_> =
+            caller.clone().scope(async { std::iter::from_fn(take).take(answers).collect() }).await;
+        (permits, caller.connection.closing.clone(), unfinished)
+    };
+    let large = [batch(1, 99, 10).await, batch(2, 99, 10).await];
+    let is_closed = || large.iter().any(|(_, closing, _)| closing.is_cancelled());
+    let mut small = Vec::new();
+    for client in 3..12 {
+        assert!(!is_closed(), "a batch was closed to make room for client {client}");
+        small.push(batch(client, 5, 10).await);
+        assert_eq!(small.last().unwrap().0.len(), 5, "client {client} found no room");
+    }
+    assert!(is_closed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_burst_waits_for_work_that_succeeds_and_not_for_work_that_fails() {
     let second = Duration::from_secs(1);
     let shape = Shape { reserve: Reserve::NONE, longest_wait: 9 * second / 2, ..SHAPE };

@@ -18,7 +18,7 @@ use super::{
     Answer, Server,
     methods::{Kind, Method},
     socket::{Accepted, Socket},
-    wire::{self, Call, ENVELOPE_BYTES, Request},
+    wire::{self, Call, Request, Text},
 };
 use crate::{Caller, Permit, connections::Unfinished, turns};
 
@@ -37,7 +37,7 @@ pub fn when_answered(effect: impl FnOnce() + Send + 'static) {
 
 pub struct Reply {
     /// `None` if the request held only notifications.
-    pub text: Option<Bytes>,
+    pub text: Option<Vec<Bytes>>,
     pub subscriptions: Vec<Accepted>,
 }
 
@@ -104,10 +104,10 @@ impl Server {
         reply
     }
 
-    fn reply(&self, text: Vec<u8>, mut made: Made) -> Reply {
-        let uncounted = text.len().saturating_sub(made.counted_bytes);
+    fn reply(&self, text: Text, mut made: Made) -> Reply {
+        let uncounted = text.bytes().saturating_sub(made.counted_bytes);
         made.permits.extend(self.replies.take_from_hoarders(uncounted, true));
-        Reply { text: Some(wire::counted(text, made.permits)), subscriptions: made.subscriptions }
+        Reply { text: Some(text.into_pieces(made.permits)), subscriptions: made.subscriptions }
     }
 }
 
@@ -265,14 +265,14 @@ fn answer_bytes(answer: &Answer) -> usize {
     }
 }
 
-fn write_all(calls: &[Call], answers: Vec<Answer>, is_batch: bool) -> Vec<u8> {
-    let size = |(call, answer): (&Call, _)| call.id.get().len() + answer_bytes(answer);
-    let bytes: usize = calls.iter().zip(&answers).map(size).sum();
-    let mut text = Vec::with_capacity(bytes + (calls.len() + 1) * ENVELOPE_BYTES);
+fn write_all(calls: &[Call], answers: Vec<Answer>, is_batch: bool) -> Text {
+    let mut text = Text::default();
     for (index, (call, answer)) in calls.iter().zip(answers).enumerate() {
-        text.extend(is_batch.then_some(if index == 0 { b'[' } else { b',' }));
-        wire::write_reply(&mut text, call.id, &answer);
+        if is_batch {
+            text.push(if index == 0 { b"[" } else { b"," });
+        }
+        text.push_reply(call.id, answer);
     }
-    text.extend(is_batch.then_some(b']'));
+    text.push(if is_batch { b"]" } else { b"" });
     text
 }

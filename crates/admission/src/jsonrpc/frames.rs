@@ -3,6 +3,7 @@
 
 use std::io;
 
+use bytes::Bytes;
 use soketto::{
     Parsing,
     base::{Codec, Header, OpCode},
@@ -126,10 +127,13 @@ async fn read_header(
 pub async fn write(
     stream: &mut (impl AsyncWrite + Unpin),
     opcode: OpCode,
-    payload: &[u8],
+    payload: &[Bytes],
 ) -> io::Result<()> {
     let (mut header, mut codec) = (Header::new(opcode), Codec::new());
-    header.set_payload_len(payload.len());
+    header.set_payload_len(payload.iter().map(Bytes::len).sum());
     stream.write_all(codec.encode_header(&header)).await?;
-    stream.write_all(payload).await
+    for piece in payload {
+        stream.write_all(piece).await?;
+    }
+    Ok(())
 }

@@ -1,6 +1,6 @@
 //! A request over HTTP.
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc};
 
 use axum::{
     Extension,
@@ -9,10 +9,10 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 use http::{
     HeaderMap, Method, StatusCode,
-    header::{AUTHORIZATION, CONTENT_TYPE},
+    header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE},
 };
 use jsonrpsee::types::{ErrorObjectOwned, error::reject_too_big_request};
 use soketto::handshake::http::is_upgrade_request;
@@ -57,18 +57,18 @@ impl Server {
         let (status, text) = match (self.read(incoming, most).await, refusal) {
             (Ok(body), refusal) => {
                 let text = self.answer(&body.bytes, refusal, None).await.text;
-                (StatusCode::OK, text.unwrap_or(Bytes::from_static(b"null")))
+                (StatusCode::OK, text.unwrap_or_else(|| vec![Bytes::from_static(b"null")]))
             }
             (Err(Unread::TooLarge), Some(refusal)) if announced <= limit => {
                 let status = match refusal.code() {
                     UNAUTHENTICATED => StatusCode::UNAUTHORIZED,
                     _ => StatusCode::SERVICE_UNAVAILABLE,
                 };
-                (status, wire::refusal(refusal).into())
+                (status, wire::refusal(refusal).into_pieces(Vec::new()))
             }
             (Err(Unread::TooLarge), _) => {
                 let error = reject_too_big_request(limit as u32);
-                (StatusCode::PAYLOAD_TOO_LARGE, wire::refusal(error).into())
+                (StatusCode::PAYLOAD_TOO_LARGE, wire::refusal(error).into_pieces(Vec::new()))
             }
             // These are no JSON-RPC errors, which would promise something about a resend in the body.
             (Err(why), _) => {
@@ -80,7 +80,9 @@ impl Server {
                 return (status, format!("{why}\n")).into_response();
             }
         };
-        (status, [(CONTENT_TYPE, "application/json; charset=utf-8")], text).into_response()
+        let length = [(CONTENT_LENGTH, text.iter().map(Bytes::len).sum::<usize>())];
+        let body = axum::body::Body::from_stream(stream::iter(text).map(Ok::<_, Infallible>));
+        (status, [(CONTENT_TYPE, "application/json; charset=utf-8")], length, body).into_response()
     }
 
     /// Without a valid token, only enough is read to give each call its error.

@@ -53,7 +53,7 @@ pub(super) struct Socket {
     subscriptions: Mutex<HashMap<String, CancellationToken>>,
 }
 
-struct Frame(OpCode, Bytes, Option<OwnedSemaphorePermit>);
+struct Frame(OpCode, Vec<Bytes>, Option<OwnedSemaphorePermit>);
 
 /// A subscription that has its ID, and has not started.
 pub struct Accepted {
@@ -127,7 +127,7 @@ impl Socket {
                     Self::spawn(caller, self.clone().answer(body, refusal, place))
                 }
                 Ok(Incoming::Ping(payload)) => {
-                    self.queue(Frame(OpCode::Pong, payload.into(), place))
+                    self.queue(Frame(OpCode::Pong, vec![payload.into()], place))
                 }
                 Ok(Incoming::Pong) => {}
                 Ok(Incoming::Close) => break (NORMAL, String::new()),
@@ -170,7 +170,7 @@ impl Socket {
         loop {
             let Frame(opcode, payload, _place) = tokio::select! {
                 Some(frame) = outbox.recv() => frame,
-                _ = pings.tick() => Frame(OpCode::Ping, Bytes::new(), None),
+                _ = pings.tick() => Frame(OpCode::Ping, Vec::new(), None),
             };
             let is_last = outbox.is_empty() || opcode == OpCode::Close;
             let write = async {
@@ -241,7 +241,7 @@ impl Socket {
 
     fn close(&self, code: u16, reason: &str) {
         let reason = &reason.as_bytes()[..reason.floor_char_boundary(CLOSE_BYTES - 2)];
-        self.queue(Frame(OpCode::Close, [&code.to_be_bytes(), reason].concat().into(), None));
+        self.queue(Frame(OpCode::Close, vec![[&code.to_be_bytes(), reason].concat().into()], None));
     }
 
     fn queue(&self, frame: Frame) {
@@ -280,6 +280,10 @@ impl Sink {
         let room = socket.notification_bytes.clone();
         let room = room.acquire_many_owned(bytes.min(NOTIFICATION_BYTES) as u32).await;
         let text = [&self.start, "\"", key, "\":", value, "}}"].concat().into_bytes();
-        socket.queue(Frame(OpCode::Text, wire::counted(text, Vec::from_iter(counted)), room.ok()));
+        socket.queue(Frame(
+            OpCode::Text,
+            vec![wire::counted(text, Vec::from_iter(counted))],
+            room.ok(),
+        ));
     }
 }

@@ -20,8 +20,8 @@ const SHORTEST_ITEM_BYTES: usize = 16;
 /// A longer string may hold only printable ASCII. A parser's error quotes a string
 /// whole, and takes up to seven bytes for each of any other kind.
 const TEXT_BYTES: usize = 64 << 10;
-/// The bytes of a reply beside its ID and its result.
-pub const ENVELOPE_BYTES: usize = r#"{"jsonrpc":"2.0","id":,"result":},"#.len();
+/// An answer this large is sent as it is, and smaller ones are gathered into pieces of this size.
+const PIECE_BYTES: usize = 256 << 10;
 
 pub struct Request<'a> {
     pub is_batch: bool,
@@ -174,26 +174,52 @@ impl<'a, T: Deserialize<'a>> Visitor<'a> for FirstItems<T> {
     }
 }
 
-pub fn write_reply(text: &mut Vec<u8>, id: &RawValue, answer: &Answer) {
-    text.extend(br#"{"jsonrpc":"2.0","id":"#);
-    text.extend(id.get().as_bytes());
-    match answer {
-        Ok(result) => {
-            text.extend(br#","result":"#);
-            text.extend(result.get().as_bytes());
-        }
-        Err(error) => {
-            text.extend(br#","error":"#);
-            serde_json::to_writer(&mut *text, error).expect("an error is plain JSON");
-        }
+/// A reply's text. It is kept in pieces, so that making it never doubles its answers' memory.
+#[derive(Default)]
+pub struct Text {
+    pieces: Vec<Bytes>,
+    last: Vec<u8>,
+}
+
+impl Text {
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.last.extend(bytes);
     }
-    text.push(b'}');
+
+    pub fn push_reply(&mut self, id: &RawValue, answer: Answer) {
+        self.push(br#"{"jsonrpc":"2.0","id":"#);
+        self.push(id.get().as_bytes());
+        self.push(if answer.is_ok() { br#","result":"# } else { br#","error":"# });
+        let mut large = None;
+        match answer.map(Box::<str>::from) {
+            Ok(result) if result.len() >= PIECE_BYTES => large = Some(result.into_string().into()),
+            Ok(result) => self.push(result.as_bytes()),
+            Err(error) => {
+                serde_json::to_writer(&mut self.last, &error).expect("an error is plain JSON")
+            }
+        }
+        if large.is_some() || self.last.len() >= PIECE_BYTES {
+            self.pieces.push(std::mem::take(&mut self.last).into_boxed_slice().into());
+            self.pieces.extend(large);
+        }
+        self.push(b"}");
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.pieces.iter().map(Bytes::len).sum::<usize>() + self.last.len()
+    }
+
+    /// The permits end with the last piece.
+    pub fn into_pieces(mut self, permits: Vec<Permit>) -> Vec<Bytes> {
+        self.pieces.push(counted(self.last, permits));
+        self.pieces
+    }
 }
 
 /// The reply to a request whose calls were never told apart.
-pub fn refusal(error: ErrorObjectOwned) -> Vec<u8> {
-    let mut text = Vec::new();
-    write_reply(&mut text, RawValue::NULL, &Err(error));
+pub fn refusal(error: ErrorObjectOwned) -> Text {
+    let mut text = Text::default();
+    text.push_reply(RawValue::NULL, Err(error));
     text
 }
 
@@ -218,4 +244,26 @@ pub fn over_limit(limit: impl fmt::Display) -> ErrorObjectOwned {
 pub fn busy() -> ErrorObjectOwned {
     let message = "busy: too many calls are waiting, and this one was not run; try again shortly";
     ErrorObject::owned(LIMIT_EXCEEDED, message, Some(json!({ "reason": "busy" })))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, value::to_raw_value};
+
+    use super::*;
+
+    #[test]
+    fn a_reply_is_made_with_no_second_copy_of_its_answers() {
+        let sizes = [vec![PIECE_BYTES / 3; 20], vec![5 * PIECE_BYTES, 1]].concat();
+        let answers =
+            Vec::from_iter(sizes.iter().map(|size| to_raw_value(&"x".repeat(*size)).unwrap()));
+        let (large, mut text) = (answers[20].get().as_ptr(), Text::default());
+        answers.into_iter().for_each(|answer| text.push_reply(RawValue::NULL, Ok(answer)));
+        let (bytes, pieces) = (text.bytes(), text.into_pieces(Vec::new()));
+        assert!(pieces.iter().all(|it| it.as_ptr() == large || it.len() < 2 * PIECE_BYTES));
+        let whole = pieces.concat();
+        let replies = serde_json::Deserializer::from_slice(&whole).into_iter::<Value>();
+        let read = replies.map(|reply| reply.unwrap()["result"].as_str().unwrap().len());
+        assert_eq!((Vec::from_iter(read), whole.len()), (sizes, bytes));
+    }
 }
