@@ -62,16 +62,14 @@ pub const LEAST_ALLOWANCE: f64 = 64.0;
 /// What all senders with no coin may send together while execution waits.
 pub const UNFUNDED_UNITS: f64 = 256.0;
 /// Unless its settings say otherwise, open transactions may take one part in this many of a node's memory.
-pub const BACKLOG_SHARE: u64 = 3;
+pub const BACKLOG_SHARE: u64 = 2;
 /// What an open transaction of one unit costs, with its place in a block in flight or in the queue.
-pub const OPEN_TX_BYTES: u64 = 1_536;
+pub const OPEN_TX_BYTES: u64 = 2_048;
 /// How long a send may wait for its signature check. Past this admission is `busy`.
 pub const CHECK_QUEUE_TIME: Duration = Duration::from_secs(1);
 /// The same for a client that has lately found no room. Its wallets would send their bytes again
 /// before they heard `busy`, and so feed the overload.
 pub const CROWDED_QUEUE_TIME: Duration = Duration::from_millis(100);
-/// How long such a client's sends then wait to be told `busy`, before they are in doubt.
-pub const CROWDED_SHEDDING_TIME: Duration = Duration::from_millis(500);
 /// How long the node keeps trying a send before it answers "in doubt".
 pub const SEND_TIME: Duration = Duration::from_secs(5);
 /// For this long after a transaction is accepted, the same bytes get "already known". It outlasts

@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     error::{Error, Result},
-    limits::{CROWDED_SHEDDING_TIME, SEND_TIME},
+    limits::SEND_TIME,
     read::open::weight,
     shared::Shared,
 };
@@ -60,12 +60,7 @@ impl Admission {
             return;
         }
         let has_read = has_read.await;
-        // A long line would answer every request late, when its wallet has already sent it again.
-        let until = match self.crowded.has_caller(arrived_at) {
-            true => Instant::now() + CROWDED_SHEDDING_TIME,
-            false => arrived_at + SEND_TIME,
-        };
-        let checks = self.checker.identify(raws, until).await.unwrap_or_default();
+        let checks = self.checker.identify(raws, arrived_at + SEND_TIME).await.unwrap_or_default();
         let is_good = |it: &Checked| matches!(it.verdict, Verdict::Clear | Verdict::Doubtful);
         let mut answered = checks.iter().zip(&places);
         if answered.any(|(check, (_, why))| *why == CROWDED && check.as_ref().is_ok_and(is_good)) {

@@ -35,9 +35,9 @@ use crate::{
 /// The most groups that one thread checks at once.
 const BATCH: usize = 8;
 /// The same for sends that are being turned away. Work is handed on by the threads that serve
-/// requests, which an overload keeps waiting. With less at hand those
-/// waits, and not the checks, would limit how many sends can be told `busy`.
-const SHEDDING_BATCH: usize = 64;
+/// requests, which an overload keeps waiting. With less at hand those waits, and not the checks,
+/// would limit how many sends can be told `busy`.
+const SHEDDING_BATCH: usize = 128;
 /// Looks at the history for sends whose nonce is spent. One worker's turn for each would cost more
 /// than the looks, and keep whole batches waiting. Those that do not fit here do take such turns.
 const SEARCHES: Shape = Shape { queue: 1_024, batch: 1_024, slots: 1 };

@@ -88,7 +88,7 @@ async fn some_node_settles_a_send_in_doubt_under_overload() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_full_backlog_fits_in_the_memory_that_the_manual_gives_an_rpc_node() {
     const NODE_BYTES: u64 = 2 << 30;
-    const DEFAULT_MIB: u64 = (NODE_BYTES >> 20) / 3;
+    const DEFAULT_MIB: u64 = (NODE_BYTES >> 20) / 2;
     let world = World::new(testing::params()).await;
     let mut node = world.open("rpc-1").await;
     node.limits.backlog_mib = Some(1.try_into().unwrap());
