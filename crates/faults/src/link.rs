@@ -185,9 +185,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn small_writes_get_their_share_of_a_capped_link_that_another_connection_fills() {
         let injector = Injector::default();
-        let [mut bulk, mut small] = [(); 2].map(|()| echo(&injector, Remote::Client));
+        let [bulk, mut small] = [(); 2].map(|()| echo(&injector, Remote::Client));
         let _capped = injector.inject(Fault::CappedLink { kbit_s: 8_000.try_into().unwrap() });
-        tokio::spawn(async move { bulk.write_all(&vec![0; WINDOW_BYTES]).await });
+        let (mut from, mut to) = tokio::io::split(bulk);
+        tokio::spawn(async move { to.write_all(&vec![0; WINDOW_BYTES]).await });
+        tokio::spawn(async move { tokio::io::copy(&mut from, &mut tokio::io::sink()).await });
         for number in 0..100 {
             tokio::time::sleep(Duration::from_millis(5)).await;
             small.write_u8(number).await.unwrap();
