@@ -244,6 +244,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A large batch of sends was in doubt for ever behind a narrow link](a-large-batch-was-in-doubt-for-ever.md)
 - [A replica with a slow disk copied the tables for ever](a-slow-replica-copied-for-ever.md)
 - [A source whose syncs took a second never served a copy](a-slow-source-never-served-a-copy.md)
+- [A standby that was cut off from Harrowgate cancelled every proof](a-cut-off-standby-cancelled-every-proof.md)
+- [One relay could stop the chain with truly signed batches](a-relay-could-stop-the-chain.md)
+- [No connection was ever made over a round trip of a second](a-round-trip-longer-than-a-dial.md)
 
 ### The archive and history
 
@@ -257,6 +260,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Bursts of reads of old history failed](bursts-of-old-reads.md)
 - [A missing object could look like an outage of the bucket](forbidden-or-missing.md)
 - [`status` passed while missing segments waited to be mended](missing-segments-were-mended-in-silence.md)
+- [A lack of file handles was taken for damage](a-lack-of-file-handles-was-damage.md)
+- [`status` passed over a damaged segment for hours](status-passed-over-a-damaged-segment.md)
 
 ### Rules of the chain
 
@@ -291,6 +296,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A poll that its client gave up skipped logs](a-poll-that-was-given-up.md)
 - [The pending nonce missed a delegated wallet's creation](a-delegated-wallets-deferred-creation.md)
 - [The payout program paid twice for a reordered date](payout-reordered-dates.md)
+- [A cut-off rpc node served undone blocks after a forced recovery](a-cut-off-node-missed-a-recovery.md)
+- [After an overload, a send in order was told that it was early](a-send-in-order-was-called-early.md)
+- [A stranger's heavy calls failed Hardhat Ignition's simulation](a-strangers-heavy-calls-failed-deployments.md)
+- [Saved filters repeated logs on an old disk, and skipped them after a hang-up](filters-on-old-disks.md)
+- [The payout program paid twice for a month's long name](payout-long-month-names.md)
 
 ### Banks
 
@@ -307,6 +317,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A drawer learns an allocation's balance from free refusals (open)](a-drawer-learns-the-balance.md)
 - [A long error could end a batch's other writes as `busy`](a-long-error-ended-other-writes.md)
 - [Two leads in the ledger's history that were no bugs](two-leads-in-the-ledgers-history.md)
+- [`kestrel bank` took a mistyped address](a-mistyped-address-was-taken.md)
 
 ### Admission and load
 
@@ -327,6 +338,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Silent connections could use up a node's descriptors](strangers-at-the-node-port.md)
 - [An overload on four cores collapses the chain](overload-on-four-cores.md)
 - [Memory at a steady load](memory-at-a-steady-load.md)
+- [An error that quoted a long string took fifty times its size](a-quoted-string-filled-memory.md)
+- [Large batches closed one another's connections](batches-closed-one-another.md)
+- [One socket's subscriptions turned others' queries away](subscriptions-filled-the-lookups.md)
 
 ### The operator's tools and the manual
 
@@ -350,3 +364,4 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [An audit passed although stored history was damaged](the-audit-passed-over-damage.md)
 - [The operator's page said false things](the-page-said-false-things.md)
 - [Nothing warned that a shared contract's customers can spend each other's cash](shared-contracts-had-no-warning.md)
+- [An audit forgot what it had not checked](an-audit-forgot-what-it-had-not-checked.md)
