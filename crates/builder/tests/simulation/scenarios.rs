@@ -37,6 +37,7 @@ fn shape(builders: usize, provers: usize) -> Shape {
         interval_ms: 1_000,
         hold_ms: 15_000,
         has_small_blocks: false,
+        full_at_legs: None,
         has_liar: false,
         has_forger: false,
         wallets: crate::clients::WALLETS,

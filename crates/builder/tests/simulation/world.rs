@@ -42,6 +42,8 @@ pub struct Shape {
     pub hold_ms: u64,
     /// Small enough that blocks fill up.
     pub has_small_blocks: bool,
+    /// The legs at which a block is full, unless that is the usual number.
+    pub full_at_legs: Option<u32>,
     /// Whether faults include a builder that lies, and an rpc node that forges.
     pub has_liar: bool,
     pub has_forger: bool,
@@ -58,6 +60,7 @@ impl Shape {
             proof_ms: (rng.random_range(500..=3_000), rng.random_range(3_000..=5_000)),
             interval_ms: *[500, 1_000, 1_000, 2_000].choose(&mut rng).unwrap(),
             has_small_blocks: rng.random_bool(0.3),
+            full_at_legs: None,
             has_liar: rng.random_bool(0.3),
             has_forger: rng.random_bool(0.3),
             hold_ms: rng.random_range(7_000..=15_000),
@@ -71,6 +74,9 @@ impl Shape {
         (params.hold_ms, params.carry_ms) = (self.hold_ms, 4_000);
         if self.has_small_blocks {
             (params.limits.tx_gas, params.limits.block_gas) = (500_000, 800_000);
+        }
+        if let Some(legs) = self.full_at_legs {
+            params.limits.block_legs = params.limits.tx_legs + legs - 1;
         }
         params
     }

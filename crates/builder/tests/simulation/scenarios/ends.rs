@@ -83,6 +83,17 @@ fn blocks_share_a_job_only_up_to_one_blocks_gas() {
 }
 
 #[test]
+fn denied_legs_that_would_fill_a_long_block_delay_nobody_while_provers_are_short() {
+    let mut world = World::new(1, Shape { full_at_legs: Some(10), ..shape(1, 1) });
+    let (flooder, payer) = (Wallet::new(0), Wallet::new(1));
+    (1..120).for_each(|n| world.post(125 * n, flooder.claim(0, B256::repeat_byte(7), n.into())));
+    (0..15).for_each(|nonce| world.post(1_000 * nonce, payer.pay(nonce, payer.address, 0)));
+    world.drain();
+    assert_eq!(world.promises.count(Denials), 119);
+    assert_waits_at_most(&world, FLOOR_MS + PROOF_MS + SLACK_MS);
+}
+
+#[test]
 fn a_lead_that_restarts_knows_every_block_of_its_provers_jobs() {
     let mut world = with_builders(1, 3);
     for _ in 0..5 {
