@@ -323,7 +323,10 @@ impl Peer {
             if is_large {
                 request.headers_mut().insert(receipts::HEADER, receipts::YES);
             }
-            let watch = |response| receipts::watch(response, is_large, progress.clone());
+            let mut same = sender.clone();
+            let watch = |response| {
+                receipts::watch(response, is_large, progress.clone(), move || knock(&mut same))
+            };
             sender.send_request(request).map_ok(|it| self.unless_incompatible(it)).map_ok(watch)
         });
         let mut grpc = Grpc::with_origin(transport, ORIGIN.clone())
@@ -393,6 +396,14 @@ impl Peer {
         };
         slot.get_or_insert_with(start).clone()
     }
+}
+
+/// Sends a [`Knock`] over this very connection. Its refusal may be far behind, and is not needed.
+fn knock(sender: &mut SendRequest<Body>) {
+    let request = http::Request::post(format!("{}{}", *ORIGIN, Knock::PATH)).body(Body::empty());
+    let mut request = request.expect("constants that parse");
+    versions::state_ours(request.headers_mut());
+    tokio::spawn(timeout(PING_TIMEOUT, sender.send_request(request)));
 }
 
 async fn dial(

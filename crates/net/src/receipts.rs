@@ -1,7 +1,8 @@
-//! Tells the sender of a large request that it is arriving.
+//! Tells the sender of a large request or reply that it is arriving.
 //!
 //! A sender cannot tell for itself, since sockets and proxies take megabytes at once. So it asks for
-//! *receipts*: single bytes that the callee puts ahead of its reply while the request comes in.
+//! *receipts*: single bytes that the callee puts ahead of its reply while the request comes in. For a
+//! reply the caller knocks, since the callee's pings wait behind that reply, and it would hang up.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,10 +11,13 @@ use futures::{Stream, StreamExt, future::BoxFuture, stream};
 use http::HeaderValue;
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use hyper::body::Frame;
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
 use tonic::{Status, body::Body};
 
-use crate::Progress;
+use crate::{Progress, peer::FRAME_BYTES};
 
 /// On a request it asks for receipts, and on a response it says that they come first.
 pub(crate) const HEADER: &str = "kestrel-receipts";
@@ -22,6 +26,8 @@ pub(crate) const YES: HeaderValue = HeaderValue::from_static("1");
 const RECEIPT: u8 = 0xff;
 /// The least time between two receipts.
 const GAP: Duration = Duration::from_millis(25);
+/// The least time between two knocks for one reply. It is well under the callee's patience.
+const KNOCK_GAP: Duration = Duration::from_secs(5);
 
 type Response = http::Response<Body>;
 
@@ -66,7 +72,13 @@ fn frames(response: Response) -> impl Stream<Item = Result<Frame<Bytes>, Status>
 }
 
 /// The response without its receipts. Whatever arrives of it is noted in `progress`.
-pub(crate) fn watch(response: Response, was_asked: bool, progress: Progress) -> Response {
+pub(crate) fn watch(
+    response: Response,
+    was_asked: bool,
+    progress: Progress,
+    mut knock: impl FnMut() + Send + 'static,
+) -> Response {
+    let (mut knocked_at, mut bytes_since) = (Instant::now(), 0);
     let mut is_before_reply = was_asked && response.headers().contains_key(HEADER);
     let mut note = move |mut data: Bytes| {
         if is_before_reply {
@@ -74,6 +86,11 @@ pub(crate) fn watch(response: Response, was_asked: bool, progress: Progress) -> 
             is_before_reply = data.is_empty();
         }
         progress.note(data.len());
+        bytes_since += data.len();
+        if bytes_since >= FRAME_BYTES as usize && knocked_at.elapsed() >= KNOCK_GAP {
+            (knocked_at, bytes_since) = (Instant::now(), 0);
+            knock();
+        }
         data
     };
     response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&mut note))))

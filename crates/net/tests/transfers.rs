@@ -107,6 +107,21 @@ async fn a_reply_that_outlasts_its_limit_arrives() {
 }
 
 #[tokio::test]
+async fn a_reply_that_outlasts_the_callees_pings_arrives() {
+    let rig = Rig::start().await;
+    // Meanwhile the caller has no window to update, and no silence to ask about.
+    let cap = rig.caller.1.inject(Fault::CappedLink { kbit_s: 700.try_into().unwrap() });
+    let lift = async {
+        sleep(Duration::from_secs(34)).await;
+        drop(cap);
+    };
+    // It is more than a window, so the callee cannot have sent it all.
+    let (peer, swap) = (rig.caller.0.net.peer("log-0").for_bulk(), Swap(zeros(0), 10 * SECOND));
+    let (reply, ()) = tokio::join!(peer.call(&swap, LONG), lift);
+    assert_eq!(reply.map(|bytes| bytes.len()), Ok(10 * SECOND));
+}
+
+#[tokio::test]
 async fn a_large_request_gets_the_callees_own_error() {
     let rig = Rig::start().await;
     let reply = rig.caller.0.net.peer("log-1").call(&Swap(zeros(SECOND), 0), LONG).await;

@@ -23,7 +23,7 @@ use crate::{
     wire::{calls::Holdings, server::stopped},
 };
 
-/// A pin ends when its member has taken nothing for this long.
+/// A pin ends when its member has neither taken anything nor said that it goes on for this long.
 const IDLE: Duration = Duration::from_secs(30);
 
 pub async fn holdings<M: Machine>(replica: &Replica<M>) -> Result<Holdings, CallError> {
@@ -81,6 +81,13 @@ impl Pins {
             }
         });
         Ok(ReceiverStream::new(pieces))
+    }
+
+    /// Megabytes may be on their way, so a copy can move for minutes while nothing more is taken.
+    pub fn keep(&self, member: &str) {
+        if let Some(pin) = self.0.lock().get(member) {
+            *pin.used.lock() = Instant::now();
+        }
     }
 
     pub fn end_idle(&self) {

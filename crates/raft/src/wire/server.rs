@@ -104,7 +104,8 @@ fn serve_copies<M: Machine>(server: &Arc<Server<M>>) {
         server.check_formats(&caller, formats)?;
         server.copies.pins.pin(caller.name, server.replica.disk_with(at_least).await?).await
     });
-    server.handle(|server, _, KeepLog| async move {
+    server.handle(|server, caller, KeepLog| async move {
+        server.copies.pins.keep(&caller.name);
         server.copies.catch_ups.progressed();
         Ok(())
     });
