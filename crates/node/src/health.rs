@@ -131,7 +131,11 @@ impl Health {
     }
 
     pub fn is_disk_stuck(&self) -> bool {
-        kestrel_faults::longest_open_sync() >= STUCK_AFTER
+        self.longest_open_sync() >= STUCK_AFTER
+    }
+
+    pub fn longest_open_sync(&self) -> Duration {
+        kestrel_faults::longest_open_sync()
     }
 
     /// Stops the node for good, because it holds evidence that history has been lost. The first

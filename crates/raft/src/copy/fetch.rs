@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
 use kestrel_disk::{Error, FileId, Files, Listing, Pool};
 use kestrel_net::{CallError, Net, Peer};
-use kestrel_node::Node;
+use kestrel_node::{Health, Node};
 use kestrel_protocol::Role;
 use parking_lot::Mutex;
 use tokio::{
@@ -45,6 +45,8 @@ const PIN_LIMIT: Duration = Duration::from_secs(4);
 const SILENCE: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 const KEEP_LOG_INTERVAL: Duration = Duration::from_secs(1);
+/// With a sync open for this long a copy is not moving, and must not fill the other members' disks.
+const STUCK_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy)]
 struct Limits {
@@ -65,6 +67,7 @@ struct Attempts {
 
 pub struct Fetcher {
     net: Net,
+    health: Health,
     role: Role,
     folder: Folder,
     pool: Pool,
@@ -80,6 +83,7 @@ impl Fetcher {
     pub fn new<M: Machine>(node: &Node, applier: Arc<Applier<M>>) -> Self {
         Self {
             net: node.net.clone(),
+            health: node.health.clone(),
             role: node.role,
             folder: applier.folder.clone(),
             pool: Pool(applier.folder.incoming()),
@@ -298,11 +302,12 @@ impl Fetcher {
     }
 
     fn keep_logs(&self, after: Duration) -> KeptLogs {
-        let members = self.others();
+        let (members, health) = (self.others(), self.health.clone());
         AbortOnDropHandle::new(tokio::spawn(async move {
             sleep(after).await;
             loop {
-                for member in members.clone() {
+                let is_moving = health.longest_open_sync() < STUCK_AFTER;
+                for member in members.clone().into_iter().filter(|_| is_moving) {
                     tokio::spawn(async move { member.call(&KeepLog, CALL_LIMIT).await });
                 }
                 sleep(KEEP_LOG_INTERVAL).await;

@@ -194,6 +194,27 @@ async fn logs_are_kept_for_as_long_as_a_slow_disk_takes_to_open_its_copy() {
 
 #[tokio::test]
 async fn logs_are_kept_while_a_slow_disk_makes_the_tables_for_its_copy() {
+    let (group, late) = with_a_follower_stuck_at_its_new_tables().await;
+    check_that_logs_are_kept(&group, late, Duration::from_secs(8)).await;
+}
+
+#[tokio::test]
+async fn logs_are_not_kept_for_ever_for_a_disk_that_is_stuck() {
+    let (group, late) = with_a_follower_stuck_at_its_new_tables().await;
+    // It asks for a minute, and is heeded for half a minute more.
+    tokio::join!(tokio::time::sleep(Duration::from_secs(60)), group.client.put(600, 40_000));
+    for other in group.running().into_iter().filter(|other| *other != late) {
+        let is_trimmed = async || {
+            let bytes = group.counter(other, "kestrel_raft_log_bytes").await;
+            (1..500 * 40_000).contains(&bytes).then_some(())
+        };
+        eventually("a log to be trimmed", is_trimmed).await;
+    }
+    group.heal(late);
+    group.verify().await;
+}
+
+async fn with_a_follower_stuck_at_its_new_tables() -> (Group, usize) {
     let group = Group::of(3).await;
     let (leader, followers) = group.roles().await;
     let late = followers[0];
@@ -206,7 +227,7 @@ async fn logs_are_kept_while_a_slow_disk_makes_the_tables_for_its_copy() {
         names.filter(|it| it.file_name().to_string_lossy().starts_with("tables-")).nth(1)
     };
     eventually("new tables", has_begun).await;
-    check_that_logs_are_kept(&group, late, Duration::from_secs(8)).await;
+    (group, late)
 }
 
 /// Writes far more than a log usually keeps, while `member` waits for its disk.
