@@ -106,7 +106,7 @@ pub async fn protocol_version(net: &Net, nodes: &[NodeReport]) -> Option<u32> {
 }
 
 /// A sentence for each node that is of the last release, that another cannot work with or reach,
-/// that has been caught sending false data, or that cannot use the archive.
+/// that has been caught sending false data, that cannot use the archive, or that votes unlisted.
 pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
     let (mut by_peer, mut others) = (BTreeMap::new(), Vec::new());
     for node in nodes {
@@ -128,6 +128,14 @@ pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
                 let (name, role) = (&node.name, text(role));
                 let why = format!("{name} cannot reach {peer}, the {role}'s leader");
                 by_peer.entry((peer, "out of reach")).or_insert(why);
+            }
+        }
+        let voters = node.details.get("voters").and_then(Value::as_array).filter(|_| node.leads());
+        for voter in voters.into_iter().flatten().map(text) {
+            if nodes.iter().all(|listed| listed.name != voter) {
+                others.push(format!(
+                    "{voter} has a vote but is not in the topology: run `kestrel replica replace`"
+                ));
             }
         }
         let keys = [
@@ -286,6 +294,20 @@ mod tests {
         let nodes = [("a", true), ("b", false), ("c", false), ("d", true), ("e", true)].map(report);
         let expected = "a quorum of the log (1 of 3 running, 0 ready)".to_owned();
         assert!(missing(&nodes, &[]).contains(&expected), "{:?}", missing(&nodes, &[]));
+    }
+
+    #[test]
+    fn a_voter_that_a_recovery_has_brought_back_is_named() {
+        let report = |name: &str| {
+            let health = Health::new(name, Role::Log);
+            health.set_ready(true);
+            health.set("leader", name == "b");
+            health.set("voters", ["a", "b", "c"]);
+            NodeReport::new(name, Role::Log, None, Some(health.status()))
+        };
+        assert!(refusals(&["a", "b", "c", "d"].map(report)).is_empty());
+        let said = refusals(&["b", "c", "d"].map(report));
+        assert!(matches!(&said[..], [one] if one.starts_with("a has a vote")), "{said:?}");
     }
 
     #[test]

@@ -59,6 +59,7 @@ pub async fn running_replicas(cluster: Cluster, force: bool) -> anyhow::Result<(
              among them and on empty data folders where a disk is gone, and run this again"
         );
     }
+    halted.iter().try_for_each(|(_, group)| check_for_obstacles(group, &statuses))?;
     if !force {
         println!(
             "\nNothing was changed. To accept the risk and go on, run this again with --force."
@@ -77,9 +78,13 @@ pub async fn running_replicas(cluster: Cluster, force: bool) -> anyhow::Result<(
             .go_on(&net, number)
             .await
             .with_context(|| format!("the {role} group; run this again"))?;
-        tokio::time::timeout(RESUME_LIMIT, until_running(&net, role)).await.with_context(|| {
-            format!("the {role} group is not running yet; a replica may still be copying its data")
-        })?;
+        tokio::select! {
+            () = until_running(&net, role) => {}
+            obstacle = until_obstructed(&client, &group) => return Err(obstacle),
+            () = tokio::time::sleep(RESUME_LIMIT) => {
+                bail!("the {role} group is not running yet; a replica may still be copying its data")
+            }
+        }
         println!("The {role} group is running again.");
     }
     Ok(())
@@ -89,6 +94,31 @@ async fn until_running(net: &Net, role: Role) {
     // Asking only the leader keeps a silent replica from holding this up.
     while net.group(role).call(&admin::ListMembers, RESUME_LIMIT).await.is_err() {
         tokio::time::sleep(POLL).await;
+    }
+}
+
+/// Fails if a replica that the group would go on with needs something other than force.
+fn check_for_obstacles(group: &GroupSurvey, statuses: &[Status]) -> anyhow::Result<()> {
+    for status in statuses.iter().filter(|it| group.present().any(|(name, _)| name == it.name)) {
+        if let Some(alarm) = &status.alarm {
+            bail!("{} has stopped with the alarm {alarm}", status.name);
+        }
+        if let Some(problem) = status.details.get("timeProblem").and_then(|it| it.as_str()) {
+            bail!("{problem}. Then run this again");
+        }
+    }
+    Ok(())
+}
+
+async fn until_obstructed(client: &Client, group: &GroupSurvey) -> anyhow::Error {
+    loop {
+        tokio::time::sleep(POLL).await;
+        let statuses = client.node_statuses(&client.cluster.nodes).await;
+        if let Err(error) =
+            check_for_obstacles(group, &Vec::from_iter(statuses.into_iter().flatten()))
+        {
+            return error;
+        }
     }
 }
 
@@ -144,6 +174,14 @@ fn risk(group: &GroupSurvey) -> Vec<String> {
             "Nothing is lost unless one of these disks was replaced by an older copy of itself."
                 .into(),
         );
+    }
+    let older = group.older_than_a_recovery().join(", ");
+    if !older.is_empty() {
+        lines.push(format!(
+            "The data of {older} is from before an earlier forced recovery, and may be the only copy \
+             of what that gave up. To keep it, stop the group and force a recovery from the newest \
+             of those disks, with --config."
+        ));
     }
     let absent: Vec<_> = group.absent().into_iter().collect();
     if !absent.is_empty() {

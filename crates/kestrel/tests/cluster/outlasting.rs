@@ -194,6 +194,7 @@ async fn a_leap_is_not_taken_although_every_machine_reboots_inside_it() {
     let says_why =
         async || devnet.run(&["status"]).await.stdout.contains("confirm-time").then_some(());
     eventually("the status say why", says_why).await;
+    devnet.run(&["replica", "recover", "--force"]).await.failed_naming(&["confirm-time"]);
     devnet.run(&["replica", "confirm-time"]).await.failed_naming(&["this machine's time"]);
     set_clocks(&devnet, None).await;
     for name in &replicas {

@@ -74,6 +74,38 @@ async fn the_ledger_is_forced_back_from_its_one_surviving_disk() {
     assert_eq!(paid(&net.client).await, coins(2));
 }
 
+#[tokio::test]
+async fn recover_says_which_disks_may_hold_what_an_earlier_recovery_gave_up() {
+    let mut net = Devnet::start(&[]).await;
+    let [survivor, lost @ ..] = LEDGERS;
+    net.kill(survivor).await;
+    pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    let folders = lost.map(|name| net.node(name).data_dir.clone());
+    for (name, folder) in lost.iter().zip(&folders) {
+        net.kill(name).await;
+        fs::rename(folder, folder.with_extension("lost")).unwrap();
+    }
+    let config = config(&net, survivor);
+    net.run(&["replica", "recover", "--config", &config, "--force"]).await.succeeded();
+    LEDGERS.into_iter().for_each(|name| net.restart(name));
+    for name in LEDGERS {
+        net.until_ready(name).await;
+    }
+    for name in LEDGERS {
+        net.kill(name).await;
+    }
+    for folder in &folders {
+        fs::remove_dir_all(folder).unwrap();
+        fs::rename(folder.with_extension("lost"), folder).unwrap();
+    }
+    LEDGERS.into_iter().for_each(|name| net.restart(name));
+    let says_so = async || {
+        net.run(&["replica", "recover"]).await.stdout.find("ledger-2, ledger-3 is from before")
+    };
+    eventually("the command to name those disks", says_so).await;
+    net.run(&["replica", "recover", "--force"]).await.failed_naming(&["history_lost"]);
+}
+
 pub async fn force_the_log(net: &mut Devnet) {
     let survivor = net.leader(kestrel_protocol::Role::Log).await;
     // The leader goes last, so it has all that anybody has read.

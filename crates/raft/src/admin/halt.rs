@@ -121,6 +121,16 @@ impl GroupSurvey {
         holding.max_by_key(|(_, replica)| replica.last)
     }
 
+    /// The replicas whose logs end before a forced recovery that the newest has been through.
+    pub fn older_than_a_recovery(&self) -> Vec<&str> {
+        let newest = self.newest().and_then(|(_, best)| best.last);
+        let is_before = |(_, replica): &(&str, &Inspection)| {
+            let last = replica.last.filter(|last| last.index > 0);
+            last.zip(newest).is_some_and(|(last, newest)| forced::lies_between(last, newest))
+        };
+        self.present().filter(is_before).map(|(name, _)| name).collect()
+    }
+
     /// The voters that do not answer.
     pub fn absent(&self) -> BTreeSet<&str> {
         let voters = self.newest().into_iter().flat_map(|(_, best)| best.configs.iter().flatten());
