@@ -167,6 +167,9 @@ impl Waiting {
             if *self.state.borrow() == FolderState::Empty
                 && let Some(identity) = identity_of_peers(&node.net, node.role, limit).await
             {
+                // On a slow disk that takes minutes.
+                tracing::info!("a peer has the group's data, so this replica makes its tables");
+                node.health.set("waitingFor", "its disk, to make the tables");
                 let join = move |state| {
                     (state == FolderState::Empty).then_some(FolderState::Member(identity))
                 };
