@@ -183,6 +183,7 @@ impl Health {
     /// | `hasArchive` | log, ledger | true if its config names an archive |
     /// | `archiveDamage` | log, ledger | which dropped segments the archive has lost |
     /// | `archiveTailProblem` | log, ledger | why a restore from the archive would lack its newest records |
+    /// | `forcingProblem` | log, ledger | what its forced start is waiting for |
     /// | `timeProblem` | log, ledger | why its group does not take the time from its wall clocks |
     /// | `generation` | any | the generation of its data folder |
     /// | `identity` | log, ledger | its group and generation, once it has them |

@@ -145,6 +145,7 @@ pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
             "archiveTailProblem",
             "snapshotProblem",
             "timeProblem",
+            "forcingProblem",
         ]
         .into_iter();
         others.extend(keys.filter_map(|key| node.detail(key)).map(str::to_owned));

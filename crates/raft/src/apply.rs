@@ -10,6 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
+use kestrel_net::unix_ms;
 use openraft::{
     EntryPayload, RaftLogReader, RaftSnapshotBuilder, Snapshot, SnapshotMeta,
     storage::{EntryResponder, RaftStateMachine},
@@ -272,6 +273,9 @@ impl<M: Machine> Applier<M> {
         state.at.membership = membership;
         state.at.recoveries.add(from, to, given_up);
         state.at.authors.applied(to);
+        // So no order that was given before now can give up these tables.
+        let clock_ms = if self.clock.is_set() { self.clock.now_ms() } else { unix_ms() };
+        state.at.last_write = Some(Write { entry: to, clock_ms });
         let applied = Applied::from(&state.at);
         self.quorum.applied(&state.at, &[]);
         drop(state);

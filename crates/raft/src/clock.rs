@@ -33,6 +33,8 @@ const ASK_LIMIT: Duration = Duration::from_secs(4);
 const SAVE_INTERVAL: Duration = Duration::from_millis(100);
 /// The file is written again once the offset has moved this far.
 const SAVED_ERROR_MS: u64 = 20;
+/// A wall clock that is this far behind an entry on the disk is wrong.
+const PLAINLY_SLOW_MS: u64 = 2_000;
 /// Every version of the file has this size, so each replaces the last in one write.
 const FILE_BYTES: usize = 200;
 /// A file of another format counts as one from another boot.
@@ -156,7 +158,8 @@ impl Clock {
             // The group's time runs fast only to catch up with the wall clocks.
             Some(age_ms) if by_wall_ms.abs_diff(age_ms) <= SAVED_ERROR_MS => age_ms.min(by_wall_ms),
             Some(age_ms) => age_ms - age_ms / SLEW_DIVISOR,
-            // Most likely the machine has rebooted since.
+            // Most likely the machine has rebooted since. A wall clock that is plainly slow says nothing.
+            None if unix_ms() + PLAINLY_SLOW_MS < then_ms => uptime_ms(),
             None => by_wall_ms.min(uptime_ms()),
         }
     }

@@ -5,6 +5,8 @@
 //! for its last write. If one is younger than the order, the order lapses. Otherwise the tables
 //! record those writes as given up, and `evidence` lets no other disk with more be overwritten.
 //!
+//! Of two orders the earlier lapses, and a forced start counts as a write.
+//!
 //! Only ages are compared, each measured on its own machine, so the clocks need not agree.
 
 use std::{
@@ -89,6 +91,8 @@ struct Held {
     write: Option<LogId>,
     /// The least time that can have passed since that write.
     age_ms: u64,
+    /// The age of an order of its own, which is 0 once that can no longer lapse.
+    order_age_ms: Option<u64>,
     term: u64,
     index: u64,
 }
@@ -123,12 +127,18 @@ pub fn serve<M: Machine>(
 
 async fn report<M: Machine>(applier: Option<Arc<Applier<M>>>) -> Result<Held, CallError> {
     let applier = applier.ok_or_else(|| stopped("the tables are not open yet"))?;
+    // It is read first, since a forced start makes its write before it clears its order.
+    let order_age_ms = applier.folder.order().map_err(stopped)?.map(|order| match order {
+        Order::Given(moment) => moment.age_ms(Moment::now()),
+        Order::Begun(_) => 0,
+    });
     let write = applier.last_write().await.map_err(stopped)?;
     let (mut log, applied) = (applier.log(), applier.applied.borrow().index);
     let vote = log.read_vote().await.map_err(stopped)?;
     Ok(Held {
         write: write.map(|write| write.entry),
         age_ms: write.map_or(u64::MAX, |write| applier.clock.least_age_ms(write.clock_ms)),
+        order_age_ms,
         term: vote.map_or(0, |vote| vote.leader_id.term),
         index: log.span().end.max(applied),
     })
@@ -150,6 +160,9 @@ impl Finding {
     fn after(self, held: Held, [asked_ms, heard_ms]: [u64; 2]) -> Self {
         match self {
             Self::Younger => self,
+            _ if held.order_age_ms.is_some_and(|age_ms| age_ms <= heard_ms) => Self::Younger,
+            // That order is about to lapse.
+            _ if held.order_age_ms.is_some() => Self::Unknown,
             Self::Older(was) | Self::Settled(was) if was.write == held.write => Self::Settled(held),
             _ if held.write.is_none() || held.age_ms > heard_ms => Self::Older(held),
             _ if held.age_ms < asked_ms => Self::Younger,
@@ -157,6 +170,8 @@ impl Finding {
         }
     }
 }
+
+type Findings = watch::Sender<BTreeMap<String, Finding>>;
 
 /// Keeps the other replicas on hold until it is dropped.
 pub struct Holds(Arc<watch::Receiver<BTreeMap<String, Finding>>>);
@@ -169,12 +184,28 @@ impl Holds {
             return lapse("it is over ten minutes old");
         }
         let (findings, seen) = watch::channel(BTreeMap::new());
-        let topology = node.net.topology();
-        for peer in topology.of_role(node.role).filter(|peer| peer.name != node.name) {
-            findings.send_modify(|all| _ = all.insert(peer.name.clone(), Finding::Unknown));
-            let age_ms = move || age_ms + uptime_ms() - since_ms;
-            tokio::spawn(hold(node.net.peer(&peer.name), age_ms, findings.clone()));
-        }
+        let (net, role) = (node.net.clone(), node.role);
+        let follow_topology = move |findings: &Findings| {
+            let topology = net.topology();
+            let others = || topology.of_role(role).filter(|peer| peer.name != net.name());
+            findings.send_modify(|all| {
+                all.retain(|name, _| others().any(|peer| peer.name == *name));
+                for peer in others() {
+                    all.entry(peer.name.clone()).or_insert_with(|| {
+                        let age_ms = move || age_ms + uptime_ms() - since_ms;
+                        tokio::spawn(hold(net.peer(&peer.name), age_ms, findings.clone()));
+                        Finding::Unknown
+                    });
+                }
+            });
+        };
+        follow_topology(&findings);
+        tokio::spawn(async move {
+            while !findings.is_closed() {
+                follow_topology(&findings);
+                sleep(ASK_INTERVAL).await;
+            }
+        });
         Some(Self(seen.into()))
     }
 
@@ -195,36 +226,44 @@ impl Holds {
                 }
             }
             if let Some((name, _)) = findings.iter().find(|it| matches!(it.1, Finding::Younger)) {
-                break lapse(&format!("{name} has a write that may be later than the order"));
+                break lapse(&format!(
+                    "{name} has a write, or an order of its own, that may be later than this order"
+                ));
             } else if awaited.is_empty() {
                 break Some(given_up);
             }
-            let awaited = format!("{} to run, for a forced recovery", awaited.iter().join(", "));
+            let awaited = format!("{} to run", awaited.iter().join(", "));
             if started.elapsed() > REPORT_AFTER && awaited != reported {
-                tracing::warn!("waiting for {awaited}");
-                node.health.set("waitingFor", &awaited);
+                report_wait(node, Some(&awaited));
                 reported = awaited;
             }
             sleep(ASK_INTERVAL / 5).await;
         };
-        node.health.set("waitingFor", ());
+        report_wait(node, None);
         given_up
     }
 }
 
-async fn hold(
-    peer: Peer,
-    age_ms: impl Fn() -> u64,
-    findings: watch::Sender<BTreeMap<String, Finding>>,
-) {
-    while !findings.is_closed() {
+/// Says in the log and the status what a forced start is waiting for.
+pub fn report_wait(node: &Node, awaited: Option<&str>) {
+    let sentence =
+        awaited.map(|it| format!("{} is being forced, and is waiting for {it}", node.name));
+    sentence.as_ref().inspect(|sentence| tracing::warn!("{sentence}"));
+    node.health.set("waitingFor", awaited);
+    node.health.set("forcingProblem", sentence);
+}
+
+async fn hold(peer: Peer, age_ms: impl Fn() -> u64, findings: Findings) {
+    while !findings.is_closed() && findings.borrow().contains_key(peer.name()) {
         let asked_ms = age_ms();
-        if let Ok(held) = peer.call(&Hold, CALL_LIMIT).await {
-            let between = [asked_ms, age_ms()];
-            findings.send_modify(|all| {
-                all.entry(peer.name().to_owned()).and_modify(|it| *it = it.after(held, between));
-            });
-        }
+        let (answer, between) = (peer.call(&Hold, CALL_LIMIT).await, [asked_ms, age_ms()]);
+        let update = |finding: &mut Finding| match (answer, *finding) {
+            (Ok(held), was) => *finding = was.after(held, between),
+            // It may come back with another disk, or an order.
+            (Err(_), Finding::Settled(held)) => *finding = Finding::Older(held),
+            (Err(_), _) => {}
+        };
+        findings.send_modify(|all| _ = all.get_mut(peer.name()).map(update));
         sleep(ASK_INTERVAL).await;
     }
     // If this is lost, the hold runs out.

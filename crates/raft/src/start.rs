@@ -246,8 +246,11 @@ async fn consult_mark<M: Machine>(
 /// What the order gives up, unless it has lapsed. The recovery's number is then beyond any in sight.
 async fn review(node: &Node, holds: Option<&Holds>) -> Result<Option<GivenUp>, Fatal> {
     let Some(holds) = holds else { return Ok(None) };
+    let Some(_) = holds.given_up(node).await else { return Ok(None) };
+    let witnessed_s = witness::ask(node).await;
+    // That may have taken long.
     let Some(given_up) = holds.given_up(node).await else { return Ok(None) };
-    let used_s = witness::ask(node).await.max(forced::unix_s(given_up.term));
+    let used_s = witnessed_s.max(forced::unix_s(given_up.term));
     forced::outnumber(&node.data_dir, used_s)?;
     Ok(Some(given_up))
 }

@@ -3,16 +3,24 @@
 //! A survivor may have missed an earlier recovery, and that may have had a fast clock. If the rest of
 //! its group is lost and there is no archive, only the other group can say which numbers are used.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::PathBuf,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use kestrel_net::blocking;
+use futures::{StreamExt, stream::FuturesUnordered};
+use kestrel_net::{Topology, blocking};
 use kestrel_node::Node;
 use kestrel_protocol::{Role, call};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::{forced, wire::client::CALL_LIMIT};
+use crate::{forced, order::report_wait, wire::client::CALL_LIMIT};
 
 const FILE: &str = "other-recovery.json";
 const ASK_INTERVAL: Duration = Duration::from_millis(50);
@@ -57,27 +65,34 @@ impl Witness {
 /// The highest number of this node's group that a majority of the other group has heard.
 pub async fn ask(node: &Node) -> u64 {
     let other = if node.role == Role::Log { Role::Ledger } else { Role::Log };
+    let highest = AtomicU64::new(0);
     let ask = async |name: &str| loop {
         match node.net.peer(name).call(&AskWitness, CALL_LIMIT).await {
             Ok(unix_s) => return unix_s,
             Err(_) => sleep(ASK_INTERVAL).await,
         }
     };
-    let topology = node.net.topology();
-    let asked: FuturesUnordered<_> = topology.of_role(other).map(|peer| ask(&peer.name)).collect();
-    let (mut highest, majority) = (0, asked.len() / 2 + 1);
-    let answers = asked.take(majority).for_each(|unix_s| {
-        highest = unix_s.max(highest);
-        ready(())
+    let ask_majority = async |topology: Arc<Topology>| {
+        let asked = FuturesUnordered::from_iter(topology.of_role(other).map(|it| ask(&it.name)));
+        let majority = asked.len() / 2 + 1;
+        let raise = |unix_s| highest.fetch_max(unix_s, Relaxed);
+        asked.take(majority).map(raise).count().await
+    };
+    let mut answers = pin!(async {
+        let mut topology = node.net.watch_topology();
+        loop {
+            let listed = topology.borrow_and_update().clone();
+            tokio::select! {
+                _ = ask_majority(listed) => break,
+                Ok(()) = topology.changed() => {}
+            }
+        }
     });
-    let mut answers = Box::pin(answers);
     if timeout(PATIENCE, &mut answers).await.is_err() && node.archive.is_none() {
         let awaited = format!("most {other} replicas to run, which know of earlier recoveries");
-        tracing::warn!("waiting for {awaited}");
-        node.health.set("waitingFor", awaited);
-        answers.as_mut().await;
-        node.health.set("waitingFor", ());
+        report_wait(node, Some(&awaited));
+        answers.await;
+        report_wait(node, None);
     }
-    drop(answers);
-    highest
+    highest.load(Relaxed)
 }

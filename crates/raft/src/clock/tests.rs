@@ -387,6 +387,14 @@ fn a_leap_during_the_upgrade_from_an_unchecked_file_does_not_move_the_time() {
     assert_eq!(clock.offset_ms(), Some(offset_ms));
 }
 
+#[test]
+fn after_a_reboot_a_write_is_as_old_as_the_boot_however_slow_the_wall_clock_is() {
+    let folder = tempfile::tempdir().unwrap();
+    let clock = super::Clock::open(&folder.path().join("clock"), 0).unwrap();
+    let uptime_ms = super::uptime_ms();
+    assert!(clock.least_age_ms(kestrel_net::unix_ms() + HOUR_MS as u64) >= uptime_ms);
+}
+
 /// No rule passes both this and `after_every_machine_has_rebooted_the_time_steps_to_what_a_majority_shows`:
 /// see `journal/group-clock.md`.
 #[test]

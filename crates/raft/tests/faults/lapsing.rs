@@ -53,3 +53,36 @@ async fn a_forced_replica_waits_for_the_one_that_has_a_later_write() {
     group.start(2);
     group.verify().await;
 }
+
+#[tokio::test]
+async fn of_two_orders_the_later_prevails_although_the_earlier_is_already_waiting() {
+    let mut group = Group::of(3).await;
+    group.kill(0);
+    group.client.put(1, 100).await;
+    group.verify().await;
+    (1..3).for_each(|member| group.kill(member));
+    group.wipe(2);
+    admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
+    [0, 2].into_iter().for_each(|member| group.start(member));
+    let waits = async || group.output(0).contains("waiting for log-1 to run").then_some(());
+    eventually("the first to wait", waits).await;
+    admin::force_recovery::<Numbering>(&group.data(1)).unwrap();
+    group.start(1);
+    group.verify().await;
+    assert!(group.output(0).contains("has lapsed"));
+}
+
+#[tokio::test]
+async fn a_forced_replica_stops_waiting_for_those_that_leave_the_topology() {
+    let mut group = Group::of(3).await;
+    group.client.put(1, 100).await;
+    group.verify().await;
+    (0..3).for_each(|member| group.kill(member));
+    admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
+    group.start(0);
+    let waits = async || group.output(0).contains("waiting for log-1, log-2").then_some(());
+    eventually("it to wait", waits).await;
+    group.cluster.topology.nodes.truncate(1);
+    group.cluster.publish_topology();
+    group.verify().await;
+}
