@@ -201,9 +201,13 @@ async fn a_node_that_has_not_read_the_log_denies_nothing() {
     until(async || rpc.call("kestrel_getPipeline", json!([])).await["busy"] == true).await;
     world.stores().backlog_is_full = true;
     let new = bob().pay(0, PAYEE, 1);
+    assert_eq!(rpc.try_send(&elsewhere).await.unwrap_err()["code"], -32010);
+    // Only the log's own search could show that the new one is not there.
+    world.stores().holds_log_end = true;
     for answer in join_all([&elsewhere, &new].map(|tx| rpc.try_send(tx))).await {
         assert_eq!(answer.unwrap_err()["code"], -32010);
     }
+    world.stores().holds_log_end = false;
     world.stores().backlog_is_full = false;
     assert!(!world.stores().has(new.hash));
     until(async || !rpc.node.health.is_ready()).await;
