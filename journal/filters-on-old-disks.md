@@ -10,6 +10,9 @@ By reading, a poll in a batch also took its changes if the client hung up while 
 **Fix.** There is one cursor, the name of a file in `/dev/shm`, for this node and this boot. It moves when the whole request has its answers, with nothing left to wait for. No disk is involved, so the syncs and their thread are gone.
 A second poll of a filter gets `[]` while the first is under way, since it may be in the same batch.
 
+A model that tried to break this found that a restart charged all saved filters to one client's share, so two clients with 50,000 each made a wallet lose all of its own. They now count only against the node's limit.
+The test is `more_filters_than_one_client_may_have_outlast_a_restart`.
+
 **Rejected.** Keeping the disk's copy for reboots, with a mark in memory to show old disks, still repeats logs when a machine is restored from a snapshot of its disk. After a reboot, a node has the same files whether it lost power or was given
 an old disk, so only another machine could tell it. That would need a replicated write for each poll.
 

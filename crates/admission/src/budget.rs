@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use self::accounts::{Accounts, Waiter};
-use crate::{Caller, turns};
+use crate::{Caller, Client, turns};
 
 /// The longest wait in a line whose work keeps [succeeding](Permit::note_success).
 const MOVING_LINE_WAIT: Duration = Duration::from_secs(60);
@@ -125,7 +125,15 @@ impl Budget {
 
     /// Takes `units` without waiting.
     pub fn try_take(&self, units: usize) -> Result<Permit, Busy> {
-        let caller = Caller::current();
+        self.try_take_for(Caller::current(), units)
+    }
+
+    /// The same, for something whose client is not known. It counts against nobody's share.
+    pub fn try_take_unowned(&self, name: [u8; 32], units: usize) -> Result<Permit, Busy> {
+        self.try_take_for(Caller { client: Client::Token(name), ..Caller::default() }, units)
+    }
+
+    fn try_take_for(&self, caller: Caller, units: usize) -> Result<Permit, Busy> {
         let taken = self.0.lock().try_take(&caller, units);
         taken
             .map(|is_reserved| self.permit(caller, units, is_reserved))

@@ -88,15 +88,18 @@ impl Api {
 
     /// Room for a subscription or a filter that lists this many addresses, topics or hashes.
     fn room_to_watch(&self, terms: usize) -> Result<Permit> {
-        let bytes = limits::SUBSCRIPTION_BYTES + terms * limits::TERM_BYTES;
         let crowded = Error::Busy("this client has all the subscriptions and filters that fit");
-        self.subscriptions.try_take(bytes).or(Err(crowded))
+        self.subscriptions.try_take(watch_bytes(terms)).or(Err(crowded))
     }
 
     /// Does a read that takes real work, and serializes its result, on a worker's thread.
     async fn work<T: Serialize>(&self, read: impl Read<T>) -> Result<Json> {
         self.shared.work(move |shared: &Shared| json(&read(shared)?)).await
     }
+}
+
+fn watch_bytes(terms: usize) -> usize {
+    limits::SUBSCRIPTION_BYTES + terms * limits::TERM_BYTES
 }
 
 fn json(value: &impl Serialize) -> Result<Json> {

@@ -22,7 +22,7 @@ use std::{
     time::Instant,
 };
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{Bytes, keccak256};
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use kestrel_admission::{Budget, Permit};
 use kestrel_net::{Net, batcher::Batcher};
@@ -124,6 +124,10 @@ impl Admission {
         let mut groups = groups.buffered(QUEUED_GROUPS).boxed();
         while let Some(group) = groups.next().await {
             answers.extend(group);
+        }
+        // Any of them may rest on a block that has been undone.
+        if self.shared.has_missed_recovery() {
+            answers = raws.iter().map(|raw| Err(Error::InDoubt(keccak256(raw)))).collect();
         }
         count_failures(&answers);
         self.pace.wait_after(&answers, raws.iter().map(|raw| raw.len())).await;

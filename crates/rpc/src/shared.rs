@@ -11,7 +11,10 @@ use std::{
 use kestrel_admission::Budget;
 use kestrel_chain::{Block, Tx};
 use kestrel_history::{History, HistoryError, Times};
-use kestrel_node::{data_dir::DataIdentity, heard::HEARING_LASTS};
+use kestrel_node::{
+    data_dir::DataIdentity,
+    heard::{HEARING_LASTS, RECOVERED},
+};
 use kestrel_protocol::Params;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -124,6 +127,11 @@ impl Shared {
     pub fn is_left_behind(&self) -> bool {
         self.peers_head.load(Ordering::Relaxed) > self.head_number()
             || self.readiness.get().is_some_and(|health| !health.is_ready())
+    }
+
+    /// Whether others hear a Harrowgate that may have undone blocks which this node holds for final.
+    pub fn has_missed_recovery(&self) -> bool {
+        self.peers_head.load(Ordering::Relaxed) == RECOVERED
     }
 
     /// Whether admission turns any share of sends away.

@@ -16,10 +16,11 @@ use kestrel_protocol::Role;
 use parking_lot::Mutex;
 
 use self::saved::{Cursor, Folder, Saved};
-use super::{Api, Args, Json, Methods, Params, json, logs};
+use super::{Api, Args, Json, Methods, Params, json, logs, watch_bytes};
 use crate::{
     error::{Error, Result},
     limits::{FILTER_IDLE_TIME, LOG_RANGE_BLOCKS},
+    read::head_check::left_behind,
     shared::Shared,
     watchers::{Interest, Watch},
 };
@@ -111,13 +112,14 @@ impl Api {
         Ok(id)
     }
 
-    /// Installs the filters that an earlier run saved, as far as they fit one client's share.
+    /// Installs the filters that an earlier run saved, which fitted the node then.
     pub(super) fn load_filters(&self) {
         for Saved { id, recovery, logs, mut cursor } in
             self.filters.folder.iter().flat_map(Folder::load)
         {
             let source = logs.map_or(Source::Blocks, |filter| Source::Logs(filter.into()));
-            match self.room_to_watch(source.terms()) {
+            let (name, bytes) = (keccak256(id.as_le_slice()).0, watch_bytes(source.terms()));
+            match self.subscriptions.try_take_unowned(name, bytes) {
                 Ok(room) if recovery == self.shared.data.recovery() => {
                     self.filters.insert(id, source, cursor, room);
                 }
@@ -213,6 +215,9 @@ async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
     // The other poll has the changes. It may be of this batch, so this one cannot wait for it.
     let Ok(turn) = filter.turn.clone().try_lock_owned() else { return json(&[(); 0]) };
     api.head_check.wait().await;
+    if api.shared.has_missed_recovery() {
+        return Err(left_behind());
+    }
     let (polled, from) = (filter.clone(), filter.cursor.lock().next());
     let (changes, next) =
         api.shared.work(move |shared: &Shared| polled.source.changes(shared, from)).await?;

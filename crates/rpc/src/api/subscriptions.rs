@@ -22,6 +22,7 @@ use super::{Api, Args, Json, Methods, Params, json, logs, render};
 use crate::{
     error::{Error, Result},
     limits::{LOG_RANGE_BLOCKS, OUTCOMES_REPLAY_BLOCKS},
+    read::head_check::left_behind,
     shared::Shared,
     watchers::{Interest, Watch},
 };
@@ -105,6 +106,9 @@ fn open_kestrel(shared: &Shared, args: &mut Args) -> Result<Subscription> {
 }
 
 fn start(api: Arc<Api>, params: &Params, open: Open) -> Result<Push> {
+    if api.shared.has_missed_recovery() {
+        return Err(left_behind());
+    }
     let subscription = open(&api.shared, &mut Args::new(params))?;
     let room = api.room_to_watch(match &subscription {
         Subscription::Logs { filter, .. } => logs::terms(filter).sum(),

@@ -214,6 +214,7 @@ async fn a_node_that_has_missed_a_forced_recovery_calls_nothing_final() {
     rpc.send(&payment).await;
     world.finalize(&rpc).await;
     let _peer = world.launch("rpc-2").await.ready().await;
+    let filter = rpc.call("eth_newFilter", json!([{ "fromBlock": "0x1" }])).await;
     world.stores().ledger_is_down_for = Some(NodeTag::of("rpc-1"));
     // No head is higher than this node's, and for all that it knows its block is undone.
     world.stores().forced_s = 1;
@@ -221,6 +222,9 @@ async fn a_node_that_has_missed_a_forced_recovery_calls_nothing_final() {
     let receipt = json!([payment.hash]);
     assert_eq!(rpc.error("eth_getTransactionReceipt", receipt.clone()).await["code"], -32002);
     assert_eq!(rpc.call("eth_syncing", json!([])).await["highestBlock"], hex(1));
+    assert_in_doubt(&rpc, &payment).await;
+    assert_in_doubt(&rpc, &alice().pay(0, PAYEE, 2)).await;
+    assert_eq!(rpc.error("eth_getFilterChanges", json!([filter])).await["code"], -32002);
 
     world.stores().ledger_is_down_for = None;
     rpc.wait_for("eth_getTransactionReceipt", receipt, |it| it["status"] == "0x1").await;

@@ -154,3 +154,26 @@ async fn two_polls_of_a_filter_in_one_batch_give_its_changes_once() {
     assert_eq!([0, 1].map(|id| replies[id]["result"].as_array().unwrap().len()), [1, 0]);
     assert_eq!(changes(&rpc, &filter).await.len(), 0);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn more_filters_than_one_client_may_have_outlast_a_restart() {
+    let world = World::new(kestrel_chain::testing::params()).await;
+    let mut filters = Vec::new();
+    // A client's share is 128 of them.
+    for count in [100, 100, 0] {
+        let mut node = world.open("rpc-1").await;
+        node.limits.subscriptions_mib = 1.try_into().unwrap();
+        let rpc = world.run(node).ready().await;
+        let polls = filters.iter().map(|it| request(0, "eth_getFilterChanges", json!([it])));
+        let other = request(0, "eth_accounts", json!([]));
+        let replies = rpc.post(json!(Vec::from_iter(polls.chain([other]))).to_string()).await;
+        assert!(
+            replies.as_array().unwrap().iter().all(|it| it["result"] == json!([])),
+            "{replies}"
+        );
+        for _ in 0..count {
+            filters.push(rpc.call("eth_newBlockFilter", json!([])).await);
+        }
+        rpc.stop().await;
+    }
+}
