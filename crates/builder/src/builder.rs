@@ -7,6 +7,7 @@ mod ends;
 mod holds;
 mod io;
 mod lead;
+mod pace;
 mod predictor;
 mod provers;
 mod retry;
@@ -25,6 +26,7 @@ use book::Book;
 use commit::Committer;
 use ends::{Ends, LostEnds};
 use holds::Holds;
+use pace::Pace;
 use predictor::Predictions;
 use provers::Provers;
 use turn::{Task, Turn};
@@ -46,6 +48,7 @@ pub struct Builder {
     book: Book,
     holds: Holds,
     lost_ends: LostEnds,
+    pace: Pace,
     provers: Provers,
     committer: Committer,
     /// The last block whose proof started late.
@@ -69,6 +72,7 @@ impl Builder {
             book: Book::new(chain.head().header.number, settled),
             holds: Holds::default(),
             lost_ends: LostEnds::new(),
+            pace: Pace::default(),
             provers: Provers::new(chain.params().clone()),
             committer: Committer::new(chain.params().chain_id),
             reported_late: None,
@@ -241,8 +245,9 @@ impl Builder {
         let opens_block =
             predicts && self.chain.pending().entries().is_empty() && !self.waits_for_log(now_ms);
         self.provers.date_jobs(now_ms, self.chain.log_time_ms());
-        let ends =
-            opens_block.then(|| Ends::new(&self.chain, &self.provers, &self.lost_ends)).flatten();
+        let ends = opens_block
+            .then(|| Ends::new(&self.chain, &self.provers, &self.pace, &self.lost_ends))
+            .flatten();
         let is_copy_stale = self.holds.awaits_fresher_copy(now_ms, self.book.version());
         let judges_legs = predicts && self.book.can_judge() && !is_copy_stale;
         let amendment = predictor::due_amendment(&self.chain);
@@ -269,6 +274,7 @@ impl Builder {
             Event::Finalized(block) => {
                 self.provers.finish(now_ms, block.hash());
                 self.book.on_finalized(block);
+                self.pace.on_commit(now_ms, &self.chain);
                 self.lost_ends = self.lost_ends.split_off(&block.end());
             }
             Event::Refusing(_) | Event::Reopened(_) | Event::Voided { .. } => {}

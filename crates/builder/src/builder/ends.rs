@@ -9,6 +9,7 @@ use kestrel_chain::{Block, Chain, MAX_DEPTH, next_cut_ms};
 use kestrel_protocol::Position;
 use kestrel_protocol::holds::latest_end_ms;
 
+use super::pace::Pace;
 use super::provers::Provers;
 
 /// The most blocks that wait for a prover. As many can then be in flight with one.
@@ -24,6 +25,7 @@ pub struct Ends {
     interval_ms: u64,
     /// The log's last cut. A later one than the next would give the block a time that has not come.
     wanted_ms: u64,
+    least_span_ms: u64,
     lost_ms: Option<u64>,
     /// The last cut that Harrowgate allows.
     latest_ms: u64,
@@ -33,7 +35,7 @@ pub struct Ends {
 
 impl Ends {
     /// `None` while no block should be opened.
-    pub fn new(chain: &Chain, provers: &Provers, lost: &LostEnds) -> Option<Self> {
+    pub fn new(chain: &Chain, provers: &Provers, pace: &Pace, lost: &LostEnds) -> Option<Self> {
         let (params, parent, log_ms) =
             (chain.pending().params(), chain.pending().start(), chain.log_time_ms());
         let interval_ms = params.block_interval_ms;
@@ -46,6 +48,7 @@ impl Ends {
         Some(Self {
             interval_ms,
             wanted_ms: last_cut(log_ms),
+            least_span_ms: pace.least_span_ms(),
             lost_ms: lost.get(&parent.position).copied(),
             latest_ms: last_cut(latest_end_ms(params, chain.ledger().time_ms)),
             parent_end_ms: parent.end_ms,
@@ -54,7 +57,7 @@ impl Ends {
     }
 
     /// The end for a block whose first record has this timestamp. There is none while the log's
-    /// clock is too far ahead of Harrowgate's.
+    /// clock is too far ahead of Harrowgate's, or a block that has to be long has yet to arrive.
     pub fn name(&self, first_ms: u64) -> Option<u64> {
         if self.lost_ms.is_some() {
             return self.lost_ms;
@@ -64,6 +67,11 @@ impl Ends {
         // Full blocks leave the timestamp ahead, and blocks of about a second would keep it there.
         let is_ahead = self.parent_timestamp * 1000 >= end_ms - self.interval_ms;
         let was_parent_full = first_ms < self.parent_end_ms;
+        // It opens late, since naming a far end would date it ahead.
+        let is_too_short = self.wanted_ms < self.parent_end_ms + self.least_span_ms;
+        if self.least_span_ms > 0 && is_too_short && !was_parent_full {
+            return None;
+        }
         if (1000..2000).contains(&self.interval_ms) && is_ahead && !was_parent_full {
             end_ms += self.interval_ms;
         }

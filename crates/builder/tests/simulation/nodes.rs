@@ -63,6 +63,8 @@ pub struct Node {
     /// What its link adds to each message, and what a prover takes beyond the usual time.
     pub link_ms: u64,
     pub extra_proof_ms: u64,
+    /// What each of a builder's submissions takes beyond that.
+    pub extra_commit_ms: u64,
     /// How many requests it has made.
     pub requests: usize,
     pub until: Until,
@@ -80,6 +82,7 @@ impl Node {
             competes: false,
             link_ms: 0,
             extra_proof_ms: 0,
+            extra_commit_ms: 0,
             requests: 0,
             until: Until::default(),
         }

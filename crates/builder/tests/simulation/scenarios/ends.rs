@@ -198,3 +198,19 @@ fn with_provers_short_no_transaction_sees_a_time_far_past_its_acceptance() {
         assert!(are_timely, "a transaction saw a time that had not come");
     }
 }
+
+#[test]
+fn commits_that_take_longer_than_an_interval_make_no_queue_that_grows() {
+    for provers in [1, 2, 14] {
+        let mut world = with_builders(1, provers);
+        world.node("builder-0").extra_commit_ms = 1_500;
+        let payer = Wallet::new(0);
+        (0..120).for_each(|nonce| world.post(1_000 * nonce, payer.pay(nonce, payer.address, 0)));
+        for _ in 0..120_000 / 100 {
+            world.run_idle(100);
+            assert_eq!(lead_ms(&world), 0);
+        }
+        world.drain();
+        assert_waits_at_most(&world, 4 * FLOOR_MS);
+    }
+}

@@ -110,6 +110,9 @@ impl World {
 
     /// What the slow links at its ends add to a message.
     pub(super) fn link_delay_ms(&self, message: &Message) -> u64 {
+        if let Message::Request { from, request: Request::Submit(_), .. } = message {
+            return self.nodes[*from].link_ms + self.nodes[*from].extra_commit_ms;
+        }
         let end = match message {
             Message::Request { from, .. }
             | Message::Publish { from, .. }
