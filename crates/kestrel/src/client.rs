@@ -114,7 +114,7 @@ impl Client {
             input,
             ..TxEip1559::default()
         };
-        Ok(self.rpc("eth_sendRawTransaction", json!([wallet::sign(key, tx)?])).await?)
+        Ok(self.json_rpc.send_transaction(&self.cluster.rpc, wallet::sign(key, tx)?).await?)
     }
 
     /// Sends a withdrawal under a fresh reference. Returns its transaction's hash and its ID.

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use alloy_primitives::{B256, Bytes, keccak256};
 use anyhow::{bail, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Deserializer, de::DeserializeOwned};
@@ -187,6 +188,20 @@ impl JsonRpc {
             None => ClientError::Unreachable { method, last },
         })
     }
+
+    /// A node may take the transaction and be slow to say so, and the next then calls it a repeat.
+    /// Its status settles that.
+    pub async fn send_transaction(&self, urls: &[String], raw: Bytes) -> Result<B256, ClientError> {
+        let (hash, sent) =
+            (keccak256(&raw), self.call(urls, None, "eth_sendRawTransaction", json!([raw])).await);
+        if let Err(ClientError::Unreachable { .. } | ClientError::InDoubt { .. }) = sent
+            && let Ok(Value::Object(_)) =
+                self.call(urls, None, "kestrel_getTransactionStatus", json!([hash])).await
+        {
+            return Ok(hash);
+        }
+        sent
+    }
 }
 
 #[cfg(test)]
@@ -241,6 +256,24 @@ mod tests {
             let alone = call(&rpc, &urls[..1]).await;
             assert!(matches!(alone, Err(ClientError::Unreachable { .. })), "{reply}: {alone:?}");
             assert_eq!(call(&rpc, &urls).await.unwrap(), "true", "{reply}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_send_that_was_in_doubt_succeeds_if_it_has_a_status() {
+        for status in [json!({ "status": "refusing" }), Value::Null] {
+            let is_accepted = status.is_object();
+            let router = Router::new().fallback(async move |Json(call): Json<Value>| {
+                Json(match call["method"].as_str() {
+                    Some("eth_sendRawTransaction") => error(-32010),
+                    _ => json!({ "jsonrpc": "2.0", "id": 1, "result": status }),
+                })
+            });
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let urls = [format!("http://{}", listener.local_addr().unwrap())];
+            tokio::spawn(axum::serve(listener, router).into_future());
+            let sent = JsonRpc::new(None).unwrap().send_transaction(&urls, [1].into()).await;
+            assert_eq!(sent.ok(), is_accepted.then(|| keccak256([1])));
         }
     }
 

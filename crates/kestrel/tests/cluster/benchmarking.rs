@@ -96,7 +96,8 @@ async fn a_running_cluster_reconciles_run_after_run_and_fails_when_it_stalls() {
         }
     }
     assert_eq!(report_in(&home)["referenceParticipants"], json!(["participant-01"]));
-    assert!(report_in(&home)["notes"]["flood of unfunded: insufficient_funds"].is_u64());
+    let notes = &report_in(&home)["notes"];
+    assert!(notes["flood of unfunded: insufficient_funds"].is_u64(), "{notes}");
 
     let provers = devnet.client.cluster.of_role(Role::Prover).map(|node| node.name.clone());
     for name in provers.collect::<Vec<_>>() {

@@ -68,6 +68,8 @@ async fn followers_recover_from_any_disk() {
     restart_all(&mut net, paid, lose_all_but_the_oldest).await;
 
     let flip_a_bit = |net: &Devnet, name: &str| {
+        // It may have saved again since it started, and would then not read the oldest.
+        lose_all_but_the_oldest(net, name);
         let oldest = &checkpoints(net, name)[0];
         let mut bytes = fs::read(oldest).unwrap();
         *bytes.last_mut().unwrap() ^= 1;

@@ -1,0 +1,15 @@
+# The demo's client called an accepted send a failure
+
+**Found by** a run of CI on a machine with a load average of over 200.
+
+**How it showed.** `a_refused_withdrawal_costs_nothing_and_frees_its_nonce` failed with "no endpoint answered", although the last endpoint had said `already known`. The demo uses the same client.
+
+**Cause.** By that message, one rpc node took the transaction and gave no hash in time. The next rightly called the same bytes a repeat, and the client counted both as no answer.
+
+**Fix.** After a send that stayed in doubt, the client asks for the transaction's status, as the manual tells wallets to.
+
+**Test.** `a_send_that_was_in_doubt_succeeds_if_it_has_a_status`, which tests new code.
+
+**Cost.** One more call, after a failure.
+
+The same run failed `followers_recover_from_any_disk`. That test damages a follower's oldest checkpoint, and took it for the only one, but a slow run leaves time to save another. It now removes the others first.
