@@ -212,6 +212,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A forced recovery that nobody had reviewed hid the blocks that the archive had](an-unreviewed-recovery-hid-the-archive.md)
 - [A restore lost a minute of accepted transactions, and said nothing](nothing-witnessed-the-log.md)
 - [A restore's plan took rejected commits for blocks](a-rejected-commit-counted-as-a-block.md)
+- [`replica recover` and the manual misled the operator in four cases](recover-misled-the-operator.md)
+- [An earlier order to force a recovery could overwrite the later one's survivor](an-earlier-order-beat-a-later-one.md)
 
 ### Replicas, disks and clocks
 
@@ -228,6 +230,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Moving a group of one back to its first name forked it](a-former-name-forked-the-group.md)
 - [`replica replace` trusted old evidence](replacements-that-trusted-old-evidence.md)
 - [One slow clock, or one slow answer, set the group's time behind](one-slow-clock.md)
+- [Behind 3 Mbit/s a copy never ended](a-source-hung-up-on-a-slow-copy.md)
+- [One stuck disk kept the healthy replicas from trimming their logs](a-stuck-disk-kept-every-log.md)
+- [An empty replica on a slow disk said that it was waiting for a peer](an-empty-replica-seemed-to-wait-for-a-peer.md)
 
 ### Links and followers
 
@@ -365,3 +370,4 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [The operator's page said false things](the-page-said-false-things.md)
 - [Nothing warned that a shared contract's customers can spend each other's cash](shared-contracts-had-no-warning.md)
 - [An audit forgot what it had not checked](an-audit-forgot-what-it-had-not-checked.md)
+- [The demo's client called an accepted send a failure](the-demos-client-gave-up-on-a-slow-send.md)

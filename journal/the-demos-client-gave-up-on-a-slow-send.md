@@ -13,3 +13,4 @@
 **Cost.** One more call, after a failure.
 
 The same run failed `followers_recover_from_any_disk`. That test damages a follower's oldest checkpoint, and took it for the only one, but a slow run leaves time to save another. It now removes the others first.
+It also failed `a_ledger_that_goes_back_or_forks_stops_a_running_follower`, whose forked ledger reached past the end of its log. Either alarm was then right, and they raced. That log is now long enough.

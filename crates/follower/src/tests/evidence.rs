@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use kestrel_chain::{Chain, Mode};
 use kestrel_node::Node;
+use kestrel_protocol::log::{Entry, Record};
 use tokio::time::timeout;
 
 use super::History;
@@ -29,7 +30,11 @@ async fn a_ledger_that_goes_back_or_forks_stops_a_running_follower() {
         let cluster = Cluster::new(History::new(0).up_to(4)).await;
         let node = cluster.open("new").await;
         let _follower = cluster.catch_up(&node, OPTIONS).await;
-        cluster.log.send_replace((Arc::new(History::new(0)), 0));
+        // A log that ended before the fork's head would rightly raise its own alarm.
+        let mut log = History::new(0);
+        let timestamp_ms = log.records.last().unwrap().timestamp_ms;
+        log.records.resize(fork().records.len(), Record { timestamp_ms, entry: Entry::Cut });
+        cluster.log.send_replace((Arc::new(log), 0));
         cluster.ledger.send_replace((Arc::new(lost), 0));
         assert_alarm(&cluster, node, "ledger_contradicted").await;
     }
