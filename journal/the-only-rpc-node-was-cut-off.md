@@ -21,5 +21,5 @@ A node that lacks just the last block before an outage now fails reads for 3 s o
 **Rejected.** Failing reads whenever no builder answers would stop stock clients from sending when Harrowgate and the builders are down together.
 So a node still takes its loss for an outage if everybody whom it reaches has lost Harrowgate too.
 
-**A check that could flake.** `a_cut_off_node_gives_no_old_answer` allowed 5 s of wall time, which a stalled machine can use up. It now counts only time in which the rpc nodes and the log answered, in steps of at most 0.25 s.
+**A check that could flake.** `a_cut_off_node_gives_no_old_answer` allowed 5 s of wall time, which a stalled machine can use up. It now counts only time in which the check itself got to run, in steps of at most 0.25 s. Counting by the nodes' answers would have excused a slow node.
 On a machine that keeps up, that is the same 5 s.

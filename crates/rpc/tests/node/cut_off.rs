@@ -131,7 +131,7 @@ async fn a_node_that_has_not_read_finally_refused_bytes_gives_them_no_hash() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_that_has_only_just_lost_harrowgate_gives_no_hash_for_finally_refused_bytes() {
     // A busy machine may send only when the node has noticed, which shows nothing.
-    for _ in 0..3 {
+    for _ in 0..20 {
         let (world, rpc) = World::start().await;
         let refused = refuse_unread(&world);
         tokio::time::sleep(PAST_REPEATS).await;

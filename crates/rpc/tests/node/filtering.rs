@@ -23,6 +23,14 @@ async fn blocks_of_logs(rpc: &Rpc, filter: &Value) -> Vec<Value> {
     changes(rpc, filter).await.iter().map(|log| log["blockNumber"].clone()).collect()
 }
 
+/// Takes from a stopped node what a reboot would take of this filter.
+pub fn lose_to_reboot(filter: &Value) {
+    let folders = kestrel_net::memory::folder("filters", 1).read_dir().unwrap().flatten();
+    let mut files = folders.flat_map(|it| it.path().read_dir()).flatten().flatten();
+    let file = files.find(|it| it.file_name().to_string_lossy().contains(filter.as_str().unwrap()));
+    file.into_iter().for_each(|it| fs::remove_file(it.path()).unwrap());
+}
+
 async fn reach(rpc: &Rpc, number: u64) {
     rpc.wait_for("eth_blockNumber", json!([]), |head| *head == hex(number)).await;
 }
@@ -87,13 +95,8 @@ async fn a_filter_repeats_nothing_on_an_old_disk_and_ends_with_a_reboot() {
     rpc.stop().await;
     fs::rename(&disk, world.data_dir("lost")).unwrap();
     fs::rename(&old, &disk).unwrap();
-    // The second one loses what a reboot would take.
     let [kept, rebooted] = filters;
-    let folders = kestrel_net::memory::folder("filters", 1).read_dir().unwrap().flatten();
-    let mut files = folders.flat_map(|it| it.path().read_dir()).flatten().flatten();
-    let file =
-        files.find(|it| it.file_name().to_string_lossy().contains(rebooted.as_str().unwrap()));
-    file.into_iter().for_each(|it| fs::remove_file(it.path()).unwrap());
+    lose_to_reboot(&rebooted);
 
     commit_log(&world, 2);
     let rpc = world.launch("rpc-1").await.ready().await;
@@ -136,7 +139,7 @@ async fn a_poll_that_its_client_gives_up_takes_no_changes() {
                 rpc.stop().await;
                 rpc = world.launch("rpc-1").await.ready().await;
             }
-            if blocks_of_logs(&rpc, &filter).await.contains(&hex(number)) && reply.is_err() {
+            if blocks_of_logs(&rpc, &filter).await == [hex(number)] && reply.is_err() {
                 break;
             }
         }

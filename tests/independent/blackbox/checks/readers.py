@@ -11,7 +11,7 @@ from blackbox.recorder import Json
 
 # A second of silence, the time that peers have to answer, and some to spare.
 NOTICE_S = 5
-# A busy machine may not run the nodes for a while. No more than this counts between their answers.
+# A busy machine may stall for a while. No more than this counts between two signs that it ran.
 LONGEST_STEP_S = 0.25
 
 
@@ -72,7 +72,7 @@ def a_cut_off_node_gives_no_old_answer(record: Record) -> Findings:
     claimed = HighWater((call["t"], number) for call, number, _ in finality_claims(record))
     cuts = list(zip(*map(record.notes, ("one rpc node cut off", "that cut mended")), strict=True))
 
-    steps = [note["t"] for note in record.notes("every node answered")]
+    steps = [note["t"] for note in record.notes("the machine ran")]
 
     def floor(call: Json) -> int:
         for cut, mended in cuts:

@@ -14,12 +14,11 @@ CUT_S = NOTICE_S + 3
 
 
 async def let_run(stage: Stage, seconds: float) -> None:
-    """Waits until the rpc nodes and the log have had that much time in which they answered."""
-    nodes = stage.devnet.of_role("rpc") + stage.devnet.of_role("log")
+    """Waits for that much time, not counting any in which the machine stalls."""
     while seconds > 0:
         began = now()
-        await asyncio.gather(asyncio.sleep(0.1), *(node.status() for node in nodes))
-        stage.note("every node answered")
+        await asyncio.sleep(0.1)
+        stage.note("the machine ran")
         seconds -= min(now() - began, LONGEST_STEP_S)
 
 
