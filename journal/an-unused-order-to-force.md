@@ -25,6 +25,8 @@ restarted since. On a starved machine it also happened when all three were start
 
 **Tests.** In `lapsing`: `a_write_between_an_order_to_force_and_the_forced_start_is_kept`, which was expected to fail, `a_forced_replica_waits_for_the_one_that_has_a_later_write` and
 `an_order_to_force_a_recovery_lapses_once_the_group_has_gone_on_without_it`. `members_that_were_further_on_take_the_survivors_history` no longer waits for the survivor.
+It would fail, with nothing lost, if the survivor's process took longer to make its first call than the others take to open their tables, elect a leader and commit: the order would then lapse.
+`an_order_lapses_after_ten_minutes_and_not_before` covers the order's lifetime.
 
 **Cost.** A forced start needs every listed replica to run, where a majority with its marks used to do, and holds the others until then. An order has to be given again if the others take a write
 first, or if a machine with data boots after it and has not learnt the group's time. Replicas that have left the topology are not asked.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kestrel_faults::Fault;
 use kestrel_raft::admin;
 
 use crate::{
@@ -85,4 +86,20 @@ async fn a_forced_replica_stops_waiting_for_those_that_leave_the_topology() {
     group.cluster.topology.nodes.truncate(1);
     group.cluster.publish_topology();
     group.verify().await;
+}
+
+#[tokio::test]
+async fn an_order_lapses_after_ten_minutes_and_not_before() {
+    let mut group = Group::of(1).await;
+    for (minutes, lapses) in [(5, false), (11, true)] {
+        group.kill(0);
+        admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
+        group.inject(0, Fault::Clock { offset_ms: minutes * 60_000 });
+        let said_before = group.output(0).len();
+        group.start(0);
+        group.verify().await;
+        let said = &group.output(0)[said_before..];
+        assert_eq!(said.contains("over ten minutes old"), lapses, "{said}");
+        assert_eq!(said.contains("bootstrapped the group anew"), !lapses, "{said}");
+    }
 }

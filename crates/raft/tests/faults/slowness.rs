@@ -115,8 +115,13 @@ async fn a_large_command_over_equally_narrow_links_does_not_depose_the_leader() 
     let term = async || group.client.look(leader).await.map(|seen| seen.term);
     let before = eventually("the leader to answer", term).await;
     let rises = async || term().await.filter(|term| *term > before);
+    let five_in_turn = async {
+        for _ in 0..5 {
+            group.client.put(1, 4 << 20).await;
+        }
+    };
     tokio::select! {
-        () = group.client.put(1, 4 << 20) => {}
+        () = five_in_turn => {}
         _ = eventually("another term", rises) => panic!("the large command deposed the leader"),
     }
 }
