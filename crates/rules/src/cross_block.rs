@@ -22,8 +22,8 @@ pub use changes::TombstoneChanges;
 use queue::Queue;
 pub use tombstones::PriceFloor;
 use tombstones::{Standing, Tombstone, Tombstones};
-pub(crate) use turns::line_for;
 use turns::{Served, Turns};
+pub(crate) use turns::{Try, line_for};
 
 /// The most senders with a [`SenderLimit`]. Past it, the oldest is forgotten.
 const MAX_SENDER_LIMITS: usize = 65_536;
@@ -199,7 +199,7 @@ impl CrossBlockState {
         }
         // Only version 3 counts this.
         if self.turns.served != Served::default() {
-            hasher.update(self.turns.served.map(u64::to_be_bytes).as_flattened());
+            hasher.update(postcard::to_stdvec(&self.turns.served).expect("it can be encoded"));
         }
         hasher.finalize()
     }

@@ -119,6 +119,26 @@ fn short_calls_that_fill_every_cut_do_not_starve_a_long_one() {
 }
 
 #[test]
+fn a_burst_of_calls_that_pay_runs_as_in_version_2_even_after_a_refusal() {
+    // Each is just too long for a short try, and together they take most of the longest wait.
+    for (calls, gas) in [(60, 1_400_000), (700, 140_000)] {
+        let blocks = [2, 3].map(|version| {
+            let mut chain = Flood::new(version, calls).chain;
+            chain.send(chain.wallets[0].charged_for(0, 140_000, Then::Withdraw(REVOKED)));
+            for wallet in chain.wallets.clone().iter().skip(1) {
+                chain.send(wallet.charged_for(0, gas, Then::Stop));
+            }
+            let mut ran = 0;
+            (0..20).find(|_| {
+                ran += chain.block().txs.len() as u64;
+                ran == calls
+            })
+        });
+        assert!(blocks[0].is_some() && blocks[0] == blocks[1], "{calls} calls: {blocks:?}");
+    }
+}
+
+#[test]
 fn tries_give_the_same_blocks_aside_after_a_rewind_and_from_a_checkpoint() {
     let wallets = Vec::from_iter((0..8).map(Wallet::new));
     let mut chain = Harness::among(wallets.clone(), |params| params.block_interval_ms = 400);

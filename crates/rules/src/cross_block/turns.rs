@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use alloy_primitives::Address;
 use alloy_primitives::map::AddressMap;
+use serde::{Deserialize, Serialize};
 
 use crate::meter::Work;
 
@@ -19,8 +20,25 @@ const FEW: usize = 3;
 /// A ticket is its line, and then this many bits for its place there.
 const PLACE_BITS: u32 = 56;
 
-/// How much more work each line but the last has had than the one that was served last had then.
-pub(crate) type Served = [Work; LAST];
+/// The most refused work that is remembered.
+const MOST_REFUSED: Work = 400_000_000;
+
+/// What deferred work has lately gone to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Served {
+    /// How much more each line but the last has had than the one that was served last had then.
+    lines: [Work; LAST],
+    /// The work of transactions that were refused, less that of the ones that have paid since.
+    refused: Work,
+}
+
+/// How a deferred transaction's run ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Try {
+    Paid,
+    Refused,
+    GivenUp,
+}
 
 /// The line for a sender that has had this much work and not paid for it.
 pub(crate) fn line_for(unpaid: Work) -> usize {
@@ -68,22 +86,32 @@ impl Turns {
 
     /// Whose turn it is. The lines before the last share the work equally.
     pub fn next(&self) -> Option<Address> {
-        let firsts = (0..LAST).filter_map(|line| Some((self.served[line], self.first(line)?)));
+        let firsts =
+            (0..LAST).filter_map(|line| Some((self.served.lines[line], self.first(line)?)));
         firsts.min_by_key(|(served, _)| *served).map(|(_, sender)| sender).or(self.first(LAST))
     }
 
     /// What `served` becomes when `line` has had `work`. An empty line saves up no claim.
-    pub fn after_serving(&self, line: usize, work: Work) -> Served {
-        let Some(least) = self.served.get(line) else { return self.served };
-        let mut served = self.served.map(|it| it.saturating_sub(*least));
-        served[line] = work;
-        served
+    pub fn after_serving(&self, line: usize, work: Work, end: Try) -> Served {
+        let Served { mut lines, refused } = self.served;
+        if let Some(&least) = lines.get(line) {
+            lines = lines.map(|it| it.saturating_sub(least));
+            lines[line] = work;
+        }
+        let refused = match end {
+            Try::Paid => refused.saturating_sub(work),
+            Try::Refused => (refused + work).min(MOST_REFUSED),
+            Try::GivenUp => refused,
+        };
+        Served { lines, refused }
     }
 
     /// The most work that `sender`'s next try may do. One that needs more moves on to the next line,
-    /// so that a short call never waits for long ones to run.
+    /// so that a short call does not wait for a flood of long ones. That wastes work, so it is done
+    /// only while refusals waste it too.
     pub fn limit(&self, sender: Address) -> Work {
-        let line = self.line(sender).filter(|line| line + 1 < LAST && self.tickets.len() > FEW);
+        let is_flooded = self.tickets.len() > FEW && self.served.refused > 0;
+        let line = self.line(sender).filter(|line| line + 1 < LAST && is_flooded);
         line.map_or(Work::MAX, |line| UNPAID[line])
     }
 

@@ -10,7 +10,7 @@ use kestrel_protocol::{Position, Reason};
 
 use super::{Answers, Execution, Stop};
 use crate::budgets::{Funding, longest_wait_ms};
-use crate::cross_block::{Edit, line_for};
+use crate::cross_block::{Edit, Try, line_for};
 use crate::meter::{Work, weights};
 use crate::{Executor, Step, Tx};
 
@@ -42,8 +42,13 @@ impl<E: Executor> Execution<E> {
     /// Counts the `work` that the deferred `tx` has just had against its line, and against its sender
     /// unless it paid. Only in the first line does a sender keep its turn.
     fn note_served(&mut self, tx: &Tx, line: usize, work: Work) {
-        self.edit(Edit::Served(self.cross_block.turns.after_serving(line, work)));
-        if self.nonce(tx.sender) == tx.nonce {
+        let end = match self.cross_block.is_queued(tx.position) {
+            true => Try::GivenUp,
+            false if self.nonce(tx.sender) == tx.nonce => Try::Refused,
+            false => Try::Paid,
+        };
+        self.edit(Edit::Served(self.cross_block.turns.after_serving(line, work, end)));
+        if end != Try::Paid {
             self.cross_block.add_unpaid(tx.sender, work, &mut self.cross_block_undo);
         }
         let keeps_turn = line == 0 && line_for(self.cross_block.unpaid(tx.sender)) == 0;
