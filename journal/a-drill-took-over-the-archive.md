@@ -27,6 +27,8 @@ The next generation is above every one in the archive.
 
 **What was considered.** Trusting a generation once it has run for a day would only move the bug to a drill that is left running. Comparing times alone, with the 20 s that an unreviewed recovery is allowed, misses a backup that is a few seconds old.
 
+**A first version** looked only at the last generation's start. A model that tried to break it had the drill restore a backup of its own, and the drill was restored again. Each earlier history is now compared with the restore that went past it.
+
 **Test.** `a_drill_that_begins_after_the_chain_has_stopped_does_not_take_its_place`. It now expects the refusal, and then the payment.
 
-**Cost.** After a real restore of a backup, the next restore from the archive needs `--history` too. `status` says so, and does not fail. A plan may read an earlier generation's snapshot and entries as well. A forced recovery that was reopened is still trusted.
+**Cost.** After a real restore of a backup, every later restore from the archive needs `--history` too, until the undone history is removed. `status` says so, and does not fail. A plan may read an earlier generation's snapshot and entries as well. A forced recovery that was reopened is still trusted.

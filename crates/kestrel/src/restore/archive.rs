@@ -8,10 +8,7 @@ use std::{cmp::Reverse, fmt::Write};
 use alloy_primitives::{B128, keccak256};
 use anyhow::{Context, bail, ensure};
 use kestrel_archive::{Archive, Error, Location};
-use kestrel_ledger::{
-    backup::{Histories, History, Source, Summary},
-    rules::NUMBERS_PER_GENERATION,
-};
+use kestrel_ledger::backup::{Histories, History, Source, Summary, left_at_ms};
 use kestrel_log::Log;
 use kestrel_protocol::{Genesis, Proposal, Role, log::LogReach};
 use kestrel_raft::{BackupId, Identity, admin::Place, encode};
@@ -167,7 +164,7 @@ impl Archives {
     }
 
     /// A drill runs the same commands as a real restore, reopening included. So `life` takes the place
-    /// of earlier generations by itself only if it began with all that their restore would bring back.
+    /// of earlier generations by itself only if it left each with all that a restore would bring back.
     async fn undone(
         &self,
         genesis: &Genesis,
@@ -175,14 +172,11 @@ impl Archives {
         life: Life,
         Source { summary, .. }: &Source,
     ) -> anyhow::Result<Option<String>> {
-        let generation = life.lineage.identity.generation;
-        let restore =
-            summary.jumps.iter().find(|it| it.base == generation * NUMBERS_PER_GENERATION);
-        // A jump's time has been rounded up, by as much as two seconds.
-        let from_ms = restore.and_then(|it| it.from_ms).unwrap_or(life.first_ms);
         for earlier in &histories.all {
             let Life { lineage, last_ms, .. } = earlier.life;
-            if lineage.identity.generation >= generation || last_ms <= from_ms + TICK_MS {
+            let jumps = summary.jumps.iter().filter_map(|it| Some((it.base, it.from_ms?)));
+            let from_ms = left_at_ms(jumps, lineage).unwrap_or(life.first_ms);
+            if lineage.rank().0 >= life.lineage.rank().0 || last_ms <= from_ms + TICK_MS {
                 continue;
             }
             let pair =

@@ -9,11 +9,11 @@ use kestrel_retention::{Lineage, RESTORE_LOSS};
 use tokio::time::Instant;
 
 use super::{
-    Histories,
+    Histories, History,
     entries::{Piece, reach},
-    lineage_of,
+    left_at_ms, lineage_of,
 };
-use crate::rules::{Ledger, NUMBERS_PER_GENERATION};
+use crate::rules::Ledger;
 
 const PIECES_PER_CHECK: usize = 8;
 const BYTES_PER_CHECK: u64 = 4 << 20;
@@ -53,12 +53,11 @@ impl Checker {
             return Ok(None);
         }
         let moving = histories.note_seen(archive, own).await?;
-        let (generation, base) = (own.rank().0, own.rank().0 * NUMBERS_PER_GENERATION);
-        let restore = replica.read(|ledger, _| ledger.jumps().find(|(to, _)| *to == base));
-        let earlier = histories.all.iter().filter(|it| it.life.lineage.rank().0 < generation);
-        let last_ms = earlier.map(|it| it.life.last_ms).max().unwrap_or(0);
-        self.has_gone_back =
-            restore.is_some_and(|(_, from_ms)| last_ms > from_ms + RESTORE_LOSS.as_millis() as u64);
+        let jumps = replica.read(|ledger, _| Vec::from_iter(ledger.jumps()));
+        self.has_gone_back = histories.all.iter().any(|History { life, .. }| {
+            let left_ms = left_at_ms(jumps.iter().copied(), life.lineage);
+            left_ms.is_some_and(|left_ms| life.last_ms > left_ms + RESTORE_LOSS.as_millis() as u64)
+        });
         let Some(stored) = stored else { return Ok(None) };
         if let Some(why) = self.find_break((archive, origin), &histories, own, stored).await? {
             return Ok(Some(Finding::Broken(why)));

@@ -11,7 +11,7 @@ use kestrel_raft::{
     Bytes, Machine, MemoryTables, Table, Tables,
     admin::{Contents, Origin, Place, Replay},
 };
-use kestrel_retention::{Segment, sealed};
+use kestrel_retention::{Lineage, Segment, sealed};
 use parking_lot::Mutex;
 
 use super::{
@@ -19,7 +19,9 @@ use super::{
     entries::Piece,
     snapshots::Snapshot,
 };
-use crate::rules::{Command, Entry, GenesisConfig, Ledger, ROOT, read_proposal};
+use crate::rules::{
+    Command, Entry, GenesisConfig, Ledger, NUMBERS_PER_GENERATION, ROOT, read_proposal,
+};
 
 /// How many of a copy's last blocks are kept, to compare with a log.
 pub const LAST_BLOCKS: usize = 9;
@@ -57,6 +59,13 @@ pub struct Jump {
     pub base: u64,
     /// The time of the state that it went on from. That is unknown if the ledger had run on old disks.
     pub from_ms: Option<u64>,
+}
+
+/// The time of the state with which a ledger that has made these [jumps](Ledger::jumps) went past the
+/// generation of `earlier`, if it has. That has been rounded up, by as much as two seconds.
+pub fn left_at_ms(mut jumps: impl Iterator<Item = (u64, u64)>, earlier: Lineage) -> Option<u64> {
+    let is_past = |base| base / NUMBERS_PER_GENERATION > earlier.identity.generation;
+    jumps.find(|(base, _)| is_past(*base)).map(|(_, from_ms)| from_ms)
 }
 
 impl Summary {

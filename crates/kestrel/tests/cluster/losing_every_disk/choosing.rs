@@ -79,7 +79,14 @@ async fn a_drill_that_begins_after_the_chain_has_stopped_does_not_take_its_place
     net.run(&["operator", "reopen"]).await.succeeded();
     until_archived(&net).await;
     destroy(&mut net).await;
+    refused_for_want_of_a_choice(&net, "may be a drill").await;
 
+    // The drill goes on with a restore that loses nothing of its own.
+    let refused = restore(&net, "log-1").await;
+    let listed = refused.stderr.lines().find(|line| line.contains("(generation 1"));
+    bring_back(&mut net, &["--history", listed.unwrap().split_whitespace().next().unwrap()]).await;
+    until_histories_have_snapshots(&net, 3).await;
+    destroy(&mut net).await;
     let first = refused_for_want_of_a_choice(&net, "may be a drill").await;
     bring_back(&mut net, &["--history", &first]).await;
     assert!(is_final(&net, paid).await, "the drill was restored");
